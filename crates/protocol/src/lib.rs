@@ -1,0 +1,1 @@
+//! What Veilpay's parties say to each other.
