@@ -1,0 +1,176 @@
+//! What goes wrong during a scenario: reorganizations and faulty nodes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{GATEWAYS, KEY_NODES, KEY_THRESHOLD, OPERATOR_QUORUM, OPERATORS, Scenario};
+
+/// The newest `depth` blocks are replaced at once by as many others.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Reorg {
+    pub at_s: f64,
+    pub depth: u64,
+    pub fate: Fate,
+    pub every_s: Option<f64>,
+}
+
+/// What becomes of the transactions in replaced blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Fate {
+    Replay,
+    Shuffle,
+    Drop,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub at_s: f64,
+    /// After this long the nodes are restarted or healed; without it, never.
+    pub for_s: Option<f64>,
+    pub role: Role,
+    pub nodes: Vec<usize>,
+    pub kind: FaultKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Operator,
+    Key,
+    Gateway,
+    Ledger,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum FaultKind {
+    Kill,
+    Pause,
+    Cut,
+    Wipe,
+    Rewind,
+    Slow,
+    Lie,
+    Equivocate,
+    Withhold,
+}
+
+impl Fate {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Replay => "replay",
+            Self::Shuffle => "shuffle",
+            Self::Drop => "drop",
+        }
+    }
+}
+
+impl Role {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Operator => "operator",
+            Self::Key => "key",
+            Self::Gateway => "gateway",
+            Self::Ledger => "ledger",
+        }
+    }
+
+    /// How many nodes of this role a scenario's network has.
+    pub fn count(self) -> usize {
+        match self {
+            Self::Operator => OPERATORS,
+            Self::Key => KEY_NODES,
+            Self::Gateway => GATEWAYS,
+            Self::Ledger => 1,
+        }
+    }
+
+    /// How many of them must work for requests to be answered.
+    pub fn needed(self) -> usize {
+        match self {
+            Self::Operator => OPERATOR_QUORUM,
+            Self::Key => KEY_THRESHOLD,
+            Self::Gateway | Self::Ledger => 1,
+        }
+    }
+}
+
+impl FaultKind {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Kill => "kill",
+            Self::Pause => "pause",
+            Self::Cut => "cut",
+            Self::Wipe => "wipe",
+            Self::Rewind => "rewind",
+            Self::Slow => "slow",
+            Self::Lie => "lie",
+            Self::Equivocate => "equivocate",
+            Self::Withhold => "withhold",
+        }
+    }
+
+    /// The ledger is trusted not to lie, so it can only crash or be cut off.
+    pub fn applies_to_ledger(self) -> bool {
+        matches!(self, Self::Kill | Self::Pause | Self::Cut | Self::Wipe | Self::Rewind)
+    }
+}
+
+impl Fault {
+    /// When the nodes are restarted or healed, if ever.
+    pub fn until_s(&self) -> Option<f64> {
+        self.for_s.map(|for_s| self.at_s + for_s)
+    }
+
+    pub fn hits(&self, role: Role, node: usize) -> bool {
+        self.role == role && self.nodes.contains(&node)
+    }
+}
+
+impl Scenario {
+    /// Every single reorganization, earliest first. Repeats stop when the load does.
+    pub fn reorg_schedule(&self) -> Vec<Reorg> {
+        let end_s = self.seconds.max(self.last_due_s());
+        let mut all = Vec::new();
+        for reorg in &self.reorgs {
+            let once = Reorg { every_s: None, ..*reorg };
+            all.push(once);
+            if let Some(every_s) = reorg.every_s {
+                let times = (1..).map(|repeat| reorg.at_s + f64::from(repeat) * every_s);
+                all.extend(times.take_while(|&at_s| at_s <= end_s).map(|at_s| Reorg { at_s, ..once }));
+            }
+        }
+        all.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+        all
+    }
+
+    /// Whether the ledger loses its disk, and so must run with its two mirrors.
+    pub fn needs_mirrors(&self) -> bool {
+        let loses_disk = |kind| matches!(kind, FaultKind::Wipe | FaultKind::Rewind);
+        self.faults.iter().any(|fault| fault.role == Role::Ledger && loses_disk(fault.kind))
+    }
+
+    /// The nodes of a role that no fault ever touches.
+    pub fn faultless(&self, role: Role) -> Vec<usize> {
+        (0..role.count()).filter(|&node| !self.faults.iter().any(|fault| fault.hits(role, node))).collect()
+    }
+
+    /// Whether enough nodes of a role work at the end of the drain. A slow node is late, but it works.
+    pub fn has_quorum_at_end(&self, role: Role) -> bool {
+        let end_s = self.last_due_s() + self.drain_s;
+        let lasts = |fault: &Fault| {
+            fault.kind != FaultKind::Slow && fault.at_s < end_s && fault.until_s().is_none_or(|s| s >= end_s)
+        };
+        let works = |&node: &usize| !self.faults.iter().any(|fault| fault.hits(role, node) && lasts(fault));
+        (0..role.count()).filter(works).count() >= role.needed()
+    }
+
+    /// Whether every request can be answered in the end. If not, what still waits is only delayed.
+    pub fn quorum_at_end(&self) -> bool {
+        [Role::Operator, Role::Key, Role::Gateway, Role::Ledger]
+            .into_iter()
+            .all(|r| self.has_quorum_at_end(r))
+    }
+}

@@ -1,0 +1,24 @@
+//! A scenario is one payday: who pays whom and when, and what goes wrong meanwhile.
+//!
+//! `scenarios/README.md` defines the format and `scenarios/ideal.py` the schedule. This crate does no IO,
+//! so the benchmark, the fault injector and the simulator all read a scenario the same way.
+
+mod fault;
+mod format;
+mod schedule;
+mod validate;
+
+pub use fault::{Fate, Fault, FaultKind, Reorg, Role};
+pub use format::{Chain, Credit, Firms, Flood, Ledger, Pad, PadMode, Pay, Scenario, Stream};
+pub use schedule::{PayTransaction, firm_sizes};
+pub use validate::ScenarioError;
+
+pub const OPERATORS: usize = 20;
+pub const OPERATOR_QUORUM: usize = 14;
+pub const KEY_NODES: usize = 13;
+pub const KEY_THRESHOLD: usize = 9;
+pub const GATEWAYS: usize = 3;
+/// Block `n` is final once block `n + FINALITY_BLOCKS` exists.
+pub const FINALITY_BLOCKS: u64 = 6;
+/// The most workers that one transaction pays.
+pub const MAX_BATCH: usize = 200;

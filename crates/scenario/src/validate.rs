@@ -1,0 +1,133 @@
+//! Refuses values that no payday can have, naming the field.
+
+use std::fmt::Display;
+
+use crate::{FINALITY_BLOCKS, Fault, MAX_BATCH, Role, Scenario, Stream};
+
+/// A year. Keeps every time far inside what a `Duration` holds.
+const MAX_TIME_S: f64 = 365.0 * 86_400.0;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ScenarioError {
+    #[error(transparent)]
+    Syntax(#[from] toml::de::Error),
+    #[error("`{field}` is {value}, but must be {expected}")]
+    Impossible { field: String, value: String, expected: String },
+}
+
+type Checked = Result<(), ScenarioError>;
+
+fn require(holds: bool, field: impl Display, value: impl Display, expected: impl Display) -> Checked {
+    if holds {
+        return Ok(());
+    }
+    let (field, value, expected) = (field.to_string(), value.to_string(), expected.to_string());
+    Err(ScenarioError::Impossible { field, value, expected })
+}
+
+fn not_negative(field: impl Display, value: f64) -> Checked {
+    require(value.is_finite() && value >= 0.0, field, value, "0 or more")
+}
+
+fn positive(field: impl Display, value: f64) -> Checked {
+    require(value.is_finite() && value > 0.0, field, value, "more than 0")
+}
+
+fn time(field: impl Display, value: f64) -> Checked {
+    require((0.0..=MAX_TIME_S).contains(&value), field, value, "between 0 and a year")
+}
+
+fn share(field: impl Display, value: f64) -> Checked {
+    require((0.0..=1.0).contains(&value), field, value, "between 0 and 1")
+}
+
+fn stream(table: &str, index: usize, stream: Stream) -> Checked {
+    time(format!("{table}[{index}].at_s"), stream.at_s)?;
+    time(format!("{table}[{index}].for_s"), stream.for_s)?;
+    not_negative(format!("{table}[{index}].per_s"), stream.per_s)
+}
+
+fn fault(index: usize, fault: &Fault) -> Checked {
+    let field = |name| format!("fault[{index}].{name}");
+    time(field("at_s"), fault.at_s)?;
+    fault.for_s.map_or(Ok(()), |for_s| time(field("for_s"), for_s))?;
+    require(!fault.nodes.is_empty(), field("nodes"), "empty", "a list of node indices")?;
+    let (role, count) = (fault.role.name(), fault.role.count());
+    for (position, node) in fault.nodes.iter().enumerate() {
+        let nodes = format!("{:?}", fault.nodes);
+        require(*node < count, field("nodes"), &nodes, format!("below {count} for the role \"{role}\""))?;
+        require(!fault.nodes[..position].contains(node), field("nodes"), &nodes, "free of repeats")?;
+    }
+    require(
+        fault.role != Role::Ledger || fault.kind.applies_to_ledger(),
+        field("kind"),
+        fault.kind.name(),
+        "kill, pause, cut, wipe or rewind: the ledger is trusted not to lie",
+    )
+}
+
+impl Scenario {
+    /// Parsing calls this. Call it again after changing a field by hand.
+    pub fn validate(&self) -> Checked {
+        require(!self.name.is_empty(), "name", "empty", "a name")?;
+        positive("seconds", self.seconds)?;
+        time("seconds", self.seconds)?;
+        time("drain_s", self.drain_s)?;
+        positive("ledger.block_ms", self.ledger.block_ms as f64)?;
+        positive("pad.slots", self.pad.slots as f64)?;
+        not_negative("pad.add_ms", self.pad.add_ms)?;
+        not_negative("pad.mul_ms", self.pad.mul_ms)?;
+        not_negative("pad.input_ms", self.pad.input_ms)?;
+        self.validate_payroll()?;
+        self.validate_side_load()?;
+        for (index, reorg) in self.reorgs.iter().enumerate() {
+            let field = |name| format!("reorg[{index}].{name}");
+            time(field("at_s"), reorg.at_s)?;
+            let expected = format!("between 1 and {FINALITY_BLOCKS}: older blocks are final");
+            require((1..=FINALITY_BLOCKS).contains(&reorg.depth), field("depth"), reorg.depth, expected)?;
+            if let Some(every_s) = reorg.every_s {
+                require((0.001..=MAX_TIME_S).contains(&every_s), field("every_s"), every_s, "0.001 or more")?;
+            }
+        }
+        self.faults.iter().enumerate().try_for_each(|(index, each)| fault(index, each))
+    }
+
+    fn validate_payroll(&self) -> Checked {
+        let (firms, pay) = (&self.firms, &self.pay);
+        positive("firms.count", firms.count as f64)?;
+        require(firms.workers >= firms.count, "firms.workers", firms.workers, "at least `firms.count`")?;
+        not_negative("firms.zipf", firms.zipf)?;
+        let expected = format!("between 1 and {MAX_BATCH}");
+        require((1..=MAX_BATCH).contains(&pay.batch), "pay.batch", pay.batch, expected)?;
+        pay.starts.iter().try_for_each(|&weight| not_negative("pay.starts", weight))?;
+        let total: f64 = pay.starts.iter().sum();
+        let starts = format!("{:?}", pay.starts);
+        require(total > 0.0 && total.is_finite(), "pay.starts", starts, "weights with a positive sum")?;
+        let pace = pay.firm_workers_per_s;
+        positive("pay.firm_workers_per_s", pace)?;
+        let longest_s = firms.workers as f64 * pay.runs as f64 / pace;
+        require(longest_s <= MAX_TIME_S, "pay.firm_workers_per_s", pace, "enough to finish within a year")?;
+        share("pay.payslip_share", pay.payslip_share)
+    }
+
+    fn validate_side_load(&self) -> Checked {
+        for (index, chain) in self.chains.iter().enumerate() {
+            time(format!("chain[{index}].at_s"), chain.at_s)?;
+        }
+        for (table, streams) in
+            [("hot", &self.hots), ("revoke", &self.revokes), ("bad_input", &self.bad_inputs)]
+        {
+            streams.iter().enumerate().try_for_each(|(index, &each)| stream(table, index, each))?;
+        }
+        for (index, flood) in self.floods.iter().enumerate() {
+            stream("flood", index, flood.stream())?;
+            not_negative(format!("flood[{index}].zipf"), flood.zipf)?;
+            share(format!("flood[{index}].forbidden_share"), flood.forbidden_share)?;
+        }
+        for (index, credit) in self.credits.iter().enumerate() {
+            stream("credit", index, credit.stream())?;
+            share(format!("credit[{index}].over_limit_share"), credit.over_limit_share)?;
+        }
+        Ok(())
+    }
+}
