@@ -1,1 +1,22 @@
-//! What Veilpay's parties say to each other.
+//! What Veilpay's parties say to each other, and how each statement is checked.
+//!
+//! Nothing here touches a socket, a disk or a clock, and nothing here knows the cipher: a ciphertext is
+//! bytes with a [`Digest`].
+
+pub mod abi;
+mod block;
+pub mod checkpoint;
+mod handle;
+mod identity;
+mod network;
+mod request;
+mod vote;
+pub mod wire;
+
+pub use alloy_primitives::{Address, B256};
+pub use block::{Block, BlockId, ChainUpdate, Computation, Event, EventError, Requested};
+pub use handle::{Digest, Handle, Input, MAX_BOUND, MAX_LIMBS, Operation, ShapeError};
+pub use identity::{Identity, IdentityError, Signature};
+pub use network::{Contracts, GatewayInfo, KeyNodeInfo, Network, NetworkError, OperatorInfo};
+pub use request::{MAX_REQUEST_HANDLES, Request, RequestError, RequestId, SignedRequest, plaintext_hash};
+pub use vote::{SignedVotes, Vote};

@@ -1,0 +1,122 @@
+//! Checkpoints: the ledger's record of a finalized block's ciphertexts.
+//!
+//! A checkpoint is the Merkle root over the block's manifest: its distinct handles with their digests, in
+//! order of first emission. Pairs are hashed in sorted order, so a proof needs no index.
+
+use alloy_primitives::B256;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest as _, Sha256};
+
+use crate::{Digest, Handle, Identity, Network, Signature, Vote, abi::typed};
+
+const LEAF: u8 = 0;
+const BRANCH: u8 = 1;
+
+/// A manifest's Merkle tree, with every level kept so that proofs cost no hashing.
+pub struct Tree {
+    levels: Vec<Vec<B256>>,
+}
+
+impl Tree {
+    pub fn new(manifest: &[Vote]) -> Self {
+        let mut levels = Vec::new();
+        let mut level: Vec<_> = manifest.iter().map(|vote| leaf(vote.handle, vote.digest)).collect();
+        while level.len() > 1 {
+            let above = level
+                .chunks(2)
+                .map(|pair| pair.get(1).map_or(pair[0], |&right| branch(pair[0], right)))
+                .collect();
+            levels.push(std::mem::replace(&mut level, above));
+        }
+        levels.push(level);
+        Self { levels }
+    }
+
+    /// Zero for an empty manifest, which is never recorded.
+    pub fn root(&self) -> B256 {
+        self.levels.last().and_then(|top| top.first()).copied().unwrap_or_default()
+    }
+
+    /// The siblings from the manifest's entry at `index` up to the root.
+    pub fn path(&self, index: usize) -> Vec<B256> {
+        self.levels
+            .iter()
+            .enumerate()
+            .filter_map(|(height, level)| level.get((index >> height) ^ 1))
+            .copied()
+            .collect()
+    }
+}
+
+fn leaf(handle: Handle, digest: Digest) -> B256 {
+    hash(LEAF, handle.0, digest.0)
+}
+
+fn branch(a: B256, b: B256) -> B256 {
+    hash(BRANCH, a.min(b), a.max(b))
+}
+
+fn hash(kind: u8, left: B256, right: B256) -> B256 {
+    B256::new(Sha256::new_with_prefix([kind]).chain_update(left).chain_update(right).finalize().into())
+}
+
+/// Shows that a handle has `digest` in the checkpoint of `block`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InclusionProof {
+    pub block: u64,
+    pub digest: Digest,
+    pub path: Vec<B256>,
+}
+
+impl InclusionProof {
+    /// The root that the ledger must have recorded for the proof to hold.
+    pub fn root(&self, handle: Handle) -> B256 {
+        self.path.iter().fold(leaf(handle, self.digest), |below, &sibling| branch(below, sibling))
+    }
+}
+
+/// One operator's signature on a finalized block's root.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Endorsement {
+    pub block: u64,
+    pub root: B256,
+    pub signature: Signature,
+}
+
+impl Endorsement {
+    pub fn sign(network: &Network, operator: &Identity, block: u64, root: B256) -> Self {
+        Self { block, root, signature: operator.sign(signing_hash(network, block, root)) }
+    }
+
+    /// The index of the operator that signed, if one did.
+    pub fn endorser(&self, network: &Network) -> Option<usize> {
+        network.operator_index(self.signature.signer(signing_hash(network, self.block, self.root))?)
+    }
+}
+
+fn signing_hash(network: &Network, block: u64, root: B256) -> B256 {
+    network.signing_hash(network.contracts.checkpoints, &typed::Checkpoint { blockNumber: block, root })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_entry_proves_its_own_digest_and_no_other() {
+        for size in 1..=33 {
+            let manifest: Vec<_> = (0..size)
+                .map(|n| Vote { handle: Handle(B256::repeat_byte(n)), digest: Digest::of(&[n]) })
+                .collect();
+            let tree = Tree::new(&manifest);
+            for (index, vote) in manifest.iter().enumerate() {
+                let proof = InclusionProof { block: 1, digest: vote.digest, path: tree.path(index) };
+                assert_eq!(proof.root(vote.handle), tree.root());
+                assert_ne!(
+                    InclusionProof { digest: Digest::of(b"other"), ..proof }.root(vote.handle),
+                    tree.root()
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! The network file: all that a node or a client must know beforehand.
+
+use std::collections::HashSet;
+
+use alloy_primitives::{Address, B256};
+use alloy_sol_types::{Eip712Domain, SolStruct, eip712_domain};
+use serde::{Deserialize, Serialize};
+
+/// Sets of committee members fit in one machine word.
+const MAX_COMMITTEE: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Network {
+    pub chain_id: u64,
+    /// The JSON-RPC endpoint for those who have none of their own.
+    pub ledger: String,
+    /// No block before this one holds an event of the contracts.
+    pub deployed_at: u64,
+    pub operator_quorum: usize,
+    pub key_threshold: usize,
+    pub contracts: Contracts,
+    pub operators: Vec<OperatorInfo>,
+    pub key_nodes: Vec<KeyNodeInfo>,
+    pub gateways: Vec<GatewayInfo>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Contracts {
+    pub committees: Address,
+    pub key_generation: Address,
+    pub checkpoints: Address,
+    pub executor: Address,
+    pub decryption: Address,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OperatorInfo {
+    pub address: Address,
+    pub url: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeyNodeInfo {
+    pub address: Address,
+    pub sealing_key: B256,
+    pub url: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayInfo {
+    pub address: Address,
+    pub url: String,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum NetworkError {
+    #[error("the network file does not parse: {0}")]
+    Syntax(#[from] toml::de::Error),
+    #[error("there must be 1 to {MAX_COMMITTEE} {committee}, not {size}")]
+    Size { committee: &'static str, size: usize },
+    #[error("{needed} of {size} {committee} is unsafe: it takes more than two thirds, and at most all")]
+    Threshold { committee: &'static str, needed: usize, size: usize },
+    #[error("{0} is listed twice")]
+    Duplicate(Address),
+}
+
+impl Network {
+    pub fn from_toml(text: &str) -> Result<Self, NetworkError> {
+        let network: Self = toml::from_str(text)?;
+        network.validate()?;
+        Ok(network)
+    }
+
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("a network has only strings, numbers and tables")
+    }
+
+    pub fn validate(&self) -> Result<(), NetworkError> {
+        Self::check_committee("operators", self.operator_quorum, self.operators.len())?;
+        Self::check_committee("key nodes", self.key_threshold, self.key_nodes.len())?;
+        let mut seen = HashSet::new();
+        let operators = self.operators.iter().map(|operator| operator.address);
+        let mut members = operators.chain(self.key_nodes.iter().map(|node| node.address));
+        members
+            .find(|&address| !seen.insert(address))
+            .map_or(Ok(()), |twice| Err(NetworkError::Duplicate(twice)))
+    }
+
+    /// Above two thirds, any two quorums share an honest member even if all whom one can do without lie.
+    pub fn check_committee(committee: &'static str, needed: usize, size: usize) -> Result<(), NetworkError> {
+        if !(1..=MAX_COMMITTEE).contains(&size) {
+            return Err(NetworkError::Size { committee, size });
+        }
+        if needed > size || 3 * needed <= 2 * size {
+            return Err(NetworkError::Threshold { committee, needed, size });
+        }
+        Ok(())
+    }
+
+    pub fn operator_index(&self, address: Address) -> Option<usize> {
+        self.operators.iter().position(|operator| operator.address == address)
+    }
+
+    pub fn key_node_index(&self, address: Address) -> Option<usize> {
+        self.key_nodes.iter().position(|node| node.address == address)
+    }
+
+    /// The EIP-712 hash of `message`, which is valid for one contract on one chain.
+    pub(crate) fn signing_hash(&self, contract: Address, message: &impl SolStruct) -> B256 {
+        let domain: Eip712Domain = eip712_domain! {
+            name: "Veilpay",
+            version: "1",
+            chain_id: self.chain_id,
+            verifying_contract: contract,
+        };
+        message.eip712_signing_hash(&domain)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_threshold_must_be_above_two_thirds_and_reachable() {
+        let safe = |needed, size| Network::check_committee("nodes", needed, size).is_ok();
+        assert!(safe(14, 20) && safe(9, 13) && safe(3, 4) && safe(1, 1));
+        assert!(!safe(13, 20) && !safe(8, 13) && !safe(2, 3) && !safe(21, 20) && !safe(0, 0));
+    }
+}

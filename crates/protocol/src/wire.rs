@@ -1,0 +1,199 @@
+//! The calls that nodes make to each other: an HTTP POST with a postcard body, and a postcard reply.
+//!
+//! Whoever needs something calls whoever has it, and "pushing" is a long poll. So no node holds a queue for
+//! another, a restart needs no handshake, and nobody can send a node what it did not ask for.
+
+use alloy_primitives::B256;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{
+    Digest, Handle, Identity, Network, RequestId, Signature, SignedVotes, Vote,
+    abi::typed,
+    checkpoint::{Endorsement, InclusionProof},
+};
+
+/// The most handles, requests or blocks that one call may name, and the most votes in one batch.
+pub const MAX_ASK: usize = 4096;
+/// The longest that a long poll is held.
+pub const MAX_WAIT_MS: u64 = 2000;
+
+pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const PATH: &'static str;
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+macro_rules! calls {
+    ($($call:ty => $path:literal -> $reply:ty;)*) => {
+        $(impl Call for $call {
+            const PATH: &'static str = $path;
+            type Reply = $reply;
+        })*
+    };
+}
+
+// A reply that is a list of options has one entry for each thing asked, in order.
+calls! {
+    AskFeed => "/v1/feed" -> Feed;
+    AskVotes => "/v1/votes" -> SignedVotes;
+    AskCiphertexts => "/v1/ciphertexts" -> Vec<Option<Bytes>>;
+    AskProofs => "/v1/proofs" -> Vec<Option<InclusionProof>>;
+    AskEndorsements => "/v1/endorsements" -> Vec<Endorsement>;
+    AskManifest => "/v1/manifest" -> Option<Vec<Vote>>;
+    AskHandle => "/v1/handle" -> HandleState;
+    AskShares => "/v1/shares" -> Vec<ShareState>;
+    Claim => "/v1/claims" -> Result<Vec<Signature>, ClaimRefusal>;
+}
+
+pub fn encode(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(message).expect("messages hold only sequences of known length")
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, postcard::Error> {
+    postcard::from_bytes(bytes)
+}
+
+/// To an operator: its votes on requested handles since `cursor`, as soon as there are any.
+///
+/// The feed is only the fast way. It forgets old batches, and without a cursor it starts at the present.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskFeed {
+    pub cursor: Option<FeedCursor>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedCursor {
+    /// Differs after each restart of the operator.
+    pub epoch: u64,
+    pub position: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Feed {
+    pub cursor: FeedCursor,
+    pub batches: Vec<SignedVotes>,
+}
+
+/// To an operator: its votes on those of these handles that it has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskVotes(pub Vec<Handle>);
+
+/// To an operator: these handles' bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskCiphertexts(pub Vec<Handle>);
+
+/// To an operator: proofs of these handles against their blocks' checkpoints, which may not be recorded yet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskProofs(pub Vec<Handle>);
+
+/// To an operator: its signatures on those of these finalized blocks that it has finished.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskEndorsements(pub Vec<u64>);
+
+/// To an operator: the leaves of this finalized block's checkpoint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskManifest(pub u64);
+
+/// To an operator: how far it is with this handle. The reply is for display, and proves nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskHandle(pub Handle);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HandleState {
+    Unknown,
+    /// An operand is not computed yet.
+    Waiting {
+        block: u64,
+    },
+    Queued {
+        block: u64,
+    },
+    Running {
+        block: u64,
+    },
+    /// `rejected`: an input whose proof failed, and which is therefore zero.
+    Computed {
+        block: u64,
+        digest: Digest,
+        rejected: bool,
+    },
+}
+
+/// To a key node: its answers to these requests, each with the number of the block that holds it.
+///
+/// The key node holds the call for up to `wait_ms` while it has not yet seen all those blocks become final, or
+/// has none of the answers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskShares {
+    pub requests: Vec<(RequestId, u64)>,
+    pub wait_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShareState {
+    /// That finalized block holds no such request.
+    Unknown,
+    NotFinal,
+    /// A ciphertext is not accepted yet.
+    Computing,
+    Ready(Answer),
+}
+
+/// One key node's part of a decryption.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    /// The accepted ciphertext of each handle, in the request's order.
+    pub ciphertexts: Vec<Bytes>,
+    /// A share of each, with its proof, sealed to the requester.
+    pub sealed: Bytes,
+    /// Lets the requester name a key node whose share is wrong, and keeps a gateway from framing one.
+    pub signature: Signature,
+}
+
+impl Answer {
+    pub fn sign(
+        network: &Network,
+        key_node: &Identity,
+        id: RequestId,
+        ciphertexts: Vec<Bytes>,
+        sealed: Bytes,
+    ) -> Self {
+        let signature = key_node.sign(Self::signing_hash(network, id, &ciphertexts, &sealed));
+        Self { ciphertexts, sealed, signature }
+    }
+
+    /// The index of the key node that gave this answer to request `id`, if one did.
+    pub fn signer(&self, network: &Network, id: RequestId) -> Option<usize> {
+        let hash = Self::signing_hash(network, id, &self.ciphertexts, &self.sealed);
+        network.key_node_index(self.signature.signer(hash)?)
+    }
+
+    fn signing_hash(network: &Network, id: RequestId, ciphertexts: &[Bytes], sealed: &Bytes) -> B256 {
+        let digests: Vec<u8> =
+            ciphertexts.iter().chain([sealed]).flat_map(|part| Digest::of(part).0.0).collect();
+        let message = typed::Answer { request: id, contents: Digest::of(&digests).0 };
+        network.signing_hash(network.contracts.decryption, &message)
+    }
+}
+
+/// To a key node: sign these values of a finalized public request's handles, which the opened shares show.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    pub request: RequestId,
+    pub block: u64,
+    pub values: Vec<i128>,
+    /// A key node's index, and what its sealed answer held.
+    pub shares: Vec<(u8, Bytes)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ClaimRefusal {
+    #[error("the request is not final, or its ciphertexts are not accepted yet")]
+    NotReady,
+    #[error("the request's handles are not publicly decryptable")]
+    NotPublic,
+    #[error("the shares do not show these values")]
+    Wrong,
+    #[error("too many claims at once; try again")]
+    Busy,
+}
