@@ -1,0 +1,70 @@
+//! Answering another node's calls.
+
+use std::fmt::Display;
+
+use axum::{
+    Router,
+    body::Bytes,
+    http::StatusCode,
+    response::{IntoResponse, Response},
+    routing::post,
+};
+use veilpay_protocol::wire::{self, Call};
+
+/// Why a call gets no reply. The caller sees it as [`PeerError::Refused`](crate::PeerError::Refused).
+#[derive(Debug)]
+pub struct Refusal {
+    status: StatusCode,
+    reason: String,
+}
+
+impl Refusal {
+    /// The call is at fault, and repeating it will not help.
+    pub fn bad_call(reason: impl Display) -> Self {
+        Self { status: StatusCode::BAD_REQUEST, reason: reason.to_string() }
+    }
+
+    /// This node cannot answer now: it is catching up, full or stopping.
+    pub fn unavailable(reason: impl Display) -> Self {
+        Self { status: StatusCode::SERVICE_UNAVAILABLE, reason: reason.to_string() }
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        (self.status, self.reason).into_response()
+    }
+}
+
+pub trait RouterExt {
+    /// Routes calls of type `C` to `handler`, as in `.answer(move |call: Votes| async move { Ok(reply) })`.
+    fn answer<C, H, F>(self, handler: H) -> Self
+    where
+        C: Call,
+        H: Fn(C) -> F + Clone + Send + Sync + 'static,
+        F: Future<Output = Result<C::Reply, Refusal>> + Send + 'static;
+}
+
+impl<S: Clone + Send + Sync + 'static> RouterExt for Router<S> {
+    fn answer<C, H, F>(self, handler: H) -> Self
+    where
+        C: Call,
+        H: Fn(C) -> F + Clone + Send + Sync + 'static,
+        F: Future<Output = Result<C::Reply, Refusal>> + Send + 'static,
+    {
+        let route = move |body: Bytes| async move {
+            let reply = handler(decode(&body)?).await?;
+            Ok::<_, Refusal>(wire::encode(&reply))
+        };
+        self.route(C::PATH, post(route))
+    }
+}
+
+fn decode<C: Call>(body: &[u8]) -> Result<C, Refusal> {
+    let problem = match postcard::take_from_bytes(body) {
+        Ok((call, [])) => return Ok(call),
+        Ok((_, rest)) => format!("{} bytes too many", rest.len()),
+        Err(error) => error.to_string(),
+    };
+    Err(Refusal::bad_call(format!("malformed message for {}: {problem}", C::PATH)))
+}

@@ -1,0 +1,111 @@
+//! `node.toml`: what one party decides for itself. What all parties must agree on is in the network file.
+
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context as _, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+/// One node's configuration. In the file, paths are relative to the file's folder.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct NodeConfig {
+    /// The network file.
+    pub network: PathBuf,
+    /// The identity key, the only thing that a node cannot rebuild.
+    pub identity: PathBuf,
+    /// The data folder. It is created if it is missing.
+    pub data: PathBuf,
+    pub listen: SocketAddr,
+    /// This party's own ledger endpoint, in place of the one in the network file.
+    pub ledger: Option<String>,
+    /// Threads for network IO. Roles run their heavy work on threads of their own.
+    pub io_threads: Option<usize>,
+    /// PEM certificates of authorities to trust beside the system's.
+    pub ca: Option<PathBuf>,
+    /// Serve HTTPS instead of HTTP.
+    pub tls: Option<TlsFiles>,
+    #[serde(default)]
+    pub limits: Limits,
+    /// The table named for the role, which only the role understands.
+    #[serde(flatten)]
+    pub roles: toml::Table,
+}
+
+/// A certificate chain and its private key, both PEM.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+/// What callers can make a server hold.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// Open connections. Further ones wait in the kernel's queue.
+    pub connections: usize,
+    /// Requests being answered, long polls included. Further ones get status 503.
+    pub requests: usize,
+    pub body_bytes: usize,
+    /// A connection that carries no request for this long is closed.
+    pub idle_ms: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { connections: 16_384, requests: 131_072, body_bytes: 4 << 20, idle_ms: 60_000 }
+    }
+}
+
+impl NodeConfig {
+    /// The usual layout: the key and the data folder lie beside `node.toml`.
+    pub fn new(network: impl Into<PathBuf>, listen: SocketAddr) -> Self {
+        Self {
+            network: network.into(),
+            identity: "identity.key".into(),
+            data: "data".into(),
+            listen,
+            ledger: None,
+            io_threads: None,
+            ca: None,
+            tls: None,
+            limits: Limits::default(),
+            roles: toml::Table::new(),
+        }
+    }
+
+    /// Reads the file as it is written, with its paths still relative.
+    pub fn read(path: &Path) -> Result<Self> {
+        let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        toml::from_str(&text).with_context(|| format!("{} is not a node configuration", path.display()))
+    }
+
+    /// Reads the file for use by `role`. Any key that it does not know is taken for a typing mistake.
+    pub fn load(path: &Path, role: &str) -> Result<Self> {
+        let mut config = Self::read(path)?;
+        for key in config.roles.keys() {
+            ensure!(key == role, "{}: unknown setting `{key}` for the role {role}", path.display());
+        }
+        ensure!(config.io_threads != Some(0), "{}: io_threads must be at least 1", path.display());
+
+        let folder = path.parent().unwrap_or(Path::new(""));
+        let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
+        let always = [&mut config.network, &mut config.identity, &mut config.data];
+        for file in always.into_iter().chain(&mut config.ca).chain(tls) {
+            *file = folder.join(&*file);
+        }
+        Ok(config)
+    }
+
+    /// Replaces the file in one step, since a running node may read it at any moment.
+    pub fn write(&self, path: &Path) -> Result<()> {
+        let draft = path.with_extension("draft");
+        fs::write(&draft, toml::to_string(self)?)
+            .and_then(|()| fs::rename(&draft, path))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+}

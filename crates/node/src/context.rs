@@ -1,0 +1,144 @@
+//! What a role is given to run with.
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use anyhow::{Context as _, Result, anyhow};
+use axum::{Router, http::StatusCode, routing::get};
+use serde::de::DeserializeOwned;
+use tokio_util::sync::CancellationToken;
+use veilpay_protocol::{Identity, Network};
+
+use crate::{NodeConfig, Server, identity_file, network_file, telemetry, tls};
+
+/// A node met something that must never happen, and a person has to look before it runs again.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("ALARM: {0}")]
+pub struct Alarm(pub String);
+
+/// One node's surroundings. Clones share readiness and shutdown.
+#[derive(Clone)]
+pub struct Context {
+    pub network: Arc<Network>,
+    pub identity: Arc<Identity>,
+    /// It exists, and no other process is using it.
+    pub data_dir: PathBuf,
+    pub ledger_url: String,
+    /// Cancelled on SIGTERM or [`halt`](Self::halt). The role should then flush its stores and return.
+    pub shutdown: CancellationToken,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    role: &'static str,
+    config_path: PathBuf,
+    config: NodeConfig,
+    ready: AtomicBool,
+    alarm: OnceLock<Alarm>,
+    _data_lock: File,
+}
+
+impl Context {
+    /// Reads `node.toml` and the files that it names. `role` is the name of the role's table in it.
+    pub fn load(config_path: &Path, role: &'static str) -> Result<Self> {
+        telemetry::init_metrics();
+        let config = NodeConfig::load(config_path, role)?;
+        if let Some(ca) = &config.ca {
+            tls::trust(ca)?;
+        }
+        let network = network_file::read(&config.network)?;
+        let context = Self {
+            ledger_url: config.ledger.clone().unwrap_or_else(|| network.ledger.clone()),
+            network: Arc::new(network),
+            identity: Arc::new(identity_file::read(&config.identity)?),
+            data_dir: config.data.clone(),
+            shutdown: CancellationToken::new(),
+            shared: Arc::new(Shared {
+                role,
+                config_path: config_path.into(),
+                _data_lock: lock(&config.data)?,
+                config,
+                ready: AtomicBool::new(false),
+                alarm: OnceLock::new(),
+            }),
+        };
+        context.set_ready(false);
+        Ok(context)
+    }
+
+    pub fn config(&self) -> &NodeConfig {
+        &self.shared.config
+    }
+
+    /// The role's table, read from the file anew. A missing table counts as an empty one.
+    pub fn settings<T: DeserializeOwned>(&self) -> Result<T> {
+        let Shared { role, config_path, .. } = &*self.shared;
+        let table = NodeConfig::read(config_path)?.roles.remove(*role);
+        let settings = table.unwrap_or_else(|| toml::Table::new().into()).try_into();
+        settings.with_context(|| format!("bad [{role}] table in {}", config_path.display()))
+    }
+
+    /// Says whether the node has caught up and is doing its job. A node starts not ready.
+    pub fn set_ready(&self, ready: bool) {
+        metrics::gauge!("veilpay_ready", "role" => self.shared.role).set(u8::from(ready));
+        if self.shared.ready.swap(ready, Ordering::Relaxed) != ready {
+            tracing::info!(ready, "readiness changed");
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.shared.ready.load(Ordering::Relaxed) && !self.shutdown.is_cancelled()
+    }
+
+    /// Raises the alarm and shuts the node down. The process then exits with the alarm's own code,
+    /// whatever the role returns.
+    pub fn halt(&self, reason: impl ToString) -> Alarm {
+        let alarm = self.shared.alarm.get_or_init(|| Alarm(reason.to_string())).clone();
+        tracing::error!(alarm = true, "{alarm}");
+        self.shutdown.cancel();
+        alarm
+    }
+
+    /// The first reason given to [`halt`](Self::halt).
+    pub fn alarm(&self) -> Option<Alarm> {
+        self.shared.alarm.get().cloned()
+    }
+
+    /// Serves `router`, with `/healthz`, `/readyz` and `/metrics`, until shutdown.
+    pub async fn serve(&self, router: Router) -> Result<()> {
+        let config = self.config();
+        let mut server = Server::bind(config.listen).await?.with_limits(config.limits);
+        if let Some(files) = &config.tls {
+            server = server.with_tls(files)?;
+        }
+        tracing::info!(role = self.shared.role, address = %server.address(), "listening");
+
+        let node = self.clone();
+        let readiness = async move || match node.is_ready() {
+            true => (StatusCode::OK, "ready\n"),
+            false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+        };
+        let router = router
+            .route("/healthz", get(async || "alive\n"))
+            .route("/readyz", get(readiness))
+            .merge(telemetry::metrics_routes());
+        server.run(router, self.shutdown.clone()).await;
+        Ok(())
+    }
+}
+
+/// Two processes on one store would corrupt it. The kernel frees the lock however its holder ends.
+fn lock(data_dir: &Path) -> Result<File> {
+    let name = data_dir.display();
+    let file = fs::create_dir_all(data_dir)
+        .and_then(|()| File::create(data_dir.join("node.lock")))
+        .with_context(|| format!("cannot use the data folder {name}"))?;
+    file.try_lock().map_err(|_| anyhow!("another process is using the data folder {name}"))?;
+    Ok(file)
+}

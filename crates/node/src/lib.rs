@@ -1,0 +1,25 @@
+//! What every role shares.
+//!
+//! A role is one function, `async fn run(ctx: Context) -> anyhow::Result<()>`. The [`Context`] tells it who
+//! it is and where it keeps its data, and serves its routes. It calls other nodes through a [`Peer`] and
+//! answers them with [`RouterExt::answer`].
+
+mod answer;
+mod config;
+mod context;
+pub mod http;
+pub mod identity_file;
+pub mod network_file;
+mod peer;
+pub mod process;
+mod server;
+mod telemetry;
+pub mod tls;
+
+pub use answer::{Refusal, RouterExt};
+pub use config::{Limits, NodeConfig, TlsFiles};
+pub use context::{Alarm, Context};
+pub use peer::{Peer, PeerError};
+pub use server::Server;
+pub use telemetry::{init_logs, metrics_routes};
+pub use tokio_util::sync::CancellationToken;

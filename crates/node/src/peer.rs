@@ -1,0 +1,76 @@
+//! Calling another node.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use reqwest::{Client, RequestBuilder, header};
+use veilpay_protocol::wire::{self, Call};
+
+use crate::http;
+
+const MAX_REPLY_BYTES: usize = 32 << 20;
+const MAX_REASON_CHARS: usize = 300;
+
+/// Another node, which may be down, slow or hostile. Clones share one connection.
+#[derive(Clone, Debug)]
+pub struct Peer {
+    url: Arc<str>,
+    client: Client,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum PeerError {
+    #[error("no reply in time")]
+    Timeout,
+    #[error("unreachable: {0}")]
+    Unreachable(#[source] reqwest::Error),
+    #[error("refused with status {status}: {reason}")]
+    Refused { status: u16, reason: String },
+    #[error("the reply exceeds {limit_bytes} bytes")]
+    TooLarge { limit_bytes: usize },
+    #[error("malformed message: {0}")]
+    Malformed(#[from] postcard::Error),
+}
+
+impl From<reqwest::Error> for PeerError {
+    fn from(error: reqwest::Error) -> Self {
+        if error.is_timeout() { Self::Timeout } else { Self::Unreachable(error) }
+    }
+}
+
+impl Peer {
+    /// Connects on the first call, and again whenever the connection is lost.
+    pub fn new(url: impl AsRef<str>) -> Self {
+        Self { url: url.as_ref().trim_end_matches('/').into(), client: http::multiplexed_client() }
+    }
+
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// Makes one call. `timeout` covers all of it, from connecting to the reply's last byte.
+    pub async fn call<C: Call>(&self, call: &C, timeout: Duration) -> Result<C::Reply, PeerError> {
+        let request = self
+            .client
+            .post(format!("{}{}", self.url, C::PATH))
+            .header(header::CONTENT_TYPE, "application/octet-stream")
+            .body(wire::encode(call));
+        Ok(wire::decode(&exchange(request, timeout).await?)?)
+    }
+
+    /// Fetches a plain resource, such as `/v1/status`.
+    pub async fn get(&self, path: &str, timeout: Duration) -> Result<Bytes, PeerError> {
+        exchange(self.client.get(format!("{}{path}", self.url)), timeout).await
+    }
+}
+
+async fn exchange(request: RequestBuilder, timeout: Duration) -> Result<Bytes, PeerError> {
+    let response = request.timeout(timeout).send().await?;
+    let status = response.status();
+    let body = http::read_bounded(response, MAX_REPLY_BYTES).await?;
+    if !status.is_success() {
+        let reason = String::from_utf8_lossy(&body).chars().take(MAX_REASON_CHARS).collect();
+        return Err(PeerError::Refused { status: status.as_u16(), reason });
+    }
+    Ok(body)
+}

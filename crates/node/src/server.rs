@@ -1,0 +1,197 @@
+//! An HTTP/1 and HTTP/2 server that strangers cannot fill.
+
+use std::{
+    convert::Infallible,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use anyhow::{Context as _, Result};
+use axum::{
+    Router,
+    extract::{ConnectInfo, DefaultBodyLimit},
+    response::IntoResponse,
+};
+use hyper::{Request, body::Incoming, service::service_fn};
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo, TokioTimer},
+    server::conn::auto,
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpSocket, TcpStream},
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+use tower::ServiceExt;
+use tower_http::timeout::RequestBodyTimeoutLayer;
+
+use crate::{Limits, Refusal, TlsFiles, tls};
+
+/// How long requests may go on after shutdown. Long polls are cut off then; their callers ask again.
+const GRACE: Duration = Duration::from_secs(1);
+const ACCEPT_QUEUE: u32 = 4096;
+
+/// A bound port. Handlers can extract the caller's address as `ConnectInfo<SocketAddr>`.
+pub struct Server {
+    listener: TcpListener,
+    address: SocketAddr,
+    tls: Option<TlsAcceptor>,
+    limits: Limits,
+}
+
+impl Server {
+    pub async fn bind(address: SocketAddr) -> Result<Self> {
+        let listen = || {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+            socket.listen(ACCEPT_QUEUE)
+        };
+        let listener = listen().with_context(|| format!("cannot listen on {address}"))?;
+        Ok(Self { address: listener.local_addr()?, listener, tls: None, limits: Limits::default() })
+    }
+
+    pub fn with_tls(self, files: &TlsFiles) -> Result<Self> {
+        Ok(Self { tls: Some(tls::server_config(files)?.into()), ..self })
+    }
+
+    pub fn with_limits(self, limits: Limits) -> Self {
+        Self { limits, ..self }
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Serves until `shutdown`, and returns once every connection is closed.
+    pub async fn run(self, router: Router, shutdown: CancellationToken) {
+        let idle = Duration::from_millis(self.limits.idle_ms);
+        let service = Arc::new(Service {
+            router: router
+                .layer(DefaultBodyLimit::max(self.limits.body_bytes))
+                .layer(RequestBodyTimeoutLayer::new(idle)),
+            tls: self.tls,
+            requests: Semaphore::new(self.limits.requests),
+            max_streams: u32::try_from(self.limits.requests).unwrap_or(u32::MAX),
+            idle,
+            shutdown: shutdown.clone(),
+        });
+        let places = Arc::new(Semaphore::new(self.limits.connections));
+        let connections = TaskTracker::new();
+
+        let accept = async {
+            while let Ok(place) = places.clone().acquire_owned().await {
+                match self.listener.accept().await {
+                    Ok((stream, caller)) => {
+                        let service = service.clone();
+                        connections.spawn(async move {
+                            service.accept(stream, caller).await;
+                            drop(place);
+                        });
+                    }
+                    // Out of descriptors, most likely: closing connections will free some.
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept a connection");
+                        sleep(Duration::from_millis(100)).await;
+                    }
+                }
+            }
+        };
+        shutdown.run_until_cancelled(accept).await;
+        drop(self.listener);
+        connections.close();
+        connections.wait().await;
+    }
+}
+
+struct Service {
+    router: Router,
+    tls: Option<TlsAcceptor>,
+    requests: Semaphore,
+    max_streams: u32,
+    idle: Duration,
+    shutdown: CancellationToken,
+}
+
+impl Service {
+    async fn accept(self: Arc<Self>, stream: TcpStream, caller: SocketAddr) {
+        // It fails only on a connection that is already gone, which the first read reports too.
+        let _ = stream.set_nodelay(true);
+        let Some(tls) = &self.tls else { return self.converse(stream, caller).await };
+        match self.shutdown.run_until_cancelled(timeout(self.idle, tls.accept(stream))).await {
+            Some(Ok(Ok(stream))) => self.converse(stream, caller).await,
+            _ => tracing::debug!(%caller, "no TLS handshake"),
+        }
+    }
+
+    async fn converse<Io>(self: Arc<Self>, io: Io, caller: SocketAddr)
+    where
+        Io: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    {
+        let activity = Arc::new(Activity::default());
+        let handler = service_fn(|mut request: Request<Incoming>| {
+            let (this, busy) = (self.clone(), activity.begin());
+            request.extensions_mut().insert(ConnectInfo(caller));
+            async move {
+                let _busy = busy;
+                let Ok(_place) = this.requests.try_acquire() else {
+                    metrics::counter!("veilpay_http_shed_total").increment(1);
+                    return Ok::<_, Infallible>(Refusal::unavailable("too many requests").into_response());
+                };
+                this.router.clone().oneshot(request).await
+            }
+        });
+
+        let mut builder = auto::Builder::new(TokioExecutor::new());
+        builder.http2().timer(TokioTimer::new()).max_concurrent_streams(self.max_streams);
+        builder.http2().keep_alive_interval(self.idle);
+        let mut connection =
+            std::pin::pin!(builder.serve_connection_with_upgrades(TokioIo::new(io), handler));
+        tokio::select! {
+            _ = &mut connection => return,
+            () = activity.silence(self.idle) => {}
+            () = self.shutdown.cancelled() => {}
+        }
+        connection.as_mut().graceful_shutdown();
+        let _ = timeout(GRACE, connection).await;
+    }
+}
+
+/// Tells a connection that is in use from one that only takes up a place.
+#[derive(Default)]
+struct Activity {
+    seen: AtomicBool,
+}
+
+/// Held while a request is being answered.
+struct Busy(Arc<Activity>);
+
+impl Drop for Busy {
+    fn drop(&mut self) {
+        self.0.seen.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Activity {
+    fn begin(self: &Arc<Self>) -> Busy {
+        Busy(self.clone())
+    }
+
+    /// Returns after a whole `period` in which no request was being answered.
+    async fn silence(self: &Arc<Self>, period: Duration) {
+        loop {
+            sleep(period).await;
+            let busy = Arc::strong_count(self) > 1;
+            if !self.seen.swap(false, Ordering::Relaxed) && !busy {
+                return;
+            }
+        }
+    }
+}

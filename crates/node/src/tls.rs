@@ -1,0 +1,79 @@
+//! TLS between parties. Messages are signed or sealed anyway; TLS hides who asks for what.
+
+use std::{
+    path::Path,
+    sync::{Arc, OnceLock},
+};
+
+use anyhow::{Context as _, Result, ensure};
+use rustls::{
+    ClientConfig, RootCertStore, ServerConfig,
+    crypto::{CryptoProvider, ring},
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+};
+
+use crate::TlsFiles;
+
+/// Whom to trust is a property of the process, so that no client can be built without it.
+static CLIENT: OnceLock<Arc<ClientConfig>> = OnceLock::new();
+
+/// Makes every client of this process trust the authorities in a PEM file, beside the system's.
+/// It must be called before the first client is built.
+pub fn trust(ca_file: &Path) -> Result<()> {
+    let mut roots = system_roots();
+    for certificate in read_certificates(ca_file)? {
+        roots.add(certificate).with_context(|| format!("bad certificate in {}", ca_file.display()))?;
+    }
+    ensure!(CLIENT.set(trusting(roots)).is_ok(), "the trusted authorities were already chosen");
+    Ok(())
+}
+
+/// The configuration for outgoing connections. It offers no application protocol.
+pub fn client_config() -> Arc<ClientConfig> {
+    CLIENT.get_or_init(|| trusting(system_roots())).clone()
+}
+
+pub(crate) fn server_config(files: &TlsFiles) -> Result<Arc<ServerConfig>> {
+    let key = PrivateKeyDer::from_pem_file(&files.key)
+        .with_context(|| format!("cannot read a private key from {}", files.key.display()))?;
+    let mut config = ServerConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(read_certificates(&files.certificate)?, key)
+        .context("the TLS certificate and key do not belong together")?;
+    config.alpn_protocols = application_protocols();
+    Ok(Arc::new(config))
+}
+
+pub(crate) fn application_protocols() -> Vec<Vec<u8>> {
+    vec![b"h2".to_vec(), b"http/1.1".to_vec()]
+}
+
+fn trusting(roots: RootCertStore) -> Arc<ClientConfig> {
+    let builder = ClientConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()
+        .expect("ring supports the default protocol versions");
+    Arc::new(builder.with_root_certificates(roots).with_no_client_auth())
+}
+
+fn system_roots() -> RootCertStore {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    roots
+}
+
+fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read certificates from {}", path.display()))?;
+    ensure!(!certificates.is_empty(), "{} holds no certificate", path.display());
+    Ok(certificates)
+}
+
+#[allow(
+    deprecated,
+    reason = "ring lacks post-quantum key exchange, but so does the cipher that it would protect"
+)]
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(ring::default_provider())
+}

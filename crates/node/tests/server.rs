@@ -1,0 +1,133 @@
+//! The server and its client, over real sockets.
+
+use std::{fs, time::Duration};
+
+use axum::Router;
+use serde::{Deserialize, Serialize};
+use tokio::{io::AsyncReadExt, net::TcpStream, sync::mpsc};
+use veilpay_node::{
+    CancellationToken, Limits, Peer, PeerError, Refusal, RouterExt, Server, TlsFiles, http, tls,
+};
+use veilpay_protocol::wire::Call;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Asks for that many zero bytes.
+#[derive(Debug, Deserialize, Serialize)]
+struct Zeros(u32);
+
+impl Call for Zeros {
+    const PATH: &'static str = "/zeros";
+    type Reply = Vec<u8>;
+}
+
+fn zeros() -> Router {
+    Router::new().answer(async |Zeros(count)| match count {
+        0 => Err(Refusal::bad_call("ask for something")),
+        _ => Ok(vec![0; count as usize]),
+    })
+}
+
+/// Reports each call on the channel, and never answers it.
+fn silent() -> (Router, mpsc::Receiver<()>) {
+    let (arrived, arrivals) = mpsc::channel(8);
+    let router = Router::new().answer(move |_: Zeros| {
+        arrived.try_send(()).unwrap();
+        std::future::pending()
+    });
+    (router, arrivals)
+}
+
+async fn bind() -> Server {
+    Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap()
+}
+
+async fn start(router: Router, limits: Limits) -> String {
+    let server = bind().await.with_limits(limits);
+    let url = format!("http://{}", server.address());
+    tokio::spawn(server.run(router, CancellationToken::new()));
+    url
+}
+
+#[tokio::test]
+async fn a_call_gets_its_reply_or_the_reason_why_not() {
+    let peer = Peer::new(start(zeros(), Limits::default()).await);
+    assert_eq!(peer.call(&Zeros(3), PATIENCE).await.unwrap(), [0; 3]);
+    let error = peer.call(&Zeros(0), PATIENCE).await.unwrap_err();
+    assert_eq!(error.to_string(), "refused with status 400: ask for something");
+}
+
+#[tokio::test]
+async fn malformed_and_oversized_messages_are_refused() {
+    let url = start(zeros(), Limits { body_bytes: 100, ..Limits::default() }).await;
+    for (body, status, reason) in [
+        (vec![], 400, "malformed message"),
+        (vec![1, 2], 400, "1 bytes too many"),
+        (vec![1; 101], 413, "limit"),
+    ] {
+        let response = http::client().post(format!("{url}/zeros")).body(body).send().await.unwrap();
+        assert_eq!(response.status(), status);
+        assert!(response.text().await.unwrap().contains(reason));
+    }
+}
+
+#[tokio::test]
+async fn an_oversized_reply_is_not_kept() {
+    let peer = Peer::new(start(zeros(), Limits::default()).await);
+    assert!(matches!(peer.call(&Zeros(33 << 20), PATIENCE).await, Err(PeerError::TooLarge { .. })));
+}
+
+#[tokio::test]
+async fn a_call_that_is_never_answered_times_out() {
+    let (router, _arrivals) = silent();
+    let peer = Peer::new(start(router, Limits::default()).await);
+    assert!(matches!(peer.call(&Zeros(1), Duration::from_millis(50)).await, Err(PeerError::Timeout)));
+}
+
+#[tokio::test]
+async fn requests_beyond_the_limit_are_shed() {
+    let (router, mut arrivals) = silent();
+    let url = start(router, Limits { requests: 1, ..Limits::default() }).await;
+    let first = Peer::new(&url);
+    tokio::spawn(async move { first.call(&Zeros(1), PATIENCE).await });
+    arrivals.recv().await;
+    let second = Peer::new(&url).call(&Zeros(1), PATIENCE).await;
+    assert!(matches!(second, Err(PeerError::Refused { status: 503, .. })), "{second:?}");
+}
+
+#[tokio::test]
+async fn a_silent_connection_gives_up_its_place() {
+    let url = start(zeros(), Limits { connections: 1, idle_ms: 2000, ..Limits::default() }).await;
+    let mut squatter = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
+    Peer::new(url).call(&Zeros(1), PATIENCE).await.unwrap();
+    assert_eq!(squatter.read(&mut [0]).await.unwrap(), 0, "the server closed it");
+}
+
+#[tokio::test]
+async fn shutdown_does_not_wait_for_long_polls() {
+    let (router, mut arrivals) = silent();
+    let (server, shutdown) = (bind().await, CancellationToken::new());
+    let peer = Peer::new(format!("http://{}", server.address()));
+    let serving = tokio::spawn(server.run(router, shutdown.clone()));
+    let poll = tokio::spawn(async move { peer.call(&Zeros(1), PATIENCE).await });
+    arrivals.recv().await;
+    shutdown.cancel();
+    serving.await.unwrap();
+    assert!(matches!(poll.await.unwrap(), Err(PeerError::Unreachable(_))));
+}
+
+#[tokio::test]
+async fn tls_to_a_server_that_nobody_vouches_for_fails() {
+    let folder = tempfile::tempdir().unwrap();
+    let files = TlsFiles { certificate: folder.path().join("cert.pem"), key: folder.path().join("key.pem") };
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    fs::write(&files.certificate, made.cert.pem()).unwrap();
+    fs::write(&files.key, made.signing_key.serialize_pem()).unwrap();
+    let server = bind().await.with_tls(&files).unwrap();
+    let peer = Peer::new(format!("https://{}", server.address()));
+    tokio::spawn(server.run(zeros(), CancellationToken::new()));
+
+    let error = peer.call(&Zeros(1), PATIENCE).await.unwrap_err();
+    assert!(format!("{error:?}").contains("InvalidCertificate"), "{error:?}");
+    assert!(tls::trust(&files.certificate).is_err(), "trust cannot change under existing clients");
+}
