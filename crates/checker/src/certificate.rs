@@ -1,0 +1,70 @@
+//! Checkpoints: their Merkle roots, and who really signed them.
+
+use alloy_primitives::{Address, B256, U256, keccak256};
+use secp256k1::Message;
+use secp256k1::ecdsa::{RecoverableSignature, RecoveryId};
+use sha2::{Digest, Sha256};
+
+use crate::Setup;
+use crate::events::Abi;
+
+/// The root over a block's (handle, digest) pairs, in order of first emission.
+pub fn checkpoint_root(pairs: impl IntoIterator<Item = (B256, B256)>) -> Option<B256> {
+    let hash = |tag: u8, a: B256, b: B256| {
+        B256::new(Sha256::new().chain_update([tag]).chain_update(a).chain_update(b).finalize().into())
+    };
+    let mut level: Vec<B256> = pairs.into_iter().map(|(handle, digest)| hash(0, handle, digest)).collect();
+    while level.len() > 1 {
+        let parent = |pair: &[B256]| match *pair {
+            [a, b] => hash(1, a.min(b), a.max(b)),
+            _ => pair[0],
+        };
+        level = level.chunks(2).map(parent).collect();
+    }
+    level.pop()
+}
+
+/// One checkpoint in a call of `record`.
+pub struct Certificate {
+    pub block: u64,
+    pub root: B256,
+    /// Distinct members of the committee whose signatures on it are valid.
+    pub signers: usize,
+}
+
+/// `None` unless this is a direct call of `record`.
+pub fn certificates(calldata: &[u8], setup: &Setup) -> Option<Vec<Certificate>> {
+    let arguments = calldata.strip_prefix(&keccak256("record((uint64,bytes32,bytes)[])")[..4])?;
+    let (length, items) = Abi(arguments).array(0)?;
+    let certificate = |index| {
+        let item = items.nested(index)?;
+        let (block, root) = (item.number(0)?, item.word(1)?);
+        let hash = signed_hash(setup, block, root);
+        let signers: Vec<_> = item.bytes(2)?.as_chunks().0.iter().filter_map(|s| signer(hash, s)).collect();
+        let signers = setup.operators.iter().filter(|operator| signers.contains(operator)).count();
+        Some(Certificate { block, root, signers })
+    };
+    (0..length).map(certificate).collect()
+}
+
+/// The EIP-712 hash of a checkpoint.
+fn signed_hash(setup: &Setup, block: u64, root: B256) -> B256 {
+    let number = |number: u64| B256::from(U256::from(number));
+    let hash = |words: &[B256]| keccak256(words.iter().flat_map(|word| word.0).collect::<Vec<u8>>());
+    let domain = hash(&[
+        keccak256("EIP712Domain(string name,string version,uint256 chainId,address verifyingContract)"),
+        keccak256("Veilpay"),
+        keccak256("1"),
+        number(setup.chain_id),
+        setup.checkpoints.into_word(),
+    ]);
+    let checkpoint = hash(&[keccak256("Checkpoint(uint64 blockNumber,bytes32 root)"), number(block), root]);
+    keccak256([&[0x19, 0x01], &domain[..], &checkpoint[..]].concat())
+}
+
+fn signer(hash: B256, signature: &[u8; 65]) -> Option<Address> {
+    let id = RecoveryId::try_from(i32::from(signature[64]) - 27).ok()?;
+    let signature = RecoverableSignature::from_compact(&signature[..64], id).ok()?;
+    let key = signature.recover(Message::from_digest(hash.0)).ok()?;
+    Some(Address::from_raw_public_key(&key.serialize_uncompressed()[1..]))
+}

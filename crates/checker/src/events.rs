@@ -1,0 +1,122 @@
+//! The contracts' events, decoded by hand from raw logs.
+
+use std::sync::LazyLock;
+
+use alloy_primitives::{Address, B256, keccak256};
+
+use crate::{Log, Setup};
+
+pub enum Event<'a> {
+    Computed { result: B256, op: u8, lhs: B256, rhs: B256 },
+    Input { result: B256, app: Address, sender: Address, input: &'a [u8] },
+    Granted { handle: B256, account: Address, grantor: Address },
+    Revoked { handle: B256, account: Address, grantor: Address },
+    MadePublic { handle: B256 },
+    Requested { id: B256, reader: Address, is_public: bool, handles: Vec<B256> },
+    Denied { id: B256, reason: u8 },
+    Recorded { block: u64, root: B256 },
+}
+
+static TOPICS: LazyLock<[B256; 8]> = LazyLock::new(|| {
+    [
+        "Computed(bytes32,uint8,bytes32,bytes32,address)",
+        "InputSubmitted(bytes32,address,address,address,bytes)",
+        "Granted(bytes32,address,address,bool)",
+        "Revoked(bytes32,address,address)",
+        "MadePublic(bytes32)",
+        "Requested(bytes32,address,bytes32,bool,bytes32[])",
+        "Denied(bytes32,address,uint8)",
+        "Recorded(uint64,bytes32)",
+    ]
+    .map(keccak256)
+});
+
+impl<'a> Event<'a> {
+    /// `None` for any other log, including a look-alike from another contract.
+    pub fn decode(log: &'a Log, setup: &Setup) -> Option<Self> {
+        let topic = log.topics.first()?;
+        let kind = TOPICS.iter().position(|known| known == topic)?;
+        let emitter = match kind {
+            0..=4 => setup.executor,
+            5 | 6 => setup.decryption,
+            _ => setup.checkpoints,
+        };
+        if log.address != emitter {
+            return None;
+        }
+        let data = Abi(&log.data);
+        let indexed = log.topics.get(1).copied();
+        Some(match kind {
+            0 => Self::Computed {
+                result: data.word(0)?,
+                op: data.byte(1)?,
+                lhs: data.word(2)?,
+                rhs: data.word(3)?,
+            },
+            1 => Self::Input {
+                result: data.word(0)?,
+                app: data.address(1)?,
+                sender: data.address(2)?,
+                input: data.bytes(4)?,
+            },
+            2 => {
+                Self::Granted { handle: data.word(0)?, account: data.address(1)?, grantor: data.address(2)? }
+            }
+            3 => {
+                Self::Revoked { handle: data.word(0)?, account: data.address(1)?, grantor: data.address(2)? }
+            }
+            4 => Self::MadePublic { handle: data.word(0)? },
+            5 => {
+                let (length, items) = data.array(3)?;
+                let handles = (0..length).map(|index| items.word(index)).collect::<Option<_>>()?;
+                Self::Requested {
+                    id: indexed?,
+                    reader: data.address(0)?,
+                    is_public: data.byte(2)? != 0,
+                    handles,
+                }
+            }
+            6 => Self::Denied { id: indexed?, reason: data.byte(1)? },
+            _ => Self::Recorded { block: Abi(indexed?.as_slice()).number(0)?, root: data.word(0)? },
+        })
+    }
+}
+
+/// ABI-encoded values, addressed by 32-byte slot.
+#[derive(Clone, Copy)]
+pub struct Abi<'a>(pub &'a [u8]);
+
+impl<'a> Abi<'a> {
+    pub fn word(self, slot: usize) -> Option<B256> {
+        self.0.get(slot.checked_mul(32)?..)?.first_chunk().map(B256::from)
+    }
+
+    pub fn number(self, slot: usize) -> Option<u64> {
+        let word = self.word(slot)?;
+        word[..24].iter().all(|&byte| byte == 0).then_some(u64::from_be_bytes(*word.last_chunk()?))
+    }
+
+    fn byte(self, slot: usize) -> Option<u8> {
+        self.number(slot)?.try_into().ok()
+    }
+
+    fn address(self, slot: usize) -> Option<Address> {
+        self.word(slot).map(Address::from_word)
+    }
+
+    /// Follows the offset in a slot.
+    pub fn nested(self, slot: usize) -> Option<Self> {
+        self.0.get(usize::try_from(self.number(slot)?).ok()?..).map(Abi)
+    }
+
+    /// The length and the items of the dynamic array that a slot points to.
+    pub fn array(self, slot: usize) -> Option<(usize, Self)> {
+        let array = self.nested(slot)?;
+        Some((array.number(0)?.try_into().ok()?, Abi(array.0.get(32..)?)))
+    }
+
+    pub fn bytes(self, slot: usize) -> Option<&'a [u8]> {
+        let (length, items) = self.array(slot)?;
+        items.0.get(..length)
+    }
+}

@@ -1,0 +1,172 @@
+//! A history, indexed for checking. Entries may come in any order, except that blocks come in theirs.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use alloy_primitives::map::{B256Map, B256Set, HashSet};
+use alloy_primitives::{B256, Bytes};
+
+use crate::replay::Replay;
+use crate::{Entry, HistoryError, Opened, Record, Violation, Watched, journal};
+
+/// When each node was first seen to send one and the same thing.
+#[derive(Default)]
+pub struct Senders(Vec<(u8, u64)>);
+
+impl Senders {
+    fn note(&mut self, node: u8, at_ms: u64) {
+        match self.0.iter_mut().find(|(other, _)| *other == node) {
+            Some((_, first_ms)) => *first_ms = at_ms.min(*first_ms),
+            None => self.0.push((node, at_ms)),
+        }
+    }
+
+    pub fn nodes(&self) -> impl ExactSizeIterator<Item = u8> {
+        self.0.iter().map(|&(node, _)| node)
+    }
+
+    pub fn count_by(&self, at_ms: u64) -> usize {
+        self.0.iter().filter(|&&(_, first_ms)| first_ms <= at_ms).count()
+    }
+}
+
+/// For one handle or block, who vouched for each digest or root.
+#[derive(Default)]
+pub struct Ballot(pub Vec<(B256, Senders)>);
+
+impl Ballot {
+    fn note(&mut self, choice: B256, node: u8, at_ms: u64) {
+        match self.0.iter_mut().find(|(other, _)| *other == choice) {
+            Some((_, senders)) => senders.note(node, at_ms),
+            None => self.0.push((choice, Senders(vec![(node, at_ms)]))),
+        }
+    }
+
+    pub fn count_by(&self, choice: B256, at_ms: u64) -> usize {
+        self.0.iter().find(|(other, _)| *other == choice).map_or(0, |(_, senders)| senders.count_by(at_ms))
+    }
+}
+
+/// All the shares that left key nodes for one request.
+#[derive(Default)]
+pub struct Release {
+    /// The lowest finalized height at which a share left, and the node that it left.
+    pub earliest: Option<(u64, u8)>,
+    /// The nodes whose shares left unspoiled.
+    pub usable: Senders,
+    /// Each distinct list of digests, with when and where it was first seen.
+    pub digests: Vec<(Vec<B256>, u64, u8)>,
+}
+
+pub struct Ask {
+    pub handles: Vec<B256>,
+    pub entitled: bool,
+}
+
+#[derive(Default)]
+pub struct History {
+    pub(crate) ledger: Replay,
+    pub(crate) finalized: Vec<(u64, B256)>,
+    pub(crate) drained_through: Option<u64>,
+    pub(crate) certificates: Vec<Bytes>,
+    pub(crate) manifests: BTreeMap<u64, Vec<B256>>,
+
+    pub(crate) inputs: B256Map<i128>,
+    pub(crate) asked: B256Map<Ask>,
+    pub(crate) answers: Vec<(u64, B256, Vec<Opened>)>,
+    pub(crate) refusals: B256Map<String>,
+    pub(crate) withdrawn: B256Set,
+    pub(crate) expected: Vec<(B256, i128, String)>,
+    pub(crate) findings: Vec<(Violation, String)>,
+    /// When answers stopped counting, and whether the faults had left a quorum.
+    pub(crate) ended: Option<(u64, bool)>,
+
+    pub(crate) watched: HashSet<Watched>,
+    /// The most by which any front's clock may be off.
+    pub(crate) clock_error_ms: u64,
+    pub(crate) votes: B256Map<Ballot>,
+    pub(crate) endorsements: BTreeMap<u64, Ballot>,
+    pub(crate) releases: B256Map<Release>,
+    pub(crate) share_count: u64,
+}
+
+impl History {
+    /// Reads every file of a saved history.
+    pub fn load(dir: &Path) -> Result<Self, HistoryError> {
+        let mut history = Self::default();
+        journal::read(dir, |entry| history.add(entry))?;
+        Ok(history)
+    }
+
+    pub fn add(&mut self, Entry { at_ms, record }: Entry) {
+        match record {
+            Record::Input { handle, value } => _ = self.inputs.insert(handle, value),
+            Record::Asked { request, handles, entitled, .. } => {
+                self.asked.insert(request, Ask { handles, entitled });
+            }
+            Record::Answered { request, opened } => self.answers.push((at_ms, request, opened)),
+            Record::Refused { request, reason } => _ = self.refusals.insert(request, reason),
+            Record::Withdrawn { request } => _ = self.withdrawn.insert(request),
+            Record::Expected { handle, value, what } => self.expected.push((handle, value, what)),
+            Record::Finding { violation, text } => self.findings.push((violation, text)),
+            Record::Ended { quorum } => self.ended = Some((at_ms, quorum)),
+
+            Record::Watching { node, clock_error_ms } => {
+                self.watched.insert(node);
+                self.clock_error_ms = self.clock_error_ms.max(clock_error_ms);
+            }
+            Record::Votes { operator, votes } => {
+                for (handle, digest) in votes {
+                    self.votes.entry(handle).or_default().note(digest, operator, at_ms);
+                }
+            }
+            Record::Endorsement { operator, block, root } => {
+                self.endorsements.entry(block).or_default().note(root, operator, at_ms);
+            }
+            Record::Shares { key_node, finalized, tampered, released } => {
+                for shares in released {
+                    self.share_count += shares.digests.len().max(1) as u64;
+                    let release = self.releases.entry(shares.request).or_default();
+                    release.note(key_node, at_ms, finalized, shares.digests);
+                    if !tampered {
+                        release.usable.note(key_node, at_ms);
+                    }
+                }
+            }
+
+            Record::Setup(setup) => self.ledger.setup = setup,
+            Record::Finalized { number, hash } => self.finalized.push((number, hash)),
+            Record::Drained { through } => self.drained_through = Some(through),
+            Record::Block(block) => self.ledger.apply(&block),
+            Record::Certificate { calldata } => self.certificates.push(calldata),
+            Record::Manifest { block, digests } => _ = self.manifests.insert(block, digests),
+            Record::Note { .. } => {}
+        }
+    }
+
+    /// Whether waiting is excused because too many nodes were down at the end.
+    pub(crate) fn quorum_was_lost(&self) -> bool {
+        matches!(self.ended, Some((_, false)))
+    }
+}
+
+impl FromIterator<Entry> for History {
+    fn from_iter<I: IntoIterator<Item = Entry>>(entries: I) -> Self {
+        let mut history = Self::default();
+        entries.into_iter().for_each(|entry| history.add(entry));
+        history
+    }
+}
+
+impl Release {
+    fn note(&mut self, key_node: u8, at_ms: u64, finalized: u64, digests: Vec<B256>) {
+        if self.earliest.is_none_or(|(lowest, _)| finalized < lowest) {
+            self.earliest = Some((finalized, key_node));
+        }
+        match self.digests.iter_mut().find(|(other, ..)| *other == digests) {
+            Some(first) if at_ms < first.1 => *first = (digests, at_ms, key_node),
+            Some(_) => {}
+            None => self.digests.push((digests, at_ms, key_node)),
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The history on disk: a folder with one `*.history` file for each writer.
+//!
+//! Merging the records of several machines is copying their files into one folder. A file is a run of
+//! frames, each a length and then a compressed batch of entries. Twenty operators vote the same bytes and
+//! thirteen key nodes answer the same requests at about the same time, so batches compress well.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::time::{Duration, Instant, SystemTime};
+
+use crate::{Entry, Record};
+
+const EXTENSION: &str = "history";
+const FRAME_BYTES: usize = 4 << 20;
+const FRAME_AGE: Duration = Duration::from_secs(1);
+/// A full queue holds its writers up: a history with holes would raise false alarms.
+const QUEUE_ENTRIES: usize = 1 << 16;
+
+#[derive(Debug, thiserror::Error)]
+pub enum HistoryError {
+    #[error("cannot read {}: {source}", path.display())]
+    Unreadable { path: PathBuf, source: io::Error },
+    #[error("{} holds no .{EXTENSION} file", .0.display())]
+    Empty(PathBuf),
+}
+
+/// Unix time that never steps back within one process, so that order in a history is order in fact.
+pub fn now_ms() -> u64 {
+    static START: LazyLock<(Instant, Duration)> =
+        LazyLock::new(|| (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()));
+    (START.1 + START.0.elapsed()).as_millis() as u64
+}
+
+enum Command {
+    Append(Entry),
+    Flush(SyncSender<io::Result<()>>),
+}
+
+/// Appends to one file of a history from a thread of its own. Clones share the file.
+#[derive(Clone, Debug)]
+pub struct Recorder(SyncSender<Command>);
+
+impl Recorder {
+    /// Starts `<dir>/<name>.history`, which must not exist: it could end in half a frame.
+    pub fn create(dir: &Path, name: &str) -> io::Result<Self> {
+        fs::create_dir_all(dir)?;
+        let file = File::create_new(dir.join(format!("{name}.{EXTENSION}")))?;
+        let (sender, commands) = mpsc::sync_channel(QUEUE_ENTRIES);
+        std::thread::Builder::new().name("history".into()).spawn(move || write(file, &commands))?;
+        Ok(Self(sender))
+    }
+
+    pub fn record(&self, record: Record) {
+        self.record_at(now_ms(), record);
+    }
+
+    /// Records something that happened at an earlier [`now_ms`].
+    pub fn record_at(&self, at_ms: u64, record: Record) {
+        // The writer outlives every sender, and `flush` reports its failures.
+        let _ = self.0.send(Command::Append(Entry { at_ms, record }));
+    }
+
+    /// Returns once all that was recorded so far is in the file. Fails if anything ever was not written.
+    pub fn flush(&self) -> io::Result<()> {
+        let (done, result) = mpsc::sync_channel(1);
+        let _ = self.0.send(Command::Flush(done));
+        result.recv().map_err(io::Error::other)?
+    }
+}
+
+fn write(mut file: File, commands: &Receiver<Command>) {
+    let mut batch = Vec::new();
+    let mut failure = None;
+    let mut written_at = Instant::now();
+    loop {
+        let command = commands.recv_timeout(FRAME_AGE);
+        if let Ok(Command::Append(entry)) = &command {
+            batch = postcard::to_extend(entry, batch).expect("records always serialize");
+            if batch.len() < FRAME_BYTES && written_at.elapsed() < FRAME_AGE {
+                continue;
+            }
+        }
+        if !batch.is_empty() && failure.is_none() {
+            failure = write_frame(&mut file, &batch).err();
+        }
+        batch.clear();
+        written_at = Instant::now();
+        match command {
+            Ok(Command::Flush(done)) => {
+                let _ = done.send(failure.as_ref().map_or(Ok(()), |e| Err(io::Error::other(e.to_string()))));
+            }
+            Err(RecvTimeoutError::Disconnected) => return,
+            _ => {}
+        }
+    }
+}
+
+fn write_frame(file: &mut File, batch: &[u8]) -> io::Result<()> {
+    let mut compressor = zstd::bulk::Compressor::new(3)?;
+    compressor.include_checksum(true)?;
+    let frame = compressor.compress(batch)?;
+    file.write_all(&u32::try_from(frame.len()).map_err(io::Error::other)?.to_le_bytes())?;
+    file.write_all(&frame)
+}
+
+/// Hands over every entry in a folder, file by file, each in the order written.
+///
+/// A last frame that is cut short is skipped, since its writer may have been killed or may still be running.
+pub fn read(dir: &Path, mut visit: impl FnMut(Entry)) -> Result<(), HistoryError> {
+    let unreadable = |path: &Path, source| HistoryError::Unreadable { path: path.into(), source };
+    let listing = fs::read_dir(dir).and_then(|files| files.map(|file| Ok(file?.path())).collect());
+    let mut paths: Vec<PathBuf> = listing.map_err(|source| unreadable(dir, source))?;
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == EXTENSION));
+    paths.sort();
+    if paths.is_empty() {
+        return Err(HistoryError::Empty(dir.into()));
+    }
+    paths.iter().try_for_each(|path| read_file(path, &mut visit).map_err(|source| unreadable(path, source)))
+}
+
+fn read_file(path: &Path, visit: &mut impl FnMut(Entry)) -> io::Result<()> {
+    let mut file = BufReader::new(File::open(path)?);
+    while let Some(frame) = next_frame(&mut file)? {
+        let batch = zstd::decode_all(frame.as_slice())?;
+        let mut rest = batch.as_slice();
+        while !rest.is_empty() {
+            let entry;
+            (entry, rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
+            visit(entry);
+        }
+    }
+    Ok(())
+}
+
+fn next_frame(file: &mut impl Read) -> io::Result<Option<Vec<u8>>> {
+    let mut length = [0; 4];
+    match file.read_exact(&mut length) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
+        other => other?,
+    }
+    let length = u32::from_le_bytes(length);
+    let mut frame = Vec::new();
+    let whole = file.take(length.into()).read_to_end(&mut frame)? == length as usize;
+    Ok(whole.then_some(frame))
+}

@@ -1,0 +1,24 @@
+//! The promise checker.
+//!
+//! Clients, fronts and a witness of the ledger append [`Record`]s to a folder through a [`Recorder`].
+//! [`check`] replays the finalized ledger in plaintext and holds all that was recorded against each
+//! promise. Log decoding, handle derivation, evaluation, the access list and the checkpoint tree are
+//! written here a second time, from the specification, so that a bug in the nodes cannot hide itself.
+
+mod access;
+mod certificate;
+mod events;
+mod history;
+mod journal;
+mod promises;
+mod record;
+mod reference;
+mod replay;
+mod verdict;
+
+pub use certificate::checkpoint_root;
+pub use history::History;
+pub use journal::{HistoryError, Recorder, now_ms, read};
+pub use promises::check;
+pub use record::{Entry, FinalBlock, Log, Opened, Record, Released, Setup, Watched};
+pub use verdict::{Checked, Verdict, Violation, Violations};

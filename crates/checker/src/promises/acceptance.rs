@@ -1,0 +1,201 @@
+//! Every finalized handle gets exactly one accepted ciphertext, and only from a quorum.
+
+use alloy_primitives::B256;
+use alloy_primitives::map::{B256Set, HashMap};
+
+use super::Coverage;
+use crate::certificate::{certificates, checkpoint_root};
+use crate::{History, Verdict, Violation};
+
+pub fn check(history: &History, coverage: &Coverage, verdict: &mut Verdict) {
+    signers(history, verdict);
+    let mut accepted = Accepted::new(history);
+    accepted.by_checkpoints(verdict);
+    accepted.by_votes(verdict);
+    accepted.all_resolved(verdict);
+    accepted.by_key_nodes(coverage, verdict);
+    accepted.by_clients(verdict);
+    accepted.dissent(verdict);
+}
+
+/// The contract counts signatures too, but the contract is on trial here.
+fn signers(history: &History, verdict: &mut Verdict) {
+    let (setup, roots) = (&history.ledger.setup, &history.ledger.roots);
+    let quorum = usize::from(setup.operator_quorum);
+    let mut most = HashMap::<_, usize>::default();
+    for one in history.certificates.iter().filter_map(|call| certificates(call, setup)).flatten() {
+        let signers = most.entry((one.block, one.root)).or_default();
+        *signers = one.signers.max(*signers);
+    }
+    let mut unseen = 0;
+    for (&block, &root) in roots {
+        match most.get(&(block, root)) {
+            Some(&signers) if signers < quorum => verdict.found(Violation::UnderQuorum, || {
+                format!("block {block}'s checkpoint was recorded on {signers} operators' signatures")
+            }),
+            Some(_) => {}
+            None => unseen += 1,
+        }
+    }
+    verdict.skipped(unseen, "checkpoints whose transaction is not in the history: their signers");
+    for (block, ballot) in &history.endorsements {
+        let mut certified =
+            ballot.0.iter().filter(|(_, by)| by.nodes().len() >= quorum).map(|(root, _)| root);
+        if let Some(one) = roots.get(block).or_else(|| certified.next())
+            && let Some(other) = certified.find(|other| *other != one)
+        {
+            verdict.found(Violation::Changed, || format!("block {block} has quorums for {one} and {other}"));
+        }
+    }
+}
+
+/// The digest that each finalized handle was accepted with, by position.
+struct Accepted<'a> {
+    history: &'a History,
+    quorum: usize,
+    digests: Vec<Option<(B256, &'static str)>>,
+    /// The blocks whose recorded checkpoint covers each handle. Nearly always there is just one.
+    first_checkpoint: Vec<Option<u64>>,
+    later_checkpoints: HashMap<u32, Vec<u64>>,
+    changed: B256Set,
+}
+
+impl<'a> Accepted<'a> {
+    fn new(history: &'a History) -> Self {
+        let count = history.ledger.handles.len();
+        Self {
+            history,
+            quorum: history.ledger.setup.operator_quorum.into(),
+            digests: vec![None; count],
+            first_checkpoint: vec![None; count],
+            later_checkpoints: HashMap::default(),
+            changed: B256Set::default(),
+        }
+    }
+
+    fn accept(&mut self, handle: B256, digest: B256, by: &'static str, verdict: &mut Verdict) {
+        let Some(&position) = self.history.ledger.positions.get(&handle) else { return };
+        let (first, first_by) = *self.digests[position as usize].get_or_insert((digest, by));
+        if first != digest && self.changed.insert(handle) {
+            verdict
+                .found(Violation::Changed, || format!("{handle} is {first} to {first_by}, {digest} to {by}"));
+        }
+    }
+
+    fn by_checkpoints(&mut self, verdict: &mut Verdict) {
+        let (ledger, manifests) = (&self.history.ledger, &self.history.manifests);
+        let mut unopened = 0;
+        for (&block, &root) in &ledger.roots {
+            let Some(positions) = ledger.emitted.get(&block) else {
+                verdict
+                    .found(Violation::Lost, || format!("block {block} has a checkpoint but no operations"));
+                continue;
+            };
+            for &position in positions {
+                if *self.first_checkpoint[position as usize].get_or_insert(block) != block {
+                    self.later_checkpoints.entry(position).or_default().push(block);
+                }
+            }
+            let Some(digests) = manifests.get(&block) else {
+                unopened += 1;
+                continue;
+            };
+            let handles = positions.iter().map(|&position| ledger.handles[position as usize]);
+            let pairs = handles.zip(digests.iter().copied());
+            if digests.len() == positions.len() && checkpoint_root(pairs.clone()) == Some(root) {
+                pairs.for_each(|(handle, digest)| self.accept(handle, digest, "a checkpoint", verdict));
+            } else {
+                let text = || format!("block {block}'s checkpoint is not a root over that block's handles");
+                verdict.found(Violation::Changed, text);
+            }
+        }
+        verdict.skipped(unopened, "checkpoints for which no operator gave a manifest: their digests");
+    }
+
+    fn by_votes(&mut self, verdict: &mut Verdict) {
+        for (&handle, ballot) in &self.history.votes {
+            for (digest, voters) in &ballot.0 {
+                verdict.checked.votes += voters.nodes().len() as u64;
+                if voters.nodes().len() >= self.quorum {
+                    self.accept(handle, *digest, "a quorum of votes", verdict);
+                }
+            }
+        }
+    }
+
+    /// Runs before the digests of key nodes and clients are taken in, since their word accepts nothing.
+    fn all_resolved(&self, verdict: &mut Verdict) {
+        let ledger = &self.history.ledger;
+        let mut counted = vec![false; ledger.handles.len()];
+        for (block, positions) in ledger.emitted.range(..=self.history.drained_through.unwrap_or(u64::MAX)) {
+            for position in positions.iter().map(|&position| position as usize) {
+                let resolved = self.first_checkpoint[position].is_some() || self.digests[position].is_some();
+                if resolved || std::mem::replace(&mut counted[position], true) {
+                    continue;
+                }
+                if self.history.quorum_was_lost() {
+                    verdict.delayed += 1;
+                } else {
+                    let text = || format!("{} of block {block} was never accepted", ledger.handles[position]);
+                    verdict.found(Violation::Unresolved, text);
+                }
+            }
+        }
+    }
+
+    fn by_key_nodes(&mut self, coverage: &Coverage, verdict: &mut Verdict) {
+        let history = self.history;
+        for (id, release) in &history.releases {
+            let Some(request) = history.ledger.requests.get(id) else { continue };
+            for (digests, at_ms, key_node) in &release.digests {
+                for (&handle, &digest) in request.handles.iter().zip(digests) {
+                    self.accept(handle, digest, "a key node", verdict);
+                    let by_ms = at_ms + coverage.slack_ms;
+                    let votes = history.votes.get(&handle).map_or(0, |ballot| ballot.count_by(digest, by_ms));
+                    if votes + coverage.unwatched_operators < self.quorum
+                        && !self.certified(handle, by_ms, coverage)
+                    {
+                        verdict.found(Violation::UnderQuorum, || {
+                            format!("key node {key_node} gave a share of {handle} on {votes} votes and no checkpoint")
+                        });
+                    }
+                }
+            }
+        }
+    }
+
+    /// Whether a checkpoint over this handle could have existed by then.
+    fn certified(&self, handle: B256, by_ms: u64, coverage: &Coverage) -> bool {
+        let history = self.history;
+        let Some(&position) = history.ledger.positions.get(&handle) else { return false };
+        let later = self.later_checkpoints.get(&position).into_iter().flatten();
+        self.first_checkpoint[position as usize].iter().chain(later).any(|block| {
+            // One with no endorsement on record was made before the fronts were put up.
+            history.endorsements.get(block).is_none_or(|ballot| {
+                // The operator that submits a checkpoint adds its own signature, which passes no front.
+                ballot.count_by(history.ledger.roots[block], by_ms) + coverage.unwatched_operators + 1
+                    >= self.quorum
+            })
+        })
+    }
+
+    fn by_clients(&mut self, verdict: &mut Verdict) {
+        let history = self.history;
+        for (_, id, opened) in &history.answers {
+            let handles = history.asked.get(id).into_iter().flat_map(|ask| &ask.handles);
+            for (&handle, opened) in handles.zip(opened) {
+                self.accept(handle, opened.digest, "a client", verdict);
+            }
+        }
+    }
+
+    fn dissent(&self, verdict: &mut Verdict) {
+        for (handle, ballot) in &self.history.votes {
+            let position = self.history.ledger.positions.get(handle);
+            let Some((accepted, _)) = position.and_then(|&at| self.digests[at as usize]) else { continue };
+            for (_, voters) in ballot.0.iter().filter(|(digest, _)| *digest != accepted) {
+                voters.nodes().for_each(|operator| *verdict.dissent.entry(operator).or_default() += 1);
+            }
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! Every allowed request is answered in time.
+
+use alloy_primitives::map::B256Set;
+
+use crate::{History, Verdict, Violation};
+
+pub fn check(history: &History, verdict: &mut Verdict) {
+    let deadline_ms = history.ended.map_or(u64::MAX, |(at_ms, _)| at_ms);
+    let in_time = history.answers.iter().filter(|(at_ms, ..)| *at_ms <= deadline_ms);
+    let answered: B256Set = in_time.map(|(_, id, _)| *id).collect();
+
+    for (id, ask) in &history.asked {
+        let taken = history.ledger.requests.get(id);
+        let owed = taken.map_or(ask.entitled, |request| request.allowed);
+        if !owed || answered.contains(id) || history.withdrawn.contains(id) {
+            continue;
+        }
+        if history.quorum_was_lost() {
+            verdict.delayed += 1;
+            continue;
+        }
+        verdict.found(Violation::Unanswered, || {
+            let ledger = match taken {
+                Some(request) => format!("is final in block {}", request.block),
+                None if history.ledger.denied.contains(id) => "was denied by the ledger".into(),
+                None => "never reached the finalized ledger".into(),
+            };
+            let shares = history.releases.get(id).map_or(0, |release| release.usable.nodes().len());
+            let refusal = history.refusals.get(id).map_or("nothing", String::as_str);
+            format!(
+                "request {id} {ledger}; {shares} key nodes were seen to answer; the client was told {refusal}"
+            )
+        });
+    }
+}

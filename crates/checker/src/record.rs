@@ -1,0 +1,121 @@
+//! What a history is made of.
+//!
+//! Variants are stored by position, so new ones go last.
+
+use alloy_primitives::{Address, B256, Bytes};
+use serde::{Deserialize, Serialize};
+
+use crate::Violation;
+
+/// A record and when it happened.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Unix time on the recorder's machine.
+    pub at_ms: u64,
+    pub record: Record,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Record {
+    // Written by clients.
+    /// What an input encrypts. One that must be rejected is recorded as zero.
+    Input { handle: B256, value: i128 },
+    /// A decryption request was sent. `entitled` says that an answer is owed even if the request never
+    /// reaches the ledger; for one that does, the checker's own access list decides.
+    Asked { request: B256, reader: Address, handles: Vec<B256>, entitled: bool },
+    /// The client holds verified plaintext, one value for each handle asked.
+    Answered { request: B256, opened: Vec<Opened> },
+    /// The client was turned away. That does not excuse a request that was owed an answer.
+    Refused { request: B256, reason: String },
+    /// The client no longer wants this answer, as when a reorganization dropped the payment it was about.
+    Withdrawn { request: B256 },
+    /// What the application's own arithmetic says that a handle holds.
+    Expected { handle: B256, value: i128, what: String },
+    /// A violation that only the application can see, such as a payment made twice.
+    Finding { violation: Violation, text: String },
+    /// Answers no longer count. Without a `quorum`, what still waits is delayed and breaks no promise.
+    Ended { quorum: bool },
+
+    // Written by fronts.
+    /// From now on, all that this node sends is recorded, by a clock that is off by at most so much.
+    Watching { node: Watched, clock_error_ms: u64 },
+    /// (handle, digest) pairs that left an operator, true or not.
+    Votes { operator: u8, votes: Vec<(B256, B256)> },
+    /// An operator's signature on a checkpoint left it.
+    Endorsement { operator: u8, block: u64, root: B256 },
+    /// Shares left a key node. `finalized` was read from the ledger afterwards, so it is never lower than
+    /// what the node knew. `tampered` shares were spoiled by the front and can open nothing.
+    Shares { key_node: u8, finalized: u64, tampered: bool, released: Vec<Released> },
+
+    // Written by the witness of the ledger.
+    /// Comes before any [`Record::Block`].
+    Setup(Setup),
+    /// The ledger called this block its newest final one.
+    Finalized { number: u64, hash: B256 },
+    /// Every handle up to this block has had its time to be accepted.
+    Drained { through: u64 },
+    /// The finalized ledger as it stood after the run, in order.
+    Block(FinalBlock),
+    /// The call data of a transaction that recorded checkpoints.
+    Certificate { calldata: Bytes },
+    /// The digests that an operator gave for a block's distinct handles, in order of first emission.
+    Manifest { block: u64, digests: Vec<B256> },
+
+    /// For whoever reads the history: a fault began or ended, a reorganization was forced.
+    Note { text: String },
+}
+
+/// One decrypted handle.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Opened {
+    pub value: i128,
+    /// Of the ciphertext that the shares were for.
+    pub digest: B256,
+    /// Whose shares were combined.
+    pub key_nodes: Vec<u8>,
+}
+
+/// The shares for one request.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Released {
+    pub request: B256,
+    /// Of the ciphertext behind each of the request's handles. Empty if the reply did not say.
+    pub digests: Vec<B256>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Watched {
+    Operator(u8),
+    KeyNode(u8),
+}
+
+/// The network that the history is about.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Setup {
+    pub chain_id: u64,
+    pub executor: Address,
+    pub decryption: Address,
+    pub checkpoints: Address,
+    pub operators: Vec<Address>,
+    pub operator_quorum: u8,
+    pub key_nodes: u8,
+    pub key_threshold: u8,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FinalBlock {
+    pub number: u64,
+    pub hash: B256,
+    pub parent: B256,
+    /// Whether the receipts that these logs came from hash to the header's root.
+    pub complete: bool,
+    pub logs: Vec<Log>,
+}
+
+/// A log as the ledger holds it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Log {
+    pub address: Address,
+    pub topics: Vec<B256>,
+    pub data: Bytes,
+}

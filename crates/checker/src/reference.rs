@@ -1,0 +1,89 @@
+//! The plaintext reference: what each operation's handle must be, and what it must hold.
+
+use alloy_primitives::{Address, B256, U256, keccak256};
+
+use crate::Setup;
+
+const HASH_BYTES: usize = 25;
+
+/// An operation, with earlier results named by their position in the replay.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    Input,
+    Constant(u64),
+    Add(u32, u32),
+    Sub(u32, u32),
+    Neg(u32),
+    Mul(u32, u16),
+    Fold(u32),
+    /// Names an operand that the ledger never made.
+    Broken,
+}
+
+impl Step {
+    pub fn decode(op: u8, lhs: B256, rhs: B256, position: impl Fn(B256) -> Option<u32>) -> Option<Self> {
+        Some(match op {
+            1 => Self::Constant(U256::from_be_bytes(lhs.0).try_into().ok()?),
+            2 => Self::Add(position(lhs)?, position(rhs)?),
+            3 => Self::Sub(position(lhs)?, position(rhs)?),
+            4 => Self::Neg(position(lhs)?),
+            5 => Self::Mul(position(lhs)?, U256::from_be_bytes(rhs.0).try_into().ok()?),
+            6 => Self::Fold(position(lhs)?),
+            _ => return None,
+        })
+    }
+
+    /// `None` if the result depends on an input whose plaintext nobody recorded.
+    pub fn evaluate(self, input: impl FnOnce() -> Option<i128>, earlier: &[Option<i128>]) -> Option<i128> {
+        let value = |position: u32| earlier[position as usize];
+        match self {
+            Self::Input => input(),
+            Self::Constant(constant) => Some(constant.into()),
+            Self::Add(a, b) => value(a)?.checked_add(value(b)?),
+            Self::Sub(a, b) => value(a)?.checked_sub(value(b)?),
+            Self::Neg(a) => value(a)?.checked_neg(),
+            Self::Mul(a, factor) => value(a)?.checked_mul(factor.into()),
+            Self::Fold(a) => value(a),
+            Self::Broken => None,
+        }
+    }
+
+    /// Whether a handle states the width and bound that follow from its operands, within what can be decoded.
+    pub fn fits(self, result: B256, earlier: &[B256]) -> bool {
+        let of = |position: u32| shape(earlier[position as usize]);
+        let (limbs, bound) = match self {
+            Self::Input => (shape(result).0, 255),
+            Self::Constant(constant) => {
+                let largest = constant.to_le_bytes().into_iter().max().unwrap_or(0);
+                ((constant.checked_ilog2().unwrap_or(0) / 8 + 1).into(), largest.into())
+            }
+            Self::Add(a, b) | Self::Sub(a, b) => (of(a).0.max(of(b).0), of(a).1 + of(b).1),
+            Self::Neg(a) => of(a),
+            Self::Mul(a, k) => (of(a).0 + u128::from(k >= 256), of(a).1 * u128::from(k / 256 + k % 256)),
+            Self::Fold(a) => (1, (0..of(a).0.min(8)).map(|limb| of(a).1 << (8 * limb)).sum()),
+            Self::Broken => return true,
+        };
+        shape(result) == (limbs, bound) && (1..=8).contains(&limbs) && bound <= 1 << 42
+    }
+}
+
+/// The limbs and the bound that a handle states.
+fn shape(handle: B256) -> (u128, u128) {
+    let bound = handle[HASH_BYTES + 1..].iter().fold(0, |bound, &byte| bound << 8 | u128::from(byte));
+    (handle[HASH_BYTES].into(), bound)
+}
+
+/// The operands that an input's handle is derived from.
+pub fn input_operands(result: B256, sender: Address, input: &[u8]) -> (B256, B256) {
+    let mut rhs = B256::ZERO;
+    rhs[11..31].copy_from_slice(sender.as_slice());
+    rhs[31] = result[HASH_BYTES];
+    (keccak256(input), rhs)
+}
+
+/// Whether `result` is the handle of this operation when `app` asks for it.
+pub fn derives(result: B256, setup: &Setup, app: Address, op: u8, lhs: B256, rhs: B256) -> bool {
+    let chain = B256::from(U256::from(setup.chain_id));
+    let words = [chain, setup.executor.into_word(), app.into_word(), B256::with_last_byte(op), lhs, rhs];
+    keccak256(words.map(|word| word.0).as_flattened())[..HASH_BYTES] == result[..HASH_BYTES]
+}

@@ -1,0 +1,138 @@
+//! What the checker found.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+const EXAMPLES_OF_EACH: usize = 5;
+
+/// The ways to break a promise, as `scenarios/README.md` names them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Violation {
+    Wrong,
+    Leaked,
+    UnderQuorum,
+    Changed,
+    Lost,
+    Miscounted,
+    Unresolved,
+    Unanswered,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Violations {
+    pub wrong: u64,
+    pub leaked: u64,
+    pub under_quorum: u64,
+    pub changed: u64,
+    pub lost: u64,
+    pub miscounted: u64,
+    pub unresolved: u64,
+    pub unanswered: u64,
+}
+
+impl Violations {
+    /// Each count with its name in the report.
+    pub fn counts(&self) -> [(&'static str, u64); 8] {
+        [
+            ("wrong", self.wrong),
+            ("leaked", self.leaked),
+            ("under_quorum", self.under_quorum),
+            ("changed", self.changed),
+            ("lost", self.lost),
+            ("miscounted", self.miscounted),
+            ("unresolved", self.unresolved),
+            ("unanswered", self.unanswered),
+        ]
+    }
+
+    pub fn total(&self) -> u64 {
+        self.counts().iter().map(|(_, count)| count).sum()
+    }
+
+    fn count_mut(&mut self, violation: Violation) -> &mut u64 {
+        match violation {
+            Violation::Wrong => &mut self.wrong,
+            Violation::Leaked => &mut self.leaked,
+            Violation::UnderQuorum => &mut self.under_quorum,
+            Violation::Changed => &mut self.changed,
+            Violation::Lost => &mut self.lost,
+            Violation::Miscounted => &mut self.miscounted,
+            Violation::Unresolved => &mut self.unresolved,
+            Violation::Unanswered => &mut self.unanswered,
+        }
+    }
+}
+
+/// How much was looked at. No violations among nothing would prove nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checked {
+    pub blocks: u64,
+    pub handles: u64,
+    pub checkpoints: u64,
+    pub requests: u64,
+    pub plaintexts: u64,
+    pub votes: u64,
+    pub shares: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Verdict {
+    pub violations: Violations,
+    /// Handles and requests that still waited when the faults had left no quorum.
+    pub delayed: u64,
+    pub examples: BTreeMap<Violation, Vec<String>>,
+    /// For each operator that voted against accepted digests, how often. Up to six may; it breaks no promise.
+    pub dissent: BTreeMap<u8, u64>,
+    pub checked: Checked,
+    /// What this history cannot show.
+    pub not_checked: Vec<String>,
+}
+
+impl Verdict {
+    pub fn is_clean(&self) -> bool {
+        self.violations.total() == 0
+    }
+
+    pub(crate) fn found(&mut self, violation: Violation, example: impl FnOnce() -> String) {
+        *self.violations.count_mut(violation) += 1;
+        let examples = self.examples.entry(violation).or_default();
+        if examples.len() < EXAMPLES_OF_EACH {
+            examples.push(example());
+        }
+    }
+
+    /// Says so if `count` things had to be passed over.
+    pub(crate) fn skipped(&mut self, count: usize, what: &str) {
+        if count > 0 {
+            self.not_checked.push(format!("{count} {what}"));
+        }
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Checked { blocks, handles, checkpoints, requests, plaintexts, votes, shares } = self.checked;
+        writeln!(
+            f,
+            "checked {blocks} blocks, {handles} handles, {checkpoints} checkpoints, {requests} requests, \
+             {plaintexts} plaintexts, {votes} votes and {shares} shares"
+        )?;
+        let counts = self.violations.counts().map(|(name, count)| format!("{name} {count}"));
+        writeln!(f, "violations: {}", counts.join(", "))?;
+        for (violation, examples) in &self.examples {
+            examples.iter().try_for_each(|example| writeln!(f, "  {violation:?}: {example}"))?;
+        }
+        if self.delayed > 0 {
+            writeln!(f, "delayed for want of a quorum: {}", self.delayed)?;
+        }
+        if !self.dissent.is_empty() {
+            let dissent: Vec<_> =
+                self.dissent.iter().map(|(who, count)| format!("{who} ({count})")).collect();
+            writeln!(f, "operators that voted against accepted digests: {}", dissent.join(", "))?;
+        }
+        self.not_checked.iter().try_for_each(|what| writeln!(f, "not checked: {what}"))
+    }
+}
