@@ -1,0 +1,30 @@
+#!/usr/bin/env bash
+# Compiles src/ and lab/ into artifacts/<Name>.abi.json and <Name>.bin. These are committed, so
+# that building the Rust and TypeScript code needs no Solidity. With --check, fails if they are stale.
+set -euo pipefail
+cd "$(dirname "$0")"
+../tools/install.sh
+
+fresh=$(mktemp -d)
+trap 'rm -rf "$fresh"' EXIT
+sources=$(find src lab -name '*.sol' | sort)
+# shellcheck disable=SC2086
+../.tools/bin/forge build --quiet $sources
+
+for source in $sources; do
+    for name in $(sed -nE 's/^contract ([A-Za-z0-9_]+).*/\1/p' "$source"); do
+        node -e '
+            const fs = require("fs"), [from, to] = process.argv.slice(1);
+            const { abi, bytecode } = JSON.parse(fs.readFileSync(from));
+            fs.writeFileSync(`${to}.abi.json`, `[\n${abi.map((item) => JSON.stringify(item)).join(",\n")}\n]\n`);
+            fs.writeFileSync(`${to}.bin`, bytecode.object.slice(2));
+        ' "out/$(basename "$source")/$name.json" "$fresh/$name"
+    done
+done
+
+if [[ ${1:-} == --check ]]; then
+    diff -rq "$fresh" artifacts || { echo "Stale artifacts: run contracts/artifacts.sh" >&2; exit 1; }
+else
+    rm -f artifacts/*
+    cp "$fresh"/* artifacts/
+fi

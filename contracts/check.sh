@@ -1,0 +1,9 @@
+#!/usr/bin/env bash
+# Everything that `make test` asks of the contracts: format, tests and fresh artifacts.
+set -euo pipefail
+cd "$(dirname "$0")"
+../tools/install.sh
+
+../.tools/bin/forge fmt --check src lab test
+./artifacts.sh --check
+../.tools/bin/forge test

@@ -1,0 +1,103 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {Veil, eint} from "../../Veil.sol";
+import {Staff} from "./Staff.sol";
+
+/// @title Advances against an encrypted credit limit
+/// @notice The cipher cannot compare, but inputs are proved to be unsigned. So a worker splits the
+/// headroom into a `draw` and a `remainder`, and the key nodes publish what is left over. If that
+/// is zero the draw was within the limit, and a zero is all that anyone has learned.
+abstract contract Advances is Staff {
+    struct Advance {
+        address worker;
+        uint64 creditVersion;
+        eint draw;
+        eint remainder;
+    }
+
+    /// @notice Each advance raises the bound of the next net pay, and so of the run's total. This
+    /// cap keeps workers from pushing those over the limit and blocking a pay batch.
+    uint16 public constant MAX_ADVANCES_BETWEEN_PAYS = 256;
+
+    mapping(eint check => Advance) private _pending;
+
+    /// @param check Publicly decryptable. Settling needs the key nodes' word that it is zero.
+    event AdvanceRequested(address indexed worker, eint indexed check, uint64 creditVersion);
+    event AdvanceSettled(address indexed worker, eint indexed check, eint draw, eint headroom);
+
+    error NoCredit(address worker);
+    error StaleHeadroom(uint64 currentVersion);
+    error TooManyAdvances();
+    error UnknownAdvance(eint check);
+
+    /// @notice Asks for `draw` cents, leaving `remainder`.
+    /// @dev The worker names the headroom that was split. Were it stale, the check would publish
+    /// the difference of two secrets. The version alone does not name it: after a reorganization
+    /// the same version can stand for another headroom.
+    function requestAdvance(
+        uint64 creditVersion,
+        eint headroom,
+        bytes calldata draw,
+        bytes calldata remainder
+    ) external returns (eint check) {
+        Worker storage worker = _employed(msg.sender);
+        require(worker.limit.isInitialized(), NoCredit(msg.sender));
+        require(
+            creditVersion == worker.creditVersion
+                && eint.unwrap(headroom) == eint.unwrap(_headroom(worker)),
+            StaleHeadroom(worker.creditVersion)
+        );
+        require(worker.advances < MAX_ADVANCES_BETWEEN_PAYS, TooManyAdvances());
+
+        Advance memory advance = Advance(
+            msg.sender,
+            creditVersion,
+            Veil.fromExternal(draw, AMOUNT_LIMBS).allowThis(),
+            Veil.fromExternal(remainder, AMOUNT_LIMBS).allowThis()
+        );
+        // Unfolded, the limbs of an honest zero would show the carries of the split.
+        check = headroom.sub(advance.draw).sub(advance.remainder).fold().makePubliclyDecryptable();
+        _pending[check] = advance;
+        emit AdvanceRequested(msg.sender, check, creditVersion);
+    }
+
+    /// @notice Pays out a requested advance, once. Anyone may bring the signatures.
+    /// @dev The treasury is charged by the pay that repays the advance, so workers never touch it.
+    function settleAdvance(eint check, bytes calldata signatures) external {
+        Advance memory advance = _pending[check];
+        require(advance.worker != address(0), UnknownAdvance(check));
+        Worker storage worker = _workers[advance.worker];
+        // Of two draws on one headroom, the first to settle makes the other stale.
+        require(advance.creditVersion == worker.creditVersion, StaleHeadroom(worker.creditVersion));
+        check.checkSignatures(0, signatures);
+        delete _pending[check];
+
+        eint amount = advance.draw.allowRead(advance.worker).mul(MICROS_PER_CENT);
+        worker.owed = _keep(worker.advances == 0 ? amount : worker.owed.add(amount), advance.worker);
+        worker.balance = _keep(
+            worker.balance.isInitialized() ? worker.balance.add(amount) : amount, advance.worker
+        );
+        worker.headroom = advance.remainder.allowRead(advance.worker);
+        ++worker.advances;
+        ++worker.creditVersion;
+        emit AdvanceSettled(advance.worker, check, advance.draw, advance.remainder);
+    }
+
+    /// @notice What a worker may still draw, in cents. Unset if the worker has no credit.
+    function creditOf(address account) external view returns (uint64 creditVersion, eint headroom) {
+        Worker storage worker = _workers[account];
+        return (worker.creditVersion, _headroom(worker));
+    }
+
+    /// @dev Clears the debt of a worker who has one, which brings the headroom back to the limit.
+    function _repay(Worker storage worker) internal returns (eint owed) {
+        worker.advances = 0;
+        ++worker.creditVersion;
+        return worker.owed;
+    }
+
+    function _headroom(Worker storage worker) private view returns (eint) {
+        return worker.advances == 0 ? worker.limit : worker.headroom;
+    }
+}
