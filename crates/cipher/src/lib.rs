@@ -1,0 +1,36 @@
+//! The cipher behind Veilpay: exponential ElGamal on ristretto255, in limbs of eight bits.
+//!
+//! It is additively homomorphic and stands in for FHE. Nothing here does IO, starts a thread or asks
+//! the operating system for randomness. `docs/cipher.md` has the byte formats and transcripts.
+//!
+//! | Who | Uses |
+//! |---|---|
+//! | whoever submits an amount | [`InputKey::encrypt`] |
+//! | operators | [`InputKey::verify`], the arithmetic on [`Ciphertext`] |
+//! | key nodes | [`Ceremony`] once, then [`KeyShare::partial`] and [`KeyShare::answer`] |
+//! | whoever reads an amount | [`SealingKey::open_answer`], [`Combiner::combine`], [`Plaintext::decode`] |
+
+mod ceremony;
+mod ciphertext;
+mod combine;
+mod decode;
+mod encoding;
+mod error;
+mod input;
+mod keys;
+mod polynomial;
+mod seal;
+mod share;
+#[cfg(feature = "testing")]
+pub mod testing;
+
+pub use ceremony::{Ceremony, Dealing};
+pub use ciphertext::{Ciphertext, LIMB_BYTES, MAX_LIMBS};
+pub use combine::Combiner;
+pub use decode::{MAX_BOUND, Plaintext};
+pub use error::{Error, Result};
+pub use input::{InputContext, InputKey, input_len};
+pub use keys::{KeyShare, PublicKeys};
+pub use rand_core::CryptoRngCore;
+pub use seal::SealingKey;
+pub use share::{Partial, Share, Subject};

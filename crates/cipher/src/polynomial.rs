@@ -1,0 +1,49 @@
+//! Shamir sharing. Key node `i` holds the polynomial's value at `i + 1`; the secret is its value at 0.
+
+use curve25519_dalek::traits::VartimeMultiscalarMul;
+use curve25519_dalek::{RistrettoPoint, Scalar};
+use rand_core::CryptoRngCore;
+use zeroize::Zeroizing;
+
+fn position(index: u8) -> Scalar {
+    Scalar::from(u16::from(index) + 1)
+}
+
+/// Secret coefficients, the constant one first.
+pub struct Polynomial(Zeroizing<Vec<Scalar>>);
+
+impl Polynomial {
+    pub fn random(threshold: usize, rng: &mut impl CryptoRngCore) -> Self {
+        Self(Zeroizing::new((0..threshold).map(|_| Scalar::random(rng)).collect()))
+    }
+
+    pub fn secret(&self) -> &Scalar {
+        &self.0[0]
+    }
+
+    pub fn share(&self, index: u8) -> Zeroizing<Scalar> {
+        let x = position(index);
+        Zeroizing::new(self.0.iter().rev().fold(Scalar::ZERO, |sum, coefficient| sum * x + coefficient))
+    }
+
+    pub fn commitments(&self) -> Vec<RistrettoPoint> {
+        self.0.iter().map(RistrettoPoint::mul_base).collect()
+    }
+}
+
+/// What a key node's share must be, times G, given the commitments to the coefficients.
+pub fn public_share(commitments: &[RistrettoPoint], index: u8) -> RistrettoPoint {
+    let x = position(index);
+    let powers = std::iter::successors(Some(Scalar::ONE), |power| Some(power * x));
+    RistrettoPoint::vartime_multiscalar_mul(powers.take(commitments.len()).collect::<Vec<_>>(), commitments)
+}
+
+/// The Lagrange coefficients that turn these key nodes' shares into the secret. No index may repeat.
+pub fn lagrange_at_zero(indices: &[u8]) -> Vec<Scalar> {
+    let xs: Vec<Scalar> = indices.iter().map(|&index| position(index)).collect();
+    let mut denominators: Vec<Scalar> =
+        xs.iter().map(|x| xs.iter().map(|other| if other == x { *x } else { other - x }).product()).collect();
+    Scalar::batch_invert(&mut denominators);
+    let numerator: Scalar = xs.iter().product();
+    denominators.iter().map(|inverse| numerator * inverse).collect()
+}

@@ -1,0 +1,51 @@
+//! Helpers for tests. A real network has no dealer, and nobody who could call [`Dealer::decrypt`].
+
+use curve25519_dalek::RistrettoPoint;
+use rand_chacha::ChaCha20Rng;
+use rand_core::{CryptoRngCore, SeedableRng};
+
+pub use crate::input::out_of_range_input;
+use crate::polynomial::Polynomial;
+use crate::share::answer_info;
+use crate::{Ciphertext, KeyShare, Plaintext, PublicKeys, Result, Share};
+
+/// Holds a whole key, derived from a seed.
+pub struct Dealer {
+    polynomial: Polynomial,
+    keys: PublicKeys,
+}
+
+impl Dealer {
+    pub fn new(threshold: u8, key_nodes: u8, seed: u64) -> Self {
+        let polynomial = Polynomial::random(threshold.into(), &mut ChaCha20Rng::seed_from_u64(seed));
+        let shares = (0..key_nodes).map(|index| RistrettoPoint::mul_base(&polynomial.share(index)).into());
+        let network = RistrettoPoint::mul_base(polynomial.secret()).into();
+        Self { keys: PublicKeys { network, shares: shares.collect() }, polynomial }
+    }
+
+    pub fn public_keys(&self) -> &PublicKeys {
+        &self.keys
+    }
+
+    /// Panics if there is no such key node.
+    pub fn key_share(&self, index: u8) -> KeyShare {
+        KeyShare::new(index, self.polynomial.share(index), &self.keys).expect("no such key node")
+    }
+
+    pub fn decrypt(&self, ciphertext: &Ciphertext, bound: u64) -> Result<i128> {
+        let limbs = ciphertext.limbs.iter().map(|limb| limb.masked - limb.hint * self.polynomial.secret());
+        Plaintext { limbs: limbs.collect() }.decode(bound)
+    }
+}
+
+/// Seals any shares as a key node's answer, which is how a test makes one lie.
+pub fn seal_answer(
+    request_id: &[u8; 32],
+    key_node: u8,
+    shares: &[Share],
+    public_key: &[u8; 32],
+    rng: &mut impl CryptoRngCore,
+) -> Result<Vec<u8>> {
+    let bytes: Vec<u8> = shares.iter().flat_map(|share| share.bytes.iter().copied()).collect();
+    crate::seal::seal(public_key, &answer_info(request_id, key_node), &bytes, rng)
+}
