@@ -1,0 +1,209 @@
+//! From key generation to plaintext, with key nodes and gateways that cheat on the way.
+
+use proptest::prelude::*;
+use rand_chacha::ChaCha20Rng;
+use rand_core::SeedableRng;
+use veilpay_cipher::testing::Dealer;
+use veilpay_cipher::{
+    Ceremony, Ciphertext, Combiner, Error, InputContext, InputKey, PublicKeys, SealingKey, Share, Subject,
+};
+
+const CONTEXT: InputContext = InputContext { chain_id: 1, executor: [1; 20], app: [2; 20], sender: [3; 20] };
+const REQUEST: [u8; 32] = [4; 32];
+const HANDLE: [u8; 32] = [5; 32];
+const VALUE: i128 = -123_456_789;
+
+fn rng() -> ChaCha20Rng {
+    ChaCha20Rng::seed_from_u64(1)
+}
+
+fn secret_value(keys: &PublicKeys) -> Ciphertext {
+    let key = InputKey::new(keys);
+    let input = key.encrypt(VALUE.unsigned_abs() as u64, 4, &CONTEXT, &mut rng()).unwrap();
+    key.verify(&input, 4, &CONTEXT).unwrap().neg()
+}
+
+fn ceremony(threshold: u8, key_nodes: u8) -> (Ceremony, Vec<SealingKey>) {
+    let keys: Vec<SealingKey> = (0..key_nodes).map(|i| SealingKey::from_bytes(&[i + 1; 32])).collect();
+    let sealing_keys = keys.iter().map(SealingKey::public_key).collect();
+    (Ceremony { chain_id: 1, contract: [6; 20], attempt: 0, threshold, sealing_keys }, keys)
+}
+
+struct Opening {
+    dealer: Dealer,
+    combiner: Combiner,
+    ciphertext: Ciphertext,
+    subject: Subject,
+    shares: Vec<Share>,
+}
+
+fn opening() -> Opening {
+    let dealer = Dealer::new(9, 13, 1);
+    let ciphertext = secret_value(dealer.public_keys());
+    let subject = Subject::new(HANDLE, &ciphertext.to_bytes()).unwrap();
+    let shares = (0..13).map(|index| share_of(&dealer, index, &subject)).collect();
+    Opening { combiner: Combiner::new(dealer.public_keys(), 9).unwrap(), dealer, ciphertext, subject, shares }
+}
+
+fn share_of(dealer: &Dealer, index: u8, subject: &Subject) -> Share {
+    let key = dealer.key_share(index);
+    key.share(&REQUEST, &key.partial(subject), &mut rng())
+}
+
+#[test]
+fn thirteen_nodes_make_one_key_that_nine_of_them_can_use() {
+    let (ceremony, sealing_keys) = ceremony(9, 13);
+    let rng = &mut rng();
+    let dealings: Vec<Vec<u8>> = (0..13).map(|dealer| ceremony.deal(dealer, rng).unwrap()).collect();
+    let finish = |(key, me)| {
+        let received =
+            dealings.iter().zip(0..).map(|(dealing, dealer)| ceremony.receive(dealer, dealing, me, key));
+        ceremony.finish(me, &received.collect::<Result<Vec<_>, _>>().unwrap()).unwrap()
+    };
+    let nodes: Vec<_> = sealing_keys.iter().zip(0..).map(finish).collect();
+    let keys = PublicKeys::from_bytes(&nodes[0].0.to_bytes()).unwrap();
+    assert!(nodes.iter().all(|(theirs, _)| *theirs == keys));
+
+    let subjects = [Subject::new(HANDLE, &secret_value(&keys).to_bytes()).unwrap()];
+    let reader = SealingKey::generate(rng);
+    let mut shares = Vec::new();
+    for (_, key) in &nodes[4..] {
+        let sealed = key.answer(&REQUEST, [&key.partial(&subjects[0])], &reader.public_key(), rng).unwrap();
+        shares.extend(reader.open_answer(&REQUEST, key.index(), &sealed, &subjects).unwrap());
+    }
+    let plaintext = Combiner::new(&keys, 9).unwrap().combine(&REQUEST, &subjects[0], &shares).unwrap();
+    assert_eq!(plaintext.decode(255), Ok(VALUE));
+}
+
+#[test]
+fn a_dealing_is_worthless_for_another_dealer_attempt_or_network() {
+    let (ceremony, keys) = ceremony(2, 3);
+    let dealing = ceremony.deal(1, &mut rng()).unwrap();
+    assert!(ceremony.receive(1, &dealing, 0, &keys[0]).is_ok());
+    assert!(matches!(ceremony.receive(2, &dealing, 0, &keys[0]), Err(Error::BadDealing { dealer: 2, .. })));
+    for other in [
+        Ceremony { attempt: 1, ..ceremony.clone() },
+        Ceremony { chain_id: 2, ..ceremony.clone() },
+        Ceremony { contract: [7; 20], ..ceremony.clone() },
+    ] {
+        assert!(other.receive(1, &dealing, 0, &keys[0]).is_err());
+    }
+}
+
+#[test]
+fn no_key_is_made_without_every_dealing() {
+    let (ceremony, keys) = ceremony(2, 3);
+    let receive =
+        |dealer| ceremony.receive(dealer, &ceremony.deal(dealer, &mut rng()).unwrap(), 0, &keys[0]).unwrap();
+    assert!(ceremony.finish(0, &[0, 1].map(receive)).is_err());
+    assert!(ceremony.finish(0, &[0, 1, 1].map(receive)).is_err());
+}
+
+#[test]
+fn eight_shares_open_nothing_even_if_repeated_or_interpolated() {
+    let Opening { dealer, combiner, subject, mut shares, .. } = opening();
+    shares[8] = shares[0].clone();
+    let too_few = combiner.combine(&REQUEST, &subject, &shares[..9]);
+    assert_eq!(too_few.err(), Some(Error::TooFewShares { have: 8, need: 9 }));
+    let forced = Combiner::new(dealer.public_keys(), 8).unwrap().combine(&REQUEST, &subject, &shares[..8]);
+    assert_eq!(forced.unwrap().decode(255), Err(Error::OutOfBound));
+}
+
+#[test]
+fn every_liar_is_named_and_the_rest_still_open_the_value() {
+    let Opening { combiner, subject, mut shares, .. } = opening();
+    for liar in [2, 11] {
+        shares[usize::from(liar)] = share_of(&Dealer::new(9, 13, 2), liar, &subject);
+    }
+    let named = combiner.combine(&REQUEST, &subject, &shares).err();
+    assert_eq!(named, Some(Error::BadShares { key_nodes: vec![2, 11] }));
+    shares.retain(|share| ![2, 11].contains(&share.key_node));
+    assert_eq!(combiner.combine(&REQUEST, &subject, &shares).unwrap().decode(255), Ok(VALUE));
+}
+
+#[test]
+fn a_share_holds_only_for_its_own_request_handle_ciphertext_and_node() {
+    let Opening { combiner, ciphertext, subject, shares, .. } = opening();
+    let share = &shares[0];
+    assert!(combiner.verify(&REQUEST, &subject, share));
+    assert!(!combiner.verify(&[9; 32], &subject, share));
+    assert!(!combiner.verify(&REQUEST, &Subject::new([9; 32], &ciphertext.to_bytes()).unwrap(), share));
+    // Adding a constant keeps every hint, so only the digest tells the two apart.
+    let shifted = ciphertext.add(&Ciphertext::constant(1));
+    assert!(!combiner.verify(&REQUEST, &Subject::new(HANDLE, &shifted.to_bytes()).unwrap(), share));
+    for key_node in [1, 13, 255] {
+        assert!(!combiner.verify(&REQUEST, &subject, &Share { key_node, ..share.clone() }));
+    }
+}
+
+#[test]
+fn a_constant_has_shares_like_any_other_ciphertext() {
+    let Opening { dealer, combiner, .. } = opening();
+    let subject = Subject::new(HANDLE, &Ciphertext::constant(70_000).to_bytes()).unwrap();
+    let shares: Vec<Share> = (0..9).map(|index| share_of(&dealer, index, &subject)).collect();
+    assert_eq!(combiner.combine(&REQUEST, &subject, &shares).unwrap().decode(255), Ok(70_000));
+}
+
+#[test]
+fn only_the_true_value_passes_as_a_claim() {
+    let Opening { combiner, subject, shares, .. } = opening();
+    let plaintext = combiner.combine(&REQUEST, &subject, &shares).unwrap();
+    assert!(plaintext.is(VALUE));
+    assert!([0, -VALUE, VALUE + 1, VALUE + (1 << 64), i128::MIN].iter().all(|&value| !plaintext.is(value)));
+}
+
+#[test]
+fn an_answer_opens_only_for_its_reader_request_and_key_node() {
+    let Opening { dealer, subject, .. } = opening();
+    let (key, rng) = (dealer.key_share(3), &mut rng());
+    let (reader, stranger) = (SealingKey::generate(rng), SealingKey::generate(rng));
+    let partial = key.partial(&subject);
+    let sealed = key.answer(&REQUEST, [&partial, &partial], &reader.public_key(), rng).unwrap();
+    let subjects = [subject.clone(), subject];
+    assert_eq!(reader.open_answer(&REQUEST, 3, &sealed, &subjects).unwrap().len(), 2);
+    assert!(stranger.open_answer(&REQUEST, 3, &sealed, &subjects).is_err());
+    assert!(reader.open_answer(&[9; 32], 3, &sealed, &subjects).is_err());
+    assert!(reader.open_answer(&REQUEST, 4, &sealed, &subjects).is_err());
+    assert!(reader.open_answer(&REQUEST, 3, &sealed, &subjects[..1]).is_err());
+    assert_eq!(key.answer(&REQUEST, [&partial], &[0; 32], rng), Err(Error::BadSealingKey));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn any_nine_open_the_value_and_any_damage_names_its_sender(
+        order in Just((0..13).collect::<Vec<usize>>()).prop_shuffle(),
+        at in any::<usize>(),
+        flip in 1..=255u8,
+    ) {
+        let Opening { combiner, subject, shares, .. } = opening();
+        let mut nine: Vec<Share> = order[..9].iter().map(|&i| shares[i].clone()).collect();
+        prop_assert!(combiner.combine(&REQUEST, &subject, &nine).unwrap().is(VALUE));
+        let damaged = &mut nine[at % 9];
+        let (key_nodes, len) = (vec![damaged.key_node], damaged.bytes.len());
+        damaged.bytes[at % len] ^= flip;
+        prop_assert_eq!(combiner.combine(&REQUEST, &subject, &nine).err(), Some(Error::BadShares { key_nodes }));
+    }
+
+    #[test]
+    fn a_damaged_dealing_is_refused_by_every_node(at in any::<usize>(), flip in 1..=255u8) {
+        let (ceremony, keys) = ceremony(2, 3);
+        let mut dealing = ceremony.deal(1, &mut rng()).unwrap();
+        let len = dealing.len();
+        dealing[at % len] ^= flip;
+        for (key, me) in keys.iter().zip(0..) {
+            prop_assert!(ceremony.receive(1, &dealing, me, key).is_err());
+        }
+    }
+
+    #[test]
+    fn noise_is_no_dealing_answer_or_set_of_keys(noise in prop::collection::vec(any::<u8>(), 0..400)) {
+        let (ceremony, keys) = ceremony(2, 3);
+        prop_assert!(ceremony.receive(1, &noise, 0, &keys[0]).is_err());
+        prop_assert!(keys[0].open_answer(&REQUEST, 0, &noise, &[]).is_err());
+        if let Ok(keys) = PublicKeys::from_bytes(&noise) {
+            prop_assert_eq!(keys.to_bytes(), noise);
+        }
+    }
+}
