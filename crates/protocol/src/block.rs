@@ -51,9 +51,9 @@ impl Block {
 
 /// Every change of the chain. A reorganization is some reverts, newest first, and then commits.
 #[derive(Clone, Debug)]
-pub enum ChainUpdate {
-    Commit(Arc<Block>),
-    Revert(Arc<Block>),
+pub enum ChainUpdate<B = Block> {
+    Commit(Arc<B>),
+    Revert(Arc<B>),
     /// This committed block and all before it will never be reverted.
     Finalize(BlockId),
 }

@@ -1,0 +1,151 @@
+//! Does the IO that a [`Follower`] asks for.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+use tracing::{debug, error, warn};
+use veilpay_protocol::{BlockId, ChainUpdate};
+
+use super::tips::watch_tips;
+use super::{Delivery, FollowError, Follower, Linked, Position, Start, Tips, Updates, Want};
+use crate::{Header, Rpc, RpcError, Tag};
+
+const QUEUED_UPDATES: usize = 32;
+/// Short, because it is how long a silent cut goes unnoticed after it has healed.
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+type Deliveries<B> = mpsc::Sender<Result<Delivery<B>, FollowError>>;
+
+/// Follows the chain, with `load` to make each header into whatever the consumer wants of its block.
+pub(crate) fn follow_with<B, F>(
+    rpc: Rpc,
+    start: Start,
+    load: impl Fn(Rpc, Header) -> F + Send + Sync + 'static,
+) -> Updates<B>
+where
+    B: Linked + Send + Sync + 'static,
+    F: Future<Output = Result<B, RpcError>> + Send + 'static,
+{
+    let rpc = rpc.with_timeout(CALL_TIMEOUT);
+    let (sender, deliveries) = mpsc::channel(QUEUED_UPDATES);
+    let (tips, ledger) = watch::channel(None);
+    tokio::spawn(async move {
+        tokio::select! {
+            () = sender.closed() => {}
+            () = watch_tips(&rpc, &tips) => {}
+            Err(fatal) = drive(&rpc, start, Arc::new(load), tips.subscribe(), &sender) => {
+                error!(%fatal, "ALARM: the ledger broke finality; no longer following it");
+                let _ = sender.send(Err(fatal)).await;
+            }
+        }
+    });
+    Updates { deliveries, ledger, position: None }
+}
+
+async fn drive<B, F>(
+    rpc: &Rpc,
+    start: Start,
+    load: Arc<impl Fn(Rpc, Header) -> F + Send + Sync + 'static>,
+    mut tips: watch::Receiver<Option<Tips>>,
+    deliveries: &Deliveries<B>,
+) -> Result<(), FollowError>
+where
+    B: Linked + Send + Sync + 'static,
+    F: Future<Output = Result<B, RpcError>> + Send + 'static,
+{
+    let anchor = loop {
+        match anchor(rpc, start).await {
+            Ok(anchor) => break anchor,
+            Err(_) => sleep(RETRY_DELAY).await,
+        }
+    };
+    let mut follower = Follower::new(anchor);
+    let mut position = Position { head: anchor.number, finalized: anchor.number, is_settled: false };
+    let (mut downloads, mut under_way) = (JoinSet::new(), HashSet::new());
+    loop {
+        let updates = tokio::select! {
+            biased;
+            Ok(()) = tips.changed() => {
+                let Some(now) = *tips.borrow_and_update() else { continue };
+                follower.on_tips(now)?
+            }
+            Some(Ok((want, block))) = downloads.join_next() => {
+                under_way.remove(&want);
+                match block {
+                    Some(block) => follower.on_block(want, block)?,
+                    None => Vec::new(),
+                }
+            }
+            else => return Ok(()),
+        };
+        for want in follower.wanted().into_iter().filter(|&want| under_way.insert(want)) {
+            let (rpc, load) = (rpc.clone(), load.clone());
+            downloads.spawn(async move {
+                let block = async { load(rpc.clone(), header(&rpc, want).await?).await };
+                (want, pause_on_failure(want, block.await).await.map(Arc::new))
+            });
+        }
+        let count = updates.len();
+        for (index, update) in updates.into_iter().enumerate() {
+            position.apply(&update);
+            position.is_settled = index + 1 == count && follower.is_at_head();
+            let _ = deliveries.send(Ok(Delivery { update, position })).await;
+        }
+    }
+}
+
+impl Position {
+    fn apply<B: Linked>(&mut self, update: &ChainUpdate<B>) {
+        match update {
+            ChainUpdate::Commit(block) => self.head = block.id().number,
+            ChainUpdate::Revert(block) => self.head = block.id().number - 1,
+            ChainUpdate::Finalize(id) => self.finalized = id.number,
+        }
+    }
+}
+
+async fn anchor(rpc: &Rpc, start: Start) -> Result<BlockId, RpcError> {
+    let first = match start {
+        Start::After(id) => return Ok(id),
+        Start::At(height) => height,
+        Start::Now => u64::MAX,
+    };
+    let finalized = rpc.header(Tag::Finalized).await?;
+    if first > finalized.number {
+        return Ok(finalized.id());
+    }
+    Ok(header(rpc, Want::Final(first.saturating_sub(1))).await?.id())
+}
+
+async fn header(rpc: &Rpc, want: Want) -> Result<Header, RpcError> {
+    match want {
+        Want::Hash(hash) => rpc.header_by_hash(hash).await,
+        Want::Final(height) => {
+            // Whoever answers may be further behind than whoever reported the tips, and on a stale fork.
+            let [finalized, header] = rpc.header_pair([Tag::Finalized, Tag::Number(height)]).await?;
+            if finalized.number >= height && header.number == height {
+                Ok(header)
+            } else {
+                Err(RpcError::Missing)
+            }
+        }
+    }
+}
+
+async fn pause_on_failure<B>(want: Want, download: Result<B, RpcError>) -> Option<B> {
+    match download {
+        Ok(block) => return Some(block),
+        // Outages are reported once, by whoever watches the tips.
+        Err(error @ (RpcError::Unreachable(_) | RpcError::TimedOut | RpcError::Missing)) => {
+            debug!(?want, %error, "no block yet");
+        }
+        Err(error) => warn!(?want, %error, "cannot read a block; trying again"),
+    }
+    sleep(RETRY_DELAY).await;
+    None
+}

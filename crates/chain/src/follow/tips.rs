@@ -1,0 +1,81 @@
+//! Keeps track of the ledger's head and finalized block.
+//!
+//! Tips are always read over HTTP. A `newHeads` subscription only says when to read them, so one that is
+//! missing or has silently died costs a polling interval and nothing else.
+
+use std::time::Duration;
+
+use futures::{SinkExt, StreamExt};
+use serde_json::json;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
+use tokio_tungstenite::Connector;
+use tokio_tungstenite::tungstenite::Message;
+use tracing::{debug, info, warn};
+
+use super::Tips;
+use crate::{Rpc, Tag};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A ledger may announce a head just before finality moves with it, so polls start this close and then double.
+const FIRST_RECHECK: Duration = Duration::from_millis(4);
+const SUBSCRIPTION_SILENCE: Duration = Duration::from_secs(5);
+const RESUBSCRIBE_DELAY: Duration = Duration::from_secs(1);
+
+/// Publishes the tips whenever they change, for as long as this future is polled.
+pub(super) async fn watch_tips(rpc: &Rpc, tips: &watch::Sender<Option<Tips>>) {
+    let new_head = Notify::new();
+    let subscribe = async {
+        loop {
+            if let Err(error) = subscribe(rpc, &new_head).await {
+                debug!(%error, "no newHeads subscription; polling meanwhile");
+            }
+            sleep(RESUBSCRIBE_DELAY).await;
+        }
+    };
+    tokio::join!(subscribe, poll(rpc, &new_head, tips));
+}
+
+async fn poll(rpc: &Rpc, new_head: &Notify, tips: &watch::Sender<Option<Tips>>) {
+    let (mut pause, mut is_reachable) = (POLL_INTERVAL, true);
+    loop {
+        pause = (pause * 2).min(POLL_INTERVAL);
+        match rpc.header_pair([Tag::Finalized, Tag::Latest]).await {
+            Ok([finalized, head]) => {
+                if !std::mem::replace(&mut is_reachable, true) {
+                    info!(head = head.number, "the ledger is back");
+                }
+                let now = Tips { head: head.id(), finalized: finalized.id() };
+                let before = *tips.borrow();
+                if before != Some(now) {
+                    let only_head_moved = before.is_some_and(|before| before.finalized == now.finalized);
+                    pause = if only_head_moved { FIRST_RECHECK } else { POLL_INTERVAL };
+                    tips.send_replace(Some(now));
+                }
+            }
+            Err(error) if std::mem::take(&mut is_reachable) => warn!(%error, "waiting for the ledger"),
+            Err(_) => {}
+        }
+        let _ = timeout(pause, new_head.notified()).await;
+    }
+}
+
+async fn subscribe(rpc: &Rpc, new_head: &Notify) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
+    let url = rpc.url().as_str().replacen("http", "ws", 1);
+    let tls = Connector::Rustls(veilpay_node::tls::client_config());
+    let connect = tokio_tungstenite::connect_async_tls_with_config(url, None, true, Some(tls));
+    let (mut socket, _) = timeout(SUBSCRIPTION_SILENCE, connect).await??;
+    let call = json!({ "jsonrpc": "2.0", "id": 0, "method": "eth_subscribe", "params": ["newHeads"] });
+    socket.send(Message::text(call.to_string())).await?;
+    loop {
+        let message = match timeout(SUBSCRIPTION_SILENCE, socket.next()).await {
+            Ok(message) => message,
+            Err(_) => {
+                socket.send(Message::Ping(Default::default())).await?;
+                timeout(SUBSCRIPTION_SILENCE, socket.next()).await?
+            }
+        };
+        message.ok_or("the ledger closed it")??;
+        new_head.notify_one();
+    }
+}

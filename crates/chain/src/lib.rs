@@ -1,0 +1,18 @@
+//! Follows and writes to any EVM ledger that has a `finalized` tag.
+//!
+//! - [`Rpc`] makes single calls.
+//! - [`follow`] and [`follow_logs`] turn the ledger into one stream of commits, reverts and finalizations.
+//!   The decisions are made by [`Follower`], which does no IO.
+//! - [`Sender`] sees an account's transactions through to finality, whatever happens to the ledger meanwhile.
+
+mod follow;
+mod receipts;
+mod rpc;
+mod send;
+
+pub use follow::{
+    FollowError, Follower, Linked, LogBlock, Scope, Start, Tips, TxLog, Updates, Want, follow, follow_logs,
+};
+pub use receipts::{RawLog, RawReceipt, Receipts};
+pub use rpc::{Header, Rejection, Revert, Rpc, RpcError, Tag};
+pub use send::{Pending, Receipt, SendError, Sender, Status, Tx, Watcher, deploy};

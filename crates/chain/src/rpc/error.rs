@@ -1,0 +1,98 @@
+use std::fmt;
+
+use alloy_primitives::{Bytes, hex};
+use alloy_sol_types::{SolError, SolInterface};
+use serde::Deserialize;
+use serde_json::Value;
+
+/// Why a call to the ledger gave no result.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum RpcError {
+    #[error("the ledger is unreachable: {0}")]
+    Unreachable(String),
+    #[error("the ledger did not answer in time")]
+    TimedOut,
+    /// The endpoint is behind, or the block was reorganized away.
+    #[error("the ledger does not have what was asked for")]
+    Missing,
+    #[error("the call reverted: {0}")]
+    Reverted(Revert),
+    #[error("the ledger refused: {} (code {})", .0.message, .0.code)]
+    Rejected(Rejection),
+    #[error("the ledger's reply is malformed: {0}")]
+    Malformed(String),
+}
+
+impl RpcError {
+    /// Whether the same call may succeed later, because the ledger never gave a verdict on it.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Unreachable(_) | Self::TimedOut | Self::Missing | Self::Malformed(_))
+    }
+
+    pub(crate) fn malformed(reason: impl fmt::Display) -> Self {
+        Self::Malformed(reason.to_string())
+    }
+}
+
+impl From<reqwest::Error> for RpcError {
+    fn from(error: reqwest::Error) -> Self {
+        if error.is_timeout() {
+            return Self::TimedOut;
+        }
+        let mut cause: &dyn std::error::Error = &error;
+        while let Some(deeper) = cause.source() {
+            cause = deeper;
+        }
+        Self::Unreachable(cause.to_string())
+    }
+}
+
+/// A JSON-RPC error object.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Rejection {
+    pub code: i64,
+    pub message: String,
+    #[serde(default)]
+    pub data: Value,
+}
+
+impl From<Rejection> for RpcError {
+    fn from(rejection: Rejection) -> Self {
+        if !rejection.message.contains("revert") {
+            return Self::Rejected(rejection);
+        }
+        let data = rejection.data.as_str().and_then(|data| data.parse().ok());
+        Self::Reverted(Revert { data: data.unwrap_or_default() })
+    }
+}
+
+/// What a contract said when it reverted. Empty if it gave no reason, or the reason could not be had.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Revert {
+    pub data: Bytes,
+}
+
+impl Revert {
+    /// The reason as one of a contract's custom errors.
+    pub fn decode<Errors: SolInterface>(&self) -> Option<Errors> {
+        Errors::abi_decode(&self.data).ok()
+    }
+
+    pub fn is<Error: SolError>(&self) -> bool {
+        self.data.starts_with(&Error::SELECTOR)
+    }
+}
+
+impl fmt::Display for Revert {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.data.is_empty() {
+            f.write_str("no reason given")
+        } else if let Ok(revert) = alloy_sol_types::Revert::abi_decode(&self.data) {
+            f.write_str(&revert.reason)
+        } else if let Ok(panic) = alloy_sol_types::Panic::abi_decode(&self.data) {
+            write!(f, "{panic}")
+        } else {
+            write!(f, "custom error {}", hex::encode_prefixed(&self.data))
+        }
+    }
+}

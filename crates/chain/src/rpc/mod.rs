@@ -1,0 +1,185 @@
+//! A thin JSON-RPC client. Every call has a time-out and every reply a size limit.
+
+mod error;
+mod eth;
+
+use std::io::Read;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use reqwest::Url;
+use reqwest::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+pub use error::{Rejection, Revert, RpcError};
+pub use eth::{Header, Tag};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// After a silent cut each pooled connection costs one time-out, so few are kept, and not for long.
+const MAX_IDLE_CONNECTIONS: usize = 16;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_REPLY_BYTES: usize = 512 << 20;
+/// Longer replies are parsed on a blocking thread, so that a full block never stalls the runtime.
+const INLINE_PARSE_BYTES: usize = 16 << 10;
+
+/// A ledger endpoint. Clones share their connections.
+#[derive(Clone, Debug)]
+pub struct Rpc {
+    endpoint: Arc<Endpoint>,
+    timeout: Duration,
+}
+
+#[derive(Debug)]
+struct Endpoint {
+    url: Url,
+    http: reqwest::Client,
+    /// Cleared once the endpoint turns out not to serve `debug_getRawReceipts`.
+    has_raw_receipts: AtomicBool,
+}
+
+#[derive(Deserialize)]
+struct Envelope<T> {
+    id: Option<usize>,
+    result: Option<T>,
+    error: Option<Rejection>,
+}
+
+impl<T> Envelope<T> {
+    fn open(self) -> Result<Option<T>, RpcError> {
+        self.error.map_or(Ok(self.result), |rejection| Err(rejection.into()))
+    }
+}
+
+impl Rpc {
+    /// Makes no connection yet, so it fails only on a malformed URL.
+    pub fn new(url: impl AsRef<str>) -> Result<Self, RpcError> {
+        let url = url.as_ref();
+        let url =
+            Url::parse(url).map_err(|error| RpcError::Unreachable(format!("bad URL {url}: {error}")))?;
+        let http = veilpay_node::http::builder()
+            .connect_timeout(CONNECT_TIMEOUT)
+            .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS)
+            .pool_idle_timeout(IDLE_TIMEOUT)
+            .build()?;
+        let endpoint = Endpoint { url, http, has_raw_receipts: AtomicBool::new(true) };
+        Ok(Self { endpoint: Arc::new(endpoint), timeout: DEFAULT_TIMEOUT })
+    }
+
+    /// The same endpoint, with another time-out for each call.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { endpoint: self.endpoint.clone(), timeout }
+    }
+
+    pub fn url(&self) -> &Url {
+        &self.endpoint.url
+    }
+
+    /// Calls any method. A `null` result is `None`.
+    pub async fn request_optional<T>(&self, method: &str, params: Value) -> Result<Option<T>, RpcError>
+    where
+        T: DeserializeOwned + Send + 'static,
+    {
+        self.post::<Envelope<T>>(&message(0, method, params)).await?.open()
+    }
+
+    /// Calls any method that must have a result.
+    pub async fn request<T>(&self, method: &str, params: Value) -> Result<T, RpcError>
+    where
+        T: DeserializeOwned + Send + 'static,
+    {
+        self.request_optional(method, params).await?.ok_or(RpcError::Missing)
+    }
+
+    /// Makes several calls of one method in one round trip. Results are in the order of `params`.
+    pub async fn batch<T>(&self, method: &str, params: Vec<Value>) -> Result<Vec<Option<T>>, RpcError>
+    where
+        T: DeserializeOwned + Send + 'static,
+    {
+        let count = params.len();
+        if count == 0 {
+            return Ok(Vec::new());
+        }
+        let calls = params.into_iter().enumerate().map(|(id, params)| message(id, method, params)).collect();
+        let mut replies: Vec<Envelope<T>> = self.post(&Value::Array(calls)).await?;
+        replies.sort_by_key(|reply| reply.id);
+        if !replies.iter().map(|reply| reply.id).eq((0..count).map(Some)) {
+            return Err(RpcError::malformed("the replies of a batch do not match its calls"));
+        }
+        replies.into_iter().map(Envelope::open).collect()
+    }
+
+    async fn post<T: DeserializeOwned + Send + 'static>(&self, body: &Value) -> Result<T, RpcError> {
+        let request = self.endpoint.http.post(self.endpoint.url.clone());
+        let mut response = self.in_time(request.header(ACCEPT_ENCODING, "zstd").json(body).send()).await?;
+        let status = response.status();
+        let compressed = response.headers().get(CONTENT_ENCODING).is_some_and(|encoding| encoding == "zstd");
+        let mut bytes = Vec::new();
+        while let Some(chunk) = self.in_time(response.chunk()).await? {
+            if bytes.len() + chunk.len() > MAX_REPLY_BYTES {
+                return Err(RpcError::malformed("the reply is too long"));
+            }
+            bytes.extend_from_slice(&chunk);
+        }
+        let parsed = if bytes.len() <= INLINE_PARSE_BYTES {
+            parse(&bytes, compressed)
+        } else {
+            off_thread(move || parse(&bytes, compressed)).await
+        };
+        match parsed {
+            Err(_) if !status.is_success() => Err(RpcError::Unreachable(format!("HTTP {status}"))),
+            parsed => parsed,
+        }
+    }
+
+    /// The time-out is on silence, not on the whole call: a full block on a slow link must still arrive.
+    async fn in_time<T>(&self, step: impl Future<Output = reqwest::Result<T>>) -> Result<T, RpcError> {
+        Ok(tokio::time::timeout(self.timeout, step).await.map_err(|_| RpcError::TimedOut)??)
+    }
+}
+
+fn message(id: usize, method: &str, params: Value) -> Value {
+    json!({ "jsonrpc": "2.0", "id": id, "method": method, "params": params })
+}
+
+fn parse<T: DeserializeOwned>(bytes: &[u8], compressed: bool) -> Result<T, RpcError> {
+    if !compressed {
+        return serde_json::from_slice(bytes).map_err(RpcError::malformed);
+    }
+    // Hex shrinks to a half at least, and the blooms and padding in receipts shrink further.
+    let mut plain = Vec::with_capacity(bytes.len().saturating_mul(6).min(MAX_REPLY_BYTES));
+    zstd::Decoder::with_buffer(bytes)
+        .and_then(|decoder| decoder.take(MAX_REPLY_BYTES as u64).read_to_end(&mut plain))
+        .map_err(RpcError::malformed)?;
+    serde_json::from_slice(&plain).map_err(RpcError::malformed)
+}
+
+/// Runs CPU-heavy decoding away from the async threads.
+pub(crate) async fn off_thread<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, RpcError> + Send + 'static,
+) -> Result<T, RpcError> {
+    tokio::task::spawn_blocking(work).await.map_err(RpcError::malformed)?
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn a_compressed_reply_reads_like_a_plain_one() {
+        let packed = zstd::encode_all(&br#"{"id":0,"result":7}"#[..], 1).unwrap();
+        assert_eq!(parse::<Envelope<u8>>(&packed, true).unwrap().open().unwrap(), Some(7));
+    }
+
+    proptest! {
+        #[test]
+        fn arbitrary_replies_never_panic(bytes: Vec<u8>, compressed: bool) {
+            let _ = parse::<Envelope<Header>>(&bytes, compressed);
+        }
+    }
+}

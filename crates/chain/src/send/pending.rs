@@ -1,0 +1,110 @@
+use std::sync::Arc;
+
+use alloy_primitives::{Address, B256, Bytes, Log};
+use serde_json::json;
+use tokio::sync::watch;
+use veilpay_protocol::BlockId;
+
+use super::{Tx, Watcher};
+use crate::{FollowError, Revert, RpcError, Tag};
+
+/// What a transaction did in one block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    pub transaction: B256,
+    pub nonce: u64,
+    pub block: BlockId,
+    pub succeeded: bool,
+    pub gas_used: u64,
+    pub logs: Vec<Log>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Status {
+    /// In no block, be it not yet or no longer.
+    Waiting,
+    /// A reorganization may still undo it, or run it again with another outcome.
+    Included(Arc<Receipt>),
+    Final(Arc<Receipt>),
+    /// A reorganization dropped a transaction that was sent [once](Tx::once).
+    Dropped,
+    Halted(FollowError),
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum SendError {
+    #[error("the transaction reverted: {0}")]
+    Reverted(Revert),
+    /// It was not sent: the ledger refused it, or could not be asked for its gas or nonce.
+    #[error(transparent)]
+    NotSent(RpcError),
+    #[error("a reorganization dropped the transaction")]
+    Dropped,
+    #[error(transparent)]
+    Halted(#[from] FollowError),
+}
+
+impl From<RpcError> for SendError {
+    fn from(error: RpcError) -> Self {
+        match error {
+            RpcError::Reverted(revert) => Self::Reverted(revert),
+            other => Self::NotSent(other),
+        }
+    }
+}
+
+/// A transaction on its way to finality. It gets there whether or not this is kept, while its watcher lives.
+#[derive(Clone)]
+pub struct Pending {
+    pub(super) status: watch::Receiver<Status>,
+    pub(super) from: Address,
+    pub(super) tx: Tx,
+    pub(super) watcher: Watcher,
+}
+
+impl Pending {
+    pub fn status(&self) -> Status {
+        self.status.borrow().clone()
+    }
+
+    /// The status once it differs from the last one that this returned, or `None` if it never will.
+    pub async fn changed(&mut self) -> Option<Status> {
+        self.status.changed().await.ok()?;
+        Some(self.status.borrow_and_update().clone())
+    }
+
+    /// Waits until the transaction is in a block, and fails if it reverted there.
+    pub async fn included(&self) -> Result<Arc<Receipt>, SendError> {
+        self.outcome(|status| !matches!(status, Status::Waiting)).await
+    }
+
+    /// Waits until the transaction is in a final block, and fails if it reverted there.
+    pub async fn finalized(&self) -> Result<Arc<Receipt>, SendError> {
+        self.outcome(|status| !matches!(status, Status::Waiting | Status::Included(_))).await
+    }
+
+    async fn outcome(&self, is_reached: impl FnMut(&Status) -> bool) -> Result<Arc<Receipt>, SendError> {
+        let status = self.status.clone().wait_for(is_reached).await.map(|status| status.clone());
+        match status {
+            Ok(Status::Included(receipt) | Status::Final(receipt)) if receipt.succeeded => Ok(receipt),
+            Ok(Status::Included(receipt) | Status::Final(receipt)) => {
+                Err(SendError::Reverted(self.reason(receipt.block.number).await))
+            }
+            Ok(Status::Halted(error)) => Err(error.into()),
+            Ok(Status::Dropped | Status::Waiting) | Err(_) => Err(SendError::Dropped),
+        }
+    }
+
+    /// Receipts hold no reason, so the call is run again: on its block's state, or on the latest if that is gone.
+    async fn reason(&self, block: u64) -> Revert {
+        for tag in [Tag::Number(block), Tag::Latest] {
+            let params = json!([self.tx.to_json(self.from), tag]);
+            if let Err(RpcError::Reverted(revert)) =
+                self.watcher.rpc().request::<Bytes>("eth_call", params).await
+            {
+                return revert;
+            }
+        }
+        Revert::default()
+    }
+}

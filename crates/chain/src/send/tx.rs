@@ -1,0 +1,95 @@
+use alloy_consensus::{SignableTransaction, TxEip1559};
+use alloy_eips::Encodable2718;
+use alloy_primitives::{Address, B256, Bytes, Signature, TxKind, U64, U256};
+use alloy_sol_types::SolCall;
+use serde_json::{Value, json};
+use veilpay_protocol::Identity;
+
+const TRANSFER_GAS: u64 = 21_000;
+
+/// A transaction before it has a nonce, a fee and a signature.
+#[derive(Clone, Debug, Default)]
+pub struct Tx {
+    to: TxKind,
+    data: Bytes,
+    value_wei: U256,
+    pub(super) gas: Option<u64>,
+    pub(super) is_once: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Terms {
+    pub chain_id: u64,
+    pub max_fee_wei: u128,
+    pub priority_fee_wei: u128,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct SignedTx {
+    pub hash: B256,
+    pub raw: Bytes,
+}
+
+impl Tx {
+    pub fn call(to: Address, call: &impl SolCall) -> Self {
+        Self::raw(to, call.abi_encode())
+    }
+
+    pub fn raw(to: Address, data: impl Into<Bytes>) -> Self {
+        Self { to: to.into(), data: data.into(), ..Self::default() }
+    }
+
+    pub fn transfer(to: Address, value_wei: U256) -> Self {
+        Self { to: to.into(), value_wei, ..Self::default() }
+    }
+
+    /// `code` is a contract's creation code, followed by its encoded constructor arguments.
+    pub fn create(code: impl Into<Bytes>) -> Self {
+        Self { to: TxKind::Create, data: code.into(), ..Self::default() }
+    }
+
+    /// Sets the gas limit. Without one it is estimated, which costs a round trip, reports a revert before
+    /// anything is sent, and may not see the effects of earlier transactions that are not in a block yet.
+    pub fn gas(self, limit: u64) -> Self {
+        Self { gas: Some(limit), ..self }
+    }
+
+    /// Gives the transaction up, instead of sending it again, if a reorganization drops it from its block.
+    /// Its bytes are public by then and anyone could still land them, so repeat it only if the contract
+    /// guards against doing it twice.
+    pub fn once(self) -> Self {
+        Self { is_once: true, ..self }
+    }
+
+    /// Does nothing but use up a nonce.
+    pub(super) fn filler(account: Address) -> Self {
+        Self::transfer(account, U256::ZERO).gas(TRANSFER_GAS)
+    }
+
+    /// The object that `eth_call` and `eth_estimateGas` take.
+    pub(super) fn to_json(&self, from: Address) -> Value {
+        let mut call =
+            json!({ "from": from, "to": self.to.to(), "data": self.data, "value": self.value_wei });
+        if let Some(gas) = self.gas {
+            call["gas"] = json!(U64::from(gas));
+        }
+        call
+    }
+
+    pub(super) fn sign(&self, identity: &Identity, nonce: u64, terms: Terms) -> SignedTx {
+        let tx = TxEip1559 {
+            chain_id: terms.chain_id,
+            nonce,
+            gas_limit: self.gas.expect("the sender sets a gas limit before it signs"),
+            max_fee_per_gas: terms.max_fee_wei,
+            max_priority_fee_per_gas: terms.priority_fee_wei,
+            to: self.to,
+            value: self.value_wei,
+            access_list: Default::default(),
+            input: self.data.clone(),
+        };
+        let signature = identity.sign(tx.signature_hash()).0;
+        let signed = tx.into_signed(Signature::from_bytes_and_parity(&signature[..64], signature[64] == 28));
+        SignedTx { hash: *signed.hash(), raw: signed.encoded_2718().into() }
+    }
+}

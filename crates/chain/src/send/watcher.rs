@@ -1,0 +1,150 @@
+//! Watches the chain for this process's transactions.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+
+use alloy_primitives::{Address, B256};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use veilpay_protocol::{BlockId, ChainUpdate};
+
+use super::Receipt;
+use super::account::Account;
+use super::outbox::Outbox;
+use super::tx::Terms;
+use crate::follow::follow_with;
+use crate::{Header, Linked, Rpc, RpcError, Start, Tag, Updates};
+
+/// A fee is never raised, since the same bytes are sent again. This covers 17 full blocks in a row.
+const BASE_FEE_HEADROOM: u128 = 8;
+const CONCURRENT_REPAIRS: usize = 16;
+
+/// One view of the chain that any number of [`Sender`](super::Sender)s share. It stops with its last user.
+#[derive(Clone)]
+pub struct Watcher(pub(super) Arc<Shared>);
+
+pub(super) struct Shared {
+    pub rpc: Rpc,
+    pub outbox: Mutex<Outbox>,
+    pub accounts: Mutex<HashMap<Address, Arc<Account>>>,
+    pub repairs: Semaphore,
+    chain_id: u64,
+    priority_fee_wei: u128,
+    base_fee_wei: AtomicU64,
+}
+
+/// A block with the receipts of our own transactions.
+struct OurBlock {
+    header: Header,
+    receipts: Vec<Arc<Receipt>>,
+}
+
+impl Linked for OurBlock {
+    fn id(&self) -> BlockId {
+        self.header.id()
+    }
+
+    fn parent(&self) -> B256 {
+        self.header.parent
+    }
+}
+
+impl Watcher {
+    /// Fails if the ledger cannot be reached now. Later outages are waited out.
+    pub async fn start(rpc: Rpc) -> Result<Self, RpcError> {
+        let (chain_id, priority_fee_wei, [finalized, head]) = tokio::try_join!(
+            rpc.chain_id(),
+            rpc.priority_fee_wei(),
+            rpc.header_pair([Tag::Finalized, Tag::Latest])
+        )?;
+        let shared = Arc::new(Shared {
+            rpc: rpc.clone(),
+            outbox: Mutex::default(),
+            accounts: Mutex::default(),
+            repairs: Semaphore::new(CONCURRENT_REPAIRS),
+            chain_id,
+            priority_fee_wei,
+            base_fee_wei: AtomicU64::new(head.base_fee_per_gas),
+        });
+        let weak = Arc::downgrade(&shared);
+        let updates = follow_with(rpc, Start::After(finalized.id()), move |rpc, header| {
+            load(weak.clone(), rpc, header)
+        });
+        tokio::spawn(watch(Arc::downgrade(&shared), updates));
+        Ok(Self(shared))
+    }
+
+    pub fn rpc(&self) -> &Rpc {
+        &self.0.rpc
+    }
+}
+
+impl Shared {
+    pub fn terms(&self) -> Terms {
+        let base_fee_wei = u128::from(self.base_fee_wei.load(Ordering::Relaxed));
+        Terms {
+            chain_id: self.chain_id,
+            max_fee_wei: (base_fee_wei * BASE_FEE_HEADROOM).saturating_add(self.priority_fee_wei),
+            priority_fee_wei: self.priority_fee_wei,
+        }
+    }
+}
+
+/// Downloads receipts only for a block that holds a transaction of ours.
+async fn load(shared: Weak<Shared>, rpc: Rpc, header: Header) -> Result<OurBlock, RpcError> {
+    let nonces: Vec<Option<u64>> = {
+        let shared = shared.upgrade().ok_or(RpcError::Missing)?;
+        let outbox = shared.outbox.lock();
+        header.transactions.iter().map(|&hash| outbox.nonce_of(hash)).collect()
+    };
+    let mut receipts = Vec::new();
+    if nonces.iter().any(Option::is_some) {
+        let mut gas_before = 0;
+        for ((receipt, nonce), &transaction) in
+            rpc.receipts(&header).await?.iter().zip(nonces).zip(&header.transactions)
+        {
+            let receipt = receipt?;
+            let gas_used = receipt.cumulative_gas.saturating_sub(gas_before);
+            gas_before = receipt.cumulative_gas;
+            let Some(nonce) = nonce else { continue };
+            let logs = receipt.logs().map(|log| Ok(log?.to_log())).collect::<Result<_, RpcError>>()?;
+            let (block, succeeded) = (header.id(), receipt.succeeded);
+            receipts.push(Arc::new(Receipt { transaction, nonce, block, succeeded, gas_used, logs }));
+        }
+    }
+    Ok(OurBlock { header, receipts })
+}
+
+async fn watch(shared: Weak<Shared>, mut updates: Updates<OurBlock>) {
+    let mut not_final = VecDeque::new();
+    while let Some(update) = updates.recv().await {
+        let Some(shared) = shared.upgrade() else { return };
+        let mut outbox = shared.outbox.lock();
+        match update {
+            Ok(ChainUpdate::Commit(block)) => {
+                shared.base_fee_wei.store(block.header.base_fee_per_gas, Ordering::Relaxed);
+                outbox.commit(block.header.number, &block.receipts);
+                not_final.push_back(block);
+            }
+            Ok(ChainUpdate::Revert(block)) => {
+                outbox.revert(&block.receipts);
+                not_final.pop_back();
+            }
+            Ok(ChainUpdate::Finalize(id)) => {
+                let block = not_final.pop_front().expect("blocks are finalized in order, after their commit");
+                outbox.finalize(id.number, &block.receipts);
+            }
+            Err(fatal) => return outbox.halt(&fatal),
+        }
+        if updates.is_settled() {
+            outbox.abandon_dropped();
+            let stalled = outbox.stalled_accounts();
+            drop(outbox);
+            let accounts = shared.accounts.lock();
+            for account in stalled.iter().filter_map(|address| accounts.get(address)) {
+                tokio::spawn(account.clone().repair(shared.clone()));
+            }
+        }
+    }
+}
