@@ -1,0 +1,168 @@
+//! Takes in the chain. This is the only place where an operator handles a reorganization.
+
+use std::{io, sync::Arc};
+
+use alloy_primitives::map::HashSet;
+use smallvec::smallvec;
+use veilpay_protocol::{Block, ChainUpdate, Computation, Digest, Handle, Vote};
+
+use super::Engine;
+use crate::{
+    Archive, Home, Order, Row, Shortcuts,
+    blocks::OpenBlock,
+    graph::{Node, Rank},
+    shortcut::{Chain, is_partial_sum},
+};
+
+/// Beyond this many, further long chains are left serial.
+const MAX_LONG_CHAINS: usize = 256;
+
+impl<A: Archive> Engine<A> {
+    pub fn apply(&mut self, update: &ChainUpdate) -> io::Result<()> {
+        match update {
+            ChainUpdate::Commit(block) => self.commit(block),
+            ChainUpdate::Revert(block) => {
+                self.revert(block);
+                Ok(())
+            }
+            ChainUpdate::Finalize(block) => self.finalize(block.number),
+        }
+    }
+
+    fn commit(&mut self, block: &Block) -> io::Result<()> {
+        self.blocks.abandoned.retain(|abandoned| abandoned.hash != block.hash);
+        self.queue.tenants.advance(block.timestamp);
+
+        let (mut open, mut listed) = (OpenBlock::new(block.id()), HashSet::<Handle>::default());
+        for computation in block.computations() {
+            self.queue
+                .tenants
+                .charge(computation.tenant, self.capacity.costs.work_us(&computation.operation));
+            if listed.insert(computation.result) {
+                self.admit(computation, &mut open, block.timestamp)?;
+            }
+        }
+        if !open.manifest.is_empty() {
+            self.blocks.open.insert(block.number, open);
+        }
+
+        for handle in std::mem::take(&mut self.long_chains) {
+            self.consider_shortcut(handle);
+        }
+        for &handle in block.requests().flat_map(|request| &request.handles) {
+            self.request(handle, block.timestamp)?;
+        }
+        Ok(())
+    }
+
+    fn admit(&mut self, computation: &Computation, open: &mut OpenBlock, now_s: u64) -> io::Result<()> {
+        let (handle, home) = (computation.result, Home::from(open.id));
+        if let Some(node) = self.graph.get_mut(handle) {
+            node.entries.push((home.number, open.list(handle, None)));
+        } else if let Some(row) = self.archive.row(handle)? {
+            open.list(handle, Some(Digest::of(&row.ciphertext)));
+            if row.home != home && !self.blocks.is_canonical(&self.archive, row.home)? {
+                self.archive.put_row(handle, Row { home, ..row });
+            }
+        } else {
+            let operation = computation.operation.clone();
+            self.next_position += 1;
+            let node = Node {
+                home,
+                tenant: computation.tenant,
+                rank: Rank { due_s: now_s + self.policy.ageing_s, position: self.next_position },
+                work_us: self.capacity.costs.work_us(&operation),
+                share_us: self.queue.tenants.load_us(computation.tenant),
+                depth: operation
+                    .operands()
+                    .map(|operand| self.graph.depth(operand))
+                    .max()
+                    .unwrap_or(0)
+                    .saturating_add(1),
+                requested: false,
+                demanded: false,
+                entries: smallvec![(home.number, open.list(handle, None))],
+                dependents: smallvec![],
+                operation,
+            };
+            self.graph.insert(handle, node);
+            self.queue.offer(&self.graph, handle);
+        }
+        Ok(())
+    }
+
+    fn request(&mut self, handle: Handle, now_s: u64) -> io::Result<()> {
+        let Some(node) = self.graph.get_mut(handle) else {
+            let row = self.archive.row(handle)?;
+            self.votes.extend(row.map(|row| Vote { handle, digest: Digest::of(&row.ciphertext) }));
+            return Ok(());
+        };
+        if !std::mem::replace(&mut node.requested, true) {
+            // Shortcuts come first, so that the links which they skip are not demanded.
+            self.consider_shortcut(handle);
+            let due_s = if self.policy.order == Order::Ledger { u64::MAX } else { now_s };
+            for promoted in self.graph.demand(handle, due_s) {
+                self.queue.offer(&self.graph, promoted);
+            }
+        }
+        Ok(())
+    }
+
+    /// A shortcut doubles a chain's work, so it pays only when the chain's length is what holds it back, and
+    /// not a lack of slots.
+    fn consider_shortcut(&mut self, handle: Handle) {
+        let Some(node) = self.graph.get(handle) else { return };
+        let long_us = self.policy.long_chain_ms * 1000;
+        if self.policy.shortcuts == Shortcuts::Never || self.long_chains.len() >= MAX_LONG_CHAINS {
+            return;
+        }
+        if u64::from(node.depth) * node.work_us < long_us {
+            return;
+        }
+        let chain = Chain::to(&self.graph, handle);
+        if chain.serial_us < long_us {
+            return;
+        }
+        let parallel_us = (self.graph.demanded_us() + 2 * chain.serial_us) / self.capacity.slots.max(1);
+        if parallel_us >= chain.serial_us && self.policy.shortcuts == Shortcuts::WhenIdle {
+            return self.long_chains.push(handle);
+        }
+        for changed in chain.shorten(&mut self.graph) {
+            if let Some(node) = self.graph.get(changed).filter(|_| is_partial_sum(changed)) {
+                let open =
+                    self.blocks.open.get_mut(&node.home.number).expect("an unfinished link's block is open");
+                open.partial_sums.push(changed);
+            }
+            self.queue.offer(&self.graph, changed);
+        }
+    }
+
+    /// Whatever depends on a block's handles is in that block or a newer one, so nothing is left dangling.
+    /// Finished ciphertexts stay for a while: the same transactions usually come back, and then cost nothing.
+    fn revert(&mut self, block: &Arc<Block>) {
+        let Some(open) = self.blocks.open.remove(&block.number) else { return };
+        for computation in block.computations() {
+            self.queue
+                .tenants
+                .refund(computation.tenant, self.capacity.costs.work_us(&computation.operation));
+        }
+        for entry in &open.manifest {
+            let Some(node) = self.graph.get_mut(entry.handle) else { continue };
+            node.entries.retain(|(number, _)| *number != block.number);
+            if node.entries.is_empty() {
+                self.graph.remove(entry.handle);
+            }
+        }
+        self.discard(&open.partial_sums);
+        self.blocks.abandoned.push(block.clone());
+    }
+
+    fn finalize(&mut self, number: u64) -> io::Result<()> {
+        let before = std::mem::replace(&mut self.blocks.finalized, number);
+        let open = self.blocks.open.range(before..).map(|(&block, _)| block);
+        for block in open.take_while(|&block| block <= number).collect::<Vec<_>>() {
+            self.seal_if_done(block);
+        }
+        self.blocks.reclaim(&mut self.archive)
+    }
+}

@@ -1,0 +1,140 @@
+//! Hands out jobs, and takes in ciphertexts.
+
+use std::{cmp::Reverse, collections::BinaryHeap, io};
+
+use alloy_primitives::map::HashSet;
+use bytes::Bytes;
+use veilpay_protocol::{Digest, Handle, Operation, Vote};
+
+use super::Engine;
+use crate::{Archive, Computed, Job, JobId, Row, Step, shortcut::is_partial_sum};
+
+/// Unrelated operations are packed together up to this much, so that a round trip to a worker is worth it.
+const SMALL_JOB_US: u64 = 40_000;
+/// A job is never interrupted, so this is also the longest that urgent work waits for a slot.
+const LARGE_JOB_US: u64 = 300_000;
+const MAX_STEPS: usize = 256;
+
+#[derive(Default)]
+struct Draft {
+    steps: Vec<Step>,
+    results: HashSet<Handle>,
+    work_us: u64,
+}
+
+impl Draft {
+    fn has_room(&self, limit_us: u64) -> bool {
+        self.work_us < limit_us && self.steps.len() < MAX_STEPS
+    }
+}
+
+impl<A: Archive> Engine<A> {
+    /// The most urgent work, for a slot that is free. Every job must end in [`Self::finish`].
+    pub fn next_job(&mut self) -> io::Result<Option<Job>> {
+        let line = self.queue.turn(&self.graph);
+        let mut draft = Draft::default();
+        while draft.has_room(SMALL_JOB_US)
+            && let Some(first) = self.queue.pop(&self.graph, line)
+        {
+            self.extend(&mut draft, first);
+        }
+        if draft.steps.is_empty() {
+            return Ok(None);
+        }
+        self.queue.spend(line, draft.work_us);
+
+        let Draft { steps, results: mut at_hand, .. } = draft;
+        let used = steps.iter().flat_map(|step| step.operation.operands());
+        let operands = used.filter(|&operand| at_hand.insert(operand));
+        let operands =
+            operands.map(|operand| Ok((operand, self.ciphertext(operand)?))).collect::<io::Result<_>>()?;
+        self.next_job += 1;
+        self.jobs.insert(self.next_job, steps.iter().map(|step| step.result).collect());
+        Ok(Some(Job { id: self.next_job, operands, steps }))
+    }
+
+    /// Adds `first`, and then what it makes possible and is at least as urgent, in ledger order.
+    fn extend(&mut self, draft: &mut Draft, first: Handle) {
+        let Some(rank) = self.graph.get(first).map(|node| node.rank) else { return };
+        let mut candidates = BinaryHeap::from([Reverse((rank.position, first))]);
+        while draft.has_room(LARGE_JOB_US)
+            && let Some(Reverse((_, handle))) = candidates.pop()
+        {
+            let Some(node) = self.graph.ready_after(handle, |operand| draft.results.contains(&operand))
+            else {
+                continue;
+            };
+            for &dependent in &node.dependents {
+                let urgent = self.graph.get(dependent).filter(|next| next.rank.due_s <= rank.due_s);
+                candidates.extend(urgent.map(|next| Reverse((next.rank.position, dependent))));
+            }
+            let pad_us = self.capacity.costs.pad_us(&node.operation);
+            draft.steps.push(Step { result: handle, operation: node.operation.clone(), pad_us });
+            draft.results.insert(handle);
+            draft.work_us += node.work_us;
+            self.graph.set_running(handle, true);
+        }
+    }
+
+    fn ciphertext(&self, operand: Handle) -> io::Result<Bytes> {
+        let found = match self.partial_sums.get(&operand) {
+            Some(sum) => Some(sum.clone()),
+            None => self.archive.row(operand)?.map(|row| row.ciphertext),
+        };
+        found.ok_or_else(|| {
+            io::Error::other(format!("the store has lost {operand}; start on an empty data folder"))
+        })
+    }
+
+    /// Ends a job. Steps that have no result are queued again, so a failed job ends with none.
+    pub fn finish(&mut self, job: JobId, results: Vec<Computed>) {
+        let steps = self.jobs.remove(&job).unwrap_or_default();
+        self.evaluated(results);
+        for handle in steps {
+            self.graph.set_running(handle, false);
+            self.queue.offer(&self.graph, handle);
+        }
+    }
+
+    /// Takes in results of one of this operator's own workers, however late they come.
+    pub fn evaluated(&mut self, results: Vec<Computed>) {
+        for result in results {
+            let extra = is_partial_sum(result.handle);
+            if let Some(pad_us) = self.resolve(result) {
+                *if extra { &mut self.counters.extra_adds } else { &mut self.counters.evaluated } += 1;
+                self.counters.owed_pad_us += pad_us;
+            }
+        }
+    }
+
+    /// Takes in ciphertexts that the caller has checked against a recorded checkpoint.
+    pub fn adopt(&mut self, accepted: Vec<Computed>) {
+        for result in accepted {
+            self.counters.adopted += u64::from(self.resolve(result).is_some());
+        }
+    }
+
+    /// Returns the operation's pad, or `None` if the handle is abandoned or already resolved.
+    fn resolve(&mut self, Computed { handle, ciphertext }: Computed) -> Option<u64> {
+        let node = self.graph.remove(handle)?;
+        if is_partial_sum(handle) {
+            self.partial_sums.insert(handle, ciphertext);
+        } else {
+            let digest = Digest::of(&ciphertext);
+            let rejected =
+                matches!(node.operation, Operation::Input(_)) && ciphertext.iter().all(|&byte| byte == 0);
+            self.archive.put_row(handle, Row { home: node.home, rejected, ciphertext });
+            if node.requested {
+                self.votes.push(Vote { handle, digest });
+            }
+            for &(block, index) in &node.entries {
+                self.blocks.fill(block, index, digest);
+                self.seal_if_done(block);
+            }
+        }
+        for &dependent in &node.dependents {
+            self.queue.offer(&self.graph, dependent);
+        }
+        Some(self.capacity.costs.pad_us(&node.operation))
+    }
+}

@@ -1,0 +1,143 @@
+//! The operations that are still to be done.
+//!
+//! A node leaves the graph when its ciphertext exists. So an operand that is not here is finished, and an
+//! operation is ready when none of its operands is here. There are no counters to keep right when a block is
+//! reverted, a job is retried or a result arrives from a peer.
+
+use alloy_primitives::map::{HashMap, HashSet};
+use smallvec::SmallVec;
+use veilpay_protocol::{Address, Handle, Operation};
+
+use crate::Home;
+
+/// A place in line: earlier is more urgent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rank {
+    /// In the ledger's time.
+    pub due_s: u64,
+    /// In ledger order.
+    pub position: u64,
+}
+
+pub struct Node {
+    pub operation: Operation,
+    pub home: Home,
+    pub tenant: Address,
+    pub rank: Rank,
+    pub work_us: u64,
+    pub share_us: u64,
+    /// The longest path of unfinished operations that led here when the node was added.
+    pub depth: u32,
+    /// A request names this handle, so key nodes wait for the vote.
+    pub requested: bool,
+    /// A request names this handle or one that needs it.
+    pub demanded: bool,
+    /// The manifest entries that wait for the digest, as block and index.
+    pub entries: SmallVec<[(u64, usize); 1]>,
+    /// May still name nodes that are gone, or no longer depend on this one.
+    pub dependents: SmallVec<[Handle; 1]>,
+}
+
+#[derive(Default)]
+pub struct Graph {
+    nodes: HashMap<Handle, Box<Node>>,
+    /// Kept apart from the nodes, because a job outlives a reorganization that removes and restores them.
+    running: HashSet<Handle>,
+    demanded_us: u64,
+}
+
+impl Graph {
+    pub fn len(&self) -> usize {
+        self.nodes.len()
+    }
+
+    /// The work that requests are waiting for.
+    pub fn demanded_us(&self) -> u64 {
+        self.demanded_us
+    }
+
+    pub fn get(&self, handle: Handle) -> Option<&Node> {
+        self.nodes.get(&handle).map(Box::as_ref)
+    }
+
+    pub fn get_mut(&mut self, handle: Handle) -> Option<&mut Node> {
+        self.nodes.get_mut(&handle).map(Box::as_mut)
+    }
+
+    pub fn depth(&self, handle: Handle) -> u32 {
+        self.get(handle).map_or(0, |node| node.depth)
+    }
+
+    pub fn is_running(&self, handle: Handle) -> bool {
+        self.running.contains(&handle)
+    }
+
+    pub fn set_running(&mut self, handle: Handle, running: bool) {
+        if running {
+            self.running.insert(handle);
+        } else {
+            self.running.remove(&handle);
+        }
+    }
+
+    /// The node, if a job could start with it now.
+    pub fn ready(&self, handle: Handle) -> Option<&Node> {
+        self.ready_after(handle, |_| false)
+    }
+
+    /// The node, if a job could go on to it after the steps that it already `has`.
+    pub fn ready_after(&self, handle: Handle, has: impl Fn(Handle) -> bool) -> Option<&Node> {
+        let node = self.get(handle)?;
+        let at_hand = |operand| !self.nodes.contains_key(&operand) || has(operand);
+        (node.operation.operands().all(at_hand) && !self.is_running(handle)).then_some(node)
+    }
+
+    pub fn insert(&mut self, handle: Handle, node: Node) {
+        self.link(handle, &node.operation);
+        if node.demanded {
+            self.demanded_us += node.work_us;
+        }
+        let previous = self.nodes.insert(handle, Box::new(node));
+        debug_assert!(previous.is_none(), "{handle} was added twice");
+    }
+
+    /// Gives a node another way to the same bytes.
+    pub fn rewrite(&mut self, handle: Handle, operation: Operation) {
+        self.link(handle, &operation);
+        if let Some(node) = self.get_mut(handle) {
+            node.operation = operation;
+        }
+    }
+
+    pub fn remove(&mut self, handle: Handle) -> Option<Box<Node>> {
+        let node = self.nodes.remove(&handle)?;
+        if node.demanded {
+            self.demanded_us -= node.work_us;
+        }
+        Some(node)
+    }
+
+    /// Makes `handle` and all that it needs due by `due_s`, and returns the nodes that were not demanded before.
+    ///
+    /// Requests come in order of time, so the first demand is the most urgent, and no node is visited twice.
+    pub fn demand(&mut self, handle: Handle, due_s: u64) -> Vec<Handle> {
+        let (mut promoted, mut stack) = (Vec::new(), vec![handle]);
+        while let Some(handle) = stack.pop() {
+            let Some(node) = self.nodes.get_mut(&handle).filter(|node| !node.demanded) else { continue };
+            node.demanded = true;
+            node.rank.due_s = node.rank.due_s.min(due_s);
+            self.demanded_us += node.work_us;
+            stack.extend(node.operation.operands());
+            promoted.push(handle);
+        }
+        promoted
+    }
+
+    fn link(&mut self, handle: Handle, operation: &Operation) {
+        for operand in operation.operands() {
+            if let Some(node) = self.get_mut(operand) {
+                node.dependents.push(handle);
+            }
+        }
+    }
+}

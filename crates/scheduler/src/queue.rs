@@ -1,0 +1,102 @@
+//! Which ready operation goes next.
+//!
+//! Every operation stands in the main line, by rank. Demanded operations of small tenants also stand in the
+//! lane, smallest tenant first. The lane goes first for as long as it has credit, which it earns as a share of
+//! all work that is handed out; so however it is abused, the main line keeps the rest.
+//!
+//! Entries are never removed. One that no longer holds is skipped when it comes up.
+
+use std::{cmp::Reverse, collections::BinaryHeap};
+
+use veilpay_protocol::Handle;
+
+use crate::{
+    Capacity, Order, Policy,
+    graph::{Graph, Node, Rank},
+    tenants::Tenants,
+};
+
+/// The lane can save up this much time of all slots, to absorb a few small tenants arriving at once.
+const LANE_BURST_US: u64 = 2_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Line {
+    Lane,
+    Main,
+}
+
+pub struct Queue {
+    main: BinaryHeap<Reverse<(Rank, Handle)>>,
+    lane: BinaryHeap<Reverse<(u64, Rank, Handle)>>,
+    lane_credit_us: i64,
+    policy: Policy,
+    slots: u64,
+    pub tenants: Tenants,
+}
+
+impl Queue {
+    pub fn new(policy: Policy, capacity: Capacity) -> Self {
+        let (main, lane, tenants) = Default::default();
+        Self { main, lane, lane_credit_us: 0, policy, slots: capacity.slots, tenants }
+    }
+
+    pub fn resize(&mut self, capacity: Capacity) {
+        self.slots = capacity.slots;
+    }
+
+    /// Puts the node in line if it is ready.
+    pub fn offer(&mut self, graph: &Graph, handle: Handle) {
+        if let Some(node) = graph.ready(handle) {
+            self.main.push(Reverse((node.rank, handle)));
+            if let Some(load_us) = self.lane_load_us(node) {
+                self.lane.push(Reverse((load_us, node.rank, handle)));
+            }
+        }
+    }
+
+    /// The line that the next job should come from.
+    pub fn turn(&mut self, graph: &Graph) -> Line {
+        let may_pass = self.lane_credit_us >= 0 || self.policy.order == Order::EqualShares;
+        if self.lane_head(graph).is_some() && may_pass { Line::Lane } else { Line::Main }
+    }
+
+    pub fn pop(&mut self, graph: &Graph, line: Line) -> Option<Handle> {
+        match line {
+            Line::Lane => self.lane_head(graph).inspect(|_| _ = self.lane.pop()),
+            Line::Main => std::iter::from_fn(|| self.main.pop())
+                .find(|Reverse((rank, handle))| graph.ready(*handle).is_some_and(|node| node.rank == *rank))
+                .map(|Reverse((_, handle))| handle),
+        }
+    }
+
+    /// Accounts for a job that was handed out.
+    pub fn spend(&mut self, line: Line, work_us: u64) {
+        let earned = work_us * self.policy.lane_percent / 100;
+        let spent = if line == Line::Lane { work_us } else { 0 };
+        let most = self.slots * LANE_BURST_US;
+        self.lane_credit_us = (self.lane_credit_us + earned as i64 - spent as i64).min(most as i64);
+    }
+
+    /// A large tenant looks small in its first block, so an entry goes by its tenant's load now.
+    fn lane_head(&mut self, graph: &Graph) -> Option<Handle> {
+        loop {
+            let &Reverse((queued_us, rank, handle)) = self.lane.peek()?;
+            let load_us = graph.ready(handle).and_then(|node| self.lane_load_us(node));
+            if load_us.is_some_and(|load_us| load_us <= queued_us) {
+                return Some(handle);
+            }
+            self.lane.pop();
+            self.lane.extend(load_us.map(|load_us| Reverse((load_us, rank, handle))));
+        }
+    }
+
+    fn lane_load_us(&self, node: &Node) -> Option<u64> {
+        let small_us = self.slots * self.policy.small_tenant_ms * 1000;
+        let load_us = node.demanded.then(|| self.tenants.load_us(node.tenant))?;
+        match self.policy.order {
+            Order::Ledger | Order::Demand => None,
+            Order::EqualShares => Some(node.share_us),
+            Order::DemandWithLane => (load_us <= small_us).then_some(load_us),
+        }
+    }
+}

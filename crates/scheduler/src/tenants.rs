@@ -1,0 +1,43 @@
+//! How much work each tenant has sent lately.
+//!
+//! Only operations count. A tenant cannot look smaller or more urgent by sending requests.
+
+use alloy_primitives::map::HashMap;
+use veilpay_protocol::Address;
+
+/// A load halves this often.
+const HALF_LIFE_S: u64 = 120;
+
+#[derive(Default)]
+pub struct Tenants {
+    load_us: HashMap<Address, u64>,
+    era: u64,
+}
+
+impl Tenants {
+    pub fn load_us(&self, tenant: Address) -> u64 {
+        self.load_us.get(&tenant).copied().unwrap_or(0)
+    }
+
+    pub fn charge(&mut self, tenant: Address, work_us: u64) {
+        *self.load_us.entry(tenant).or_default() += work_us;
+    }
+
+    /// A reverted transaction is usually sent again, and must not count twice.
+    pub fn refund(&mut self, tenant: Address, work_us: u64) {
+        if let Some(load_us) = self.load_us.get_mut(&tenant) {
+            *load_us = load_us.saturating_sub(work_us);
+        }
+    }
+
+    pub fn advance(&mut self, now_s: u64) {
+        let halvings = (now_s / HALF_LIFE_S).saturating_sub(self.era);
+        if halvings > 0 {
+            self.era += halvings;
+            self.load_us.retain(|_, load_us| {
+                *load_us >>= halvings.min(63);
+                *load_us >= 1000
+            });
+        }
+    }
+}
