@@ -31,3 +31,11 @@ pub fn read(path: &Path) -> Result<Identity> {
     file.read_to_string(&mut text).with_context(|| format!("cannot read the key file {name}"))?;
     text.parse().with_context(|| format!("{name} is not a key file"))
 }
+
+/// Reads a key file, making a new key first if there is none.
+pub fn read_or_create(path: &Path) -> Result<Identity> {
+    if !path.exists() {
+        write(path, &Identity::generate(&mut rand::rngs::OsRng))?;
+    }
+    read(path)
+}

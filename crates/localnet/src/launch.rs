@@ -1,0 +1,71 @@
+//! From a node's plan to its files and its command line.
+
+use std::process::Command;
+
+use anyhow::Result;
+use veilpay_node::{NodeConfig, network_file};
+use veilpay_protocol::Network;
+
+use crate::{NodeId, NodePlan, Pad, Plan, Role};
+
+const CHAIN_ID: u64 = 31_415;
+
+/// The role's subcommand, which is also the name of its table in `node.toml`.
+fn subcommand(role: Role) -> &'static str {
+    match role {
+        Role::Key => "keynode",
+        other => other.name(),
+    }
+}
+
+pub(crate) fn command(plan: &Plan, node: &NodePlan) -> Command {
+    let mut command = Command::new(&plan.options().binary);
+    command.arg(subcommand(node.id.role));
+    if node.id.role != Role::Ledger {
+        command.arg("--config").arg(node.config_file());
+        return command;
+    }
+
+    command.arg("--data").arg(node.data_dir());
+    let mut flag = |name: &str, value: &dyn ToString| {
+        command.arg(name).arg(value.to_string());
+    };
+    flag("--listen", &node.listen);
+    flag("--chain-id", &CHAIN_ID);
+    flag("--block-ms", &plan.options().block_ms);
+    flag("--fund", &plan.funder().address());
+    let url_of = |peer: &NodePlan| node.peer_urls.get(&peer.id).unwrap_or(&peer.url).clone();
+    if node.id == NodeId::LEDGER {
+        plan.control.inspect(|address| flag("--control", address));
+        plan.nodes_of(Role::Ledger).skip(1).for_each(|mirror| flag("--mirror", &url_of(mirror)));
+    } else {
+        flag("--follow", &url_of(plan.node(NodeId::LEDGER)));
+    }
+    command
+}
+
+/// Writes `node.toml` of an operator, key node or gateway, and its own network file if it needs one.
+pub(crate) fn configure(plan: &Plan, node: &NodePlan, network: &Network) -> Result<()> {
+    let mut config = NodeConfig::new("../network.toml", node.listen);
+    config.ledger = node.ledger_url.clone().or_else(|| node.peer_urls.get(&NodeId::LEDGER).cloned());
+    if !node.peer_urls.is_empty() {
+        config.network = "network.toml".into();
+        let own = plan.committee(&node.peer_urls).on(&network.ledger, network.into());
+        network_file::write(&node.dir.join(&config.network), &own)?;
+    }
+    let mut settings = match node.id.role {
+        Role::Operator => toml::Table::try_from(plan.options().pad)?,
+        _ => toml::Table::new(),
+    };
+    settings.extend(node.settings.clone());
+    config.roles.insert(subcommand(node.id.role).into(), settings.into());
+    config.write(&node.config_file())
+}
+
+pub(crate) fn rewrite_pad(operator: &NodePlan, pad: Pad) -> Result<()> {
+    let mut config = NodeConfig::read(&operator.config_file())?;
+    if let Some(toml::Value::Table(settings)) = config.roles.get_mut(subcommand(Role::Operator)) {
+        settings.extend(toml::Table::try_from(pad)?);
+    }
+    config.write(&operator.config_file())
+}

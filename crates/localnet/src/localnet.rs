@@ -1,0 +1,183 @@
+//! A running local network.
+
+use std::{collections::BTreeMap, fs, path::PathBuf, process::ExitStatus, sync::Arc};
+
+use alloy_primitives::{Address, U256, uint};
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use rustix::process::Signal;
+use veilpay_chain::{Rpc, Sender, Watcher};
+use veilpay_node::network_file;
+use veilpay_protocol::{Identity, Network};
+
+use crate::{
+    Ledger, NodeId, NodePlan, Pad, Plan, Role,
+    deployment::{self, Deployment},
+    launch,
+    nodes::Nodes,
+};
+
+/// 10,000 ether, the gas of a whole payday at a gwei.
+const GAS_MONEY_WEI: U256 = uint!(10_000_000_000_000_000_000_000_U256);
+
+/// Dropping it kills every node, and so does the end of this process. The folder stays.
+pub struct Localnet {
+    network: Arc<Network>,
+    rpc: Rpc,
+    watcher: Watcher,
+    funder: Sender,
+    nodes: Nodes,
+}
+
+impl Localnet {
+    pub(crate) async fn launch(plan: Plan) -> Result<Self> {
+        let nodes = Nodes::new(plan)?;
+        let plan = &nodes.plan;
+        start_all(&nodes, plan.nodes_of(Role::Ledger)).await?;
+
+        // Not the advertised URL: set-up must work whatever a test puts in front of the ledger.
+        let rpc = Rpc::new(&match &plan.options().ledger {
+            Ledger::Bundled { .. } => plan.node(NodeId::LEDGER).direct_url(),
+            Ledger::External { url, .. } => url.clone(),
+        })?;
+        let watcher = Watcher::start(rpc.clone()).await.context("cannot reach the ledger")?;
+        let funder = Sender::new(&watcher, Arc::new(plan.funder().clone()));
+
+        let members = || plan.nodes().filter(|node| node.id.role != Role::Ledger);
+        let committee = plan.committee(&BTreeMap::new());
+        let deployment = match earlier_deployment(plan)? {
+            Some(deployment) => deployment,
+            None => {
+                tracing::info!("deploying the contracts");
+                let accounts: Vec<_> = members().map(|node| node.identity.address()).collect();
+                deployment::fund(&funder, &accounts, GAS_MONEY_WEI).await?;
+                deployment::deploy(&funder, &committee).await?
+            }
+        };
+        let network = committee.on(plan.ledger_url(), deployment);
+        network_file::write(&plan.network_file(), &network)?;
+
+        tracing::info!("starting {} nodes, and waiting for the key", members().count());
+        members().try_for_each(|node| launch::configure(plan, node, &network))?;
+        start_all(&nodes, members()).await?;
+        Ok(Self { network: Arc::new(network), rpc, watcher, funder, nodes })
+    }
+
+    pub fn plan(&self) -> &Plan {
+        &self.nodes.plan
+    }
+
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    pub fn network_file(&self) -> PathBuf {
+        self.plan().network_file()
+    }
+
+    pub fn identity(&self, id: NodeId) -> &Identity {
+        &self.plan().node(id).identity
+    }
+
+    /// The ledger itself, whatever stands at its advertised URL.
+    pub fn rpc(&self) -> &Rpc {
+        &self.rpc
+    }
+
+    pub fn watcher(&self) -> &Watcher {
+        &self.watcher
+    }
+
+    pub fn funder(&self) -> &Sender {
+        &self.funder
+    }
+
+    /// Gives each account plenty of gas money, and returns once that is in a block.
+    pub async fn fund(&self, accounts: &[Address]) -> Result<()> {
+        deployment::fund(&self.funder, accounts, GAS_MONEY_WEI).await
+    }
+
+    /// Starts a node that is not running. See [`wait_ready`](Self::wait_ready).
+    pub fn start(&self, id: NodeId) -> Result<()> {
+        self.nodes.start(id)
+    }
+
+    /// Waits until the node says that it has caught up, and fails if it ends instead.
+    pub async fn wait_ready(&self, id: NodeId) -> Result<()> {
+        self.nodes.wait_ready(id).await
+    }
+
+    /// SIGKILL, if it is running. The process is gone on return.
+    pub fn kill(&self, id: NodeId) {
+        drop(self.nodes.take(id));
+    }
+
+    /// SIGTERM. There is no status if it was not running, or had to be killed after all.
+    pub async fn terminate(&self, id: NodeId) -> Option<ExitStatus> {
+        self.nodes.terminate(id).await
+    }
+
+    pub fn pause(&self, id: NodeId) -> Result<()> {
+        self.nodes.signal(id, Signal::STOP)
+    }
+
+    pub fn resume(&self, id: NodeId) -> Result<()> {
+        self.nodes.signal(id, Signal::CONT)
+    }
+
+    /// Kills the node and deletes its data folder. Its configuration and identity stay.
+    pub fn wipe(&self, id: NodeId) -> Result<()> {
+        self.kill(id);
+        let data = self.plan().node(id).data_dir();
+        if data.exists() {
+            fs::remove_dir_all(&data).with_context(|| format!("cannot delete {}", data.display()))?;
+        }
+        Ok(())
+    }
+
+    /// The node's process id, while it runs.
+    pub fn pid(&self, id: NodeId) -> Option<u32> {
+        self.nodes.pid(id)
+    }
+
+    /// How the node ended, if it did so by itself.
+    pub fn exit_status(&self, id: NodeId) -> Option<ExitStatus> {
+        self.nodes.exit_status(id)
+    }
+
+    /// Changes an operator's costs: at once if it is running, and for its later starts.
+    pub fn set_pad(&self, operator: usize, pad: Pad) -> Result<()> {
+        let id = NodeId::operator(operator);
+        launch::rewrite_pad(self.plan().node(id), pad)?;
+        if self.pid(id).is_some() { self.nodes.signal(id, Signal::HUP) } else { Ok(()) }
+    }
+
+    /// Shuts every node down cleanly.
+    pub async fn stop(&self) {
+        self.nodes.terminate_all().await;
+    }
+}
+
+async fn start_all(nodes: &Nodes, which: impl Iterator<Item = &NodePlan>) -> Result<()> {
+    let ids: Vec<_> = which.map(|node| node.id).collect();
+    ids.iter().try_for_each(|&id| nodes.start(id))?;
+    try_join_all(ids.iter().map(|&id| nodes.wait_ready(id))).await.map(drop)
+}
+
+/// The contracts of an earlier run in the same folder. They fix the committees, but not the URLs.
+fn earlier_deployment(plan: &Plan) -> Result<Option<Deployment>> {
+    if !plan.network_file().exists() {
+        return Ok(None);
+    }
+    let old = network_file::read(&plan.network_file())?;
+    let new = plan.committee(&BTreeMap::new());
+    let sizes = [old.operator_quorum, old.operators.len(), old.key_threshold, old.key_nodes.len()];
+    let [quorum, operators, threshold, key_nodes] = sizes;
+    ensure!(
+        sizes == [new.operator_quorum, new.operators.len(), new.key_threshold, new.key_nodes.len()],
+        "{} holds a network with {quorum} of {operators} operators and {threshold} of {key_nodes} key nodes, \
+         and committees cannot change",
+        plan.dir().display(),
+    );
+    Ok(Some((&old).into()))
+}

@@ -1,0 +1,80 @@
+//! What kind of network to run.
+
+use std::{env, path::PathBuf};
+
+use anyhow::{Result, ensure};
+use veilpay_protocol::{Identity, Network};
+
+use crate::{Pad, PadMode};
+
+/// The default is the full network, unpadded, on the bundled ledger.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The `veilpay` binary. By default `$VEILPAY_BIN`, or the one that was built with the running program.
+    pub binary: PathBuf,
+    pub operators: usize,
+    pub operator_quorum: usize,
+    pub key_nodes: usize,
+    pub key_threshold: usize,
+    pub gateways: usize,
+    pub pad: Pad,
+    pub ledger: Ledger,
+    /// The bundled ledger's block interval.
+    pub block_ms: u64,
+}
+
+#[derive(Clone, Debug)]
+pub enum Ledger {
+    /// `control` opens the port through which the ledger can be told to reorganize.
+    Bundled { mirrors: usize, control: bool },
+    /// Any EVM chain with a `finalized` tag, and an account on it that pays for everything.
+    External { url: String, funder: Identity },
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            binary: default_binary(),
+            operators: 20,
+            operator_quorum: 14,
+            key_nodes: 13,
+            key_threshold: 9,
+            gateways: 3,
+            pad: Pad { mode: PadMode::Cpu, slots: 2, add_ms: 0.0, mul_ms: 0.0, input_ms: 0.0 },
+            ledger: Ledger::Bundled { mirrors: 0, control: false },
+            block_ms: 1000,
+        }
+    }
+}
+
+impl Options {
+    /// The smallest network that survives the loss of a node of each kind, with quick blocks.
+    pub fn small() -> Self {
+        Self {
+            operators: 4,
+            operator_quorum: 3,
+            key_nodes: 4,
+            key_threshold: 3,
+            gateways: 2,
+            block_ms: 200,
+            ..Self::default()
+        }
+    }
+
+    /// Refuses committees that would be unsafe.
+    pub fn validate(&self) -> Result<()> {
+        Network::check_committee("operators", self.operator_quorum, self.operators)?;
+        Network::check_committee("key nodes", self.key_threshold, self.key_nodes)?;
+        ensure!(self.gateways > 0, "a network needs a gateway");
+        Ok(())
+    }
+}
+
+/// Cargo puts programs in `target/<profile>`, and tests in its subfolder `deps`.
+fn default_binary() -> PathBuf {
+    let built = || {
+        let running = env::current_exe().ok()?;
+        running.ancestors().skip(1).take(2).map(|folder| folder.join("veilpay")).find(|file| file.is_file())
+    };
+    env::var_os("VEILPAY_BIN").map(PathBuf::from).or_else(built).unwrap_or_else(|| "veilpay".into())
+}

@@ -1,0 +1,224 @@
+//! Where each node of a local network will live, decided before anything runs.
+
+use std::{
+    collections::BTreeMap,
+    fmt, fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use veilpay_node::identity_file;
+use veilpay_protocol::{GatewayInfo, Identity, KeyNodeInfo, OperatorInfo};
+
+use crate::{Ledger, Localnet, Options, Ports, Role, deployment::Committee};
+
+/// Ledger 0 produces the blocks, and further ledgers are its mirrors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct NodeId {
+    pub role: Role,
+    pub index: usize,
+}
+
+impl NodeId {
+    pub const LEDGER: Self = Self { role: Role::Ledger, index: 0 };
+
+    pub const fn operator(index: usize) -> Self {
+        Self { role: Role::Operator, index }
+    }
+
+    pub const fn key(index: usize) -> Self {
+        Self { role: Role::Key, index }
+    }
+
+    pub const fn gateway(index: usize) -> Self {
+        Self { role: Role::Gateway, index }
+    }
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{}-{:02}", self.role.name(), self.index))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct NodePlan {
+    pub id: NodeId,
+    /// Holds the node's configuration, key, log and data folder.
+    pub dir: PathBuf,
+    pub identity: Identity,
+    pub listen: SocketAddr,
+    /// Where the others are told to find it.
+    pub url: String,
+    /// Its own way to the ledger, in place of the network file's.
+    pub ledger_url: Option<String>,
+    /// Its own ways to other nodes. If there are any, it gets its own copy of the network file.
+    pub peer_urls: BTreeMap<NodeId, String>,
+    /// More settings for the role's table in `node.toml`.
+    pub settings: toml::Table,
+}
+
+impl NodePlan {
+    /// The node itself, whatever stands at [`url`](Self::url).
+    pub fn direct_url(&self) -> String {
+        format!("http://{}", self.listen)
+    }
+
+    pub fn data_dir(&self) -> PathBuf {
+        self.dir.join("data")
+    }
+
+    pub fn config_file(&self) -> PathBuf {
+        self.dir.join("node.toml")
+    }
+
+    pub fn identity_file(&self) -> PathBuf {
+        self.dir.join("identity.key")
+    }
+
+    pub fn log_file(&self) -> PathBuf {
+        self.dir.join("node.log")
+    }
+}
+
+#[derive(Debug)]
+pub struct Plan {
+    dir: PathBuf,
+    options: Options,
+    nodes: BTreeMap<NodeId, NodePlan>,
+    funder: Identity,
+    pub(crate) control: Option<SocketAddr>,
+    ports: Mutex<Ports>,
+}
+
+impl Plan {
+    /// Reserves ports and makes each node's folder and identity, keeping those that `dir` already has.
+    pub fn new(dir: impl AsRef<Path>, options: Options) -> Result<Self> {
+        options.validate()?;
+        let dir = std::path::absolute(dir)?;
+        let mut ports = Ports::new(&dir);
+        let (ledgers, control, funder) = match &options.ledger {
+            Ledger::Bundled { mirrors, control } => {
+                (1 + mirrors, *control, keep_identity(&dir, "funder.key")?)
+            }
+            Ledger::External { funder, .. } => (0, false, funder.clone()),
+        };
+        let counts = [
+            (Role::Ledger, ledgers),
+            (Role::Gateway, options.gateways),
+            (Role::Operator, options.operators),
+            (Role::Key, options.key_nodes),
+        ];
+
+        let mut nodes = BTreeMap::new();
+        for id in
+            counts.into_iter().flat_map(|(role, count)| (0..count).map(move |index| NodeId { role, index }))
+        {
+            let (dir, listen) = (dir.join(id.to_string()), ports.take()?);
+            let node = NodePlan {
+                id,
+                identity: keep_identity(&dir, "identity.key")?,
+                dir,
+                listen,
+                url: format!("http://{listen}"),
+                ledger_url: None,
+                peer_urls: BTreeMap::new(),
+                settings: toml::Table::new(),
+            };
+            nodes.insert(id, node);
+        }
+        let control = control.then(|| ports.take()).transpose()?;
+        Ok(Self { dir, options, nodes, funder, control, ports: Mutex::new(ports) })
+    }
+
+    /// Starts the ledger, deploys the contracts unless they are there, starts every other node, and waits
+    /// until the key is active and all are ready.
+    pub async fn start(self) -> Result<Localnet> {
+        Localnet::launch(self).await
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub fn options(&self) -> &Options {
+        &self.options
+    }
+
+    pub fn network_file(&self) -> PathBuf {
+        self.dir.join("network.toml")
+    }
+
+    /// The account that deploys the contracts and gives everyone gas.
+    pub fn funder(&self) -> &Identity {
+        &self.funder
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = &NodePlan> {
+        self.nodes.values()
+    }
+
+    pub fn nodes_of(&self, role: Role) -> impl Iterator<Item = &NodePlan> {
+        self.nodes().filter(move |node| node.id.role == role)
+    }
+
+    /// # Panics
+    /// If the network has no such node.
+    pub fn node(&self, id: NodeId) -> &NodePlan {
+        self.nodes.get(&id).unwrap_or_else(|| panic!("the network has no {id}"))
+    }
+
+    /// # Panics
+    /// If the network has no such node.
+    pub fn node_mut(&mut self, id: NodeId) -> &mut NodePlan {
+        self.nodes.get_mut(&id).unwrap_or_else(|| panic!("the network has no {id}"))
+    }
+
+    /// One more address, reserved for as long as the network exists.
+    pub fn free_address(&self) -> Result<SocketAddr> {
+        self.ports.lock().take()
+    }
+
+    /// The ledger's endpoint, as the network file gives it.
+    pub fn ledger_url(&self) -> &str {
+        match &self.options.ledger {
+            Ledger::Bundled { .. } => &self.node(NodeId::LEDGER).url,
+            Ledger::External { url, .. } => url,
+        }
+    }
+
+    /// The bundled ledger's control port, if it was asked for.
+    pub fn control_url(&self) -> Option<String> {
+        self.control.map(|address| format!("http://{address}"))
+    }
+
+    /// The members at their advertised URLs, or at those that `detours` gives.
+    pub(crate) fn committee(&self, detours: &BTreeMap<NodeId, String>) -> Committee {
+        let members = |role| {
+            let url = |node: &NodePlan| detours.get(&node.id).unwrap_or(&node.url).clone();
+            self.nodes_of(role).map(move |node| (&node.identity, node.identity.address(), url(node)))
+        };
+        Committee {
+            operator_quorum: self.options.operator_quorum,
+            key_threshold: self.options.key_threshold,
+            operators: members(Role::Operator)
+                .map(|(_, address, url)| OperatorInfo { address, url })
+                .collect(),
+            key_nodes: members(Role::Key)
+                .map(|(identity, address, url)| KeyNodeInfo {
+                    address,
+                    sealing_key: identity.sealing_key(),
+                    url,
+                })
+                .collect(),
+            gateways: members(Role::Gateway).map(|(_, address, url)| GatewayInfo { address, url }).collect(),
+        }
+    }
+}
+
+fn keep_identity(dir: &Path, name: &str) -> Result<Identity> {
+    fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    identity_file::read_or_create(&dir.join(name))
+}
