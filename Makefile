@@ -1,0 +1,56 @@
+# Needs Rust, a C compiler, Node.js with npm, and Python with pip. All else is installed into the checkout.
+
+SCENARIO ?= scenarios/payday-small.toml
+REPORT ?= target/report.json
+
+export PATH := $(CURDIR)/.tools/bin:$(CURDIR)/bin:$(PATH)
+
+.PHONY: build demo bench test lint test-rust test-contracts test-web programs pages tools
+
+# bin/veilpay, bin/veilpay-lab, and the pages that `veilpay up` serves.
+build: programs pages
+
+# Starts all 37 processes, runs a small payday on them, and stops them.
+demo: programs
+	bin/veilpay demo
+
+# Plays a scenario, checks every answer and writes a report. See scenarios/README.md.
+bench: programs
+	bin/veilpay-lab bench $(SCENARIO) --report $(REPORT)
+
+test: lint test-contracts test-rust test-web
+
+lint:
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets -- -D warnings
+
+test-contracts: tools
+	contracts/check.sh
+
+# Many tests start a network of their own, so either runner is told how many to run at once.
+test-rust: tools
+ifneq ($(shell command -v cargo-nextest),)
+	cargo nextest run --workspace --no-fail-fast
+	cargo test --workspace --doc
+else
+	cargo test --workspace --no-fail-fast -- --test-threads=$$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 ))
+endif
+
+# With the same flags as the Rust tests, so that nothing is compiled twice.
+test-web: tools pages
+	cargo build --workspace --all-targets
+	npm run check
+	VEILPAY_BIN=$(CURDIR)/target/debug/veilpay npm test
+
+programs:
+	cargo build --release --workspace
+	@mkdir -p bin && ln -sf ../target/release/veilpay ../target/release/veilpay-lab bin/
+
+pages: node_modules/.package-lock.json
+	npm run build
+
+tools:
+	tools/install.sh
+
+node_modules/.package-lock.json: package-lock.json
+	npm ci --no-audit --no-fund

@@ -1,0 +1,58 @@
+//! Exit codes, so that a script can tell what to do next.
+
+use std::process::ExitCode;
+
+use serde::Serialize;
+
+use crate::output::Output;
+
+pub const HELP: &str = "\
+Exit codes:
+  0  done
+  1  failed
+  2  bad command line
+  3  bad input; nothing was sent
+  4  refused by the network or a contract
+  5  no answer yet; try again later
+  6  the network is down, or lacks a quorum
+  7  a node halted with an alarm; do not restart it before a person has looked";
+
+#[derive(Clone, Copy, Debug, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Exit {
+    Failed = 1,
+    BadInput = 3,
+    Refused = 4,
+    Delayed = 5,
+    Down = 6,
+    Alarm = 7,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{reason}")]
+struct Failure {
+    exit: Exit,
+    reason: String,
+}
+
+impl Exit {
+    /// An error that ends the program with this code.
+    pub fn because(self, reason: impl std::fmt::Display) -> anyhow::Error {
+        Failure { exit: self, reason: format!("{reason:#}") }.into()
+    }
+
+    fn of(error: &anyhow::Error) -> Self {
+        error.downcast_ref::<Failure>().map_or(Self::Failed, |failure| failure.exit)
+    }
+}
+
+/// Prints the error with its causes, on standard error.
+pub fn report(error: &anyhow::Error, output: Output) -> ExitCode {
+    let exit = Exit::of(error);
+    if output.is_json() {
+        eprintln!("{}", serde_json::json!({ "error": exit, "message": format!("{error:#}") }));
+    } else {
+        eprintln!("error: {error:#}");
+    }
+    ExitCode::from(exit as u8)
+}

@@ -1,0 +1,25 @@
+//! Serves the web pages. They are static, and talk to the ledger and the gateways themselves.
+
+use std::{env, path::PathBuf, sync::Arc};
+
+use axum::{Json, Router, http::StatusCode, routing::get};
+use serde_json::Value;
+use tower_http::services::ServeDir;
+use veilpay_protocol::Network;
+
+const NOT_BUILT: &str = "The pages are not built. Run `make build`, then `veilpay down` and `veilpay up`.\n";
+
+/// `sample` holds the sample accounts' secrets, which is why the pages are only ever served on loopback.
+pub fn routes(pages: Option<PathBuf>, network: Arc<Network>, sample: Option<Value>) -> Router {
+    let router = Router::new()
+        .route("/network.json", get(async move || Json(network)))
+        .route("/sample.json", get(async move || sample.map(Json).ok_or(StatusCode::NOT_FOUND)));
+    match pages.or_else(pages_of_checkout) {
+        Some(pages) => router.fallback_service(ServeDir::new(pages)),
+        None => router.fallback(async || (StatusCode::NOT_FOUND, NOT_BUILT)),
+    }
+}
+
+fn pages_of_checkout() -> Option<PathBuf> {
+    env::current_exe().ok()?.ancestors().map(|folder| folder.join("web/dist")).find(|pages| pages.is_dir())
+}

@@ -1,0 +1,92 @@
+//! The options that give a local network its size and pace.
+
+use std::{
+    env,
+    path::{Path, PathBuf},
+    thread::available_parallelism,
+};
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use veilpay_localnet::{Ledger, Options, Pad, PadMode};
+use veilpay_node::{identity_file, network_file};
+
+use crate::exit::Exit;
+
+#[derive(Args)]
+#[command(next_help_heading = "Size and pace")]
+pub struct Shape {
+    /// [default: 20, or as many as the folder's network has]
+    #[arg(long, value_name = "COUNT")]
+    operators: Option<usize>,
+    /// Matching votes that accept a ciphertext [default: the fewest above two thirds]
+    #[arg(long, value_name = "COUNT")]
+    operator_quorum: Option<usize>,
+    /// [default: 13, or as many as the folder's network has]
+    #[arg(long, value_name = "COUNT")]
+    key_nodes: Option<usize>,
+    /// Shares that open a ciphertext [default: the fewest above two thirds]
+    #[arg(long, value_name = "COUNT")]
+    key_threshold: Option<usize>,
+    /// Any one of them can serve a client
+    #[arg(long, default_value_t = 3, value_name = "COUNT")]
+    gateways: usize,
+    /// Scales the CPU cost of each operation (add 5 ms, multiply 25 ms, input 50 ms); 0 is unpadded
+    #[arg(long, default_value_t = 1.0, value_name = "FACTOR")]
+    pad_scale: f64,
+    /// The bundled ledger's block interval
+    #[arg(long, default_value_t = 1000, value_name = "MS")]
+    block_ms: u64,
+    /// Mirrors of the bundled ledger
+    #[arg(long, default_value_t = 0, value_name = "COUNT")]
+    mirrors: usize,
+    /// Use this EVM chain instead of the bundled ledger
+    #[arg(long, requires = "funder", conflicts_with_all = ["block_ms", "mirrors"], value_name = "URL")]
+    ledger: Option<String>,
+    /// The key of an account on that chain, which pays for deployment and every node's gas
+    #[arg(long, requires = "ledger", value_name = "FILE")]
+    funder: Option<PathBuf>,
+}
+
+impl Shape {
+    /// Committees cannot change, so sizes that are not given are those of the network in `dir`, if any.
+    pub fn options(&self, dir: &Path) -> Result<Options> {
+        self.read(dir).map_err(|error| Exit::BadInput.because(error))
+    }
+
+    fn read(&self, dir: &Path) -> Result<Options> {
+        let mut options = Options::default();
+        if let Ok(old) = network_file::read(&dir.join("network.toml")) {
+            (options.operators, options.operator_quorum) = (old.operators.len(), old.operator_quorum);
+            (options.key_nodes, options.key_threshold) = (old.key_nodes.len(), old.key_threshold);
+        }
+        let fewest_safe = |size: usize| size * 2 / 3 + 1;
+        let operators = self.operators.unwrap_or(options.operators);
+        let scale = self.pad_scale;
+        ensure!((0.0..=100.0).contains(&scale), "--pad-scale must be from 0 to 100");
+        let options = Options {
+            binary: env::current_exe()?,
+            operators,
+            operator_quorum: (self.operator_quorum.or(self.operators.map(fewest_safe)))
+                .unwrap_or(options.operator_quorum),
+            key_nodes: self.key_nodes.unwrap_or(options.key_nodes),
+            key_threshold: (self.key_threshold.or(self.key_nodes.map(fewest_safe)))
+                .unwrap_or(options.key_threshold),
+            gateways: self.gateways,
+            pad: Pad {
+                mode: PadMode::Cpu,
+                slots: available_parallelism()?.get().div_ceil(operators.max(1)),
+                add_ms: 5.0 * scale,
+                mul_ms: 25.0 * scale,
+                input_ms: 50.0 * scale,
+            },
+            ledger: match self.ledger.clone().zip(self.funder.as_ref()) {
+                Some((url, funder)) => Ledger::External { url, funder: identity_file::read(funder)? },
+                None => Ledger::Bundled { mirrors: self.mirrors, control: false },
+            },
+            block_ms: self.block_ms,
+        };
+        options.validate()?;
+        Ok(options)
+    }
+}

@@ -1,0 +1,45 @@
+//! The process that owns a local network.
+
+use anyhow::Result;
+use veilpay_localnet::{Localnet, Plan};
+use veilpay_node::{CancellationToken, Server, process::cancel_on_signal};
+
+use super::{UpArgs, folder::Summary, pages};
+use crate::output::Output;
+
+/// Starts the network, serves its pages until SIGTERM or Ctrl-C, and stops it again.
+pub async fn run(args: UpArgs, output: Output) -> Result<()> {
+    let _claim = args.folder.claim()?;
+    let stop = CancellationToken::new();
+    cancel_on_signal(stop.clone())?;
+
+    let plan = Plan::new(&args.folder.path, args.shape.options(&args.folder.path)?)?;
+    output.progress(format!("Starting {} nodes in {}", plan.nodes().count(), plan.dir().display()));
+    if !plan.network_file().exists() {
+        output
+            .progress("The first start deploys the contracts and makes the key, which takes some 30 blocks");
+    }
+    let Some(net) = stop.run_until_cancelled(plan.start()).await.transpose()? else { return Ok(()) };
+
+    let served = stop.run_until_cancelled(serve(&args, &net, output)).await;
+    args.folder.forget_summary();
+    net.stop().await;
+    served.unwrap_or(Ok(()))
+}
+
+async fn serve(args: &UpArgs, net: &Localnet, output: Output) -> Result<()> {
+    let server = Server::bind(net.plan().free_address()?).await?;
+    let summary = Summary {
+        pages: format!("http://{}", server.address()),
+        ledger: net.network().ledger.clone(),
+        gateways: net.network().gateways.iter().map(|gateway| gateway.url.clone()).collect(),
+        network_file: net.network_file(),
+        payroll: None,
+    };
+    args.folder.publish(&summary)?;
+    output.result(&summary)?;
+    server
+        .run(pages::routes(args.pages.clone(), net.network().clone(), None), CancellationToken::new())
+        .await;
+    Ok(())
+}

@@ -1,0 +1,101 @@
+//! The `veilpay` command.
+
+mod exit;
+mod local;
+mod output;
+mod parties;
+mod status;
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+
+use crate::output::Output;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A network that lets ledger contracts compute on encrypted numbers, and payroll on top of it.
+#[derive(Parser)]
+#[command(name = "veilpay", version, after_help = exit::HELP)]
+struct Cli {
+    /// Print the result as JSON
+    #[arg(long, global = true)]
+    json: bool,
+    /// Trust the authorities in this PEM file for https URLs, beside the system's
+    #[arg(long, global = true, env = "VEILPAY_CA", value_name = "FILE")]
+    ca: Option<PathBuf>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Task(Task),
+}
+
+/// Commands that do something for a person, as opposed to being a node.
+#[derive(Subcommand)]
+enum Task {
+    /// Start a whole network on this machine, with its web pages
+    Up(local::UpArgs),
+    /// Show which nodes are up, and whether each committee has its quorum
+    Status(status::Args),
+    /// Stop the network that `up` started, keeping its data
+    Down(local::DownArgs),
+    /// Make an identity key, and print its public half
+    Keygen(parties::KeygenArgs),
+    /// Deploy the contracts for a committee file, and write the network file
+    Deploy(parties::DeployArgs),
+    /// Send gas money to accounts, or to every node of a network
+    Fund(parties::FundArgs),
+}
+
+impl Task {
+    async fn run(self, output: Output) -> Result<()> {
+        match self {
+            Self::Up(args) => local::up(args, output).await,
+            Self::Status(args) => status::run(args, output).await,
+            Self::Down(args) => local::down(args, output).await,
+            Self::Keygen(args) => parties::keygen(args, output),
+            Self::Deploy(args) => parties::deploy(args, output).await,
+            Self::Fund(args) => parties::fund(args, output).await,
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    let Cli { json, ca, command } = Cli::parse();
+    let output = Output::new(json);
+    let run = || {
+        veilpay_node::process::raise_open_file_limit();
+        ca.as_deref().map(veilpay_node::tls::trust).transpose()?;
+        match command {
+            Command::Task(task) => {
+                veilpay_node::init_logs("error");
+                tokio::runtime::Runtime::new()?.block_on(task.run(output))
+            }
+        }
+    };
+    run().map_or_else(|error| exit::report(&error, output), |()| ExitCode::SUCCESS)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn every_command_and_option_is_explained() {
+        fn check(command: &clap::Command) {
+            assert!(command.get_about().is_some(), "{command} has no help");
+            for option in command.get_arguments() {
+                assert!(option.get_help().is_some(), "{command} does not explain {}", option.get_id());
+            }
+            command.get_subcommands().for_each(check);
+        }
+        super::Cli::command().debug_assert();
+        check(&super::Cli::command());
+    }
+}

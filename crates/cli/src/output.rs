@@ -1,0 +1,37 @@
+//! Results go to standard output, for people or as JSON. Progress goes to standard error.
+
+use std::{
+    fmt::Display,
+    io::{Write, stderr, stdout},
+};
+
+use anyhow::Result;
+use serde::Serialize;
+
+#[derive(Clone, Copy)]
+pub struct Output {
+    json: bool,
+}
+
+impl Output {
+    pub fn new(json: bool) -> Self {
+        Self { json }
+    }
+
+    pub fn is_json(self) -> bool {
+        self.json
+    }
+
+    /// Prints a command's one result.
+    pub fn result(self, result: &(impl Serialize + Display)) -> Result<()> {
+        let text = if self.json { serde_json::to_string_pretty(result)? } else { result.to_string() };
+        Ok(writeln!(stdout(), "{}", text.trim_end())?)
+    }
+
+    /// Says what the command is waiting for. Nobody listening is no reason to stop.
+    pub fn progress(self, message: impl Display) {
+        if !self.json {
+            let _ = writeln!(stderr(), "{message}");
+        }
+    }
+}

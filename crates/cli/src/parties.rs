@@ -1,0 +1,133 @@
+//! Setting up a network among parties that share no secret.
+
+use std::{fmt, fs, path::PathBuf, sync::Arc};
+
+use alloy_primitives::{U256, utils::parse_ether};
+use anyhow::{Context, Result};
+use clap::Args;
+use serde::Serialize;
+use veilpay_chain::{Rpc, Sender, Watcher};
+use veilpay_localnet::deployment::{self, Committee, Deployment};
+use veilpay_node::{identity_file, network_file};
+use veilpay_protocol::{Address, B256, Contracts, Identity};
+
+use crate::{exit::Exit, output::Output};
+
+#[derive(Args)]
+pub struct KeygenArgs {
+    /// Where to keep the secret. If the file exists, it is left as it is and its public half is printed
+    #[arg(value_name = "FILE")]
+    key: PathBuf,
+}
+
+/// What a party hands to whoever writes the committee file.
+#[derive(Serialize)]
+struct PublicHalf {
+    address: Address,
+    sealing_key: B256,
+}
+
+impl fmt::Display for PublicHalf {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "address = \"{}\"", self.address)?;
+        writeln!(f, "sealing_key = \"{}\"  # for key nodes only", self.sealing_key)
+    }
+}
+
+pub fn keygen(args: KeygenArgs, output: Output) -> Result<()> {
+    let identity = identity_file::read_or_create(&args.key)?;
+    output.result(&PublicHalf { address: identity.address(), sealing_key: identity.sealing_key() })
+}
+
+#[derive(Args)]
+pub struct DeployArgs {
+    /// The thresholds, and every member's public half and URL, as docs/operating.md describes them
+    #[arg(long, value_name = "FILE")]
+    committee: PathBuf,
+    /// The ledger's JSON-RPC endpoint. It becomes the network's default one
+    #[arg(long, value_name = "URL")]
+    ledger: String,
+    /// The account that pays for the deployment. It keeps no power over the network
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The network file to write
+    #[arg(long, default_value = "network.toml", value_name = "FILE")]
+    out: PathBuf,
+}
+
+#[derive(Serialize)]
+struct Deployed {
+    network_file: PathBuf,
+    contracts: Contracts,
+}
+
+impl fmt::Display for Deployed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Deployed. Give {} to every party, and gas to every node.", self.network_file.display())
+    }
+}
+
+pub async fn deploy(args: DeployArgs, output: Output) -> Result<()> {
+    let read_inputs = || {
+        let name = args.committee.display();
+        let text = fs::read_to_string(&args.committee).with_context(|| format!("cannot read {name}"))?;
+        let committee: Committee = toml::from_str(&text).with_context(|| format!("cannot use {name}"))?;
+        let blank = committee.clone().on(&args.ledger, Deployment::default());
+        blank.validate().with_context(|| format!("cannot use {name}"))?;
+        anyhow::ensure!(!args.out.exists(), "{} exists, and may describe a live network", args.out.display());
+        Ok((committee, identity_file::read(&args.key)?))
+    };
+    let (committee, deployer) = read_inputs().map_err(|error| Exit::BadInput.because(error))?;
+
+    let deployer = connect(&args.ledger, deployer).await?;
+    output.progress("Deploying, and waiting for finality");
+    let deployment = deployment::deploy(&deployer, &committee).await?;
+    network_file::write(&args.out, &committee.on(&args.ledger, deployment))?;
+    output.result(&Deployed { network_file: args.out, contracts: deployment.contracts })
+}
+
+#[derive(Args)]
+pub struct FundArgs {
+    /// Who gets gas money. With none given, every node of the network does
+    #[arg(value_name = "ADDRESS")]
+    accounts: Vec<Address>,
+    /// How much each gets
+    #[arg(long, default_value = "100", value_parser = parse_ether)]
+    ether: U256,
+    /// The account that pays
+    #[arg(long, default_value = ".veilpay/funder.key", value_name = "FILE")]
+    key: PathBuf,
+    #[command(flatten)]
+    network: crate::local::NetworkArg,
+}
+
+#[derive(Serialize)]
+struct Funded {
+    accounts: Vec<Address>,
+}
+
+impl fmt::Display for Funded {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.accounts.iter().try_for_each(|account| writeln!(f, "Funded {account}"))
+    }
+}
+
+pub async fn fund(args: FundArgs, output: Output) -> Result<()> {
+    let network = args.network.read()?;
+    let funder = identity_file::read(&args.key).map_err(|error| Exit::BadInput.because(error))?;
+    let mut accounts = args.accounts;
+    if accounts.is_empty() {
+        accounts.extend(network.operators.iter().map(|node| node.address));
+        accounts.extend(network.key_nodes.iter().map(|node| node.address));
+        accounts.extend(network.gateways.iter().map(|node| node.address));
+    }
+    let funder = connect(&network.ledger, funder).await?;
+    deployment::fund(&funder, &accounts, args.ether).await?;
+    output.result(&Funded { accounts })
+}
+
+async fn connect(ledger: &str, account: Identity) -> Result<Sender> {
+    let watcher = Watcher::start(Rpc::new(ledger)?).await;
+    let watcher = watcher.context("cannot reach the ledger").map_err(|error| Exit::Down.because(error))?;
+    Ok(Sender::new(&watcher, Arc::new(account)))
+}
