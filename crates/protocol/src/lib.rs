@@ -6,6 +6,7 @@
 pub mod abi;
 mod block;
 pub mod checkpoint;
+pub mod gateway;
 mod handle;
 mod identity;
 mod network;

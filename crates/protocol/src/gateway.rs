@@ -1,0 +1,186 @@
+//! What clients and gateways say to each other, as JSON. `crates/gateway/openapi.json` describes the same.
+//!
+//! A gateway is not trusted. Stages and errors are hints; shares, signatures and proofs can be checked.
+
+use alloy_primitives::{Bytes, I256};
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Handle, Request, RequestId, Signature, checkpoint::InclusionProof};
+
+pub const DECRYPT_PATH: &str = "/v1/decrypt";
+pub const CLAIMS_PATH: &str = "/v1/claims";
+pub const HANDLES_PATH: &str = "/v1/handles";
+/// The longest that a gateway holds a call.
+pub const MAX_WAIT_MS: u64 = 20_000;
+
+/// Submits a request, if the gateway has not got it yet, and waits for its shares. It may be repeated at will.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DecryptCall {
+    pub request: Request,
+    pub signature: Signature,
+    /// Key nodes to leave out, because their shares are already here or were wrong.
+    #[serde(default)]
+    pub have: Vec<u8>,
+    /// How many more key nodes to wait for. By default, what `have` lacks of the threshold, and at least one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub need: Option<usize>,
+    /// Reply as soon as the stage is other than this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seen: Option<Stage>,
+    #[serde(default)]
+    pub wait_ms: u64,
+}
+
+/// What a request is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// A place in a block.
+    Queued,
+    NotFinal,
+    /// The operators' agreement on a ciphertext.
+    Computing,
+    TooFewKeyNodes,
+    /// Nothing: the reply holds as many answers as were needed.
+    Ready,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DecryptReply {
+    pub id: RequestId,
+    pub stage: Stage,
+    /// The block that holds the request.
+    pub block: Option<u64>,
+    /// What key nodes have answered so far, at any stage. Honest ones all fall into one group.
+    pub answers: Vec<AnswerGroup>,
+}
+
+/// The answers that are about the same ciphertexts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AnswerGroup {
+    /// One for each handle, in the request's order.
+    pub ciphertexts: Vec<Bytes>,
+    pub shares: Vec<SealedShares>,
+}
+
+/// The rest of a [`wire::Answer`](crate::wire::Answer).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedShares {
+    pub key_node: u8,
+    pub sealed: Bytes,
+    pub signature: Signature,
+}
+
+/// Asks the key nodes to sign the values of a finalized request on publicly decryptable handles.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClaimCall {
+    pub id: RequestId,
+    /// Decimal strings, one for each handle.
+    pub values: Vec<I256>,
+    pub shares: Vec<OpenedShares>,
+    /// The request's handles, so that the gateway can pass over key nodes whose signatures are wrong.
+    pub handles: Vec<Handle>,
+}
+
+/// What one key node's sealed answer held.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenedShares {
+    pub key_node: u8,
+    pub opened: Bytes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClaimReply {
+    /// For each handle, a threshold of signatures as `checkSignatures` takes them.
+    pub signatures: Vec<Bytes>,
+}
+
+/// How far a handle is, between its event and the ledger's record of its ciphertext.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HandleStage {
+    Unknown,
+    /// For its operands.
+    Waiting,
+    Queued,
+    Running,
+    /// By fewer operators than a quorum.
+    Computed,
+    /// A quorum has the same digest, but the block is not final.
+    Agreed,
+    Accepted,
+    /// Its block's checkpoint is in a final block.
+    Recorded,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HandleStatus {
+    pub handle: Handle,
+    pub stage: HandleStage,
+    pub block: Option<u64>,
+    /// The digest that most operators have, and how many do.
+    pub digest: Option<Digest>,
+    pub votes: usize,
+    /// An input whose proof failed, and which is therefore zero.
+    pub rejected: bool,
+    /// From the stage `agreed` on.
+    pub ciphertext: Option<Bytes>,
+    /// At the stage `recorded`.
+    pub proof: Option<InclusionProof>,
+    /// By index. `None` for an operator that did not answer in time.
+    pub operators: Vec<Option<OperatorView>>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OperatorView {
+    pub stage: HandleStage,
+    pub digest: Option<Digest>,
+}
+
+/// The body of every reply whose status is not 200.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Problem {
+    pub error: ProblemKind,
+    pub message: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ProblemKind {
+    Denied,
+    Expired,
+    Forged,
+    Malformed,
+    RateLimited,
+    /// A claim is for a request that is not final.
+    NotFinal,
+    /// The shares do not show the claimed values.
+    WrongClaim,
+    TooFewKeyNodes,
+    /// The gateway is starting, or cannot reach the ledger.
+    Unavailable,
+}
+
+impl Problem {
+    pub fn new(error: ProblemKind, message: impl ToString) -> Self {
+        Self { error, message: message.to_string(), retry_after_ms: None }
+    }
+}
+
+impl ProblemKind {
+    pub fn http_status(self) -> u16 {
+        match self {
+            Self::Malformed => 400,
+            Self::Forged => 401,
+            Self::Denied => 403,
+            Self::NotFinal => 409,
+            Self::Expired => 410,
+            Self::WrongClaim => 422,
+            Self::RateLimited => 429,
+            Self::TooFewKeyNodes | Self::Unavailable => 503,
+        }
+    }
+}
