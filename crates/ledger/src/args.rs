@@ -1,0 +1,80 @@
+//! How a node is configured.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+use alloy_primitives::Address;
+use clap::{Parser, value_parser};
+use reqwest::Url;
+
+const DEFAULT_BLOCK_MS: u64 = 1_000;
+const DEFAULT_CHAIN_ID: u64 = 31_337;
+const DEFAULT_FINALITY_DEPTH: u64 = 6;
+const DEFAULT_MIN_FREE_MB: u64 = 256;
+
+/// Run a ledger node: the block producer, or one of its mirrors.
+#[derive(Clone, Debug, Parser)]
+pub struct Args {
+    /// Folder for the block log and its index.
+    #[arg(long, value_name = "DIR")]
+    pub data: PathBuf,
+
+    /// Where to serve JSON-RPC, over HTTP and WebSocket.
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8545")]
+    pub listen: SocketAddr,
+
+    /// Time between blocks.
+    #[arg(long, default_value_t = DEFAULT_BLOCK_MS, value_parser = value_parser!(u64).range(1..=3_600_000))]
+    pub block_ms: u64,
+
+    /// The chain id that transactions must be signed for.
+    #[arg(long, default_value_t = DEFAULT_CHAIN_ID)]
+    pub chain_id: u64,
+
+    /// JSON file of initial accounts: {"alloc": {"0x..": {"balance", "nonce", "code", "storage"}}}.
+    #[arg(long, value_name = "FILE")]
+    pub genesis: Option<PathBuf>,
+
+    /// Accounts that start with a billion ether each.
+    #[arg(long, value_name = "ADDRESS", value_delimiter = ',')]
+    pub fund: Vec<Address>,
+
+    /// Block n is final once this many blocks follow it.
+    #[arg(long, default_value_t = DEFAULT_FINALITY_DEPTH, value_parser = value_parser!(u64).range(1..=64))]
+    pub finality_depth: u64,
+
+    /// Serve `ledger_reorg` on this loopback address. For fault tests only.
+    #[arg(long, value_name = "ADDR", conflicts_with = "follow")]
+    pub control: Option<SocketAddr>,
+
+    /// A mirror of this producer. Blocks become final only once some mirror has them on disk.
+    #[arg(long = "mirror", value_name = "URL", conflicts_with = "follow")]
+    pub mirrors: Vec<Url>,
+
+    /// Be a mirror of the producer at this URL. The genesis options must equal the producer's.
+    #[arg(long, value_name = "URL")]
+    pub follow: Option<Url>,
+
+    /// Pause writing, and so producing, while the disk has less room than this.
+    #[arg(long, default_value_t = DEFAULT_MIN_FREE_MB)]
+    pub min_free_mb: u64,
+}
+
+impl Args {
+    /// A lone producer on a free loopback port, with every default.
+    pub fn local(data: impl Into<PathBuf>) -> Self {
+        Self {
+            data: data.into(),
+            listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            block_ms: DEFAULT_BLOCK_MS,
+            chain_id: DEFAULT_CHAIN_ID,
+            genesis: None,
+            fund: Vec::new(),
+            finality_depth: DEFAULT_FINALITY_DEPTH,
+            control: None,
+            mirrors: Vec::new(),
+            follow: None,
+            min_free_mb: DEFAULT_MIN_FREE_MB,
+        }
+    }
+}

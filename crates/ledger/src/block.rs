@@ -1,0 +1,144 @@
+//! A sealed block: all that it did, in the form in which it is stored, mirrored and served.
+
+use std::sync::{Arc, OnceLock};
+
+use alloy_consensus::{EMPTY_ROOT_HASH, Header, ReceiptEnvelope};
+use alloy_eips::Decodable2718;
+use alloy_eips::eip7685::EMPTY_REQUESTS_HASH;
+use alloy_primitives::map::B256Map;
+use alloy_primitives::{Address, B256, Bloom, Bytes};
+use alloy_rlp::Decodable;
+use serde::{Deserialize, Serialize};
+
+use crate::evm::{BASE_FEE_WEI, BLOCK_GAS};
+use crate::json::Json;
+use crate::state::StateDiff;
+use crate::store::{Location, StoreError};
+use crate::transaction::Transaction;
+
+const COMPRESSION_LEVEL: i32 = 1;
+
+/// What the producer records about itself in each header's `extraData`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stamp {
+    /// How many blocks were sealed before this one, replaced ones included. Of two forks, the one with
+    /// the higher sequence is the later.
+    pub sequence: u64,
+    /// The height up to which the producer will never replace a block: the stored finalized height.
+    pub floor: u64,
+}
+
+impl Stamp {
+    pub fn blank_header(self) -> Header {
+        Header {
+            extra_data: [self.sequence.to_be_bytes(), self.floor.to_be_bytes()].concat().into(),
+            gas_limit: BLOCK_GAS,
+            base_fee_per_gas: Some(BASE_FEE_WEI),
+            withdrawals_root: Some(EMPTY_ROOT_HASH),
+            blob_gas_used: Some(0),
+            excess_blob_gas: Some(0),
+            parent_beacon_block_root: Some(B256::ZERO),
+            requests_hash: Some(EMPTY_REQUESTS_HASH),
+            ..Header::default()
+        }
+    }
+
+    fn of(header: &Header) -> Self {
+        let word = |at: usize| {
+            let bytes = header.extra_data.get(at..).and_then(<[u8]>::first_chunk);
+            bytes.copied().map_or(0, u64::from_be_bytes)
+        };
+        Self { sequence: word(0), floor: word(8) }
+    }
+}
+
+/// A transaction with its receipt. Both stay encoded: most are only ever hashed, stored and sent.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Executed {
+    pub hash: B256,
+    pub sender: Address,
+    pub raw_transaction: Bytes,
+    pub raw_receipt: Bytes,
+    pub bloom: Bloom,
+    pub gas_used: u64,
+    pub first_log_index: u64,
+}
+
+impl Executed {
+    pub fn transaction(&self) -> Result<Transaction, StoreError> {
+        Transaction::trusted(self.raw_transaction.clone(), self.sender).map_err(StoreError::corrupt)
+    }
+
+    pub fn receipt(&self) -> Result<ReceiptEnvelope, StoreError> {
+        ReceiptEnvelope::decode_2718_exact(&self.raw_receipt).map_err(StoreError::corrupt)
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.raw_transaction.len() + self.raw_receipt.len()
+    }
+}
+
+#[derive(Debug)]
+pub struct Block {
+    pub hash: B256,
+    pub header: Header,
+    pub stamp: Stamp,
+    pub body: Vec<Executed>,
+    pub state: StateDiff,
+    /// Set once the block is in this node's log.
+    pub location: OnceLock<Location>,
+    positions: B256Map<usize>,
+    raw_receipts: OnceLock<Arc<Json>>,
+}
+
+impl Block {
+    pub fn new(header: Header, body: Vec<Executed>, state: StateDiff) -> Self {
+        let (hash, stamp) = (header.hash_slow(), Stamp::of(&header));
+        let positions =
+            body.iter().enumerate().map(|(position, executed)| (executed.hash, position)).collect();
+        Self {
+            hash,
+            header,
+            stamp,
+            body,
+            state,
+            positions,
+            location: OnceLock::new(),
+            raw_receipts: OnceLock::new(),
+        }
+    }
+
+    pub fn number(&self) -> u64 {
+        self.header.number
+    }
+
+    pub fn position_of(&self, transaction: B256) -> Option<usize> {
+        self.positions.get(&transaction).copied()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.body.iter().map(Executed::size_bytes).sum()
+    }
+
+    /// The answer to `debug_getRawReceipts`. Every follower asks for it at the same moment; one of them
+    /// encodes it while the others wait.
+    pub fn raw_receipts(&self) -> Arc<Json> {
+        let encode = || Json::hex_array(self.body.iter().map(|executed| &executed.raw_receipt[..]));
+        self.raw_receipts.get_or_init(|| Arc::new(encode())).clone()
+    }
+
+    pub fn encode(&self) -> Result<Vec<u8>, StoreError> {
+        let record = (alloy_rlp::encode(&self.header), &self.body, &self.state);
+        let plain = postcard::to_stdvec(&record).map_err(StoreError::corrupt)?;
+        let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL)?;
+        compressor.include_checksum(true)?;
+        Ok(compressor.compress(&plain)?)
+    }
+
+    pub fn decode(record: &[u8]) -> Result<Self, StoreError> {
+        let plain = zstd::decode_all(record).map_err(StoreError::corrupt)?;
+        let (mut header, body, state): (&[u8], _, _) =
+            postcard::from_bytes(&plain).map_err(StoreError::corrupt)?;
+        Ok(Self::new(Header::decode(&mut header).map_err(StoreError::corrupt)?, body, state))
+    }
+}

@@ -1,0 +1,43 @@
+//! JSON that is encoded once, compressed at most once, and sent many times.
+
+use std::io;
+use std::sync::OnceLock;
+
+use alloy_primitives::hex;
+use bytes::Bytes;
+use serde::Serialize;
+
+const COMPRESSION_LEVEL: i32 = 1;
+
+#[derive(Debug)]
+pub struct Json {
+    text: Bytes,
+    zstd_frame: OnceLock<Option<Bytes>>,
+}
+
+impl Json {
+    pub fn from_text(text: impl Into<Bytes>) -> Self {
+        Self { text: text.into(), zstd_frame: OnceLock::new() }
+    }
+
+    pub fn of(value: &impl Serialize) -> serde_json::Result<Self> {
+        serde_json::to_vec(value).map(Self::from_text)
+    }
+
+    /// Hex needs no escaping, so this skips the serializer's scan of every byte.
+    pub fn hex_array<'a>(items: impl Iterator<Item = &'a [u8]>) -> Self {
+        let items: Vec<_> = items.map(|item| format!("\"0x{}\"", hex::encode(item))).collect();
+        Self::from_text(format!("[{}]", items.join(",")))
+    }
+
+    pub fn text(&self) -> &Bytes {
+        &self.text
+    }
+
+    /// Concatenated zstd frames decode to the concatenated texts, so one frame can be spliced into
+    /// replies that differ in their request ids.
+    pub fn zstd_frame(&self) -> io::Result<Bytes> {
+        let compress = || zstd::bulk::compress(&self.text, COMPRESSION_LEVEL).ok().map(Bytes::from);
+        self.zstd_frame.get_or_init(compress).clone().ok_or_else(|| io::Error::other("compression failed"))
+    }
+}

@@ -1,0 +1,197 @@
+//! Starts and stops a node's tasks.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use axum::Router;
+use axum::serve::ListenerExt;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::DropGuard;
+
+use crate::chain::Chain;
+use crate::finality::Rules;
+use crate::mirror::{self, Peer};
+use crate::node::{Node, Role, Stage};
+use crate::producer::{self, Fate, Inbox, Reorg};
+use crate::{Args, genesis, rpc, store};
+
+const ACCEPT_BACKLOG: u32 = 4_096;
+/// How long a stopping node waits for its last blocks to be written, and then for its files to close.
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Runs a node until SIGINT or SIGTERM.
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let ledger = start(args).await?;
+    tokio::select! {
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+        () = ledger.node.shutdown.cancelled() => {}
+    }
+    ledger.stop().await
+}
+
+/// Starts a node in this process. A lone producer is ready when this returns; a mirror, or a producer
+/// that has mirrors, depends on other nodes, so wait for [`Ledger::ready`].
+pub async fn start(args: Args) -> anyhow::Result<Ledger> {
+    ensure!(args.block_ms > 0 && args.finality_depth > 0, "block_ms and finality_depth must be positive");
+    ensure!(args.control.is_none_or(|addr| addr.ip().is_loopback()), "the control port must be on loopback");
+    let mirrors = args.mirrors.iter().cloned().map(Peer::new).collect::<anyhow::Result<Vec<_>>>()?;
+    let alone = mirrors.is_empty() && args.follow.is_none();
+
+    let rules =
+        Rules { chain_id: args.chain_id, depth: args.finality_depth, needs_mirror: !mirrors.is_empty() };
+    let (genesis, folder) = (genesis::block(&args)?, args.data.clone());
+    let min_free_bytes = args.min_free_mb.saturating_mul(1 << 20);
+    let (view, disk, index) = spawn_blocking(move || store::recover(&folder, genesis, rules, min_free_bytes))
+        .await?
+        .with_context(|| format!("opening {}", args.data.display()))?;
+    let chain = Chain::new(view);
+    let role = match args.follow {
+        Some(url) => Role::Mirror { producer: Peer::new(url)? },
+        None => Role::Producer(Arc::new(Inbox::new(chain.clone()))),
+    };
+    let node = Arc::new(Node::new(chain.clone(), role));
+
+    let (listener, control) = (listen(args.listen)?, args.control.map(listen).transpose()?);
+    let addr = listener.local_addr()?;
+    let control_addr = control.as_ref().map(TcpListener::local_addr).transpose()?;
+    tracing::info!(%addr, head = chain.view().head().number(), "ledger listening");
+
+    let mut tasks = JoinSet::new();
+    tasks.spawn(store::keep_written(chain.clone(), disk));
+    tasks.spawn(store::keep_indexed(chain.clone(), index));
+    tasks.spawn(serve(listener, rpc::routes().merge(mirror::routes()), node.clone()));
+    if let Some(control) = control {
+        tasks.spawn(serve(control, rpc::control_routes(), node.clone()));
+    }
+    match &node.role {
+        Role::Mirror { producer } => tasks.spawn(mirror::follow(chain, producer.clone(), node.stage.clone())),
+        Role::Producer(inbox) => {
+            tasks.spawn(lead(node.clone(), inbox.clone(), mirrors, Duration::from_millis(args.block_ms)))
+        }
+    };
+
+    let supervisor = tokio::spawn(supervise(node.clone(), tasks));
+    let ledger =
+        Ledger { addr, control_addr, _stop_on_drop: node.shutdown.clone().drop_guard(), node, supervisor };
+    if alone && ledger.ready().await.is_err() {
+        ledger.stop().await?;
+        bail!("the ledger stopped before it was ready");
+    }
+    Ok(ledger)
+}
+
+/// A node that runs in this process. Dropping it stops the node.
+pub struct Ledger {
+    addr: SocketAddr,
+    control_addr: Option<SocketAddr>,
+    node: Arc<Node>,
+    supervisor: JoinHandle<anyhow::Result<()>>,
+    _stop_on_drop: DropGuard,
+}
+
+impl Ledger {
+    pub fn addr(&self) -> SocketAddr {
+        self.addr
+    }
+
+    pub fn url(&self) -> String {
+        format!("http://{}", self.addr)
+    }
+
+    pub fn control_url(&self) -> Option<String> {
+        self.control_addr.map(|addr| format!("http://{addr}"))
+    }
+
+    /// Waits until the node answers clients. Fails if it stops first; [`Self::stop`] then says why.
+    pub async fn ready(&self) -> anyhow::Result<()> {
+        let mut stage = self.node.stage.subscribe();
+        let ready = self.node.shutdown.run_until_cancelled(stage.wait_for(|stage| *stage == Stage::Ready));
+        ready.await.context("the ledger has stopped")??;
+        Ok(())
+    }
+
+    /// What `ledger_reorg` does: replaces the newest `depth` blocks at once by as many others.
+    pub async fn reorg(&self, depth: u64, fate: Fate, seed: u64) -> anyhow::Result<Reorg> {
+        self.node.inbox().context("a mirror cannot reorganize")?.reorg(depth, fate, seed).await
+    }
+
+    /// Stops the node and frees its port and folder. Returns the error that stopped it, if one did.
+    pub async fn stop(self) -> anyhow::Result<()> {
+        self.node.shutdown.cancel();
+        let outcome = self.supervisor.await?;
+        let chain = self.node.chain.clone();
+        drop(self.node);
+        let released = async {
+            while chain.handle_count() > 1 {
+                sleep(Duration::from_millis(2)).await;
+            }
+        };
+        timeout(STOP_TIMEOUT, released).await.ok();
+        outcome
+    }
+}
+
+/// A producer's life: restore, seal one block, and only then answer clients (see `finality`).
+async fn lead(
+    node: Arc<Node>,
+    inbox: Arc<Inbox>,
+    mirrors: Vec<Peer>,
+    interval: Duration,
+) -> anyhow::Result<()> {
+    let chain = &node.chain;
+    mirror::restore(chain, &mirrors).await?;
+    node.stage.send_replace(Stage::CatchingUp);
+
+    let restart_height = chain.view().head().number();
+    let become_ready = async {
+        chain.when(|view| view.progress().durable() > restart_height).await;
+        node.stage.send_replace(Stage::Ready);
+        tracing::info!(finalized = chain.view().finalized(), "ledger ready");
+        Ok(())
+    };
+    let track = mirrors.into_iter().map(|mirror| mirror::track(chain.clone(), mirror));
+    let shared = node.clone();
+    let produce =
+        async { spawn_blocking(move || producer::produce(&inbox, &shared.metrics, interval)).await? };
+    tokio::try_join!(produce, become_ready, futures::future::try_join_all(track)).map(drop)
+}
+
+/// Stops everything when asked to, or when any one task ends.
+async fn supervise(node: Arc<Node>, mut tasks: JoinSet<anyhow::Result<()>>) -> anyhow::Result<()> {
+    // As a guard, this also frees the producer's thread when the runtime is dropped under the node.
+    let closer = CloseInbox(node.inbox().cloned());
+    let ended = node.shutdown.run_until_cancelled(tasks.join_next()).await.flatten();
+    node.shutdown.cancel();
+    drop(closer);
+    timeout(STOP_TIMEOUT, node.chain.when(|view| view.unwritten().next().is_none())).await.ok();
+    tasks.shutdown().await;
+    ended.unwrap_or(Ok(Ok(())))?.inspect_err(|error| tracing::error!("the ledger halted: {error:#}"))
+}
+
+struct CloseInbox(Option<Arc<Inbox>>);
+
+impl Drop for CloseInbox {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|inbox| inbox.close());
+    }
+}
+
+fn listen(addr: SocketAddr) -> anyhow::Result<TcpListener> {
+    let socket = if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(addr).with_context(|| format!("listening on {addr}"))?;
+    Ok(socket.listen(ACCEPT_BACKLOG)?)
+}
+
+async fn serve(listener: TcpListener, routes: Router<Arc<Node>>, node: Arc<Node>) -> anyhow::Result<()> {
+    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+    let shutdown = node.shutdown.clone().cancelled_owned();
+    Ok(axum::serve(listener, routes.with_state(node)).with_graceful_shutdown(shutdown).await?)
+}

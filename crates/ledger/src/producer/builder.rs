@@ -1,0 +1,99 @@
+//! The open block: transactions run as they arrive, so that sealing is only hashing.
+
+use alloy_consensus::proofs::ordered_trie_root_encoded;
+use alloy_consensus::{Header, Receipt, ReceiptEnvelope};
+use alloy_eips::Encodable2718;
+use alloy_primitives::{Address, Bytes};
+use revm::context::result::InvalidTransaction;
+
+use crate::block::{Block, Executed, Stamp};
+use crate::evm::{self, Mode};
+use crate::state::{State, StateDiff};
+use crate::store::StoreError;
+use crate::transaction::Transaction;
+use crate::view::View;
+
+/// Gas alone would allow blocks of hundreds of megabytes. The last transaction may overshoot this.
+const FULL_BLOCK_BYTES: usize = 32 << 20;
+
+/// Every method that takes a view needs one whose head is the parent.
+pub struct OpenBlock {
+    header: Header,
+    body: Vec<Executed>,
+    state: StateDiff,
+    log_count: u64,
+    size_bytes: usize,
+}
+
+impl OpenBlock {
+    pub fn new(parent: &Block, stamp: Stamp, timestamp_s: u64) -> Self {
+        let header = Header {
+            parent_hash: parent.hash,
+            number: parent.number() + 1,
+            timestamp: timestamp_s.max(parent.header.timestamp),
+            mix_hash: parent.hash,
+            ..stamp.blank_header()
+        };
+        Self { header, body: Vec::new(), state: StateDiff::default(), log_count: 0, size_bytes: 0 }
+    }
+
+    pub fn gas_left(&self) -> u64 {
+        if self.size_bytes < FULL_BLOCK_BYTES { self.header.gas_limit - self.header.gas_used } else { 0 }
+    }
+
+    fn state<'a>(&'a self, view: &'a View) -> State<'a> {
+        State::latest(view).with(&self.state)
+    }
+
+    pub fn nonce_of(&self, view: &View, sender: Address) -> Result<u64, StoreError> {
+        Ok(self.state(view).account(sender)?.nonce)
+    }
+
+    /// Runs `tx` and includes it, even if it reverts. An invalid one changes nothing.
+    pub fn push(
+        &mut self,
+        view: &View,
+        tx: &Transaction,
+    ) -> Result<Result<(), InvalidTransaction>, StoreError> {
+        let env = tx.env();
+        if env.gas_limit > self.gas_left() {
+            return Ok(Err(InvalidTransaction::CallerGasLimitMoreThanBlock));
+        }
+        let outcome = match evm::execute(self.state(view), &self.header, env, Mode::Transaction)? {
+            Ok(outcome) => outcome,
+            Err(invalid) => return Ok(Err(invalid)),
+        };
+        self.state.absorb(outcome.state);
+
+        let (succeeded, gas_used) = (outcome.result.is_success(), outcome.result.tx_gas_used());
+        let logs = if succeeded { outcome.result.into_logs() } else { Vec::new() };
+        let first_log_index = self.log_count;
+        self.log_count += logs.len() as u64;
+        self.header.gas_used += gas_used;
+        let receipt = Receipt { status: succeeded.into(), cumulative_gas_used: self.header.gas_used, logs };
+        let receipt = ReceiptEnvelope::from_typed(tx.envelope.tx_type(), receipt.with_bloom());
+        self.header.logs_bloom.accrue_bloom(receipt.logs_bloom());
+
+        let executed = Executed {
+            hash: tx.hash,
+            sender: tx.sender,
+            raw_transaction: tx.raw.clone(),
+            raw_receipt: receipt.encoded_2718().into(),
+            bloom: *receipt.logs_bloom(),
+            gas_used,
+            first_log_index,
+        };
+        self.size_bytes += executed.size_bytes();
+        self.body.push(executed);
+        Ok(Ok(()))
+    }
+
+    pub fn seal(mut self) -> Block {
+        let root = |part: fn(&Executed) -> &Bytes| {
+            ordered_trie_root_encoded(&self.body.iter().map(part).collect::<Vec<_>>())
+        };
+        self.header.transactions_root = root(|executed| &executed.raw_transaction);
+        self.header.receipts_root = root(|executed| &executed.raw_receipt);
+        Block::new(self.header, self.body, self.state)
+    }
+}

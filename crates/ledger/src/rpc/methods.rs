@@ -1,0 +1,170 @@
+//! The method table.
+
+use std::sync::Arc;
+
+use alloy_eips::{BlockId, BlockNumberOrTag};
+use alloy_primitives::{Address, B256, U64, U256};
+use alloy_rpc_types_eth::FeeHistory;
+use serde::Deserialize;
+use serde_json::Value;
+
+use super::envelope::{Answer, Call, answer};
+use super::error::RpcError;
+use super::simulate::Simulation;
+use super::{logs, render, tags};
+use crate::block::Block;
+use crate::evm::{BASE_FEE_WEI, BLOCK_GAS};
+use crate::mirror::Peer;
+use crate::node::{Node, Role};
+use crate::producer::Inbox;
+use crate::view::View;
+
+const MAX_FEE_HISTORY_BLOCKS: u64 = 1_024;
+const MAX_FEE_PERCENTILES: usize = 100;
+
+pub async fn handle(node: Arc<Node>, call: Call) -> Answer {
+    node.metrics.called();
+    let lanes = &node.lanes;
+    let outcome = match (&node.role, needs_pool(&call)) {
+        (Role::Mirror { producer }, true) => return forward(producer, &call).await,
+        (Role::Producer(inbox), true) => {
+            let inbox = inbox.clone();
+            lanes.submissions.run(move || use_pool(&inbox, &call)).await
+        }
+        (_, false) => {
+            let lane = match call.method.as_str() {
+                "eth_call" | "eth_estimateGas" => &lanes.simulations,
+                "eth_getLogs" | "eth_getBlockReceipts" => &lanes.searches,
+                _ => &lanes.reads,
+            };
+            let node = node.clone();
+            lane.run(move || read(&node, &call)).await
+        }
+    };
+    outcome.map_err(RpcError::internal)?
+}
+
+fn needs_pool(call: &Call) -> bool {
+    match call.method.as_str() {
+        "eth_sendRawTransaction" => true,
+        "eth_getTransactionCount" => call.param::<BlockId>(1).is_ok_and(|id| id.is_pending()),
+        _ => false,
+    }
+}
+
+fn use_pool(inbox: &Inbox, call: &Call) -> Answer {
+    match call.method.as_str() {
+        "eth_sendRawTransaction" => answer(inbox.submit(call.param(0)?)??),
+        _ => answer(U64::from(inbox.pending_nonce(call.param(0)?)?)),
+    }
+}
+
+async fn forward(producer: &Peer, call: &Call) -> Answer {
+    #[derive(Deserialize)]
+    struct Forwarded {
+        #[serde(default)]
+        result: Value,
+        error: Option<RpcError>,
+    }
+    let reply = producer.forward(call.to_json().map_err(RpcError::internal)?).await;
+    let reply = reply.map_err(|_| RpcError::internal("the block producer cannot be reached"))?;
+    let Forwarded { result, error } = serde_json::from_slice(&reply).map_err(RpcError::internal)?;
+    error.map_or_else(|| answer(result), Err)
+}
+
+fn read(node: &Node, call: &Call) -> Answer {
+    let view = &*node.chain.view();
+    let account = || Ok::<_, RpcError>(tags::state(view, call.param(1)?)?.1.account(call.param(0)?)?);
+    let named_block = || tags::block(view, call.param(0)?);
+    match call.method.as_str() {
+        "web3_clientVersion" => answer(concat!(env!("CARGO_PKG_NAME"), "/", env!("CARGO_PKG_VERSION"))),
+        "net_version" => answer(view.rules().chain_id.to_string()),
+        "net_listening" => answer(true),
+        "eth_syncing" => answer(false),
+        "eth_accounts" => answer([Address::ZERO; 0]),
+        "eth_chainId" => answer(U64::from(view.rules().chain_id)),
+        "eth_blockNumber" => answer(U64::from(view.head().number())),
+        "eth_gasPrice" => answer(U64::from(BASE_FEE_WEI)),
+        "eth_maxPriorityFeePerGas" => answer(U64::ZERO),
+        "eth_feeHistory" => answer(fee_history(view, call.param(0)?, call.param(1)?, call.param(2)?)?),
+
+        "eth_getBalance" => answer(account()?.balance),
+        "eth_getTransactionCount" => answer(U64::from(account()?.nonce)),
+        "eth_getCode" => answer(tags::state(view, call.param(1)?)?.1.code(account()?.code_hash)?),
+        "eth_getStorageAt" => {
+            let value: U256 = tags::state(view, call.param(2)?)?.1.slot(call.param(0)?, call.param(1)?)?;
+            answer(B256::from(value))
+        }
+        "eth_call" => answer(Simulation::new(view, call.param(0)?, call.param(1)?)?.output()?),
+        "eth_estimateGas" => {
+            answer(U64::from(Simulation::new(view, call.param(0)?, call.param(1)?)?.estimate_gas()?))
+        }
+
+        "eth_getBlockByNumber" | "eth_getBlockByHash" => {
+            let full = call.param::<Option<bool>>(1)?.unwrap_or(false);
+            answer(named_block()?.map(|block| render::block(&block, full)).transpose()?)
+        }
+        "eth_getHeaderByNumber" | "eth_getHeaderByHash" => {
+            answer(named_block()?.as_deref().map(render::header))
+        }
+        "eth_getBlockTransactionCountByNumber" | "eth_getBlockTransactionCountByHash" => {
+            answer(named_block()?.map(|block| U64::from(block.body.len())))
+        }
+        "eth_getBlockReceipts" => {
+            let all =
+                |block: Arc<Block>| (0..block.body.len()).map(|at| render::receipt(&block, at)).collect();
+            answer(named_block()?.map::<Result<Vec<_>, _>, _>(all).transpose()?)
+        }
+        "debug_getRawReceipts" => Ok(named_block()?.ok_or_else(RpcError::unknown_block)?.raw_receipts()),
+        "eth_getLogs" => answer(logs::search(view, &call.param(0)?)?),
+
+        "eth_getTransactionByHash" => transaction(node, call.param(0)?),
+        "eth_getTransactionByBlockNumberAndIndex" | "eth_getTransactionByBlockHashAndIndex" => {
+            let position: usize = call.param::<U64>(1)?.saturating_to();
+            let block = named_block()?.filter(|block| position < block.body.len());
+            answer(block.map(|block| render::included_transaction(&block, position)).transpose()?)
+        }
+        "eth_getTransactionReceipt" => {
+            answer(locate(view, call.param(0)?)?.map(|(block, at)| render::receipt(&block, at)).transpose()?)
+        }
+        other => Err(RpcError::unknown_method(other)),
+    }
+}
+
+fn locate(view: &View, transaction: B256) -> Result<Option<(Arc<Block>, usize)>, RpcError> {
+    let Some(number) = view.block_with_transaction(transaction)? else { return Ok(None) };
+    Ok(view.block(number)?.and_then(|block| block.position_of(transaction).map(|position| (block, position))))
+}
+
+/// Looks in the pool first and takes its view after: that is the way in which transactions move.
+fn transaction(node: &Node, hash: B256) -> Answer {
+    if let Some(pending) = node.inbox().and_then(|inbox| inbox.pending(hash)) {
+        return answer(render::pending_transaction(&pending));
+    }
+    let found = locate(&node.chain.view(), hash)?;
+    answer(found.map(|(block, position)| render::included_transaction(&block, position)).transpose()?)
+}
+
+/// Tips buy nothing here, so every reward percentile is reported as zero.
+fn fee_history(
+    view: &View,
+    count: U64,
+    newest: BlockNumberOrTag,
+    percentiles: Option<Vec<f64>>,
+) -> Result<FeeHistory, RpcError> {
+    let end = tags::height(view, newest).min(view.head().number()) + 1;
+    let oldest_block = end.saturating_sub(count.to::<u64>().min(MAX_FEE_HISTORY_BLOCKS));
+    let mut gas_used_ratio = Vec::new();
+    for number in oldest_block..end {
+        let (_, gas_used) = view.summary_of(number)?.ok_or_else(RpcError::unknown_block)?;
+        gas_used_ratio.push(gas_used as f64 / BLOCK_GAS as f64);
+    }
+    let blocks = gas_used_ratio.len();
+    Ok(FeeHistory {
+        oldest_block,
+        gas_used_ratio,
+        base_fee_per_gas: vec![BASE_FEE_WEI.into(); blocks + 1],
+        reward: percentiles.map(|asked| vec![vec![0; asked.len().min(MAX_FEE_PERCENTILES)]; blocks]),
+        ..FeeHistory::default()
+    })
+}

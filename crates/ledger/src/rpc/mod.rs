@@ -1,0 +1,126 @@
+//! Standard Ethereum JSON-RPC over HTTP and WebSocket, the health endpoints, and the control port.
+
+mod envelope;
+mod error;
+mod logs;
+mod methods;
+mod render;
+mod simulate;
+mod socket;
+mod tags;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::{Body, HttpBody};
+use axum::extract::{Request, State};
+use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::Response;
+use axum::routing::{get, post};
+use bytes::Bytes;
+use tokio::time::timeout;
+use tower_http::cors::CorsLayer;
+
+use crate::node::{Node, Stage};
+use envelope::{Answer, Call, Reply, answer, respond};
+use error::RpcError;
+
+const MAX_REQUEST_BYTES: usize = 32 << 20;
+/// Each request is charged this much on top of its size, so that one limit bounds the count too.
+const REQUEST_OVERHEAD_BYTES: usize = 32 << 10;
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
+const PREFLIGHT_LIFETIME: Duration = Duration::from_secs(7_200);
+
+pub fn routes() -> Router<Arc<Node>> {
+    Router::new()
+        .route("/", post(call).get(socket::upgrade))
+        .route("/healthz", get(async || "ok\n"))
+        .route("/readyz", get(readiness))
+        .route("/metrics", get(metrics))
+        .layer(CorsLayer::permissive().max_age(PREFLIGHT_LIFETIME))
+}
+
+pub fn control_routes() -> Router<Arc<Node>> {
+    Router::new().route("/", post(control))
+}
+
+async fn call(State(node): State<Arc<Node>>, request: Request) -> Result<Response, StatusCode> {
+    require_ready(&node)?;
+    let (head, body) = request.into_parts();
+    let size = body.size_hint().upper().map_or(MAX_REQUEST_BYTES, |size| size as usize);
+    if size > MAX_REQUEST_BYTES {
+        return Err(StatusCode::PAYLOAD_TOO_LARGE);
+    }
+    let charge = (size + REQUEST_OVERHEAD_BYTES) as u32;
+    let _held = node.request_bytes.try_acquire_many(charge).map_err(|_| StatusCode::TOO_MANY_REQUESTS)?;
+    let body = timeout(UPLOAD_TIMEOUT, axum::body::to_bytes(body, size)).await;
+    let body = body.map_err(|_| StatusCode::REQUEST_TIMEOUT)?.map_err(|_| StatusCode::PAYLOAD_TOO_LARGE)?;
+
+    let reply = respond(&body, |call| methods::handle(node.clone(), call)).await;
+    send(&node, reply, accepts_zstd(&head.headers)).await
+}
+
+fn require_ready(node: &Node) -> Result<(), StatusCode> {
+    if node.stage() == Stage::Ready { Ok(()) } else { Err(StatusCode::SERVICE_UNAVAILABLE) }
+}
+
+fn accepts_zstd(headers: &HeaderMap) -> bool {
+    let accepted = headers.get(ACCEPT_ENCODING).and_then(|value| value.to_str().ok());
+    accepted.is_some_and(|list| list.split(',').any(|coding| coding.trim() == "zstd"))
+}
+
+async fn send(node: &Node, reply: Reply, zstd: bool) -> Result<Response, StatusCode> {
+    let pieces = reply.into_pieces();
+    let mut response = Response::builder().header(CONTENT_TYPE, "application/json");
+    let chunks: Vec<Bytes> = if zstd && pieces.len() > 1 {
+        response = response.header(CONTENT_ENCODING, "zstd");
+        let compress = move || pieces.iter().map(|piece| piece.zstd_frame().ok()).collect::<Option<_>>();
+        node.lanes.reads.run(compress).await.ok().flatten().ok_or(StatusCode::INTERNAL_SERVER_ERROR)?
+    } else {
+        pieces.iter().map(|piece| piece.text().clone()).collect()
+    };
+    let size = chunks.iter().map(Bytes::len).sum();
+    node.metrics.sent(size);
+    let body = Body::from_stream(futures::stream::iter(chunks.into_iter().map(Ok::<_, Infallible>)));
+    response.header(CONTENT_LENGTH, size).body(body).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
+}
+
+async fn readiness(State(node): State<Arc<Node>>) -> (StatusCode, &'static str) {
+    let view = node.chain.view();
+    let stalled = node.inbox().is_some() && !view.progress().may_seal(view.head().number() + 1);
+    match node.stage() {
+        Stage::Restoring => (StatusCode::SERVICE_UNAVAILABLE, "waiting to hear from every mirror\n"),
+        Stage::CatchingUp => (StatusCode::SERVICE_UNAVAILABLE, "catching up\n"),
+        Stage::Ready if stalled => (StatusCode::SERVICE_UNAVAILABLE, "waiting for the disk or a mirror\n"),
+        Stage::Ready => (StatusCode::OK, "ready\n"),
+    }
+}
+
+async fn metrics(State(node): State<Arc<Node>>) -> String {
+    node.metrics.render(&node.chain.view(), node.inbox().map_or(0, |inbox| inbox.pending_count()))
+}
+
+async fn control(
+    State(node): State<Arc<Node>>,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Result<Response, StatusCode> {
+    require_ready(&node)?;
+    // A web page can post to loopback, but its browser says so.
+    if headers.contains_key(axum::http::header::ORIGIN) {
+        return Err(StatusCode::FORBIDDEN);
+    }
+    send(&node, respond(&body, |call| reorg(&node, call)).await, false).await
+}
+
+async fn reorg(node: &Node, call: Call) -> Answer {
+    let Some(inbox) = node.inbox().filter(|_| call.method == "ledger_reorg") else {
+        return Err(RpcError::unknown_method(&call.method));
+    };
+    // Signed and unsigned seeds are both welcome: only the bits matter.
+    let seed = call.param::<Option<i128>>(2)?.unwrap_or(0) as u64;
+    answer(inbox.reorg(call.param(0)?, call.param(1)?, seed).await.map_err(RpcError::refused)?)
+}

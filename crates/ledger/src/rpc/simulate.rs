@@ -1,0 +1,85 @@
+//! `eth_call` and `eth_estimateGas`. They run on a view, beside the producer and never in its way.
+
+use alloy_consensus::TxType;
+use alloy_eips::BlockId;
+use alloy_primitives::{Bytes, TxKind};
+use alloy_rpc_types_eth::TransactionRequest;
+use revm::context::TxEnv;
+use revm::context::result::ExecutionResult;
+
+use super::error::RpcError;
+use super::tags;
+use crate::block::Block;
+use crate::evm::{self, MAX_TRANSACTION_GAS, Mode};
+use crate::state::State;
+use crate::view::View;
+
+/// What a call that sends value must have in hand, though it is handed back.
+const CALL_STIPEND: u64 = 2_300;
+
+pub struct Simulation<'a> {
+    block: &'a Block,
+    state: State<'a>,
+    tx: TxEnv,
+}
+
+impl<'a> Simulation<'a> {
+    pub fn new(view: &'a View, request: TransactionRequest, at: Option<BlockId>) -> Result<Self, RpcError> {
+        let (block, state) = tags::state(view, at)?;
+        let tx = TxEnv {
+            tx_type: TxType::Eip2930.into(),
+            caller: request.from.unwrap_or_default(),
+            gas_limit: request.gas.unwrap_or(MAX_TRANSACTION_GAS).min(MAX_TRANSACTION_GAS),
+            gas_price: 0,
+            kind: request.to.unwrap_or(TxKind::Create),
+            value: request.value.unwrap_or_default(),
+            data: request.input.into_input().unwrap_or_default(),
+            chain_id: Some(view.rules().chain_id),
+            access_list: request.access_list.unwrap_or_default(),
+            ..TxEnv::default()
+        };
+        Ok(Self { block, state, tx })
+    }
+
+    pub fn output(&self) -> Result<Bytes, RpcError> {
+        Ok(self.succeed()?.into_output().unwrap_or_default())
+    }
+
+    /// A gas limit with which the transaction succeeds, within 2% of the least.
+    pub fn estimate_gas(&self) -> Result<u64, RpcError> {
+        let result = self.succeed()?;
+        let spent = result.gas().total_gas_spent().max(result.tx_gas_used());
+        if self.succeeds_with(spent)? {
+            return Ok(spent);
+        }
+        // Each nested call holds back 1/64 of the gas, so the answer is usually just above what was spent.
+        let (mut too_little, mut enough) = (spent, self.tx.gas_limit);
+        let mut margin = spent / 63 + CALL_STIPEND;
+        while enough - too_little > enough / 50 {
+            let guess = too_little + margin.min((enough - too_little) / 2);
+            *(if self.succeeds_with(guess)? { &mut enough } else { &mut too_little }) = guess;
+            margin = margin.saturating_mul(2);
+        }
+        Ok(enough)
+    }
+
+    fn succeed(&self) -> Result<ExecutionResult, RpcError> {
+        match self.run(self.tx.gas_limit)? {
+            ExecutionResult::Revert { output, .. } => Err(RpcError::reverted(output)),
+            ExecutionResult::Halt { reason, .. } => {
+                Err(RpcError::refused(format!("execution halted: {reason}")))
+            }
+            success => Ok(success),
+        }
+    }
+
+    fn succeeds_with(&self, gas_limit: u64) -> Result<bool, RpcError> {
+        Ok(self.run(gas_limit)?.is_success())
+    }
+
+    fn run(&self, gas_limit: u64) -> Result<ExecutionResult, RpcError> {
+        let tx = TxEnv { gas_limit, ..self.tx.clone() };
+        let outcome = evm::execute(self.state, &self.block.header, tx, Mode::Simulation)?;
+        Ok(outcome.map_err(RpcError::refused)?.result)
+    }
+}

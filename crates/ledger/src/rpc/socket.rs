@@ -1,0 +1,166 @@
+//! JSON-RPC over WebSocket, with `newHeads` and `logs` subscriptions.
+//!
+//! Nothing is queued for a subscriber. Each connection compares the chain with what it last told its
+//! client, and one that has fallen too far behind to be told everything is closed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::U64;
+use alloy_rpc_types_eth::Filter;
+use anyhow::Context;
+use axum::extract::State;
+use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use axum::http::StatusCode;
+use axum::response::Response;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::time::timeout;
+
+use super::envelope::{Answer, Call, answer, respond};
+use super::error::RpcError;
+use super::{logs, methods, render, require_ready};
+use crate::block::Block;
+use crate::node::Node;
+use crate::view::View;
+
+const MAX_MESSAGE_BYTES: usize = 10 << 20;
+const MAX_SUBSCRIPTIONS: usize = 32;
+const SEND_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone)]
+enum Topic {
+    Heads,
+    Logs(Arc<Filter>),
+}
+
+#[derive(Default)]
+struct Subscriptions {
+    last_id: u64,
+    topics: BTreeMap<u64, Topic>,
+}
+
+impl Subscriptions {
+    fn subscribe(&mut self, call: &Call) -> Answer {
+        if self.topics.len() >= MAX_SUBSCRIPTIONS {
+            return Err(RpcError::limit(format!("a connection may have {MAX_SUBSCRIPTIONS} subscriptions")));
+        }
+        let topic = match call.param::<String>(0)?.as_str() {
+            "newHeads" => Topic::Heads,
+            "logs" => Topic::Logs(Arc::new(call.param::<Option<Filter>>(1)?.unwrap_or_default())),
+            _ => return Err(RpcError::invalid_params("only newHeads and logs can be subscribed to")),
+        };
+        self.last_id += 1;
+        self.topics.insert(self.last_id, topic);
+        answer(U64::from(self.last_id))
+    }
+
+    fn unsubscribe(&mut self, call: &Call) -> Answer {
+        answer(self.topics.remove(&call.param::<U64>(0)?.to()).is_some())
+    }
+}
+
+pub async fn upgrade(
+    State(node): State<Arc<Node>>,
+    request: WebSocketUpgrade,
+) -> Result<Response, StatusCode> {
+    require_ready(&node)?;
+    let seat = node.websockets.clone().try_acquire_owned().map_err(|_| StatusCode::TOO_MANY_REQUESTS)?;
+    Ok(request.max_message_size(MAX_MESSAGE_BYTES).on_upgrade(async move |socket| {
+        let connection = Connection { node: node.clone(), socket, subscriptions: Mutex::default() };
+        if let Some(Err(error)) = node.shutdown.run_until_cancelled(connection.serve()).await {
+            tracing::debug!(%error, "closed a WebSocket");
+        }
+        drop(seat);
+    }))
+}
+
+struct Connection {
+    node: Arc<Node>,
+    socket: WebSocket,
+    subscriptions: Mutex<Subscriptions>,
+}
+
+impl Connection {
+    async fn serve(mut self) -> anyhow::Result<()> {
+        let chain = self.node.chain.clone();
+        let mut told = chain.view();
+        loop {
+            tokio::select! {
+                view = chain.when(|view| view.head().hash != told.head().hash) => {
+                    self.announce(&told, &view).await?;
+                    told = view;
+                }
+                message = self.socket.recv() => match message.transpose()? {
+                    None | Some(Message::Close(_)) => return Ok(()),
+                    Some(Message::Ping(_) | Message::Pong(_)) => {}
+                    Some(request) => self.reply(&request.into_data()).await?,
+                },
+            }
+        }
+    }
+
+    async fn reply(&mut self, request: &[u8]) -> anyhow::Result<()> {
+        let (node, subscriptions) = (&self.node, &self.subscriptions);
+        let reply = respond(request, |call| async move {
+            match call.method.as_str() {
+                "eth_subscribe" => subscriptions.lock().subscribe(&call),
+                "eth_unsubscribe" => subscriptions.lock().unsubscribe(&call),
+                _ => methods::handle(node.clone(), call).await,
+            }
+        });
+        let mut text = Vec::new();
+        reply.await.into_pieces().iter().for_each(|piece| text.extend_from_slice(piece.text()));
+        self.send(String::from_utf8(text)?).await
+    }
+
+    async fn announce(&mut self, old: &View, new: &View) -> anyhow::Result<()> {
+        let topics = self.subscriptions.lock().topics.clone();
+        if topics.is_empty() {
+            return Ok(());
+        }
+        let common = old.recent().rev().find(|block| new.is_recent(block.number(), block.hash));
+        let ancestor = common.context("the subscriber fell too far behind")?.number();
+        let removed =
+            old.recent().rev().take_while(|block| block.number() > ancestor).map(|block| (block, true));
+        let added = new.recent().filter(|block| block.number() > ancestor).map(|block| (block, false));
+        for (block, removed) in removed.chain(added).collect::<Vec<_>>() {
+            for (id, topic) in &topics {
+                match topic {
+                    Topic::Heads if removed => {}
+                    Topic::Heads => self.notify(*id, render::header(block)).await?,
+                    Topic::Logs(filter) => {
+                        self.notify_logs(*id, block.clone(), filter.clone(), removed).await?
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn notify_logs(
+        &mut self,
+        id: u64,
+        block: Arc<Block>,
+        filter: Arc<Filter>,
+        removed: bool,
+    ) -> anyhow::Result<()> {
+        for mut log in self.node.lanes.searches.run(move || logs::in_block(&block, &filter)).await?? {
+            log.removed = removed;
+            self.notify(id, log).await?;
+        }
+        Ok(())
+    }
+
+    async fn notify(&mut self, id: u64, event: impl Serialize) -> anyhow::Result<()> {
+        let params = format!(r#"{{"subscription":"{id:#x}","result":{}}}"#, serde_json::to_string(&event)?);
+        self.send(format!(r#"{{"jsonrpc":"2.0","method":"eth_subscription","params":{params}}}"#)).await
+    }
+
+    async fn send(&mut self, text: String) -> anyhow::Result<()> {
+        Ok(timeout(SEND_TIMEOUT, self.socket.send(Message::text(text)))
+            .await
+            .context("the client is not reading")??)
+    }
+}

@@ -1,0 +1,43 @@
+//! From the ways in which a client can name a block, to that block.
+
+use std::sync::Arc;
+
+use alloy_eips::{BlockId, BlockNumberOrTag};
+
+use super::error::RpcError;
+use crate::block::Block;
+use crate::state::State;
+use crate::view::View;
+
+/// The open block is private to the producer, so `pending` is `latest`.
+pub fn height(view: &View, tag: BlockNumberOrTag) -> u64 {
+    match tag {
+        BlockNumberOrTag::Latest | BlockNumberOrTag::Pending => view.head().number(),
+        BlockNumberOrTag::Finalized | BlockNumberOrTag::Safe => view.finalized(),
+        BlockNumberOrTag::Earliest => 0,
+        BlockNumberOrTag::Number(number) => number,
+    }
+}
+
+/// `None` for a block that does not exist yet, or was replaced.
+pub fn block(view: &View, id: BlockId) -> Result<Option<Arc<Block>>, RpcError> {
+    match number(view, id)? {
+        Some(number) => Ok(view.block(number)?),
+        None => Ok(None),
+    }
+}
+
+/// A recent block and the state after it. No id means the latest.
+pub fn state(view: &View, id: Option<BlockId>) -> Result<(&Block, State<'_>), RpcError> {
+    let number = number(view, id.unwrap_or_default())?.filter(|number| *number <= view.head().number());
+    let number = number.ok_or_else(RpcError::unknown_block)?;
+    let found = view.recent_block(number).map(Arc::as_ref).zip(State::after(view, number));
+    found.ok_or_else(|| RpcError::refused(format!("state is kept only from block {} on", view.indexed())))
+}
+
+fn number(view: &View, id: BlockId) -> Result<Option<u64>, RpcError> {
+    match id {
+        BlockId::Number(tag) => Ok(Some(height(view, tag))),
+        BlockId::Hash(hash) => Ok(view.number_of(hash.block_hash)?),
+    }
+}

@@ -1,0 +1,130 @@
+//! World state as layers: each recent block's changes, over the index of older blocks.
+//!
+//! Nothing is changed in place, so undoing a block is forgetting its layer, and a reader needs no lock.
+
+use alloy_primitives::map::HashMap;
+use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256};
+use revm::DatabaseRef;
+use revm::state::{AccountInfo, Bytecode, EvmState};
+use serde::{Deserialize, Serialize};
+
+use crate::store::StoreError;
+use crate::view::View;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    pub balance: U256,
+    pub nonce: u64,
+    pub code_hash: B256,
+}
+
+impl Account {
+    pub const EMPTY: Self = Self { balance: U256::ZERO, nonce: 0, code_hash: KECCAK256_EMPTY };
+}
+
+/// The values that one block wrote.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct StateDiff {
+    pub accounts: HashMap<Address, Account>,
+    pub storage: HashMap<(Address, U256), U256>,
+    pub code: HashMap<B256, Bytes>,
+}
+
+impl StateDiff {
+    pub fn absorb(&mut self, changes: EvmState) {
+        for (address, account) in changes.into_iter().filter(|(_, account)| account.is_touched()) {
+            // Since Cancun only a contract made in the same transaction can be destroyed: it has no
+            // older storage to clear.
+            if account.is_selfdestructed() {
+                self.accounts.insert(address, Account::EMPTY);
+                continue;
+            }
+            let AccountInfo { balance, nonce, code_hash, ref code, .. } = account.info;
+            self.accounts.insert(address, Account { balance, nonce, code_hash });
+            if let Some(code) = code.as_ref().filter(|_| account.is_created()) {
+                self.code.insert(code_hash, code.original_bytes());
+            }
+            let written = account.changed_storage_slots();
+            self.storage.extend(written.map(|(slot, value)| ((address, *slot), value.present_value)));
+        }
+    }
+}
+
+/// The state after one block, and after whatever has been executed on top of it.
+#[derive(Clone, Copy)]
+pub struct State<'a> {
+    view: &'a View,
+    number: u64,
+    unsealed: Option<&'a StateDiff>,
+}
+
+impl<'a> State<'a> {
+    /// `None` if the block does not exist, or has been merged into the index.
+    pub fn after(view: &'a View, number: u64) -> Option<Self> {
+        view.recent_block(number).map(|_| Self { view, number, unsealed: None })
+    }
+
+    pub fn latest(view: &'a View) -> Self {
+        Self { view, number: view.head().number(), unsealed: None }
+    }
+
+    pub fn with(self, unsealed: &'a StateDiff) -> Self {
+        Self { unsealed: Some(unsealed), ..self }
+    }
+
+    pub fn chain_id(&self) -> u64 {
+        self.view.rules().chain_id
+    }
+
+    fn newest<T>(&self, find: impl Fn(&'a StateDiff) -> Option<T>) -> Option<T> {
+        let sealed = self.view.recent().rev().skip_while(|block| block.number() > self.number);
+        self.unsealed.into_iter().chain(sealed.map(|block| &block.state)).find_map(find)
+    }
+
+    pub fn account(&self, address: Address) -> Result<Account, StoreError> {
+        match self.newest(|layer| layer.accounts.get(&address)) {
+            Some(account) => Ok(*account),
+            None => self.view.index().account(address),
+        }
+    }
+
+    pub fn slot(&self, address: Address, slot: U256) -> Result<U256, StoreError> {
+        match self.newest(|layer| layer.storage.get(&(address, slot))) {
+            Some(value) => Ok(*value),
+            None => self.view.index().slot(address, slot),
+        }
+    }
+
+    pub fn code(&self, hash: B256) -> Result<Bytes, StoreError> {
+        if hash == KECCAK256_EMPTY {
+            return Ok(Bytes::new());
+        }
+        match self.newest(|layer| layer.code.get(&hash)) {
+            Some(code) => Ok(code.clone()),
+            None => self.view.index().code(hash),
+        }
+    }
+}
+
+impl DatabaseRef for State<'_> {
+    type Error = StoreError;
+
+    fn basic_ref(&self, address: Address) -> Result<Option<AccountInfo>, StoreError> {
+        let account = self.account(address)?;
+        let Account { balance, nonce, code_hash } = account;
+        let info = AccountInfo { balance, nonce, code_hash, code: None, ..AccountInfo::default() };
+        Ok((account != Account::EMPTY).then_some(info))
+    }
+
+    fn code_by_hash_ref(&self, hash: B256) -> Result<Bytecode, StoreError> {
+        self.code(hash).map(Bytecode::new_legacy)
+    }
+
+    fn storage_ref(&self, address: Address, slot: U256) -> Result<U256, StoreError> {
+        self.slot(address, slot)
+    }
+
+    fn block_hash_ref(&self, number: u64) -> Result<B256, StoreError> {
+        Ok(self.view.hash_of(number)?.unwrap_or_default())
+    }
+}

@@ -1,0 +1,150 @@
+//! The state after all old blocks, and where to find those blocks, in an LSM tree.
+//!
+//! Each block goes in as one atomic batch, and only once it is final and in the log. The index is never
+//! synced: whatever a crash takes from its end is applied again from the log.
+
+use std::path::Path;
+
+use alloy_consensus::Header;
+use alloy_primitives::{Address, B256, Bytes, U256};
+use alloy_rlp::Decodable;
+use fjall::config::PinningPolicy;
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, Readable, Snapshot};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{Location, StoreError};
+use crate::block::Block;
+use crate::state::Account;
+
+const CACHE_BYTES: u64 = 1 << 30;
+/// Bounds what a restart has to read back.
+const JOURNAL_BYTES: u64 = 256 << 20;
+
+/// The first byte of each key. One keyspace holds all tables, so that a rarely written table cannot keep
+/// old journals alive, and a flush never holds part of a block.
+#[derive(Clone, Copy)]
+enum Table {
+    Account,
+    Slot,
+    Code,
+    Header,
+    BlockNumber,
+    TransactionBlock,
+    LastBlock,
+}
+
+impl Table {
+    fn key(self, parts: &[&[u8]]) -> Vec<u8> {
+        let mut key = Vec::with_capacity(64);
+        key.push(self as u8);
+        parts.iter().for_each(|part| key.extend_from_slice(part));
+        key
+    }
+}
+
+#[derive(Clone)]
+pub struct Index {
+    database: Database,
+    keyspace: Keyspace,
+}
+
+impl Index {
+    pub fn open(path: &Path) -> Result<Self, StoreError> {
+        let database =
+            Database::builder(path).cache_size(CACHE_BYTES).max_journaling_size(JOURNAL_BYTES).open()?;
+        // Most reads are of slots that were never written, and only the filters can answer those cheaply.
+        let options = || {
+            KeyspaceCreateOptions::default()
+                .filter_block_pinning_policy(PinningPolicy::all(true))
+                .index_block_pinning_policy(PinningPolicy::all(true))
+        };
+        let keyspace = database.keyspace("chain", options)?;
+        Ok(Self { database, keyspace })
+    }
+
+    pub fn snapshot(&self) -> IndexSnapshot {
+        IndexSnapshot { snapshot: self.database.snapshot(), keyspace: self.keyspace.clone() }
+    }
+
+    pub fn apply(&self, block: &Block) -> Result<(), StoreError> {
+        let location = block.location.get().ok_or_else(|| StoreError::corrupt("block is not in the log"))?;
+        let number = block.number();
+        let mut rows = vec![
+            row(Table::Header, &[&number.to_be_bytes()], &(location, alloy_rlp::encode(&block.header)))?,
+            row(Table::BlockNumber, &[&block.hash[..]], &number)?,
+            row(Table::LastBlock, &[], &number)?,
+        ];
+        for executed in &block.body {
+            rows.push(row(Table::TransactionBlock, &[&executed.hash[..]], &number)?);
+        }
+        for (address, account) in &block.state.accounts {
+            rows.push(row(Table::Account, &[&address[..]], account)?);
+        }
+        for (hash, code) in &block.state.code {
+            rows.push(row(Table::Code, &[&hash[..]], code)?);
+        }
+        for ((address, slot), value) in &block.state.storage {
+            rows.push((slot_key(*address, *slot), value.to_be_bytes_trimmed_vec()));
+        }
+        rows.sort_unstable();
+
+        let mut batch = self.database.batch();
+        rows.into_iter().for_each(|(key, value)| batch.insert(&self.keyspace, key, value));
+        Ok(batch.commit()?)
+    }
+}
+
+fn row(table: Table, key: &[&[u8]], value: &impl Serialize) -> Result<(Vec<u8>, Vec<u8>), StoreError> {
+    Ok((table.key(key), postcard::to_stdvec(value).map_err(StoreError::corrupt)?))
+}
+
+fn slot_key(address: Address, slot: U256) -> Vec<u8> {
+    Table::Slot.key(&[&address[..], &slot.to_be_bytes::<32>()])
+}
+
+/// The index as it was at one moment.
+#[derive(Clone)]
+pub struct IndexSnapshot {
+    snapshot: Snapshot,
+    keyspace: Keyspace,
+}
+
+impl IndexSnapshot {
+    fn get<T: DeserializeOwned>(&self, table: Table, key: &[u8]) -> Result<Option<T>, StoreError> {
+        let value = self.snapshot.get(&self.keyspace, table.key(&[key]))?;
+        value.map(|bytes| postcard::from_bytes(&bytes).map_err(StoreError::corrupt)).transpose()
+    }
+
+    pub fn account(&self, address: Address) -> Result<Account, StoreError> {
+        Ok(self.get(Table::Account, &address[..])?.unwrap_or(Account::EMPTY))
+    }
+
+    pub fn slot(&self, address: Address, slot: U256) -> Result<U256, StoreError> {
+        let value = self.snapshot.get(&self.keyspace, slot_key(address, slot))?;
+        U256::try_from_be_slice(value.as_deref().unwrap_or_default())
+            .ok_or_else(|| StoreError::corrupt("oversized slot"))
+    }
+
+    pub fn code(&self, hash: B256) -> Result<Bytes, StoreError> {
+        self.get(Table::Code, &hash[..])?.ok_or_else(|| StoreError::corrupt("missing code"))
+    }
+
+    pub fn header(&self, number: u64) -> Result<Option<(Header, Location)>, StoreError> {
+        let stored: Option<(Location, Vec<u8>)> = self.get(Table::Header, &number.to_be_bytes())?;
+        let Some((location, rlp)) = stored else { return Ok(None) };
+        Ok(Some((Header::decode(&mut &rlp[..]).map_err(StoreError::corrupt)?, location)))
+    }
+
+    pub fn block_number(&self, hash: B256) -> Result<Option<u64>, StoreError> {
+        self.get(Table::BlockNumber, &hash[..])
+    }
+
+    pub fn transaction_block(&self, hash: B256) -> Result<Option<u64>, StoreError> {
+        self.get(Table::TransactionBlock, &hash[..])
+    }
+
+    pub fn last_block(&self) -> Result<Option<u64>, StoreError> {
+        self.get(Table::LastBlock, &[])
+    }
+}

@@ -1,0 +1,120 @@
+//! A signed transaction whose sender is known.
+
+use alloy_consensus::transaction::SignerRecoverable;
+use alloy_consensus::{Transaction as _, TxEnvelope, TxType};
+use alloy_eips::Decodable2718;
+use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
+use revm::context::TxEnv;
+use revm::interpreter::gas::calculate_initial_tx_gas_for_tx;
+
+use crate::evm::{BASE_FEE_WEI, MAX_TRANSACTION_GAS, SPEC};
+
+const MAX_TRANSACTION_BYTES: usize = 4 << 20;
+
+#[derive(Debug)]
+pub struct Transaction {
+    pub hash: B256,
+    pub sender: Address,
+    pub raw: Bytes,
+    pub envelope: TxEnvelope,
+}
+
+/// Why a transaction was turned away. Client libraries match on geth's wording, so it is kept.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    #[error("oversized data")]
+    Oversized,
+    #[error("malformed transaction")]
+    Malformed,
+    #[error("transaction type not supported")]
+    UnsupportedType,
+    #[error("invalid sender")]
+    InvalidSignature,
+    #[error("invalid chain id: only transactions signed for chain {0} are accepted")]
+    WrongChain(u64),
+    #[error("exceeds block gas limit: a transaction may use {MAX_TRANSACTION_GAS} gas")]
+    TooMuchGas,
+    #[error("intrinsic gas too low")]
+    TooLittleGas,
+    #[error("max fee per gas less than block base fee")]
+    FeeTooLow,
+    #[error("max priority fee per gas higher than max fee per gas")]
+    TipAboveFee,
+    #[error("nonce too low: next nonce {0}")]
+    NonceTooLow(u64),
+    #[error("insufficient funds for gas * price + value")]
+    InsufficientFunds,
+    #[error("replacement transaction underpriced")]
+    Underpriced,
+    #[error("txpool is full")]
+    PoolFull,
+}
+
+impl Transaction {
+    /// Makes every check that needs no state, the costly signature last.
+    pub fn verify(raw: Bytes, chain_id: u64) -> Result<Self, Rejection> {
+        if raw.len() > MAX_TRANSACTION_BYTES {
+            return Err(Rejection::Oversized);
+        }
+        let mut tx = Self::trusted(raw, Address::ZERO)?;
+        let envelope = &tx.envelope;
+        if !matches!(envelope.tx_type(), TxType::Legacy | TxType::Eip2930 | TxType::Eip1559) {
+            return Err(Rejection::UnsupportedType);
+        }
+        // A second encoding of the same transaction would give it a second hash.
+        if *envelope.tx_hash() != tx.hash {
+            return Err(Rejection::Malformed);
+        }
+        if envelope.chain_id() != Some(chain_id) {
+            return Err(Rejection::WrongChain(chain_id));
+        }
+        if envelope.gas_limit() > MAX_TRANSACTION_GAS {
+            return Err(Rejection::TooMuchGas);
+        }
+        let intrinsic = calculate_initial_tx_gas_for_tx(tx.env(), SPEC, None);
+        if envelope.gas_limit() < intrinsic.initial_total_gas().max(intrinsic.floor_gas()) {
+            return Err(Rejection::TooLittleGas);
+        }
+        if envelope.max_fee_per_gas() < u128::from(BASE_FEE_WEI) {
+            return Err(Rejection::FeeTooLow);
+        }
+        if envelope.max_priority_fee_per_gas().is_some_and(|tip| tip > envelope.max_fee_per_gas()) {
+            return Err(Rejection::TipAboveFee);
+        }
+        tx.sender = envelope.recover_signer().map_err(|_| Rejection::InvalidSignature)?;
+        Ok(tx)
+    }
+
+    /// For bytes that were verified when they first arrived.
+    pub fn trusted(raw: Bytes, sender: Address) -> Result<Self, Rejection> {
+        let envelope = TxEnvelope::decode_2718_exact(&raw).map_err(|_| Rejection::Malformed)?;
+        Ok(Self { hash: keccak256(&raw), sender, raw, envelope })
+    }
+
+    pub fn nonce(&self) -> u64 {
+        self.envelope.nonce()
+    }
+
+    pub fn max_cost_wei(&self) -> U256 {
+        let gas = U256::from(self.envelope.gas_limit()) * U256::from(self.envelope.max_fee_per_gas());
+        gas.saturating_add(self.envelope.value())
+    }
+
+    pub fn env(&self) -> TxEnv {
+        let tx = &self.envelope;
+        TxEnv {
+            tx_type: tx.tx_type().into(),
+            caller: self.sender,
+            gas_limit: tx.gas_limit(),
+            gas_price: tx.max_fee_per_gas(),
+            gas_priority_fee: tx.max_priority_fee_per_gas(),
+            kind: tx.kind(),
+            value: tx.value(),
+            data: tx.input().clone(),
+            nonce: tx.nonce(),
+            chain_id: tx.chain_id(),
+            access_list: tx.access_list().cloned().unwrap_or_default(),
+            ..TxEnv::default()
+        }
+    }
+}

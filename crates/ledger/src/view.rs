@@ -1,0 +1,214 @@
+//! The whole chain at one instant: recent blocks in memory, over a snapshot of the index.
+//!
+//! A view is cheap to copy, and never changes once it is shared. Each request is answered from one view,
+//! so it cannot see half of a reorganization.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use alloy_primitives::{B256, Bloom};
+use parking_lot::Mutex;
+
+use crate::block::Block;
+use crate::finality::{Progress, Rules};
+use crate::store::{IndexSnapshot, LogReader, StoreError};
+
+/// Final blocks that stay in memory, for followers that are a little late and for calls at their state.
+const FINAL_BLOCKS_IN_MEMORY: u64 = 8;
+/// How many blocks the index may fall behind before new ones have to wait.
+const MAX_INDEX_LAG: u64 = 32;
+const CACHED_OLD_BLOCKS: usize = 16;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ExtendError {
+    #[error("block {0} would replace a finalized block")]
+    RewritesFinalized(u64),
+    #[error("block {0} does not follow its parent")]
+    Disconnected(u64),
+}
+
+#[derive(Clone)]
+pub struct View {
+    /// Consecutive and never empty. The first is the last block in `index`.
+    recent: VecDeque<Arc<Block>>,
+    index: IndexSnapshot,
+    log: LogReader,
+    old_blocks: Arc<Mutex<VecDeque<Arc<Block>>>>,
+    progress: Progress,
+}
+
+impl View {
+    pub fn new(rules: Rules, last_indexed: Arc<Block>, index: IndexSnapshot, log: LogReader) -> Self {
+        let progress = Progress::new(rules, last_indexed.number());
+        Self { recent: [last_indexed].into(), index, log, old_blocks: Arc::default(), progress }
+    }
+
+    pub fn rules(&self) -> Rules {
+        self.progress.rules()
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.progress
+    }
+
+    pub fn finalized(&self) -> u64 {
+        self.progress.finalized
+    }
+
+    pub fn indexed(&self) -> u64 {
+        self.recent[0].number()
+    }
+
+    pub fn index(&self) -> &IndexSnapshot {
+        &self.index
+    }
+
+    pub fn head(&self) -> &Arc<Block> {
+        &self.recent[self.recent.len() - 1]
+    }
+
+    pub fn last_written(&self) -> &Arc<Block> {
+        &self.recent[(self.progress.written - self.indexed()) as usize]
+    }
+
+    pub fn recent(&self) -> impl DoubleEndedIterator<Item = &Arc<Block>> {
+        self.recent.iter()
+    }
+
+    pub fn recent_block(&self, number: u64) -> Option<&Arc<Block>> {
+        self.recent.get(usize::try_from(number.checked_sub(self.indexed())?).ok()?)
+    }
+
+    pub fn unwritten(&self) -> impl Iterator<Item = &Arc<Block>> {
+        self.recent.iter().filter(|block| block.number() > self.progress.written)
+    }
+
+    pub fn next_to_index(&self) -> Option<&Arc<Block>> {
+        self.recent.get(1).filter(|block| block.number() + FINAL_BLOCKS_IN_MEMORY <= self.finalized())
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.head().number() - self.indexed() < self.rules().depth + FINAL_BLOCKS_IN_MEMORY + MAX_INDEX_LAG
+    }
+
+    pub fn block(&self, number: u64) -> Result<Option<Arc<Block>>, StoreError> {
+        if number >= self.indexed() {
+            return Ok(self.recent_block(number).cloned());
+        }
+        if let Some(cached) = self.old_blocks.lock().iter().find(|block| block.number() == number) {
+            return Ok(Some(cached.clone()));
+        }
+        let Some(record) = self.record(number)? else { return Ok(None) };
+        let block = Arc::new(Block::decode(&record)?);
+        let mut cache = self.old_blocks.lock();
+        cache.push_front(block.clone());
+        cache.truncate(CACHED_OLD_BLOCKS);
+        Ok(Some(block))
+    }
+
+    /// The block as the log holds it, if it has been written.
+    pub fn record(&self, number: u64) -> Result<Option<Vec<u8>>, StoreError> {
+        let location = match self.recent_block(number) {
+            Some(block) => block.location.get().copied(),
+            None => self.index.header(number)?.map(|(_, location)| location),
+        };
+        location.map(|location| self.log.read(location)).transpose()
+    }
+
+    pub fn hash_of(&self, number: u64) -> Result<Option<B256>, StoreError> {
+        match self.recent_block(number) {
+            Some(block) => Ok(Some(block.hash)),
+            None => Ok(self.index.header(number)?.map(|(header, _)| header.hash_slow())),
+        }
+    }
+
+    /// The logs bloom and the gas used, without reading the block.
+    pub fn summary_of(&self, number: u64) -> Result<Option<(Bloom, u64)>, StoreError> {
+        match self.recent_block(number) {
+            Some(block) => Ok(Some((block.header.logs_bloom, block.header.gas_used))),
+            None => Ok(self.index.header(number)?.map(|(header, _)| (header.logs_bloom, header.gas_used))),
+        }
+    }
+
+    pub fn number_of(&self, hash: B256) -> Result<Option<u64>, StoreError> {
+        match self.recent.iter().rev().find(|block| block.hash == hash) {
+            Some(block) => Ok(Some(block.number())),
+            None => self.index.block_number(hash),
+        }
+    }
+
+    pub fn block_with_transaction(&self, hash: B256) -> Result<Option<u64>, StoreError> {
+        match self.recent.iter().rev().find(|block| block.position_of(hash).is_some()) {
+            Some(block) => Ok(Some(block.number())),
+            None => self.index.transaction_block(hash),
+        }
+    }
+
+    /// Makes consecutive `blocks` the end of the chain, in place of any at their heights or above. Every
+    /// new block and every reorganization comes through here, on producers and mirrors alike.
+    pub fn extend(&mut self, blocks: Vec<Arc<Block>>) -> Result<(), ExtendError> {
+        let Some(first) = blocks.first().map(|block| block.number()) else { return Ok(()) };
+        if first <= self.finalized() {
+            return Err(ExtendError::RewritesFinalized(first));
+        }
+        let mut parent = self.recent_block(first - 1).ok_or(ExtendError::Disconnected(first))?;
+        for block in &blocks {
+            if block.header.parent_hash != parent.hash || block.number() != parent.number() + 1 {
+                return Err(ExtendError::Disconnected(block.number()));
+            }
+            parent = block;
+        }
+        self.rewind_to(first - 1);
+        self.recent.extend(blocks);
+        self.advance_finality();
+        Ok(())
+    }
+
+    /// A private copy on which to build a fork. `ancestor` must not be below the finalized block.
+    pub fn rewound_to(&self, ancestor: u64) -> Self {
+        let mut copy = self.clone();
+        copy.rewind_to(ancestor);
+        copy
+    }
+
+    fn rewind_to(&mut self, ancestor: u64) {
+        self.recent.truncate((ancestor + 1 - self.indexed()) as usize);
+        self.progress.fork_at(ancestor);
+    }
+
+    /// Ignored if the block was replaced while it was being written.
+    pub fn mark_written(&mut self, block: &Block) {
+        if self.is_recent(block.number(), block.hash) {
+            self.progress.written = self.progress.written.max(block.number());
+            self.advance_finality();
+        }
+    }
+
+    /// Ignored if the mirror is on another fork.
+    pub fn mark_mirrored(&mut self, number: u64, hash: B256) {
+        if self.is_recent(number, hash) {
+            self.progress.mirrored = self.progress.mirrored.max(number);
+            self.advance_finality();
+        }
+    }
+
+    /// Forgets which blocks that are not final the mirrors have, until they say so again.
+    pub fn doubt_mirrors(&mut self) {
+        self.progress.mirrored = self.finalized();
+    }
+
+    /// `index` must include the block that [`Self::next_to_index`] named, and no later one.
+    pub fn mark_indexed(&mut self, index: IndexSnapshot) {
+        self.recent.pop_front();
+        self.index = index;
+    }
+
+    pub fn is_recent(&self, number: u64, hash: B256) -> bool {
+        self.recent_block(number).is_some_and(|block| block.hash == hash)
+    }
+
+    fn advance_finality(&mut self) {
+        let stored_floor = self.recent_block(self.progress.durable()).map_or(0, |block| block.stamp.floor);
+        self.progress.advance(self.head().number(), stored_floor);
+    }
+}
