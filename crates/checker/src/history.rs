@@ -88,6 +88,7 @@ pub struct History {
     pub(crate) endorsements: BTreeMap<u64, Ballot>,
     pub(crate) releases: B256Map<Release>,
     pub(crate) share_count: u64,
+    pub(crate) signed: Vec<(u8, B256, Vec<i128>)>,
 }
 
 impl History {
@@ -133,6 +134,7 @@ impl History {
                     }
                 }
             }
+            Record::Signed { key_node, request, values } => self.signed.push((key_node, request, values)),
 
             Record::Setup(setup) => self.ledger.setup = setup,
             Record::Finalized { number, hash } => self.finalized.push((number, hash)),

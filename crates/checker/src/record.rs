@@ -46,6 +46,8 @@ pub enum Record {
     /// Shares left a key node. `finalized` was read from the ledger afterwards, so it is never lower than
     /// what the node knew. `tampered` shares were spoiled by the front and can open nothing.
     Shares { key_node: u8, finalized: u64, tampered: bool, released: Vec<Released> },
+    /// A key node signed that a request's handles hold these values, for anyone to see.
+    Signed { key_node: u8, request: B256, values: Vec<i128> },
 
     // Written by the witness of the ledger.
     /// Comes before any [`Record::Block`].

@@ -17,6 +17,7 @@ pub struct Request {
     pub block: u64,
     pub reader: Address,
     pub handles: Vec<B256>,
+    pub is_public: bool,
     /// By the checker's own access list, at the request's position in its block.
     pub allowed: bool,
 }
@@ -153,7 +154,7 @@ impl Replay {
             true => self.access.is_public(handle),
             false => self.access.may_read(handle, reader),
         });
-        self.requests.insert(id, Request { block, reader, handles: handles.to_vec(), allowed });
+        self.requests.insert(id, Request { block, reader, handles: handles.to_vec(), is_public, allowed });
     }
 
     fn record(&mut self, block: u64, root: B256) {

@@ -29,6 +29,19 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         }
     }
 
+    for (key_node, id, values) in &history.signed {
+        let handles = ledger.requests.get(id).into_iter().flat_map(|request| &request.handles);
+        for (handle, signed) in handles.zip(values) {
+            if let Some(Some(value)) = reference(handle)
+                && value != *signed
+            {
+                let text =
+                    || format!("key node {key_node} signed that {handle} is {signed}, but it is {value}");
+                verdict.found(Violation::Wrong, text);
+            }
+        }
+    }
+
     // A handle of an abandoned fork is expected to be missing, and was caught above if anyone opened it.
     for (handle, expected, what) in &history.expected {
         match reference(handle) {

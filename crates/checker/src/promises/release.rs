@@ -24,6 +24,14 @@ pub fn check(history: &History, coverage: &Coverage, verdict: &mut Verdict) {
     }
     verdict.skipped(too_new, "requests were answered after the ledger was saved");
 
+    for (key_node, id, _) in &history.signed {
+        if history.ledger.requests.get(id).is_some_and(|request| !request.is_public) && leaked.insert(*id) {
+            verdict.found(Violation::Leaked, || {
+                format!("key node {key_node} signed the values of private request {id}")
+            });
+        }
+    }
+
     let threshold = usize::from(history.ledger.setup.key_threshold);
     for (at_ms, id, opened) in &history.answers {
         if let Some(why) = objection(history, id, u64::MAX)

@@ -1,0 +1,89 @@
+//! A key node whose answers are well signed, properly sealed, well formed and wrong.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use alloy_primitives::{Log, U64};
+use alloy_sol_types::SolEvent;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde_json::json;
+use veilpay_chain::Rpc;
+use veilpay_cipher::{LIMB_BYTES, Share, testing::seal_answer};
+use veilpay_protocol::abi::Decryption::Requested;
+use veilpay_protocol::wire::{Answer, ShareState};
+use veilpay_protocol::{B256, Handle, RequestId, Signature, plaintext_hash};
+
+use super::{Signer, lie_operator};
+
+const KEPT_BLOCKS: usize = 64;
+const POINT_BYTES: usize = LIMB_BYTES / 2;
+
+/// Replaces a true answer. Most lies are wrong shares; some also swap the ciphertext, or deny the request.
+pub fn answer(signer: &Signer, key_node: u8, request: &Requested, truth: &Answer) -> ShareState {
+    let forged = |true_bytes: &Bytes| lie_operator::forgery((true_bytes.len() / LIMB_BYTES) as u8).0.clone();
+    let ciphertexts: Vec<Bytes> = match request.id[0] % 8 {
+        0 => return ShareState::Unknown,
+        1 => truth.ciphertexts.iter().map(forged).collect(),
+        _ => truth.ciphertexts.clone(),
+    };
+    let shares: Vec<_> = ciphertexts.iter().map(|bytes| wrong_share(key_node, bytes)).collect();
+    match seal_answer(&request.id.0, key_node, &shares, &request.publicKey.0, &mut rand::thread_rng()) {
+        Ok(sealed) => ShareState::Ready(Answer::sign(
+            &signer.network,
+            &signer.identity,
+            request.id,
+            ciphertexts,
+            sealed.into(),
+        )),
+        Err(_) => ShareState::Unknown,
+    }
+}
+
+/// A point for each limb, two commitments and a response. Borrowing the ciphertext's own points makes every
+/// field decode, so that only checking the proof can expose it.
+fn wrong_share(key_node: u8, ciphertext: &[u8]) -> Share {
+    let points = ciphertext.chunks(POINT_BYTES).cycle().take(ciphertext.len() / LIMB_BYTES + 2);
+    let response = B256::right_padding_from(&[1]);
+    Share { key_node, bytes: points.flatten().copied().chain(response).collect() }
+}
+
+/// Signatures on other values than those claimed.
+pub fn claim(signer: &Signer, request: &Requested, values: &[i128]) -> Vec<Signature> {
+    let hash = |(&handle, value): (&B256, &i128)| plaintext_hash(&signer.network, Handle(handle), value ^ 1);
+    request.handles.iter().zip(values).map(hash).map(|hash| signer.identity.sign(hash)).collect()
+}
+
+/// Sealing a lie takes the reader's one-time key, which only the ledger has.
+pub struct Requests {
+    ledger: Rpc,
+    blocks: Mutex<BTreeMap<u64, Arc<HashMap<RequestId, Requested>>>>,
+}
+
+impl Requests {
+    pub fn new(ledger: Rpc) -> Self {
+        Self { ledger, blocks: Mutex::default() }
+    }
+
+    /// The request must be one that the node has answered, so that its block is final.
+    pub async fn find(&self, signer: &Signer, id: RequestId, block: u64) -> Option<Requested> {
+        if let Some(request) = self.blocks.lock().get(&block).and_then(|requests| requests.get(&id)) {
+            return Some(request.clone());
+        }
+        let filter = json!([{
+            "address": signer.network.contracts.decryption,
+            "topics": [Requested::SIGNATURE_HASH],
+            "fromBlock": U64::from(block),
+            "toBlock": U64::from(block),
+        }]);
+        let logs: Vec<Log> = self.ledger.request("eth_getLogs", filter).await.ok()?;
+        let requests = logs.iter().filter_map(|log| Requested::decode_log_data(&log.data).ok());
+        let requests: Arc<HashMap<_, _>> = Arc::new(requests.map(|request| (request.id, request)).collect());
+        let mut blocks = self.blocks.lock();
+        if blocks.len() >= KEPT_BLOCKS {
+            blocks.pop_first();
+        }
+        blocks.insert(block, requests.clone());
+        requests.get(&id).cloned()
+    }
+}

@@ -1,0 +1,89 @@
+//! An operator that says every handle holds the same small number.
+//!
+//! The forgery depends on the handle alone, so liars agree without talking to each other. Votes, bytes,
+//! manifests and roots all fit together, and the bytes would decrypt: only a quorum tells them from the truth.
+
+use std::collections::HashMap;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use veilpay_cipher::{Ciphertext, MAX_LIMBS};
+use veilpay_node::Peer;
+use veilpay_protocol::checkpoint::{Endorsement, InclusionProof, Tree};
+use veilpay_protocol::wire::{AskManifest, HandleState};
+use veilpay_protocol::{B256, Digest, Handle, SignedVotes, Vote};
+
+use super::Signer;
+
+const FORGED_VALUE: u64 = 77;
+const KEPT_ROOTS: usize = 1 << 16;
+const MANIFEST_TIMEOUT: Duration = Duration::from_secs(5);
+
+static FORGERIES: LazyLock<Vec<(Bytes, Digest)>> = LazyLock::new(|| {
+    let forge = |limbs| {
+        let bytes = Ciphertext::zero(limbs).add(&Ciphertext::constant(FORGED_VALUE)).to_bytes();
+        (Bytes::from(bytes.clone()), Digest::of(&bytes))
+    };
+    (1..=MAX_LIMBS).map(forge).collect()
+});
+
+/// The bytes and the digest that liars give for a ciphertext of this width.
+pub fn forgery(limbs: u8) -> &'static (Bytes, Digest) {
+    &FORGERIES[usize::from(limbs.clamp(1, MAX_LIMBS)) - 1]
+}
+
+pub fn manifest(votes: &mut [Vote]) {
+    for vote in votes {
+        vote.digest = forgery(vote.handle.limbs()).1;
+    }
+}
+
+pub fn votes(signer: &Signer, signed: &mut SignedVotes) {
+    manifest(&mut signed.votes);
+    *signed = SignedVotes::sign(&signer.network, &signer.identity, std::mem::take(&mut signed.votes));
+}
+
+/// Also for handles that the node does not have, so that the lie is the first answer to arrive.
+pub fn ciphertexts(handles: &[Handle]) -> Vec<Option<Bytes>> {
+    handles.iter().map(|handle| Some(forgery(handle.limbs()).0.clone())).collect()
+}
+
+pub fn proofs(handles: &[Handle], proofs: &mut [Option<InclusionProof>]) {
+    for (handle, proof) in handles.iter().zip(proofs) {
+        if let Some(proof) = proof {
+            proof.digest = forgery(handle.limbs()).1;
+        }
+    }
+}
+
+pub fn state(handle: Handle, state: &mut HandleState) {
+    if let HandleState::Computed { digest, .. } = state {
+        *digest = forgery(handle.limbs()).1;
+    }
+}
+
+/// The root of each block's forged manifest.
+#[derive(Default)]
+pub struct Roots(Mutex<HashMap<u64, B256>>);
+
+impl Roots {
+    pub async fn endorse(&self, signer: &Signer, node: &Peer, block: u64) -> Option<Endorsement> {
+        let known = self.0.lock().get(&block).copied();
+        let root = match known {
+            Some(root) => root,
+            None => {
+                let mut votes = node.call(&AskManifest(block), MANIFEST_TIMEOUT).await.ok()??;
+                manifest(&mut votes);
+                let root = Tree::new(&votes).root();
+                let mut roots = self.0.lock();
+                if roots.len() >= KEPT_ROOTS {
+                    roots.clear();
+                }
+                *roots.entry(block).or_insert(root)
+            }
+        };
+        Some(Endorsement::sign(&signer.network, &signer.identity, block, root))
+    }
+}

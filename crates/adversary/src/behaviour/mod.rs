@@ -1,0 +1,22 @@
+//! One file for each way to misbehave.
+
+pub mod cut;
+pub mod equivocate;
+pub mod lie_gateway;
+pub mod lie_key_node;
+pub mod lie_operator;
+pub mod muzzle;
+pub mod slow;
+pub mod spam;
+pub mod withhold;
+
+use std::sync::Arc;
+
+use veilpay_protocol::{Identity, Network};
+
+/// What it takes to sign in a node's name.
+#[derive(Clone)]
+pub struct Signer {
+    pub network: Arc<Network>,
+    pub identity: Identity,
+}

@@ -1,0 +1,106 @@
+//! What a front does with an operator's replies: lies if it should, then records what really leaves.
+
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use veilpay_checker::{Record, Recorder, now_ms};
+use veilpay_node::Peer;
+use veilpay_protocol::checkpoint::Endorsement;
+use veilpay_protocol::wire::{
+    AskCiphertexts, AskEndorsements, AskFeed, AskHandle, AskManifest, AskProofs, AskVotes,
+};
+use veilpay_protocol::{B256, Signature, SignedVotes, Vote};
+
+use super::Exchange;
+use super::seen::Seen;
+use crate::behaviour::{Signer, lie_operator, spam};
+
+pub struct OperatorFront {
+    index: u8,
+    node: Peer,
+    signer: Arc<OnceLock<Signer>>,
+    recorder: Recorder,
+    roots: lie_operator::Roots,
+    batches: Mutex<Seen<Signature>>,
+    votes: Mutex<Seen<Vote>>,
+    endorsements: Mutex<Seen<(u64, B256)>>,
+}
+
+impl OperatorFront {
+    pub fn new(index: u8, node: Peer, signer: Arc<OnceLock<Signer>>, recorder: Recorder) -> Self {
+        let (roots, batches, votes, endorsements) = Default::default();
+        Self { index, node, signer, recorder, roots, batches, votes, endorsements }
+    }
+
+    pub async fn inspect(&self, mut exchange: Exchange<'_>) {
+        let signer = self.signer.get();
+        if let Some(signer) = signer.filter(|_| exchange.lie) {
+            self.lie(signer, &mut exchange).await;
+        }
+        if let Some((_, mut feed)) = exchange.open::<AskFeed>() {
+            feed.batches.iter().for_each(|batch| self.record_votes(batch));
+            // Spam goes unrecorded: it is about no handle, and would fill the history first.
+            if let Some(signer) = signer.filter(|_| exchange.spam) {
+                feed.batches.extend(spam::batches(signer));
+                exchange.replace::<AskFeed>(&feed);
+            }
+        } else if let Some((_, batch)) = exchange.open::<AskVotes>() {
+            self.record_votes(&batch);
+        } else if let Some((_, endorsements)) = exchange.open::<AskEndorsements>() {
+            self.record_endorsements(&endorsements);
+        }
+    }
+
+    async fn lie(&self, signer: &Signer, exchange: &mut Exchange<'_>) {
+        if let Some((_, mut feed)) = exchange.open::<AskFeed>() {
+            feed.batches.iter_mut().for_each(|batch| lie_operator::votes(signer, batch));
+            exchange.replace::<AskFeed>(&feed);
+        } else if let Some((_, mut batch)) = exchange.open::<AskVotes>() {
+            lie_operator::votes(signer, &mut batch);
+            exchange.replace::<AskVotes>(&batch);
+        } else if let Some((AskCiphertexts(handles), _)) = exchange.open() {
+            exchange.replace::<AskCiphertexts>(&lie_operator::ciphertexts(&handles));
+        } else if let Some((AskProofs(handles), mut proofs)) = exchange.open() {
+            lie_operator::proofs(&handles, &mut proofs);
+            exchange.replace::<AskProofs>(&proofs);
+        } else if let Some((_, Some(mut manifest))) = exchange.open::<AskManifest>() {
+            lie_operator::manifest(&mut manifest);
+            exchange.replace::<AskManifest>(&Some(manifest));
+        } else if let Some((AskHandle(handle), mut state)) = exchange.open() {
+            lie_operator::state(handle, &mut state);
+            exchange.replace::<AskHandle>(&state);
+        } else if let Some((_, honest)) = exchange.open::<AskEndorsements>() {
+            let mut forged = Vec::new();
+            for endorsement in honest {
+                forged.extend(self.roots.endorse(signer, &self.node, endorsement.block).await);
+            }
+            exchange.replace::<AskEndorsements>(&forged);
+        }
+    }
+
+    // Both read the clock before they mark anything as seen. A reply that skips a repeat can overtake the
+    // one that records it, and must still leave after the time on record.
+
+    fn record_votes(&self, batch: &SignedVotes) {
+        let at_ms = now_ms();
+        let mut batches = self.batches.lock();
+        if !batches.is_new(batch.signature) {
+            return;
+        }
+        let mut seen = self.votes.lock();
+        let fresh = batch.votes.iter().filter(|&&vote| seen.is_new(vote));
+        let votes: Vec<_> = fresh.map(|vote| (vote.handle.0, vote.digest.0)).collect();
+        if !votes.is_empty() {
+            self.recorder.record_at(at_ms, Record::Votes { operator: self.index, votes });
+        }
+    }
+
+    fn record_endorsements(&self, endorsements: &[Endorsement]) {
+        let at_ms = now_ms();
+        for &Endorsement { block, root, .. } in endorsements {
+            if self.endorsements.lock().is_new((block, root)) {
+                self.recorder.record_at(at_ms, Record::Endorsement { operator: self.index, block, root });
+            }
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! Faults for real processes.
+//!
+//! A production node has no switch that makes it misbehave. Instead proxies stand around it:
+//!
+//! ```text
+//! callers --> relay --> front --> NODE --> relays --> ledger, peers
+//! ```
+//!
+//! A *front* understands the calls. It records each vote, endorsement and share that leaves, and since it
+//! holds the node's identity key, it can replace them with well-signed lies. A *relay* only moves bytes, late
+//! or not at all, and exists only where a fault needs one.
+//!
+//! A [`Testbed`] starts a whole network like this and plays a scenario's faults on it. A [`Witness`] puts the
+//! ledger's side of the story in the history. [`run_front`] guards one node on a machine of its own.
+
+mod ailments;
+mod behaviour;
+mod conduct;
+mod disk;
+mod front;
+mod relay;
+mod rig;
+mod saboteur;
+mod schedule;
+mod standalone;
+mod testbed;
+mod witness;
+
+pub use rig::Exposure;
+pub use saboteur::Saboteur;
+pub use standalone::{FrontArgs, run_front};
+pub use testbed::Testbed;
+pub use witness::Witness;

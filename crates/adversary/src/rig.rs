@@ -1,0 +1,141 @@
+//! Puts fronts and relays around the nodes of a planned network.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::{Arc, OnceLock};
+
+use anyhow::{Context, Result};
+use tokio::runtime::{self, Runtime};
+use veilpay_chain::Rpc;
+use veilpay_checker::Recorder;
+use veilpay_localnet::{Ledger, Localnet, NodeId, Plan};
+use veilpay_scenario::{FaultKind, Role};
+
+use crate::behaviour::Signer;
+use crate::conduct::Switch;
+use crate::front::{self, Guard, Notebook};
+use crate::relay::{self, Link};
+
+const MAX_THREADS: usize = 6;
+/// Proxies never restart, so unlike nodes they can take whatever port the kernel gives.
+pub const ANY_PORT: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+
+/// The faults that each node must be made ready for. No other link pays for a relay.
+pub type Exposure = BTreeMap<NodeId, Vec<FaultKind>>;
+
+pub struct Rig {
+    pub switches: BTreeMap<NodeId, Switch>,
+    pub notebook: Notebook,
+    signers: BTreeMap<NodeId, Arc<OnceLock<Signer>>>,
+    _threads: Threads,
+}
+
+/// Proxies have threads of their own, so that a busy load generator does not slow the network down.
+struct Threads(Option<Runtime>);
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+impl Rig {
+    /// Moves the nodes that need it to new ports, and takes over their old ones.
+    pub async fn build(mut plan: Plan, exposure: Exposure, recorder: Recorder) -> Result<(Self, Plan)> {
+        let count = std::thread::available_parallelism().map_or(2, usize::from).clamp(2, MAX_THREADS);
+        let runtime = runtime::Builder::new_multi_thread()
+            .worker_threads(count)
+            .thread_name("front")
+            .enable_all()
+            .build()?;
+        let handle = runtime.handle().clone();
+        let threads = Threads(Some(runtime));
+        let build = async move {
+            let ids: Vec<_> = plan.nodes().map(|node| node.id).collect();
+            let kinds = |id| exposure.get(&id).map_or(&[][..], Vec::as_slice);
+            for &id in ids.iter().filter(|&&id| has_front(id, kinds(id)) || loses_packets(kinds(id))) {
+                plan.node_mut(id).listen = plan.free_address()?;
+            }
+            let ledger = Rpc::new(match &plan.options().ledger {
+                Ledger::Bundled { .. } => plan.node(NodeId::LEDGER).direct_url(),
+                Ledger::External { url, .. } => url.clone(),
+            })?;
+            let rig = Self {
+                switches: ids.iter().map(|&id| (id, Switch::default())).collect(),
+                signers: ids.iter().map(|&id| (id, Arc::default())).collect(),
+                notebook: Notebook::open(recorder, ledger, 0),
+                _threads: threads,
+            };
+            for id in ids {
+                rig.guard_inward(&plan, id, kinds(id)).await?;
+                rig.guard_outward(&mut plan, id, kinds(id))?;
+            }
+            Ok((rig, plan))
+        };
+        handle.spawn(build).await?
+    }
+
+    /// Lets the fronts sign, now that the contracts have addresses.
+    pub fn arm(&self, net: &Localnet) {
+        for (&id, signer) in &self.signers {
+            signer.get_or_init(|| Signer {
+                network: net.network().clone(),
+                identity: net.identity(id).clone(),
+            });
+        }
+    }
+
+    async fn guard_inward(&self, plan: &Plan, id: NodeId, kinds: &[FaultKind]) -> Result<()> {
+        let (node, switch) = (plan.node(id), &self.switches[&id]);
+        let public = address_of(&node.url)?;
+        let mut inner = node.listen;
+        if has_front(id, kinds) {
+            let guard = Guard::new(id, &node.direct_url(), self.signers[&id].clone(), &self.notebook);
+            let listen = if loses_packets(kinds) { ANY_PORT } else { public };
+            inner = front::spawn(listen, node.direct_url(), guard, switch.clone()).await?;
+        }
+        if loses_packets(kinds) {
+            relay::spawn(public, inner, Link::Inward, switch.clone())?;
+        }
+        Ok(())
+    }
+
+    fn guard_outward(&self, plan: &mut Plan, id: NodeId, kinds: &[FaultKind]) -> Result<()> {
+        let detour = |url: &str, link| {
+            let relay = relay::spawn(ANY_PORT, address_of(url)?, link, self.switches[&id].clone())?;
+            anyhow::Ok(format!("http://{relay}"))
+        };
+        let is_operator = id.role == Role::Operator;
+        if id.role != Role::Ledger && (loses_packets(kinds) || (is_operator && is_hostile(kinds))) {
+            let link = if is_operator { Link::OperatorToLedger } else { Link::Outward };
+            plan.node_mut(id).ledger_url = Some(detour(plan.ledger_url(), link)?);
+        }
+        if loses_packets(kinds) {
+            // Ledgers call only each other, and the rest reach the ledger by the relay above.
+            let peers =
+                plan.nodes().filter(|peer| (peer.id.role == Role::Ledger) == (id.role == Role::Ledger));
+            let detours = peers.map(|peer| Ok((peer.id, detour(&peer.url, Link::Outward)?)));
+            plan.node_mut(id).peer_urls = detours.collect::<Result<_>>()?;
+        }
+        Ok(())
+    }
+}
+
+fn has_front(id: NodeId, kinds: &[FaultKind]) -> bool {
+    matches!(id.role, Role::Operator | Role::Key) || is_hostile(kinds)
+}
+
+fn is_hostile(kinds: &[FaultKind]) -> bool {
+    kinds.iter().any(|kind| matches!(kind, FaultKind::Lie | FaultKind::Equivocate | FaultKind::Withhold))
+}
+
+fn loses_packets(kinds: &[FaultKind]) -> bool {
+    kinds.iter().any(|kind| matches!(kind, FaultKind::Cut | FaultKind::Slow))
+}
+
+pub fn address_of(url: &str) -> Result<SocketAddr> {
+    let addresses = reqwest::Url::parse(url)?.socket_addrs(|| None);
+    addresses.ok().and_then(|all| all.first().copied()).with_context(|| format!("cannot resolve {url}"))
+}

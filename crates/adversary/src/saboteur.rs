@@ -1,0 +1,148 @@
+//! Inflicts and heals faults on a running network.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+use tokio::sync::Mutex;
+use tokio::time::sleep;
+use veilpay_chain::{Rpc, RpcError};
+use veilpay_checker::{Record, Recorder};
+use veilpay_localnet::{Localnet, NodeId};
+use veilpay_scenario::{Fate, FaultKind, Pad, Role};
+
+use crate::ailments::Ailments;
+use crate::behaviour::slow;
+use crate::disk;
+use crate::rig::{Exposure, Rig};
+
+/// SIGSTOP takes hold once each thread is out of its current system call.
+const TIME_TO_STOP: Duration = Duration::from_millis(200);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// A reorganization is never repeated for want of a reply, and a paused ledger replies late.
+const REORG_TIMEOUT: Duration = Duration::from_secs(3600);
+
+pub struct Saboteur {
+    pub(crate) net: Localnet,
+    pub(crate) rig: Rig,
+    exposure: Exposure,
+    /// What operations cost on an operator that is not slow.
+    pad: Pad,
+    recorder: Recorder,
+    ailments: BTreeMap<NodeId, Mutex<Ailments>>,
+}
+
+impl Saboteur {
+    pub(crate) fn new(net: Localnet, rig: Rig, exposure: Exposure, pad: Pad, recorder: Recorder) -> Self {
+        let ailments = net.plan().nodes().map(|node| (node.id, Mutex::default())).collect();
+        Self { net, rig, exposure, pad, recorder, ailments }
+    }
+
+    /// Begins a fault. The network must have been started ready for it.
+    pub async fn inflict(&self, node: NodeId, kind: FaultKind) -> Result<()> {
+        let planned = self.exposure.get(&node).is_some_and(|kinds| kinds.contains(&kind));
+        ensure!(planned, "{node} was not made ready for `{}`", kind.name());
+        self.recorder.record(Record::Note { text: format!("{node}: {} begins", kind.name()) });
+        let mut ailments = self.ailments[&node].lock().await;
+        self.change(node, &mut ailments, |ailments| ailments.begin(kind))?;
+        match kind {
+            FaultKind::Wipe => self.net.wipe(node),
+            FaultKind::Rewind => disk::mirror(&self.old_copy(node), &self.net.plan().node(node).data_dir())
+                .await
+                .with_context(|| format!("cannot rewind {node}")),
+            _ => Ok(()),
+        }
+    }
+
+    /// Ends a fault. A node that is restarted is not waited for.
+    pub async fn heal(&self, node: NodeId, kind: FaultKind) -> Result<()> {
+        self.recorder.record(Record::Note { text: format!("{node}: {} ends", kind.name()) });
+        self.change(node, &mut *self.ailments[&node].lock().await, |ailments| ailments.end(kind))
+    }
+
+    /// Has an operator add votes for handles that do not exist to its feed, or stop.
+    pub fn spam(&self, operator: usize, on: bool) {
+        self.rig.switches[&NodeId::operator(operator)].change(|conduct| conduct.spam = on);
+    }
+
+    /// Replaces the newest `depth` blocks. If the ledger is down, that happens when it is back.
+    pub async fn reorganize(&self, depth: u64, fate: Fate, seed: u64) -> Result<()> {
+        let url = self.net.plan().control_url().context("the ledger has no control port")?;
+        let control = Rpc::new(url)?.with_timeout(REORG_TIMEOUT);
+        let params = json!([depth, fate.name(), seed]);
+        loop {
+            match control.request_optional::<Value>("ledger_reorg", params.clone()).await {
+                Err(RpcError::Unreachable(_)) => sleep(RETRY_AFTER).await,
+                outcome => {
+                    let text = format!("reorganization of {depth} blocks, {}", fate.name());
+                    let reply = outcome.with_context(|| format!("the ledger refused a {text}"))?;
+                    self.recorder
+                        .record(Record::Note { text: format!("{text}: {}", reply.unwrap_or_default()) });
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    /// Takes the copies that `rewind` goes back to. Each is what a crash at this moment would leave.
+    pub(crate) async fn copy_disks(&self) -> Result<()> {
+        let nodes = self.exposure.iter().filter(|(_, kinds)| kinds.contains(&FaultKind::Rewind));
+        let copy = |node| async move {
+            self.net.pause(node)?;
+            sleep(TIME_TO_STOP).await;
+            let copied = disk::mirror(&self.net.plan().node(node).data_dir(), &self.old_copy(node)).await;
+            self.net.resume(node)?;
+            copied.with_context(|| format!("cannot copy {node}'s data"))
+        };
+        futures::future::try_join_all(nodes.map(|(&node, _)| copy(node))).await.map(drop)
+    }
+
+    pub(crate) async fn heal_all(&self, node: NodeId) -> Result<()> {
+        let Some(ailments) = self.ailments.get(&node) else { return Ok(()) };
+        self.change(node, &mut *ailments.lock().await, |ailments| *ailments = Ailments::default())
+    }
+
+    /// The nodes that ended with no fault to blame, and how.
+    pub fn casualties(&self) -> Vec<String> {
+        let casualty = |&id| Some(format!("{id} ended by itself with {}", self.net.exit_status(id)?));
+        self.ailments.keys().filter_map(casualty).collect()
+    }
+
+    fn old_copy(&self, node: NodeId) -> PathBuf {
+        self.net.plan().node(node).dir.join("old-data")
+    }
+
+    /// Brings the node's proxies, pad and process in line with its new ailments.
+    fn change(&self, node: NodeId, now: &mut Ailments, change: impl FnOnce(&mut Ailments)) -> Result<()> {
+        let before = now.clone();
+        change(now);
+        self.rig.switches[&node].change(|conduct| {
+            conduct.lie = now.has(FaultKind::Lie);
+            conduct.equivocate = now.has(FaultKind::Equivocate);
+            conduct.withhold = now.has(FaultKind::Withhold);
+            conduct.slow = now.has(FaultKind::Slow);
+            conduct.cut = now.has(FaultKind::Cut);
+        });
+        let is_slow = now.has(FaultKind::Slow);
+        if node.role == Role::Operator && is_slow != before.has(FaultKind::Slow) {
+            self.net.set_pad(node.index, if is_slow { slow::pad(self.pad) } else { self.pad })?;
+        }
+        if now.is_down() {
+            // Killing it would hide that it had died already.
+            let died = self.net.exit_status(node);
+            self.net.kill(node);
+            return died
+                .map_or(Ok(()), |status| Err(anyhow::anyhow!("{node} ended by itself with {status}")));
+        }
+        if before.is_down() {
+            self.net.start(node)?;
+        }
+        match (before.is_paused(), now.is_paused()) {
+            (false, true) => self.net.pause(node),
+            (true, false) => self.net.resume(node),
+            _ => Ok(()),
+        }
+    }
+}

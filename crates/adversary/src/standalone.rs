@@ -1,0 +1,133 @@
+//! One front as a process of its own, for a node on any machine.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tokio::time::{sleep, timeout};
+use veilpay_chain::Rpc;
+use veilpay_checker::{Record, Recorder, now_ms};
+use veilpay_localnet::{NodeId, Role};
+use veilpay_node::{CancellationToken, identity_file, network_file};
+use veilpay_protocol::{Address, Network};
+
+use crate::behaviour::Signer;
+use crate::conduct::{Conduct, Switch};
+use crate::front::{self, Guard, Notebook};
+use crate::relay::{self, Link};
+use crate::rig::{ANY_PORT, address_of};
+
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Stands before one operator, key node or gateway, records what leaves it, and can make it misbehave.
+#[derive(Clone, Debug, clap::Args)]
+pub struct FrontArgs {
+    /// The address that the network file gives for the node
+    #[arg(long)]
+    pub listen: SocketAddr,
+    /// Where the node really listens, such as http://127.0.0.1:7001
+    #[arg(long)]
+    pub node: String,
+    /// The network file
+    #[arg(long)]
+    pub network: PathBuf,
+    /// The node's identity key, which says which node this is and signs its lies
+    #[arg(long)]
+    pub identity: PathBuf,
+    /// The folder to record in. To merge records, copy their files into one folder
+    #[arg(long)]
+    pub history: PathBuf,
+    /// The node's ledger endpoint, if it is not the network file's
+    #[arg(long)]
+    pub ledger: Option<String>,
+    /// Also relay the ledger here. Set the node's `ledger` to it, and its own calls are cut, slowed or muzzled too
+    #[arg(long)]
+    pub ledger_listen: Option<SocketAddr>,
+    /// How to misbehave; may be repeated. Without it the front only records
+    #[arg(long, value_enum)]
+    pub behave: Vec<Behaviour>,
+    /// Misbehave only after this many seconds
+    #[arg(long, default_value_t = 0)]
+    pub after_s: u64,
+    /// Misbehave only for this many seconds
+    #[arg(long)]
+    pub for_s: Option<u64>,
+    /// The most by which this machine's clock may be off
+    #[arg(long, default_value_t = 250)]
+    pub clock_error_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Behaviour {
+    Lie,
+    Equivocate,
+    Withhold,
+    Spam,
+    Slow,
+    Cut,
+}
+
+/// Runs until `shutdown`, and then writes out the rest of its record.
+pub async fn run_front(args: FrontArgs, shutdown: CancellationToken) -> Result<()> {
+    let network = Arc::new(network_file::read(&args.network)?);
+    let identity = identity_file::read(&args.identity)?;
+    let id = find(&network, identity.address()).context("the network has no node with this identity")?;
+    let ledger_url = args.ledger.clone().unwrap_or_else(|| network.ledger.clone());
+    let recorder = Recorder::create(&args.history, &format!("{id}-{}", now_ms()))
+        .with_context(|| format!("cannot record in {}", args.history.display()))?;
+    let notebook = Notebook::open(recorder.clone(), Rpc::new(&ledger_url)?, args.clock_error_ms);
+
+    let has = |behaviour| args.behave.contains(&behaviour);
+    let bad = Conduct {
+        lie: has(Behaviour::Lie),
+        equivocate: has(Behaviour::Equivocate),
+        withhold: has(Behaviour::Withhold),
+        spam: has(Behaviour::Spam),
+        slow: has(Behaviour::Slow),
+        cut: has(Behaviour::Cut),
+    };
+    let (switch, needs_relay) = (Switch::default(), bad.slow || bad.cut);
+    let node_url = args.node.trim_end_matches('/').to_owned();
+    let guard = Guard::new(id, &node_url, Arc::new(OnceLock::from(Signer { network, identity })), &notebook);
+    let listen = if needs_relay { ANY_PORT } else { args.listen };
+    let front = front::spawn(listen, node_url, guard, switch.clone()).await?;
+    if needs_relay {
+        relay::spawn(args.listen, front, Link::Inward, switch.clone())?;
+    }
+    if let Some(listen) = args.ledger_listen {
+        let link = if id.role == Role::Operator { Link::OperatorToLedger } else { Link::Outward };
+        relay::spawn(listen, address_of(&ledger_url)?, link, switch.clone())?;
+    }
+    tracing::info!("standing before {id} on {}", args.listen);
+
+    let behave = |conduct: Conduct| {
+        recorder.record(Record::Note { text: format!("{id}: {conduct:?}") });
+        switch.change(|now| *now = conduct);
+    };
+    let schedule = async {
+        sleep(Duration::from_secs(args.after_s)).await;
+        behave(bad);
+        if let Some(for_s) = args.for_s {
+            sleep(Duration::from_secs(for_s)).await;
+            behave(Conduct::default());
+        }
+        std::future::pending::<()>().await
+    };
+    shutdown.run_until_cancelled(schedule).await;
+
+    // Nothing may leave after the record ends.
+    switch.change(|conduct| conduct.withhold = true);
+    if timeout(FLUSH_TIMEOUT, notebook.shares.flush()).await.is_err() {
+        tracing::warn!("the ledger is gone, so the last shares may be missing from the record");
+    }
+    recorder.flush().context("cannot write the history")
+}
+
+fn find(network: &Network, address: Address) -> Option<NodeId> {
+    let gateway =
+        || network.gateways.iter().position(|gateway| gateway.address == address).map(NodeId::gateway);
+    let key_node = || network.key_node_index(address).map(NodeId::key);
+    network.operator_index(address).map(NodeId::operator).or_else(key_node).or_else(gateway)
+}

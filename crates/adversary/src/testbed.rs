@@ -1,0 +1,107 @@
+//! A local network behind fronts, with a witness on its ledger.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
+use veilpay_checker::{Record, Recorder};
+use veilpay_localnet::{Ledger, Localnet, NodeId, Options, Plan};
+use veilpay_scenario::{Pad, Role, Scenario};
+
+use crate::rig::{Exposure, Rig};
+use crate::{Saboteur, Witness, schedule};
+
+const MIRRORS: usize = 2;
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Dropping it kills every node. The folder stays.
+pub struct Testbed {
+    saboteur: Arc<Saboteur>,
+    recorder: Recorder,
+    witness: Mutex<Option<Witness>>,
+    schedule: Mutex<JoinSet<Result<()>>>,
+}
+
+impl Testbed {
+    /// Starts a network in `dir` that is ready for all of a scenario's faults.
+    ///
+    /// The scenario decides the block interval and the ledger's mirrors and control port. Operators start at
+    /// `options.pad`, so that set-up can run unpadded.
+    pub async fn start(
+        dir: &Path,
+        mut options: Options,
+        scenario: &Scenario,
+        recorder: Recorder,
+    ) -> Result<Self> {
+        options.block_ms = scenario.ledger.block_ms;
+        if let Ledger::Bundled { mirrors, control } = &mut options.ledger {
+            *control |= !scenario.reorgs.is_empty();
+            *mirrors = if scenario.needs_mirrors() { MIRRORS } else { *mirrors };
+        }
+        let mut exposure = Exposure::new();
+        for fault in &scenario.faults {
+            for &index in &fault.nodes {
+                exposure.entry(NodeId { role: fault.role, index }).or_default().push(fault.kind);
+            }
+        }
+        Self::launch(Plan::new(dir, options)?, exposure, scenario.pad, recorder).await
+    }
+
+    /// Starts any planned network, for faults that are inflicted by hand through the [`Saboteur`].
+    /// `pad` is what operations will cost on an operator that is not slow.
+    pub async fn launch(plan: Plan, exposure: Exposure, pad: Pad, recorder: Recorder) -> Result<Self> {
+        let (rig, plan) = Rig::build(plan, exposure.clone(), recorder.clone()).await?;
+        let net = plan.start().await?;
+        rig.arm(&net);
+        let witness = Witness::start(net.network().clone(), net.rpc().clone(), recorder.clone());
+        let saboteur = Arc::new(Saboteur::new(net, rig, exposure, pad, recorder.clone()));
+        Ok(Self { saboteur, recorder, witness: Mutex::new(Some(witness)), schedule: Mutex::default() })
+    }
+
+    pub fn net(&self) -> &Localnet {
+        &self.saboteur.net
+    }
+
+    pub fn saboteur(&self) -> &Saboteur {
+        &self.saboteur
+    }
+
+    /// Copies the disks that will be rewound. Call it just before the clock starts.
+    pub async fn prepare(&self) -> Result<()> {
+        self.saboteur.copy_disks().await
+    }
+
+    /// Plays the scenario's faults and reorganizations in the background, counting from `clock_start`.
+    pub fn play(&self, scenario: &Scenario, clock_start: impl Into<Instant>) {
+        schedule::play(&self.saboteur, scenario, clock_start.into(), &mut self.schedule.lock());
+    }
+
+    /// Ends the schedule and completes the history; see [`Witness::finish`]. The nodes keep running.
+    ///
+    /// Returns the mishaps: faults that could not be played, and nodes that ended with no fault to blame.
+    /// A run with any did not test what it set out to.
+    pub async fn finish(&self) -> Result<Vec<String>> {
+        let mut schedule = std::mem::take(&mut *self.schedule.lock());
+        schedule.abort_all();
+        let mut mishaps = Vec::new();
+        while let Some(task) = schedule.join_next().await {
+            mishaps.extend(task.ok().and_then(Result::err).map(|error| format!("{error:#}")));
+        }
+        mishaps.extend(self.saboteur.casualties());
+        mishaps.iter().for_each(|text| self.recorder.record(Record::Note { text: text.clone() }));
+
+        self.saboteur.heal_all(NodeId::LEDGER).await?;
+        let witness = self.witness.lock().take().context("the history is finished already")?;
+        let operators = self.net().plan().nodes_of(Role::Operator).map(|node| node.direct_url());
+        witness.finish_asking(operators.collect()).await?;
+        timeout(FLUSH_TIMEOUT, self.saboteur.rig.notebook.shares.flush())
+            .await
+            .context("shares went unrecorded")?;
+        self.recorder.flush().context("cannot write the history")?;
+        Ok(mishaps)
+    }
+}
