@@ -22,6 +22,8 @@ pub struct Counters {
     pub adopted: u64,
     /// The pad of the evaluated handles and the extra additions.
     pub owed_pad_us: u64,
+    /// The pad that adopting saved.
+    pub adopted_pad_us: u64,
 }
 
 pub struct Engine<A> {

@@ -110,7 +110,10 @@ impl<A: Archive> Engine<A> {
     /// Takes in ciphertexts that the caller has checked against a recorded checkpoint.
     pub fn adopt(&mut self, accepted: Vec<Computed>) {
         for result in accepted {
-            self.counters.adopted += u64::from(self.resolve(result).is_some());
+            if let Some(pad_us) = self.resolve(result) {
+                self.counters.adopted += 1;
+                self.counters.adopted_pad_us += pad_us;
+            }
         }
     }
 

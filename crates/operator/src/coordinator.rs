@@ -1,0 +1,191 @@
+//! Drives the scheduler: chain updates and results in, jobs and votes out.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Result;
+use bytes::Bytes;
+use tokio::sync::{mpsc, oneshot};
+use veilpay_chain::{Scope, Updates, follow};
+use veilpay_protocol::{ChainUpdate, Handle, wire::HandleState};
+use veilpay_scheduler::{Computed, Engine, Policy};
+
+use crate::{
+    Operator, Settings,
+    store::Store,
+    workers::{Crew, InputRules, Task, WorkerEvent, Workers},
+};
+
+/// With this many operations undone, about 1 GB, further blocks are left on the ledger until there is room.
+const MAX_BACKLOG: usize = 2_000_000;
+const REPORT_EVERY: Duration = Duration::from_millis(100);
+
+pub enum Command {
+    Recalibrate(Settings),
+    /// Which of a block's handles are not computed yet?
+    Missing(u64, oneshot::Sender<Vec<Handle>>),
+    /// These match a recorded checkpoint.
+    Adopt(Vec<Computed>),
+    Locate(Handle, oneshot::Sender<HandleState>),
+}
+
+pub struct Coordinator {
+    operator: Arc<Operator>,
+    settings: Settings,
+    rules: InputRules,
+    engine: Engine<Store>,
+    updates: Updates,
+    commands: mpsc::Receiver<Command>,
+    workers: Workers,
+    crew: Crew,
+    /// Blocks reverted since the last commit.
+    reverted: u64,
+}
+
+impl Coordinator {
+    pub async fn new(
+        operator: Arc<Operator>,
+        settings: Settings,
+        public_keys: Bytes,
+        commands: mpsc::Receiver<Command>,
+    ) -> Result<Self> {
+        let network = &operator.ctx.network;
+        let settled = operator.recording.lock().settled();
+        Ok(Self {
+            rules: InputRules {
+                chain_id: network.chain_id,
+                executor: network.contracts.executor,
+                public_keys,
+            },
+            engine: Engine::new(operator.store.clone(), settings.capacity(settings.slots), Policy::default()),
+            updates: follow(operator.rpc.clone(), network, Scope::All, settled),
+            workers: Workers::start(&settings).await?,
+            crew: Crew::default(),
+            reverted: 0,
+            operator,
+            settings,
+            commands,
+        })
+    }
+
+    pub async fn run(mut self) -> Result<()> {
+        let ctx = self.operator.ctx.clone();
+        let mut reports = tokio::time::interval(REPORT_EVERY);
+        reports.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                () = ctx.shutdown.cancelled() => return Ok(()),
+                Some(update) = self.updates.recv(), if self.engine.backlog() < MAX_BACKLOG => {
+                    self.on_update(&update.map_err(|fatal| ctx.halt(fatal))?)?;
+                }
+                event = self.workers.next_event() => self.on_worker(event?),
+                Some(command) = self.commands.recv() => self.on_command(command)?,
+                _ = reports.tick() => self.report()?,
+            }
+            self.dispatch()?;
+            self.operator.feed.push(self.engine.take_votes());
+            for seal in self.engine.take_seals() {
+                self.operator.recording.lock().sealed(seal);
+            }
+        }
+    }
+
+    fn on_update(&mut self, update: &ChainUpdate) -> Result<()> {
+        self.engine.apply(update)?;
+        self.operator.recording.lock().apply(update);
+        let mut status = self.operator.status.lock();
+        match update {
+            ChainUpdate::Commit(block) => (status.head, self.reverted) = (block.number, 0),
+            ChainUpdate::Finalize(block) => status.finalized = block.number,
+            ChainUpdate::Revert(_) => {
+                self.reverted += 1;
+                status.reorganizations += u64::from(self.reverted == 1);
+                status.last_reorganization_depth = self.reverted;
+            }
+        }
+        Ok(())
+    }
+
+    fn on_worker(&mut self, event: WorkerEvent) {
+        match event {
+            WorkerEvent::Finished(report) => {
+                self.operator.status.lock().pad_s += report.pad.as_secs_f64();
+                self.engine.finish(report.job, report.results);
+            }
+            WorkerEvent::Late(report) => {
+                self.operator.status.lock().pad_s += report.pad.as_secs_f64();
+                self.engine.evaluated(report.results);
+            }
+            WorkerEvent::Lost(job) => {
+                self.operator.status.lock().retried_jobs += 1;
+                self.engine.finish(job, Vec::new());
+            }
+            WorkerEvent::Crew(crew) => {
+                self.crew = crew;
+                self.engine.resize(self.settings.capacity(crew.slots.max(1)));
+            }
+        }
+    }
+
+    fn on_command(&mut self, command: Command) -> Result<()> {
+        match command {
+            Command::Recalibrate(settings) => {
+                self.engine.resize(settings.capacity(self.crew.slots.max(1)));
+                self.operator.status.lock().show_pad(&settings);
+                self.settings = settings;
+            }
+            Command::Missing(block, reply) => _ = reply.send(self.engine.missing(block)),
+            Command::Adopt(accepted) => self.engine.adopt(accepted),
+            Command::Locate(handle, reply) => _ = reply.send(self.engine.state(handle)?),
+        }
+        Ok(())
+    }
+
+    /// While it catches up, an operator computes nothing: most of what it reads is about to turn out recorded,
+    /// and is adopted for a fraction of the cost.
+    fn dispatch(&mut self) -> Result<()> {
+        let ctx = &self.operator.ctx;
+        if !ctx.is_ready() && self.has_caught_up() {
+            ctx.set_ready(true);
+        }
+        while ctx.is_ready()
+            && self.engine.running_jobs() < self.crew.room
+            && !self.operator.store.is_congested()
+            && let Some(job) = self.engine.next_job()?
+        {
+            self.workers.send(Task::new(job, self.settings.mode, self.rules.clone()));
+        }
+        Ok(())
+    }
+
+    /// A backlog too large to take in must be worked off here if no peer has done it yet.
+    fn has_caught_up(&self) -> bool {
+        let nothing_to_adopt = || self.operator.recording.lock().adoptable().next().is_none();
+        self.updates.caught_up() || (self.engine.backlog() >= MAX_BACKLOG && nothing_to_adopt())
+    }
+
+    fn report(&self) -> Result<()> {
+        let (settled, outvoted) = {
+            let recording = self.operator.recording.lock();
+            (recording.settled(), recording.outvoted())
+        };
+        if let Some(block) = outvoted {
+            let reason = format!("the checkpoint of block {block} differs from this operator's results");
+            return Err(self.operator.ctx.halt(reason).into());
+        }
+        let (counters, mut status) = (self.engine.counters(), self.operator.status.lock());
+        if let Some(settled) = settled.filter(|settled| settled.number > status.recorded_through) {
+            self.operator.store.put_settled(settled);
+            status.recorded_through = settled.number;
+        }
+        status.backlog = self.engine.backlog();
+        status.running_jobs = self.engine.running_jobs();
+        (status.slots, status.workers, status.cpu_s) =
+            (self.crew.slots, self.crew.workers, self.crew.cpu.as_secs_f64());
+        (status.evaluated, status.extra_adds, status.adopted) =
+            (counters.evaluated, counters.extra_adds, counters.adopted);
+        status.owed_pad_s = counters.owed_pad_us as f64 / 1e6;
+        status.adopted_pad_s = counters.adopted_pad_us as f64 / 1e6;
+        status.export();
+        Ok(())
+    }
+}

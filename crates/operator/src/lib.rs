@@ -1,0 +1,135 @@
+//! An operator follows the ledger, does the math, and attests the results.
+//!
+//! The decisions are made in `veilpay-scheduler`; this crate is the IO around them.
+//!
+//! ```text
+//! ledger -> coordinator <-> workers (threads, or processes over NATS)
+//!             |    |
+//!           store  feed -> api -> key nodes and peers
+//!             ^
+//!           adopter <- peers -> recorder -> ledger
+//! ```
+
+mod adopter;
+mod api;
+mod coordinator;
+mod feed;
+mod recorder;
+mod settings;
+mod status;
+mod store;
+mod workers;
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context as _, Result};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    sync::mpsc,
+};
+use veilpay_chain::{Rpc, Tag};
+use veilpay_node::{Context, Peer};
+use veilpay_protocol::abi::KeyGeneration;
+use veilpay_scheduler::Recording;
+
+use crate::{
+    coordinator::{Command, Coordinator},
+    feed::VoteFeed,
+    store::Store,
+};
+pub use crate::{
+    settings::{NatsSettings, PadMode, Settings},
+    status::Status,
+    workers::{WorkerArgs, run_worker},
+};
+
+const QUEUED_COMMANDS: usize = 64;
+const KEY_POLL: Duration = Duration::from_millis(200);
+
+/// What the operator's tasks share.
+struct Operator {
+    ctx: Context,
+    index: usize,
+    rpc: Rpc,
+    /// By operator index, this one included.
+    peers: Vec<Peer>,
+    store: Store,
+    feed: VoteFeed,
+    recording: Mutex<Recording>,
+    status: Mutex<Status>,
+    commands: mpsc::Sender<Command>,
+}
+
+/// Runs an operator until `ctx` is shut down.
+pub async fn run(ctx: Context) -> Result<()> {
+    let hangups = signal(SignalKind::hangup())?;
+    let settings = Settings::read(&ctx)?;
+    let address = ctx.identity.address();
+    let index =
+        ctx.network.operator_index(address).with_context(|| format!("{address} is not an operator"))?;
+    let store = Store::open(&ctx.data_dir.join("store")).context("cannot open the store")?;
+    let (commands, inbox) = mpsc::channel(QUEUED_COMMANDS);
+    let operator = Arc::new(Operator {
+        index,
+        rpc: Rpc::new(&ctx.ledger_url)?,
+        peers: ctx.network.operators.iter().map(|peer| Peer::new(&peer.url)).collect(),
+        feed: VoteFeed::new(),
+        recording: Mutex::new(Recording::new(&ctx.network, index, store.settled()?)),
+        status: Mutex::new(Status::new(index, &settings)),
+        store,
+        commands,
+        ctx: ctx.clone(),
+    });
+    tracing::info!(index, mode = ?settings.mode, slots = settings.slots, "operator starting");
+
+    let writer = tokio::task::spawn_blocking({
+        let (store, stop_all) = (operator.store.clone(), ctx.shutdown.clone().drop_guard());
+        move || store.write_behind().inspect(|()| drop(stop_all))
+    });
+    let outcome = tokio::select! {
+        served = ctx.serve(api::router(operator.clone())) => served,
+        ended = coordinate(operator.clone(), settings, inbox) => ended,
+        never = operator.feed.publish(&ctx) => match never {},
+        never = recorder::run(&operator) => match never {},
+        never = adopter::run(&operator) => match never {},
+        () = reload_on(hangups, &operator) => Ok(()),
+    };
+    ctx.shutdown.cancel();
+    operator.store.close();
+    writer.await?.context("cannot write to the store; is the disk full?")?;
+    outcome
+}
+
+/// The coordinator reads the store and walks large graphs, so it has a thread of its own.
+async fn coordinate(
+    operator: Arc<Operator>,
+    settings: Settings,
+    inbox: mpsc::Receiver<Command>,
+) -> Result<()> {
+    let public_keys = await_key(&operator).await;
+    let coordinator = Coordinator::new(operator, settings, public_keys, inbox).await?;
+    let runtime = tokio::runtime::Handle::current();
+    tokio::task::spawn_blocking(move || runtime.block_on(coordinator.run())).await?
+}
+
+/// Inputs are checked against the network key, so it must be final before the first verdict.
+async fn await_key(operator: &Operator) -> Bytes {
+    let contract = operator.ctx.network.contracts.key_generation;
+    loop {
+        match operator.rpc.call(contract, &KeyGeneration::publicKeysCall {}, Tag::Finalized).await {
+            Ok(keys) if !keys.is_empty() => return keys.0,
+            _ => tokio::time::sleep(KEY_POLL).await,
+        }
+    }
+}
+
+async fn reload_on(mut hangups: tokio::signal::unix::Signal, operator: &Operator) {
+    while hangups.recv().await.is_some() {
+        match Settings::read(&operator.ctx) {
+            Ok(settings) => _ = operator.commands.send(Command::Recalibrate(settings)).await,
+            Err(error) => tracing::warn!("keeping the old pad: {error:#}"),
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Gathers endorsements and submits checkpoints when [`Recording`](veilpay_scheduler::Recording) says so.
+
+use std::{convert::Infallible, time::Duration};
+
+use futures::future::{join, join_all};
+use tokio::time::sleep;
+use veilpay_chain::{Sender, Tx, Watcher};
+use veilpay_protocol::{abi::Checkpoints, checkpoint::Endorsement, wire::AskEndorsements};
+
+use crate::Operator;
+
+const POLL: Duration = Duration::from_millis(100);
+/// After a call to a peer that had nothing to give.
+const BACK_OFF: Duration = Duration::from_millis(200);
+const CALL_TIMEOUT: Duration = Duration::from_secs(8);
+const BLOCKS_PER_ASK: usize = 256;
+const CHECKPOINTS_PER_TRANSACTION: usize = 32;
+const GAS_PER_CHECKPOINT: u64 = 60_000;
+const GAS_PER_SIGNATURE: u64 = 20_000;
+
+pub async fn run(operator: &Operator) -> Infallible {
+    // Each peer has its own loop, so that a silent one holds up nobody.
+    let gathering = join_all((0..operator.peers.len()).map(|peer| gather(operator, peer)));
+    join(gathering, submit(operator)).await.1
+}
+
+async fn gather(operator: &Operator, peer: usize) -> Infallible {
+    loop {
+        sleep(POLL).await;
+        let blocks: Vec<_> = operator.recording.lock().wanted_from(peer).take(BLOCKS_PER_ASK).collect();
+        if blocks.is_empty() {
+            continue;
+        }
+        let given =
+            operator.peers[peer].call(&AskEndorsements(blocks), CALL_TIMEOUT).await.unwrap_or_default();
+        if given.is_empty() {
+            sleep(BACK_OFF).await;
+        }
+        let is_signed = |endorsement: &Endorsement| endorsement.endorser(&operator.ctx.network) == Some(peer);
+        for endorsement in given.into_iter().take(BLOCKS_PER_ASK).take_while(is_signed) {
+            operator.recording.lock().endorsed(peer, endorsement);
+        }
+    }
+}
+
+async fn submit(operator: &Operator) -> Infallible {
+    let network = &operator.ctx.network;
+    let watcher = loop {
+        match Watcher::start(operator.rpc.clone()).await {
+            Ok(watcher) => break watcher,
+            Err(_) => sleep(BACK_OFF).await,
+        }
+    };
+    let sender = Sender::new(&watcher, operator.ctx.identity.clone());
+    loop {
+        sleep(POLL).await;
+        keep_evidence(operator);
+        let checkpoints = operator.recording.lock().take_submissions(network, CHECKPOINTS_PER_TRANSACTION);
+        if checkpoints.is_empty() {
+            continue;
+        }
+        let gas_each = GAS_PER_CHECKPOINT + GAS_PER_SIGNATURE * network.operator_quorum as u64;
+        let gas = gas_each * checkpoints.len() as u64;
+        let record = Tx::call(network.contracts.checkpoints, &Checkpoints::recordCall { checkpoints });
+        if let Err(error) = sender.send(record.gas(gas)).await {
+            tracing::warn!(%error, "cannot submit checkpoints; will try again");
+        }
+    }
+}
+
+/// One signed wrong checkpoint is enough to convict, so only each operator's first is written down.
+fn keep_evidence(operator: &Operator) {
+    let evidence = operator.recording.lock().take_evidence();
+    for (liar, endorsement) in evidence {
+        let count =
+            *operator.status.lock().disagreements.entry(liar).and_modify(|count| *count += 1).or_insert(1);
+        if count == 1 {
+            let path = operator.ctx.data_dir.join(format!("evidence-operator-{liar}.json"));
+            tracing::warn!(liar, block = endorsement.block, evidence = %path.display(), "a wrong checkpoint was signed");
+            if let Err(error) = std::fs::write(path, serde_json::json!(endorsement).to_string()) {
+                tracing::warn!(%error, "cannot keep the evidence");
+            }
+        }
+    }
+}

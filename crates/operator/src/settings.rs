@@ -1,0 +1,82 @@
+//! The `[operator]` table of `node.toml`.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use veilpay_node::Context;
+use veilpay_scheduler::{Capacity, Costs};
+
+const MAX_SLOTS: usize = 4096;
+const MAX_COST_MS: f64 = 60_000.0;
+
+/// The mode and the costs are read again on SIGHUP.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    pub mode: PadMode,
+    /// Operations that may run at once, over all of the operator's machines.
+    pub slots: usize,
+    pub add_ms: f64,
+    pub mul_ms: f64,
+    pub input_ms: f64,
+    /// With this, the work is done by `veilpay worker` processes instead of threads.
+    pub nats: Option<NatsSettings>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum PadMode {
+    /// Burns each cost on the thread's CPU clock.
+    #[default]
+    Cpu,
+    /// Holds the slot without burning, to emulate a large operator on a small machine.
+    Wait,
+}
+
+/// Whoever can log in to the server can make this operator vote wrongly, so protect it.
+#[derive(Clone, Debug, Deserialize, clap::Args)]
+#[serde(deny_unknown_fields)]
+pub struct NatsSettings {
+    /// The operator's own NATS server, as nats://HOST:PORT or tls://HOST:PORT
+    #[arg(long = "nats", env = "VEILPAY_NATS", value_name = "URL")]
+    pub url: String,
+    /// A file with the server's token
+    #[arg(long, value_name = "FILE")]
+    pub token_file: Option<PathBuf>,
+    /// A NATS .creds file
+    #[arg(long, value_name = "FILE")]
+    pub credentials_file: Option<PathBuf>,
+    /// The certificate authority of a tls:// server, if the system does not know it
+    #[arg(long, value_name = "FILE")]
+    pub ca_file: Option<PathBuf>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { mode: PadMode::Cpu, slots: cores(), add_ms: 5.0, mul_ms: 25.0, input_ms: 50.0, nats: None }
+    }
+}
+
+impl Settings {
+    pub(crate) fn read(ctx: &Context) -> Result<Self> {
+        let settings: Self = ctx.settings()?;
+        ensure!((1..=MAX_SLOTS).contains(&settings.slots), "operator.slots must be 1 to {MAX_SLOTS}");
+        let costs = [settings.add_ms, settings.mul_ms, settings.input_ms];
+        ensure!(
+            costs.iter().all(|ms| (0.0..=MAX_COST_MS).contains(ms)),
+            "a pad must be 0 to {MAX_COST_MS} ms"
+        );
+        Ok(settings)
+    }
+
+    pub(crate) fn capacity(&self, slots: usize) -> Capacity {
+        let us = |ms: f64| (ms * 1000.0).round() as u64;
+        let costs = Costs { add_us: us(self.add_ms), mul_us: us(self.mul_ms), input_us: us(self.input_ms) };
+        Capacity { slots: slots as u64, costs }
+    }
+}
+
+pub(crate) fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}

@@ -1,0 +1,90 @@
+//! What an operator says of itself, at `/v1/status` and `/metrics`.
+
+use std::collections::BTreeMap;
+
+use metrics::{counter, gauge};
+use rustix::time::ClockId;
+use serde::{Deserialize, Serialize};
+
+use crate::{PadMode, Settings, workers::cpu_time};
+
+/// Totals count from the start of the process.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    pub index: usize,
+    pub ready: bool,
+    pub head: u64,
+    pub finalized: u64,
+    /// Up to this block everything is computed, and its checkpoint is final on the ledger.
+    pub recorded_through: u64,
+    /// Operations that are not computed yet.
+    pub backlog: usize,
+    pub reorganizations: u64,
+    pub last_reorganization_depth: u64,
+
+    pub mode: PadMode,
+    pub add_ms: f64,
+    pub mul_ms: f64,
+    pub input_ms: f64,
+    /// Slots that have a worker behind them.
+    pub slots: usize,
+    pub workers: usize,
+    pub running_jobs: usize,
+    pub retried_jobs: u64,
+
+    pub evaluated: u64,
+    pub extra_adds: u64,
+    pub adopted: u64,
+    /// As measured by the workers.
+    pub pad_s: f64,
+    /// For what was evaluated, extra additions included.
+    pub owed_pad_s: f64,
+    /// What the adopted handles would have cost.
+    pub adopted_pad_s: f64,
+    /// Of this process and its remote workers.
+    pub cpu_s: f64,
+    pub peak_rss_mb: f64,
+    /// By operator index: signed checkpoints that the ledger's record proved wrong.
+    pub disagreements: BTreeMap<usize, u64>,
+}
+
+impl Status {
+    pub(crate) fn new(index: usize, settings: &Settings) -> Self {
+        let mut status = Self { index, ..Self::default() };
+        status.show_pad(settings);
+        status.export();
+        status
+    }
+
+    pub(crate) fn show_pad(&mut self, settings: &Settings) {
+        (self.mode, self.add_ms, self.mul_ms, self.input_ms) =
+            (settings.mode, settings.add_ms, settings.mul_ms, settings.input_ms);
+    }
+
+    /// Adds what only the operating system knows.
+    pub(crate) fn with_own_usage(mut self) -> Self {
+        self.cpu_s += cpu_time(ClockId::ProcessCPUTime).as_secs_f64();
+        self.peak_rss_mb = peak_rss_kb().unwrap_or(0.0) / 1024.0;
+        self
+    }
+
+    pub(crate) fn export(&self) {
+        gauge!("veilpay_operator_head").set(self.head as f64);
+        gauge!("veilpay_operator_finalized").set(self.finalized as f64);
+        gauge!("veilpay_operator_recorded_through").set(self.recorded_through as f64);
+        gauge!("veilpay_operator_backlog").set(self.backlog as f64);
+        gauge!("veilpay_operator_slots").set(self.slots as f64);
+        gauge!("veilpay_operator_pad_seconds").set(self.pad_s);
+        counter!("veilpay_operator_evaluated_total").absolute(self.evaluated);
+        counter!("veilpay_operator_extra_adds_total").absolute(self.extra_adds);
+        counter!("veilpay_operator_adopted_total").absolute(self.adopted);
+        counter!("veilpay_operator_retried_jobs_total").absolute(self.retried_jobs);
+        counter!("veilpay_operator_reorganizations_total").absolute(self.reorganizations);
+        counter!("veilpay_operator_disagreements_total").absolute(self.disagreements.values().sum());
+    }
+}
+
+fn peak_rss_kb() -> Option<f64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?.split_whitespace().next()?.parse().ok()
+}

@@ -1,0 +1,217 @@
+//! Ciphertexts and sealed blocks, in `fjall`.
+//!
+//! A batch can stall for half a second, so writes gather in memory, where reads find them, and a thread of
+//! its own commits them. Everything here can be rebuilt, so a crash need only leave a consistent past.
+
+use std::{
+    io,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use alloy_primitives::map::HashMap;
+use fjall::{
+    CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode,
+    config::CompressionPolicy,
+};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use veilpay_protocol::{BlockId, Handle, Vote, wire};
+use veilpay_scheduler::{Archive, Row, Seal};
+
+const COMMIT_EVERY: Duration = Duration::from_millis(100);
+/// Bounds the work that a power cut can undo.
+const SYNC_EVERY: Duration = Duration::from_secs(5);
+/// Beyond this the disk is not keeping up, and no more work should start.
+const MAX_UNWRITTEN_ROWS: usize = 200_000;
+const CACHE_BYTES: u64 = 128 << 20;
+const SETTLED_KEY: &[u8] = b"settled";
+
+#[derive(Clone)]
+pub struct Store(Arc<Inner>);
+
+struct Inner {
+    database: Database,
+    rows: Keyspace,
+    seals: Keyspace,
+    manifests: Keyspace,
+    unwritten: Mutex<Unwritten>,
+}
+
+#[derive(Default)]
+struct Unwritten {
+    gathering: Batch,
+    committing: Arc<Batch>,
+    closed: bool,
+}
+
+#[derive(Default)]
+struct Batch {
+    /// `None` removes the row.
+    rows: HashMap<Handle, Option<Row>>,
+    seals: HashMap<u64, (Seal, Vec<Vote>)>,
+    settled: Option<BlockId>,
+}
+
+impl Store {
+    pub fn open(path: &Path) -> fjall::Result<Self> {
+        let database = Database::builder(path)
+            .cache_size(CACHE_BYTES)
+            .worker_threads(2)
+            .journal_compression(CompressionType::None)
+            .open()?;
+        // Keys are random and values do not compress, so compaction should move only the keys.
+        let separated = || {
+            let values =
+                KvSeparationOptions::default().separation_threshold(128).compression(CompressionType::None);
+            KeyspaceCreateOptions::default()
+                .with_kv_separation(Some(values))
+                .data_block_compression_policy(CompressionPolicy::disabled())
+        };
+        Ok(Self(Arc::new(Inner {
+            rows: database.keyspace("rows", separated)?,
+            manifests: database.keyspace("manifests", separated)?,
+            seals: database.keyspace("seals", KeyspaceCreateOptions::default)?,
+            unwritten: Mutex::default(),
+            database,
+        })))
+    }
+
+    pub fn manifest(&self, block: u64) -> io::Result<Option<Vec<Vote>>> {
+        match self.unwritten(|batch| batch.seals.get(&block).map(|(_, manifest)| manifest.clone())) {
+            Some(manifest) => Ok(Some(manifest)),
+            None => read(&self.0.manifests, &block.to_be_bytes()),
+        }
+    }
+
+    /// The block that a restart resumes after.
+    pub fn settled(&self) -> io::Result<Option<BlockId>> {
+        read(&self.0.seals, SETTLED_KEY)
+    }
+
+    pub fn put_settled(&self, block: BlockId) {
+        self.0.unwritten.lock().gathering.settled = Some(block);
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.0.unwritten.lock().gathering.rows.len() > MAX_UNWRITTEN_ROWS
+    }
+
+    /// Commits what gathers, until [`Self::close`] or the first error. It blocks.
+    pub fn write_behind(&self) -> fjall::Result<()> {
+        let mut synced_at = Instant::now();
+        loop {
+            std::thread::sleep(COMMIT_EVERY);
+            let (batch, committed, closed) = {
+                let mut unwritten = self.0.unwritten.lock();
+                let batch = Arc::new(std::mem::take(&mut unwritten.gathering));
+                (batch.clone(), std::mem::replace(&mut unwritten.committing, batch), unwritten.closed)
+            };
+            drop(committed);
+            self.commit(&batch)?;
+            if closed || synced_at.elapsed() >= SYNC_EVERY {
+                self.0.database.persist(PersistMode::SyncData)?;
+                synced_at = Instant::now();
+            }
+            if closed {
+                return Ok(());
+            }
+        }
+    }
+
+    pub fn close(&self) {
+        self.0.unwritten.lock().closed = true;
+    }
+
+    fn commit(&self, batch: &Batch) -> fjall::Result<()> {
+        let Inner { database, rows, seals, manifests, .. } = &*self.0;
+        let mut writes = database.batch();
+        for (handle, row) in &batch.rows {
+            match row {
+                Some(row) => writes.insert(rows, handle.0.as_slice(), wire::encode(row)),
+                None => writes.remove(rows, handle.0.as_slice()),
+            }
+        }
+        for (block, (seal, manifest)) in &batch.seals {
+            writes.insert(seals, block.to_be_bytes(), wire::encode(seal));
+            writes.insert(manifests, block.to_be_bytes(), wire::encode(manifest));
+        }
+        if let Some(settled) = &batch.settled {
+            writes.insert(seals, SETTLED_KEY, wire::encode(settled));
+        }
+        writes.commit()
+    }
+
+    fn unwritten<T>(&self, find: impl Fn(&Batch) -> Option<T>) -> Option<T> {
+        let unwritten = self.0.unwritten.lock();
+        find(&unwritten.gathering).or_else(|| find(&unwritten.committing))
+    }
+}
+
+impl Archive for Store {
+    fn row(&self, handle: Handle) -> io::Result<Option<Row>> {
+        self.unwritten(|batch| batch.rows.get(&handle).cloned())
+            .map_or_else(|| read(&self.0.rows, handle.0.as_slice()), Ok)
+    }
+
+    fn seal(&self, block: u64) -> io::Result<Option<Seal>> {
+        match self.unwritten(|batch| batch.seals.get(&block).map(|(seal, _)| *seal)) {
+            Some(seal) => Ok(Some(seal)),
+            None => read(&self.0.seals, &block.to_be_bytes()),
+        }
+    }
+
+    fn put_row(&mut self, handle: Handle, row: Row) {
+        self.0.unwritten.lock().gathering.rows.insert(handle, Some(row));
+    }
+
+    fn remove_row(&mut self, handle: Handle) {
+        self.0.unwritten.lock().gathering.rows.insert(handle, None);
+    }
+
+    fn put_seal(&mut self, seal: Seal, manifest: Vec<Vote>) {
+        self.0.unwritten.lock().gathering.seals.insert(seal.block.number, (seal, manifest));
+    }
+}
+
+fn read<T: DeserializeOwned>(keyspace: &Keyspace, key: &[u8]) -> io::Result<Option<T>> {
+    let value = keyspace.get(key).map_err(io::Error::other)?;
+    value.map(|bytes| wire::decode(&bytes).map_err(io::Error::other)).transpose()
+}
+
+#[cfg(test)]
+mod tests {
+    use veilpay_protocol::B256;
+
+    use super::*;
+
+    #[test]
+    fn writes_are_read_at_once_and_after_a_restart() {
+        let folder = tempfile::tempdir().unwrap();
+        let block = BlockId { number: 7, hash: B256::repeat_byte(7) };
+        let row = Row { home: block.into(), rejected: false, ciphertext: vec![1; 320].into() };
+        let (kept, removed) = (Handle(B256::repeat_byte(1)), Handle(B256::repeat_byte(2)));
+        let holds_the_writes = |store: &Store| {
+            assert_eq!(store.row(kept).unwrap().as_ref(), Some(&row));
+            assert_eq!(store.row(removed).unwrap(), None);
+            assert_eq!(store.seal(7).unwrap().unwrap().block, block);
+        };
+
+        let mut store = Store::open(folder.path()).unwrap();
+        store.close();
+        store.put_row(removed, row.clone());
+        store.write_behind().unwrap();
+        store.put_row(kept, row.clone());
+        store.remove_row(removed);
+        store.put_seal(Seal { block, root: B256::ZERO }, Vec::new());
+        store.put_settled(block);
+        holds_the_writes(&store);
+
+        store.write_behind().unwrap();
+        drop(store);
+        let store = Store::open(folder.path()).unwrap();
+        holds_the_writes(&store);
+        assert_eq!(store.settled().unwrap(), Some(block));
+    }
+}

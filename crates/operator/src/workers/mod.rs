@@ -1,0 +1,114 @@
+//! Workers hold no state: a [`Task`] carries all that it needs. They are threads of the operator, or
+//! processes on any machine that reach it through NATS, and the coordinator cannot tell which.
+
+mod evaluate;
+mod nats;
+mod pad;
+mod remote;
+mod roster;
+mod threads;
+
+use std::time::Duration;
+
+use anyhow::{Context as _, Result};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use veilpay_protocol::{Address, Operation};
+use veilpay_scheduler::{Computed, Job, JobId};
+
+pub use self::{
+    pad::cpu_time,
+    remote::{WorkerArgs, run_worker},
+};
+use crate::{PadMode, Settings};
+
+/// What an input's proof is checked against, beside what the input itself names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InputRules {
+    pub chain_id: u64,
+    pub executor: Address,
+    pub public_keys: Bytes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Task {
+    pub job: Job,
+    pub mode: PadMode,
+    pub rules: InputRules,
+}
+
+impl Task {
+    /// An input of the wrong length fails whatever it holds. Its bytes are left out, or a huge one could make
+    /// a task that no message can carry.
+    pub fn new(mut job: Job, mode: PadMode, rules: InputRules) -> Self {
+        for step in &mut job.steps {
+            if let Operation::Input(input) = &mut step.operation
+                && input.bytes.len() != veilpay_cipher::input_len(input.limbs)
+            {
+                input.bytes.clear();
+            }
+        }
+        Self { job, mode, rules }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub job: JobId,
+    pub results: Vec<Computed>,
+    /// As measured.
+    pub pad: Duration,
+}
+
+/// The workers that are at hand.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Crew {
+    pub workers: usize,
+    pub slots: usize,
+    /// Jobs that may be out at once. Above `slots` it hides the round trip.
+    pub room: usize,
+    /// Used by other processes so far.
+    pub cpu: Duration,
+}
+
+/// Each task ends in exactly one `Finished` or `Lost`.
+#[derive(Debug)]
+pub enum WorkerEvent {
+    Finished(Report),
+    Lost(JobId),
+    /// The results of a job that was given up, perhaps by this operator's previous process.
+    Late(Report),
+    Crew(Crew),
+}
+
+/// The channels need no bound of their own, since the coordinator keeps within [`Crew::room`].
+pub struct Workers {
+    send: Box<dyn Fn(Task) + Send>,
+    events: mpsc::UnboundedReceiver<WorkerEvent>,
+}
+
+impl Workers {
+    pub async fn start(settings: &Settings) -> Result<Self> {
+        let (tell, events) = mpsc::unbounded_channel();
+        let slots = settings.slots;
+        let send: Box<dyn Fn(Task) + Send> = if let Some(server) = &settings.nats {
+            let tasks = nats::dispatch(server, slots, tell).await?;
+            Box::new(move |task| _ = tasks.send(task))
+        } else {
+            _ = tell.send(WorkerEvent::Crew(Crew { workers: 1, slots, room: slots, cpu: Duration::ZERO }));
+            let tasks =
+                threads::spawn(slots, move |(), report| _ = tell.send(WorkerEvent::Finished(report)))?;
+            Box::new(move |task| _ = tasks.send(((), task)))
+        };
+        Ok(Self { send, events })
+    }
+
+    pub fn send(&self, task: Task) {
+        (self.send)(task);
+    }
+
+    pub async fn next_event(&mut self) -> Result<WorkerEvent> {
+        self.events.recv().await.context("the workers have stopped")
+    }
+}

@@ -1,0 +1,113 @@
+//! The coordinator's end of NATS.
+//!
+//! The server only carries messages, and may lose them. Priorities and retries stay here, so it needs no
+//! storage, and restarting it costs only the jobs that were in the air.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context as _, Result};
+use async_nats::{Client, ConnectOptions};
+use futures::StreamExt;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc::{self, UnboundedSender};
+use veilpay_protocol::wire;
+
+use super::{
+    Report, Task, WorkerEvent,
+    roster::{HEARTBEAT_EVERY, Heartbeat, Roster, WorkerId},
+};
+use crate::NatsSettings;
+
+pub const TO_COORDINATOR: &str = "veilpay.coordinator";
+const RECONNECT_AFTER: Duration = Duration::from_millis(200);
+/// Finds a connection that was cut silently.
+const PING_EVERY: Duration = Duration::from_secs(2);
+
+/// Job ids start anew with each coordinator process, which this tells apart.
+pub type Epoch = u64;
+
+#[derive(Serialize, Deserialize)]
+pub enum FromWorker {
+    Heartbeat(Heartbeat),
+    Report(WorkerId, Epoch, Report),
+}
+
+pub fn to_worker(worker: WorkerId) -> String {
+    format!("veilpay.worker.{worker}")
+}
+
+/// With `patient`, a server that is not up yet is waited for. A lost one always is.
+pub async fn connect(server: &NatsSettings, patient: bool) -> Result<Client> {
+    let mut options = ConnectOptions::new()
+        .ping_interval(PING_EVERY)
+        .reconnect_delay_callback(|attempts| if attempts > 1 { RECONNECT_AFTER } else { Duration::ZERO })
+        .event_callback(|event| async move { tracing::info!(%event, "NATS") });
+    if patient {
+        options = options.retry_on_initial_connect();
+    }
+    if let Some(path) = &server.token_file {
+        let token =
+            std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        options = options.token(token.trim().into());
+    }
+    if let Some(path) = &server.credentials_file {
+        options = options
+            .credentials_file(path)
+            .await
+            .with_context(|| format!("cannot read {}", path.display()))?;
+    }
+    if let Some(path) = &server.ca_file {
+        options = options.add_root_certificates(path.clone());
+    }
+    options
+        .connect(&server.url)
+        .await
+        .with_context(|| format!("cannot join the NATS server at {}", server.url))
+}
+
+/// Hands tasks to remote workers, until the returned sender is dropped.
+pub async fn dispatch(
+    server: &NatsSettings,
+    slots: usize,
+    events: UnboundedSender<WorkerEvent>,
+) -> Result<UnboundedSender<Task>> {
+    let client = connect(server, true).await?;
+    let mut messages = client.subscribe(TO_COORDINATOR).await?;
+    let (sender, mut tasks) = mpsc::unbounded_channel::<Task>();
+    let (epoch, mut roster) = (rand::random::<Epoch>(), Roster::new(slots));
+    let mut sweeps = tokio::time::interval(HEARTBEAT_EVERY);
+    let tell = move |event| _ = events.send(event);
+    tokio::spawn(async move {
+        let mut told = roster.crew();
+        loop {
+            let mut lost = Vec::new();
+            tokio::select! {
+                // Heartbeats that are waiting come before the sweep that would miss them.
+                biased;
+                Some(message) = messages.next() => match wire::decode(&message.payload) {
+                    Ok(FromWorker::Heartbeat(heartbeat)) => roster.heard(heartbeat, Instant::now()),
+                    Ok(FromWorker::Report(worker, of, report)) if of == epoch && roster.delivered(worker, report.job) => {
+                        tell(WorkerEvent::Finished(report));
+                    }
+                    Ok(FromWorker::Report(_, _, report)) => tell(WorkerEvent::Late(report)),
+                    Err(error) => tracing::warn!(%error, "a malformed message from a worker"),
+                },
+                task = tasks.recv() => {
+                    let Some(task) = task else { return };
+                    match roster.assign(&task.job, Instant::now()) {
+                        // A task that is not sent is overdue in time, like one that is lost.
+                        Some(worker) => _ = client.publish(to_worker(worker), wire::encode(&(epoch, task)).into()).await,
+                        None => lost.push(task.job.id),
+                    }
+                }
+                _ = sweeps.tick() => lost = roster.sweep(Instant::now()),
+            }
+            // The coordinator must learn that there is less room before it is given jobs back.
+            if std::mem::replace(&mut told, roster.crew()) != told {
+                tell(WorkerEvent::Crew(told));
+            }
+            lost.into_iter().map(WorkerEvent::Lost).for_each(&tell);
+        }
+    });
+    Ok(sender)
+}

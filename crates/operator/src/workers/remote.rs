@@ -1,0 +1,75 @@
+//! `veilpay worker`: lends a machine's cores to one operator.
+
+use anyhow::Result;
+use futures::StreamExt;
+use rustix::time::ClockId;
+use tokio::sync::mpsc;
+use veilpay_node::CancellationToken;
+use veilpay_protocol::wire;
+
+use super::{
+    Task, cpu_time,
+    nats::{self, Epoch, FromWorker, TO_COORDINATOR},
+    roster::{HEARTBEAT_EVERY, Heartbeat, WorkerId},
+    threads,
+};
+use crate::{NatsSettings, settings::cores};
+
+/// Tasks beyond this many for each thread were long since given to others, and are dropped.
+const QUEUED_PER_THREAD: usize = 4;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct WorkerArgs {
+    #[command(flatten)]
+    pub server: NatsSettings,
+    /// Operations to run at once [default: the machine's cores]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub threads: Option<u16>,
+}
+
+/// Works until `shutdown`, and then finishes the jobs that it holds.
+pub async fn run_worker(args: WorkerArgs, shutdown: CancellationToken) -> Result<()> {
+    let worker: WorkerId = rand::random();
+    let slots = args.threads.map_or_else(cores, usize::from);
+    let client = nats::connect(&args.server, false).await?;
+    let mut messages = client.subscribe(nats::to_worker(worker)).await?;
+    let (finished, mut reports) = mpsc::unbounded_channel();
+    let mut tasks =
+        Some(threads::spawn(slots, move |epoch: Epoch, report| _ = finished.send((epoch, report)))?);
+    let mut heartbeats = tokio::time::interval(HEARTBEAT_EVERY);
+    heartbeats.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    tracing::info!(worker, threads = slots, "worker ready");
+    loop {
+        let message = tokio::select! {
+            () = shutdown.cancelled(), if tasks.is_some() => {
+                tasks = None;
+                heartbeats.reset_immediately();
+                continue;
+            }
+            Some(message) = messages.next() => {
+                match (wire::decode::<(Epoch, Task)>(&message.payload), &tasks) {
+                    (Ok(task), Some(tasks)) if tasks.len() < QUEUED_PER_THREAD * slots => _ = tasks.send(task),
+                    (Ok(_), _) => {}
+                    (Err(error), _) => tracing::warn!(%error, "a malformed task"),
+                }
+                continue;
+            }
+            _ = heartbeats.tick() => {
+                let threads = if tasks.is_some() { slots } else { 0 };
+                FromWorker::Heartbeat(Heartbeat { worker, threads, cpu: cpu_time(ClockId::ProcessCPUTime) })
+            }
+            report = reports.recv() => match report {
+                Some((epoch, report)) => FromWorker::Report(worker, epoch, report),
+                None => break,
+            },
+        };
+        // While the server is away, messages wait in a bounded queue; what does not fit is retried elsewhere.
+        _ = tokio::time::timeout(
+            HEARTBEAT_EVERY,
+            client.publish(TO_COORDINATOR, wire::encode(&message).into()),
+        )
+        .await;
+    }
+    _ = tokio::time::timeout(HEARTBEAT_EVERY, client.flush()).await;
+    Ok(())
+}

@@ -1,0 +1,155 @@
+//! Which remote workers are alive, and which job each one has. There is no IO or clock here.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+use serde::{Deserialize, Serialize};
+use veilpay_scheduler::{Job, JobId};
+
+use super::Crew;
+
+pub const HEARTBEAT_EVERY: Duration = Duration::from_millis(250);
+/// A worker that dies at the peak costs its jobs this long, which finality still hides.
+const SILENT_FOR: Duration = Duration::from_millis(1500);
+/// A job may take this, and four times the pad of itself and those before it, before it goes to another.
+const GRACE: Duration = Duration::from_secs(2);
+const GRACE_PER_STEP: Duration = Duration::from_millis(10);
+/// A worker that beats but does not deliver gets no work for this long, unless it delivers after all.
+const SUSPENDED_FOR: Duration = Duration::from_secs(5);
+/// One spare job for this many threads keeps them busy during the round trip.
+const THREADS_PER_SPARE: usize = 4;
+
+/// Drawn anew by each process.
+pub type WorkerId = u64;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub worker: WorkerId,
+    /// Zero from a worker that is leaving.
+    pub threads: usize,
+    pub cpu: Duration,
+}
+
+struct Member {
+    heartbeat: Heartbeat,
+    heard_at: Instant,
+    suspended_until: Option<Instant>,
+    /// Each with its pad and its deadline.
+    jobs: BTreeMap<JobId, (Duration, Instant)>,
+}
+
+impl Member {
+    fn threads(&self) -> usize {
+        if self.suspended_until.is_some() { 0 } else { self.heartbeat.threads }
+    }
+
+    fn room(&self) -> usize {
+        self.threads() + self.threads().div_ceil(THREADS_PER_SPARE)
+    }
+}
+
+pub struct Roster {
+    max_slots: usize,
+    members: BTreeMap<WorkerId, Member>,
+    cpu: Duration,
+}
+
+impl Roster {
+    pub fn new(max_slots: usize) -> Self {
+        Self { max_slots, members: BTreeMap::new(), cpu: Duration::ZERO }
+    }
+
+    pub fn crew(&self) -> Crew {
+        let threads: usize = self.members.values().map(Member::threads).sum();
+        // With more threads than slots, a spare job would not wait but run.
+        let room = if threads > self.max_slots {
+            self.max_slots
+        } else {
+            self.members.values().map(Member::room).sum()
+        };
+        Crew { workers: self.members.len(), slots: threads.min(self.max_slots), room, cpu: self.cpu }
+    }
+
+    pub fn heard(&mut self, heartbeat: Heartbeat, now: Instant) {
+        let member = self.members.entry(heartbeat.worker).or_insert_with(|| {
+            tracing::info!(worker = heartbeat.worker, threads = heartbeat.threads, "a worker joined");
+            Member { heartbeat, heard_at: now, suspended_until: None, jobs: BTreeMap::new() }
+        });
+        self.cpu += heartbeat.cpu.saturating_sub(member.heartbeat.cpu);
+        (member.heartbeat, member.heard_at) = (heartbeat, now);
+    }
+
+    /// Gives the job to the least busy worker that has room.
+    pub fn assign(&mut self, job: &Job, now: Instant) -> Option<WorkerId> {
+        let with_room = self.members.values_mut().filter(|member| member.jobs.len() < member.room());
+        let member = with_room.min_by_key(|member| 1000 * member.jobs.len() / member.threads())?;
+        let pad = Duration::from_micros(job.pad_us());
+        let before = member.jobs.values().map(|&(pad, _)| pad).max().unwrap_or_default();
+        let deadline = now + GRACE + GRACE_PER_STEP * job.steps.len() as u32 + 4 * (before + pad);
+        member.jobs.insert(job.id, (pad, deadline));
+        Some(member.heartbeat.worker)
+    }
+
+    /// Returns whether the job was still this worker's.
+    pub fn delivered(&mut self, worker: WorkerId, job: JobId) -> bool {
+        self.members.get_mut(&worker).is_some_and(|member| {
+            member.suspended_until = None;
+            member.jobs.remove(&job).is_some()
+        })
+    }
+
+    /// Gives up the jobs that are overdue, and all those of workers that fell silent.
+    pub fn sweep(&mut self, now: Instant) -> Vec<JobId> {
+        let mut lost = Vec::new();
+        for (worker, member) in self.members.extract_if(.., |_, member| now > member.heard_at + SILENT_FOR) {
+            tracing::warn!(worker, jobs = member.jobs.len(), "a worker is gone");
+            lost.extend(member.jobs.into_keys());
+        }
+        for member in self.members.values_mut() {
+            member.suspended_until.take_if(|until| now > *until);
+            for (job, _) in member.jobs.extract_if(.., |_, (_, deadline)| now > *deadline) {
+                member.suspended_until = Some(now + SUSPENDED_FOR);
+                lost.push(job);
+            }
+        }
+        lost
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn job(id: JobId) -> Job {
+        Job { id, operands: Vec::new(), steps: Vec::new() }
+    }
+
+    fn beat(worker: WorkerId, threads: usize) -> Heartbeat {
+        Heartbeat { worker, threads, cpu: Duration::ZERO }
+    }
+
+    #[test]
+    fn a_worker_that_beats_but_hangs_loses_its_job_and_gets_no_more() {
+        let (mut roster, start) = (Roster::new(8), Instant::now());
+        roster.heard(beat(1, 1), start);
+        assert_eq!(roster.assign(&job(7), start), Some(1));
+
+        let later = start + 2 * GRACE;
+        roster.heard(beat(1, 1), later);
+        assert_eq!(roster.sweep(later), [7]);
+        assert_eq!(roster.assign(&job(8), later), None);
+        assert!(!roster.delivered(1, 7), "the job was already given up");
+        assert_eq!(roster.assign(&job(8), later), Some(1));
+    }
+
+    #[test]
+    fn no_more_jobs_can_run_than_the_operator_has_slots() {
+        let (mut roster, now) = (Roster::new(12), Instant::now());
+        roster.heard(beat(1, 8), now);
+        assert_eq!((roster.crew().slots, roster.crew().room), (8, 10));
+        roster.heard(beat(2, 8), now);
+        assert_eq!((roster.crew().slots, roster.crew().room), (12, 12));
+    }
+}
