@@ -1,0 +1,120 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {Committees} from "../src/Committees.sol";
+import {eint} from "../src/Veil.sol";
+import {Advances} from "../src/apps/payroll/Advances.sol";
+import {PayRuns} from "../src/apps/payroll/PayRuns.sol";
+import {Firm} from "./support/Firm.sol";
+import {vm} from "./support/Test.sol";
+
+/// forge-config: default.isolate = true
+contract AdvancesTest is Firm {
+    function testFuzz_advancesAreRepaidByTheNextPayAlone(uint256 first, uint256 second) public {
+        first %= LIMIT + 1;
+        second %= LIMIT - first + 1;
+        _advance(first, LIMIT - first);
+        _advance(second, LIMIT - first - second);
+        int256 drawn = int256(first + second);
+        vm.assertEq(_headroom(), int256(LIMIT) - drawn);
+        vm.assertEq(_open(payroll.workerOf(ANN).balance, ANN), drawn * 10_000);
+
+        (PayRuns.Payslip memory slip,) = _pay(1, ANN, 0);
+        vm.assertEq(_open(slip.amounts.net, ANN), 500_000 * NET_RATE - drawn * 10_000);
+        vm.assertEq(_open(slip.balance, ANN), 500_000 * NET_RATE);
+        vm.assertEq(_headroom(), int256(LIMIT));
+
+        (slip,) = _pay(2, ANN, 0);
+        vm.assertEq(_open(slip.amounts.net, ANN), 500_000 * NET_RATE);
+    }
+
+    function testFuzz_aSplitThatDoesNotAddUpNeverSettles(uint32 draw, uint32 remainder) public {
+        vm.assume(uint256(draw) + remainder != LIMIT);
+        _assertUnsettled(_requestAdvance(draw, remainder), Committees.UnknownSigner.selector);
+    }
+
+    function test_theZeroOfAnotherDrawSettlesNothing() public {
+        bytes memory signatures = _attest(_requestAdvance(1, LIMIT - 1));
+        eint greedy = _requestAdvance(LIMIT + 1, 0);
+        vm.expectPartialRevert(Committees.UnknownSigner.selector);
+        payroll.settleAdvance(greedy, signatures);
+    }
+
+    function test_ofTwoDrawsOnOneHeadroomOneSettlesOnce() public {
+        eint first = _requestAdvance(LIMIT, 0);
+        eint second = _requestAdvance(LIMIT, 0);
+        payroll.settleAdvance(second, _attest(second));
+        _assertUnsettled(first, Advances.StaleHeadroom.selector);
+        _assertUnsettled(second, Advances.UnknownAdvance.selector);
+
+        // The pay brings back the very handle that `first` split.
+        _pay(1, ANN, 0);
+        _assertUnsettled(first, Advances.StaleHeadroom.selector);
+    }
+
+    function test_aDrawOnAStaleHeadroomPublishesNothing() public {
+        (uint64 oldVersion, eint oldHeadroom) = payroll.creditOf(ANN);
+        payroll.setLimit(ANN, _encrypt(2 * LIMIT));
+        (uint64 version, eint headroom) = payroll.creditOf(ANN);
+
+        vm.startPrank(ANN);
+        vm.expectPartialRevert(Advances.StaleHeadroom.selector);
+        payroll.requestAdvance(oldVersion, headroom, "", "");
+        vm.expectPartialRevert(Advances.StaleHeadroom.selector);
+        payroll.requestAdvance(version, oldHeadroom, "", "");
+    }
+
+    function test_aNewLimitCountsWhatIsDrawnAndVoidsPendingDraws() public {
+        _advance(60_000, 40_000);
+        eint pending = _requestAdvance(40_000, 0);
+        payroll.setLimit(ANN, _encrypt(50_000));
+        vm.assertEq(_headroom(), -10_000);
+        _assertUnsettled(pending, Advances.StaleHeadroom.selector);
+    }
+
+    function test_dismissalVoidsPendingDrawsButNotTheDebt() public {
+        _advance(60_000, 40_000);
+        eint pending = _requestAdvance(40_000, 0);
+        payroll.dismiss(ANN);
+        _assertUnsettled(pending, Advances.StaleHeadroom.selector);
+
+        _hire(ANN, SALARY, _encrypt(LIMIT));
+        vm.assertEq(_headroom(), 40_000);
+        (PayRuns.Payslip memory slip,) = _pay(1, ANN, 0);
+        vm.assertEq(_open(slip.amounts.net, ANN), 500_000 * NET_RATE - 60_000 * 10_000);
+    }
+
+    function test_aPayWithNothingToRepayLeavesADrawPending() public {
+        eint check = _requestAdvance(1, LIMIT - 1);
+        _pay(1, ANN, 0);
+        payroll.settleAdvance(check, _attest(check));
+        vm.assertEq(_headroom(), int256(LIMIT) - 1);
+    }
+
+    function test_aWorkerWithoutALimitHasNoCredit() public {
+        vm.prank(BOB);
+        vm.expectPartialRevert(Advances.NoCredit.selector);
+        payroll.requestAdvance(0, eint.wrap(0), "", "");
+    }
+
+    function test_advancesBetweenTwoPaysAreCapped() public {
+        for (uint256 i; i < payroll.MAX_ADVANCES_BETWEEN_PAYS(); ++i) {
+            _advance(0, LIMIT);
+        }
+        (uint64 version, eint headroom) = payroll.creditOf(ANN);
+        vm.prank(ANN);
+        vm.expectPartialRevert(Advances.TooManyAdvances.selector);
+        payroll.requestAdvance(version, headroom, "", "");
+    }
+
+    function _assertUnsettled(eint check, bytes4 reason) private {
+        bytes memory signatures = _attest(check);
+        vm.expectPartialRevert(reason);
+        payroll.settleAdvance(check, signatures);
+    }
+
+    function _headroom() private returns (int256) {
+        (, eint headroom) = payroll.creditOf(ANN);
+        return _open(headroom, ANN);
+    }
+}

@@ -1,0 +1,170 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {Committees} from "../src/Committees.sol";
+import {Decryption} from "../src/Decryption.sol";
+import {eint} from "../src/Veil.sol";
+import {Network} from "./support/Network.sol";
+import {Vm, vm} from "./support/Test.sol";
+
+contract DecryptionTest is Network {
+    uint256 private constant READER_KEY = 1;
+    uint256 private constant STRANGER_KEY = 2;
+    uint256 private constant CURVE_ORDER =
+        0xfffffffffffffffffffffffffffffffebaaedce6af48a03bbfd25e8cd0364141;
+
+    bytes32 private readable;
+    bytes32 private secret;
+
+    function setUp() public {
+        vm.recordLogs();
+        readable = executor.constantOf(1);
+        secret = executor.constantOf(2);
+        executor.allow(secret, address(this));
+        executor.allowRead(readable, vm.addr(READER_KEY));
+        _evaluate();
+        vm.warp(100);
+        vm.recordLogs();
+    }
+
+    function test_aReplayIsRequestedOnce() public {
+        Decryption.SignedRequest memory request = _request(READER_KEY, readable, readable);
+        _assertOutcome(request, Decryption.Refusal.None);
+        vm.assertEq(decryption.requestedAt(_id(request)), block.number);
+        vm.assertEq(_submit(request).length, 0);
+    }
+
+    function test_everyHandleMustBeReadable() public {
+        _assertOutcome(_request(READER_KEY, readable, secret), Decryption.Refusal.NotAllowed);
+        _assertOutcome(_request(STRANGER_KEY, readable, readable), Decryption.Refusal.NotAllowed);
+    }
+
+    function test_theListIsReadAtTheRequestsOwnPosition() public {
+        Decryption.SignedRequest memory request = _request(READER_KEY, secret, secret);
+        _assertOutcome(request, Decryption.Refusal.NotAllowed);
+        executor.allowRead(secret, request.reader);
+        _assertOutcome(request, Decryption.Refusal.None);
+        executor.revoke(secret, request.reader);
+        _assertOutcome(_request(READER_KEY, readable, secret), Decryption.Refusal.NotAllowed);
+    }
+
+    function test_aRequestExpiresAfterItsLastSecond() public {
+        vm.warp(101);
+        _assertOutcome(_request(READER_KEY, readable, readable), Decryption.Refusal.Expired);
+    }
+
+    function testFuzz_aGatewayCannotSwapInItsOwnKey(bytes32 publicKey) public {
+        Decryption.SignedRequest memory request = _request(READER_KEY, readable, readable);
+        vm.assume(publicKey != request.publicKey);
+        request.publicKey = publicKey;
+        _assertOutcome(request, Decryption.Refusal.Forged);
+    }
+
+    function testFuzz_aForgeryDoesNotUseUpTheId(bytes memory signature) public {
+        Decryption.SignedRequest memory request = _request(READER_KEY, readable, readable);
+        bytes memory genuine = request.signature;
+        vm.assume(keccak256(signature) != keccak256(genuine));
+        request.signature = signature;
+        _assertOutcome(request, Decryption.Refusal.Forged);
+        request.signature = genuine;
+        _assertOutcome(request, Decryption.Refusal.None);
+    }
+
+    function test_theMirrorImageOfASignatureIsForged() public {
+        Decryption.SignedRequest memory request = _request(READER_KEY, readable, readable);
+        (uint8 v, bytes32 r, bytes32 s) = vm.sign(READER_KEY, _id(request));
+        request.signature = abi.encodePacked(r, CURVE_ORDER - uint256(s), 55 - v);
+        _assertOutcome(request, Decryption.Refusal.Forged);
+    }
+
+    function test_nobodySignsForTheZeroAddress() public {
+        executor.allowRead(secret, address(0));
+        Decryption.SignedRequest memory request = _request(READER_KEY, secret, secret);
+        (request.reader, request.signature) = (address(0), new bytes(65));
+        _assertOutcome(request, Decryption.Refusal.Forged);
+    }
+
+    function test_aRequestNamesOneToThirtyTwoHandles() public {
+        Decryption.SignedRequest memory request = _request(READER_KEY, readable, readable);
+        request.handles = new bytes32[](0);
+        _assertOutcome(request, Decryption.Refusal.Malformed);
+        request.handles = new bytes32[](33);
+        _assertOutcome(request, Decryption.Refusal.Malformed);
+    }
+
+    function test_aDenialDoesNotHoldUpItsBatch() public {
+        Decryption.SignedRequest[] memory batch = new Decryption.SignedRequest[](2);
+        batch[0] = _request(STRANGER_KEY, secret, secret);
+        batch[1] = _request(READER_KEY, readable, readable);
+        decryption.submit(batch);
+        vm.assertEq(decryption.requestedAt(_id(batch[0])), 0);
+        vm.assertEq(decryption.requestedAt(_id(batch[1])), block.number);
+    }
+
+    function test_aRequestIsPublicOnlyIfEveryHandleIs() public {
+        executor.makePublic(secret);
+        vm.assertTrue(_isPublic(_submit(_request(STRANGER_KEY, secret, secret))[0]));
+        vm.assertFalse(_isPublic(_submit(_request(READER_KEY, secret, readable))[0]));
+    }
+
+    function test_nineKeyNodesVouchForOneValueOfOneHandle() public {
+        executor.makePublic(secret);
+        bytes memory signatures = _attest(eint.wrap(secret));
+        decryption.checkSignatures(secret, 2, signatures);
+
+        vm.expectPartialRevert(Committees.UnknownSigner.selector);
+        decryption.checkSignatures(secret, 3, signatures);
+        vm.expectPartialRevert(Committees.UnknownSigner.selector);
+        decryption.checkSignatures(readable, 2, signatures);
+        bytes memory eight = _signAll(keyNodeKeys, 8, 0);
+        vm.expectPartialRevert(Committees.TooFewSignatures.selector);
+        decryption.checkSignatures(secret, 2, eight);
+    }
+
+    function _assertOutcome(Decryption.SignedRequest memory request, Decryption.Refusal refusal)
+        private
+    {
+        Vm.Log[] memory logs = _submit(request);
+        vm.assertEq(logs.length, 1);
+        vm.assertEq(logs[0].topics[1], _id(request));
+        if (refusal == Decryption.Refusal.None) {
+            vm.assertEq(logs[0].topics[0], Decryption.Requested.selector);
+        } else {
+            vm.assertEq(logs[0].topics[0], Decryption.Denied.selector);
+            vm.assertEq(keccak256(logs[0].data), keccak256(abi.encode(request.reader, refusal)));
+        }
+    }
+
+    function _submit(Decryption.SignedRequest memory request) private returns (Vm.Log[] memory) {
+        Decryption.SignedRequest[] memory batch = new Decryption.SignedRequest[](1);
+        batch[0] = request;
+        vm.getRecordedLogs();
+        decryption.submit(batch);
+        return vm.getRecordedLogs();
+    }
+
+    function _request(uint256 key, bytes32 first, bytes32 second)
+        private
+        view
+        returns (Decryption.SignedRequest memory request)
+    {
+        request = Decryption.SignedRequest(vm.addr(key), new bytes32[](2), "one-time", 100, "");
+        (request.handles[0], request.handles[1]) = (first, second);
+        request.signature = _sign(key, _id(request));
+    }
+
+    function _id(Decryption.SignedRequest memory request) private view returns (bytes32) {
+        bytes memory message = abi.encode(
+            keccak256("Request(address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry)"),
+            request.reader,
+            keccak256(abi.encodePacked(request.handles)),
+            request.publicKey,
+            request.expiry
+        );
+        return _digest(address(decryption), keccak256(message));
+    }
+
+    function _isPublic(Vm.Log memory requested) private pure returns (bool isPublic) {
+        (,, isPublic) = abi.decode(requested.data, (address, bytes32, bool));
+    }
+}

@@ -1,0 +1,147 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {AccessList} from "../src/AccessList.sol";
+import {Executor} from "../src/Executor.sol";
+import {vm} from "./support/Test.sol";
+
+/// @dev `setUp` is one transaction and each test another, so transient rights end between them.
+contract ExecutorTest {
+    address private constant STRANGER = address(0xbad);
+    address private constant FRIEND = address(0xf00);
+
+    Executor private executor = new Executor();
+    bytes32 private kept;
+    bytes32 private dropped;
+
+    function setUp() public {
+        kept = executor.input("kept", address(this), 4);
+        executor.allow(kept, address(this));
+        executor.allowTransient(kept, FRIEND);
+        dropped = executor.neg(kept);
+    }
+
+    function test_transientRightsEndWithTheTransaction() public view {
+        vm.assertTrue(executor.canUse(kept, address(this)));
+        vm.assertFalse(executor.canUse(dropped, address(this)));
+        vm.assertFalse(executor.canUse(kept, FRIEND));
+    }
+
+    function test_aTransientRightAllowsComputingButNotDecrypting() public {
+        executor.allowTransient(kept, FRIEND);
+        vm.prank(FRIEND);
+        executor.neg(kept);
+        vm.assertFalse(executor.canRead(kept, FRIEND));
+    }
+
+    function test_aStrangerCanDoNothingWithAHandle() public {
+        _assertPowerless(STRANGER, kept);
+    }
+
+    function test_aReaderCanNeitherComputeNorGrant() public {
+        executor.allowRead(kept, FRIEND);
+        vm.assertTrue(executor.canRead(kept, FRIEND));
+        _assertPowerless(FRIEND, kept);
+    }
+
+    function test_aPublicHandleCanBeReadButNotUsed() public {
+        executor.makePublic(kept);
+        vm.assertTrue(executor.canRead(kept, STRANGER));
+        _assertPowerless(STRANGER, kept);
+    }
+
+    function testFuzz_anInventedHandleIsNoOperand(bytes32 handle) public {
+        vm.assume(handle != kept);
+        _assertPowerless(address(this), handle);
+    }
+
+    function test_repeatingAnotherContractsOperationGivesAnotherHandle() public {
+        executor.allow(dropped = executor.neg(kept), address(this));
+        executor.allow(kept, FRIEND);
+        vm.startPrank(FRIEND);
+        vm.assertTrue(executor.neg(kept) != dropped);
+        vm.assertFalse(executor.canUse(dropped, FRIEND));
+    }
+
+    function test_aCopiedInputGivesAnotherHandle() public {
+        vm.assertEq(executor.input("kept", address(this), 4), kept);
+        vm.assertTrue(executor.input("kept", STRANGER, 4) != kept);
+        vm.assertTrue(executor.input("kept", address(this), 5) != kept);
+        vm.prank(STRANGER);
+        vm.assertTrue(executor.input("kept", address(this), 4) != kept);
+        vm.assertFalse(executor.canUse(kept, STRANGER));
+    }
+
+    function test_aHandleDoesNotDependOnTheBlock() public {
+        vm.roll(1_000);
+        vm.warp(2_000);
+        vm.assertEq(executor.neg(kept), dropped);
+    }
+
+    function testFuzz_anInputHasOneToEightLimbs(uint8 limbs) public {
+        if (limbs == 0 || limbs > 8) vm.expectPartialRevert(Executor.WidthOutOfRange.selector);
+        executor.input("", address(this), limbs);
+    }
+
+    function test_anOversizedInputIsRefused() public {
+        vm.expectPartialRevert(Executor.InputTooLong.selector);
+        executor.input(new bytes(8193), address(this), 4);
+    }
+
+    /// @dev Multiplies until refused: the refusal must come exactly when decoding would fail.
+    function testFuzz_everyHandleThatExistsCanBeDecoded(uint16[8] calldata factors) public {
+        (bytes32 handle, uint256 limbs, uint256 bound) = (kept, 4, 255);
+        for (uint256 i; i < factors.length; ++i) {
+            limbs += factors[i] < 256 ? 0 : 1;
+            bound *= factors[i] % 256 + factors[i] / 256;
+            bool isDecodable = limbs <= 8 && bound <= 2 ** 42;
+            try executor.mul(handle, factors[i]) returns (bytes32 product) {
+                vm.assertTrue(isDecodable);
+                vm.assertEq(uint56(uint256(product)), limbs << 48 | bound);
+                handle = product;
+            } catch {
+                vm.assertFalse(isDecodable);
+                return;
+            }
+        }
+    }
+
+    function test_aSumOrAFoldPastTheBoundIsRefused() public {
+        bytes32 full = executor.constantOf(1);
+        for (uint256 i; i < 42; ++i) {
+            full = executor.add(full, full);
+        }
+        bytes32 one = executor.constantOf(1);
+        vm.expectRevert(abi.encodeWithSelector(Executor.BoundOverflow.selector, 2 ** 42 + 1));
+        executor.sub(full, one);
+
+        bytes32 wide = executor.input("", address(this), 6);
+        vm.expectPartialRevert(Executor.BoundOverflow.selector);
+        executor.fold(wide);
+    }
+
+    function _assertPowerless(address account, bytes32 handle) private {
+        vm.startPrank(account);
+        bytes32 own = executor.constantOf(1);
+        bytes[11] memory calls = [
+            abi.encodeCall(Executor.add, (own, handle)),
+            abi.encodeCall(Executor.add, (handle, own)),
+            abi.encodeCall(Executor.sub, (own, handle)),
+            abi.encodeCall(Executor.sub, (handle, own)),
+            abi.encodeCall(Executor.neg, (handle)),
+            abi.encodeCall(Executor.mul, (handle, 1)),
+            abi.encodeCall(Executor.fold, (handle)),
+            abi.encodeCall(AccessList.allow, (handle, account)),
+            abi.encodeCall(AccessList.allowRead, (handle, account)),
+            abi.encodeCall(AccessList.allowTransient, (handle, account)),
+            abi.encodeCall(AccessList.makePublic, (handle))
+        ];
+        bytes memory refusal =
+            abi.encodeWithSelector(AccessList.NotAllowed.selector, handle, account);
+        for (uint256 i; i < calls.length; ++i) {
+            (bool succeeded, bytes memory reason) = address(executor).call(calls[i]);
+            vm.assertFalse(succeeded);
+            vm.assertEq(keccak256(reason), keccak256(refusal));
+        }
+    }
+}

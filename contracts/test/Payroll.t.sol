@@ -1,0 +1,216 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {eint} from "../src/Veil.sol";
+import {Payroll} from "../src/apps/Payroll.sol";
+import {PayRuns} from "../src/apps/payroll/PayRuns.sol";
+import {Staff} from "../src/apps/payroll/Staff.sol";
+import {Firm} from "./support/Firm.sol";
+import {vm} from "./support/Test.sol";
+
+/// @dev Each call is a transaction of its own, so a right that was not stored is missed.
+/// forge-config: default.isolate = true
+contract PayrollTest is Firm {
+    function testFuzz_payslipsEqualThePlainArithmetic(
+        uint32 salary,
+        uint32[2] memory bonuses,
+        uint16[4] memory rates
+    ) public {
+        int256 netRate = 10_000;
+        for (uint256 i; i < 4; ++i) {
+            rates[i] %= 2_501;
+            netRate -= int16(rates[i]);
+        }
+        payroll.setRates(PayRuns.Rates(rates[0], rates[1], rates[2], rates[3]));
+        payroll.setSalary(ANN, _encrypt(salary));
+
+        int256 centsToDate;
+        for (uint32 run; run < 2; ++run) {
+            (PayRuns.Payslip memory slip,) = _pay(run, ANN, bonuses[run]);
+            int256 cents = int256(uint256(salary) + bonuses[run]);
+            centsToDate += cents;
+            _assertSplit(slip.amounts, ANN, cents, rates, netRate);
+            _assertSplit(slip.yearToDate, ANN, centsToDate, rates, netRate);
+            _assertSplit(payroll.runOf(run).totals, address(this), cents, rates, netRate);
+            vm.assertEq(_open(slip.balance, ANN), centsToDate * netRate);
+        }
+        int256 bonusToDate = _open(payroll.workerOf(ANN).bonusToDate, ANN);
+        vm.assertEq(bonusToDate, int256(uint256(bonuses[0]) + bonuses[1]));
+    }
+
+    function test_everyPaymentMintsTwentySevenNewHandles() public {
+        _assertMintsTwentySeven(1, ANN);
+        _assertMintsTwentySeven(1, BOB);
+        _assertMintsTwentySeven(2, ANN);
+        _advance(1, LIMIT - 1);
+        _assertMintsTwentySeven(3, ANN);
+        payroll.startYear(2028);
+        _assertMintsTwentySeven(4, ANN);
+    }
+
+    function test_totalsAndTreasuryRunThroughEveryBatch() public {
+        payroll.fund(_encrypt(2_000_000));
+        _pay(1, ANN, 10);
+        _pay(2, ANN, 0);
+        _pay(1, BOB, 20);
+        vm.assertEq(_open(payroll.runOf(1).totals.net, address(this)), 1_000_030 * NET_RATE);
+        vm.assertEq(_open(payroll.runOf(2).totals.net, address(this)), 500_000 * NET_RATE);
+        vm.assertEq(_open(payroll.treasury(), address(this)), 499_970 * 10_000);
+
+        payroll.restartTreasury(_encrypt(5));
+        _pay(3, BOB, 0);
+        vm.assertEq(_open(payroll.treasury(), address(this)), -499_995 * 10_000);
+    }
+
+    function testFuzz_nobodyIsPaidTwiceInARun(uint32 run, uint32 other) public {
+        vm.assume(run != other);
+        address[] memory workers = new address[](3);
+        (workers[0], workers[1], workers[2]) = (ANN, ANN, BOB);
+        _send(run, workers, 0);
+        vm.assertFalse(payroll.arePaid(other, workers)[0]);
+        _pay(other, ANN, 0);
+        payroll.dismiss(ANN);
+        _hire(ANN, SALARY, "");
+
+        (, uint256 newHandles) = _pay(run, ANN, 0);
+        vm.assertEq(newHandles, 0);
+        vm.assertEq(payroll.runOf(run).workersPaid, 2);
+        vm.assertEq(_open(payroll.workerOf(ANN).balance, ANN), 1_000_000 * NET_RATE);
+    }
+
+    function test_aPayslipIsForItsWorkerAlone() public {
+        (PayRuns.Payslip memory slip,) = _pay(1, ANN, 0);
+        eint[14] memory handles = abi.decode(abi.encode(slip), (eint[14]));
+        for (uint256 i; i < handles.length; ++i) {
+            vm.assertTrue(_canRead(handles[i], ANN));
+            vm.assertFalse(executor.canUse(eint.unwrap(handles[i]), ANN));
+            vm.assertFalse(_canRead(handles[i], BOB) || _canRead(handles[i], address(this)));
+        }
+        vm.assertFalse(_canRead(payroll.runOf(1).totals.net, ANN));
+    }
+
+    function test_aNewYearRestartsTheYearToDateButNotTheBalance() public {
+        _pay(1, ANN, 7);
+        payroll.startYear(2028);
+        (PayRuns.Payslip memory slip,) = _pay(2, ANN, 0);
+        vm.assertEq(_open(slip.yearToDate.net, ANN), 500_000 * NET_RATE);
+        vm.assertEq(_open(slip.bonusToDate, ANN), 0);
+        vm.assertEq(_open(slip.balance, ANN), 1_000_007 * NET_RATE);
+
+        vm.expectPartialRevert(PayRuns.YearNotLater.selector);
+        payroll.startYear(2028);
+    }
+
+    function test_theWorstPaymentFitsARunAMillionTimes() public {
+        // The rates whose bytes have the largest sum, of all that add up to 100% at most.
+        payroll.setRates(PayRuns.Rates(2_559, 2_559, 2_559, 2_303));
+        for (uint256 i; i < payroll.MAX_ADVANCES_BETWEEN_PAYS(); ++i) {
+            _advance(0, LIMIT);
+        }
+        (PayRuns.Payslip memory slip,) = _pay(1, ANN, 0);
+        vm.assertTrue(uint256(slip.amounts.net.bound()) * 1_000_000 <= executor.MAX_BOUND());
+    }
+
+    function test_aFullBatchIsPaid() public {
+        address[] memory workers = new address[](200);
+        for (uint256 i; i < workers.length; ++i) {
+            workers[i] = address(uint160(0x1000 + i));
+            _hire(workers[i], i, "");
+        }
+        _send(1, workers, 0);
+        vm.assertEq(_open(payroll.runOf(1).totals.net, address(this)), 19_900 * NET_RATE);
+
+        vm.expectPartialRevert(Staff.BatchOutOfRange.selector);
+        _send(2, new address[](201), 0);
+    }
+
+    function test_aDismissedWorkerIsNotPaidButStillReads() public {
+        (PayRuns.Payslip memory slip,) = _pay(1, ANN, 0);
+        payroll.dismiss(ANN);
+        vm.assertTrue(_canRead(slip.amounts.net, ANN));
+        vm.expectPartialRevert(Staff.NotEmployed.selector);
+        _send(2, _only(ANN), 0);
+    }
+
+    function test_ratesCannotTakeMoreThanTheWholePay() public {
+        vm.expectPartialRevert(PayRuns.RatesAboveWholePay.selector);
+        payroll.setRates(PayRuns.Rates(10_000, 0, 0, 1));
+    }
+
+    function test_anAuditorReadsTotalsUntilRevoked() public {
+        (PayRuns.Payslip memory slip,) = _pay(1, ANN, 0);
+        PayRuns.Run memory run = payroll.runOf(1);
+        payroll.grantAuditor(OUTSIDER, 1);
+        vm.assertEq(_open(run.totals.net, OUTSIDER), 500_000 * NET_RATE);
+        vm.assertFalse(_canRead(slip.amounts.net, OUTSIDER));
+        vm.assertFalse(executor.canUse(eint.unwrap(run.totals.net), OUTSIDER));
+
+        payroll.revokeAccess(OUTSIDER);
+        vm.assertFalse(_canRead(run.totals.net, OUTSIDER) || _canRead(run.treasury, OUTSIDER));
+        vm.assertTrue(_canRead(run.totals.net, address(this)));
+    }
+
+    function test_aTaxAuthorityReadsTaxesUntilRevoked() public {
+        (PayRuns.Payslip memory slip,) = _pay(1, ANN, 0);
+        payroll.grantTaxAuthority(OUTSIDER, _only(ANN));
+        vm.assertEq(_open(slip.yearToDate.federal, OUTSIDER), 500_000 * 2_200);
+        vm.assertFalse(_canRead(slip.yearToDate.net, OUTSIDER) || _canRead(slip.balance, OUTSIDER));
+
+        payroll.revokeAccess(OUTSIDER);
+        vm.assertFalse(_canRead(slip.yearToDate.federal, OUTSIDER));
+    }
+
+    function test_theEmployerCannotRevokeAWorkerOrTheContract() public {
+        (PayRuns.Payslip memory slip,) = _pay(1, ANN, 0);
+        address[3] memory insiders = [ANN, address(payroll), address(this)];
+        for (uint256 i; i < insiders.length; ++i) {
+            vm.expectPartialRevert(Payroll.NotAnOutsider.selector);
+            payroll.grantTaxAuthority(insiders[i], _only(ANN));
+            payroll.revokeAccess(insiders[i]);
+        }
+        vm.assertTrue(_canRead(slip.yearToDate.gross, ANN));
+        _assertMintsTwentySeven(2, ANN);
+    }
+
+    function test_onlyTheEmployerRunsTheFirm() public {
+        bytes[12] memory calls = [
+            abi.encodeCall(Staff.hire, (new Staff.Hire[](1))),
+            abi.encodeCall(Staff.setSalary, (ANN, "")),
+            abi.encodeCall(Staff.setLimit, (ANN, "")),
+            abi.encodeCall(Staff.dismiss, (BOB)),
+            abi.encodeCall(PayRuns.fund, ("")),
+            abi.encodeCall(PayRuns.restartTreasury, ("")),
+            abi.encodeCall(PayRuns.setRates, (PayRuns.Rates(0, 0, 0, 0))),
+            abi.encodeCall(PayRuns.startYear, (3000)),
+            abi.encodeCall(PayRuns.pay, (1, _only(ANN), new bytes[](1))),
+            abi.encodeCall(Payroll.grantAuditor, (OUTSIDER, 1)),
+            abi.encodeCall(Payroll.grantTaxAuthority, (OUTSIDER, _only(BOB))),
+            abi.encodeCall(Payroll.revokeAccess, (OUTSIDER))
+        ];
+        for (uint256 i; i < calls.length; ++i) {
+            vm.prank(ANN);
+            (bool succeeded, bytes memory reason) = address(payroll).call(calls[i]);
+            vm.assertTrue(!succeeded && bytes4(reason) == Staff.NotEmployer.selector);
+        }
+    }
+
+    function _assertMintsTwentySeven(uint32 run, address worker) private {
+        (, uint256 newHandles) = _pay(run, worker, 0);
+        vm.assertEq(newHandles, 27);
+    }
+
+    function _assertSplit(
+        Staff.Amounts memory amounts,
+        address reader,
+        int256 cents,
+        uint16[4] memory rates,
+        int256 netRate
+    ) private {
+        vm.assertEq(_open(amounts.gross, reader), cents * 10_000);
+        vm.assertEq(_open(amounts.federal, reader), cents * int16(rates[0]));
+        vm.assertEq(_open(amounts.state, reader), cents * int16(rates[1]));
+        vm.assertEq(_open(amounts.social, reader), cents * int16(rates[2]));
+        vm.assertEq(_open(amounts.retirement, reader), cents * int16(rates[3]));
+        vm.assertEq(_open(amounts.net, reader), cents * netRate);
+    }
+}

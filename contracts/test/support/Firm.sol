@@ -1,0 +1,76 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {eint} from "../../src/Veil.sol";
+import {Payroll} from "../../src/apps/Payroll.sol";
+import {PayRuns} from "../../src/apps/payroll/PayRuns.sol";
+import {Staff} from "../../src/apps/payroll/Staff.sol";
+import {Network} from "./Network.sol";
+import {Vm, vm} from "./Test.sol";
+
+/// @dev A firm whose employer is the test itself, with Ann and Bob on its books.
+abstract contract Firm is Network {
+    address internal constant ANN = address(0xa);
+    address internal constant BOB = address(0xb);
+    address internal constant OUTSIDER = address(0x0ddba11);
+    uint256 internal constant SALARY = 500_000;
+    uint256 internal constant LIMIT = 100_000;
+    /// @dev What the firm's rates leave of a cent, in micro-dollars.
+    int256 internal constant NET_RATE = 10_000 - 2_200 - 500 - 620 - 400;
+
+    Payroll internal payroll;
+
+    function setUp() public {
+        vm.recordLogs();
+        payroll = new Payroll(address(decryption), PayRuns.Rates(2_200, 500, 620, 400), 2027);
+        _hire(ANN, SALARY, _encrypt(LIMIT));
+        _hire(BOB, SALARY, "");
+        _evaluate();
+        vm.recordLogs();
+    }
+
+    function _hire(address worker, uint256 salary, bytes memory limit) internal {
+        Staff.Hire[] memory hires = new Staff.Hire[](1);
+        hires[0] = Staff.Hire(worker, _encrypt(salary), limit);
+        payroll.hire(hires);
+    }
+
+    function _send(uint32 run, address[] memory workers, uint256 bonus) internal {
+        bytes[] memory bonuses = new bytes[](workers.length);
+        for (uint256 i; i < workers.length; ++i) {
+            bonuses[i] = _encrypt(bonus);
+        }
+        payroll.pay(run, workers, bonuses);
+    }
+
+    function _pay(uint32 run, address worker, uint256 bonus)
+        internal
+        returns (PayRuns.Payslip memory slip, uint256 newHandles)
+    {
+        _evaluate();
+        _send(run, _only(worker), bonus);
+        Vm.Log[] memory logs;
+        (logs, newHandles) = _evaluate();
+        for (uint256 i; i < logs.length; ++i) {
+            if (logs[i].topics[0] == PayRuns.Paid.selector) {
+                (, slip) = abi.decode(logs[i].data, (uint64, PayRuns.Payslip));
+            }
+        }
+    }
+
+    function _requestAdvance(uint256 draw, uint256 remainder) internal returns (eint) {
+        (uint64 version, eint headroom) = payroll.creditOf(ANN);
+        vm.prank(ANN);
+        return payroll.requestAdvance(version, headroom, _encrypt(draw), _encrypt(remainder));
+    }
+
+    function _advance(uint256 draw, uint256 remainder) internal {
+        eint check = _requestAdvance(draw, remainder);
+        payroll.settleAdvance(check, _attest(check));
+    }
+
+    function _only(address worker) internal pure returns (address[] memory workers) {
+        workers = new address[](1);
+        workers[0] = worker;
+    }
+}
