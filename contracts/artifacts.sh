@@ -16,7 +16,9 @@ for source in $sources; do
         node -e '
             const fs = require("fs"), [from, to] = process.argv.slice(1);
             const { abi, bytecode } = JSON.parse(fs.readFileSync(from));
-            fs.writeFileSync(`${to}.abi.json`, `[\n${abi.map((item) => JSON.stringify(item)).join(",\n")}\n]\n`);
+            // Binding generators stumble over a value type that several contracts share.
+            const lines = abi.map((item) => JSON.stringify(item).replaceAll(`:"eint`, `:"bytes32`));
+            fs.writeFileSync(`${to}.abi.json`, `[\n${lines.join(",\n")}\n]\n`);
             fs.writeFileSync(`${to}.bin`, bytecode.object.slice(2));
         ' "out/$(basename "$source")/$name.json" "$fresh/$name"
     done

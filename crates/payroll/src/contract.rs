@@ -1,0 +1,116 @@
+//! The Payroll contract itself: its calls and events, and transactions with their gas already set.
+//!
+//! Gas comes from formulas, not from estimates, because an estimate runs the whole batch a second time and
+//! cannot see transactions that are still on their way.
+
+use alloy_primitives::{Address, Bytes, Log, hex};
+use alloy_sol_types::{SolConstructor, SolEvent};
+use veilpay_chain::Tx;
+use veilpay_protocol::Handle;
+
+#[allow(clippy::too_many_arguments)]
+mod generated {
+    alloy_sol_types::sol!(
+        #[sol(all_derives)]
+        Payroll,
+        "../../contracts/artifacts/Payroll.abi.json"
+    );
+}
+
+pub use generated::{
+    PayRuns::{Payslip, Rates, Run},
+    Payroll,
+    Staff::{Amounts, Hire},
+};
+
+/// The width of salaries, bonuses, limits and draws.
+pub const AMOUNT_LIMBS: u8 = 4;
+/// The width of a deposit.
+pub const FUNDING_LIMBS: u8 = 6;
+/// The most workers that one transaction hires or pays.
+pub const MAX_BATCH: usize = 200;
+
+// Measured in journal/contracts.md, and rounded up by at least a tenth.
+const DEPLOY_GAS: u64 = 5_000_000;
+const BATCH_GAS: u64 = 700_000;
+const GAS_PER_HIRE: u64 = 360_000;
+const GAS_PER_PAYMENT: u64 = 1_150_000;
+const SMALL_CALL_GAS: u64 = 500_000;
+
+/// Creates a firm whose employer is the sender.
+pub fn deploy(decryption: Address, rates: Rates, year: u16) -> Tx {
+    let code = include_str!("../../../contracts/artifacts/Payroll.bin");
+    let mut code = hex::decode(code).expect("the artifact is hex");
+    code.extend(Payroll::constructorCall { decryption, rates_: rates, year_: year }.abi_encode());
+    Tx::create(code).gas(DEPLOY_GAS)
+}
+
+pub fn fund(payroll: Address, cents: Bytes) -> Tx {
+    Tx::call(payroll, &Payroll::fundCall { cents }).gas(SMALL_CALL_GAS)
+}
+
+pub fn hire(payroll: Address, hires: Vec<Hire>) -> Tx {
+    let gas = SMALL_CALL_GAS + GAS_PER_HIRE * hires.len() as u64;
+    Tx::call(payroll, &Payroll::hireCall { hires }).gas(gas)
+}
+
+/// Pays each worker its salary and this encrypted bonus.
+pub fn pay(payroll: Address, run: u32, payments: impl IntoIterator<Item = (Address, Bytes)>) -> Tx {
+    let (workers, bonuses): (Vec<_>, Vec<_>) = payments.into_iter().unzip();
+    let gas = BATCH_GAS + GAS_PER_PAYMENT * workers.len() as u64;
+    Tx::call(payroll, &Payroll::payCall { run, workers, bonuses }).gas(gas)
+}
+
+/// `credit` is what `creditOf` returned for the headroom that was split into `draw` and `remainder`.
+pub fn request_advance(
+    payroll: Address,
+    credit: &Payroll::creditOfReturn,
+    draw: Bytes,
+    remainder: Bytes,
+) -> Tx {
+    let Payroll::creditOfReturn { creditVersion, headroom } = *credit;
+    Tx::call(payroll, &Payroll::requestAdvanceCall { creditVersion, headroom, draw, remainder })
+        .gas(SMALL_CALL_GAS)
+}
+
+pub fn settle_advance(payroll: Address, check: Handle, signatures: Bytes) -> Tx {
+    Tx::call(payroll, &Payroll::settleAdvanceCall { check: check.0, signatures }).gas(SMALL_CALL_GAS)
+}
+
+/// The events of one kind that `payroll` emitted among `logs`.
+pub fn events<'a, E: SolEvent>(
+    payroll: Address,
+    logs: impl IntoIterator<Item = &'a Log>,
+) -> impl Iterator<Item = E> {
+    logs.into_iter()
+        .filter(move |log| log.address == payroll && log.topics().first() == Some(&E::SIGNATURE_HASH))
+        .filter_map(|log| E::decode_log_data(&log.data).ok())
+}
+
+impl Amounts {
+    /// Gross, federal, state, social, retirement and net.
+    pub fn handles(&self) -> [Handle; 6] {
+        [self.gross, self.federal, self.state, self.social, self.retirement, self.net].map(Handle)
+    }
+}
+
+impl Run {
+    /// The six totals, then the treasury.
+    pub fn handles(&self) -> Vec<Handle> {
+        [&self.totals.handles()[..], &[Handle(self.treasury)]].concat()
+    }
+}
+
+impl From<Payroll::BatchPaid> for Run {
+    fn from(event: Payroll::BatchPaid) -> Self {
+        Self { workersPaid: event.workersPaid, totals: event.totals, treasury: event.treasury }
+    }
+}
+
+impl Payslip {
+    /// The six amounts, the same six for the year, the balance, and the year's bonuses.
+    pub fn handles(&self) -> Vec<Handle> {
+        let rest = [Handle(self.balance), Handle(self.bonusToDate)];
+        [&self.amounts.handles()[..], &self.yearToDate.handles(), &rest].concat()
+    }
+}
