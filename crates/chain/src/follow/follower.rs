@@ -7,7 +7,7 @@ use alloy_primitives::B256;
 use veilpay_protocol::{Block, BlockId, ChainUpdate};
 
 /// Final blocks that are downloaded at once while catching up.
-const CATCH_UP_WINDOW: u64 = 16;
+const CATCH_UP_WINDOW: u64 = 32;
 
 /// Anything that knows its place in a chain.
 pub trait Linked {

@@ -15,8 +15,6 @@ use super::{Delivery, FollowError, Follower, Linked, Position, Start, Tips, Upda
 use crate::{Header, Rpc, RpcError, Tag};
 
 const QUEUED_UPDATES: usize = 32;
-/// Short, because it is how long a silent cut goes unnoticed after it has healed.
-const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 type Deliveries<B> = mpsc::Sender<Result<Delivery<B>, FollowError>>;
@@ -31,7 +29,6 @@ where
     B: Linked + Send + Sync + 'static,
     F: Future<Output = Result<B, RpcError>> + Send + 'static,
 {
-    let rpc = rpc.with_timeout(CALL_TIMEOUT);
     let (sender, deliveries) = mpsc::channel(QUEUED_UPDATES);
     let (tips, ledger) = watch::channel(None);
     tokio::spawn(async move {

@@ -5,21 +5,25 @@ mod eth;
 
 use std::io::Read;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use reqwest::Url;
+use futures::stream::{FuturesUnordered, StreamExt};
 use reqwest::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
+use reqwest::{Response, Url};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use tokio::time::{Instant, timeout};
 
 pub use error::{Rejection, Revert, RpcError};
 pub use eth::{Header, Tag};
 
-const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
+/// The least that a read is given before it is sent again on another connection.
+const MIN_PATIENCE: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// After a silent cut each pooled connection costs one time-out, so few are kept, and not for long.
+/// After a silent cut each pooled connection costs a read its patience, so few are kept, and not for long.
 const MAX_IDLE_CONNECTIONS: usize = 16;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_REPLY_BYTES: usize = 512 << 20;
@@ -39,6 +43,8 @@ struct Endpoint {
     http: reqwest::Client,
     /// Cleared once the endpoint turns out not to serve `debug_getRawReceipts`.
     has_raw_receipts: AtomicBool,
+    /// How long the last reply took to begin.
+    latency_ms: AtomicU64,
 }
 
 #[derive(Deserialize)]
@@ -65,7 +71,8 @@ impl Rpc {
             .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS)
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build()?;
-        let endpoint = Endpoint { url, http, has_raw_receipts: AtomicBool::new(true) };
+        let endpoint =
+            Endpoint { url, http, has_raw_receipts: AtomicBool::new(true), latency_ms: AtomicU64::new(0) };
         Ok(Self { endpoint: Arc::new(endpoint), timeout: DEFAULT_TIMEOUT })
     }
 
@@ -83,7 +90,7 @@ impl Rpc {
     where
         T: DeserializeOwned + Send + 'static,
     {
-        self.post::<Envelope<T>>(&message(0, method, params)).await?.open()
+        self.post::<Envelope<T>>(method, &message(0, method, params)).await?.open()
     }
 
     /// Calls any method that must have a result.
@@ -104,7 +111,7 @@ impl Rpc {
             return Ok(Vec::new());
         }
         let calls = params.into_iter().enumerate().map(|(id, params)| message(id, method, params)).collect();
-        let mut replies: Vec<Envelope<T>> = self.post(&Value::Array(calls)).await?;
+        let mut replies: Vec<Envelope<T>> = self.post(method, &Value::Array(calls)).await?;
         replies.sort_by_key(|reply| reply.id);
         if !replies.iter().map(|reply| reply.id).eq((0..count).map(Some)) {
             return Err(RpcError::malformed("the replies of a batch do not match its calls"));
@@ -112,9 +119,38 @@ impl Rpc {
         replies.into_iter().map(Envelope::open).collect()
     }
 
-    async fn post<T: DeserializeOwned + Send + 'static>(&self, body: &Value) -> Result<T, RpcError> {
-        let request = self.endpoint.http.post(self.endpoint.url.clone());
-        let mut response = self.in_time(request.header(ACCEPT_ENCODING, "zstd").json(body).send()).await?;
+    /// How long silence means nothing, going by how slow the endpoint has been.
+    pub(crate) fn patience(&self) -> Duration {
+        MIN_PATIENCE + 2 * Duration::from_millis(self.endpoint.latency_ms.load(Ordering::Relaxed))
+    }
+
+    /// A slow endpoint and a connection that has silently died look alike. So a read that gets no reply is
+    /// repeated on another connection while the first is still awaited, and whichever ends first counts.
+    async fn send(&self, method: &str, body: &Value) -> Result<Response, RpcError> {
+        let attempt = async || {
+            let (request, started) = (self.endpoint.http.post(self.endpoint.url.clone()), Instant::now());
+            let response = self.in_time(request.header(ACCEPT_ENCODING, "zstd").json(body).send()).await?;
+            self.endpoint.latency_ms.store(started.elapsed().as_millis() as u64, Ordering::Relaxed);
+            Ok(response)
+        };
+        if !is_read(method) {
+            return attempt().await;
+        }
+        let mut attempts = FuturesUnordered::new();
+        loop {
+            attempts.push(attempt());
+            if let Ok(Some(outcome)) = timeout(self.patience(), attempts.next()).await {
+                return outcome;
+            }
+        }
+    }
+
+    async fn post<T: DeserializeOwned + Send + 'static>(
+        &self,
+        method: &str,
+        body: &Value,
+    ) -> Result<T, RpcError> {
+        let mut response = self.send(method, body).await?;
         let status = response.status();
         let compressed = response.headers().get(CONTENT_ENCODING).is_some_and(|encoding| encoding == "zstd");
         let mut bytes = Vec::new();
@@ -137,8 +173,14 @@ impl Rpc {
 
     /// The time-out is on silence, not on the whole call: a full block on a slow link must still arrive.
     async fn in_time<T>(&self, step: impl Future<Output = reqwest::Result<T>>) -> Result<T, RpcError> {
-        Ok(tokio::time::timeout(self.timeout, step).await.map_err(|_| RpcError::TimedOut)??)
+        Ok(timeout(self.timeout, step).await.map_err(|_| RpcError::TimedOut)??)
     }
+}
+
+fn is_read(method: &str) -> bool {
+    ["eth_get", "debug_get", "eth_call", "eth_chainId", "eth_estimateGas"]
+        .iter()
+        .any(|read| method.starts_with(read))
 }
 
 fn message(id: usize, method: &str, params: Value) -> Value {

@@ -103,9 +103,11 @@ impl Account {
         let Some(&last) = shared.outbox.lock().waiting(self.address()).last() else { return Ok(()) };
         let first = shared.rpc.nonce(self.address(), Tag::Pending).await?;
         for nonce in (first..=last).take(MAX_RESENT) {
-            let ours = shared.outbox.lock().get((self.address(), nonce)).map(|entry| entry.signed.clone());
-            let signed = ours
-                .unwrap_or_else(|| Tx::filler(self.address()).sign(&self.identity, nonce, shared.terms()));
+            let signed = match shared.outbox.lock().get((self.address(), nonce)) {
+                Some(entry) if entry.may_be_dropped() => continue,
+                Some(entry) => entry.signed.clone(),
+                None => Tx::filler(self.address()).sign(&self.identity, nonce, shared.terms()),
+            };
             match send_raw(&shared.rpc, &signed).await {
                 Err(error) if error.is_transient() => return Err(error.into()),
                 Err(error) => debug!(account = %self.address(), nonce, %error, "not taken again"),
@@ -143,7 +145,8 @@ impl Account {
 }
 
 async fn send_raw(rpc: &Rpc, signed: &SignedTx) -> Result<B256, RpcError> {
-    rpc.request("eth_sendRawTransaction", json!([signed.raw])).await
+    // Giving up early costs nothing, since what did not arrive is sent again. Waiting would hold up the account.
+    rpc.with_timeout(2 * rpc.patience()).request("eth_sendRawTransaction", json!([signed.raw])).await
 }
 
 /// JSON-RPC has no codes for these cases, so they are told apart by the words that geth and its followers use.

@@ -27,6 +27,11 @@ impl Entry {
     fn is_waiting(&self) -> bool {
         matches!(*self.status.borrow(), Status::Waiting)
     }
+
+    /// It must not be sent again, though the new branch may yet turn out to hold it.
+    pub fn may_be_dropped(&self) -> bool {
+        self.tx.is_once && self.was_reverted && self.is_waiting()
+    }
 }
 
 #[derive(Debug, Default)]
@@ -103,9 +108,7 @@ impl Outbox {
 
     /// Gives up what was sent once and is still out of the chain. Call it only when a reorganization is over.
     pub fn abandon_dropped(&mut self) {
-        let is_dropped =
-            |_: &Slot, entry: &mut Entry| entry.tx.is_once && entry.was_reverted && entry.is_waiting();
-        for (_, entry) in self.entries.extract_if(.., is_dropped) {
+        for (_, entry) in self.entries.extract_if(.., |_, entry| entry.may_be_dropped()) {
             self.slots.remove(&entry.signed.hash);
             entry.status.send_replace(Status::Dropped);
         }

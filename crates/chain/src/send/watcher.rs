@@ -139,6 +139,9 @@ async fn watch(shared: Weak<Shared>, mut updates: Updates<OurBlock>) {
         }
         if updates.is_settled() {
             outbox.abandon_dropped();
+        }
+        // Over a slow link the head is never reached, and blocks are final by the time that they arrive.
+        if updates.is_settled() || not_final.is_empty() {
             let stalled = outbox.stalled_accounts();
             drop(outbox);
             let accounts = shared.accounts.lock();
