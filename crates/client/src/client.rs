@@ -1,0 +1,164 @@
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::{Address, Bytes};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use veilpay_chain::{Rpc, Tag};
+use veilpay_cipher::{Combiner, InputContext, InputKey, PublicKeys};
+use veilpay_protocol::abi::KeyGeneration;
+use veilpay_protocol::{Handle, Input, Network, Operation};
+
+use crate::gateways::Gateways;
+use crate::{Error, Observer};
+
+/// A little more than a request takes with one-second blocks.
+const DEFAULT_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a key node that was caught lying is asked only when the others do not suffice.
+const LIAR_PASSED_OVER: Duration = Duration::from_secs(60);
+
+/// A connection to one network, for any number of identities and requests. Clones share it.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) observer: Arc<dyn Observer>,
+    pub(crate) patience: Duration,
+}
+
+pub(crate) struct Shared {
+    pub network: Arc<Network>,
+    pub rpc: Rpc,
+    pub gateways: Gateways,
+    pub combiner: Combiner,
+    keys: PublicKeys,
+    input_key: InputKey,
+    /// When each key node was last caught.
+    liars: Mutex<BTreeMap<u8, Instant>>,
+}
+
+/// An amount for a contract's `fromExternal`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EncryptedInput {
+    /// The handle that the executor will give it.
+    pub handle: Handle,
+    /// The ciphertext and its proof.
+    pub bytes: Bytes,
+}
+
+impl Client {
+    /// Reads the network's key from the ledger that the network file names.
+    pub async fn connect(network: impl Into<Arc<Network>>) -> Result<Self, Error> {
+        let network = network.into();
+        Self::connect_through(Rpc::new(&network.ledger)?, network).await
+    }
+
+    /// Like [`connect`](Self::connect), with a ledger endpoint of one's own.
+    pub async fn connect_through(rpc: Rpc, network: impl Into<Arc<Network>>) -> Result<Self, Error> {
+        let network: Arc<Network> = network.into();
+        let found = rpc.chain_id().await?;
+        if found != network.chain_id {
+            return Err(Error::WrongChain { expected: network.chain_id, found });
+        }
+        // An input under a key that a reorganization replaced would be lost, so only a final key will do.
+        let call = KeyGeneration::publicKeysCall {};
+        if rpc.header(Tag::Finalized).await?.number < network.deployed_at {
+            return Err(Error::NoKey);
+        }
+        let keys = rpc.call(network.contracts.key_generation, &call, Tag::Finalized).await?;
+        if keys.is_empty() {
+            return Err(Error::NoKey);
+        }
+        let keys = PublicKeys::from_bytes(&keys)?;
+        let shared = Shared {
+            gateways: Gateways::new(&network.gateways),
+            combiner: Combiner::new(&keys, network.key_threshold)?,
+            input_key: InputKey::new(&keys),
+            liars: Mutex::default(),
+            keys,
+            network,
+            rpc,
+        };
+        Ok(Self { shared: Arc::new(shared), observer: Arc::new(()), patience: DEFAULT_PATIENCE })
+    }
+
+    pub fn with_observer(self, observer: Arc<dyn Observer>) -> Self {
+        Self { observer, ..self }
+    }
+
+    /// How long a request stays with one gateway before another is tried. Allow for ten blocks or so.
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    pub fn network(&self) -> &Arc<Network> {
+        &self.shared.network
+    }
+
+    pub fn rpc(&self) -> &Rpc {
+        &self.shared.rpc
+    }
+
+    pub fn public_keys(&self) -> &PublicKeys {
+        &self.shared.keys
+    }
+
+    /// The key nodes that have signed a wrong answer to this client.
+    pub fn lying_key_nodes(&self) -> Vec<u8> {
+        self.shared.liars.lock().keys().copied().collect()
+    }
+
+    /// Encrypts `value` in `limbs` bytes. Only `sender` can use the result, and only with the contract `app`.
+    pub async fn encrypt(
+        &self,
+        value: u64,
+        limbs: u8,
+        app: Address,
+        sender: Address,
+    ) -> Result<EncryptedInput, Error> {
+        let client = self.clone();
+        off_thread(move || client.encrypt_blocking(value, limbs, app, sender)).await
+    }
+
+    /// [`encrypt`](Self::encrypt) on the caller's thread. The proof takes milliseconds.
+    pub fn encrypt_blocking(
+        &self,
+        value: u64,
+        limbs: u8,
+        app: Address,
+        sender: Address,
+    ) -> Result<EncryptedInput, Error> {
+        let (chain_id, executor) = (self.network().chain_id, self.network().contracts.executor);
+        let context =
+            InputContext { chain_id, executor: executor.into(), app: app.into(), sender: sender.into() };
+        let bytes =
+            Bytes::from(self.shared.input_key.encrypt(value, limbs, &context, &mut rand::thread_rng())?);
+        let input = Operation::Input(Box::new(Input { app, sender, limbs, bytes: bytes.0.clone() }));
+        let handle = input.handle(chain_id, executor, app).expect("the cipher has checked the width");
+        Ok(EncryptedInput { handle, bytes })
+    }
+}
+
+impl Shared {
+    pub fn name_liar(&self, key_node: u8) {
+        if self.liars.lock().insert(key_node, Instant::now()).is_none() {
+            tracing::warn!(key_node, "a key node signed a wrong answer");
+        }
+    }
+
+    pub fn recent_liars(&self) -> Vec<u8> {
+        let liars = self.liars.lock();
+        liars
+            .iter()
+            .filter(|(_, caught)| caught.elapsed() < LIAR_PASSED_OVER)
+            .map(|(&node, _)| node)
+            .collect()
+    }
+}
+
+/// Runs curve arithmetic on a pool with one thread for each core, however many requests are in flight.
+pub(crate) async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let (done, result) = tokio::sync::oneshot::channel();
+    rayon::spawn_fifo(move || drop(done.send(work())));
+    result.await.expect("rayon aborts on a panic, and so always finishes the job")
+}

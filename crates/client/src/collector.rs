@@ -1,0 +1,198 @@
+//! Gathers one request's shares, from any number of replies, until they open its handles. No IO.
+//!
+//! Shares are judged by their proofs. A signature is looked at only to settle who is to blame for a bad one: the
+//! key node if it signed it, and otherwise whoever carried it.
+
+use alloy_primitives::Bytes;
+use veilpay_cipher::{Combiner, Error, SealingKey, Share, Subject};
+use veilpay_protocol::gateway::{AnswerGroup, OpenedShares, SealedShares};
+use veilpay_protocol::wire::Answer;
+use veilpay_protocol::{Digest, Handle, Network, RequestId};
+
+use crate::Opened;
+
+pub(crate) struct Collector {
+    id: RequestId,
+    handles: Vec<Handle>,
+    key: SealingKey,
+    /// Between replies, only signed answers, and at most one from each key node.
+    groups: Vec<Group>,
+}
+
+struct Group {
+    ciphertexts: Vec<Bytes>,
+    held: Vec<Held>,
+}
+
+struct Held {
+    answer: SealedShares,
+    /// One for each handle, once unsealed.
+    shares: Option<Vec<Share>>,
+}
+
+/// What one reply came to.
+#[derive(Default)]
+pub(crate) struct Findings {
+    pub opening: Option<Result<Opening, Error>>,
+    /// Wrong answers that their key nodes signed.
+    pub lies: Vec<(u8, Answer)>,
+    /// Key nodes in whose name came something useless that they did not sign.
+    pub spoiled: Vec<u8>,
+}
+
+pub(crate) struct Opening {
+    pub values: Vec<Opened>,
+    /// The shares that were combined, which are the evidence for a public claim.
+    pub shares: Vec<OpenedShares>,
+}
+
+impl Collector {
+    pub fn new(id: RequestId, handles: Vec<Handle>, key: SealingKey) -> Self {
+        Self { id, handles, key, groups: Vec::new() }
+    }
+
+    /// The key nodes whose answers are held.
+    pub fn have(&self) -> impl Iterator<Item = u8> {
+        self.groups.iter().flat_map(|group| &group.held).map(|held| held.answer.key_node)
+    }
+
+    pub fn need(&self, threshold: usize) -> usize {
+        threshold.saturating_sub(self.groups.iter().map(|group| group.held.len()).max().unwrap_or(0))
+    }
+
+    /// Forgets answers about other ciphertexts than most have, so that their key nodes are asked afresh.
+    pub fn drop_minorities(&mut self) {
+        self.groups.sort_by_key(|group| std::cmp::Reverse(group.held.len()));
+        self.groups.truncate(1);
+    }
+
+    pub fn absorb(&mut self, answers: Vec<AnswerGroup>, network: &Network, combiner: &Combiner) -> Findings {
+        for AnswerGroup { ciphertexts, shares } in answers.into_iter().take(network.key_nodes.len()) {
+            let index =
+                self.groups.iter().position(|group| group.ciphertexts == ciphertexts).unwrap_or_else(|| {
+                    self.groups.push(Group { ciphertexts, held: Vec::new() });
+                    self.groups.len() - 1
+                });
+            for answer in shares {
+                if usize::from(answer.key_node) < network.key_nodes.len()
+                    && self.have().all(|node| node != answer.key_node)
+                {
+                    self.groups[index].held.push(Held { answer, shares: None });
+                }
+            }
+        }
+        let mut groups = std::mem::take(&mut self.groups);
+        let mut judge = Judge { id: self.id, network, findings: Findings::default() };
+        let opened = groups
+            .iter_mut()
+            .enumerate()
+            .find_map(|(index, group)| Some((index, self.open(group, combiner, &mut judge)?)));
+        if let Some((index, opening)) = opened {
+            // A threshold vouches for these ciphertexts, so any others are wrong.
+            groups.swap_remove(index);
+            groups.iter_mut().for_each(|group| judge.convict(group, |_| true));
+            judge.findings.opening = Some(opening);
+        } else {
+            groups.iter_mut().for_each(|group| judge.drop_unsigned(group));
+            groups.retain(|group| !group.held.is_empty());
+            self.groups = groups;
+        }
+        judge.findings
+    }
+
+    /// Tries a threshold of the group's answers, and again without the wrong ones, while enough are left.
+    fn open(
+        &self,
+        group: &mut Group,
+        combiner: &Combiner,
+        judge: &mut Judge<'_>,
+    ) -> Option<Result<Opening, Error>> {
+        let threshold = judge.network.key_threshold;
+        if group.held.len() < threshold {
+            return None;
+        }
+        let Some(subjects) = self.subjects(&group.ciphertexts) else {
+            judge.convict(group, |_| true);
+            return None;
+        };
+        while let Some(chosen) = group.held.get_mut(..threshold) {
+            match self.combine(chosen, &subjects, &group.ciphertexts, combiner) {
+                Err(Error::BadShares { key_nodes }) if !key_nodes.is_empty() => {
+                    judge.convict(group, |node| key_nodes.contains(&node));
+                }
+                outcome => return Some(outcome),
+            }
+        }
+        None
+    }
+
+    fn subjects(&self, ciphertexts: &[Bytes]) -> Option<Vec<Subject>> {
+        let subjects =
+            self.handles.iter().zip(ciphertexts).map(|(handle, bytes)| Subject::new(handle.0.0, bytes).ok());
+        subjects.collect::<Option<_>>().filter(|_| ciphertexts.len() == self.handles.len())
+    }
+
+    fn combine(
+        &self,
+        chosen: &mut [Held],
+        subjects: &[Subject],
+        ciphertexts: &[Bytes],
+        combiner: &Combiner,
+    ) -> Result<Opening, Error> {
+        for Held { answer, shares } in chosen.iter_mut().filter(|held| held.shares.is_none()) {
+            *shares = Some(self.key.open_answer(&self.id.0, answer.key_node, &answer.sealed, subjects)?);
+        }
+        let by_node: Vec<&Vec<Share>> = chosen.iter().filter_map(|held| held.shares.as_ref()).collect();
+        let key_nodes: Vec<u8> = chosen.iter().map(|held| held.answer.key_node).collect();
+        let mut values = Vec::with_capacity(subjects.len());
+        for (index, (&handle, subject)) in self.handles.iter().zip(subjects).enumerate() {
+            let shares: Vec<Share> = by_node.iter().map(|shares| shares[index].clone()).collect();
+            let value = combiner.combine(&self.id.0, subject, &shares)?.decode(handle.bound())?;
+            values.push(Opened {
+                handle,
+                value,
+                digest: Digest::of(&ciphertexts[index]),
+                key_nodes: key_nodes.clone(),
+            });
+        }
+        let joined = by_node.iter().map(|shares| shares.iter().flat_map(|share| &share.bytes).collect());
+        let shares =
+            key_nodes.into_iter().zip(joined).map(|(key_node, opened)| OpenedShares { key_node, opened });
+        Ok(Opening { values, shares: shares.collect() })
+    }
+}
+
+struct Judge<'a> {
+    id: RequestId,
+    network: &'a Network,
+    findings: Findings,
+}
+
+impl Judge<'_> {
+    /// Removes the answers that are wrong, and blames each on its key node or its carrier.
+    fn convict(&mut self, group: &mut Group, is_wrong: impl Fn(u8) -> bool) {
+        for Held { answer, .. } in group.held.extract_if(.., |held| is_wrong(held.answer.key_node)) {
+            match self.signed(&group.ciphertexts, &answer) {
+                Some(evidence) => self.findings.lies.push((answer.key_node, evidence)),
+                None => self.findings.spoiled.push(answer.key_node),
+            }
+        }
+    }
+
+    /// A forgery that was kept would take the place of its key node's real answer.
+    fn drop_unsigned(&mut self, group: &mut Group) {
+        let unsigned =
+            group.held.extract_if(.., |held| self.signed(&group.ciphertexts, &held.answer).is_none());
+        let unsigned: Vec<u8> = unsigned.map(|held| held.answer.key_node).collect();
+        self.findings.spoiled.extend(unsigned);
+    }
+
+    fn signed(&self, ciphertexts: &[Bytes], shares: &SealedShares) -> Option<Answer> {
+        let answer = Answer {
+            ciphertexts: ciphertexts.iter().map(|bytes| bytes.0.clone()).collect(),
+            sealed: shares.sealed.0.clone(),
+            signature: shares.signature,
+        };
+        (answer.signer(self.network, self.id) == Some(shares.key_node.into())).then_some(answer)
+    }
+}

@@ -1,0 +1,88 @@
+use std::fmt;
+
+use veilpay_chain::RpcError;
+use veilpay_protocol::RequestError;
+
+/// Why a call gave no result. A delay is never a verdict: asking again may succeed.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// The ledger itself says so, and not just a gateway.
+    #[error("the access list does not let this account read these handles")]
+    Denied,
+    #[error("the request expired before it got into a block; check this machine's clock and ask again")]
+    Expired,
+    #[error(transparent)]
+    Malformed(#[from] RequestError),
+    #[error("the request is not in a block yet; is the ledger making blocks?")]
+    NotIncluded,
+    #[error("the request's block is not final yet; ask again shortly")]
+    NotFinal,
+    #[error("the operators are still computing; ask again later")]
+    Computing,
+    #[error("too few key nodes are answering; ask again once they are back")]
+    TooFewKeyNodes,
+    #[error("the gateways are limiting this account's requests; ask less often")]
+    RateLimited,
+    #[error("no gateway gives a usable answer")]
+    NoGateway,
+    #[error("the handle's checkpoint is not recorded in a final block yet; ask again later")]
+    NotRecorded,
+    #[error("the key nodes have not generated the network's key yet")]
+    NoKey,
+    #[error("the network file is for chain {expected}, but its ledger is chain {found}")]
+    WrongChain { expected: u64, found: u64 },
+    #[error(transparent)]
+    Ledger(#[from] RpcError),
+    #[error(transparent)]
+    Cipher(#[from] veilpay_cipher::Error),
+}
+
+impl Error {
+    /// Whether time ran out while the network was still at work, or out of reach.
+    pub fn is_delay(&self) -> bool {
+        use Error::*;
+        match self {
+            NotIncluded | NotFinal | Computing | TooFewKeyNodes | RateLimited | NoGateway | NotRecorded
+            | NoKey => true,
+            Ledger(error) => error.is_transient(),
+            Denied | Expired | Malformed(_) | WrongChain { .. } | Cipher(_) => false,
+        }
+    }
+}
+
+/// What a decryption is waiting for. This is the gateways' word, and no result rests on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Waiting {
+    Inclusion,
+    Finality,
+    Computation,
+    KeyNodes,
+    RateLimit,
+    Gateway,
+}
+
+impl fmt::Display for Waiting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Inclusion => "waiting for the request to get into a block",
+            Self::Finality => "waiting for the block to become final",
+            Self::Computation => "waiting for the operators to compute and agree",
+            Self::KeyNodes => "waiting for more key nodes to answer",
+            Self::RateLimit => "waiting out a rate limit",
+            Self::Gateway => "waiting for a gateway that answers",
+        })
+    }
+}
+
+impl From<Waiting> for Error {
+    fn from(waiting: Waiting) -> Self {
+        match waiting {
+            Waiting::Inclusion => Self::NotIncluded,
+            Waiting::Finality => Self::NotFinal,
+            Waiting::Computation => Self::Computing,
+            Waiting::KeyNodes => Self::TooFewKeyNodes,
+            Waiting::RateLimit => Self::RateLimited,
+            Waiting::Gateway => Self::NoGateway,
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! The connections to the gateways, and what all of a client's requests have learnt about them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use reqwest::RequestBuilder;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::Instant;
+use veilpay_node::{PeerError, http};
+use veilpay_protocol::GatewayInfo;
+use veilpay_protocol::gateway::{Problem, ProblemKind};
+
+/// One task drives each HTTP/2 connection, so a few of them spread a flood over several cores.
+const CONNECTIONS: usize = 4;
+const MAX_REPLY_BYTES: usize = 4 << 20;
+const FIRST_TURN_TIMEOUT: Duration = Duration::from_secs(4);
+const LONGEST_TURN_TIMEOUT: Duration = Duration::from_secs(16);
+const ROUND_PAUSE: Duration = Duration::from_millis(500);
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// What is held against a gateway, mildest first. It only orders the choice: none is ever ruled out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Blame {
+    /// It kept a request too long, which may be the network's fault.
+    Slow,
+    Unreachable,
+    Lied,
+}
+
+impl Blame {
+    fn lasts(self) -> Duration {
+        match self {
+            Self::Slow => Duration::from_secs(10),
+            Self::Unreachable => PROBE_INTERVAL,
+            Self::Lied => Duration::from_secs(30),
+        }
+    }
+}
+
+pub(crate) struct Gateways {
+    gateways: Vec<Arc<Gateway>>,
+    connections: Vec<reqwest::Client>,
+    picks: AtomicUsize,
+}
+
+struct Gateway {
+    url: String,
+    blame: Mutex<Option<(Blame, Instant)>>,
+}
+
+impl Gateways {
+    pub fn new(gateways: &[GatewayInfo]) -> Self {
+        let gateway = |info: &GatewayInfo| Gateway {
+            url: info.url.trim_end_matches('/').into(),
+            blame: Mutex::default(),
+        };
+        Self {
+            gateways: gateways.iter().map(gateway).map(Arc::new).collect(),
+            connections: (0..CONNECTIONS).map(|_| http::multiplexed_client()).collect(),
+            picks: AtomicUsize::new(rand::random::<u16>().into()),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.gateways.len()
+    }
+
+    /// Takes turns among the least blamed of the gateways that are not in `except`.
+    pub fn pick(&self, except: &[usize]) -> Option<usize> {
+        let others = (0..self.len()).filter(|index| !except.contains(index));
+        let mut ranked: Vec<_> = others.map(|index| (self.current_blame(index), index)).collect();
+        let least = ranked.iter().min()?.0;
+        ranked.retain(|&(blame, _)| blame == least);
+        Some(ranked[self.picks.fetch_add(1, Ordering::Relaxed) % ranked.len()].1)
+    }
+
+    pub fn turns(&self) -> Turns<'_> {
+        Turns { gateways: self, visited: Vec::new(), timeout: FIRST_TURN_TIMEOUT }
+    }
+
+    pub fn blame(&self, gateway: usize, blame: Blame) {
+        let mut held = self.gateways[gateway].blame.lock();
+        if held.is_none_or(|(before, _)| before <= blame) {
+            if held.is_none() {
+                tracing::debug!(gateway, ?blame, "preferring other gateways");
+            }
+            *held = Some((blame, Instant::now() + blame.lasts()));
+        }
+    }
+
+    /// An unreachable gateway is forgiven by a probe, so that no real request pays a time-out to find out.
+    fn current_blame(&self, index: usize) -> Option<Blame> {
+        let gateway = &self.gateways[index];
+        let mut held = gateway.blame.lock();
+        let (blame, until) = (*held)?;
+        if Instant::now() >= until {
+            *held = (blame == Blame::Unreachable).then(|| (blame, Instant::now() + PROBE_INTERVAL));
+            if held.is_some() {
+                let probe = self.connection().get(format!("{}/readyz", gateway.url)).timeout(PROBE_INTERVAL);
+                let gateway = gateway.clone();
+                tokio::spawn(async move {
+                    if probe.send().await.is_ok_and(|response| response.status().is_success()) {
+                        gateway.blame.lock().take_if(|(blame, _)| *blame == Blame::Unreachable);
+                    }
+                });
+            }
+        }
+        held.map(|(blame, _)| blame)
+    }
+
+    pub async fn post<T: DeserializeOwned>(
+        &self,
+        gateway: usize,
+        path: &str,
+        body: &impl Serialize,
+        timeout: Duration,
+    ) -> Result<T, Problem> {
+        let url = format!("{}{path}", self.gateways[gateway].url);
+        exchange(self.connection().post(url).json(body).timeout(timeout)).await
+    }
+
+    pub async fn get<T: DeserializeOwned>(
+        &self,
+        gateway: usize,
+        path: &str,
+        timeout: Duration,
+    ) -> Result<T, Problem> {
+        exchange(self.connection().get(format!("{}{path}", self.gateways[gateway].url)).timeout(timeout))
+            .await
+    }
+
+    fn connection(&self) -> &reqwest::Client {
+        &self.connections[rand::random::<usize>() % CONNECTIONS]
+    }
+}
+
+/// Every gateway in turn, round after round, for calls that hold no long poll.
+pub(crate) struct Turns<'a> {
+    gateways: &'a Gateways,
+    visited: Vec<usize>,
+    timeout: Duration,
+}
+
+impl Turns<'_> {
+    /// A gateway, and how long to give it. That grows with each round, in case all of them are merely slow.
+    pub async fn next(&mut self) -> Option<(usize, Duration)> {
+        if self.visited.len() == self.gateways.len() {
+            self.visited.clear();
+            self.timeout = (self.timeout * 2).min(LONGEST_TURN_TIMEOUT);
+            tokio::time::sleep(ROUND_PAUSE).await;
+        }
+        let gateway = self.gateways.pick(&self.visited)?;
+        self.visited.push(gateway);
+        Some((gateway, self.timeout))
+    }
+}
+
+async fn exchange<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, Problem> {
+    let unavailable = |reason: &dyn std::fmt::Display| Problem::new(ProblemKind::Unavailable, reason);
+    let response = request.send().await.map_err(|error| unavailable(&PeerError::from(error)))?;
+    let status = response.status();
+    let body = http::read_bounded(response, MAX_REPLY_BYTES).await.map_err(|error| unavailable(&error))?;
+    if status.is_success() {
+        serde_json::from_slice(&body).map_err(|error| unavailable(&error))
+    } else {
+        Err(serde_json::from_slice(&body).unwrap_or_else(|_| unavailable(&status)))
+    }
+}

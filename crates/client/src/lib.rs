@@ -1,0 +1,32 @@
+//! The Rust SDK.
+//!
+//! ```no_run
+//! # use veilpay_protocol::{Handle, Identity, Network};
+//! # async fn payslip(network: Network, worker: Identity, net_pay: Handle) -> Result<(), veilpay_client::Error> {
+//! let client = veilpay_client::Client::connect(network).await?;
+//! let payslip = client.decrypt(&worker, &[net_pay]).on_progress(|waiting| eprintln!("{waiting}")).await?;
+//! println!("{}", payslip.values[0].value);
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! A client trusts its network file and its ledger endpoint. Whatever a gateway or a key node sends is checked,
+//! and one that stalls or lies is passed over.
+
+mod client;
+mod collector;
+mod decrypt;
+mod error;
+mod gateways;
+mod handles;
+mod observer;
+mod public;
+mod route;
+
+pub use client::{Client, EncryptedInput};
+pub use decrypt::{Decrypt, Decrypted, Opened};
+pub use error::{Error, Waiting};
+pub use handles::ProvedCiphertext;
+pub use observer::Observer;
+pub use public::{Attested, DecryptPublic};
+pub use veilpay_protocol::gateway::{HandleStage, HandleStatus};

@@ -1,0 +1,108 @@
+//! Public decryption: plaintext with signatures that a contract can check.
+
+use std::time::Duration;
+
+use alloy_primitives::{Bytes, FixedBytes, I256};
+use futures::future::BoxFuture;
+use tokio::time::timeout_at;
+use veilpay_protocol::gateway::{CLAIMS_PATH, ClaimCall, ClaimReply, ProblemKind};
+use veilpay_protocol::{Handle, Identity, Network, RequestId, Signature, plaintext_hash};
+
+use crate::decrypt::deadline_in;
+use crate::gateways::Blame;
+use crate::{Client, Decrypt, Decrypted, Error, Opened, Waiting};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Attested {
+    pub decrypted: Decrypted,
+    /// For each handle, what `checkSignatures` takes. They have been checked.
+    pub signatures: Vec<Bytes>,
+}
+
+/// A public decryption that has not been sent yet. Await it.
+#[must_use = "nothing is sent until this is awaited"]
+pub struct DecryptPublic(Decrypt);
+
+impl Client {
+    /// Decrypts handles that a contract has made publicly decryptable. Any others are [`Error::Denied`].
+    pub fn decrypt_public(&self, handles: &[Handle]) -> DecryptPublic {
+        DecryptPublic(self.decrypt(&Identity::generate(&mut rand::thread_rng()), handles))
+    }
+}
+
+impl DecryptPublic {
+    pub fn id(&self) -> RequestId {
+        self.0.id()
+    }
+
+    /// See [`Decrypt::timeout`].
+    pub fn timeout(self, timeout: Duration) -> Self {
+        Self(self.0.timeout(timeout))
+    }
+
+    /// See [`Decrypt::on_progress`].
+    pub fn on_progress(self, report: impl FnMut(Waiting) + Send + Sync + 'static) -> Self {
+        Self(self.0.on_progress(report))
+    }
+
+    async fn run(self) -> Result<Attested, Error> {
+        let (client, deadline) = (self.0.client.clone(), deadline_in(self.0.timeout));
+        let (decrypted, shares) = self.0.run().await?;
+        let claim = ClaimCall {
+            id: decrypted.id,
+            handles: decrypted.values.iter().map(|opened| opened.handle).collect(),
+            values: decrypted.values.iter().map(|opened| I256::unchecked_from(opened.value)).collect(),
+            shares,
+        };
+        let (gateways, mut error) = (&client.shared.gateways, Error::TooFewKeyNodes);
+        let gather = async {
+            let mut turns = gateways.turns();
+            while let Some((gateway, timeout)) = turns.next().await {
+                match gateways.post(gateway, CLAIMS_PATH, &claim, timeout).await {
+                    Ok(ClaimReply { signatures })
+                        if attest(client.network(), &decrypted.values, &signatures) =>
+                    {
+                        return Some(signatures);
+                    }
+                    Ok(_) => gateways.blame(gateway, Blame::Lied),
+                    Err(problem) => match problem.error {
+                        ProblemKind::Unavailable => gateways.blame(gateway, Blame::Unreachable),
+                        ProblemKind::RateLimited => error = Error::RateLimited,
+                        _ => error = Error::TooFewKeyNodes,
+                    },
+                }
+            }
+            None
+        };
+        let signatures = timeout_at(deadline, gather).await.ok().flatten().ok_or(error)?;
+        Ok(Attested { decrypted, signatures })
+    }
+}
+
+impl IntoFuture for DecryptPublic {
+    type Output = Result<Attested, Error>;
+    type IntoFuture = BoxFuture<'static, Self::Output>;
+
+    fn into_future(self) -> Self::IntoFuture {
+        Box::pin(self.run())
+    }
+}
+
+/// The contract's own test, so that no gas is spent on signatures that it would refuse.
+fn attest(network: &Network, values: &[Opened], signatures: &[Bytes]) -> bool {
+    let is_quorum = |(opened, bytes): (&Opened, &Bytes)| {
+        let (signatures, []) = bytes.as_chunks::<65>() else { return false };
+        if !(network.key_threshold..=network.key_nodes.len()).contains(&signatures.len()) {
+            return false;
+        }
+        let hash = plaintext_hash(network, opened.handle, opened.value);
+        let key_node = |&bytes| {
+            Signature(FixedBytes(bytes))
+                .signer(hash)
+                .filter(|&signer| network.key_node_index(signer).is_some())
+        };
+        let signers: Option<Vec<_>> = signatures.iter().map(key_node).collect();
+        signers.is_some_and(|signers| signers.is_sorted_by(|a, b| a < b))
+    };
+    values.len() == signatures.len() && values.iter().zip(signatures).all(is_quorum)
+}
