@@ -2,6 +2,7 @@
 
 mod exit;
 mod local;
+mod nodes;
 mod output;
 mod parties;
 mod status;
@@ -34,6 +35,8 @@ struct Cli {
 enum Command {
     #[command(flatten)]
     Task(Task),
+    #[command(flatten)]
+    Node(nodes::Command),
 }
 
 /// Commands that do something for a person, as opposed to being a node.
@@ -73,6 +76,7 @@ fn main() -> ExitCode {
         veilpay_node::process::raise_open_file_limit();
         ca.as_deref().map(veilpay_node::tls::trust).transpose()?;
         match command {
+            Command::Node(node) => node.run(),
             Command::Task(task) => {
                 veilpay_node::init_logs("error");
                 tokio::runtime::Runtime::new()?.block_on(task.run(output))

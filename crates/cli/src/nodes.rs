@@ -1,0 +1,66 @@
+//! The commands that are a node, and run until they are stopped.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use veilpay_node::{CancellationToken, Context, process::cancel_on_signal};
+
+use crate::exit::Exit;
+
+/// Many nodes may share a machine, and each role has threads of its own for heavy work.
+const IO_THREADS: usize = 4;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Run an operator, which evaluates the ledger's encrypted operations
+    Operator(RoleArgs),
+    /// Run a worker, which lends this machine's cores to an operator
+    Worker(veilpay_operator::WorkerArgs),
+    /// Run the bundled EVM ledger, or a mirror of it
+    Ledger(veilpay_ledger::Args),
+}
+
+#[derive(Args)]
+pub struct RoleArgs {
+    /// The node's configuration, as docs/operating.md describes it
+    #[arg(long, default_value = "node.toml", value_name = "FILE")]
+    config: PathBuf,
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        veilpay_node::init_logs("info,fjall=warn,lsm_tree=warn");
+        match self {
+            Self::Operator(args) => run_role(args, "operator", veilpay_operator::run),
+            Self::Worker(args) => {
+                let shutdown = CancellationToken::new();
+                run_until_stopped(IO_THREADS, &shutdown, veilpay_operator::run_worker(args, shutdown.clone()))
+            }
+            // Every node and client of the network reads from the ledger, so it gets every core.
+            Self::Ledger(args) => tokio::runtime::Runtime::new()?.block_on(veilpay_ledger::run(args)),
+        }
+    }
+}
+
+fn run_role(args: RoleArgs, role: &'static str, run: impl AsyncFnOnce(Context) -> Result<()>) -> Result<()> {
+    let context = Context::load(&args.config, role).map_err(|error| Exit::BadInput.because(error))?;
+    let threads = context.config().io_threads.unwrap_or(IO_THREADS);
+    let ended = run_until_stopped(threads, &context.shutdown, run(context.clone()));
+    context.alarm().map_or(ended, |alarm| Err(Exit::Alarm.because(alarm)))
+}
+
+fn run_until_stopped(
+    threads: usize,
+    shutdown: &CancellationToken,
+    node: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    let ended = runtime.block_on(async {
+        cancel_on_signal(shutdown.clone())?;
+        node.await
+    });
+    // The node has saved what it must. Dropping the runtime would wait for every blocked thread.
+    runtime.shutdown_background();
+    ended
+}
