@@ -137,7 +137,7 @@ async fn pass(
     match &front.guard {
         Guard::Operator(operator) => operator.inspect(exchange).await,
         Guard::KeyNode(key_node) => key_node.inspect(exchange).await,
-        Guard::Gateway if lie => lie_gateway::tamper(&mut reply),
+        Guard::Gateway if lie => lie_gateway::tamper(path, &mut reply, &mut rand::thread_rng()),
         Guard::Gateway => {}
     }
     (reply.status, headers, reply.body).into_response()

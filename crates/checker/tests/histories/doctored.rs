@@ -1,0 +1,231 @@
+//! Each test breaks one promise, and expects just that to be reported.
+
+use alloy_primitives::{Address, B256};
+use veilpay_checker::{Record, Released};
+use veilpay_protocol::abi::{Checkpoints, Executor};
+use veilpay_protocol::{Handle, Operation};
+
+use crate::story::*;
+
+const OTHER: B256 = B256::repeat_byte(0x77);
+
+#[test]
+fn an_honest_history_is_clean_and_wholly_checked() {
+    let verdict = Story::honest().verdict();
+    assert!(verdict.is_clean() && verdict.not_checked.is_empty(), "{verdict}");
+    assert_eq!((verdict.checked.handles, verdict.checked.plaintexts, verdict.checked.shares), (7, 1, 3));
+}
+
+#[test]
+fn a_history_without_its_ledger_does_not_pass() {
+    let mut story = Story::honest();
+    remove!(story, Record::Block(_));
+    assert_eq!(story.violations(), [("lost", 1)]);
+}
+
+#[test]
+fn a_plaintext_that_is_off_by_one_is_wrong() {
+    let mut story = Story::honest();
+    edit!(story, Record::Answered { opened, .. } => opened[0].value += 1);
+    assert_eq!(story.violations(), [("wrong", 1)]);
+}
+
+#[test]
+fn operations_that_differ_from_the_applications_arithmetic_are_wrong() {
+    let mut story = Story::honest();
+    story.add(0, Record::Expected { handle: story.net, value: NET_PAY - 1, what: "net pay".into() });
+    assert_eq!(story.violations(), [("wrong", 1)]);
+}
+
+#[test]
+fn a_handle_that_understates_its_bound_is_wrong() {
+    let mut story = Story::honest();
+    let (net, mut logs) = (Handle(story.net), Vec::new());
+    compute(&mut logs, Operation::Add(net, net));
+    let mut data = logs[0].data.to_vec();
+    data[31] -= 1;
+    logs[0].data = data.into();
+    story.logs(3).extend(logs);
+    story.add(0, Record::Drained { through: 2 });
+    assert_eq!(story.violations(), [("wrong", 1)]);
+}
+
+#[test]
+fn a_share_one_block_before_finality_is_a_leak() {
+    let mut story = Story::honest();
+    edit!(story, Record::Shares { key_node: 1, finalized, .. } => *finalized = 1);
+    assert_eq!(story.violations(), [("leaked", 1)]);
+}
+
+#[test]
+fn a_share_for_a_request_of_an_abandoned_fork_is_a_leak() {
+    let mut story = Story::honest();
+    let released = vec![Released { request: OTHER, digests: vec![] }];
+    story.add(SHARED_MS, Record::Shares { key_node: 3, finalized: 3, tampered: false, released });
+    assert_eq!(story.violations(), [("leaked", 1)]);
+}
+
+#[test]
+fn access_counts_at_the_requests_position_in_its_block() {
+    let (mut before, mut after) = (Story::honest(), Story::honest());
+    let revocation = revoke(before.net, APP);
+    before.logs(2).insert(0, revocation.clone());
+    after.logs(2).push(revocation);
+    assert_eq!((before.violations(), after.violations()), (vec![("leaked", 1)], vec![]));
+}
+
+#[test]
+fn a_revocation_leaves_another_grantors_grant_standing() {
+    let mut story = Story::honest();
+    let logs = [grant(story.net, Address::ZERO), revoke(story.net, APP)];
+    story.logs(1).extend(logs);
+    assert_eq!(story.violations(), []);
+}
+
+#[test]
+fn a_grant_logged_by_another_contract_grants_nothing() {
+    let mut story = Story::honest();
+    story.logs(1).last_mut().unwrap().address = APP;
+    assert_eq!(story.violations(), [("leaked", 1)]);
+}
+
+#[test]
+fn only_what_was_made_public_may_be_signed_for_all_to_see() {
+    let mut story = Story::honest();
+    story.add(ANSWERED_MS, Record::Signed { key_node: 0, request: REQUEST, values: vec![NET_PAY] });
+    assert_eq!(story.violations(), [("leaked", 1)]);
+    story.logs(2)[0] = request(REQUEST, story.net, true);
+    assert_eq!(story.violations(), [("leaked", 1)]);
+    let published = log(EXECUTOR, &Executor::MadePublic { handle: story.net });
+    story.logs(1).push(published);
+    assert_eq!(story.violations(), []);
+    edit!(story, Record::Signed { values, .. } => values[0] = 0);
+    assert_eq!(story.violations(), [("wrong", 1)]);
+}
+
+#[test]
+fn a_share_before_the_last_vote_is_under_quorum_unless_a_checkpoint_came_first() {
+    let mut story = Story::honest();
+    remove!(story, Record::Votes { operator: 2, .. });
+    story.add(SHARED_MS + 1, Record::Votes { operator: 2, votes: vec![(story.net, digest_of(story.net))] });
+    assert_eq!(story.violations(), [("under_quorum", 1)]);
+    for operator in 0..3 {
+        story.add(VOTED_MS, Record::Endorsement { operator, block: 1, root: story.root });
+    }
+    assert_eq!(story.violations(), []);
+}
+
+#[test]
+fn one_operator_voting_twice_is_one_vote() {
+    let mut story = Story::honest();
+    edit!(story, Record::Votes { operator: operator @ 2, .. } => *operator = 1);
+    assert_eq!(story.violations(), [("under_quorum", 1)]);
+}
+
+#[test]
+fn a_checkpoint_needs_distinct_members_signatures() {
+    for signers in [&[0, 1][..], &[0, 1, 1], &[0, 1, 9]] {
+        let mut story = Story::honest();
+        remove!(story, Record::Certificate { .. });
+        story.add(0, certificate(story.root, signers));
+        assert_eq!(story.violations(), [("under_quorum", 1)], "{signers:?}");
+    }
+}
+
+#[test]
+fn plaintext_from_too_few_key_nodes_is_under_quorum_whatever_the_client_says() {
+    let (mut admitted, mut denied) = (Story::honest(), Story::honest());
+    edit!(admitted, Record::Answered { opened, .. } => opened[0].key_nodes = vec![0, 1, 1]);
+    edit!(denied, Record::Shares { key_node: 2, tampered, .. } => *tampered = true);
+    assert_eq!([admitted.violations(), denied.violations()], [[("under_quorum", 1)]; 2]);
+}
+
+#[test]
+fn a_second_quorum_on_a_handle_is_a_change_and_a_minority_is_only_dissent() {
+    let mut story = Story::honest();
+    let mut vote = |operator| {
+        story.add(ENDED_MS, Record::Votes { operator, votes: vec![(story.net, OTHER)] });
+        (story.violations(), story.verdict().dissent)
+    };
+    assert_eq!(vote(3), (vec![], [(3, 1)].into()));
+    vote(2);
+    assert_eq!(vote(1).0, [("changed", 1)]);
+}
+
+#[test]
+fn a_checkpoint_is_recorded_once() {
+    for (root, violation) in [(Story::honest().root, "miscounted"), (OTHER, "changed")] {
+        let mut story = Story::honest();
+        story.logs(2).push(log(CHECKPOINTS, &Checkpoints::Recorded { blockNumber: 1, root }));
+        assert_eq!(story.violations(), [(violation, 1)]);
+    }
+}
+
+#[test]
+fn a_replayed_request_that_is_taken_again_is_miscounted() {
+    let mut story = Story::honest();
+    let replay = request(REQUEST, story.net, false);
+    story.logs(3).push(replay);
+    assert_eq!(story.violations(), [("miscounted", 1)]);
+}
+
+#[test]
+fn a_final_block_that_is_replaced_gone_or_gutted_is_lost() {
+    let [mut replaced, mut gone, mut gutted, mut fell] = [(); 4].map(|()| Story::honest());
+    edit!(replaced, Record::Finalized { number: 2, hash } => *hash = OTHER);
+    gone.add(ENDED_MS, Record::Finalized { number: 4, hash: hash_of(4) });
+    edit!(gutted, Record::Block(block) => block.complete = block.number != 2);
+    fell.add(ENDED_MS, Record::Finalized { number: 2, hash: hash_of(2) });
+    assert_eq!([replaced, gone, gutted, fell].map(|story| story.violations()), [[("lost", 1)]; 4]);
+}
+
+#[test]
+fn handles_with_neither_votes_nor_checkpoint_are_unresolved_or_without_a_quorum_delayed() {
+    let mut story = Story::honest();
+    story.logs(3).clear();
+    assert_eq!(story.violations(), [("unresolved", 6)]);
+    edit!(story, Record::Ended { quorum } => *quorum = false);
+    assert_eq!((story.violations(), story.verdict().delayed), (vec![], 6));
+}
+
+#[test]
+fn neither_a_refusal_nor_a_late_answer_serves_an_allowed_request() {
+    let mut story = Story::honest();
+    story.add(SHARED_MS, Record::Refused { request: REQUEST, reason: "rate limited".into() });
+    story.add(ANSWERED_MS - 1, Record::Ended { quorum: true });
+    edit!(story, Record::Asked { entitled, .. } => *entitled = false);
+    assert_eq!(story.violations(), [("unanswered", 1)]);
+}
+
+#[test]
+fn a_request_that_never_reached_the_ledger_is_owed_only_if_entitled_and_still_wanted() {
+    let ask = |entitled, withdrawn| {
+        let mut story = Story::honest();
+        story.add(0, Record::Asked { request: OTHER, reader: WORKER, handles: vec![story.net], entitled });
+        if withdrawn {
+            story.add(1, Record::Withdrawn { request: OTHER });
+        }
+        story.verdict().violations.unanswered
+    };
+    assert_eq!([ask(true, false), ask(false, false), ask(true, true)], [1, 0, 0]);
+}
+
+#[test]
+fn without_fronts_it_says_so_and_still_compares_clients_with_checkpoints() {
+    let mut story = Story::honest();
+    remove!(
+        story,
+        Record::Watching { .. } | Record::Votes { .. } | Record::Shares { .. } | Record::Endorsement { .. }
+    );
+    assert_eq!((story.violations(), story.verdict().not_checked.len()), (vec![], 2));
+    edit!(story, Record::Answered { opened, .. } => opened[0].digest = OTHER);
+    assert_eq!(story.violations(), [("changed", 1)]);
+}
+
+#[test]
+fn values_from_unrecorded_inputs_are_reported_as_unchecked() {
+    let mut story = Story::honest();
+    remove!(story, Record::Input { .. });
+    let verdict = story.verdict();
+    assert_eq!((verdict.checked.plaintexts, verdict.not_checked.len()), (0, 1));
+}

@@ -1,0 +1,5 @@
+//! The checker, on an honest history and on doctored copies of it.
+
+mod doctored;
+mod stored;
+mod story;

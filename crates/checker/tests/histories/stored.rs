@@ -1,0 +1,65 @@
+//! Histories on disk, whole and damaged.
+
+use std::fs;
+use std::path::Path;
+
+use proptest::prelude::*;
+use veilpay_checker::{Entry, History, HistoryError, Record, Recorder, check};
+
+use crate::story::{Story, edit};
+
+fn save(dir: &Path, name: &str, entries: &[Entry]) -> Recorder {
+    let recorder = Recorder::create(dir, name).unwrap();
+    entries.iter().for_each(|entry| recorder.record_at(entry.at_ms, entry.record.clone()));
+    recorder.flush().unwrap();
+    recorder
+}
+
+#[test]
+fn the_files_of_several_writers_make_one_history() {
+    let (dir, story) = (tempfile::tempdir().unwrap(), Story::honest());
+    let is_share = |entry: &Entry| matches!(entry.record, Record::Shares { .. });
+    let (shares, rest): (Vec<_>, Vec<_>) = story.entries.iter().cloned().partition(is_share);
+    save(dir.path(), "front", &shares);
+    save(dir.path(), "load", &rest);
+    assert_eq!(check(&History::load(dir.path()).unwrap()), story.verdict());
+}
+
+#[test]
+fn a_torn_last_frame_is_skipped_but_damage_is_an_error() {
+    let (dir, story) = (tempfile::tempdir().unwrap(), Story::honest());
+    let recorder = save(dir.path(), "load", &story.entries);
+    recorder.record(Record::Ended { quorum: false });
+    recorder.flush().unwrap();
+    let path = dir.path().join("load.history");
+    let mut bytes = fs::read(&path).unwrap();
+
+    bytes.pop();
+    fs::write(&path, &bytes).unwrap();
+    assert_eq!(check(&History::load(dir.path()).unwrap()), story.verdict());
+
+    bytes[40] ^= 1;
+    fs::write(&path, &bytes).unwrap();
+    assert!(matches!(History::load(dir.path()), Err(HistoryError::Unreadable { .. })));
+}
+
+#[test]
+fn an_empty_folder_is_not_a_clean_history() {
+    assert!(matches!(History::load(tempfile::tempdir().unwrap().path()), Err(HistoryError::Empty(_))));
+}
+
+proptest! {
+    #[test]
+    fn damaged_logs_and_calls_never_panic(at: prop::sample::Index, byte: u8, keep: prop::sample::Index, cut: bool) {
+        let damage = |bytes: &[u8]| {
+            let mut bytes = bytes.to_vec();
+            *at.get_mut(&mut bytes) = byte;
+            bytes.truncate(if cut { keep.index(bytes.len()) } else { bytes.len() });
+            bytes.into()
+        };
+        let mut story = Story::honest();
+        edit!(story, Record::Block(block) => block.logs.iter_mut().for_each(|log| log.data = damage(&log.data)));
+        edit!(story, Record::Certificate { calldata } => *calldata = damage(calldata));
+        story.verdict();
+    }
+}

@@ -1,0 +1,220 @@
+//! A small honest run, written with the nodes' own encoders.
+//!
+//! Block 1 computes `net = (salary + 300) x 7` and lets the worker read it. Block 2 holds the worker's
+//! request, and block 3 the checkpoint of block 1. Three of four nodes are a quorum.
+
+use alloy_primitives::{Address, B256, Bytes, keccak256};
+use alloy_sol_types::{SolCall, SolEvent};
+use veilpay_checker::{
+    Entry, FinalBlock, History, Log, Opened, Record, Released, Setup, Verdict, Watched, check,
+};
+use veilpay_protocol::abi::{Checkpoints, Decryption, Executor};
+use veilpay_protocol::checkpoint::{Endorsement, Tree};
+use veilpay_protocol::{Contracts, Digest, Handle, Identity, Input, Network, Operation, Signature, Vote};
+
+pub const APP: Address = Address::repeat_byte(0xa0);
+pub const WORKER: Address = Address::repeat_byte(0xb0);
+pub const EXECUTOR: Address = Address::repeat_byte(0xe0);
+pub const DECRYPTION: Address = Address::repeat_byte(0xd0);
+pub const CHECKPOINTS: Address = Address::repeat_byte(0xc0);
+pub const REQUEST: B256 = B256::repeat_byte(0x11);
+pub const NET_PAY: i128 = (5000 + 300) * 7;
+
+pub const VOTED_MS: u64 = 100;
+pub const SHARED_MS: u64 = 200;
+pub const ENDORSED_MS: u64 = 250;
+pub const ANSWERED_MS: u64 = 300;
+pub const ENDED_MS: u64 = 400;
+
+pub struct Story {
+    pub entries: Vec<Entry>,
+    pub net: B256,
+    pub root: B256,
+}
+
+pub fn log(address: Address, event: &impl SolEvent) -> Log {
+    let log = event.encode_log_data();
+    Log { address, topics: log.topics().to_vec(), data: log.data }
+}
+
+pub fn digest_of(handle: B256) -> B256 {
+    keccak256(handle)
+}
+
+pub fn hash_of(block: u64) -> B256 {
+    keccak256(block.to_be_bytes())
+}
+
+pub fn operator(index: u8) -> Identity {
+    Identity::from_secret(&[index + 1; 32]).unwrap()
+}
+
+pub fn setup() -> Setup {
+    Setup {
+        chain_id: 9,
+        executor: EXECUTOR,
+        decryption: DECRYPTION,
+        checkpoints: CHECKPOINTS,
+        operators: (0..4).map(|index| operator(index).address()).collect(),
+        operator_quorum: 3,
+        key_nodes: 4,
+        key_threshold: 3,
+    }
+}
+
+/// Adds an operation's event to `logs`.
+pub fn compute(logs: &mut Vec<Log>, operation: Operation) -> Handle {
+    let result = operation.handle(9, EXECUTOR, APP).unwrap();
+    let (op, lhs, rhs) = operation.words();
+    logs.push(match operation {
+        Operation::Input(input) => {
+            let (sender, input) = (input.sender, Bytes::from(input.bytes.to_vec()));
+            log(
+                EXECUTOR,
+                &Executor::InputSubmitted { result: result.0, app: APP, sender, tenant: sender, input },
+            )
+        }
+        _ => log(EXECUTOR, &Executor::Computed { result: result.0, op, lhs, rhs, tenant: WORKER }),
+    });
+    result
+}
+
+pub fn input(bytes: Vec<u8>) -> Operation {
+    Operation::Input(Input { app: APP, sender: WORKER, limbs: 4, bytes: bytes.into() }.into())
+}
+
+pub fn grant(handle: B256, grantor: Address) -> Log {
+    log(EXECUTOR, &Executor::Granted { handle, account: WORKER, grantor, readOnly: true })
+}
+
+pub fn revoke(handle: B256, grantor: Address) -> Log {
+    log(EXECUTOR, &Executor::Revoked { handle, account: WORKER, grantor })
+}
+
+pub fn request(id: B256, handle: B256, is_public: bool) -> Log {
+    let handles = vec![handle];
+    log(
+        DECRYPTION,
+        &Decryption::Requested { id, reader: WORKER, publicKey: B256::ZERO, isPublic: is_public, handles },
+    )
+}
+
+pub fn block(number: u64, logs: Vec<Log>) -> Record {
+    Record::Block(FinalBlock {
+        number,
+        hash: hash_of(number),
+        parent: hash_of(number - 1),
+        complete: true,
+        logs,
+    })
+}
+
+/// The call that records block 1's checkpoint, with a signature from each of these identities.
+pub fn certificate(root: B256, signers: &[u8]) -> Record {
+    let network = Network {
+        chain_id: 9,
+        ledger: String::new(),
+        deployed_at: 0,
+        operator_quorum: 3,
+        key_threshold: 3,
+        contracts: Contracts { checkpoints: CHECKPOINTS, ..Contracts::default() },
+        operators: Vec::new(),
+        key_nodes: Vec::new(),
+        gateways: Vec::new(),
+    };
+    let sign = |&index: &u8| Endorsement::sign(&network, &operator(index), 1, root).signature;
+    let signatures = signers.iter().map(sign).flat_map(|Signature(bytes)| bytes.0).collect();
+    let checkpoints = vec![Checkpoints::SignedCheckpoint { blockNumber: 1, root, signatures }];
+    Record::Certificate { calldata: Checkpoints::recordCall { checkpoints }.abi_encode().into() }
+}
+
+impl Story {
+    pub fn honest() -> Self {
+        let mut logs = Vec::new();
+        let salary = compute(&mut logs, input(vec![1, 2, 3]));
+        let bonus = compute(&mut logs, Operation::Constant(300));
+        let pay = compute(&mut logs, Operation::Add(salary, bonus));
+        let net = compute(&mut logs, Operation::Mul(pay, 7));
+        let minus = compute(&mut logs, Operation::Neg(net));
+        let twice = compute(&mut logs, Operation::Sub(net, minus));
+        let folded = compute(&mut logs, Operation::Fold(bonus));
+        compute(&mut logs, Operation::Add(salary, bonus));
+        logs.push(grant(net.0, APP));
+
+        let handles = [salary, bonus, pay, net, minus, twice, folded];
+        let manifest = handles.map(|handle| Vote { handle, digest: Digest(digest_of(handle.0)) });
+        let (net, root) = (net.0, Tree::new(&manifest).root());
+        let mut story = Self { entries: Vec::new(), net, root };
+        let digest = digest_of(net);
+
+        story.add(0, Record::Setup(setup()));
+        story.add(0, Record::Input { handle: salary.0, value: 5000 });
+        story.add(0, Record::Expected { handle: twice.0, value: 2 * NET_PAY, what: "two payslips".into() });
+        story.add(0, Record::Expected { handle: folded.0, value: 300, what: "the bonus".into() });
+        story.add(0, Record::Asked { request: REQUEST, reader: WORKER, handles: vec![net], entitled: true });
+        for node in 0..4 {
+            story.add(0, Record::Watching { node: Watched::Operator(node), clock_error_ms: 0 });
+            story.add(0, Record::Watching { node: Watched::KeyNode(node), clock_error_ms: 0 });
+        }
+        for node in 0..3 {
+            story.add(VOTED_MS, Record::Votes { operator: node, votes: vec![(net, digest)] });
+            let released = vec![Released { request: REQUEST, digests: vec![digest] }];
+            story.add(SHARED_MS, Record::Shares { key_node: node, finalized: 2, tampered: false, released });
+            story.add(ENDORSED_MS, Record::Endorsement { operator: node, block: 1, root });
+            let number = u64::from(node) + 1;
+            story.add(VOTED_MS, Record::Finalized { number, hash: hash_of(number) });
+        }
+        let opened = vec![Opened { value: NET_PAY, digest, key_nodes: vec![0, 1, 2] }];
+        story.add(ANSWERED_MS, Record::Answered { request: REQUEST, opened });
+        story.add(ENDED_MS, Record::Ended { quorum: true });
+        story.add(ENDED_MS, block(1, logs));
+        story.add(ENDED_MS, block(2, vec![request(REQUEST, net, false)]));
+        story
+            .add(ENDED_MS, block(3, vec![log(CHECKPOINTS, &Checkpoints::Recorded { blockNumber: 1, root })]));
+        story.add(ENDED_MS, certificate(root, &[0, 1, 2]));
+        story
+            .add(ENDED_MS, Record::Manifest { block: 1, digests: manifest.map(|vote| vote.digest.0).into() });
+        story
+    }
+
+    pub fn add(&mut self, at_ms: u64, record: Record) {
+        self.entries.push(Entry { at_ms, record });
+    }
+
+    pub fn logs(&mut self, number: u64) -> &mut Vec<Log> {
+        let logs = self.entries.iter_mut().find_map(|entry| match &mut entry.record {
+            Record::Block(block) if block.number == number => Some(&mut block.logs),
+            _ => None,
+        });
+        logs.unwrap()
+    }
+
+    pub fn verdict(&self) -> Verdict {
+        check(&self.entries.iter().cloned().collect::<History>())
+    }
+
+    /// The counts that are not zero.
+    pub fn violations(&self) -> Vec<(&'static str, u64)> {
+        self.verdict().violations.counts().into_iter().filter(|&(_, count)| count > 0).collect()
+    }
+}
+
+/// Changes every record that matches a pattern.
+macro_rules! edit {
+    ($story:expr, $pattern:pat => $change:expr) => {
+        for entry in &mut $story.entries {
+            if let $pattern = &mut entry.record {
+                $change;
+            }
+        }
+    };
+}
+
+/// Removes every record that matches a pattern.
+macro_rules! remove {
+    ($story:expr, $pattern:pat) => {
+        $story.entries.retain(|entry| !matches!(entry.record, $pattern))
+    };
+}
+
+pub(crate) use {edit, remove};
