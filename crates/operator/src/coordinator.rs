@@ -15,8 +15,6 @@ use crate::{
     workers::{Crew, InputRules, Task, WorkerEvent, Workers},
 };
 
-/// With this many operations undone, about 1 GB, further blocks are left on the ledger until there is room.
-const MAX_BACKLOG: usize = 2_000_000;
 const REPORT_EVERY: Duration = Duration::from_millis(100);
 
 pub enum Command {
@@ -74,7 +72,7 @@ impl Coordinator {
         loop {
             tokio::select! {
                 () = ctx.shutdown.cancelled() => return Ok(()),
-                Some(update) = self.updates.recv(), if self.engine.backlog() < MAX_BACKLOG => {
+                Some(update) = self.updates.recv(), if !self.engine.is_full() => {
                     self.on_update(&update.map_err(|fatal| ctx.halt(fatal))?)?;
                 }
                 event = self.workers.next_event() => self.on_worker(event?),
@@ -160,7 +158,7 @@ impl Coordinator {
     /// A backlog too large to take in must be worked off here if no peer has done it yet.
     fn has_caught_up(&self) -> bool {
         let nothing_to_adopt = || self.operator.recording.lock().adoptable().next().is_none();
-        self.updates.caught_up() || (self.engine.backlog() >= MAX_BACKLOG && nothing_to_adopt())
+        self.updates.caught_up() || (self.engine.is_full() && nothing_to_adopt())
     }
 
     fn report(&self) -> Result<()> {

@@ -11,6 +11,9 @@ use veilpay_protocol::{Digest, Handle, Vote, wire::HandleState};
 
 use crate::{Archive, Capacity, JobId, Policy, Seal, blocks::Blocks, graph::Graph, queue::Queue};
 
+/// About 1 GB of graph.
+const MAX_BACKLOG: usize = 2_000_000;
+
 /// Totals since the engine was made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counters {
@@ -95,6 +98,11 @@ impl<A: Archive> Engine<A> {
     /// Operations that are not computed yet.
     pub fn backlog(&self) -> usize {
         self.graph.len()
+    }
+
+    /// While this holds, further blocks should be left on the ledger.
+    pub fn is_full(&self) -> bool {
+        self.backlog() >= MAX_BACKLOG
     }
 
     pub fn running_jobs(&self) -> usize {
