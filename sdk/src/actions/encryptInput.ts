@@ -1,0 +1,37 @@
+import { type Address, bytesToHex, type Hex } from 'viem'
+import type { Context } from '../context.ts'
+import { AccountRequiredError, ValueOutOfRangeError } from '../errors.ts'
+import { type Handle, inputHandle, MAX_LIMBS } from '../handle.ts'
+
+export type EncryptInputParameters = {
+  /** The contract that will call `Veil.fromExternal`. */
+  app: Address
+  value: bigint
+  /** The width in bytes that the contract passes to `fromExternal`. */
+  limbs: number
+  /** Who will call that contract. The client's account by default. */
+  sender?: Address
+}
+
+export type EncryptedInput = {
+  /** The ciphertext and its proofs: the contract's `bytes` argument. */
+  input: Hex
+  /** What `fromExternal` will return for it. */
+  handle: Handle
+  limbs: number
+}
+
+export async function encryptInput(
+  { client, network, engine, publicKeys }: Context,
+  { app, value, limbs, sender = client.account?.address }: EncryptInputParameters,
+): Promise<EncryptedInput> {
+  if (!sender) throw new AccountRequiredError()
+  const isWidth = Number.isInteger(limbs) && limbs >= 1 && limbs <= MAX_LIMBS
+  if (!isWidth || typeof value !== 'bigint' || value >> BigInt(8 * limbs) !== 0n)
+    throw new ValueOutOfRangeError(limbs)
+
+  const context = { chainId: network.chainId, executor: network.contracts.executor, app, sender }
+  const job = { publicKeys: await publicKeys(), context, value, limbs }
+  const input = bytesToHex(await engine('encryptInput', job))
+  return { input, handle: inputHandle(context, input, limbs), limbs }
+}

@@ -1,0 +1,92 @@
+/** Following a handle to the ledger's record of its ciphertext. */
+
+import { type Hex, zeroHash } from 'viem'
+import { readContract } from 'viem/actions'
+import { checkpointsAbi } from '../abi.ts'
+import { checkpointRoot } from '../checkpoint.ts'
+import type { Context } from '../context.ts'
+import { NotRecordedError } from '../errors.ts'
+import { Gateway, GatewayError, type HandleStage, type HandleStatus } from '../gateway/api.ts'
+import { Wait, type WaitOptions } from '../gateway/failover.ts'
+import { type Handle, INPUT_BOUND, shapeOf } from '../handle.ts'
+import type { Stage } from '../progress.ts'
+
+export type HandleParameters = WaitOptions & { handle: Handle }
+
+export type HandleProof = {
+  /** The handle's one accepted ciphertext. */
+  ciphertext: Hex
+  /** The block whose checkpoint holds it. */
+  blockNumber: bigint
+  /** That checkpoint, as a final block of the ledger records it. */
+  root: Hex
+  /** The siblings from the handle's leaf up to the root. */
+  path: Hex[]
+  /** For the handle of an input: its proof failed, so it counts as zero. */
+  rejected: boolean
+}
+
+const WAITING_FOR: Record<HandleStage, Stage> = {
+  unknown: 'queued',
+  waiting: 'computing',
+  queued: 'computing',
+  running: 'computing',
+  computed: 'computing',
+  agreed: 'not_final',
+  accepted: 'checkpointing',
+  recorded: 'checkpointing',
+}
+
+export async function getHandleStatus(context: Context, { handle, ...options }: HandleParameters) {
+  shapeOf(handle)
+  return Wait.run(context, options, (wait) => wait.until((gateway) => gateway.handle(handle)))
+}
+
+export async function waitForHandle(context: Context, { handle, ...options }: HandleParameters) {
+  shapeOf(handle)
+  return Wait.run(context, options, (wait) =>
+    wait.until(async (gateway) => {
+      const status = await gateway.handle(handle)
+      wait.report({ stage: WAITING_FOR[status.stage] })
+      return verify(context, handle, status)
+    }),
+  )
+}
+
+export async function proveHandle(context: Context, { handle, ...options }: HandleParameters) {
+  shapeOf(handle)
+  // One gateway's "not yet" may be a lie, so all are asked.
+  return Wait.run(context, options, async ({ signal }) => {
+    const attempts = context.network.gateways.map(async ({ url }) => {
+      const proof = await verify(context, handle, await new Gateway(url, signal).handle(handle))
+      if (!proof) throw new GatewayError('it has no proof yet')
+      return proof
+    })
+    return Promise.any(attempts).catch(({ errors }: AggregateError) => {
+      throw errors.find((error) => !(error instanceof GatewayError)) ?? new NotRecordedError(handle)
+    })
+  })
+}
+
+/** Undefined while there is no proof, or no final checkpoint to hold it against. */
+async function verify(
+  { ledger, network }: Context,
+  handle: Handle,
+  { proof, ciphertext }: HandleStatus,
+): Promise<HandleProof | undefined> {
+  if (!proof || !ciphertext) return undefined
+  const blockNumber = BigInt(proof.block)
+  const root = await readContract(ledger, {
+    address: network.contracts.checkpoints,
+    abi: checkpointsAbi,
+    functionName: 'rootOf',
+    args: [blockNumber],
+    blockTag: 'finalized',
+  })
+  if (root === zeroHash) return undefined
+  if (checkpointRoot(handle, ciphertext, proof.path) !== root)
+    throw new GatewayError("its proof does not lead to the ledger's checkpoint")
+  // No valid input is all zeros, so this needs no gateway's word.
+  const rejected = shapeOf(handle).bound === INPUT_BOUND && /^0x0+$/.test(ciphertext)
+  return { ciphertext, blockNumber, root, path: proof.path, rejected }
+}

@@ -1,0 +1,124 @@
+/** Every way in which an action fails. Each error says what happened, then what to do. */
+
+import { type Address, BaseError, type Hex } from 'viem'
+import { describeProgress, type Progress } from './progress.ts'
+
+export class VeilError extends BaseError {
+  override name = 'VeilError'
+  /** What to do about it, in a sentence that can be shown to a user. */
+  readonly advice: string
+
+  constructor(message: string, advice: string, cause?: Error) {
+    super(message, { metaMessages: [advice], cause })
+    this.advice = advice
+  }
+}
+
+export class InvalidNetworkError extends VeilError {
+  override name = 'InvalidNetworkError'
+  constructor(problem: string) {
+    super(
+      `The network description is not usable: ${problem}.`,
+      'Take it from the network file, or from /network.json on the pages of `veilpay up`.',
+    )
+  }
+}
+
+export class InvalidHandleError extends VeilError {
+  override name = 'InvalidHandleError'
+  constructor(handle: string) {
+    super(
+      `${handle} is not a handle.`,
+      'A handle is 32 bytes that a contract returned. All zeros means that it was never set.',
+    )
+  }
+}
+
+export class ValueOutOfRangeError extends VeilError {
+  override name = 'ValueOutOfRangeError'
+  // The value stays out of the message, since messages end up in logs.
+  constructor(limbs: number) {
+    super(
+      `The value does not fit in ${limbs} limbs.`,
+      'An input has 1 to 8 limbs, and holds a whole number from 0 to 256^limbs - 1.',
+    )
+  }
+}
+
+export class AccountRequiredError extends VeilError {
+  override name = 'AccountRequiredError'
+  constructor() {
+    super('This action needs an account.', 'Give the client an `account`.')
+  }
+}
+
+export class KeyNotActiveError extends VeilError {
+  override name = 'KeyNotActiveError'
+  constructor() {
+    super(
+      'The network has no key yet.',
+      'Try again when every key node has confirmed key generation, and that block is final.',
+    )
+  }
+}
+
+export class AccessDeniedError extends VeilError {
+  override name = 'AccessDeniedError'
+  constructor(readonly reader: Address) {
+    super(
+      `${reader} may not read these values.`,
+      'The contract that holds them must call allowRead for this account, or make them public.',
+    )
+  }
+}
+
+export class NotPublicError extends VeilError {
+  override name = 'NotPublicError'
+  constructor(readonly handle: Hex) {
+    super(
+      `${handle} is not publicly decryptable.`,
+      'Its contract must call makePubliclyDecryptable, in a transaction that is in a block.',
+    )
+  }
+}
+
+export class NotRecordedError extends VeilError {
+  override name = 'NotRecordedError'
+  constructor(readonly handle: Hex) {
+    super(
+      `No gateway can prove ${handle} against a final checkpoint yet.`,
+      'Use waitForHandle to wait until one can.',
+    )
+  }
+}
+
+export class RequestExpiredError extends VeilError {
+  override name = 'RequestExpiredError'
+  constructor() {
+    super(
+      'The request expired before it reached the ledger.',
+      "Check this device's clock, then ask again.",
+    )
+  }
+}
+
+export class RequestRejectedError extends VeilError {
+  override name = 'RequestRejectedError'
+  constructor(readonly reason: 'forged' | 'malformed') {
+    super(
+      `Every gateway rejected the request as ${reason}.`,
+      "Check that the wallet signs with an ordinary key, and that the network file is this network's.",
+    )
+  }
+}
+
+export class WaitTimeoutError extends VeilError {
+  override name = 'WaitTimeoutError'
+  /** `progress.stage` tells not final, computing, too few key nodes and rate-limited apart. */
+  constructor(readonly progress: Progress) {
+    super(
+      `Gave up waiting. ${describeProgress(progress)}.`,
+      'Nothing is lost: ask again later, or with a longer `timeoutMs`.',
+    )
+  }
+}

@@ -1,0 +1,130 @@
+/**
+ * The calls of a gateway's OpenAPI description. Replies are checked for shape here, and for truth
+ * by the callers. Whatever a gateway does wrong becomes a {@link GatewayError}.
+ */
+
+import type { Address, Hex } from 'viem'
+import type { Handle } from '../handle.ts'
+import { hex, list, nullable, number, object, oneOf, type Reader, text, truth } from './shape.ts'
+
+/** How long a gateway is asked to hold a call. */
+const WAIT_MS = 3000
+/** Beyond that, so that a slow gateway is still of use when the others are down. */
+const GRACE_MS = 9000
+/** Twice the shares of every key node for a full request of the widest handles. */
+const MAX_REPLY_BYTES = 4 << 20
+
+export class GatewayError extends Error {
+  override name = 'GatewayError'
+  /** `problem` is the kind of refusal, if the gateway gave one. */
+  constructor(
+    message: string,
+    readonly problem?: string,
+  ) {
+    super(message)
+  }
+}
+
+export type SignedRequest = {
+  request: { reader: Address; handles: Handle[]; public_key: Hex; expiry: number }
+  signature: Hex
+}
+
+const decryptReply = object({
+  stage: oneOf('queued', 'not_final', 'computing', 'too_few_key_nodes', 'ready'),
+  answers: list(
+    object({
+      ciphertexts: list(hex),
+      shares: list(object({ key_node: number, sealed: hex, signature: hex })),
+    }),
+  ),
+})
+export type DecryptReply = ReturnType<typeof decryptReply>
+
+/** In the order in which a handle passes through them. */
+export const HANDLE_STAGES = [
+  'unknown',
+  'waiting',
+  'queued',
+  'running',
+  'computed',
+  'agreed',
+  'accepted',
+  'recorded',
+] as const
+export type HandleStage = (typeof HANDLE_STAGES)[number]
+
+const handleStatus = object({
+  stage: oneOf(...HANDLE_STAGES),
+  block: nullable(number),
+  digest: nullable(hex),
+  votes: number,
+  rejected: truth,
+  ciphertext: nullable(hex),
+  proof: nullable(object({ block: number, path: list(hex) })),
+  operators: list(nullable(object({ stage: oneOf(...HANDLE_STAGES), digest: nullable(hex) }))),
+})
+/** What a gateway says of a handle. It is for display, and proves nothing. */
+export type HandleStatus = ReturnType<typeof handleStatus>
+
+export type Claim = {
+  id: Hex
+  handles: Handle[]
+  values: string[]
+  shares: { key_node: number; opened: Hex }[]
+}
+
+export class Gateway {
+  constructor(
+    readonly url: string,
+    private readonly signal: AbortSignal,
+  ) {}
+
+  decrypt(call: SignedRequest & { have: number[]; need: number; seen: DecryptReply['stage'] }) {
+    return this.#call('/v1/decrypt', decryptReply, { ...call, wait_ms: WAIT_MS })
+  }
+
+  claim(claim: Claim) {
+    return this.#call('/v1/claims', object({ signatures: list(hex) }), claim)
+  }
+
+  handle(handle: Handle) {
+    return this.#call(`/v1/handles/${handle}`, handleStatus)
+  }
+
+  async #call<T>(path: string, read: Reader<T>, body?: object): Promise<T> {
+    const timeout = new AbortController()
+    const timer = setTimeout(() => timeout.abort(new Error('it stalled')), WAIT_MS + GRACE_MS)
+    try {
+      const response = await fetch(this.url + path, {
+        signal: AbortSignal.any([this.signal, timeout.signal]),
+        ...(body && {
+          method: 'POST',
+          headers: { 'content-type': 'application/json' },
+          body: JSON.stringify(body),
+        }),
+      })
+      const json: unknown = JSON.parse(await readBounded(response))
+      if (response.ok) return read(json)
+      const { error, message } = object({ error: text, message: text })(json)
+      throw new GatewayError(message, error)
+    } catch (error) {
+      this.signal.throwIfAborted()
+      throw error instanceof GatewayError ? error : new GatewayError((error as Error).message)
+    } finally {
+      clearTimeout(timer)
+    }
+  }
+}
+
+async function readBounded(response: Response): Promise<string> {
+  let bytes = 0
+  const limit = new TransformStream<Uint8Array, Uint8Array>({
+    transform(chunk, stream) {
+      bytes += chunk.length
+      if (bytes > MAX_REPLY_BYTES) throw new Error('its reply is too long')
+      stream.enqueue(chunk)
+    },
+  })
+  return new Response(response.body?.pipeThrough(limit)).text()
+}

@@ -1,0 +1,53 @@
+/** Handles: 25 bytes of hash, the number of limbs, and a bound on each limb. */
+
+import {
+  type Address,
+  concat,
+  encodeAbiParameters,
+  type Hex,
+  hexToBigInt,
+  hexToNumber,
+  keccak256,
+  numberToHex,
+  pad,
+  parseAbiParameters,
+  slice,
+} from 'viem'
+import { InvalidHandleError } from './errors.ts'
+
+/** The name of an encrypted number. */
+export type Handle = Hex
+
+export const MAX_LIMBS = 8
+export const INPUT_BOUND = 255n
+const MAX_BOUND = 1n << 42n
+const HASH_BYTES = 25
+
+/** What a handle says publicly about its value. */
+export type Shape = { limbs: number; bound: bigint }
+
+export function shapeOf(handle: string): Shape {
+  if (!/^0x[0-9a-f]{64}$/i.test(handle)) throw new InvalidHandleError(handle)
+  const limbs = hexToNumber(slice(handle as Hex, HASH_BYTES, HASH_BYTES + 1))
+  const bound = hexToBigInt(slice(handle as Hex, HASH_BYTES + 1))
+  if (limbs < 1 || limbs > MAX_LIMBS || bound > MAX_BOUND) throw new InvalidHandleError(handle)
+  return { limbs, bound }
+}
+
+/** Where an input may be used. Its proof is worthless anywhere else. */
+export type InputContext = { chainId: number; executor: Address; app: Address; sender: Address }
+
+/** The handle that the executor mints for this input. */
+export function inputHandle(context: InputContext, input: Hex, limbs: number): Handle {
+  const { chainId, executor, app, sender } = context
+  const width = numberToHex(limbs, { size: 1 })
+  const preimage = encodeAbiParameters(
+    parseAbiParameters('uint256, address, address, uint8, bytes32, bytes32'),
+    [BigInt(chainId), executor, app, 0, keccak256(input), pad(concat([sender, width]))],
+  )
+  return concat([
+    slice(keccak256(preimage), 0, HASH_BYTES),
+    width,
+    numberToHex(INPUT_BOUND, { size: 6 }),
+  ])
+}

@@ -1,0 +1,106 @@
+/** Signing a decryption request, and seeing it through to verified values. */
+
+import {
+  type Account,
+  bytesToHex,
+  type Hex,
+  hashTypedData,
+  parseSignature,
+  serializeSignature,
+} from 'viem'
+import { getBlock, readContract, signTypedData } from 'viem/actions'
+import { decryptionAbi } from './abi.ts'
+import { generateSealingKey, type SealingKey } from './cipher/seal.ts'
+import { Collector } from './collector.ts'
+import type { Context } from './context.ts'
+import { AccessDeniedError, RequestExpiredError, type VeilError } from './errors.ts'
+import { type DecryptReply, GatewayError, type SignedRequest } from './gateway/api.ts'
+import type { Wait } from './gateway/failover.ts'
+import type { Handle } from './handle.ts'
+import { decryptionDomain } from './network.ts'
+
+export const MAX_REQUEST_HANDLES = 32
+/** Long enough to find the wallet. It limits only the time until the request is in a block. */
+const LIFETIME_S = 600
+
+export type Request = { id: Hex; signed: SignedRequest; key: SealingKey }
+
+const types = {
+  Request: [
+    { name: 'reader', type: 'address' },
+    { name: 'handles', type: 'bytes32[]' },
+    { name: 'publicKey', type: 'bytes32' },
+    { name: 'expiry', type: 'uint64' },
+  ],
+} as const
+
+export async function signRequest(
+  { client, network }: Context,
+  account: Account,
+  handles: Handle[],
+): Promise<Request> {
+  const key = generateSealingKey()
+  const [reader, publicKey] = [account.address, bytesToHex(key.publicKey)]
+  const expiry = Math.floor(Date.now() / 1000) + LIFETIME_S
+  const typedData = {
+    domain: decryptionDomain(network),
+    types,
+    primaryType: 'Request',
+    message: { reader, handles, publicKey, expiry: BigInt(expiry) },
+  } as const
+  // Some hardware wallets end a signature in 0 or 1, where contracts expect 27 or 28.
+  const signature = serializeSignature(
+    parseSignature(await signTypedData(client, { account, ...typedData })),
+  )
+  const request = { reader, handles, public_key: publicKey, expiry }
+  return { id: hashTypedData(typedData), signed: { request, signature }, key }
+}
+
+/** Returns once the collector holds a verified value for every handle. */
+export async function resolveRequest(context: Context, wait: Wait, request: Request) {
+  const collector = new Collector(context, request, await context.publicKeys())
+  let seen: DecryptReply['stage'] = 'queued'
+  wait.report({ stage: seen })
+
+  const values = await wait.until(async (gateway) => {
+    const reply = await gateway
+      .decrypt({ ...request.signed, ...collector.wanted(), seen })
+      .catch(async (error: unknown) => {
+        throw (await confirmRefusal(context, request, error).catch(() => undefined)) ?? error
+      })
+    for (const group of reply.answers) await collector.add(group)
+    if (collector.hasEnough()) {
+      wait.report({ stage: 'opening' })
+      const opened = await collector.open()
+      if (opened) return opened
+    }
+    seen = reply.stage === 'ready' ? 'too_few_key_nodes' : reply.stage
+    wait.report({ stage: seen, shares: collector.count() })
+    return undefined
+  })
+  return { values, collector }
+}
+
+/** A gateway's refusal ends a request only if the ledger bears it out. */
+async function confirmRefusal(
+  { ledger, network }: Context,
+  { id, signed: { request } }: Request,
+  error: unknown,
+): Promise<VeilError | undefined> {
+  const problem = error instanceof GatewayError && error.problem
+  if (problem !== 'denied' && problem !== 'expired') return undefined
+
+  const { number: blockNumber, timestamp } = await getBlock(ledger)
+  const contract = { address: network.contracts.decryption, abi: decryptionAbi, blockNumber }
+  const [allowedAt, [mayRead]] = await Promise.all([
+    readContract(ledger, { ...contract, functionName: 'requestedAt', args: [id] }),
+    readContract(ledger, {
+      ...contract,
+      functionName: 'mayRead',
+      args: [[request.reader], [request.handles]],
+    }),
+  ])
+  if (allowedAt !== 0n) return undefined
+  if (!mayRead) return new AccessDeniedError(request.reader)
+  return timestamp > request.expiry ? new RequestExpiredError() : undefined
+}

@@ -1,0 +1,141 @@
+/** The files in vectors/, which Rust and Solidity pass too. */
+
+import { readFileSync } from 'node:fs'
+import { type Address, bytesToHex, type Hex, hexToBytes } from 'viem'
+import { describe, expect, test } from 'vitest'
+import { logarithm } from '../src/cipher/decode.ts'
+import { Fn, G } from '../src/cipher/group.ts'
+import { encryptInput } from '../src/cipher/input.ts'
+import { unsealAnswer } from '../src/cipher/seal.ts'
+import { type OpenJob, openShares } from '../src/cipher/share.ts'
+import { Transcript } from '../src/cipher/transcript.ts'
+import { inputHandle, shapeOf } from '../src/handle.ts'
+
+const read = (name: string) =>
+  JSON.parse(readFileSync(new URL(`../../vectors/${name}.json`, import.meta.url), 'utf8'))
+
+type Answer = { key_node: number; sealed: Hex; shares: Hex[] }
+
+const cipher: {
+  public_keys: Hex
+  context: { chain_id: number; executor: Address; app: Address; sender: Address }
+  inputs: { input: Hex; limbs: number; value: string }[]
+  decryption: {
+    request_id: Hex
+    public_key: Hex
+    secret_key: Hex
+    handles: { handle: Hex; ciphertext: Hex; value: string }[]
+    answers: Answer[]
+    wrong_answer: Answer
+  }
+} = read('cipher')
+
+const { decryption } = cipher
+const publicKeys = hexToBytes(cipher.public_keys)
+const requestId = hexToBytes(decryption.request_id)
+
+function job(index: number, answers = decryption.answers): OpenJob {
+  const subject = decryption.handles[index]
+  if (!subject) throw new Error('no such vector')
+  return {
+    publicKeys,
+    requestId,
+    handle: hexToBytes(subject.handle),
+    bound: shapeOf(subject.handle).bound,
+    ciphertext: hexToBytes(subject.ciphertext),
+    shares: answers.map(({ key_node, shares }) => ({
+      keyNode: key_node,
+      bytes: hexToBytes(shares[index] as Hex),
+    })),
+  }
+}
+
+describe('decryption', () => {
+  const key = {
+    publicKey: hexToBytes(decryption.public_key),
+    secretKey: hexToBytes(decryption.secret_key),
+  }
+  const everyone = { wrongKeyNodes: decryption.answers.map(({ key_node }) => key_node) }
+
+  test('sealed answers open to their shares, and only as the key node that sealed them', () => {
+    for (const { key_node, sealed, shares } of decryption.answers) {
+      const opened = unsealAnswer(key, requestId, key_node, hexToBytes(sealed))
+      expect(bytesToHex(opened)).toBe(`0x${shares.map((share) => share.slice(2)).join('')}`)
+      expect(() => unsealAnswer(key, requestId, key_node + 1, hexToBytes(sealed))).toThrow()
+    }
+  })
+
+  test('shares combine to the values, negative ones too', () => {
+    for (const [index, { value }] of decryption.handles.entries())
+      expect(openShares(job(index))).toEqual({ value: BigInt(value) })
+  })
+
+  test('a wrong share is named, and no other', () => {
+    const wrong = decryption.wrong_answer
+    const others = decryption.answers.filter(({ key_node }) => key_node !== wrong.key_node)
+    const answers = [...others.slice(0, 8), wrong]
+    expect(openShares(job(0, answers))).toEqual({ wrongKeyNodes: [wrong.key_node] })
+  })
+
+  test('shares do not verify for another request, handle or ciphertext', () => {
+    const honest = job(0)
+    const shifted = honest.ciphertext.slice()
+    shifted.set(G.toBytes(), 32)
+    expect(openShares({ ...honest, requestId: new Uint8Array(32) })).toEqual(everyone)
+    expect(openShares({ ...honest, handle: job(1).handle })).toEqual(everyone)
+    expect(openShares({ ...honest, ciphertext: shifted })).toEqual(everyone)
+  })
+
+  test('changing any word of a share gets it refused', () => {
+    const honest = job(2)
+    const [first, ...rest] = honest.shares
+    if (!first) throw new Error('no shares')
+    for (let offset = 0; offset < first.bytes.length; offset += 32) {
+      const bytes = first.bytes.map((byte, i) => (i === offset ? byte ^ 2 : byte))
+      const shares = [{ ...first, bytes }, ...rest]
+      expect(openShares({ ...honest, shares })).toEqual({ wrongKeyNodes: [first.keyNode] })
+    }
+  })
+})
+
+describe('decoding', () => {
+  const timesG = (value: bigint) => G.multiplyUnsafe(Fn.create(value))
+
+  test('finds values of either sign, at the edges of tables and strides', () => {
+    for (const magnitude of [0n, 1n, 1023n, 1024n, 2047n, 131_008n, 4_194_305n, 987_654_321n])
+      for (const value of [magnitude, -magnitude])
+        expect(logarithm(timesG(value), 1n << 42n)).toBe(value)
+  })
+
+  test('finds a value at its bound, and refuses one beyond', () => {
+    expect(logarithm(timesG(-70_000n), 70_000n)).toBe(-70_000n)
+    expect(() => logarithm(timesG(70_001n), 70_000n)).toThrow('bound')
+  })
+})
+
+// That Rust accepts these proofs is shown by the operators themselves, in network.test.ts.
+test('inputs have the sizes of those that Rust makes, and are never the same twice', () => {
+  const context = { ...cipher.context, chainId: cipher.context.chain_id }
+  for (const { input, limbs, value } of cipher.inputs) {
+    const encrypt = () => encryptInput({ publicKeys, context, limbs, value: BigInt(value) })
+    const first = encrypt()
+    expect(first.length).toBe(hexToBytes(input).length)
+    expect(first.subarray(0, 64)).not.toEqual(encrypt().subarray(0, 64))
+  }
+})
+
+test("transcripts match Merlin's own test vector", () => {
+  const transcript = new Transcript('test protocol')
+  transcript.append('some label', new TextEncoder().encode('some data'))
+  expect(bytesToHex(transcript.challengeBytes('challenge', 32))).toBe(
+    '0xd5a21972d0d5fe320c0d263fac7fffb8145aa640af6e9bca177c03c7efcf0615',
+  )
+})
+
+test('handles have their shapes, and those of inputs are derived as the executor derives them', () => {
+  const { operations, ...context } = read('handles')
+  for (const { handle, limbs, bound, input } of operations) {
+    expect(shapeOf(handle)).toEqual({ limbs, bound: BigInt(bound) })
+    if (input) expect(inputHandle(context, input, limbs)).toBe(handle)
+  }
+})
