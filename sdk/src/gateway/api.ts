@@ -42,7 +42,7 @@ const decryptReply = object({
 export type DecryptReply = ReturnType<typeof decryptReply>
 
 /** In the order in which a handle passes through them. */
-export const HANDLE_STAGES = [
+const HANDLE_STAGES = [
   'unknown',
   'waiting',
   'queued',

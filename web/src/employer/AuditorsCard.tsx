@@ -1,0 +1,82 @@
+import { useState } from 'preact/hooks'
+import { type Address, isAddress } from 'viem'
+import { included, payrollOf } from '../payroll/contract.ts'
+import type { Firm } from '../payroll/firm.ts'
+import type { Session } from '../session.ts'
+import { useTask } from '../ui/hooks.ts'
+import { Avatar, Card, Failure } from '../ui/parts.tsx'
+
+type Props = { session: Session; firm: Firm; onChange: () => void }
+
+export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Props) {
+  const [address, setAddress] = useState<string>(session.sample?.auditor.address ?? '')
+  const [chosenRun, setChosenRun] = useState<number>()
+  const change = useTask<void>()
+  const { read, write } = payrollOf(session)
+  const run = chosenRun ?? runs[0]?.run
+
+  const grant = (event: Event) => {
+    event.preventDefault()
+    change.start(async () => {
+      if (run === undefined) throw new Error('There is no run to show yet.')
+      if (!isAddress(address)) throw new Error("Enter the auditor's address.")
+      await included(session, write.grantAuditor([address, run]))
+      onChange()
+    })
+  }
+  const revoke = (auditor: Address) =>
+    change.start(async () => {
+      // One transaction revokes only so many grants.
+      while ((await read.disclosedTo([auditor])) > 0n)
+        await included(session, write.revokeAccess([auditor]))
+      onChange()
+    })
+
+  return (
+    <Card title="Auditors">
+      <p class="muted">
+        An auditor can open the totals of the runs that you choose, and no payslip.
+      </p>
+      <ul class="list">
+        {[...auditors].map(([auditor, granted]) => (
+          <li key={auditor}>
+            <Avatar name={session.nameOf(auditor)} tone="info" />
+            <div class="grow" title={auditor}>
+              {session.nameOf(auditor)}
+              <div class="muted">May read run {[...granted].join(', ')}</div>
+            </div>
+            <button type="button" disabled={change.busy} onClick={() => revoke(auditor)}>
+              Revoke
+            </button>
+          </li>
+        ))}
+      </ul>
+      <form class="row" onSubmit={grant}>
+        <input
+          class="hex"
+          aria-label="Auditor's address"
+          placeholder="0x…"
+          spellcheck={false}
+          value={address}
+          onInput={(event) => setAddress(event.currentTarget.value.trim())}
+        />
+        <select
+          aria-label="Run to show"
+          value={run}
+          onChange={(event) => setChosenRun(Number(event.currentTarget.value))}
+        >
+          {runs.map(({ run }) => (
+            <option key={run} value={run}>
+              Run {run}
+            </option>
+          ))}
+        </select>
+        <button type="submit" disabled={change.busy}>
+          Grant
+        </button>
+      </form>
+      {change.busy && <p class="muted">Waiting to be included in a block…</p>}
+      <Failure error={change.error} />
+    </Card>
+  )
+}

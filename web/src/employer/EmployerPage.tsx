@@ -1,0 +1,57 @@
+import { useMemo } from 'preact/hooks'
+import { isAddressEqual } from 'viem'
+import { followFirm } from '../payroll/firm.ts'
+import { SignIn } from '../SignIn.tsx'
+import type { Session } from '../session.ts'
+import { POLL_MS, type Site } from '../site.ts'
+import { usePoll } from '../ui/hooks.ts'
+import { Failure, Notice } from '../ui/parts.tsx'
+import { useVault } from '../ui/vault.ts'
+import { AuditorsCard } from './AuditorsCard.tsx'
+import { PayRunCard } from './PayRunCard.tsx'
+import { StaffCard } from './StaffCard.tsx'
+import { TotalsCard } from './TotalsCard.tsx'
+
+export function EmployerPage({ site }: { site: Site }) {
+  const accounts = site.sample ? [site.sample.employer, site.sample.auditor] : []
+  return (
+    <SignIn site={site} title="Payroll" accounts={accounts}>
+      {(session) => <Books session={session} />}
+    </SignIn>
+  )
+}
+
+function Books({ session }: { session: Session }) {
+  const read = useMemo(() => followFirm(session), [session])
+  const { data: firm, error, refresh } = usePoll(read, POLL_MS, [read])
+  const vault = useVault()
+
+  if (!firm) return error ? <Failure error={error} /> : <p class="muted">Reading the ledger…</p>
+  const totals = <TotalsCard session={session} firm={firm} vault={vault} />
+  if (!isAddressEqual(firm.employer, session.address)) {
+    return (
+      <>
+        <Notice tone="info">
+          You are not this firm's employer. You can open the totals of a run only while the employer
+          grants you that, as an auditor.
+        </Notice>
+        {totals}
+      </>
+    )
+  }
+  return (
+    <>
+      <Failure error={error} />
+      <div class="columns">
+        <div class="stack">
+          <PayRunCard session={session} firm={firm} />
+          {totals}
+        </div>
+        <div class="stack">
+          <StaffCard session={session} firm={firm} vault={vault} />
+          <AuditorsCard session={session} firm={firm} onChange={refresh} />
+        </div>
+      </div>
+    </>
+  )
+}

@@ -1,0 +1,110 @@
+import { plural, shortHex } from '../format.ts'
+import { complete, hiring, remaining, type Tally } from '../payroll/batches.ts'
+import { HIRE_LAYOUT, type Problem, parseCsv, type Row } from '../payroll/csv.ts'
+import type { Firm } from '../payroll/firm.ts'
+import type { Session } from '../session.ts'
+import { Amount } from '../ui/Amount.tsx'
+import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
+import { useTask } from '../ui/hooks.ts'
+import { Badge, Card, Failure, Notice } from '../ui/parts.tsx'
+import { useOpener, type Vault } from '../ui/vault.ts'
+import { BatchProgress, FilePicker, Problems } from './batch.tsx'
+
+const MAX_WORKERS_SHOWN = 200
+
+type Props = { session: Session; firm: Firm; vault: Vault }
+
+export function StaffCard({ session, firm, vault }: Props) {
+  const opener = useOpener(session, vault)
+  const shown = [...firm.salaries].slice(0, MAX_WORKERS_SHOWN)
+  return (
+    <Card title="Staff" aside={<Badge tone="idle">{plural(firm.salaries.size, 'worker')}</Badge>}>
+      <ul class="list scroll short">
+        {shown.map(([worker, salary]) => (
+          <li key={worker}>
+            <span class="grow" title={worker}>
+              {session.nameOf(worker)}
+            </span>
+            {vault.hasAll([salary]) ? (
+              <Amount cents={vault.get(salary)} />
+            ) : (
+              <button
+                type="button"
+                class="quiet"
+                aria-label={`Show the salary of ${session.nameOf(worker)}`}
+                title={`${shortHex(worker)} will see that you asked`}
+                onClick={() => opener.open([salary])}
+              >
+                Show salary
+              </button>
+            )}
+          </li>
+        ))}
+        {firm.salaries.size > shown.length && (
+          <li class="muted">And {plural(firm.salaries.size - shown.length, 'other')}.</li>
+        )}
+      </ul>
+      {opener.busy && <DecryptionSteps progress={opener.status} />}
+      <Failure error={opener.error} />
+      <Hiring session={session} />
+    </Card>
+  )
+}
+
+type HirePlan = { fileName: string; rows: Row[]; problems: Problem[]; newcomers: number }
+
+function Hiring({ session }: { session: Session }) {
+  const review = useTask<HirePlan>()
+  const hire = useTask<string, Tally>()
+  const plan = review.result
+
+  const pick = (file: File) => {
+    hire.reset()
+    review.start(async () => {
+      const { rows, problems } = parseCsv(await file.text(), HIRE_LAYOUT)
+      const newcomers = (await remaining(hiring(session), rows, 'latest')).length
+      return { fileName: file.name, rows, problems, newcomers }
+    })
+  }
+  const start = ({ rows, newcomers }: HirePlan) => {
+    review.reset()
+    hire.start(async (report, signal) => {
+      await complete(session, hiring(session), rows, report, signal)
+      return `Hired ${plural(newcomers, 'worker')}.`
+    })
+  }
+
+  if (hire.busy) return <BatchProgress tally={hire.status} onStop={hire.reset} />
+  if (plan?.problems.length === 0) {
+    const known = plan.rows.length - plan.newcomers
+    return (
+      <>
+        <p>
+          <strong>{plan.fileName}</strong> has {plural(plan.newcomers, 'new worker')}.
+          {known > 0 && ` Those who already work here (${known}) keep their present terms.`}
+        </p>
+        <div class="row">
+          <button
+            type="button"
+            class="primary"
+            disabled={!plan.newcomers}
+            onClick={() => start(plan)}
+          >
+            Encrypt and hire
+          </button>
+          <button type="button" onClick={review.reset}>
+            Cancel
+          </button>
+        </div>
+      </>
+    )
+  }
+  return (
+    <>
+      <Failure error={review.error ?? hire.error} />
+      {hire.result && <Notice tone="good">{hire.result}</Notice>}
+      {plan && <Problems {...plan} />}
+      <FilePicker label="Hire from a file" columns="address,salary,limit" onPick={pick} />
+    </>
+  )
+}

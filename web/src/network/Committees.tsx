@@ -1,0 +1,101 @@
+/** The present state of each kind of node. */
+
+import type { Network } from '@veilpay/sdk'
+import { formatCount, plural } from '../format.ts'
+import { Badge, Card, type Tone } from '../ui/parts.tsx'
+import type { Health, Operator, Snapshot } from './overview.ts'
+
+type Props = { network: Network; now: Snapshot }
+
+const TONES: Record<Health, Tone> = { up: 'good', 'catching up': 'warn', down: 'bad' }
+/** Statuses are gathered at slightly different moments, so a block or two means nothing. */
+const LAGGING_BLOCKS = 3
+
+export const countUp = (nodes: Health[]) => nodes.filter((health) => health === 'up').length
+
+function Quorum({ nodes, needed }: { nodes: Health[]; needed: number }) {
+  const up = countUp(nodes)
+  const tone = up < needed ? 'bad' : up === needed ? 'warn' : 'good'
+  return (
+    <Badge tone={tone}>
+      {up} of {nodes.length} up, {needed} needed
+    </Badge>
+  )
+}
+
+function Nodes({ kind, nodes }: { kind: string; nodes: Health[] }) {
+  return (
+    <ul class="nodes">
+      {[...nodes.entries()].map(([index, health]) => (
+        <li key={index} class={`badge ${TONES[health]}`} title={`${kind} ${index} is ${health}`}>
+          {health === 'down' ? <s>{index}</s> : index}
+        </li>
+      ))}
+    </ul>
+  )
+}
+
+function OperatorTile({ index, address, health, blocksBehind, backlog, disagreements }: Operator) {
+  const isLagging = (blocksBehind ?? 0) >= LAGGING_BLOCKS
+  const tone = disagreements > 0 ? 'bad' : isLagging ? 'warn' : TONES[health]
+  return (
+    <li class={tone} title={address} aria-label={`Operator ${index}`}>
+      <strong>Operator {index}</strong>
+      {health !== 'up' && <span class="flag">{health}</span>}
+      {blocksBehind !== undefined && <span>{plural(blocksBehind, 'block')} behind</span>}
+      {backlog !== undefined && <span>{formatCount(backlog)} in backlog</span>}
+      <span class={disagreements > 0 ? 'flag' : undefined}>
+        {plural(disagreements, 'wrong vote')}
+      </span>
+    </li>
+  )
+}
+
+export function OperatorsCard({ network, now: { operators } }: Props) {
+  const nodes = operators.map(({ health }) => health)
+  return (
+    <Card title="Operators" aside={<Quorum nodes={nodes} needed={network.operatorQuorum} />}>
+      <ul class="tiles">
+        {operators.map((operator) => (
+          <OperatorTile key={operator.index} {...operator} />
+        ))}
+      </ul>
+    </Card>
+  )
+}
+
+export function KeyNodesCard({ network, now }: Props) {
+  return (
+    <Card title="Key nodes" aside={<Quorum nodes={now.keyNodes} needed={network.keyThreshold} />}>
+      <Nodes kind="Key node" nodes={now.keyNodes} />
+      <div class="row apart">
+        <h3>Gateways</h3>
+        <Nodes kind="Gateway" nodes={now.gateways} />
+      </div>
+    </Card>
+  )
+}
+
+export function LedgerCard({ now }: { now: Snapshot }) {
+  const lastReorg = now.reorgs > 0 ? `, the last of ${plural(now.lastReorgDepth, 'block')}` : ''
+  const lines = [
+    ['Newest block', formatCount(now.head)],
+    ['Final through', formatCount(now.finalized)],
+    ['Checkpoints final through', formatCount(now.recordedThrough)],
+    ['Reorganizations', formatCount(now.reorgs) + lastReorg],
+  ]
+  return (
+    <Card title="Ledger">
+      <table>
+        <tbody>
+          {lines.map(([label, value]) => (
+            <tr key={label}>
+              <th scope="row">{label}</th>
+              <td>{value}</td>
+            </tr>
+          ))}
+        </tbody>
+      </table>
+    </Card>
+  )
+}

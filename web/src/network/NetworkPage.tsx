@@ -1,0 +1,55 @@
+import type { Network } from '@veilpay/sdk'
+import { useMemo } from 'preact/hooks'
+import { formatCount } from '../format.ts'
+import { POLL_MS, type Site } from '../site.ts'
+import { usePoll } from '../ui/hooks.ts'
+import { Badge, Failure } from '../ui/parts.tsx'
+import { countUp, KeyNodesCard, LedgerCard, OperatorsCard } from './Committees.tsx'
+import { HandleCard } from './HandleCard.tsx'
+import { followOverview, type Snapshot } from './overview.ts'
+import { Trends } from './Trends.tsx'
+
+export function NetworkPage({ site }: { site: Site }) {
+  const { network } = site
+  const read = useMemo(() => followOverview(network), [network])
+  const { data: history, error } = usePoll(read, POLL_MS, [read])
+  const now = history?.at(-1)
+
+  return (
+    <>
+      <header class="row apart">
+        <div class="row">
+          <h1>Network</h1>
+          {now && !error && <Verdict network={network} now={now} />}
+        </div>
+        {now && <span class="muted">Block {formatCount(now.head)}</span>}
+      </header>
+      <Failure error={error} />
+      {history && now && (
+        <>
+          <Trends history={history} now={now} />
+          <div class="columns">
+            <OperatorsCard network={network} now={now} />
+            <div class="stack">
+              <KeyNodesCard network={network} now={now} />
+              <HandleCard site={site} />
+              <LedgerCard now={now} />
+            </div>
+          </div>
+        </>
+      )}
+    </>
+  )
+}
+
+function Verdict({ network, now }: { network: Network; now: Snapshot }) {
+  const operators = now.operators.map(({ health }) => health)
+  if (countUp(operators) < network.operatorQuorum)
+    return <Badge tone="bad">Too few operators: new results wait</Badge>
+  if (countUp(now.keyNodes) < network.keyThreshold)
+    return <Badge tone="bad">Too few key nodes: decryption waits</Badge>
+  const everyone = [...operators, ...now.keyNodes, ...now.gateways]
+  if (countUp(everyone) < everyone.length)
+    return <Badge tone="warn">Working, with nodes down</Badge>
+  return <Badge tone="good">All {everyone.length} nodes are up</Badge>
+}

@@ -1,0 +1,157 @@
+/** What gateways say of the network, turned into what the dashboard draws. For display only. */
+
+import type { Network } from '@veilpay/sdk'
+
+type Member<Status> = { index: number; address: string; up: boolean; status: Status | null }
+
+type OperatorStatus = {
+  ready: boolean
+  head: number
+  recorded_through: number
+  backlog: number
+  evaluated: number
+  adopted: number
+  disagreements: Record<string, number>
+}
+
+type KeyNodeStatus = { ready: boolean; wrong_votes?: Record<string, number> }
+
+type GatewayStatus = {
+  ready: boolean
+  head: number
+  finalized: number
+  reorgs: number
+  last_reorg_depth: number
+  open_requests: number
+  wait_s: { p50: number; p99: number } | null
+}
+
+/** The reply of `GET /v1/overview`. */
+export type Overview = {
+  gateway: GatewayStatus
+  operators: Member<OperatorStatus>[]
+  key_nodes: Member<KeyNodeStatus>[]
+  gateways: Member<GatewayStatus>[]
+}
+
+export type Health = 'up' | 'catching up' | 'down'
+
+export type Operator = {
+  index: number
+  address: string
+  health: Health
+  blocksBehind?: number
+  backlog?: number
+  /** Operations resolved since it started. */
+  resolved?: number
+  /** The most wrong votes or checkpoints of its that any one node has seen. */
+  disagreements: number
+}
+
+export type Snapshot = {
+  atMs: number
+  head: number
+  finalized: number
+  recordedThrough: number
+  operators: Operator[]
+  keyNodes: Health[]
+  gateways: Health[]
+  reorgs: number
+  lastReorgDepth: number
+  operationsPerS: number
+  backlog: number
+  openRequests: number
+  waitS?: { p50: number; p99: number }
+}
+
+const KEPT_MS = 5 * 60_000
+/** Blocks bring work in bursts, and an overview is cached, so a rate is taken over several. */
+const RATE_WINDOW_MS = 3000
+const TIMEOUT_MS = 4000
+
+const median = (values: number[]) => values.toSorted((a, b) => a - b)[values.length >> 1] ?? 0
+
+const statuses = <Status>(members: Member<Status>[]) =>
+  members.flatMap(({ status }) => status ?? [])
+
+function healthOf({ up, status }: Member<{ ready: boolean }>): Health {
+  if (!up && !status) return 'down'
+  return status?.ready ? 'up' : 'catching up'
+}
+
+function operatorsOf({ operators, key_nodes, gateway }: Overview): Operator[] {
+  const accusations = [
+    ...statuses(operators).map(({ disagreements }) => disagreements),
+    ...statuses(key_nodes).map(({ wrong_votes }) => wrong_votes),
+  ]
+  return operators.map((member) => {
+    const { index, address, status } = member
+    return {
+      index,
+      address,
+      health: healthOf(member),
+      disagreements: Math.max(0, ...accusations.map((counts) => counts?.[index] ?? 0)),
+      ...(status && {
+        blocksBehind: Math.max(0, gateway.head - status.head),
+        backlog: status.backlog,
+        resolved: status.evaluated + status.adopted,
+      }),
+    }
+  })
+}
+
+function rateSince(earlier: Snapshot | undefined, operators: Operator[], atMs: number): number {
+  if (!earlier) return 0
+  const gains = operators.flatMap(({ index, resolved }) => {
+    const before = earlier.operators[index]?.resolved
+    // A restart sets an operator's count back.
+    return resolved !== undefined && before !== undefined && resolved >= before
+      ? resolved - before
+      : []
+  })
+  return (1000 * median(gains)) / Math.max(atMs - earlier.atMs, 1)
+}
+
+/** Figures for the whole network are medians, which a few bad operators cannot move. */
+export function extend(history: Snapshot[], overview: Overview, atMs: number): Snapshot[] {
+  const operators = operatorsOf(overview)
+  const gateways = statuses(overview.gateways)
+  const waits = gateways.flatMap(({ wait_s }) => wait_s ?? [])
+  const earlier = history.findLast((past) => past.atMs <= atMs - RATE_WINDOW_MS) ?? history[0]
+  const snapshot: Snapshot = {
+    atMs,
+    head: overview.gateway.head,
+    finalized: overview.gateway.finalized,
+    recordedThrough: median(statuses(overview.operators).map((status) => status.recorded_through)),
+    operators,
+    keyNodes: overview.key_nodes.map(healthOf),
+    gateways: overview.gateways.map(healthOf),
+    reorgs: overview.gateway.reorgs,
+    lastReorgDepth: overview.gateway.last_reorg_depth,
+    operationsPerS: rateSince(earlier, operators, atMs),
+    backlog: median(operators.flatMap(({ backlog }) => backlog ?? [])),
+    openRequests: gateways.reduce((sum, { open_requests }) => sum + open_requests, 0),
+    waitS: waits.toSorted((a, b) => b.p99 - a.p99)[0],
+  }
+  return [...history.filter((past) => past.atMs > atMs - KEPT_MS), snapshot]
+}
+
+/** Returns a function that asks for the next snapshot, and gives the last five minutes' worth. */
+export function followOverview({ gateways }: Network): () => Promise<Snapshot[]> {
+  let history: Snapshot[] = []
+  let preferred = 0
+  return async () => {
+    for (let tries = 0; tries < gateways.length; tries++) {
+      try {
+        const response = await fetch(`${gateways[preferred]?.url}/v1/overview`, {
+          signal: AbortSignal.timeout(TIMEOUT_MS),
+        })
+        history = extend(history, await response.json(), Date.now())
+        return history
+      } catch {
+        preferred = (preferred + 1) % gateways.length
+      }
+    }
+    throw new Error('No gateway is answering. What is shown may be out of date.')
+  }
+}

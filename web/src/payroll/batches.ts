@@ -1,0 +1,99 @@
+/**
+ * Hiring and paying many workers. The ledger is the only record of who is done, so work that was
+ * interrupted, in any browser or on the command line, goes on by simply being started again.
+ */
+
+import type { Address, Hash } from 'viem'
+import type { Session } from '../session.ts'
+import { POLL_MS } from '../site.ts'
+import { encryptCents, included, payrollOf } from './contract.ts'
+import type { Row } from './csv.ts'
+
+/** A payment takes about 700,000 gas, and many chains cap a transaction at 16.7 million. */
+export const BATCH_SIZE = 20
+const ACCOUNTS_PER_CALL = 500
+
+type BlockTag = 'latest' | 'finalized'
+
+export type Job = {
+  areDone: (workers: Address[], blockTag: BlockTag) => Promise<readonly boolean[]>
+  /** Encrypts a batch, and returns the way to send it. */
+  prepare: (rows: Row[]) => Promise<() => Promise<Hash>>
+}
+
+export type Tally = {
+  doing: 'encrypting' | 'sending' | 'finalizing'
+  total: number
+  onLedger: number
+  final: number
+}
+
+export function hiring(session: Session): Job {
+  const { read, write } = payrollOf(session)
+  const encrypt = async (cents?: bigint) =>
+    cents === undefined ? '0x' : (await encryptCents(session, cents)).input
+  const terms = async ({ worker, cents }: Row) => ({
+    worker,
+    salary: await encrypt(cents.salary),
+    limit: await encrypt(cents.limit),
+  })
+  return {
+    areDone: (workers, blockTag) => read.areEmployed([workers], { blockTag }),
+    prepare: async (rows) => {
+      const hires = await Promise.all(rows.map(terms))
+      return () => write.hire([hires])
+    },
+  }
+}
+
+/** The contract skips whoever was paid in this run, so even two tabs at once pay nobody twice. */
+export function paying(session: Session, run: number): Job {
+  const { read, write } = payrollOf(session)
+  // No bonus is an encrypted zero, so that the ledger does not show who got one.
+  const bonus = async ({ cents }: Row) => (await encryptCents(session, cents.bonus ?? 0n)).input
+  return {
+    areDone: (workers, blockTag) => read.arePaid([run, workers], { blockTag }),
+    prepare: async (rows) => {
+      const bonuses = await Promise.all(rows.map(bonus))
+      return () => write.pay([run, rows.map(({ worker }) => worker), bonuses])
+    },
+  }
+}
+
+/** The rows that the ledger does not show as done. */
+export async function remaining(job: Job, rows: Row[], blockTag: BlockTag): Promise<Row[]> {
+  const calls = []
+  for (let start = 0; start < rows.length; start += ACCOUNTS_PER_CALL) {
+    const workers = rows.slice(start, start + ACCOUNTS_PER_CALL).map(({ worker }) => worker)
+    calls.push(job.areDone(workers, blockTag))
+  }
+  const done = (await Promise.all(calls)).flat()
+  return rows.filter((_, i) => !done[i])
+}
+
+/** Returns when every row is final. A batch that a reorganization drops is sent again. */
+export async function complete(
+  session: Session,
+  job: Job,
+  rows: Row[],
+  report: (tally: Tally) => void,
+  signal: AbortSignal,
+) {
+  const total = rows.length
+  for (let unsettled = rows; unsettled.length > 0; ) {
+    signal.throwIfAborted()
+    const unsent = await remaining(job, unsettled, 'latest')
+    const counts = { total, onLedger: total - unsent.length, final: total - unsettled.length }
+    if (unsent.length > 0) {
+      report({ doing: 'encrypting', ...counts })
+      const send = await job.prepare(unsent.slice(0, BATCH_SIZE))
+      signal.throwIfAborted()
+      report({ doing: 'sending', ...counts })
+      await included(session, send())
+    } else {
+      report({ doing: 'finalizing', ...counts })
+      await new Promise((resolve) => setTimeout(resolve, POLL_MS / 2))
+    }
+    unsettled = await remaining(job, unsettled, 'finalized')
+  }
+}

@@ -1,0 +1,69 @@
+/** Calling a firm's Payroll contract. */
+
+import type { Handle } from '@veilpay/sdk'
+import {
+  BaseError,
+  ContractFunctionRevertedError,
+  getContract,
+  type Hash,
+  type TransactionReceipt,
+  zeroHash,
+} from 'viem'
+import type { Session } from '../session.ts'
+import { payrollAbi } from './abi.ts'
+
+/** Salaries, bonuses, limits and draws are cents in this many bytes. */
+export const AMOUNT_LIMBS = 4
+export const MAX_CENTS = 256n ** BigInt(AMOUNT_LIMBS) - 1n
+
+export const AMOUNT_LABELS = {
+  gross: 'Gross pay',
+  federal: 'Federal tax',
+  state: 'State tax',
+  social: 'Social security',
+  retirement: 'Retirement',
+  net: 'Net pay',
+}
+export type AmountName = keyof typeof AMOUNT_LABELS
+export const AMOUNT_NAMES = Object.keys(AMOUNT_LABELS) as AmountName[]
+export const WITHHOLDINGS = ['federal', 'state', 'social', 'retirement'] as const
+
+/** A payment, or a sum of payments. Each handle holds micro-dollars. */
+export type Amounts = Record<AmountName, Handle>
+
+export const isSet = (handle: Handle) => handle !== zeroHash
+
+export const payrollOf = ({ firm, ledger, wallet }: Session) =>
+  getContract({ address: firm, abi: payrollAbi, client: { public: ledger, wallet } })
+
+export const encryptCents = ({ wallet, firm }: Session, value: bigint) =>
+  wallet.encryptInput({ app: firm, value, limbs: AMOUNT_LIMBS })
+
+const INCLUSION_TIMEOUT_MS = 60_000
+
+const REFUSALS: Record<string, string> = {
+  NotEmployer: "Only the firm's employer can do this.",
+  NotEmployed: 'That account does not work at this firm.',
+  AlreadyEmployed: 'One of these workers was hired in the meantime. Choose the file again.',
+  NotAnOutsider: "An auditor cannot be the firm's employer, or one of its workers.",
+  NoCredit: 'Your employer has not given you a credit limit.',
+  StaleHeadroom: 'Your headroom changed in the meantime. Open it again, and ask anew.',
+  TooManyAdvances: 'You cannot take another advance before your next pay.',
+  UnknownAdvance: 'This advance is already settled, or its block was replaced.',
+}
+
+/** Waits until a transaction is in a block, and puts a refusal by the contract into words. */
+export async function included(session: Session, sent: Promise<Hash>): Promise<TransactionReceipt> {
+  const hash = await sent.catch((error: unknown) => {
+    const revert =
+      error instanceof BaseError && error.walk((e) => e instanceof ContractFunctionRevertedError)
+    const name = revert instanceof ContractFunctionRevertedError && revert.data?.errorName
+    throw name && REFUSALS[name] ? new Error(REFUSALS[name], { cause: error }) : error
+  })
+  const receipt = await session.ledger.waitForTransactionReceipt({
+    hash,
+    timeout: INCLUSION_TIMEOUT_MS,
+  })
+  if (receipt.status !== 'success') throw new Error('The ledger refused the transaction.')
+  return receipt
+}

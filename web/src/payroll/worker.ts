@@ -1,0 +1,112 @@
+/** A worker's handles on the ledger, and the requests that named them. */
+
+import { decryptionAbi, type Handle } from '@veilpay/sdk'
+import { type Address, type Hex, isAddressEqual } from 'viem'
+import type { Session } from '../session.ts'
+import { payrollAbi } from './abi.ts'
+import { type Amounts, payrollOf } from './contract.ts'
+import { followLogs } from './logs.ts'
+
+export type Payslip = { run: number; paidAt: Date; amounts: Amounts; yearToDate: Amounts }
+
+export type Credit = { version: bigint; headroom: Handle; limit: Handle }
+
+export type WorkerRecord = {
+  employer: Address
+  employed: boolean
+  salary: Handle
+  credit: Credit
+  /** Newest first. */
+  payslips: Payslip[]
+}
+
+/** Two years of weekly pay. */
+const MAX_PAYSLIPS = 104
+
+const timeOf = async ({ ledger }: Session, blockNumber: bigint) =>
+  new Date(Number((await ledger.getBlock({ blockNumber })).timestamp) * 1000)
+
+/** Each payslip names the block of the one before, so none is searched for. */
+async function readPayslips(session: Session, latestPaidAt: bigint): Promise<Payslip[]> {
+  const payslips: Payslip[] = []
+  for (let block = latestPaidAt; block > 0n && payslips.length < MAX_PAYSLIPS; ) {
+    const [paidAt, logs] = await Promise.all([
+      timeOf(session, block),
+      session.ledger.getContractEvents({
+        address: session.firm,
+        abi: payrollAbi,
+        eventName: 'Paid',
+        args: { worker: session.address },
+        fromBlock: block,
+        toBlock: block,
+        strict: true,
+      }),
+    ])
+    for (const { args } of logs.toReversed())
+      payslips.push({ ...args.payslip, run: args.run, paidAt })
+    block = logs[0]?.args.previousPaidAt ?? 0n
+  }
+  return payslips
+}
+
+export function followWorker(session: Session): () => Promise<WorkerRecord> {
+  const { read } = payrollOf(session)
+  let payslips: Payslip[] = []
+  return async () => {
+    const [employer, worker, [version, headroom]] = await Promise.all([
+      read.employer(),
+      read.workerOf([session.address]),
+      read.creditOf([session.address]),
+    ])
+    // This handle hashes every payment of the year, so it also changes when one is replaced.
+    if (payslips[0]?.yearToDate.net !== worker.yearToDate.net)
+      payslips = await readPayslips(session, worker.paidAt)
+    const { employed, salary, limit } = worker
+    return { employer, employed, salary, payslips, credit: { version, headroom, limit } }
+  }
+}
+
+export type Reading = { id: Hex; reader: Address; isMine: boolean; at: Date; what: string[] }
+
+function describeHandles({ salary, credit, payslips }: WorkerRecord): Map<Handle, string> {
+  const entries = payslips.flatMap(({ run, amounts, yearToDate }) => [
+    ...Object.values(amounts).map((handle) => [handle, `payslip ${run}`] as const),
+    ...Object.values(yearToDate).map((handle) => [handle, 'year to date'] as const),
+  ])
+  return new Map<Handle, string>([
+    ...entries,
+    [salary, 'salary'],
+    [credit.limit, 'credit'],
+    [credit.headroom, 'credit'],
+  ])
+}
+
+/**
+ * The allowed requests since block `start` that named this worker's data, newest first.
+ * They are sifted here, so the ledger does not learn whose handles are being looked for.
+ */
+export function followReadings(session: Session, worker: WorkerRecord, start: bigint) {
+  const mine = describeHandles(worker)
+  const read = followLogs(session, start, async (range) => {
+    const logs = await session.ledger.getContractEvents({
+      address: session.network.contracts.decryption,
+      abi: decryptionAbi,
+      eventName: 'Requested',
+      strict: true,
+      ...range,
+    })
+    const readings = logs
+      .filter(({ args }) => args.handles.some((handle) => mine.has(handle)))
+      .map(
+        async ({ args: { id, reader, handles }, blockNumber }): Promise<Reading> => ({
+          id,
+          reader,
+          isMine: isAddressEqual(reader, session.address),
+          at: await timeOf(session, blockNumber),
+          what: [...new Set(handles.flatMap((handle) => mine.get(handle) ?? []))],
+        }),
+      )
+    return Promise.all(readings)
+  })
+  return async () => (await read()).toReversed()
+}

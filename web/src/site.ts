@@ -1,0 +1,56 @@
+/** What the server of these pages says about its network. It is asked once, and told nothing. */
+
+import { ledgerChain, type Network, parseNetwork } from '@veilpay/sdk'
+import { type Address, createPublicClient, type Hex, http, isAddressEqual } from 'viem'
+import { privateKeyToAddress } from 'viem/accounts'
+import { shortHex } from './format.ts'
+
+export type SampleAccount = { name: string; key: Hex; address: Address }
+
+/** The made-up firm of `veilpay up --sample`. Its keys are handed to anyone who asks. */
+export type Sample = {
+  payroll: Address
+  employer: SampleAccount
+  auditor: SampleAccount
+  workers: SampleAccount[]
+}
+
+export type Site = ReturnType<typeof createSite>
+
+export const POLL_MS = 1000
+
+function createSite(network: Network, sample?: Sample) {
+  const people = sample ? [sample.employer, sample.auditor, ...sample.workers] : []
+  return {
+    network,
+    sample,
+    ledger: createPublicClient({
+      chain: ledgerChain(network),
+      transport: http(undefined, { batch: { batchSize: 100 } }),
+      pollingInterval: POLL_MS / 2,
+      cacheTime: 0,
+    }),
+    /** The ledger holds no names, so only sample accounts have one. */
+    nameOf: (address: Address) =>
+      people.find((person) => isAddressEqual(person.address, address))?.name ?? shortHex(address),
+  }
+}
+
+async function loadSample(): Promise<Sample | undefined> {
+  const response = await fetch('/sample.json')
+  if (!response.ok) return undefined
+  const { payroll, employer, auditor, workers } = (await response.json()) as Sample
+  const withAddress = (who: SampleAccount) => ({ ...who, address: privateKeyToAddress(who.key) })
+  return {
+    payroll,
+    employer: withAddress(employer),
+    auditor: withAddress(auditor),
+    workers: workers.map(withAddress),
+  }
+}
+
+export async function loadSite(): Promise<Site> {
+  const [response, sample] = await Promise.all([fetch('/network.json'), loadSample()])
+  if (!response.ok) throw new Error('This server does not describe a network. Run `veilpay up`.')
+  return createSite(parseNetwork(await response.json()), sample)
+}

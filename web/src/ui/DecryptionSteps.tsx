@@ -1,0 +1,30 @@
+import { describeProgress, type Progress, type Stage } from '@veilpay/sdk'
+import { Steps } from './parts.tsx'
+
+const STEPS = [
+  'Sign the request',
+  'The ledger checks your access',
+  'Operators agree on the result',
+  'Key nodes send their shares',
+  'Decrypt on this device',
+]
+
+const STEP_OF: Record<Stage, number> = {
+  signing: 0,
+  queued: 1,
+  rate_limited: 1,
+  unreachable: 1,
+  not_final: 1,
+  computing: 2,
+  checkpointing: 2,
+  too_few_key_nodes: 3,
+  opening: 4,
+  attesting: 4,
+}
+
+/** Shows what a decryption is waiting for. */
+export function DecryptionSteps({ progress = { stage: 'signing' } }: { progress?: Progress }) {
+  return (
+    <Steps steps={STEPS} current={STEP_OF[progress.stage]} detail={describeProgress(progress)} />
+  )
+}

@@ -1,0 +1,33 @@
+/** The values that were decrypted on this page. They are kept in memory, and nowhere else. */
+
+import type { Handle, Progress } from '@veilpay/sdk'
+import { useState } from 'preact/hooks'
+import type { Session } from '../session.ts'
+import { useTask } from './hooks.ts'
+
+export type Vault = {
+  get: (handle: Handle) => bigint | undefined
+  hasAll: (handles: Handle[]) => boolean
+  put: (entries: [Handle, bigint][]) => void
+}
+
+export function useVault(): Vault {
+  const [values, setValues] = useState(new Map<Handle, bigint>())
+  return {
+    get: (handle) => values.get(handle),
+    hasAll: (handles) => handles.every((handle) => values.has(handle)),
+    put: (entries) => setValues((known) => new Map([...known, ...entries])),
+  }
+}
+
+/** A task that decrypts, into the vault, those of some handles that are not there yet. */
+export function useOpener({ wallet }: Session, vault: Vault) {
+  const task = useTask<void, Progress>()
+  const open = (wanted: Handle[]) =>
+    task.start(async (onProgress, signal) => {
+      const handles = wanted.filter((handle) => vault.get(handle) === undefined)
+      const values = await wallet.decrypt({ handles, onProgress, signal })
+      vault.put(values.map((value, i) => [handles[i] as Handle, value]))
+    })
+  return { ...task, open }
+}

@@ -1,0 +1,93 @@
+import { useState } from 'preact/hooks'
+import { formatCents, parseCents } from '../format.ts'
+import { ADVANCE_STEPS, type AdvanceStatus, takeAdvance } from '../payroll/advance.ts'
+import { isSet } from '../payroll/contract.ts'
+import type { WorkerRecord } from '../payroll/worker.ts'
+import type { Session } from '../session.ts'
+import { Amount } from '../ui/Amount.tsx'
+import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
+import { useTask } from '../ui/hooks.ts'
+import { Card, Failure, Meter, Notice, Steps } from '../ui/parts.tsx'
+import { useOpener, type Vault } from '../ui/vault.ts'
+
+type Props = { session: Session; worker: WorkerRecord; vault: Vault; onChange: () => void }
+
+export function CreditCard({ session, worker: { credit, employed }, vault, onChange }: Props) {
+  const opener = useOpener(session, vault)
+  const advance = useTask<bigint, AdvanceStatus>()
+  const [text, setText] = useState('')
+  if (!employed || !isSet(credit.limit)) {
+    return (
+      <Card title="Advance">
+        <p class="muted">You have no credit limit at this firm.</p>
+      </Card>
+    )
+  }
+
+  const [headroom, limit] = [vault.get(credit.headroom), vault.get(credit.limit)]
+  const isOpen = headroom !== undefined && limit !== undefined
+  const submit = (event: Event) => {
+    event.preventDefault()
+    advance.start(async (report, signal) => {
+      const drawCents = parseCents(text)
+      if (!drawCents) throw new Error('Enter an amount in dollars, such as 150 or 99.50.')
+      const remainderCents = (headroom ?? 0n) - drawCents
+      if (remainderCents < 0n) throw new Error('That is more than you have available.')
+      const left = await takeAdvance(session, { credit, drawCents, remainderCents, report, signal })
+      vault.put([[left, remainderCents]])
+      setText('')
+      onChange()
+      return drawCents
+    })
+  }
+
+  return (
+    <Card title="Advance">
+      <div class="row apart">
+        <div>
+          <div class="figure">
+            <Amount cents={headroom} />
+          </div>
+          <div class="muted">
+            available, of a limit of <Amount cents={limit} />
+          </div>
+        </div>
+        {!isOpen && !opener.busy && (
+          <button type="button" onClick={() => opener.open([credit.headroom, credit.limit])}>
+            Show headroom
+          </button>
+        )}
+      </div>
+      {isOpen && <Meter total={Number(limit)} parts={[['good', Number(headroom)]]} />}
+      {opener.busy && <DecryptionSteps progress={opener.status} />}
+      {advance.busy && (
+        <Steps
+          steps={ADVANCE_STEPS}
+          current={advance.status?.step ?? 0}
+          detail={advance.status?.detail}
+        />
+      )}
+      {isOpen && !advance.busy && (
+        <form class="row" onSubmit={submit}>
+          <input
+            aria-label="Amount of the advance"
+            placeholder="Amount in dollars"
+            inputMode="decimal"
+            autocomplete="off"
+            value={text}
+            onInput={(event) => setText(event.currentTarget.value)}
+          />
+          <button type="submit" class="primary">
+            Take advance
+          </button>
+        </form>
+      )}
+      {advance.result !== undefined && (
+        <Notice tone="good">
+          {formatCents(advance.result)} advanced. It will be repaid from your next pay.
+        </Notice>
+      )}
+      <Failure error={opener.error ?? advance.error} />
+    </Card>
+  )
+}

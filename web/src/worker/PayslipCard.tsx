@@ -1,0 +1,124 @@
+import { useState } from 'preact/hooks'
+import { shortHex } from '../format.ts'
+import { lookUpLink } from '../network/HandleCard.tsx'
+import { AMOUNT_LABELS, type Amounts, isSet, WITHHOLDINGS } from '../payroll/contract.ts'
+import type { Payslip, WorkerRecord } from '../payroll/worker.ts'
+import type { Session } from '../session.ts'
+import { Amount } from '../ui/Amount.tsx'
+import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
+import { Card, Failure } from '../ui/parts.tsx'
+import { useOpener, type Vault } from '../ui/vault.ts'
+
+type Props = { session: Session; worker: WorkerRecord; vault: Vault }
+
+const dateOf = ({ paidAt }: Payslip) =>
+  paidAt.toLocaleDateString(undefined, { dateStyle: 'medium' })
+
+export function PayslipCard({ session, worker: { payslips, credit }, vault }: Props) {
+  const [chosenRun, setChosenRun] = useState<number>()
+  const opener = useOpener(session, vault)
+  const payslip = payslips.find(({ run }) => run === chosenRun) ?? payslips[0]
+  if (!payslip) {
+    return (
+      <Card title="Payslip">
+        <p class="muted">Your first payslip will appear here as soon as you are paid.</p>
+      </Card>
+    )
+  }
+
+  const handles = [payslip.amounts, payslip.yearToDate].flatMap((column) => Object.values(column))
+  const isOpen = vault.hasAll(handles)
+  const open = () => {
+    setChosenRun(payslip.run)
+    // The credit comes along, which saves a second signature and a second wait.
+    opener.open([...handles, ...[credit.headroom, credit.limit].filter(isSet)])
+  }
+  const chooser = (
+    <select
+      aria-label="Pay run"
+      value={payslip.run}
+      onChange={(event) => setChosenRun(Number(event.currentTarget.value))}
+    >
+      {payslips.map((slip) => (
+        <option key={slip.run} value={slip.run}>
+          Run {slip.run} · {dateOf(slip)}
+        </option>
+      ))}
+    </select>
+  )
+
+  return (
+    <Card title="Payslip" aside={chooser}>
+      <div class="headline row apart">
+        <div>
+          <div>Net pay</div>
+          <div class="figure">
+            <Amount micros={vault.get(payslip.amounts.net)} />
+          </div>
+          <small>
+            {isOpen ? 'Verified and decrypted on this device' : 'Encrypted until you open it'}
+          </small>
+        </div>
+        {!isOpen && !opener.busy && (
+          <button type="button" onClick={open}>
+            Open payslip
+          </button>
+        )}
+      </div>
+      {opener.busy && <DecryptionSteps progress={opener.status} />}
+      <Failure error={opener.error} />
+      <Breakdown payslip={payslip} vault={vault} />
+      <p class="muted">
+        The ledger knows this net pay only as{' '}
+        <a href={lookUpLink(payslip.amounts.net)} target="_blank" rel="noreferrer">
+          {shortHex(payslip.amounts.net)}
+        </a>
+        .
+      </p>
+    </Card>
+  )
+}
+
+function Breakdown({ payslip, vault }: { payslip: Payslip; vault: Vault }) {
+  const line = (label: string, pick: (column: Amounts) => bigint | undefined, style?: string) => (
+    <tr key={label} class={style}>
+      <th scope="row">{label}</th>
+      <td>
+        <Amount micros={pick(payslip.amounts)} />
+      </td>
+      <td>
+        <Amount micros={pick(payslip.yearToDate)} />
+      </td>
+    </tr>
+  )
+  const negated = (value?: bigint) => (value === undefined ? undefined : -value)
+  // No handle holds this: it is whatever the withholdings leave unexplained.
+  const repaid = (column: Amounts) =>
+    vault.hasAll(Object.values(column))
+      ? [column.net, ...WITHHOLDINGS.map((name) => column[name])].reduce(
+          (rest, handle) => rest - (vault.get(handle) ?? 0n),
+          vault.get(column.gross) ?? 0n,
+        )
+      : undefined
+
+  return (
+    <table>
+      <thead>
+        <tr>
+          <td />
+          <th>This run</th>
+          <th>Year to date</th>
+        </tr>
+      </thead>
+      <tbody>
+        {line(AMOUNT_LABELS.gross, ({ gross }) => vault.get(gross))}
+        {WITHHOLDINGS.map((name) =>
+          line(AMOUNT_LABELS[name], (column) => negated(vault.get(column[name]))),
+        )}
+        {Boolean(repaid(payslip.yearToDate)) &&
+          line('Advances repaid', (column) => negated(repaid(column)))}
+        {line(AMOUNT_LABELS.net, ({ net }) => vault.get(net), 'total')}
+      </tbody>
+    </table>
+  )
+}

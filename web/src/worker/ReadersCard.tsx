@@ -1,0 +1,57 @@
+import { useMemo, useState } from 'preact/hooks'
+import { isAddressEqual } from 'viem'
+import { followReadings, type Reading, type WorkerRecord } from '../payroll/worker.ts'
+import type { Session } from '../session.ts'
+import { POLL_MS } from '../site.ts'
+import { usePoll } from '../ui/hooks.ts'
+import { Avatar, Badge, Card, Failure } from '../ui/parts.tsx'
+
+/** Every request on the network has to be sifted, so history is read a piece at a time. */
+const FIRST_LOOK_BACK_BLOCKS = 4000n
+
+export function ReadersCard({ session, worker }: { session: Session; worker: WorkerRecord }) {
+  const [lookBack, setLookBack] = useState(FIRST_LOOK_BACK_BLOCKS)
+  const read = useMemo(() => {
+    let follower: { start: bigint; read: () => Promise<Reading[]> } | undefined
+    return async () => {
+      if (!follower) {
+        const wanted = (await session.ledger.getBlockNumber()) - lookBack
+        const start = wanted > session.network.deployedAt ? wanted : session.network.deployedAt
+        follower = { start, read: followReadings(session, worker, start) }
+      }
+      return { start: follower.start, readings: await follower.read() }
+    }
+  }, [lookBack, worker.payslips[0]?.amounts.net, worker.salary, worker.credit.headroom])
+  const { data, error } = usePoll(read, 2 * POLL_MS, [read])
+
+  return (
+    <Card title="Who has asked to read my data">
+      <Failure error={error} />
+      {data?.readings.length === 0 && <p>Nobody has.</p>}
+      <ul class="list scroll">
+        {data?.readings.map(({ id, reader, isMine, at, what }) => (
+          <li key={id}>
+            <Avatar name={session.nameOf(reader)} tone={isMine ? 'good' : 'warn'} />
+            <div class="grow">
+              <span title={reader}>{isMine ? 'You' : session.nameOf(reader)}</span>{' '}
+              {isAddressEqual(reader, worker.employer) && <Badge tone="idle">Employer</Badge>}
+              <div class="muted">{what.join(', ')}</div>
+            </div>
+            <time class="muted" dateTime={at.toISOString()}>
+              {at.toLocaleString(undefined, { dateStyle: 'short', timeStyle: 'short' })}
+            </time>
+          </li>
+        ))}
+      </ul>
+      <p class="muted">
+        Nothing is decrypted without a request on the ledger. Refused requests get nothing, and are
+        not listed.
+      </p>
+      {data && data.start > session.network.deployedAt && (
+        <button type="button" onClick={() => setLookBack(4n * lookBack)}>
+          Look back beyond block {String(data.start)}
+        </button>
+      )}
+    </Card>
+  )
+}

@@ -1,0 +1,47 @@
+import { useMemo } from 'preact/hooks'
+import { isSet } from '../payroll/contract.ts'
+import { followWorker } from '../payroll/worker.ts'
+import { SignIn } from '../SignIn.tsx'
+import type { Session } from '../session.ts'
+import { POLL_MS, type Site } from '../site.ts'
+import { usePoll } from '../ui/hooks.ts'
+import { Failure, Notice } from '../ui/parts.tsx'
+import { useVault } from '../ui/vault.ts'
+import { CreditCard } from './CreditCard.tsx'
+import { PayslipCard } from './PayslipCard.tsx'
+import { ReadersCard } from './ReadersCard.tsx'
+
+export function WorkerPage({ site }: { site: Site }) {
+  return (
+    <SignIn site={site} title="Your pay" accounts={site.sample?.workers ?? []}>
+      {(session) => <Pay session={session} />}
+    </SignIn>
+  )
+}
+
+function Pay({ session }: { session: Session }) {
+  const read = useMemo(() => followWorker(session), [session])
+  const { data: worker, error, refresh } = usePoll(read, 2 * POLL_MS, [read])
+  const vault = useVault()
+
+  if (!worker) return error ? <Failure error={error} /> : <p class="muted">Reading the ledger…</p>
+  if (!isSet(worker.salary)) {
+    return (
+      <Notice tone="info">
+        This firm has not hired you. Give your employer this address: <code>{session.address}</code>
+      </Notice>
+    )
+  }
+  return (
+    <>
+      <Failure error={error} />
+      <div class="columns">
+        <PayslipCard session={session} worker={worker} vault={vault} />
+        <div class="stack">
+          <CreditCard session={session} worker={worker} vault={vault} onChange={refresh} />
+          <ReadersCard session={session} worker={worker} />
+        </div>
+      </div>
+    </>
+  )
+}
