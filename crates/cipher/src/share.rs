@@ -66,6 +66,21 @@ pub struct Share {
     pub bytes: Vec<u8>,
 }
 
+impl Share {
+    /// Cuts what a key node's answer held into one share for each subject.
+    pub fn split(key_node: u8, mut opened: &[u8], subjects: &[Subject]) -> Result<Vec<Self>> {
+        if opened.len() != subjects.iter().map(Subject::share_len).sum() {
+            return Err(Error::BadShares { key_nodes: vec![key_node] });
+        }
+        let take = |subject: &Subject| {
+            let bytes;
+            (bytes, opened) = opened.split_at(subject.share_len());
+            Self { key_node, bytes: bytes.to_vec() }
+        };
+        Ok(subjects.iter().map(take).collect())
+    }
+}
+
 impl fmt::Debug for Share {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Share(key node {})", self.key_node)
@@ -124,17 +139,12 @@ impl SealingKey {
         sealed: &[u8],
         subjects: &[Subject],
     ) -> Result<Vec<Share>> {
-        let opened = self
-            .open(&answer_info(request_id, key_node), sealed)
-            .filter(|opened| opened.len() == subjects.iter().map(Subject::share_len).sum())
-            .ok_or_else(|| Error::BadShares { key_nodes: vec![key_node] })?;
-        let mut rest = &opened[..];
-        let take = |subject: &Subject| {
-            let bytes;
-            (bytes, rest) = rest.split_at(subject.share_len());
-            Share { key_node, bytes: bytes.to_vec() }
-        };
-        Ok(subjects.iter().map(take).collect())
+        let opened = self.open(&answer_info(request_id, key_node), sealed);
+        Share::split(
+            key_node,
+            &opened.ok_or_else(|| Error::BadShares { key_nodes: vec![key_node] })?,
+            subjects,
+        )
     }
 }
 

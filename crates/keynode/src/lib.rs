@@ -1,0 +1,16 @@
+//! A key node holds one share of the decryption key. It releases a decryption share only for a finalized
+//! request, and only of a ciphertext whose acceptance it has checked itself.
+//!
+//! - [`KeyNode`] makes every such decision. It has no sockets, clock or secrets: events in, [`Action`]s out.
+//! - [`Sealer`] holds the secrets, and does the arithmetic that the decisions call for.
+//! - [`keygen`] decides each step of key generation.
+//! - [`run`] is the shell that does their IO.
+
+pub mod keygen;
+mod machine;
+mod sealer;
+mod shell;
+
+pub use machine::{Action, Bounds, CheckedVotes, Evidence, Fetch, Job, KeyNode, Stats};
+pub use sealer::Sealer;
+pub use shell::{Status, run};

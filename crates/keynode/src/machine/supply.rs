@@ -1,0 +1,233 @@
+//! Gets the accepted ciphertext of every handle that a request waits on: first its digest, then its bytes.
+//!
+//! Votes normally come by themselves, on the operators' feeds. What a feed missed is pulled, and where no
+//! quorum is left, a checkpoint proof takes its place. Nothing here depends on any one reply arriving.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::num::NonZeroUsize;
+
+use bytes::Bytes;
+use lru::LruCache;
+use veilpay_protocol::checkpoint::InclusionProof;
+use veilpay_protocol::wire::MAX_ASK;
+use veilpay_protocol::{B256, Digest, Handle, Network};
+
+use super::calls::{Fetch, Questions, Served, Sources, ask};
+use super::operators::Operators;
+use super::tally::{Backing, CheckedVotes, Counted, Tally};
+use super::{Action, Bounds};
+
+const FIRST_PULL_MS: u64 = 1_000;
+const MAX_PULL_GAP_MS: u64 = 4_000;
+/// How long one operator has to deliver bytes before the next is asked as well.
+const HEDGE_MS: u64 = 250;
+/// Each proof may cost a call to the ledger.
+const MAX_PROOFS_PER_CALL: usize = 256;
+const MAX_PROOF_DEPTH: usize = 32;
+
+struct Want {
+    due_ms: u64,
+    stage: Stage,
+}
+
+enum Stage {
+    /// `voters` is how many had voted at the last round.
+    Digest {
+        round: usize,
+        voters: usize,
+    },
+    Bytes {
+        accepted: Backing,
+        tried: Operators,
+    },
+}
+
+pub struct Supply {
+    everyone: Operators,
+    /// How many operators may lie.
+    tolerated: usize,
+    pub tally: Tally,
+    wants: HashMap<Handle, Want>,
+    timers: BTreeSet<(u64, Handle)>,
+    for_votes: Vec<Questions>,
+    for_proofs: Vec<Questions>,
+    sources: Sources,
+    ciphertexts: LruCache<Handle, Bytes>,
+}
+
+impl Supply {
+    pub fn new(network: &Network, key_node: usize, bounds: Bounds) -> Self {
+        let operators = network.operators.len();
+        let questions = || (0..operators).map(|_| Questions::default()).collect();
+        Self {
+            everyone: Operators::all(operators),
+            tolerated: operators - network.operator_quorum,
+            tally: Tally::new(network, bounds),
+            wants: HashMap::new(),
+            timers: BTreeSet::new(),
+            for_votes: questions(),
+            for_proofs: questions(),
+            sources: Sources::new(operators, key_node),
+            ciphertexts: LruCache::new(NonZeroUsize::new(bounds.ciphertexts).unwrap_or(NonZeroUsize::MIN)),
+        }
+    }
+
+    /// Gives the handle's accepted ciphertext, or else starts looking for it.
+    pub fn want(&mut self, handle: Handle, now_ms: u64) -> Option<Bytes> {
+        if let Some(ciphertext) = self.ciphertexts.get(&handle) {
+            return Some(ciphertext.clone());
+        }
+        if !self.wants.contains_key(&handle) {
+            match self.tally.open(handle) {
+                Some(accepted) => self.want_bytes(handle, accepted, now_ms),
+                None => self.set(handle, now_ms + FIRST_PULL_MS, Stage::Digest { round: 0, voters: 0 }),
+            }
+        }
+        None
+    }
+
+    /// Asks at once for every missing vote, because the feeds have passed this handle by.
+    pub fn pull(&mut self, handle: Handle) {
+        if let Some(ballot) = self.tally.ballot(handle) {
+            ask(&mut self.for_votes, self.everyone.except(ballot.voters()), handle);
+        }
+    }
+
+    pub fn forget(&mut self, handle: Handle) {
+        self.tally.close(handle);
+        if let Some(want) = self.wants.remove(&handle) {
+            self.timers.remove(&(want.due_ms, handle));
+        }
+    }
+
+    pub fn wanted(&self) -> usize {
+        self.wants.len()
+    }
+
+    pub fn on_votes(&mut self, votes: &CheckedVotes, were_pulled: bool, now_ms: u64) {
+        if were_pulled {
+            self.for_votes[votes.operator()].on_reply(now_ms);
+        }
+        for counted in self.tally.count(votes) {
+            match counted {
+                Counted::Accepted(handle, accepted) => self.want_bytes(handle, accepted, now_ms),
+                // If one feed missed this handle, the others probably did too.
+                Counted::NewVoter(handle) if were_pulled => self.pull(handle),
+                Counted::NewVoter(_) => {}
+            }
+        }
+    }
+
+    pub fn on_proofs(
+        &mut self,
+        operator: usize,
+        proofs: &[(Handle, InclusionProof)],
+        roots: &BTreeMap<u64, B256>,
+        now_ms: u64,
+    ) {
+        self.for_proofs[operator].on_reply(now_ms);
+        for &(handle, ref proof) in proofs {
+            if proof.path.len() <= MAX_PROOF_DEPTH
+                && roots.get(&proof.block) == Some(&proof.root(handle))
+                && let Some(accepted) = self.tally.accept(handle, proof.digest)
+            {
+                self.want_bytes(
+                    handle,
+                    Backing { voters: accepted.voters.with(operator), ..accepted },
+                    now_ms,
+                );
+            }
+        }
+    }
+
+    /// Returns the ciphertexts that were still wanted and match their accepted digests.
+    pub fn on_ciphertexts(
+        &mut self,
+        fetch: &Fetch,
+        reply: Vec<Option<Bytes>>,
+        now_ms: u64,
+    ) -> Vec<(Handle, Bytes)> {
+        let (mut served, mut arrived, mut reply) = (Served::Fully, Vec::new(), reply.into_iter());
+        for &handle in &fetch.handles {
+            let Some(bytes) = reply.next().flatten() else {
+                served = served.max(Served::Partly);
+                continue;
+            };
+            let Some(Want { stage: Stage::Bytes { accepted, .. }, .. }) = self.wants.get(&handle) else {
+                continue;
+            };
+            if Digest::of(&bytes) == accepted.digest {
+                self.forget(handle);
+                self.ciphertexts.put(handle, bytes.clone());
+                arrived.push((handle, bytes));
+            } else {
+                served = Served::Wrongly;
+            }
+        }
+        self.sources.on_reply(fetch, served, now_ms);
+        arrived
+    }
+
+    pub fn poll(&mut self, now_ms: u64, actions: &mut Vec<Action>) {
+        let idle = self.sources.idle(now_ms);
+        let mut fetches = vec![Vec::new(); self.everyone.len()];
+        while let Some(&(_, handle)) = self.timers.first().filter(|&&(due_ms, _)| due_ms <= now_ms) {
+            match self.wants[&handle].stage {
+                Stage::Digest { round, voters } => self.chase_digest(handle, round, voters, now_ms),
+                Stage::Bytes { accepted, tried } => {
+                    // Voters first; then anyone, since the voters may have gone since; then all over again.
+                    let can_serve =
+                        |&operator: &usize| !tried.contains(operator) && fetches[operator].len() < MAX_ASK;
+                    let mut candidates = idle.iter().copied().filter(can_serve);
+                    let source = candidates
+                        .clone()
+                        .find(|&i| accepted.voters.contains(i))
+                        .or_else(|| candidates.next());
+                    if let Some(operator) = source {
+                        fetches[operator].push(handle);
+                    }
+                    let tried = source.map_or(Operators::default(), |operator| tried.with(operator));
+                    self.set(handle, now_ms + HEDGE_MS, Stage::Bytes { accepted, tried });
+                }
+            }
+        }
+        for (operator, handles) in fetches.into_iter().enumerate() {
+            if !handles.is_empty() {
+                actions.push(Action::Fetch(self.sources.send(operator, handles, now_ms)));
+            }
+            let is_open = |handle| self.tally.ballot(handle).is_some();
+            if let Some(handles) = self.for_votes[operator].next_call(MAX_ASK, is_open, now_ms) {
+                actions.push(Action::AskVotes { operator, handles });
+            }
+            if let Some(handles) = self.for_proofs[operator].next_call(MAX_PROOFS_PER_CALL, is_open, now_ms) {
+                actions.push(Action::AskProofs { operator, handles });
+            }
+        }
+    }
+
+    fn chase_digest(&mut self, handle: Handle, round: usize, voters_before: usize, now_ms: u64) {
+        let ballot = self.tally.ballot(handle);
+        let (voters, leaders) = ballot.map(|ballot| (ballot.voters(), ballot.leaders())).unwrap_or_default();
+        let (missing, turn) = (self.everyone.except(leaders), usize::from(handle.0[0]) + round);
+        // Until an honest operator is sure to have the handle, it is most likely in a backlog. Asking
+        // everyone about all of a backlog would add to it, so two are asked, in turn.
+        let is_computed = leaders.len() > self.tolerated;
+        ask(&mut self.for_votes, if is_computed { missing } else { missing.pair(turn) }, handle);
+        if round > 0 && voters.len() == voters_before {
+            ask(&mut self.for_proofs, if is_computed { leaders } else { voters }.pair(turn), handle);
+        }
+        let gap_ms = (FIRST_PULL_MS * (round as u64 + 1)).min(MAX_PULL_GAP_MS);
+        self.set(handle, now_ms + gap_ms, Stage::Digest { round: round + 1, voters: voters.len() });
+    }
+
+    fn want_bytes(&mut self, handle: Handle, accepted: Backing, now_ms: u64) {
+        self.set(handle, now_ms, Stage::Bytes { accepted, tried: Operators::default() });
+    }
+
+    fn set(&mut self, handle: Handle, due_ms: u64, stage: Stage) {
+        if let Some(before) = self.wants.insert(handle, Want { due_ms, stage }) {
+            self.timers.remove(&(before.due_ms, handle));
+        }
+        self.timers.insert((due_ms, handle));
+    }
+}

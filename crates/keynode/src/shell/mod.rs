@@ -1,0 +1,79 @@
+//! The IO around the state machines.
+
+mod ceremony;
+mod disk;
+mod routes;
+mod service;
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, ensure};
+use veilpay_chain::{FollowError, Rpc, RpcError, Tag};
+use veilpay_node::Context;
+use veilpay_protocol::BlockId;
+
+use crate::{Bounds, Sealer};
+use disk::Disk;
+use routes::Front;
+pub use routes::Status;
+use service::Service;
+
+/// Long, so that a slow link still works. No request waits for a call to time out.
+const CALL_TIMEOUT: Duration = Duration::from_secs(12);
+const LEDGER_RETRY: Duration = Duration::from_millis(200);
+
+/// Runs a key node until shutdown.
+pub async fn run(ctx: Context) -> Result<()> {
+    let address = ctx.identity.address();
+    let index =
+        ctx.network.key_node_index(address).with_context(|| format!("{address} is not a key node"))?;
+    ensure!(
+        ctx.network.key_nodes[index].sealing_key == ctx.identity.sealing_key(),
+        "the network file lists another sealing key for key node {index}"
+    );
+    let bounds: Bounds = ctx.settings()?;
+    let rpc = Rpc::new(&ctx.ledger_url)?.with_timeout(CALL_TIMEOUT);
+    let disk = Arc::new(Disk::open(&ctx.data_dir));
+    let service = Arc::new(OnceLock::new());
+    let front = Front::new(ctx.clone(), index, disk.clone(), service.clone());
+
+    let work = async {
+        let (keys, share) = ceremony::obtain_share(&ctx, &rpc, index).await?;
+        let sealer = Sealer::new(ctx.network.clone(), ctx.identity.clone(), &keys, share, bounds)?;
+        let start = starting_point(&rpc, disk.finalized()).await.map_err(|violation| ctx.halt(violation))?;
+        let started = Arc::new(Service::new(ctx.clone(), rpc, index, bounds, sealer, disk, start.number)?);
+        service.get_or_init(|| started).clone().run(start).await
+    };
+    tokio::select! {
+        served = ctx.serve(front.router()) => served,
+        failed = work => failed,
+    }
+}
+
+/// The ledger's finalized block, once it is known to descend from the one that this node last saw.
+/// Nothing older is replayed, so a node is back in moments however long it was away.
+async fn starting_point(rpc: &Rpc, last_seen: Option<BlockId>) -> Result<BlockId, FollowError> {
+    let read = async || -> Result<Result<BlockId, FollowError>, RpcError> {
+        let finalized = rpc.header(Tag::Finalized).await?.id();
+        let Some(ours) = last_seen else { return Ok(Ok(finalized)) };
+        if finalized.number < ours.number {
+            return Err(RpcError::Missing);
+        }
+        let found = rpc.header(Tag::Number(ours.number)).await?.hash;
+        Ok(if found == ours.hash {
+            Ok(finalized)
+        } else {
+            Err(FollowError::FinalityViolated { ours, found })
+        })
+    };
+    loop {
+        match read().await {
+            Ok(verdict) => return verdict,
+            Err(error) => {
+                tracing::debug!(%error, "waiting for the ledger to reach the last finalized block seen")
+            }
+        }
+        tokio::time::sleep(LEDGER_RETRY).await;
+    }
+}

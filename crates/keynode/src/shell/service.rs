@@ -1,0 +1,238 @@
+//! Drives the [`KeyNode`]: feeds it the chain and the operators' votes, and carries out its actions.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, bail, ensure};
+use metrics::{counter, gauge};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{MissedTickBehavior, interval, sleep};
+use tracing::{debug, warn};
+use veilpay_chain::{Rpc, Scope, Tag, follow};
+use veilpay_node::{Context, Peer};
+use veilpay_protocol::abi::Checkpoints::rootOfCall;
+use veilpay_protocol::wire::{AskCiphertexts, AskFeed, AskProofs, AskVotes};
+use veilpay_protocol::{BlockId, ChainUpdate, Handle, SignedVotes};
+
+use super::CALL_TIMEOUT;
+use super::disk::Disk;
+use crate::{Action, Bounds, CheckedVotes, Job, KeyNode, Sealer};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Lets votes gather between polls of a busy feed.
+const FEED_GAP: Duration = Duration::from_millis(40);
+const FEED_RETRY: Duration = Duration::from_millis(500);
+/// A feed rests this many times as long as its signatures took to check, which keeps a spammer off the CPU.
+const FEED_REST_FACTOR: u32 = 4;
+/// A node this many finalized blocks behind stops answering, so that callers turn to others.
+const MAX_LAG_BLOCKS: u64 = 32;
+const SAVE_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_SEALING_THREADS: usize = 4;
+
+pub struct Service {
+    pub node: Mutex<KeyNode>,
+    pub sealer: Sealer,
+    /// Fires when asking again may give something new.
+    pub progress: watch::Sender<()>,
+    ctx: Context,
+    rpc: Rpc,
+    operators: Vec<Peer>,
+    disk: Arc<Disk>,
+    workers: rayon::ThreadPool,
+    has_news: AtomicBool,
+    started: Instant,
+}
+
+impl Service {
+    pub fn new(
+        ctx: Context,
+        rpc: Rpc,
+        index: usize,
+        bounds: Bounds,
+        sealer: Sealer,
+        disk: Arc<Disk>,
+        finalized: u64,
+    ) -> Result<Self> {
+        let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_SEALING_THREADS);
+        Ok(Self {
+            node: Mutex::new(KeyNode::new(&ctx.network, index, bounds, finalized)),
+            sealer,
+            progress: watch::Sender::new(()),
+            operators: ctx.network.operators.iter().map(|operator| Peer::new(&operator.url)).collect(),
+            workers: rayon::ThreadPoolBuilder::new()
+                .num_threads(threads)
+                .thread_name(|i| format!("seal-{i}"))
+                .build()?,
+            has_news: AtomicBool::new(false),
+            started: Instant::now(),
+            ctx,
+            rpc,
+            disk,
+        })
+    }
+
+    pub fn now_ms(&self) -> u64 {
+        self.started.elapsed().as_millis() as u64
+    }
+
+    /// Runs until it is dropped, or the ledger breaks finality.
+    pub async fn run(self: Arc<Self>, start: BlockId) -> Result<()> {
+        self.publish_metrics();
+        let mut tasks = JoinSet::new();
+        for operator in 0..self.operators.len() {
+            tasks.spawn(self.clone().read_feed(operator));
+        }
+        tasks.spawn(self.clone().act());
+        self.follow_chain(start).await
+    }
+
+    async fn follow_chain(&self, start: BlockId) -> Result<()> {
+        let mut updates = follow(self.rpc.clone(), &self.ctx.network, Scope::WithoutExecutor, Some(start));
+        let mut saved_at = Instant::now();
+        while let Some(update) = updates.recv().await {
+            let update = update.map_err(|violation| self.ctx.halt(violation))?;
+            let ledger_finalized = updates.ledger_tips().map_or(0, |tips| tips.finalized.number);
+            let lag_blocks = {
+                let mut node = self.node.lock();
+                node.on_ledger_finalized(ledger_finalized);
+                node.on_chain(&update, self.now_ms());
+                ledger_finalized.saturating_sub(node.finalized())
+            };
+            self.ctx.set_ready(updates.caught_up() || (self.ctx.is_ready() && lag_blocks <= MAX_LAG_BLOCKS));
+            if let ChainUpdate::Finalize(block) = update {
+                self.progress.send_replace(());
+                self.publish_metrics();
+                if saved_at.elapsed() >= SAVE_INTERVAL {
+                    saved_at = Instant::now();
+                    let disk = self.disk.clone();
+                    tokio::task::spawn_blocking(move || disk.set_finalized(block));
+                }
+            }
+        }
+        bail!("the chain follower stopped")
+    }
+
+    async fn read_feed(self: Arc<Self>, operator: usize) {
+        let mut cursor = None;
+        loop {
+            let Ok(feed) = self.operators[operator].call(&AskFeed { cursor }, CALL_TIMEOUT).await else {
+                sleep(FEED_RETRY).await;
+                continue;
+            };
+            cursor = Some(feed.cursor);
+            let mut worked = Duration::ZERO;
+            for batch in feed.batches {
+                let before = Instant::now();
+                let Ok(votes) = self.check(operator, batch) else { break };
+                worked += before.elapsed();
+                self.node.lock().on_votes(&votes, self.now_ms());
+                tokio::task::yield_now().await;
+            }
+            sleep((worked * FEED_REST_FACTOR).clamp(FEED_GAP, CALL_TIMEOUT)).await;
+        }
+    }
+
+    async fn act(self: Arc<Self>) {
+        let mut calls = JoinSet::new();
+        let mut ticks = interval(POLL_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            ticks.tick().await;
+            let actions = self.node.lock().poll(self.now_ms());
+            for action in actions {
+                match action {
+                    Action::Prepare(job) => self.clone().prepare(job),
+                    call => drop(calls.spawn(self.clone().perform(call))),
+                }
+            }
+            while let Some(finished) = calls.try_join_next() {
+                if let Ok(Err(error)) = finished {
+                    debug!(%error, "a call failed");
+                }
+            }
+            // Once a tick and not once an answer, since every waiting caller looks over all its requests.
+            if self.has_news.swap(false, Ordering::AcqRel) {
+                self.progress.send_replace(());
+            }
+        }
+    }
+
+    fn prepare(self: Arc<Self>, job: Job) {
+        self.clone().workers.spawn_fifo(move || {
+            let (id, answer) = (job.request.id, self.sealer.answer(job, &mut rand::thread_rng()));
+            let is_final = self.node.lock().on_prepared(id, answer);
+            self.has_news.fetch_or(is_final, Ordering::AcqRel);
+        });
+    }
+
+    async fn perform(self: Arc<Self>, action: Action) -> Result<()> {
+        match action {
+            Action::AskVotes { operator, handles } => {
+                counter!("veilpay_keynode_pulled_handles_total").increment(handles.len() as u64);
+                let batch = self.operators[operator].call(&AskVotes(handles), CALL_TIMEOUT).await?;
+                let votes = self.check(operator, batch)?;
+                self.node.lock().on_pulled_votes(&votes, self.now_ms());
+            }
+            Action::AskProofs { operator, handles } => self.fetch_proofs(operator, handles).await?,
+            Action::Fetch(fetch) => {
+                let call = AskCiphertexts(fetch.handles.clone());
+                let reply = self.operators[fetch.operator].call(&call, CALL_TIMEOUT).await?;
+                self.node.lock().on_ciphertexts(&fetch, reply, self.now_ms());
+            }
+            Action::Reload { block } => {
+                // An endpoint that has fallen behind may have a stale fork at this height.
+                ensure!(
+                    self.rpc.header(Tag::Finalized).await?.number >= block,
+                    "the ledger is behind block {block}"
+                );
+                let block = self.rpc.block(block, self.ctx.network.contracts, Scope::WithoutExecutor).await?;
+                self.node.lock().on_reloaded(&block);
+                self.progress.send_replace(());
+            }
+            Action::Prepare(job) => self.prepare(job),
+            Action::Keep(evidence) => {
+                warn!(operator = evidence.operator, handle = %evidence.handle, "an operator signed a wrong digest");
+                tokio::task::spawn_blocking(move || self.disk.keep(evidence)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn fetch_proofs(&self, operator: usize, handles: Vec<Handle>) -> Result<()> {
+        let call = AskProofs(handles);
+        let reply = self.operators[operator].call(&call, CALL_TIMEOUT).await?;
+        let proofs: Vec<_> =
+            call.0.into_iter().zip(reply).filter_map(|(handle, proof)| Some((handle, proof?))).collect();
+        let blocks: BTreeSet<u64> = proofs.iter().map(|(_, proof)| proof.block).collect();
+        let calls: Vec<_> = blocks.iter().map(|&number| rootOfCall { blockNumber: number }).collect();
+        // The record need not be final: a reorganization can drop it, but not unsign its quorum.
+        let roots = self.rpc.call_each(self.ctx.network.contracts.checkpoints, &calls, Tag::Latest).await?;
+        let roots: BTreeMap<_, _> = blocks.into_iter().zip(roots).collect();
+        self.node.lock().on_proofs(operator, &proofs, &roots, self.now_ms());
+        Ok(())
+    }
+
+    fn check(&self, operator: usize, batch: SignedVotes) -> Result<CheckedVotes> {
+        CheckedVotes::check(&self.ctx.network, operator, batch).ok_or_else(|| {
+            counter!("veilpay_keynode_bad_batches_total", "operator" => operator.to_string()).increment(1);
+            anyhow!("operator {operator} sent votes that are not its own, or too many")
+        })
+    }
+
+    fn publish_metrics(&self) {
+        let stats = self.node.lock().stats();
+        gauge!("veilpay_keynode_finalized").set(stats.finalized as f64);
+        gauge!("veilpay_keynode_parked_requests").set(stats.waiting_requests as f64);
+        gauge!("veilpay_keynode_waiting_handles").set(stats.waiting_handles as f64);
+        gauge!("veilpay_keynode_held_answers").set(stats.held_answers as f64);
+        counter!("veilpay_keynode_prepared_total").absolute(stats.prepared);
+        counter!("veilpay_keynode_reloaded_blocks_total").absolute(stats.reloaded);
+        for (operator, &count) in stats.wrong_votes.iter().enumerate() {
+            counter!("veilpay_keynode_wrong_votes_total", "operator" => operator.to_string()).absolute(count);
+        }
+    }
+}
