@@ -44,6 +44,7 @@ pub struct Graph {
     /// Kept apart from the nodes, because a job outlives a reorganization that removes and restores them.
     running: HashSet<Handle>,
     demanded_us: u64,
+    pub work_us: u64,
 }
 
 impl Graph {
@@ -94,6 +95,7 @@ impl Graph {
 
     pub fn insert(&mut self, handle: Handle, node: Node) {
         self.link(handle, &node.operation);
+        self.work_us += node.work_us;
         if node.demanded {
             self.demanded_us += node.work_us;
         }
@@ -111,26 +113,46 @@ impl Graph {
 
     pub fn remove(&mut self, handle: Handle) -> Option<Box<Node>> {
         let node = self.nodes.remove(&handle)?;
+        self.work_us -= node.work_us;
         if node.demanded {
             self.demanded_us -= node.work_us;
         }
         Some(node)
     }
 
-    /// Makes `handle` and all that it needs due by `due_s`, and returns the nodes that were not demanded before.
-    ///
-    /// Requests come in order of time, so the first demand is the most urgent, and no node is visited twice.
-    pub fn demand(&mut self, handle: Handle, due_s: u64) -> Vec<Handle> {
-        let (mut promoted, mut stack) = (Vec::new(), vec![handle]);
-        while let Some(handle) = stack.pop() {
-            let Some(node) = self.nodes.get_mut(&handle).filter(|node| !node.demanded) else { continue };
-            node.demanded = true;
+    /// Marks `handles` and all that they need as demanded, and returns the nodes that were not before.
+    pub fn demand(&mut self, handles: &[Handle]) -> Vec<Handle> {
+        let mut added_us = 0;
+        let added = self.spread(handles, |node| {
+            let is_new = !std::mem::replace(&mut node.demanded, true);
+            added_us += if is_new { node.work_us } else { 0 };
+            is_new
+        });
+        self.demanded_us += added_us;
+        added
+    }
+
+    /// Makes `handles` and all that they need due by `due_s`, and returns the nodes that were due later.
+    pub fn hasten(&mut self, handles: &[Handle], due_s: u64) -> Vec<Handle> {
+        self.spread(handles, |node| {
+            let was_later = node.rank.due_s > due_s;
             node.rank.due_s = node.rank.due_s.min(due_s);
-            self.demanded_us += node.work_us;
-            stack.extend(node.operation.operands());
-            promoted.push(handle);
+            was_later
+        })
+    }
+
+    /// Goes from nodes to their operands for as long as `change` changes something.
+    fn spread(&mut self, from: &[Handle], mut change: impl FnMut(&mut Node) -> bool) -> Vec<Handle> {
+        let (mut changed, mut stack) = (Vec::new(), from.to_vec());
+        while let Some(handle) = stack.pop() {
+            if let Some(node) = self.get_mut(handle)
+                && change(node)
+            {
+                stack.extend(node.operation.operands());
+                changed.push(handle);
+            }
         }
-        promoted
+        changed
     }
 
     fn link(&mut self, handle: Handle, operation: &Operation) {

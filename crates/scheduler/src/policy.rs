@@ -46,6 +46,7 @@ pub enum Order {
 pub enum Shortcuts {
     Never,
     Always,
+    WhenLittleDemand,
     WhenIdle,
 }
 
@@ -55,8 +56,14 @@ pub struct Policy {
     pub shortcuts: Shortcuts,
     /// Work that nobody asked for ranks as if it had been requested this long after it was emitted.
     pub ageing_s: u64,
+    /// A request is put back by this many times as long as it would keep all slots busy.
+    pub patience: u64,
+    /// A shortcut must promise to be this many times as fast.
+    pub gain: u64,
     /// A tenant is small while its recent operations would keep all slots busy for less than this.
     pub small_tenant_ms: u64,
+    /// So are the smallest tenants that together sent this much of the recent work.
+    pub small_tenants_percent: u64,
     /// The most of the slots' time that small tenants may take ahead of their turn.
     pub lane_percent: u64,
     /// An awaited chain that would take longer than this is worth summing in parallel.
@@ -69,7 +76,10 @@ impl Default for Policy {
             order: Order::DemandWithLane,
             shortcuts: Shortcuts::WhenIdle,
             ageing_s: 600,
-            small_tenant_ms: 1500,
+            patience: 20,
+            gain: 2,
+            small_tenant_ms: 500,
+            small_tenants_percent: 25,
             lane_percent: 50,
             long_chain_ms: 3000,
         }

@@ -31,17 +31,25 @@ pub struct Queue {
     lane_credit_us: i64,
     policy: Policy,
     slots: u64,
+    /// The largest load that counts as small.
+    small_us: u64,
     pub tenants: Tenants,
 }
 
 impl Queue {
     pub fn new(policy: Policy, capacity: Capacity) -> Self {
         let (main, lane, tenants) = Default::default();
-        Self { main, lane, lane_credit_us: 0, policy, slots: capacity.slots, tenants }
+        Self { main, lane, lane_credit_us: 0, policy, slots: capacity.slots, small_us: 0, tenants }
     }
 
     pub fn resize(&mut self, capacity: Capacity) {
         self.slots = capacity.slots;
+    }
+
+    /// Decides anew who is small, once a block's operations are charged.
+    pub fn reassess(&mut self) {
+        let always_us = self.slots * self.policy.small_tenant_ms * 1000;
+        self.small_us = self.tenants.smallest_us(self.policy.small_tenants_percent).max(always_us);
     }
 
     /// Puts the node in line if it is ready.
@@ -91,12 +99,11 @@ impl Queue {
     }
 
     fn lane_load_us(&self, node: &Node) -> Option<u64> {
-        let small_us = self.slots * self.policy.small_tenant_ms * 1000;
         let load_us = node.demanded.then(|| self.tenants.load_us(node.tenant))?;
         match self.policy.order {
             Order::Ledger | Order::Demand => None,
             Order::EqualShares => Some(node.share_us),
-            Order::DemandWithLane => (load_us <= small_us).then_some(load_us),
+            Order::DemandWithLane => (load_us <= self.small_us).then_some(load_us),
         }
     }
 }

@@ -30,6 +30,15 @@ impl Tenants {
         }
     }
 
+    /// The load up to which the smallest tenants together have sent `percent` of all recent work.
+    pub fn smallest_us(&self, percent: u64) -> u64 {
+        let mut loads: Vec<u64> = self.load_us.values().copied().collect();
+        loads.sort_unstable();
+        let mut left_us = loads.iter().sum::<u64>() / 100 * percent;
+        let fits = |load_us: &u64| left_us.checked_sub(*load_us).map(|rest_us| left_us = rest_us).is_some();
+        loads.into_iter().take_while(fits).last().unwrap_or(0)
+    }
+
     pub fn advance(&mut self, now_s: u64) {
         let halvings = (now_s / HALF_LIFE_S).saturating_sub(self.era);
         if halvings > 0 {

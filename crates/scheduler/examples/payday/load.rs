@@ -57,13 +57,17 @@ impl Load {
     pub fn new(scenario: &Scenario) -> Self {
         let mut rng = ChaCha8Rng::from_seed(scenario.seed_for("model"));
         let firms = scenario.firms.count;
-        let mut actions: Vec<_> = scenario.pay_transactions().into_iter().map(|pay| (pay.due_s, Action::Pay(pay))).collect();
+        let mut actions: Vec<_> =
+            scenario.pay_transactions().into_iter().map(|pay| (pay.due_s, Action::Pay(pay))).collect();
         for chain in &scenario.chains {
             let one = |_| (chain.at_s, Action::Chain { tenant: rng.gen_range(0..firms), depth: chain.depth });
             actions.extend((0..chain.count).map(one));
         }
         for (account, hot) in scenario.hots.iter().enumerate() {
-            actions.extend(hot.due_times_s().map(|due_s| (due_s, Action::HotAdd { account, tenant: rng.gen_range(0..firms) })));
+            actions.extend(
+                hot.due_times_s()
+                    .map(|due_s| (due_s, Action::HotAdd { account, tenant: rng.gen_range(0..firms) })),
+            );
             actions.extend(hot.read_times_s().map(|due_s| (due_s, Action::HotRead { account })));
         }
         actions.sort_by(|a, b| a.0.total_cmp(&b.0));
@@ -90,7 +94,13 @@ impl Load {
         let reads = std::mem::take(&mut self.reads);
         self.events.extend(reads.iter().map(|read| {
             let (id, reader, public_key) = Default::default();
-            Event::Requested(Requested { id, reader, public_key, is_public: false, handles: read.handles.clone() })
+            Event::Requested(Requested {
+                id,
+                reader,
+                public_key,
+                is_public: false,
+                handles: read.handles.clone(),
+            })
         }));
         while let Some((due_s, action)) = self.actions.next_if(|(due_s, _)| due_s * 1e6 < now_us as f64) {
             self.act(due_s, action);
@@ -108,7 +118,8 @@ impl Load {
                 self.reads.push(Read { classes: &["chain_sum"], due_s, handles: vec![sum] });
             }
             Action::HotAdd { account, tenant } => {
-                let balance = self.emit(tenant, Add(*self.hot_accounts.get(&account).unwrap_or(&STORED), STORED));
+                let balance =
+                    self.emit(tenant, Add(*self.hot_accounts.get(&account).unwrap_or(&STORED), STORED));
                 self.hot_accounts.insert(account, balance);
             }
             Action::HotRead { account } => {
@@ -130,11 +141,14 @@ impl Load {
             for amount in [net, gross, federal, state, social, retirement, net, bonus] {
                 emit(Add(STORED, amount));
             }
-            for (total, amount) in totals.iter_mut().zip([gross, federal, state, social, retirement, net, gross]) {
+            for (total, amount) in
+                totals.iter_mut().zip([gross, federal, state, social, retirement, net, gross])
+            {
                 *total = emit(Add(*total, amount));
             }
             if self.rng.gen_bool(self.payslip_share) {
-                let classes: &[_] = if self.is_small[firm] { &["payslip", "small_firm_payslip"] } else { &["payslip"] };
+                let classes: &[_] =
+                    if self.is_small[firm] { &["payslip", "small_firm_payslip"] } else { &["payslip"] };
                 self.reads.push(Read { classes, due_s, handles: vec![net] });
             }
         }

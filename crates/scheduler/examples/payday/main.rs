@@ -21,7 +21,9 @@ use clap::Parser;
 use serde_json::json;
 use veilpay_protocol::{B256, BlockId, ChainUpdate, Handle, Vote};
 use veilpay_scenario::Scenario;
-use veilpay_scheduler::{Archive, Capacity, Computed, Costs, Engine, JobId, Order, Policy, Row, Seal, Shortcuts};
+use veilpay_scheduler::{
+    Archive, Capacity, Computed, Costs, Engine, JobId, Order, Policy, Row, Seal, Shortcuts,
+};
 
 use crate::load::{Load, Read, serial};
 
@@ -42,6 +44,12 @@ struct Args {
     shortcuts: String,
     #[arg(long, default_value_t = Policy::default().ageing_s)]
     ageing_s: u64,
+    #[arg(long, default_value_t = Policy::default().small_tenants_percent)]
+    small_tenants_percent: u64,
+    #[arg(long, default_value_t = Policy::default().patience)]
+    patience: u64,
+    #[arg(long, default_value_t = Policy::default().gain)]
+    gain: u64,
     #[arg(long, default_value_t = Policy::default().small_tenant_ms)]
     small_tenant_ms: u64,
     #[arg(long, default_value_t = Policy::default().lane_percent)]
@@ -55,7 +63,16 @@ fn main() -> Result<()> {
     let mut scenario: Scenario = std::fs::read_to_string(&args.scenario)?.parse()?;
     scenario.pad.slots = args.slots.unwrap_or(scenario.pad.slots);
     scenario.seed = args.seed.unwrap_or(scenario.seed);
-    let Args { ageing_s, small_tenant_ms, lane_percent, long_chain_ms, .. } = args;
+    let Args {
+        ageing_s,
+        patience,
+        gain,
+        small_tenants_percent,
+        small_tenant_ms,
+        lane_percent,
+        long_chain_ms,
+        ..
+    } = args;
     let order = match args.order.as_str() {
         "ledger" => Order::Ledger,
         "demand" => Order::Demand,
@@ -65,9 +82,20 @@ fn main() -> Result<()> {
     let shortcuts = match args.shortcuts.as_str() {
         "never" => Shortcuts::Never,
         "always" => Shortcuts::Always,
+        "little-demand" => Shortcuts::WhenLittleDemand,
         _ => Shortcuts::WhenIdle,
     };
-    let policy = Policy { order, shortcuts, ageing_s, small_tenant_ms, lane_percent, long_chain_ms };
+    let policy = Policy {
+        order,
+        shortcuts,
+        ageing_s,
+        patience,
+        gain,
+        small_tenants_percent,
+        small_tenant_ms,
+        lane_percent,
+        long_chain_ms,
+    };
     println!("{}", play(&scenario, policy)?);
     Ok(())
 }
@@ -89,7 +117,10 @@ fn play(scenario: &Scenario, policy: Policy) -> Result<serde_json::Value> {
             && let Some(Reverse((end_us, job, handles))) = running.pop()
         {
             (now_us, idle_at_us) = (end_us, end_us);
-            engine.finish(job, handles.into_iter().map(|handle| Computed { handle, ciphertext: Bytes::new() }).collect());
+            engine.finish(
+                job,
+                handles.into_iter().map(|handle| Computed { handle, ciphertext: Bytes::new() }).collect(),
+            );
         } else {
             (head, now_us) = (head + 1, next_block_us);
             let (block, reads) = load.block(head, now_us);
@@ -107,7 +138,11 @@ fn play(scenario: &Scenario, policy: Policy) -> Result<serde_json::Value> {
         while engine.running_jobs() < pad.slots
             && let Some(job) = engine.next_job()?
         {
-            running.push(Reverse((now_us + job.pad_us(), job.id, job.steps.iter().map(|step| step.result).collect())));
+            running.push(Reverse((
+                now_us + job.pad_us(),
+                job.id,
+                job.steps.iter().map(|step| step.result).collect(),
+            )));
         }
         engine.take_votes().into_iter().for_each(|vote| waits.voted(vote.handle, now_us));
         engine.take_seals();
@@ -129,7 +164,8 @@ struct Finished(Vec<u64>);
 impl Archive for Finished {
     fn row(&self, handle: Handle) -> io::Result<Option<Row>> {
         let serial = serial(handle);
-        let finished = serial == 0 || self.0.get(serial / 64).is_some_and(|word| word >> (serial % 64) & 1 == 1);
+        let finished =
+            serial == 0 || self.0.get(serial / 64).is_some_and(|word| word >> (serial % 64) & 1 == 1);
         let home = BlockId { number: 0, hash: B256::ZERO }.into();
         Ok(finished.then(|| Row { home, rejected: false, ciphertext: Bytes::new() }))
     }
@@ -159,7 +195,9 @@ struct Waits {
 impl Waits {
     fn open(&mut self, reads: Vec<Read>, final_us: u64) {
         for read in reads {
-            read.handles.iter().for_each(|&handle| self.by_handle.entry(handle).or_default().push(self.reads.len()));
+            read.handles
+                .iter()
+                .for_each(|&handle| self.by_handle.entry(handle).or_default().push(self.reads.len()));
             self.reads.push((read, final_us));
         }
     }
@@ -174,7 +212,9 @@ impl Waits {
         assert!(self.by_handle.is_empty(), "some requests were never answered");
         let mut classes = BTreeMap::<_, Vec<f64>>::new();
         for (read, end_us) in self.reads {
-            read.classes.iter().for_each(|&class| classes.entry(class).or_default().push(end_us as f64 / 1e6 - read.due_s));
+            read.classes
+                .iter()
+                .for_each(|&class| classes.entry(class).or_default().push(end_us as f64 / 1e6 - read.due_s));
         }
         let describe = |mut waits: Vec<f64>| {
             waits.sort_by(f64::total_cmp);

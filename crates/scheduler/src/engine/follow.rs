@@ -44,13 +44,14 @@ impl<A: Archive> Engine<A> {
         }
         if !open.manifest.is_empty() {
             self.blocks.open.insert(block.number, open);
+            self.queue.reassess();
         }
 
         for handle in std::mem::take(&mut self.long_chains) {
             self.consider_shortcut(handle);
         }
-        for &handle in block.requests().flat_map(|request| &request.handles) {
-            self.request(handle, block.timestamp)?;
+        for request in block.requests() {
+            self.request(&request.handles, block.timestamp)?;
         }
         Ok(())
     }
@@ -91,19 +92,32 @@ impl<A: Archive> Engine<A> {
         Ok(())
     }
 
-    fn request(&mut self, handle: Handle, now_s: u64) -> io::Result<()> {
-        let Some(node) = self.graph.get_mut(handle) else {
-            let row = self.archive.row(handle)?;
-            self.votes.extend(row.map(|row| Vote { handle, digest: Digest::of(&row.ciphertext) }));
-            return Ok(());
-        };
-        if !std::mem::replace(&mut node.requested, true) {
-            // Shortcuts come first, so that the links which they skip are not demanded.
-            self.consider_shortcut(handle);
-            let due_s = if self.policy.order == Order::Ledger { u64::MAX } else { now_s };
-            for promoted in self.graph.demand(handle, due_s) {
-                self.queue.offer(&self.graph, promoted);
+    /// Requests are served in order of time, but a costly one yields to cheap ones that come a little later.
+    fn request(&mut self, handles: &[Handle], now_s: u64) -> io::Result<()> {
+        let mut awaited = Vec::new();
+        for &handle in handles {
+            let Some(node) = self.graph.get_mut(handle) else {
+                let row = self.archive.row(handle)?;
+                self.votes.extend(row.map(|row| Vote { handle, digest: Digest::of(&row.ciphertext) }));
+                continue;
+            };
+            if !std::mem::replace(&mut node.requested, true) {
+                // Shortcuts come first, so that the links which they skip are not demanded.
+                self.consider_shortcut(handle);
+                awaited.push(handle);
             }
+        }
+        let before_us = self.graph.demanded_us();
+        let demanded = self.graph.demand(&awaited);
+        let cost_us = (self.graph.demanded_us() - before_us) / self.capacity.slots.max(1);
+        let due_s = if self.policy.order == Order::Ledger {
+            u64::MAX
+        } else {
+            now_s + self.policy.patience * cost_us / 1_000_000
+        };
+        let hastened = self.graph.hasten(&awaited, due_s);
+        for handle in demanded.into_iter().chain(hastened) {
+            self.queue.offer(&self.graph, handle);
         }
         Ok(())
     }
@@ -123,8 +137,13 @@ impl<A: Archive> Engine<A> {
         if chain.serial_us < long_us {
             return;
         }
-        let parallel_us = (self.graph.demanded_us() + 2 * chain.serial_us) / self.capacity.slots.max(1);
-        if parallel_us >= chain.serial_us && self.policy.shortcuts == Shortcuts::WhenIdle {
+        let ahead_us = if self.policy.shortcuts == Shortcuts::WhenIdle {
+            self.graph.work_us
+        } else {
+            self.graph.demanded_us() + chain.serial_us
+        };
+        let parallel_us = (ahead_us + chain.serial_us) / self.capacity.slots.max(1);
+        if parallel_us * self.policy.gain >= chain.serial_us && self.policy.shortcuts != Shortcuts::Always {
             return self.long_chains.push(handle);
         }
         for changed in chain.shorten(&mut self.graph) {
