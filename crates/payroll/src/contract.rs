@@ -96,8 +96,9 @@ impl Amounts {
 
 impl Run {
     /// The six totals, then the treasury.
-    pub fn handles(&self) -> Vec<Handle> {
-        [&self.totals.handles()[..], &[Handle(self.treasury)]].concat()
+    pub fn handles(&self) -> [Handle; 7] {
+        let totals = self.totals.handles();
+        std::array::from_fn(|index| totals.get(index).copied().unwrap_or(Handle(self.treasury)))
     }
 }
 
@@ -109,8 +110,9 @@ impl From<Payroll::BatchPaid> for Run {
 
 impl Payslip {
     /// The six amounts, the same six for the year, the balance, and the year's bonuses.
-    pub fn handles(&self) -> Vec<Handle> {
+    pub fn handles(&self) -> [Handle; 14] {
         let rest = [Handle(self.balance), Handle(self.bonusToDate)];
-        [&self.amounts.handles()[..], &self.yearToDate.handles(), &rest].concat()
+        let all = [&self.amounts.handles()[..], &self.yearToDate.handles(), &rest].concat();
+        std::array::from_fn(|index| all[index])
     }
 }

@@ -1,7 +1,21 @@
 //! The employer's and the worker's side of the Payroll contract.
+//!
+//! [`Employer`] and [`Worker`] each act with one key and keep nothing on disk. The ledger says what is done,
+//! so whatever was interrupted is resumed by asking for it again. A call that changes the firm returns once
+//! the change is final.
 
 pub mod contract;
+mod employer;
+mod error;
+mod firm;
 mod money;
 pub mod sheet;
+mod statement;
+mod worker;
 
+pub use employer::{Employer, Outcome, Progress};
+pub use error::Error;
+pub use firm::Firm;
 pub use money::{AmountError, Cents, Micros, Rate};
+pub use statement::{Payslip, Split, Summary, Taxes, Totals};
+pub use worker::{Advance, AdvanceStep, Worker};

@@ -6,7 +6,6 @@ use serde::{Serialize, Serializer};
 
 const MICROS_PER_CENT: i128 = 10_000;
 const MICROS_PER_DOLLAR: u128 = 1_000_000;
-const WHOLE_BASIS_POINTS: u64 = 10_000;
 
 /// What goes in: a salary, bonus, limit, draw or deposit. Written in dollars, as `1234.50`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,12 +46,29 @@ impl FromStr for Cents {
     }
 }
 
+impl Rate {
+    pub const WHOLE: Self = Self(10_000);
+}
+
+impl fmt::Display for Rate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let percent = format!("{}.{:02}", self.0 / 100, self.0 % 100);
+        f.pad(percent.trim_end_matches('0').trim_end_matches('.'))
+    }
+}
+
+impl Serialize for Rate {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
 impl FromStr for Rate {
     type Err = AmountError;
 
     fn from_str(text: &str) -> Result<Self, AmountError> {
         match parse_hundredths(text)? {
-            points @ ..=WHOLE_BASIS_POINTS => Ok(Self(points as u16)),
+            points if points <= Self::WHOLE.0.into() => Ok(Self(points as u16)),
             _ => Err(AmountError::TooLarge { given: text.to_owned(), most: "100".to_owned() }),
         }
     }

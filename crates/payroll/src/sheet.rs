@@ -52,7 +52,7 @@ impl fmt::Display for SheetError {
 
 /// Reads the columns `address`, `salary` and, if it is there, `limit`. An empty limit gives no credit.
 pub fn hires(file: &[u8]) -> Result<Vec<Row<Terms>>, SheetError> {
-    read(file, "salary", |cells| {
+    read(file, &["address", "salary"], |cells| {
         let salary = cells.amount("salary")?.ok_or("the salary is missing")?;
         Ok(Terms { salary, limit: cells.amount("limit")? })
     })
@@ -60,18 +60,23 @@ pub fn hires(file: &[u8]) -> Result<Vec<Row<Terms>>, SheetError> {
 
 /// Reads the columns `address` and `bonus`. An empty bonus is zero.
 pub fn bonuses(file: &[u8]) -> Result<Vec<Row<Cents>>, SheetError> {
-    read(file, "bonus", |cells| Ok(cells.amount("bonus")?.unwrap_or_default()))
+    read(file, &["address", "bonus"], |cells| Ok(cells.amount("bonus")?.unwrap_or_default()))
+}
+
+/// Reads the column `address` alone.
+pub fn workers(file: &[u8]) -> Result<Vec<Address>, SheetError> {
+    Ok(read(file, &["address"], |_| Ok(()))?.into_iter().map(|row| row.worker).collect())
 }
 
 fn read<T>(
     file: &[u8],
-    required: &str,
+    required: &[&str],
     parse: impl Fn(&Cells) -> Result<T, String>,
 ) -> Result<Vec<Row<T>>, SheetError> {
     let bad_file = |reason: String| SheetError(vec![Problem { line: 1, reason }]);
     let mut reader = ReaderBuilder::new().trim(Trim::All).flexible(true).from_reader(file);
     let header = reader.byte_headers().map_err(|error| bad_file(error.to_string()))?.clone();
-    for name in ["address", required] {
+    for name in required {
         if columns(&header, name).count() != 1 {
             return Err(bad_file(format!("the header must have one column named {name:?}")));
         }

@@ -1,0 +1,181 @@
+//! The command line of `veilpay payroll`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Args, Subcommand, value_parser};
+use veilpay_payroll::{Cents, Rate, contract::{MAX_BATCH, Rates}};
+use veilpay_protocol::Address;
+
+use super::{AtFirm, Party};
+use crate::exit::Exit;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Create a firm, with you as its employer
+    Create {
+        /// The tax year to start in
+        #[arg(long, value_parser = value_parser!(u16).range(1..))]
+        year: u16,
+        #[command(flatten)]
+        rates: RateArgs,
+        #[command(flatten)]
+        party: Party,
+    },
+    /// Show what is public about a firm: its rates, year and latest run
+    Show {
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Add a deposit to the encrypted treasury
+    Fund {
+        /// Such as 250000.00
+        #[arg(value_name = "DOLLARS")]
+        amount: Cents,
+        /// Make this the whole treasury, instead of adding to it
+        #[arg(long)]
+        restart: bool,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Hire the workers of a CSV file. If interrupted, run it again
+    Hire {
+        /// With the columns address, salary and optionally limit, in dollars for each run
+        file: PathBuf,
+        #[command(flatten)]
+        batch: BatchArg,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Pay the workers of a CSV file. If interrupted, run it again: nobody is paid twice in a run
+    Pay {
+        /// With the columns address and bonus, in dollars. An empty bonus is zero
+        file: PathBuf,
+        /// The number of this pay run. The same number resumes it, and a new one pays everyone again
+        #[arg(long)]
+        run: u32,
+        #[command(flatten)]
+        batch: BatchArg,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Open a run's totals, as the employer or an auditor
+    Totals {
+        /// The pay run [default: the latest]
+        #[arg(long)]
+        run: Option<u32>,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Open a worker's taxes for the year, as a tax authority
+    Taxes {
+        /// The worker's address
+        worker: Address,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    #[command(flatten)]
+    Change(Change),
+}
+
+/// Commands that make one change and have nothing to show but that it is final.
+#[derive(Subcommand)]
+pub enum Change {
+    /// Change a worker's salary
+    Salary(TermArgs),
+    /// Change a worker's credit limit
+    Limit(TermArgs),
+    /// End a worker's pay and credit
+    Dismiss {
+        /// The worker's address
+        worker: Address,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Change the withholding rates
+    Rates {
+        #[command(flatten)]
+        rates: RateArgs,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Start a new tax year, in which every year to date begins at zero
+    Year {
+        /// Later than the current one
+        year: u16,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Let an auditor read a run's totals
+    GrantAuditor {
+        /// The auditor's address
+        auditor: Address,
+        /// The pay run
+        #[arg(long)]
+        run: u32,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Let a tax authority read workers' gross pay and taxes for the year so far
+    GrantTax {
+        /// The authority's address
+        authority: Address,
+        /// A CSV file of the workers, with the column address
+        file: PathBuf,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Withdraw all that an auditor or a tax authority was granted
+    Revoke {
+        /// Their address
+        reader: Address,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+}
+
+#[derive(Args)]
+pub struct TermArgs {
+    /// The worker's address
+    pub worker: Address,
+    /// Such as 4200.00
+    #[arg(value_name = "DOLLARS")]
+    pub amount: Cents,
+    #[command(flatten)]
+    pub at: AtFirm,
+}
+
+#[derive(Args)]
+pub struct BatchArg {
+    /// Workers in one transaction. A payment takes about a million gas
+    #[arg(long, default_value_t = MAX_BATCH as u8, value_parser = value_parser!(u8).range(1..=MAX_BATCH as i64))]
+    pub batch: u8,
+}
+
+#[derive(Args)]
+pub struct RateArgs {
+    /// Federal tax, such as 22
+    #[arg(long, value_name = "PERCENT")]
+    federal: Rate,
+    /// State tax, such as 5
+    #[arg(long, value_name = "PERCENT")]
+    state: Rate,
+    /// Social security, such as 6.2
+    #[arg(long, value_name = "PERCENT")]
+    social: Rate,
+    /// Retirement savings, such as 4
+    #[arg(long, value_name = "PERCENT")]
+    retirement: Rate,
+}
+
+impl RateArgs {
+    pub fn check(self) -> Result<Rates> {
+        let [federal, state, social, retirement] =
+            [self.federal, self.state, self.social, self.retirement].map(|rate| rate.0);
+        if federal + state + social + retirement > Rate::WHOLE.0 {
+            return Err(Exit::BadInput.because("the rates add up to more than 100%"));
+        }
+        Ok(Rates { federal, state, social, retirement })
+    }
+}
+

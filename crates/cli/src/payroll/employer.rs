@@ -1,0 +1,144 @@
+//! What each command of `veilpay payroll` does.
+
+use std::{fmt, fs, path::Path};
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use veilpay_payroll::{Employer, Error, Outcome, Progress, sheet::{self, SheetError}};
+
+use super::{AtFirm, command::{Change, Command, TermArgs}};
+use crate::{exit::Exit, output::Output};
+
+pub async fn run(command: Command, output: Output) -> Result<()> {
+    let report = |Progress { included, total }| {
+        let rest = if included == total { "; waiting for finality" } else { "" };
+        output.progress(format!("{included} of {total} workers are in a block{rest}"));
+    };
+    match command {
+        Command::Create { year, rates, party } => {
+            let rates = rates.check()?;
+            let (client, watcher, identity) = party.connect().await?;
+            output.progress("Deploying, and waiting for finality");
+            let employer = Employer::deploy(&client, &watcher, identity, rates, year).await?;
+output.result(&employer.firm().summary().await?)
+        }
+        Command::Show { at } => output.result(&at.open().await?.0.summary().await?),
+        Command::Fund { amount, restart, at } => {
+            let employer = at.employer().await?;
+            if restart {
+                employer.restart_treasury(amount).await?;
+                return output.result(&Done::new(format!("The treasury is now {amount}.")));
+            }
+            employer.fund(amount).await?;
+            output.result(&Done::new(format!("Deposited {amount}.")))
+        }
+        Command::Hire { file, batch, at } => {
+            let rows = read(&file, sheet::hires)?;
+            let outcome = at.employer().await?.with_batch_size(batch.batch.into()).hire(&rows, report).await?;
+            output.result(&Counted { verb: "Hired", outcome })
+        }
+        Command::Pay { file, run, batch, at } => {
+            let rows = read(&file, sheet::bonuses)?;
+            let employer = at.employer().await?.with_batch_size(batch.batch.into());
+            output.result(&Counted { verb: "Paid", outcome: employer.pay(run, &rows, report).await? })
+        }
+        Command::Totals { run, at } => {
+            let (firm, reader) = at.open().await?;
+            output.progress("Asking the key nodes, who answer once the request is final");
+            output.result(&firm.totals(&reader, run).await?)
+        }
+        Command::Taxes { worker, at } => {
+            let (firm, reader) = at.open().await?;
+            output.result(&firm.taxes(&reader, worker).await?)
+        }
+        Command::Change(change) => output.result(&Done::new(apply(change).await?)),
+    }
+}
+
+async fn apply(change: Change) -> Result<String> {
+    Ok(match change {
+        Change::Salary(TermArgs { worker, amount, at }) => {
+            at.employer().await?.set_salary(worker, amount).await?;
+            format!("The salary of {worker} is now {amount}.")
+        }
+        Change::Limit(TermArgs { worker, amount, at }) => {
+            at.employer().await?.set_limit(worker, amount).await?;
+            format!("The credit limit of {worker} is now {amount}.")
+        }
+        Change::Dismiss { worker, at } => {
+            at.employer().await?.dismiss(worker).await?;
+            format!("Dismissed {worker}.")
+        }
+        Change::Rates { rates, at } => {
+            let rates = rates.check()?;
+            at.employer().await?.set_rates(rates).await?;
+            "The rates are changed.".into()
+        }
+        Change::Year { year, at } => {
+            at.employer().await?.start_year(year).await?;
+            format!("The year is now {year}.")
+        }
+        Change::GrantAuditor { auditor, run, at } => {
+            at.employer().await?.grant_auditor(auditor, run).await?;
+            format!("{auditor} may read the totals of run {run}.")
+        }
+        Change::GrantTax { authority, file, at } => {
+            let workers = read(&file, sheet::workers)?;
+            at.employer().await?.grant_tax_authority(authority, &workers).await?;
+            format!("{authority} may read the taxes of {} workers.", workers.len())
+        }
+        Change::Revoke { reader, at } => match at.employer().await?.revoke(reader).await? {
+            true => format!("{reader} may no longer read."),
+            false => format!("{reader} had no access."),
+        },
+    })
+}
+
+impl AtFirm {
+    async fn employer(&self) -> Result<Employer> {
+        let (firm, identity) = self.open().await?;
+        Ok(Employer::new(firm, identity)?)
+    }
+}
+
+fn read<T>(path: &Path, parse: fn(&[u8]) -> Result<T, SheetError>) -> Result<T> {
+    let name = path.display();
+    let file = fs::read(path).map_err(|error| Exit::BadInput.because(format!("cannot read {name}: {error}")))?;
+    parse(&file).map_err(Error::from).with_context(|| name.to_string())
+}
+
+#[derive(Serialize)]
+struct Done {
+    done: String,
+}
+
+impl Done {
+    fn new(done: String) -> Self {
+        Self { done }
+    }
+}
+
+impl fmt::Display for Done {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.done)
+    }
+}
+
+#[derive(Serialize)]
+struct Counted {
+    #[serde(skip)]
+    verb: &'static str,
+    #[serde(flatten)]
+    outcome: Outcome,
+}
+
+impl fmt::Display for Counted {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Outcome { now, before } = self.outcome;
+        write!(f, "{} {now} of the file's {} workers.", self.verb, now + before)?;
+        if before > 0 {
+            write!(f, " The other {before} had been before, and were left as they are.")?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,76 @@
+//! The commands of employers, auditors and workers. Each acts with the one key that it is given.
+
+pub mod command;
+pub mod employer;
+pub mod worker;
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use clap::Args;
+use veilpay_chain::{Rpc, SendError, Watcher};
+use veilpay_client::Client;
+use veilpay_node::identity_file;
+use veilpay_payroll::{Error, Firm};
+use veilpay_protocol::{Address, Identity};
+
+use crate::{exit::Exit, local::NetworkArg};
+
+/// Who acts, and on which network.
+#[derive(Args)]
+#[command(next_help_heading = "Who and where")]
+pub struct Party {
+    /// Your own key, as `veilpay keygen` made it
+    #[arg(long, env = "VEILPAY_KEY", value_name = "FILE")]
+    key: PathBuf,
+    #[command(flatten)]
+    network: NetworkArg,
+}
+
+/// Who acts, and at which firm.
+#[derive(Args)]
+#[command(next_help_heading = "Who and where")]
+pub struct AtFirm {
+    /// The firm's contract, as `veilpay payroll create` printed it
+    #[arg(long, env = "VEILPAY_PAYROLL", value_name = "ADDRESS")]
+    payroll: Address,
+    #[command(flatten)]
+    party: Party,
+    /// How long to wait for each decryption
+    #[arg(long, default_value_t = 120, value_name = "SECONDS")]
+    timeout: u64,
+}
+
+impl Party {
+    async fn connect(&self) -> Result<(Client, Watcher, Arc<Identity>)> {
+        let identity = identity_file::read(&self.key).map_err(|error| Exit::BadInput.because(error))?;
+        let network = self.network.read()?;
+        let watcher = Watcher::start(Rpc::new(&network.ledger)?).await.map_err(Error::from)?;
+        let client = Client::connect(network).await.map_err(Error::from)?;
+        Ok((client, watcher, Arc::new(identity)))
+    }
+}
+
+impl AtFirm {
+    async fn open(&self) -> Result<(Firm, Arc<Identity>)> {
+        let (client, watcher, identity) = self.party.connect().await?;
+        let firm = Firm::open(&client, &watcher, self.payroll).await?;
+        Ok((firm.with_timeout(Duration::from_secs(self.timeout)), identity))
+    }
+}
+
+/// The exit code that tells a script what to do about `error`.
+pub fn exit_of(error: &Error) -> Exit {
+    use veilpay_client::Error as Decryption;
+    match error {
+        Error::Sheet(_) | Error::Amount(_) | Error::NoPayroll(_) => Exit::BadInput,
+        Error::NoPayslip(_) | Error::EmptyRun | Error::Send(SendError::Dropped) => Exit::Delayed,
+        Error::NotEmployer { .. } | Error::NoCredit(_) | Error::OverLimit { .. } | Error::Refused(_) => Exit::Refused,
+        Error::Ledger(error) if error.is_transient() => Exit::Down,
+        Error::Ledger(_) => Exit::Refused,
+        Error::Send(_) => Exit::Alarm,
+        Error::Client(Decryption::Denied { .. }) => Exit::Refused,
+        Error::Client(Decryption::TooFewKeyNodes { .. }) => Exit::Down,
+        Error::Client(_) => Exit::Delayed,
+    }
+}

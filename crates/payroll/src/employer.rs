@@ -1,0 +1,274 @@
+//! Running a firm.
+//!
+//! Two things make each payment land exactly once. The contract skips whoever was already paid in a run, so
+//! sending again is harmless. And only what is final counts as done, so nobody is left out on the word of a
+//! block that a reorganization then replaces.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use alloy_primitives::{Address, Bytes, U256};
+use alloy_sol_types::{SolCall, SolEvent};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use serde::Serialize;
+use veilpay_chain::{Pending, Sender, Tag, Tx, Watcher};
+use veilpay_client::Client;
+use veilpay_protocol::Identity;
+
+use crate::{
+    Cents, Error, Firm, Totals,
+    contract::{self, AMOUNT_LIMBS, FUNDING_LIMBS, Hire, MAX_BATCH, Payroll, Rates},
+    sheet::{Problem, Row, SheetError, Terms},
+};
+
+/// Enough to prove one batch while others wait for a block, and few enough not to crowd the ledger's pool.
+const BATCHES_IN_FLIGHT: usize = 4;
+const WORKERS_PER_QUERY: usize = 2_000;
+const FINALITY_POLL: Duration = Duration::from_millis(250);
+
+#[derive(Clone)]
+pub struct Employer {
+    firm: Firm,
+    identity: Arc<Identity>,
+    sender: Sender,
+    batch_size: usize,
+}
+
+/// Reported each time that a batch enters a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Progress {
+    pub included: usize,
+    /// Leaves out the workers who were done before.
+    pub total: usize,
+}
+
+/// How many of a file's workers were hired or paid by this call, and how many had been before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Outcome {
+    pub now: usize,
+    pub before: usize,
+}
+
+impl Employer {
+    /// Creates a firm.
+    pub async fn deploy(
+        client: &Client,
+        watcher: &Watcher,
+        identity: Arc<Identity>,
+        rates: Rates,
+        year: u16,
+    ) -> Result<Self, Error> {
+        let tx = contract::deploy(client.network().contracts.decryption, rates, year);
+        let receipt = Sender::new(watcher, identity.clone()).send(tx).await?.finalized().await?;
+        Self::new(Firm::open(client, watcher, identity.address().create(receipt.nonce)).await?, identity)
+    }
+
+    pub fn new(firm: Firm, identity: Arc<Identity>) -> Result<Self, Error> {
+        if identity.address() != firm.employer() {
+            return Err(Error::NotEmployer { account: identity.address(), employer: firm.employer() });
+        }
+        Ok(Self { sender: firm.sender(identity.clone()), firm, identity, batch_size: MAX_BATCH })
+    }
+
+    /// Sets the workers in one transaction, for a ledger whose blocks do not hold [`MAX_BATCH`] payments.
+    pub fn with_batch_size(self, workers: usize) -> Self {
+        Self { batch_size: workers.clamp(1, MAX_BATCH), ..self }
+    }
+
+    pub fn firm(&self) -> &Firm {
+        &self.firm
+    }
+
+    pub async fn fund(&self, deposit: Cents) -> Result<(), Error> {
+        self.transact(Payroll::fundCall { cents: self.encrypt(deposit, FUNDING_LIMBS).await? }).await
+    }
+
+    /// Hires those who do not work for the firm yet. The terms of the others stay as they are.
+    pub async fn hire(
+        &self,
+        rows: &[Row<Terms>],
+        report: impl Fn(Progress) + Sync,
+    ) -> Result<Outcome, Error> {
+        self.wait_for_earlier_transactions().await?;
+        let new = self.rows_where_not(rows, |accounts| Payroll::areEmployedCall { accounts }).await?;
+        let batches = new.chunks(self.batch_size).map(|rows| (rows.len(), self.hire_tx(rows))).collect();
+        let now = self.send_batches::<Payroll::Hired>(batches, report).await?;
+        Ok(Outcome { now, before: rows.len() - now })
+    }
+
+    /// Pays those who were not paid in this run yet their salary and bonus.
+    pub async fn pay(
+        &self,
+        run: u32,
+        rows: &[Row<Cents>],
+        report: impl Fn(Progress) + Sync,
+    ) -> Result<Outcome, Error> {
+        self.wait_for_earlier_transactions().await?;
+        let due = self.rows_where_not(rows, |workers| Payroll::arePaidCall { run, workers }).await?;
+        let strangers = self.rows_where_not(&due, |accounts| Payroll::areEmployedCall { accounts }).await?;
+        if !strangers.is_empty() {
+            let problem = |row: Row<_>| Problem {
+                line: row.line,
+                reason: format!("{} does not work for this firm", row.worker),
+            };
+            return Err(SheetError(strangers.into_iter().map(problem).collect()).into());
+        }
+        let batches = due.chunks(self.batch_size).map(|rows| (rows.len(), self.pay_tx(run, rows))).collect();
+        let now = self.send_batches::<Payroll::Paid>(batches, report).await?;
+        Ok(Outcome { now, before: rows.len() - now })
+    }
+
+    /// Opens the totals of a run, by default the latest.
+    pub async fn totals(&self, run: Option<u32>) -> Result<Totals, Error> {
+        self.firm.totals(&self.identity, run).await
+    }
+
+    pub async fn set_salary(&self, account: Address, salary: Cents) -> Result<(), Error> {
+        self.transact(Payroll::setSalaryCall { account, salary: self.encrypt(salary, AMOUNT_LIMBS).await? })
+            .await
+    }
+
+    pub async fn set_limit(&self, account: Address, limit: Cents) -> Result<(), Error> {
+        self.transact(Payroll::setLimitCall { account, limit: self.encrypt(limit, AMOUNT_LIMBS).await? })
+            .await
+    }
+
+    pub async fn dismiss(&self, account: Address) -> Result<(), Error> {
+        self.transact(Payroll::dismissCall { account }).await
+    }
+
+    pub async fn set_rates(&self, rates: Rates) -> Result<(), Error> {
+        self.transact(Payroll::setRatesCall { rates_: rates }).await
+    }
+
+    pub async fn start_year(&self, year: u16) -> Result<(), Error> {
+        self.transact(Payroll::startYearCall { year_: year }).await
+    }
+
+    /// Replaces the treasury, and with it the bound that it has gathered, by a fresh statement of it.
+    pub async fn restart_treasury(&self, holding: Cents) -> Result<(), Error> {
+        self.transact(Payroll::restartTreasuryCall { cents: self.encrypt(holding, FUNDING_LIMBS).await? })
+            .await
+    }
+
+    pub async fn grant_auditor(&self, auditor: Address, run: u32) -> Result<(), Error> {
+        self.transact(Payroll::grantAuditorCall { auditor, run }).await
+    }
+
+    pub async fn grant_tax_authority(&self, authority: Address, workers: &[Address]) -> Result<(), Error> {
+        let grant =
+            |workers: &[Address]| Payroll::grantTaxAuthorityCall { authority, workers: workers.to_vec() };
+        let mut sent = Vec::new();
+        for workers in workers.chunks(self.batch_size) {
+            sent.push(self.include(Tx::call(self.firm.address(), &grant(workers))).await?);
+        }
+        try_join_all(sent.iter().map(Pending::finalized)).await?;
+        Ok(())
+    }
+
+    /// Withdraws all that an auditor or a tax authority was granted, and says whether there was anything.
+    pub async fn revoke(&self, reader: Address) -> Result<bool, Error> {
+        self.wait_for_earlier_transactions().await?;
+        let mut had_access = false;
+        while self.firm.view(Payroll::disclosedToCall { reader }).await? != U256::ZERO {
+            had_access = true;
+            self.transact(Payroll::revokeAccessCall { reader }).await?;
+        }
+        Ok(had_access)
+    }
+
+    /// An interrupted process may have left transactions on their way, and nobody resends those after a
+    /// reorganization. Once each is final or gone, the finalized state says what is left to do.
+    async fn wait_for_earlier_transactions(&self) -> Result<(), Error> {
+        let (rpc, account) = (self.firm.rpc(), self.identity.address());
+        let mut sent = u64::MAX;
+        loop {
+            sent = sent.min(rpc.nonce(account, Tag::Pending).await?);
+            if rpc.nonce(account, Tag::Finalized).await? >= sent {
+                return Ok(());
+            }
+            tokio::time::sleep(FINALITY_POLL).await;
+        }
+    }
+
+    /// The rows of whose workers the finalized state answers `question` with no.
+    async fn rows_where_not<T: Clone, C: SolCall<Return = Vec<bool>>>(
+        &self,
+        rows: &[Row<T>],
+        question: impl Fn(Vec<Address>) -> C,
+    ) -> Result<Vec<Row<T>>, Error> {
+        let mut found = Vec::new();
+        for rows in rows.chunks(WORKERS_PER_QUERY) {
+            let call = question(rows.iter().map(|row| row.worker).collect());
+            let answers = self.firm.rpc().call(self.firm.address(), &call, Tag::Finalized).await?;
+            found.extend(rows.iter().zip(answers).filter(|(_, yes)| !yes).map(|(row, _)| row.clone()));
+        }
+        Ok(found)
+    }
+
+    async fn hire_tx(&self, rows: &[Row<Terms>]) -> Result<Tx, Error> {
+        let hires = try_join_all(rows.iter().map(|&Row { worker, value: terms, .. }| async move {
+            let salary = self.encrypt(terms.salary, AMOUNT_LIMBS).await?;
+            let limit = match terms.limit {
+                Some(limit) => self.encrypt(limit, AMOUNT_LIMBS).await?,
+                None => Bytes::new(),
+            };
+            Ok::<_, Error>(Hire { worker, salary, limit })
+        }));
+        Ok(contract::hire(self.firm.address(), hires.await?))
+    }
+
+    async fn pay_tx(&self, run: u32, rows: &[Row<Cents>]) -> Result<Tx, Error> {
+        let bonuses = try_join_all(rows.iter().map(|row| self.encrypt(row.value, AMOUNT_LIMBS))).await?;
+        Ok(contract::pay(self.firm.address(), run, rows.iter().map(|row| row.worker).zip(bonuses)))
+    }
+
+    /// Sends each batch, given with its number of workers, and counts the events `E` once all are final.
+    async fn send_batches<E: SolEvent>(
+        &self,
+        batches: Vec<(usize, impl Future<Output = Result<Tx, Error>>)>,
+        report: impl Fn(Progress) + Sync,
+    ) -> Result<usize, Error> {
+        let total = batches.iter().map(|(workers, _)| workers).sum();
+        let (included, report) = (&AtomicUsize::new(0), &report);
+        let mut sends = Vec::new();
+        for (workers, tx) in batches {
+            sends.push(async move {
+                let pending = self.include(tx.await?).await?;
+                report(Progress {
+                    included: included.fetch_add(workers, Ordering::Relaxed) + workers,
+                    total,
+                });
+                Ok::<_, Error>(pending)
+            });
+        }
+        let finals = stream::iter(sends).buffered(BATCHES_IN_FLIGHT).map_ok(|pending| async move {
+            let receipt = pending.finalized().await?;
+            Ok::<_, Error>(contract::events::<E>(self.firm.address(), &receipt.logs).count())
+        });
+        // Waiting for finality must not slow the sending, so any number of batches may do it at once.
+        let counts: Vec<usize> = finals.try_buffer_unordered(usize::MAX).try_collect().await?;
+        Ok(counts.into_iter().sum())
+    }
+
+    async fn include(&self, tx: Tx) -> Result<Pending, Error> {
+        let pending = self.sender.send(tx).await?;
+        pending.included().await?;
+        Ok(pending)
+    }
+
+    /// The gas is estimated, so a refusal comes before anything is sent.
+    async fn transact(&self, call: impl SolCall) -> Result<(), Error> {
+        self.sender.send(Tx::call(self.firm.address(), &call)).await?.finalized().await?;
+        Ok(())
+    }
+
+    async fn encrypt(&self, cents: Cents, limbs: u8) -> Result<Bytes, Error> {
+        self.firm.encrypt(cents, limbs, self.identity.address()).await
+    }
+}

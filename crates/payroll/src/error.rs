@@ -1,0 +1,71 @@
+use alloy_primitives::Address;
+use veilpay_chain::{Revert, RpcError, SendError};
+
+use crate::{AmountError, Cents, Micros, contract::Payroll::PayrollErrors, sheet::SheetError};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Sheet(#[from] SheetError),
+    #[error(transparent)]
+    Amount(#[from] AmountError),
+    #[error("there is no payroll at {0}")]
+    NoPayroll(Address),
+    #[error("this key is {account}, but the employer is {employer}")]
+    NotEmployer { account: Address, employer: Address },
+    #[error("there is no such payslip for {0}")]
+    NoPayslip(Address),
+    #[error("nobody was paid in that run")]
+    EmptyRun,
+    #[error("{0} has no credit with this firm")]
+    NoCredit(Address),
+    #[error("{asked} is more than the {headroom} that can still be drawn")]
+    OverLimit { asked: Cents, headroom: Micros },
+    #[error("the contract refused: {}", explain(.0))]
+    Refused(Revert),
+    #[error(transparent)]
+    Client(#[from] veilpay_client::Error),
+    #[error(transparent)]
+    Ledger(RpcError),
+    #[error(transparent)]
+    Send(SendError),
+}
+
+impl From<RpcError> for Error {
+    fn from(error: RpcError) -> Self {
+        match error {
+            RpcError::Reverted(revert) => Self::Refused(revert),
+            other => Self::Ledger(other),
+        }
+    }
+}
+
+impl From<SendError> for Error {
+    fn from(error: SendError) -> Self {
+        match error {
+            SendError::Reverted(revert) => Self::Refused(revert),
+            SendError::NotSent(error) => error.into(),
+            other => Self::Send(other),
+        }
+    }
+}
+
+fn explain(revert: &Revert) -> String {
+    let Some(error) = revert.decode() else { return revert.to_string() };
+    match error {
+        PayrollErrors::NotEmployer(error) => format!("{} is not the employer", error.account),
+        PayrollErrors::NotEmployed(error) => format!("{} does not work for this firm", error.account),
+        PayrollErrors::AlreadyEmployed(error) => format!("{} already works for this firm", error.account),
+        PayrollErrors::NoCredit(error) => format!("{} has no credit with this firm", error.worker),
+        PayrollErrors::NeverPaid(error) => format!("{} was never paid", error.worker),
+        PayrollErrors::NotAnOutsider(error) => format!("{} belongs to the firm", error.reader),
+        PayrollErrors::EmptyRun(error) => format!("nobody was paid in run {}", error.run),
+        PayrollErrors::YearNotLater(error) => format!("the year must be after {}", error.current),
+        PayrollErrors::BatchOutOfRange(error) => format!("a batch cannot have {} workers", error.size),
+        PayrollErrors::LengthMismatch(_) => "there must be one bonus for each worker".into(),
+        PayrollErrors::RatesAboveWholePay(_) => "the rates add up to more than 100%".into(),
+        PayrollErrors::StaleHeadroom(_) => "the headroom changed meanwhile, and nothing was drawn".into(),
+        PayrollErrors::TooManyAdvances(_) => "there can be no more advances before the next pay".into(),
+        PayrollErrors::UnknownAdvance(_) => "that advance is settled, or was never requested".into(),
+    }
+}

@@ -1,0 +1,139 @@
+//! One firm's contract, as anyone can read it, and what its auditors and tax authority can open.
+
+use std::{sync::Arc, time::Duration};
+
+use alloy_primitives::{Address, B256, Bytes, Log, U64};
+use alloy_sol_types::{SolCall, SolEvent};
+use serde_json::json;
+use veilpay_chain::{Rpc, RpcError, Sender, Tag, Watcher};
+use veilpay_client::Client;
+use veilpay_protocol::{Handle, Identity};
+
+use crate::{
+    Cents, Error, Micros, Rate, Split, Summary, Taxes, Totals,
+    contract::{self, Payroll},
+};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// A payroll contract, with the connections to reach it. Clones share them.
+#[derive(Clone)]
+pub struct Firm {
+    pub(crate) client: Client,
+    watcher: Watcher,
+    address: Address,
+    employer: Address,
+    pub(crate) timeout: Duration,
+}
+
+impl Firm {
+    pub async fn open(client: &Client, watcher: &Watcher, address: Address) -> Result<Self, Error> {
+        let employer = match watcher.rpc().call(address, &Payroll::employerCall {}, Tag::Latest).await {
+            // An account without code answers every call with no bytes.
+            Err(RpcError::Reverted(_) | RpcError::Malformed(_)) => return Err(Error::NoPayroll(address)),
+            employer => employer?,
+        };
+        Ok(Self {
+            client: client.clone(),
+            watcher: watcher.clone(),
+            address,
+            employer,
+            timeout: DEFAULT_TIMEOUT,
+        })
+    }
+
+    /// Sets how long each decryption may take.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    pub fn address(&self) -> Address {
+        self.address
+    }
+
+    pub fn employer(&self) -> Address {
+        self.employer
+    }
+
+    pub async fn summary(&self) -> Result<Summary, Error> {
+        let Payroll::ratesReturn { federal, state, social, retirement } =
+            self.view(Payroll::ratesCall {}).await?;
+        let latest_run = self.view(Payroll::latestRunCall {}).await?;
+        Ok(Summary {
+            payroll: self.address,
+            employer: self.employer,
+            federal: Rate(federal),
+            state: Rate(state),
+            social: Rate(social),
+            retirement: Rate(retirement),
+            year: self.view(Payroll::yearCall {}).await?,
+            latest_run,
+            paid_in_latest_run: self.view(Payroll::runOfCall { run: latest_run }).await?.workersPaid,
+        })
+    }
+
+    /// Opens the totals of a run, by default the latest, for the employer or an auditor.
+    pub async fn totals(&self, reader: &Identity, run: Option<u32>) -> Result<Totals, Error> {
+        let run = match run {
+            Some(run) => run,
+            None => self.view(Payroll::latestRunCall {}).await?,
+        };
+        let record = self.view(Payroll::runOfCall { run }).await?;
+        if record.workersPaid == 0 {
+            return Err(Error::EmptyRun);
+        }
+        let [amounts @ .., treasury] = self.decrypt(reader, record.handles()).await?;
+        Ok(Totals {
+            run,
+            workers_paid: record.workersPaid,
+            amounts: Split::new(amounts),
+            treasury: Micros(treasury),
+        })
+    }
+
+    /// Opens a worker's taxes for the year. A tax authority needs a grant made since the worker's last pay.
+    pub async fn taxes(&self, reader: &Identity, worker: Address) -> Result<Taxes, Error> {
+        let record = self.view(Payroll::workerOfCall { account: worker }).await?;
+        if record.paidAt == 0 {
+            return Err(Error::NoPayslip(worker));
+        }
+        let [gross, federal, state, social, ..] = record.yearToDate.handles();
+        let [gross, federal, state, social] =
+            self.decrypt(reader, [gross, federal, state, social]).await?.map(Micros);
+        Ok(Taxes { worker, year: record.year, gross, federal, state, social })
+    }
+
+    pub(crate) fn rpc(&self) -> &Rpc {
+        self.watcher.rpc()
+    }
+
+    pub(crate) fn sender(&self, identity: Arc<Identity>) -> Sender {
+        Sender::new(&self.watcher, identity)
+    }
+
+    pub(crate) async fn view<C: SolCall>(&self, call: C) -> Result<C::Return, Error> {
+        Ok(self.rpc().call(self.address, &call, Tag::Latest).await?)
+    }
+
+    /// The events in these blocks whose second indexed argument is `second`.
+    pub(crate) async fn events<E: SolEvent>(&self, blocks: [u64; 2], second: B256) -> Result<Vec<E>, Error> {
+        let [from, to] = blocks.map(U64::from);
+        let topics = json!([E::SIGNATURE_HASH, null, second]);
+        let filter = json!([{ "address": self.address, "fromBlock": from, "toBlock": to, "topics": topics }]);
+        let logs: Vec<Log> = self.rpc().request("eth_getLogs", filter).await?;
+        Ok(contract::events(self.address, &logs).collect())
+    }
+
+    pub(crate) async fn encrypt(&self, cents: Cents, limbs: u8, sender: Address) -> Result<Bytes, Error> {
+        Ok(self.client.encrypt(cents.within(limbs)?.0, limbs, self.address, sender).await?.bytes)
+    }
+
+    pub(crate) async fn decrypt<const N: usize>(
+        &self,
+        reader: &Identity,
+        handles: [Handle; N],
+    ) -> Result<[i128; N], Error> {
+        let opened = self.client.decrypt(reader, &handles).timeout(self.timeout).await?.values;
+        Ok(std::array::from_fn(|index| opened[index].value))
+    }
+}

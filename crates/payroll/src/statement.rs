@@ -1,0 +1,142 @@
+//! What readers are shown, as text or as JSON.
+
+use std::fmt;
+
+use alloy_primitives::Address;
+use serde::Serialize;
+
+use crate::{Micros, Rate};
+
+const LABELS: [&str; 6] = ["Gross", "Federal tax", "State tax", "Social security", "Retirement", "Net"];
+
+/// How one payment, or a sum of payments, divides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Split {
+    pub gross: Micros,
+    pub federal: Micros,
+    pub state: Micros,
+    pub social: Micros,
+    pub retirement: Micros,
+    pub net: Micros,
+}
+
+impl Split {
+    pub(crate) fn new(values: [i128; 6]) -> Self {
+        let [gross, federal, state, social, retirement, net] = values.map(Micros);
+        Self { gross, federal, state, social, retirement, net }
+    }
+
+    /// The advances that were repaid: what is missing from the net after the withholdings.
+    pub fn repaid(&self) -> Micros {
+        Micros(self.gross.0 - self.column()[1..].iter().map(|part| part.0).sum::<i128>())
+    }
+
+    fn column(&self) -> [Micros; 6] {
+        [self.gross, self.federal, self.state, self.social, self.retirement, self.net]
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Payslip {
+    pub run: u32,
+    pub amounts: Split,
+    pub year_to_date: Split,
+    pub bonus_to_date: Micros,
+    /// All net pay and advances up to and including this payment.
+    pub balance: Micros,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Totals {
+    pub run: u32,
+    pub workers_paid: u32,
+    pub amounts: Split,
+    /// After the run's latest batch.
+    pub treasury: Micros,
+}
+
+/// One worker's year so far, as a tax authority sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Taxes {
+    pub worker: Address,
+    pub year: u16,
+    pub gross: Micros,
+    pub federal: Micros,
+    pub state: Micros,
+    pub social: Micros,
+}
+
+/// What is public about a firm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Summary {
+    pub payroll: Address,
+    pub employer: Address,
+    pub year: u16,
+    pub federal: Rate,
+    pub state: Rate,
+    pub social: Rate,
+    pub retirement: Rate,
+    pub latest_run: u32,
+    pub paid_in_latest_run: u32,
+}
+
+fn write_row(
+    f: &mut fmt::Formatter<'_>,
+    label: &str,
+    cells: impl IntoIterator<Item: fmt::Display>,
+) -> fmt::Result {
+    write!(f, "{label:<18}")?;
+    cells.into_iter().try_for_each(|cell| write!(f, "{cell:>22}"))?;
+    writeln!(f)
+}
+
+fn write_splits(f: &mut fmt::Formatter<'_>, splits: &[Split]) -> fmt::Result {
+    for (row, label) in LABELS.into_iter().enumerate() {
+        if row == LABELS.len() - 1 && splits.iter().any(|split| split.repaid().0 != 0) {
+            write_row(f, "Advances repaid", splits.iter().map(Split::repaid))?;
+        }
+        write_row(f, label, splits.iter().map(|split| split.column()[row]))?;
+    }
+    Ok(())
+}
+
+impl fmt::Display for Payslip {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write_row(f, "Payslip", [format!("Run {}", self.run), "Year to date".into()])?;
+        write_splits(f, &[self.amounts, self.year_to_date])?;
+        write_row(f, "Bonuses", [String::new(), self.bonus_to_date.to_string()])?;
+        write_row(f, "Balance", [self.balance])
+    }
+}
+
+impl fmt::Display for Totals {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write_row(f, "Totals", [format!("Run {}", self.run)])?;
+        write_row(f, "Workers paid", [self.workers_paid])?;
+        write_splits(f, &[self.amounts])?;
+        write_row(f, "Treasury", [self.treasury])
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { payroll, employer, year, federal, state, social, retirement, .. } = self;
+        writeln!(f, "Payroll     {payroll}\nEmployer    {employer}\nYear        {year}")?;
+        writeln!(
+            f,
+            "Withholds   federal {federal}%, state {state}%, social {social}%, retirement {retirement}%"
+        )?;
+        match self.paid_in_latest_run {
+            0 => writeln!(f, "Latest run  none yet"),
+            paid => writeln!(f, "Latest run  {}, with {paid} paid", self.latest_run),
+        }
+    }
+}
+
+impl fmt::Display for Taxes {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{} in {}", self.worker, self.year)?;
+        let amounts = [self.gross, self.federal, self.state, self.social];
+        LABELS.into_iter().zip(amounts).try_for_each(|(label, amount)| write_row(f, label, [amount]))
+    }
+}

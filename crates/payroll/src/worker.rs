@@ -1,0 +1,128 @@
+//! Opening payslips and taking advances.
+
+use std::sync::Arc;
+
+use alloy_primitives::Address;
+use serde::Serialize;
+use veilpay_chain::Tag;
+use veilpay_protocol::{Handle, Identity};
+
+use crate::{
+    Cents, Error, Firm, Micros, Payslip, Split,
+    contract::{self, AMOUNT_LIMBS, Payroll},
+};
+
+#[derive(Clone)]
+pub struct Worker {
+    firm: Firm,
+    identity: Arc<Identity>,
+}
+
+/// An advance that is settled for good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Advance {
+    pub drawn: Micros,
+    /// What can still be drawn before the next pay.
+    pub headroom: Micros,
+}
+
+/// What an advance is waiting for. Each step takes a round of finality.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AdvanceStep {
+    OpeningHeadroom,
+    Checking,
+    Settling,
+}
+
+impl Worker {
+    pub fn new(firm: Firm, identity: Arc<Identity>) -> Self {
+        Self { firm, identity }
+    }
+
+    pub fn address(&self) -> Address {
+        self.identity.address()
+    }
+
+    /// Opens the payslip of a run, by default the latest. It needs no gas.
+    ///
+    /// The payment need not be final yet: the answer comes only once it is, and this saves a round of waiting.
+    pub async fn payslip(&self, run: Option<u32>) -> Result<Payslip, Error> {
+        let paid = self.find_payment(run).await?;
+        let values = self.firm.decrypt(&self.identity, paid.payslip.handles()).await?;
+        let split = |start: usize| Split::new(std::array::from_fn(|index| values[start + index]));
+        let [.., balance, bonus_cents] = values;
+        Ok(Payslip {
+            run: paid.run,
+            amounts: split(0),
+            year_to_date: split(6),
+            bonus_to_date: Micros::from_cents(bonus_cents),
+            balance: Micros(balance),
+        })
+    }
+
+    /// What can still be drawn. It is negative if the limit was lowered below what is drawn already.
+    pub async fn headroom(&self) -> Result<Micros, Error> {
+        Ok(Micros::from_cents(self.open_credit().await?.1))
+    }
+
+    /// Draws an advance, to be repaid from the next pay. Until its last step nothing is drawn.
+    pub async fn advance(&self, draw: Cents, report: impl Fn(AdvanceStep)) -> Result<Advance, Error> {
+        draw.within(AMOUNT_LIMBS)?;
+        report(AdvanceStep::OpeningHeadroom);
+        let (credit, headroom_cents) = self.open_credit().await?;
+        let remainder = u64::try_from(headroom_cents - i128::from(draw.0))
+            .map(Cents)
+            .map_err(|_| Error::OverLimit { asked: draw, headroom: Micros::from_cents(headroom_cents) })?;
+
+        report(AdvanceStep::Checking);
+        let (payroll, sender) = (self.firm.address(), self.firm.sender(self.identity.clone()));
+        let encrypt = |cents| self.firm.encrypt(cents, AMOUNT_LIMBS, self.address());
+        let request =
+            contract::request_advance(payroll, &credit, encrypt(draw).await?, encrypt(remainder).await?);
+        let requested = sender.send(request).await?.included().await?;
+        let check = contract::events::<Payroll::AdvanceRequested>(payroll, &requested.logs).next();
+        let check = Handle(check.ok_or(Error::NoPayroll(payroll))?.check);
+        let attested = self.firm.client.decrypt_public(&[check]).timeout(self.firm.timeout).await?;
+
+        report(AdvanceStep::Settling);
+        let signatures = attested.signatures.into_iter().next().unwrap_or_default();
+        let settlement = sender.send(contract::settle_advance(payroll, check, signatures)).await?;
+        // Anyone may settle. If another came first, ours reverts although the money was drawn.
+        if let Err(error) = settlement.finalized().await
+            && !self.is_settled(check).await?
+        {
+            return Err(error.into());
+        }
+        Ok(Advance { drawn: draw.into(), headroom: remainder.into() })
+    }
+
+    async fn is_settled(&self, check: Handle) -> Result<bool, Error> {
+        let blocks =
+            [self.firm.client.network().deployed_at, self.firm.rpc().header(Tag::Finalized).await?.number];
+        Ok(!self.firm.events::<Payroll::AdvanceSettled>(blocks, check.0).await?.is_empty())
+    }
+
+    async fn open_credit(&self) -> Result<(Payroll::creditOfReturn, i128), Error> {
+        let credit = self.firm.view(Payroll::creditOfCall { account: self.address() }).await?;
+        if credit.headroom.is_zero() {
+            return Err(Error::NoCredit(self.address()));
+        }
+        let [cents] = self.firm.decrypt(&self.identity, [Handle(credit.headroom)]).await?;
+        Ok((credit, cents))
+    }
+
+    /// Follows the worker's payslips back from the latest. Each names the block of the one before.
+    async fn find_payment(&self, run: Option<u32>) -> Result<Payroll::Paid, Error> {
+        let mut block = self.firm.view(Payroll::workerOfCall { account: self.address() }).await?.paidAt;
+        while block != 0 {
+            let payments =
+                self.firm.events::<Payroll::Paid>([block, block], self.address().into_word()).await?;
+            let earlier = payments.first().map(|paid| paid.previousPaidAt).filter(|&earlier| earlier < block);
+            if let Some(paid) = payments.into_iter().rfind(|paid| run.is_none_or(|run| run == paid.run)) {
+                return Ok(paid);
+            }
+            block = earlier.unwrap_or(0);
+        }
+        Err(Error::NoPayslip(self.address()))
+    }
+}
