@@ -42,7 +42,8 @@ impl Exit {
     }
 
     fn of(error: &anyhow::Error) -> Self {
-        error.downcast_ref::<Failure>().map_or(Self::Failed, |failure| failure.exit)
+        let stated = error.downcast_ref::<Failure>().map(|failure| failure.exit);
+        stated.or_else(|| error.downcast_ref().map(crate::payroll::exit_of)).unwrap_or(Self::Failed)
     }
 }
 

@@ -5,6 +5,7 @@ mod local;
 mod nodes;
 mod output;
 mod parties;
+mod payroll;
 mod status;
 
 use std::{path::PathBuf, process::ExitCode};
@@ -48,6 +49,13 @@ enum Task {
     Status(status::Args),
     /// Stop the network that `up` started, keeping its data
     Down(local::DownArgs),
+    /// Run a firm: hire, pay, read totals, grant auditors
+    #[command(subcommand)]
+    Payroll(payroll::command::Command),
+    /// Open your payslip
+    Payslip(payroll::worker::PayslipArgs),
+    /// Take an advance against your credit limit, or see how much is left
+    Advance(payroll::worker::AdvanceArgs),
     /// Make an identity key, and print its public half
     Keygen(parties::KeygenArgs),
     /// Deploy the contracts for a committee file, and write the network file
@@ -62,6 +70,9 @@ impl Task {
             Self::Up(args) => local::up(args, output).await,
             Self::Status(args) => status::run(args, output).await,
             Self::Down(args) => local::down(args, output).await,
+            Self::Payroll(command) => payroll::employer::run(command, output).await,
+            Self::Payslip(args) => payroll::worker::payslip(args, output).await,
+            Self::Advance(args) => payroll::worker::advance(args, output).await,
             Self::Keygen(args) => parties::keygen(args, output),
             Self::Deploy(args) => parties::deploy(args, output).await,
             Self::Fund(args) => parties::fund(args, output).await,

@@ -4,7 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Subcommand, value_parser};
-use veilpay_payroll::{Cents, Rate, contract::{MAX_BATCH, Rates}};
+use veilpay_payroll::{
+    Cents, Rate,
+    contract::{MAX_BATCH, Rates},
+};
 use veilpay_protocol::Address;
 
 use super::{AtFirm, Party};
@@ -27,7 +30,7 @@ pub enum Command {
         #[command(flatten)]
         at: AtFirm,
     },
-    /// Add a deposit to the encrypted treasury
+    /// Add a deposit to the encrypted treasury. Each call adds again
     Fund {
         /// Such as 250000.00
         #[arg(value_name = "DOLLARS")]
@@ -178,4 +181,3 @@ impl RateArgs {
         Ok(Rates { federal, state, social, retirement })
     }
 }
-

@@ -4,9 +4,15 @@ use std::{fmt, fs, path::Path};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use veilpay_payroll::{Employer, Error, Outcome, Progress, sheet::{self, SheetError}};
+use veilpay_payroll::{
+    Employer, Error, Outcome, Progress,
+    sheet::{self, SheetError},
+};
 
-use super::{AtFirm, command::{Change, Command, TermArgs}};
+use super::{
+    AtFirm,
+    command::{Change, Command, TermArgs},
+};
 use crate::{exit::Exit, output::Output};
 
 pub async fn run(command: Command, output: Output) -> Result<()> {
@@ -20,7 +26,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             let (client, watcher, identity) = party.connect().await?;
             output.progress("Deploying, and waiting for finality");
             let employer = Employer::deploy(&client, &watcher, identity, rates, year).await?;
-output.result(&employer.firm().summary().await?)
+            output.result(&employer.firm().summary().await?)
         }
         Command::Show { at } => output.result(&at.open().await?.0.summary().await?),
         Command::Fund { amount, restart, at } => {
@@ -34,7 +40,8 @@ output.result(&employer.firm().summary().await?)
         }
         Command::Hire { file, batch, at } => {
             let rows = read(&file, sheet::hires)?;
-            let outcome = at.employer().await?.with_batch_size(batch.batch.into()).hire(&rows, report).await?;
+            let outcome =
+                at.employer().await?.with_batch_size(batch.batch.into()).hire(&rows, report).await?;
             output.result(&Counted { verb: "Hired", outcome })
         }
         Command::Pay { file, run, batch, at } => {
@@ -103,7 +110,8 @@ impl AtFirm {
 
 fn read<T>(path: &Path, parse: fn(&[u8]) -> Result<T, SheetError>) -> Result<T> {
     let name = path.display();
-    let file = fs::read(path).map_err(|error| Exit::BadInput.because(format!("cannot read {name}: {error}")))?;
+    let file =
+        fs::read(path).map_err(|error| Exit::BadInput.because(format!("cannot read {name}: {error}")))?;
     parse(&file).map_err(Error::from).with_context(|| name.to_string())
 }
 

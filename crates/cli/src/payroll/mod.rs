@@ -9,7 +9,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use anyhow::Result;
 use clap::Args;
 use veilpay_chain::{Rpc, SendError, Watcher};
-use veilpay_client::Client;
+use veilpay_client::{Client, Error as ClientError};
 use veilpay_node::identity_file;
 use veilpay_payroll::{Error, Firm};
 use veilpay_protocol::{Address, Identity};
@@ -61,16 +61,21 @@ impl AtFirm {
 
 /// The exit code that tells a script what to do about `error`.
 pub fn exit_of(error: &Error) -> Exit {
-    use veilpay_client::Error as Decryption;
     match error {
         Error::Sheet(_) | Error::Amount(_) | Error::NoPayroll(_) => Exit::BadInput,
-        Error::NoPayslip(_) | Error::EmptyRun | Error::Send(SendError::Dropped) => Exit::Delayed,
-        Error::NotEmployer { .. } | Error::NoCredit(_) | Error::OverLimit { .. } | Error::Refused(_) => Exit::Refused,
+        Error::NoPayslip(_) | Error::EmptyRun => Exit::Refused,
+        Error::Send(SendError::Dropped) => Exit::Delayed,
+        Error::NotEmployer { .. } | Error::NoCredit(_) | Error::OverLimit { .. } | Error::Refused(_) => {
+            Exit::Refused
+        }
         Error::Ledger(error) if error.is_transient() => Exit::Down,
         Error::Ledger(_) => Exit::Refused,
         Error::Send(_) => Exit::Alarm,
-        Error::Client(Decryption::Denied { .. }) => Exit::Refused,
-        Error::Client(Decryption::TooFewKeyNodes { .. }) => Exit::Down,
-        Error::Client(_) => Exit::Delayed,
+        Error::Client(ClientError::Denied | ClientError::Expired) => Exit::Refused,
+        Error::Client(ClientError::TooFewKeyNodes | ClientError::NoGateway | ClientError::Ledger(_)) => {
+            Exit::Down
+        }
+        Error::Client(error) if error.is_delay() => Exit::Delayed,
+        Error::Client(_) => Exit::Failed,
     }
 }
