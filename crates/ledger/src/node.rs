@@ -73,6 +73,7 @@ impl Node {
 pub struct Lanes {
     pub submissions: Lane,
     pub reads: Lane,
+    pub raw_receipts: Lane,
     pub simulations: Lane,
     pub searches: Lane,
     pub mirrors: Lane,
@@ -85,6 +86,7 @@ impl Lanes {
         Self {
             submissions: lane(cores),
             reads: lane(64),
+            raw_receipts: lane(64),
             simulations: lane(cores),
             searches: lane(cores / 2),
             mirrors: lane(8),

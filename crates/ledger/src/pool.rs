@@ -60,10 +60,6 @@ impl Pool {
         self.by_hash.get(&hash)
     }
 
-    pub fn turns_waiting(&self) -> usize {
-        self.turns.len()
-    }
-
     /// The first nonce, from the account's own on, that has no transaction here.
     pub fn next_nonce(&self, sender: Address, account_nonce: u64) -> u64 {
         let Some(queue) = self.queues.get(&sender) else { return account_nonce };
@@ -183,5 +179,92 @@ impl Pool {
             queue.has_turn = true;
             self.turns.push_back(sender);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
+    use alloy_eips::Encodable2718;
+    use alloy_primitives::{Signature, U256};
+
+    use super::*;
+
+    const GAS: u64 = 100;
+
+    fn tx(sender: u8, nonce: u64, max_fee_per_gas: u128) -> Arc<Transaction> {
+        let unsigned = TxEip1559 { nonce, gas_limit: GAS, max_fee_per_gas, ..TxEip1559::default() };
+        let signed =
+            TxEnvelope::from(unsigned.into_signed(Signature::new(U256::from(sender), U256::ONE, false)));
+        Arc::new(Transaction::trusted(signed.encoded_2718().into(), Address::with_last_byte(sender)).unwrap())
+    }
+
+    fn pool_for(transactions: usize) -> Pool {
+        Pool::new(transactions * weight(&tx(1, 1, 100)), 0)
+    }
+
+    /// Takes all that can run from accounts whose nonces start at zero, as (sender, nonce).
+    fn drain(pool: &mut Pool) -> Vec<(u8, u64)> {
+        let mut taken: Vec<(u8, u64)> = Vec::new();
+        loop {
+            let count = |sender: Address| taken.iter().filter(|(by, _)| *by == sender[19]).count() as u64;
+            let Ok(Some(tx)) = pool.take(GAS, |sender| Ok::<_, Infallible>(count(sender))) else {
+                return taken;
+            };
+            taken.push((tx.sender[19], tx.nonce()));
+        }
+    }
+
+    #[test]
+    fn senders_take_turns_and_a_gap_holds_up_only_its_sender() {
+        let mut pool = pool_for(100);
+        for (sender, nonce) in [(3, 1), (1, 1), (1, 0), (1, 2), (2, 0)] {
+            pool.insert(tx(sender, nonce, 100), 0).unwrap();
+        }
+        assert_eq!(drain(&mut pool), [(1, 0), (2, 0), (1, 1), (1, 2)]);
+    }
+
+    #[test]
+    fn a_replacement_must_pay_a_tenth_more_and_come_before_execution() {
+        let mut pool = pool_for(100);
+        pool.insert(tx(1, 0, 100), 0).unwrap();
+        assert_eq!(pool.insert(tx(1, 0, 109), 0), Err(Rejection::Underpriced));
+        pool.insert(tx(1, 0, 110), 0).unwrap();
+        assert!(pool.get(tx(1, 0, 100).hash).is_none());
+        drain(&mut pool);
+        assert_eq!(pool.insert(tx(1, 0, 999), 0), Err(Rejection::Underpriced));
+    }
+
+    #[test]
+    fn transactions_behind_gaps_cannot_fill_the_pool_and_expire() {
+        let mut pool = pool_for(8);
+        let admitted = (1..=8).filter(|sender| pool.insert(tx(*sender, 5, 100), 0).is_ok()).count();
+        assert_eq!(admitted, 4);
+        let admitted = (11..=18).filter(|sender| pool.insert(tx(*sender, 0, 100), 0).is_ok()).count();
+        assert_eq!(admitted, 4);
+        drain(&mut pool);
+        pool.sealed(1);
+        assert_eq!(pool.len(), 4);
+        pool.sealed(LIFETIME_BLOCKS + 1);
+        assert_eq!((pool.len(), pool.bytes, pool.queues.len()), (0, 0, 0));
+    }
+
+    #[test]
+    fn one_sender_gets_only_a_share_but_can_always_fill_its_gap() {
+        let mut pool = pool_for(8);
+        let admitted = (1..=8).filter(|nonce| pool.insert(tx(1, *nonce, 100), 0).is_ok()).count();
+        assert_eq!(admitted, 2);
+        pool.insert(tx(1, 0, 100), 0).unwrap();
+        assert_eq!(pool.next_nonce(Address::with_last_byte(1), 0), 3);
+    }
+
+    #[test]
+    fn a_transaction_too_large_for_this_block_is_first_in_the_next() {
+        let mut pool = pool_for(100);
+        (1..=2).for_each(|sender| pool.insert(tx(sender, 0, 100), 0).unwrap());
+        assert!(matches!(pool.take(GAS - 1, |_| Ok::<_, Infallible>(0)), Ok(None)));
+        assert_eq!(drain(&mut pool), [(1, 0), (2, 0)]);
     }
 }

@@ -118,3 +118,35 @@ impl Transaction {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use alloy_consensus::crypto::secp256k1::sign_message;
+    use alloy_consensus::{SignableTransaction, TxEip1559};
+    use alloy_eips::Encodable2718;
+    use proptest::prelude::*;
+    use proptest::sample::Index;
+
+    use super::*;
+
+    fn valid() -> Vec<u8> {
+        let tx = TxEip1559 { chain_id: 1, gas_limit: 90_000, max_fee_per_gas: 2_000, ..TxEip1559::default() };
+        let signature = sign_message(B256::repeat_byte(1), tx.signature_hash()).unwrap();
+        TxEnvelope::from(tx.into_signed(signature)).encoded_2718()
+    }
+
+    proptest! {
+        #[test]
+        fn arbitrary_bytes_are_rejected(bytes: Vec<u8>) {
+            prop_assert!(Transaction::verify(bytes.into(), 1).is_err());
+        }
+
+        #[test]
+        fn a_changed_byte_never_passes_for_the_same_sender(at: Index, change in 1..=255u8) {
+            let mut bytes = valid();
+            let sender = Transaction::verify(bytes.clone().into(), 1).unwrap().sender;
+            *at.get_mut(&mut bytes) ^= change;
+            prop_assert!(!Transaction::verify(bytes.into(), 1).is_ok_and(|tx| tx.sender == sender));
+        }
+    }
+}

@@ -34,7 +34,11 @@ struct Tip {
     genesis: B256,
     number: u64,
     hash: B256,
-    sequence: u64,
+    /// The sequence of the node's head, written or not. While a node writes a reorganization, its newest
+    /// written block is the fork's ancestor, and a producer must not take that for all there is.
+    head_sequence: u64,
+    /// Whether the node answers clients.
+    ready: bool,
 }
 
 /// Asks for the tip, waiting a while if it is still `known`.
@@ -61,7 +65,7 @@ struct BlocksReply {
 pub async fn follow(chain: Chain, producer: Peer, stage: watch::Sender<Stage>) -> anyhow::Result<()> {
     loop {
         let tip = pull(&chain, &producer).await?;
-        if chain.view().head().hash == tip.hash && *stage.borrow() != Stage::Ready {
+        if tip.ready && chain.view().head().hash == tip.hash && *stage.borrow() != Stage::Ready {
             chain.when(|view| view.unwritten().next().is_none()).await;
             stage.send_replace(Stage::Ready);
         }
@@ -76,7 +80,7 @@ pub async fn restore(chain: &Chain, mirrors: &[Peer]) -> anyhow::Result<()> {
     for mirror in mirrors {
         let mut tip: Tip = mirror.ask(TIP_PATH, &TipRequest { known: None }).await;
         check_genesis(&chain.view(), tip, mirror)?;
-        while tip.sequence > chain.view().head().stamp.sequence {
+        while tip.head_sequence > chain.view().head().stamp.sequence {
             tracing::info!(%mirror, ours = chain.view().head().number(), theirs = tip.number, "restoring");
             tip = pull(chain, mirror).await?;
             let view = chain.when(|view| view.unwritten().next().is_none()).await;

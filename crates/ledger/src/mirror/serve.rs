@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use alloy_primitives::B256;
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
@@ -31,7 +32,8 @@ pub fn routes() -> Router<Arc<Node>> {
 async fn tip(State(node): State<Arc<Node>>, body: Bytes) -> Result<Vec<u8>, StatusCode> {
     let TipRequest { known } = postcard::from_bytes(&body).map_err(|_| StatusCode::BAD_REQUEST)?;
     timeout(LONG_POLL, node.chain.when(|view| Some(view.last_written().hash) != known)).await.ok();
-    encode(tip_of(&node.chain.view()))
+    let stage = node.stage();
+    encode(tip_of(&node.chain.view(), stage))
 }
 
 async fn blocks(State(node): State<Arc<Node>>, body: Bytes) -> Result<Vec<u8>, StatusCode> {
@@ -43,18 +45,24 @@ async fn blocks(State(node): State<Arc<Node>>, body: Bytes) -> Result<Vec<u8>, S
     let is_news = |view: &View| have.iter().all(|(_, hash)| *hash != view.last_written().hash);
     timeout(LONG_POLL, node.chain.when(is_news)).await.ok();
 
-    let view = node.chain.view();
-    let read = move || encode(reply(&view, &have));
+    let (stage, view) = (node.stage(), node.chain.view());
+    let read = move || encode(reply(&view, stage, &have));
     node.lanes.mirrors.run(read).await.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?
 }
 
-fn tip_of(view: &View) -> Result<Tip, StoreError> {
+fn tip_of(view: &View, stage: Stage) -> Result<Tip, StoreError> {
     let (block, genesis) = (view.last_written(), view.hash_of(0)?.unwrap_or_default());
-    Ok(Tip { genesis, number: block.number(), hash: block.hash, sequence: block.stamp.sequence })
+    Ok(Tip {
+        genesis,
+        number: block.number(),
+        hash: block.hash,
+        head_sequence: view.head().stamp.sequence,
+        ready: stage == Stage::Ready,
+    })
 }
 
-fn reply(view: &View, have: &[(u64, alloy_primitives::B256)]) -> Result<BlocksReply, StoreError> {
-    let tip = tip_of(view)?;
+fn reply(view: &View, stage: Stage, have: &[(u64, B256)]) -> Result<BlocksReply, StoreError> {
+    let tip = tip_of(view, stage)?;
     for &(number, hash) in have {
         if view.hash_of(number)? == Some(hash) {
             return Ok(BlocksReply { tip, records: Some(records_after(view, number)?) });

@@ -35,15 +35,13 @@ struct Producer<'a> {
     metrics: &'a Metrics,
     ticks: Ticks,
     open: OpenBlock,
-    /// Once the tick is due: how many of the senders that were waiting then have yet to be served.
-    turns_before_seal: Option<usize>,
 }
 
 /// Seals a block at once, and then one each `interval`, until the inbox is closed.
 pub fn produce(inbox: &Inbox, metrics: &Metrics, interval: Duration) -> anyhow::Result<()> {
     let ticks = Ticks::new(interval, Instant::now());
     let open = open_block(&inbox.chain.view(), &ticks);
-    let mut producer = Producer { inbox, metrics, ticks, open, turns_before_seal: None };
+    let mut producer = Producer { inbox, metrics, ticks, open };
     loop {
         match producer.wait_for_work()? {
             Work::Execute(tx) => producer.execute(&tx)?,
@@ -78,12 +76,8 @@ impl Producer<'_> {
             let (now, view) = (Instant::now(), self.inbox.chain.view());
             let due = now >= self.ticks.due();
             let can_seal = due && view.has_room() && view.progress().may_seal(view.head().number() + 1);
-            if can_seal {
-                let turns = self.turns_before_seal.get_or_insert(mail.pool.turns_waiting());
-                if *turns == 0 || now >= self.ticks.grace_ends() {
-                    return Ok(Work::Seal);
-                }
-                *turns -= 1;
+            if can_seal && now >= self.ticks.grace_ends() {
+                return Ok(Work::Seal);
             }
             match mail.pool.take(self.open.gas_left(), |sender| self.open.nonce_of(&view, sender))? {
                 Some(tx) => return Ok(Work::Execute(tx)),
@@ -118,7 +112,7 @@ impl Producer<'_> {
 
         self.ticks.advance(Instant::now());
         let open = open_block(&self.inbox.chain.view(), &self.ticks);
-        Ok(Self { open, turns_before_seal: None, ..self })
+        Ok(Self { open, ..self })
     }
 
     fn reorg(&mut self, depth: u64, fate: Fate, seed: u64) -> anyhow::Result<Reorg> {

@@ -17,7 +17,7 @@ impl Ticks {
         self.due
     }
 
-    /// Until when a tick may be held for transactions that arrived before it. Missing the block would
+    /// Until when a tick may be held for transactions that are waiting to run. Missing the block would
     /// cost them a whole interval.
     pub fn grace_ends(&self) -> Instant {
         self.due + self.interval / 10

@@ -1,6 +1,7 @@
 //! JSON-RPC errors, with the codes that Ethereum clients expect.
 
 use alloy_primitives::Bytes;
+use alloy_sol_types::{Revert, SolError};
 use serde::{Deserialize, Serialize};
 
 use crate::store::StoreError;
@@ -53,7 +54,11 @@ impl RpcError {
     }
 
     pub fn reverted(output: Bytes) -> Self {
-        Self { data: Some(output), ..Self::new(3, "execution reverted") }
+        let message = match Revert::abi_decode(&output) {
+            Ok(Revert { reason }) => format!("execution reverted: {reason}"),
+            Err(_) => "execution reverted".into(),
+        };
+        Self { data: Some(output), ..Self::new(3, message) }
     }
 }
 

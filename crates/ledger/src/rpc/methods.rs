@@ -35,6 +35,7 @@ pub async fn handle(node: Arc<Node>, call: Call) -> Answer {
             let lane = match call.method.as_str() {
                 "eth_call" | "eth_estimateGas" => &lanes.simulations,
                 "eth_getLogs" | "eth_getBlockReceipts" => &lanes.searches,
+                "debug_getRawReceipts" => &lanes.raw_receipts,
                 _ => &lanes.reads,
             };
             let node = node.clone();

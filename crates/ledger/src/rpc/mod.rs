@@ -78,7 +78,7 @@ async fn send(node: &Node, reply: Reply, zstd: bool) -> Result<Response, StatusC
     let chunks: Vec<Bytes> = if zstd && pieces.len() > 1 {
         response = response.header(CONTENT_ENCODING, "zstd");
         let compress = move || pieces.iter().map(|piece| piece.zstd_frame().ok()).collect::<Option<_>>();
-        node.lanes.reads.run(compress).await.ok().flatten().ok_or(StatusCode::INTERNAL_SERVER_ERROR)?
+        node.lanes.raw_receipts.run(compress).await.ok().flatten().ok_or(StatusCode::INTERNAL_SERVER_ERROR)?
     } else {
         pieces.iter().map(|piece| piece.text().clone()).collect()
     };

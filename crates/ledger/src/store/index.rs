@@ -1,7 +1,7 @@
 //! The state after all old blocks, and where to find those blocks, in an LSM tree.
 //!
-//! Each block goes in as one atomic batch, and only once it is final and in the log. The index is never
-//! synced: whatever a crash takes from its end is applied again from the log.
+//! Each block goes in as one atomic batch, and only once it is final and in the log. Whatever the index
+//! lacks after a crash is applied again from the log.
 
 use std::path::Path;
 
@@ -9,7 +9,7 @@ use alloy_consensus::Header;
 use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_rlp::Decodable;
 use fjall::config::PinningPolicy;
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, Readable, Snapshot};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Snapshot};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -89,7 +89,7 @@ impl Index {
         }
         rows.sort_unstable();
 
-        let mut batch = self.database.batch();
+        let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
         rows.into_iter().for_each(|(key, value)| batch.insert(&self.keyspace, key, value));
         Ok(batch.commit()?)
     }

@@ -1,0 +1,112 @@
+//! A lone producer keeps all that it called final.
+
+use std::process::Command;
+use std::slice::from_ref;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::time::sleep;
+use veilpay_ledger::Args;
+
+use crate::harness::*;
+use crate::witness::Witness;
+
+#[tokio::test]
+async fn finality_survives_kills_at_any_moment_under_load_and_reorganizations() {
+    let (site, addr, control) = (Site::new(), free_addr(), free_addr());
+    let (client, flags) = (Client::new(addr), ["--control".into(), control.to_string()]);
+    let mut witness = Witness::start(from_ref(&client));
+    witness.reorganize(Client::new(control));
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for round in 0..30 {
+        let _process = site.spawn("ledger", addr, &flags);
+        // Every third kill comes while the node is starting.
+        if round % 3 != 2 {
+            witness.see_progress(3).await;
+        }
+        sleep(Duration::from_millis(rng.gen_range(0..60))).await;
+    }
+    let _process = site.spawn("ledger", addr, &flags);
+    witness.see_progress(1).await;
+    witness.check(&[client]).await;
+}
+
+#[tokio::test]
+async fn a_lost_index_is_rebuilt_from_the_log() {
+    let (site, addr) = (Site::new(), free_addr());
+    let client = Client::new(addr);
+    let witness = Witness::start(from_ref(&client));
+    let process = site.spawn("ledger", addr, &[]);
+    witness.see_progress(40).await;
+    drop(process);
+    std::fs::remove_dir_all(site.path("ledger/index")).unwrap();
+    let _process = site.spawn("ledger", addr, &[]);
+    witness.see_progress(1).await;
+    witness.check(&[client]).await;
+}
+
+/// A limit on file size makes the log's writes fail part of the way through, as a full disk does.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn failing_writes_pause_the_producer_until_there_is_room() {
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+    let (site, addr) = (Site::new(), free_addr());
+    let client = Client::new(addr);
+    let mut shell = Command::new("sh");
+    shell.args(["-c", r#"trap "" XFSZ; exec "$0" "$@""#, env!("CARGO_BIN_EXE_veilpay-ledger")]);
+    let process = site.spawn_with(shell, "ledger", addr, &[]);
+    let limit = |current| {
+        prlimit(Some(Pid::from_child(&process.0)), Resource::Fsize, Rlimit { current, maximum: None })
+    };
+    client.ready().await;
+    // Incompressible input goes into the log only, so the index stays well under the limit.
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let mut bulky = |nonce| {
+        let input = (0..1 << 20).map(|_| rng.r#gen::<u8>()).collect();
+        Wallet(0).sign(alloy_consensus::TxEip1559 { input, gas_limit: 50_000_000, ..count(nonce) })
+    };
+    limit(Some(3 << 19)).unwrap();
+    client.included(client.send(bulky(0)).await).await;
+    let stuck = client.included(client.send(bulky(1)).await).await.block_number.unwrap();
+
+    client.reach("latest", stuck - 1 + DEPTH).await;
+    sleep(Duration::from_millis(500)).await;
+    assert_eq!(client.height("latest").await, stuck - 1 + DEPTH);
+    assert!(client.height("finalized").await <= stuck.saturating_sub(DEPTH));
+    assert!(!client.is_ready().await);
+
+    limit(None).unwrap();
+    client.reach("finalized", stuck).await;
+    drop(process);
+    let _process = site.spawn("ledger", addr, &[]);
+    client.ready().await;
+    assert_eq!(client.counter("finalized").await, 2);
+}
+
+#[tokio::test]
+async fn a_restart_keeps_unfinalized_blocks_and_adds_exactly_one() {
+    let site = Site::new();
+    let (ledger, client) = site.start(20).await;
+    let receipt = client.included(client.send(Wallet(0).count(0)).await).await;
+    ledger.stop().await.unwrap();
+    let mut heights = Vec::new();
+    for _ in 0..2 {
+        let (ledger, client) = site.start(3_600_000).await;
+        assert_eq!(client.receipt(receipt.transaction_hash).await.as_ref(), Some(&receipt));
+        heights.push(client.height("latest").await);
+        ledger.stop().await.unwrap();
+    }
+    assert_eq!(heights[1], heights[0] + 1);
+}
+
+#[tokio::test]
+async fn a_folder_in_use_or_of_another_chain_is_refused() {
+    let site = Site::new();
+    let (ledger, _) = site.start(20).await;
+    assert!(veilpay_ledger::start(site.args("ledger", 20)).await.is_err());
+    ledger.stop().await.unwrap();
+    let other = veilpay_ledger::start(Args { chain_id: 1, ..site.args("ledger", 20) }).await;
+    assert!(format!("{:#}", other.err().unwrap()).contains("holds another chain"));
+}
