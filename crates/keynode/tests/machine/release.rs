@@ -1,0 +1,174 @@
+//! An answer leaves only for a request in a finalized block.
+
+use std::collections::BTreeSet;
+
+use proptest::prelude::*;
+use veilpay_cipher::{Combiner, SealingKey, Subject};
+use veilpay_keynode::Action;
+use veilpay_protocol::wire::ShareState;
+use veilpay_protocol::{B256, Requested};
+
+use crate::world::{Conduct, READER_SECRET, World, ciphertext, request};
+
+#[test]
+fn an_answer_is_prepared_early_and_held_until_the_moment_of_finality() {
+    let mut world = World::new();
+    world.commit_final([]);
+    world.commit([request(1, &[10])]);
+    world.compute([10]);
+    world.run_ms(100);
+    assert_eq!(world.node.stats().held_answers, 1);
+    assert_eq!(world.ask(1, 2), ShareState::NotFinal);
+    assert_eq!(world.ask(1, 1), ShareState::NotFinal, "naming a finalized block must not help");
+
+    world.finalize(2);
+    assert!(world.is_answered(1, 2));
+}
+
+#[test]
+fn an_answer_is_signed_and_holds_a_valid_share_of_each_handle_in_order() {
+    let (mut world, asked) = (World::new(), request(1, &[10, 70_000, 10]));
+    world.commit_final([asked.clone()]);
+    world.compute([70_000, 10]);
+    world.run_ms(100);
+    let ShareState::Ready(answer) = world.ask(1, 1) else { panic!("no answer") };
+
+    assert_eq!(answer.signer(&world.network, asked.id), Some(0));
+    let subjects: Vec<_> =
+        asked.handles.iter().map(|&h| Subject::new(h.0.0, &ciphertext(h)).unwrap()).collect();
+    let shares =
+        SealingKey::from_bytes(&READER_SECRET).open_answer(&asked.id, 0, &answer.sealed, &subjects).unwrap();
+    let combiner = Combiner::new(world.dealer.public_keys(), 9).unwrap();
+    assert!(subjects.iter().zip(&shares).all(|(subject, share)| combiner.verify(&asked.id, subject, share)));
+}
+
+#[test]
+fn a_request_with_a_key_that_anyone_could_open_gets_no_shares() {
+    let mut world = World::new();
+    world.commit_final([Requested { public_key: B256::ZERO, ..request(1, &[10]) }]);
+    world.compute([10]);
+    world.run_ms(100);
+    assert!(matches!(world.ask(1, 1), ShareState::Ready(answer) if answer.sealed.is_empty()));
+}
+
+#[test]
+fn a_request_on_an_abandoned_fork_releases_nothing_and_is_forgotten() {
+    let mut world = World::new();
+    world.commit([request(1, &[10]), request(2, &[11])]);
+    world.compute([10]);
+    world.run_ms(100);
+    world.revert();
+    world.commit_final([]);
+
+    assert!(!world.is_answered_within(1, 1, 5_000));
+    assert_eq!(world.ask(1, 1), ShareState::Unknown);
+    let stats = world.node.stats();
+    assert_eq!((stats.held_answers, stats.waiting_requests, stats.waiting_handles), (0, 0, 0));
+}
+
+#[test]
+fn an_answer_that_is_finished_after_its_request_was_reverted_is_dropped() {
+    let mut world = World::new();
+    world.commit([request(1, &[10])]);
+    world.compute([10]);
+    world.run_ms(10);
+    let Some(Action::Prepare(job)) = world.node.poll(world.now_ms).pop() else {
+        panic!("nothing to prepare")
+    };
+    world.revert();
+    world.commit_final([]);
+    assert!(!world.node.on_prepared(job.request.id, world.sealer.answer(job, &mut rand::thread_rng())));
+    assert!(!world.is_answered_within(1, 1, 1_000));
+}
+
+#[test]
+fn a_request_that_moves_to_a_later_block_waits_for_that_block() {
+    let mut world = World::new();
+    world.commit([request(1, &[10])]);
+    world.compute([10]);
+    world.run_ms(100);
+    world.revert();
+    world.commit_final([]);
+    world.commit([request(1, &[10])]);
+    assert!(!world.is_answered_within(1, 1, 1_000));
+    world.finalize(2);
+    assert!(world.is_answered(1, 2));
+}
+
+#[test]
+fn a_stale_fork_that_a_lagging_node_followed_releases_nothing() {
+    let mut world = World::new();
+    world.node.on_ledger_finalized(9);
+    world.compute([10]);
+    world.commit([request(1, &[10])]);
+    assert!(!world.is_answered_within(1, 1, 1_000));
+    world.revert();
+    world.commit_final([request(2, &[10])]);
+    assert!(!world.is_answered_within(1, 1, 1_000));
+    assert!(world.is_answered_within(2, 1, 1_000));
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Commit(BTreeSet<u64>),
+    Revert,
+    Finalize,
+    Compute(u64),
+    Wait(u64),
+    Restart,
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    prop_oneof![
+        4 => prop::collection::btree_set(0..12u64, 0..4).prop_map(Step::Commit),
+        2 => Just(Step::Revert),
+        2 => Just(Step::Finalize),
+        2 => (1..6u64).prop_map(Step::Compute),
+        3 => (0..1_500u64).prop_map(Step::Wait),
+        1 => Just(Step::Restart),
+    ]
+}
+
+fn block_of(world: &World, id: u64) -> Option<u64> {
+    let id = request(id, &[]).id;
+    world.chain.iter().find(|block| block.requests().any(|held| held.id == id)).map(|block| block.number)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn whatever_the_chain_does_exactly_the_finalized_requests_are_answered(
+        steps in prop::collection::vec(step(), 1..30),
+        bad in prop::array::uniform6(prop::sample::select(vec![Conduct::Silent, Conduct::Lying, Conduct::Corrupting, Conduct::Hoarding])),
+    ) {
+        let mut world = World::new();
+        world.conduct[..6].copy_from_slice(&bad);
+        for step in steps {
+            let (head, finalized) = (world.chain.len() as u64 - 1, world.node.finalized());
+            match step {
+                Step::Commit(mut asked) => {
+                    asked.retain(|&id| block_of(&world, id).is_none());
+                    world.commit(asked.into_iter().map(|id| request(id, &[id % 5 + 1, id / 5 + 1])));
+                }
+                Step::Revert if head > finalized => world.revert(),
+                Step::Finalize if head > finalized => world.finalize(finalized + 1),
+                Step::Compute(handle) => world.compute([handle]),
+                Step::Wait(duration_ms) => world.run_ms(duration_ms),
+                Step::Restart if head == finalized => world.restart(),
+                _ => {}
+            }
+            for (id, named_block) in (0..12).flat_map(|id| (0..=head).map(move |block| (id, block))) {
+                let is_final = block_of(&world, id).is_some_and(|block| block <= world.node.finalized());
+                prop_assert!(is_final || !matches!(world.ask(id, named_block), ShareState::Ready(_)));
+            }
+        }
+        world.compute_quietly(1..6);
+        world.commit_final([]);
+        for id in 0..12 {
+            if let Some(block) = block_of(&world, id) {
+                prop_assert!(world.is_answered_within(id, block, 20_000));
+            }
+        }
+    }
+}

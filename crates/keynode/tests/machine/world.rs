@@ -1,0 +1,277 @@
+//! One key node, a chain, and twenty operators that each behave as a test tells them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use veilpay_cipher::testing::Dealer;
+use veilpay_cipher::{Ciphertext, SealingKey};
+use veilpay_keynode::{Action, Bounds, CheckedVotes, Evidence, KeyNode, Sealer};
+use veilpay_protocol::checkpoint::{InclusionProof, Tree};
+use veilpay_protocol::wire::ShareState;
+use veilpay_protocol::{
+    Address, B256, Block, ChainUpdate, Contracts, Digest, Event, Handle, Identity, KeyNodeInfo, Network,
+    OperatorInfo, Requested, SignedVotes, Vote,
+};
+
+pub const READER_SECRET: [u8; 32] = [9; 32];
+const TICK_MS: u64 = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Conduct {
+    Honest,
+    Silent,
+    /// Wrong digests, with bytes and proofs to match.
+    Lying,
+    /// Right digests, wrong bytes.
+    Corrupting,
+    /// Right digests, and no reply to a call for bytes.
+    Hoarding,
+}
+
+pub struct World {
+    pub network: Arc<Network>,
+    pub node: KeyNode,
+    pub sealer: Sealer,
+    pub dealer: Dealer,
+    pub conduct: [Conduct; 20],
+    /// What the operators have finished.
+    pub computed: BTreeSet<Handle>,
+    /// Every action so far.
+    pub log: Vec<Action>,
+    pub now_ms: u64,
+    /// By number. Block 0 is empty.
+    pub chain: Vec<Arc<Block>>,
+    manifest: Vec<Vote>,
+    roots: BTreeMap<u64, B256>,
+}
+
+fn word(number: u64) -> B256 {
+    B256::right_padding_from(&number.to_le_bytes())
+}
+
+/// Handle `n` holds the constant `n`.
+pub fn handle(n: u64) -> Handle {
+    Handle(word(n))
+}
+
+pub fn ciphertext(handle: Handle) -> Bytes {
+    Ciphertext::constant(u64::from_le_bytes(handle.0[..8].try_into().unwrap())).to_bytes().into()
+}
+
+pub fn request(id: u64, handles: &[u64]) -> Requested {
+    Requested {
+        id: word(id),
+        reader: Address::ZERO,
+        public_key: SealingKey::from_bytes(&READER_SECRET).public_key().into(),
+        is_public: false,
+        handles: handles.iter().copied().map(handle).collect(),
+    }
+}
+
+fn identity(number: usize) -> Identity {
+    Identity::from_secret(&[number as u8 + 1; 32]).unwrap()
+}
+
+fn network() -> Network {
+    let operator = |i| OperatorInfo { address: identity(i).address(), url: String::new() };
+    let key_node =
+        |i| KeyNodeInfo { address: identity(i).address(), sealing_key: B256::ZERO, url: String::new() };
+    Network {
+        chain_id: 1,
+        ledger: String::new(),
+        deployed_at: 0,
+        operator_quorum: 14,
+        key_threshold: 9,
+        contracts: Contracts::default(),
+        operators: (0..20).map(operator).collect(),
+        key_nodes: (20..33).map(key_node).collect(),
+        gateways: Vec::new(),
+    }
+}
+
+impl World {
+    pub fn new() -> Self {
+        Self::bounded(Bounds::default())
+    }
+
+    pub fn bounded(bounds: Bounds) -> Self {
+        let (network, dealer) = (Arc::new(network()), Dealer::new(9, 13, 1));
+        let sealer = Sealer::new(
+            network.clone(),
+            identity(20).into(),
+            dealer.public_keys(),
+            dealer.key_share(0),
+            bounds,
+        );
+        let genesis =
+            Block { number: 0, hash: B256::ZERO, parent: B256::ZERO, timestamp: 0, events: Vec::new() };
+        Self {
+            node: KeyNode::new(&network, 0, bounds, 0),
+            sealer: sealer.unwrap(),
+            conduct: [Conduct::Honest; 20],
+            computed: BTreeSet::new(),
+            log: Vec::new(),
+            now_ms: 0,
+            chain: vec![Arc::new(genesis)],
+            manifest: Vec::new(),
+            roots: BTreeMap::new(),
+            network,
+            dealer,
+        }
+    }
+
+    pub fn commit(&mut self, requests: impl IntoIterator<Item = Requested>) {
+        let (number, events) =
+            (self.chain.len() as u64, requests.into_iter().map(Event::Requested).collect());
+        let block =
+            Arc::new(Block { number, hash: word(number), parent: word(number - 1), timestamp: 0, events });
+        self.chain.push(block.clone());
+        self.node.on_chain(&ChainUpdate::Commit(block), self.now_ms);
+    }
+
+    pub fn revert(&mut self) {
+        self.node.on_chain(&ChainUpdate::Revert(self.chain.pop().unwrap()), self.now_ms);
+    }
+
+    pub fn finalize(&mut self, number: u64) {
+        self.node.on_chain(&ChainUpdate::Finalize(self.chain[number as usize].id()), self.now_ms);
+    }
+
+    pub fn commit_final(&mut self, requests: impl IntoIterator<Item = Requested>) {
+        self.commit(requests);
+        self.finalize(self.chain.len() as u64 - 1);
+    }
+
+    /// A new process with no memory, which starts at the ledger's finalized block.
+    pub fn restart(&mut self) {
+        self.node = KeyNode::new(&self.network, 0, Bounds::default(), self.node.finalized());
+    }
+
+    /// The operators finish these handles, but their feeds do not say so.
+    pub fn compute_quietly(&mut self, handles: impl IntoIterator<Item = u64>) -> Vec<Handle> {
+        let handles: Vec<Handle> = handles.into_iter().map(handle).collect();
+        self.computed.extend(&handles);
+        handles
+    }
+
+    pub fn compute(&mut self, handles: impl IntoIterator<Item = u64>) {
+        let handles = self.compute_quietly(handles);
+        (0..20).for_each(|operator| self.feed(operator, &handles));
+    }
+
+    pub fn feed(&mut self, operator: usize, handles: &[Handle]) {
+        if let Some(votes) = self.votes(operator, handles) {
+            self.node.on_votes(&votes, self.now_ms);
+        }
+    }
+
+    /// Records a checkpoint of all that is computed.
+    pub fn checkpoint(&mut self) {
+        self.manifest = self
+            .computed
+            .iter()
+            .map(|&handle| Vote { handle, digest: Digest::of(&ciphertext(handle)) })
+            .collect();
+        self.roots.insert(0, Tree::new(&self.manifest).root());
+    }
+
+    pub fn run_ms(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms / TICK_MS {
+            self.now_ms += TICK_MS;
+            for action in self.node.poll(self.now_ms) {
+                self.log.push(action.clone());
+                self.perform(action);
+            }
+        }
+    }
+
+    pub fn ask(&mut self, id: u64, block: u64) -> ShareState {
+        self.node.ask(word(id), block, self.now_ms)
+    }
+
+    /// Whether the request is answered. An answer with any but the true ciphertexts fails the test.
+    pub fn is_answered(&mut self, id: u64, block: u64) -> bool {
+        let ShareState::Ready(answer) = self.ask(id, block) else { return false };
+        let request =
+            self.chain.iter().flat_map(|block| block.requests()).find(|request| request.id == word(id));
+        assert_eq!(
+            answer.ciphertexts,
+            request.unwrap().handles.iter().copied().map(ciphertext).collect::<Vec<_>>()
+        );
+        true
+    }
+
+    /// Asks as a gateway would, again and again.
+    pub fn is_answered_within(&mut self, id: u64, block: u64, duration_ms: u64) -> bool {
+        (0..duration_ms / 50).any(|_| {
+            self.run_ms(50);
+            self.is_answered(id, block)
+        })
+    }
+
+    pub fn evidence(&self) -> Vec<Evidence> {
+        self.log
+            .iter()
+            .filter_map(|action| if let Action::Keep(kept) = action { Some(kept.clone()) } else { None })
+            .collect()
+    }
+
+    pub fn sign(&self, operator: usize, votes: Vec<Vote>) -> SignedVotes {
+        SignedVotes::sign(&self.network, &identity(operator), votes)
+    }
+
+    fn votes(&self, operator: usize, handles: &[Handle]) -> Option<CheckedVotes> {
+        let bytes = |handle| match self.conduct[operator] {
+            Conduct::Lying => forged(),
+            _ => ciphertext(handle),
+        };
+        let votes =
+            handles.iter().map(|&handle| Vote { handle, digest: Digest::of(&bytes(handle)) }).collect();
+        CheckedVotes::check(&self.network, operator, self.sign(operator, votes))
+            .filter(|_| self.conduct[operator] != Conduct::Silent)
+    }
+
+    fn proof(&self, operator: usize, handle: Handle) -> Option<(Handle, InclusionProof)> {
+        let at = self.manifest.iter().position(|vote| vote.handle == handle)?;
+        let digest = if self.conduct[operator] == Conduct::Lying {
+            Digest::of(&forged())
+        } else {
+            self.manifest[at].digest
+        };
+        Some((handle, InclusionProof { block: 0, digest, path: Tree::new(&self.manifest).path(at) }))
+    }
+
+    fn perform(&mut self, action: Action) {
+        match action {
+            Action::AskVotes { operator, mut handles } => {
+                handles.retain(|handle| self.computed.contains(handle));
+                if let Some(votes) = self.votes(operator, &handles) {
+                    self.node.on_pulled_votes(&votes, self.now_ms);
+                }
+            }
+            Action::AskProofs { operator, handles } if self.conduct[operator] != Conduct::Silent => {
+                let proofs: Vec<_> =
+                    handles.into_iter().filter_map(|handle| self.proof(operator, handle)).collect();
+                self.node.on_proofs(operator, &proofs, &self.roots, self.now_ms);
+            }
+            Action::Fetch(fetch) => {
+                let reply = match self.conduct[fetch.operator] {
+                    Conduct::Honest => fetch.handles.iter().map(|&handle| Some(ciphertext(handle))).collect(),
+                    Conduct::Lying | Conduct::Corrupting => vec![Some(forged()); fetch.handles.len()],
+                    Conduct::Silent | Conduct::Hoarding => return,
+                };
+                self.node.on_ciphertexts(&fetch, reply, self.now_ms);
+            }
+            Action::Reload { block } => self.node.on_reloaded(&self.chain[block as usize]),
+            Action::Prepare(job) => {
+                self.node.on_prepared(job.request.id, self.sealer.answer(job, &mut rand::thread_rng()));
+            }
+            Action::AskProofs { .. } | Action::Keep(_) => {}
+        }
+    }
+}
+
+fn forged() -> Bytes {
+    Ciphertext::zero(3).to_bytes().into()
+}
