@@ -39,6 +39,7 @@ endif
 # With the same flags as the Rust tests, so that nothing is compiled twice.
 test-web: tools pages
 	cargo build --workspace --all-targets
+	tools/chromium.sh
 	npm run check
 	VEILPAY_BIN=$(CURDIR)/target/debug/veilpay npm test
 

@@ -1,0 +1,295 @@
+/** The SDK against real nodes, through honest gateways and through bad ones. */
+
+import { type Address, concat, type Hex, parseEventLogs, sha256, zeroHash } from 'viem'
+import { generatePrivateKey } from 'viem/accounts'
+import { afterAll, beforeAll, describe, expect, test, vi } from 'vitest'
+import {
+  AccessDeniedError,
+  type Fault,
+  type Handle,
+  InvalidHandleError,
+  NotPublicError,
+  NotRecordedError,
+  type Stage,
+  ValueOutOfRangeError,
+  veilActions,
+  WaitTimeoutError,
+} from '../src/index.ts'
+import { decryptionDomain } from '../src/network.ts'
+import {
+  type Behaviour,
+  DEAD,
+  eachGroup,
+  front,
+  hang,
+  type Json,
+  refuse,
+  spoil,
+} from './support/fronts.ts'
+import { artifact, type Localnet, startLocalnet } from './support/localnet.ts'
+
+const OP = { input: 0, neg: 4, mul: 5 }
+const SECRET = 123_456_789n
+
+let net: Localnet
+let calculator: Address
+/** Holds SECRET, for the employer only. */
+let secret: Handle
+/** Publicly decryptable. */
+let total: Handle
+let tally: Address
+
+/** A client that tries these gateways in order, and the faults that it noticed. */
+function clientOf(key: Hex, urls = net.network.gateways.map(({ url }) => url)) {
+  const faults: Fault[] = []
+  const network = { ...net.network, gateways: urls.map((url) => ({ url, address: calculator })) }
+  const config = { network, firstGateway: 0, onFault: (fault: Fault) => faults.push(fault) }
+  return Object.assign(net.walletOf(key).extend(veilActions(config)), { faults })
+}
+
+const owner = (urls?: string[]) => clientOf(net.sample.employer.key, urls)
+const honest = () => net.network.gateways[0]?.url as string
+const bad = (behaviour: Behaviour) => front(honest(), behaviour)
+
+async function deploy(name: string, ...args: unknown[]) {
+  const hash = await owner().deployContract({
+    ...artifact(name),
+    args: [net.network.contracts.decryption, ...args],
+  })
+  return (await owner().waitForTransactionReceipt({ hash })).contractAddress as Address
+}
+
+/** Sends a transaction, and returns the arguments of the contract's events. */
+async function send(from: Hex, name: string, address: Address, call: string, ...args: unknown[]) {
+  const [client, { abi }] = [clientOf(from), artifact(name)]
+  const hash = await client.writeContract({ address, abi, functionName: call, args })
+  const { logs, status } = await client.waitForTransactionReceipt({ hash })
+  expect(status).toBe('success')
+  return parseEventLogs({ abi, logs }).map((log) => log.args as Json)
+}
+
+type Step = { op: number; a?: number; number?: number; input?: Hex }
+
+async function calculate(steps: Step[]): Promise<Handle[]> {
+  const full = steps.map((step) => ({ a: 0, b: 0, number: 0, input: '0x', ...step }))
+  const events = await send(net.sample.employer.key, 'Calculator', calculator, 'run', full)
+  return events.map(({ value }) => value)
+}
+
+beforeAll(async () => {
+  net = await startLocalnet()
+  calculator = await deploy('Calculator')
+  const { input, handle } = await owner().encryptInput({ app: calculator, value: SECRET, limbs: 4 })
+  await calculate([{ op: OP.input, number: 4, input }])
+  secret = handle
+
+  const members = net.sample.workers.slice(0, 3).map(({ key }) => key)
+  tally = await deploy(
+    'Tally',
+    members.map((key) => net.walletOf(key).account.address),
+    0n,
+  )
+  for (const key of members) {
+    const { input } = await clientOf(key).encryptInput({ app: tally, value: 70_001n, limbs: 4 })
+    await send(key, 'Tally', tally, 'contribute', input)
+  }
+  total = (await send(net.sample.employer.key, 'Tally', tally, 'close'))[0].sealedTotal
+})
+
+afterAll(() => net?.stop())
+
+describe('with honest gateways', () => {
+  test('operators accept inputs of every width, and one signature reads them all back', async () => {
+    const client = owner()
+    const cases = [1, 2, 3, 4, 5, 6, 7, 8].flatMap((limbs) =>
+      [0n, 256n ** BigInt(limbs) - 1n, 0x9a3c5e7f01d2b486n % 256n ** BigInt(limbs)].map(
+        (value) => ({ app: calculator, value, limbs }),
+      ),
+    )
+    const inputs = await Promise.all(cases.map(client.encryptInput))
+    const handles = await calculate(
+      inputs.map(({ input, limbs }) => ({ op: OP.input, number: limbs, input })),
+    )
+    expect(handles).toEqual(inputs.map(({ handle }) => handle))
+
+    const signing = vi.spyOn(client.account, 'signTypedData')
+    const stages: Stage[] = []
+    const values = await client.decrypt({ handles, onProgress: ({ stage }) => stages.push(stage) })
+    expect(values).toEqual(cases.map(({ value }) => value))
+    expect(signing).toHaveBeenCalledOnce()
+    expect([stages[0], stages[1], stages.at(-1)]).toEqual(['signing', 'queued', 'opening'])
+  })
+
+  test('more handles than one request holds come back in order, repeats and negatives too', async () => {
+    const factors = Array.from({ length: 40 }, (_, i) => 1600 * i + 1)
+    const handles = await calculate([
+      ...factors.map((number) => ({ op: OP.mul, a: 0, number })),
+      { op: OP.neg, a: 0 },
+    ])
+    const values = [...factors.map((factor) => BigInt(factor) * SECRET), -SECRET, SECRET, SECRET]
+    expect(await owner().decrypt({ handles: [...handles, secret, secret] })).toEqual(values)
+  })
+
+  test('a public value comes with signatures that a contract accepts', async () => {
+    const { value, signatures } = await owner().decryptPublic({ handle: total })
+    expect(value).toBe(210_003n)
+    const events = await send(net.sample.employer.key, 'Tally', tally, 'reveal', value, signatures)
+    expect(events).toEqual([{ total: value }])
+  })
+
+  test("a ciphertext is proved against the ledger's checkpoint", async () => {
+    const client = owner()
+    const { input, handle } = await client.encryptInput({ app: calculator, value: 5n, limbs: 2 })
+    await expect(client.proveHandle({ handle })).rejects.toThrow(NotRecordedError)
+    await calculate([{ op: OP.input, number: 2, input }])
+    const proof = await client.waitForHandle({ handle })
+    expect(proof).toMatchObject({ ciphertext: input.slice(0, 2 + 2 * 128), rejected: false })
+    expect(await client.proveHandle({ handle })).toEqual(proof)
+  })
+
+  test('an input copied from another sender is rejected, and reads as zero', async () => {
+    const other = clientOf(net.sample.auditor.key)
+    const { input } = await other.encryptInput({ app: calculator, value: SECRET, limbs: 4 })
+    const [handle = zeroHash] = await calculate([{ op: OP.input, number: 4, input }])
+    expect(await owner().waitForHandle({ handle })).toMatchObject({ rejected: true })
+    expect(await owner().decrypt({ handles: [handle] })).toEqual([0n])
+  })
+
+  test('each mistake has an error of its own', async () => {
+    const stranger = clientOf(generatePrivateKey())
+    await expect(stranger.decrypt({ handles: [secret] })).rejects.toThrow(AccessDeniedError)
+    await expect(owner().decryptPublic({ handle: secret })).rejects.toThrow(NotPublicError)
+    await expect(owner().decrypt({ handles: [zeroHash] })).rejects.toThrow(InvalidHandleError)
+    for (const [value, limbs] of [
+      [256n, 1],
+      [-1n, 4],
+      [0n, 9],
+    ] as const)
+      await expect(owner().encryptInput({ app: calculator, value, limbs })).rejects.toThrow(
+        ValueOutOfRangeError,
+      )
+  })
+})
+
+describe('a bad gateway costs time, never a right answer', () => {
+  const BEHAVIOURS: Record<string, Behaviour> = {
+    hangs: hang,
+    'denies an allowed reader': refuse('denied'),
+    'calls the request expired': refuse('expired', 410),
+    'calls the request forged': refuse('forged', 401),
+    'answers nonsense': (exchange) => {
+      exchange.reply = { stage: 'ready', answers: [{ shares: 7 }] }
+    },
+    'answers without end': (exchange) => {
+      exchange.reply.padding = ' '.repeat(5 << 20)
+    },
+    'spoils the shares': eachGroup(({ shares }) => {
+      for (const share of shares) share.sealed = spoil(share.sealed)
+    }),
+    'swaps the limbs of the ciphertext': eachGroup((group) => {
+      group.ciphertexts = group.ciphertexts.map(
+        (hex: Hex) => `0x${hex.slice(130)}${hex.slice(2, 130)}`,
+      )
+    }),
+    'passes one share off as all': eachGroup(({ shares }) => {
+      shares.splice(0, 4, ...[0, 1, 2, 3].map((key_node) => ({ ...shares[0], key_node })))
+    }),
+  }
+
+  test.each(Object.entries(BEHAVIOURS))('one that %s is named', async (_, behaviour) => {
+    const client = owner([await bad(behaviour), honest()])
+    expect(await client.decrypt({ handles: [secret] })).toEqual([SECRET])
+    expect(client.faults).toContainEqual(expect.objectContaining({ role: 'gateway', index: 0 }))
+    expect(client.faults.filter(({ role }) => role === 'keyNode')).toEqual([])
+  })
+
+  test('a dead one is not tried first again', async () => {
+    const client = owner([DEAD, honest()])
+    expect(await client.decrypt({ handles: [secret] })).toEqual([SECRET])
+    client.faults.length = 0
+    await client.getHandleStatus({ handle: secret })
+    expect(client.faults).toEqual([])
+  })
+
+  test('one that says "not yet" for ever is left', async () => {
+    const stall: Behaviour = ({ reply }) =>
+      void Object.assign(reply, { stage: 'computing', answers: [] })
+    expect(await owner([await bad(stall), honest()]).decrypt({ handles: [secret] })).toEqual([
+      SECRET,
+    ])
+  })
+
+  test('its false proof is not believed', async () => {
+    const { ciphertext } = await owner().waitForHandle({ handle: secret })
+    const liar = await bad(({ reply }) => {
+      reply.ciphertext = spoil(reply.ciphertext)
+    })
+    await expect(owner([liar]).proveHandle({ handle: secret })).rejects.toThrow(NotRecordedError)
+    expect(await owner([liar, honest()]).waitForHandle({ handle: secret })).toMatchObject({
+      ciphertext,
+    })
+  })
+
+  test('its false signatures on a public value are not handed on', async () => {
+    const liar = await bad(({ reply }) => {
+      reply.signatures &&= reply.signatures.map(spoil)
+    })
+    const client = owner([liar, honest()])
+    const { value, signatures } = await client.decryptPublic({ handle: total })
+    const check = client.readContract({
+      address: net.network.contracts.decryption,
+      abi: artifact('Decryption').abi,
+      functionName: 'checkSignatures',
+      args: [total, value, signatures],
+    })
+    await expect(check).resolves.toBeUndefined()
+  })
+})
+
+describe('with no way to an answer, the error says what is missing', () => {
+  const stageAtTimeout = (url: string) =>
+    owner([url])
+      .decrypt({ handles: [secret], timeoutMs: 5000 })
+      .catch((error) => error instanceof WaitTimeoutError && error.progress.stage)
+
+  test('every gateway is down', async () => {
+    expect(await stageAtTimeout(DEAD)).toBe('unreachable')
+  })
+
+  test('one share too few opens nothing', async () => {
+    const twoKeyNodes = await bad(
+      eachGroup((group) => {
+        group.shares = group.shares.filter(({ key_node }: Json) => key_node < 2)
+      }),
+    )
+    const stop = new AbortController()
+    const waiting = owner([twoKeyNodes]).decrypt({
+      handles: [secret],
+      signal: stop.signal,
+      onProgress: ({ stage, shares }) => {
+        if (stage === 'too_few_key_nodes' && shares?.have === 2) stop.abort(new Error('stuck at 2'))
+      },
+    })
+    await expect(waiting).rejects.toThrow('stuck at 2')
+  })
+})
+
+test('a key node that signs a wrong answer is named, and passed over', async () => {
+  let liar: number | undefined
+  const lie = eachGroup(async ({ ciphertexts, shares }, { reply }) => {
+    liar ??= shares[0].key_node
+    const share = shares.find(({ key_node }: Json) => key_node === liar)
+    if (!share) return
+    share.sealed = spoil(share.sealed)
+    const digests = [...ciphertexts, share.sealed].map((part) => sha256(part))
+    share.signature = await net.identityOf(`key-${liar}`).signTypedData({
+      domain: decryptionDomain(net.network),
+      types: { Answer: ['request', 'contents'].map((name) => ({ name, type: 'bytes32' })) },
+      primaryType: 'Answer',
+      message: { request: reply.id, contents: sha256(concat(digests)) },
+    })
+  })
+  const client = owner([await bad(lie)])
+  expect(await client.decrypt({ handles: [secret] })).toEqual([SECRET])
+  expect(client.faults.filter(({ role }) => role === 'keyNode')).toMatchObject([{ index: liar }])
+})

@@ -1,0 +1,71 @@
+/** A real network for a test file: `veilpay up --sample`, small and unpadded. */
+
+import { spawn } from 'node:child_process'
+import { once } from 'node:events'
+import { mkdtempSync, readFileSync, rmSync } from 'node:fs'
+import { tmpdir } from 'node:os'
+import { join } from 'node:path'
+import { fileURLToPath } from 'node:url'
+import { type Abi, type Address, createWalletClient, type Hex, http, publicActions } from 'viem'
+import { privateKeyToAccount } from 'viem/accounts'
+import { ledgerChain, parseNetwork } from '../../src/index.ts'
+
+export const inRepository = (path: string) =>
+  fileURLToPath(new URL(`../../../${path}`, import.meta.url))
+
+export function artifact(name: string): { abi: Abi; bytecode: Hex } {
+  const read = (kind: string) =>
+    readFileSync(inRepository(`contracts/artifacts/${name}.${kind}`), 'utf8').trim()
+  return { abi: JSON.parse(read('abi.json')), bytecode: `0x${read('bin').replace(/^0x/, '')}` }
+}
+
+export type Person = { name: string; key: Hex }
+type Sample = { payroll: Address; employer: Person; auditor: Person; workers: Person[] }
+
+export type Localnet = Awaited<ReturnType<typeof startLocalnet>>
+
+/** Three of four operators make a quorum, and so do three of four key nodes. */
+const SHAPE = '--operators 4 --key-nodes 4 --gateways 2 --block-ms 250 --pad-scale 0'.split(' ')
+
+export async function startLocalnet() {
+  const dir = mkdtempSync(join(tmpdir(), 'veilpay-'))
+  const binary = process.env.VEILPAY_BIN ?? inRepository('target/debug/veilpay')
+  const flags = ['--foreground', '--sample', '--json', '--pages', inRepository('web/dist')]
+  const supervisor = spawn(binary, ['up', '--dir', dir, ...flags, ...SHAPE], {
+    stdio: ['ignore', 'pipe', 'inherit'],
+  })
+  const exited = once(supervisor, 'exit')
+  process.once('exit', () => supervisor.kill())
+
+  const pages = await new Promise<string>((resolve, reject) => {
+    let printed = ''
+    supervisor.stdout.on('data', (chunk) => {
+      printed += chunk
+      if (/^(\{.*)?\}$/m.test(printed)) resolve(JSON.parse(printed).pages.replace(/\/$/, ''))
+    })
+    exited.then(([code]) => reject(new Error(`veilpay up exited with ${code}`)), reject)
+  })
+  const get = async (path: string) => (await fetch(pages + path)).json()
+  const network = parseNetwork(await get('/network.json'))
+
+  return {
+    pages,
+    network,
+    sample: (await get('/sample.json')) as Sample,
+    walletOf: (key: Hex) =>
+      createWalletClient({
+        account: privateKeyToAccount(key),
+        chain: ledgerChain(network),
+        transport: http(),
+        pollingInterval: 100,
+      }).extend(publicActions),
+    /** The identity of a node such as `key-0`. */
+    identityOf: (node: string) =>
+      privateKeyToAccount(readFileSync(join(dir, node, 'identity.key'), 'utf8').trim() as Hex),
+    async stop() {
+      supervisor.kill()
+      await exited
+      rmSync(dir, { recursive: true })
+    },
+  }
+}

@@ -1,0 +1,272 @@
+/** One firm's story, told in order through the built pages, in Chromium, on a real network. */
+
+import { readFileSync } from 'node:fs'
+import type { Page } from 'playwright-core'
+import { type Hex, parseEther } from 'viem'
+import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
+import { afterAll, beforeAll, expect, test } from 'vitest'
+import {
+  artifact,
+  type Localnet,
+  type Person,
+  startLocalnet,
+} from '../../sdk/test/support/localnet.ts'
+import { exactDollars, formatMicros } from '../src/format.ts'
+import { payrollAbi } from '../src/payroll/abi.ts'
+import {
+  type Browser,
+  card,
+  installWallet,
+  launch,
+  PHONE,
+  press,
+  see,
+  tableOf,
+  upload,
+} from './support/browser.ts'
+import { findLeaks } from './support/leaks.ts'
+
+/** More than two batches' worth. Amounts are in cents, and unlike any other number on the wire. */
+const STAFF = Array.from({ length: 45 }, (_, i) => {
+  const key = generatePrivateKey()
+  const [salary, bonus] = [3_412_357n + 7919n * BigInt(i), 1_170_131n + 613n * BigInt(i)]
+  return { key, address: privateKeyToAddress(key), salary, bonus }
+})
+const [ANN] = STAFF as [(typeof STAFF)[number]]
+const [LIMIT, DRAW] = [2_950_077n, 1_234_519n]
+
+const dollars = (cents: bigint) => exactDollars(cents * 10_000n).slice(0, -4)
+const csv = (header: string, line: (worker: typeof ANN) => string) =>
+  [header, ...STAFF.map((worker) => `${worker.address},${line(worker)}`)].join('\n')
+const PAY_FILE = csv('address,bonus', ({ bonus }) => dollars(bonus))
+
+let net: Localnet
+let browser: Browser
+let rates: number[]
+
+/** Gross, the four withholdings and net, in micro-dollars. */
+function split(cents: bigint): bigint[] {
+  const withheld = rates.map((rate) => cents * BigInt(rate))
+  return [cents * 10_000n, ...withheld, withheld.reduce((net, part) => net - part, cents * 10_000n)]
+}
+const totals = () => split(STAFF.reduce((sum, { salary, bonus }) => sum + salary + bonus, 0n))
+
+const ledger = () => net.walletOf(net.sample.employer.key)
+
+async function signIn(page: Page, path: string, { name }: Person) {
+  await page.goto(path)
+  await press(page, `Continue as ${name}`)
+  return page
+}
+const asEmployer = async () => signIn(await browser.newPage(), '/#/employer', net.sample.employer)
+
+async function asAnn() {
+  const page = await browser.newPage(PHONE)
+  const prompts = await installWallet(page, net, ANN.key)
+  await page.goto('/#/worker')
+  await press(page, 'Connect wallet')
+  return { page, prompts }
+}
+
+const overflow = (page: Page) =>
+  page.evaluate(() => document.documentElement.scrollWidth - screen.width)
+
+beforeAll(async () => {
+  net = await startLocalnet()
+  browser = await launch(net)
+  const firm = { address: net.sample.payroll, abi: artifact('Payroll').abi }
+  rates = (await ledger().readContract({ ...firm, functionName: 'rates' })) as number[]
+  const hash = await ledger().sendTransaction({ to: ANN.address, value: parseEther('0.01') })
+  await ledger().waitForTransactionReceipt({ hash })
+})
+
+afterAll(async () => {
+  await browser?.close()
+  await net?.stop()
+})
+
+test('a bad file is refused by line number, and nothing is sent', async () => {
+  const payRun = card(await asEmployer(), 'Pay run')
+  const known = privateKeyToAddress(net.sample.workers[0]?.key as Hex)
+  const lines = ['address,bonus', `${known},1`, '0x12,1', `${known},2`, `${ANN.address},3`]
+  await upload(payRun, 'bad.csv', lines.join('\n'))
+  await see(payRun, 'bad.csv has 3 problems')
+  expect(await payRun.getByRole('listitem').allInnerTexts()).toEqual([
+    'Line 3: "0x12" is not an address.',
+    'Line 4: This worker is already on line 2.',
+    'Line 5: This address does not work here. Hire it first.',
+  ])
+  expect(browser.traffic.filter(({ text }) => text.includes('eth_sendRawTransaction'))).toEqual([])
+})
+
+test('an employer hires from a file, encrypting on other threads', async () => {
+  const page = await asEmployer()
+  const limitOf = (worker: typeof ANN) => (worker === ANN ? dollars(LIMIT) : '')
+  const file = csv(
+    'address,salary,limit',
+    (worker) => `${dollars(worker.salary)},${limitOf(worker)}`,
+  )
+  await upload(card(page, 'Staff'), 'staff.csv', file)
+  await press(page, 'Encrypt and hire')
+  await see(page, 'Hired 45 workers.')
+  await see(card(page, 'Staff'), `${45 + net.sample.workers.length} workers`)
+  expect(page.workers().length).toBeGreaterThan(0)
+})
+
+test('an interrupted run resumes, and pays everyone once', async () => {
+  const page = await asEmployer()
+  // The first batch reaches the ledger, and the page is closed before it hears so.
+  const firstBatchSent = new Promise<Hex>((resolve) =>
+    page.route(`${new URL(net.network.ledger).origin}/**`, async (route) => {
+      if (!route.request().postData()?.includes('eth_sendRawTransaction')) return route.continue()
+      resolve((await (await route.fetch()).json()).result)
+    }),
+  )
+  await upload(card(page, 'Pay run'), 'pay.csv', PAY_FILE)
+  await page.getByLabel('Start run 2').check()
+  await press(page, 'Encrypt and pay 45 workers')
+  const hash = await firstBatchSent
+  await page.goto('about:blank')
+  await page.unrouteAll({ behavior: 'ignoreErrors' })
+  await ledger().waitForTransactionReceipt({ hash })
+
+  await signIn(page, '/#/employer', net.sample.employer)
+  await see(page, 'Run 2 was interrupted')
+  await upload(card(page, 'Pay run'), 'pay.csv', PAY_FILE)
+  await see(page, '20 of 45 are already paid')
+  await press(page, 'Encrypt and pay 25 workers')
+  await see(page, 'Run 2 is final')
+
+  const payments = await ledger().getContractEvents({
+    address: net.sample.payroll,
+    abi: payrollAbi,
+    eventName: 'Paid',
+    args: { worker: STAFF.map(({ address }) => address) },
+    fromBlock: net.network.deployedAt,
+  })
+  expect(payments.map(({ args }) => [args.run, args.worker])).toEqual(
+    STAFF.map(({ address }) => [2, address]),
+  )
+})
+
+test('the totals equal a plaintext run, on the page and in the export', async () => {
+  const page = await asEmployer()
+  await press(page, 'Open totals')
+  const download = page.waitForEvent('download')
+  await press(page, 'Export CSV')
+
+  const shown = Object.values(await tableOf(card(page, 'Totals'))).flat()
+  expect(shown.slice(0, 6)).toEqual(totals().map(formatMicros))
+  const [header, row] = readFileSync(await (await download).path(), 'utf8').split('\n')
+  expect(header).toBe('run,workers,gross,federal,state,social,retirement,net,treasury')
+  expect(row?.split(',').slice(0, 8)).toEqual(['2', '45', ...totals().map(exactDollars)])
+})
+
+test('an auditor reads the totals only between grant and revocation', async () => {
+  const employer = await asEmployer()
+  const auditor = await browser.newPage()
+  const tryToRead = async () => {
+    await auditor.goto('about:blank')
+    await signIn(auditor, '/#/employer', net.sample.auditor)
+    await press(auditor, 'Open totals')
+  }
+  await tryToRead()
+  await see(auditor, 'may not read these values')
+
+  await press(employer, 'Grant')
+  await see(card(employer, 'Auditors'), /May read run .*2/)
+  await tryToRead()
+  await see(auditor, formatMicros(totals()[0] ?? 0n))
+
+  await press(employer, 'Revoke')
+  await employer.getByRole('button', { name: 'Revoke' }).waitFor({ state: 'detached' })
+  await tryToRead()
+  await see(auditor, 'may not read these values')
+})
+
+test('a worker opens a payslip on a phone, with one signature from a wallet', async () => {
+  const { page, prompts } = await asAnn()
+  await press(page, 'Open payslip')
+  await see(page, /^Waiting (to be included|for the block)/)
+  await see(page, 'Verified and decrypted on this device')
+
+  const lines = split(ANN.salary + ANN.bonus).map((amount, i) =>
+    formatMicros(i % 5 === 0 ? amount : -amount),
+  )
+  const shown = Object.values(await tableOf(card(page, 'Payslip')))
+  expect(shown).toEqual(lines.map((line) => [line, line]))
+  expect(prompts).toEqual(['eth_requestAccounts', 'eth_signTypedData_v4'])
+  expect(await overflow(page)).toBe(0)
+})
+
+test('an advance over the limit is refused, and one within it lowers the headroom', async () => {
+  const { page } = await asAnn()
+  const take = async (cents: bigint) => {
+    await page.getByLabel('Amount of the advance').fill(dollars(cents))
+    await press(page, 'Take advance')
+  }
+  await press(page, 'Show headroom')
+  await take(LIMIT + 1n)
+  await see(page, 'more than you have available')
+  await take(DRAW)
+  await see(page, '$12,345.19 advanced')
+
+  // Afresh, so that the figure comes from the network and not from the page's own sum.
+  await page.reload()
+  await press(page, 'Connect wallet')
+  await press(page, 'Show headroom')
+  await see(card(page, 'Advance'), formatMicros((LIMIT - DRAW) * 10_000n))
+})
+
+test('a worker sees that the employer has read a salary', async () => {
+  const [person] = net.sample.workers as [Person]
+  const worker = await signIn(await browser.newPage(), '/#/worker', person)
+  await press(await asEmployer(), `Show the salary of ${person.name}`)
+  const readers = card(worker, 'Who has asked to read my data').getByRole('listitem')
+  await see(readers.filter({ hasText: net.sample.employer.name }), 'salary')
+})
+
+test('the dashboard shows the committees, and follows a handle to its checkpoint', async () => {
+  const page = await browser.newPage(PHONE)
+  const { salary } = await ledger().readContract({
+    address: net.sample.payroll,
+    abi: payrollAbi,
+    functionName: 'workerOf',
+    args: [ANN.address],
+  })
+  await page.goto('/#/network')
+  await see(card(page, 'Operators'), '4 of 4 up, 3 needed')
+  await see(card(page, 'Key nodes'), '4 of 4 up, 3 needed')
+  await page.getByRole('textbox', { name: 'Handle' }).fill(salary)
+  await press(page, 'Look up')
+  await see(page, 'This browser checked the ciphertext against the checkpoint')
+  expect(await overflow(page)).toBe(0)
+})
+
+test('in all of that, no amount and no key left the browser or was stored', () => {
+  const { sample, network, pages } = net
+  const cents = [
+    LIMIT,
+    DRAW,
+    LIMIT - DRAW,
+    ...STAFF.flatMap(({ salary, bonus }) => [salary, bonus]),
+  ]
+  const secrets = {
+    micros: [
+      ...cents.map((amount) => amount * 10_000n),
+      ...split(ANN.salary + ANN.bonus),
+      ...totals(),
+    ],
+    keys: [sample.employer, sample.auditor, ...sample.workers].map(({ key }) => key),
+  }
+  const sent = browser.traffic.map(({ text }) => text).join('\n')
+  for (const call of ['eth_sendRawTransaction', '/v1/decrypt', '/v1/claims'])
+    expect(sent).toContain(call)
+  expect(findLeaks(sent, secrets)).toEqual([])
+
+  const allowed = [pages, network.ledger, ...network.gateways.map(({ url }) => url)]
+  const origins = (urls: string[]) => [...new Set(urls.map((url) => new URL(url).origin))]
+  expect(origins(allowed)).toEqual(
+    expect.arrayContaining(origins(browser.traffic.map(({ url }) => url))),
+  )
+})

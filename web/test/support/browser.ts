@@ -1,0 +1,86 @@
+/** Real Chromium, with all that its pages send written down. */
+
+import { execFileSync } from 'node:child_process'
+import { type BrowserContextOptions, chromium, type Locator, type Page } from 'playwright-core'
+import { type Hex, hexToBigInt, numberToHex } from 'viem'
+import { expect, onTestFinished } from 'vitest'
+import { inRepository, type Localnet } from '../../../sdk/test/support/localnet.ts'
+
+export const PHONE = { viewport: { width: 360, height: 740 }, isMobile: true }
+
+export type Browser = Awaited<ReturnType<typeof launch>>
+
+export async function launch(net: Localnet) {
+  const executablePath = execFileSync(inRepository('tools/chromium.sh'), {
+    encoding: 'utf8',
+  }).trim()
+  const browser = await chromium.launch({ executablePath })
+  const traffic: { url: string; text: string }[] = []
+
+  /** A page in a fresh profile, which lasts as long as the test and may throw no error. */
+  async function newPage(options: BrowserContextOptions = {}): Promise<Page> {
+    const context = await browser.newContext({ baseURL: net.pages, locale: 'en-US', ...options })
+    context.setDefaultTimeout(120_000)
+    // This includes the requests of Web Workers.
+    context.on('request', (request) => {
+      const parts = [request.url(), JSON.stringify(request.headers()), request.postData()]
+      traffic.push({ url: request.url(), text: parts.join('\n') })
+    })
+    const page = await context.newPage()
+    const surprises: string[] = []
+    page.on('pageerror', (error) => surprises.push(error.message))
+    page.on('websocket', (socket) => surprises.push(`an unrecorded socket to ${socket.url()}`))
+    onTestFinished(async ({ task }) => {
+      const name = task.name.replace(/\W+/g, '-')
+      await page.screenshot({
+        path: inRepository(`web/test/screenshots/${name}.png`),
+        fullPage: true,
+      })
+      traffic.push({ url: net.pages, text: JSON.stringify(await context.storageState()) })
+      await context.close()
+      expect(surprises).toEqual([])
+    })
+    return page
+  }
+
+  return { newPage, traffic, close: () => browser.close() }
+}
+
+/** Gives the page a wallet whose key stays in this process. Returns the prompts that it showed. */
+export async function installWallet(page: Page, net: Localnet, key: Hex): Promise<string[]> {
+  const wallet = net.walletOf(key)
+  const prompts: string[] = []
+  type Call = { method: string; params: [{ to: Hex; data: Hex; gas?: Hex }, string] }
+  await page.exposeFunction('askWallet', async ({ method, params }: Call) => {
+    if (method === 'eth_chainId') return numberToHex(net.network.chainId)
+    prompts.push(method)
+    if (method === 'eth_requestAccounts') return [wallet.account.address]
+    if (method === 'eth_signTypedData_v4') return wallet.signTypedData(JSON.parse(params[1]))
+    if (method !== 'eth_sendTransaction') throw new Error(`the wallet cannot ${method}`)
+    const { to, data, gas } = params[0]
+    return wallet.sendTransaction({ to, data, gas: gas && hexToBigInt(gas) })
+  })
+  await page.addInitScript('window.ethereum = { request: (call) => window.askWallet(call) }')
+  return prompts
+}
+
+export const card = (page: Page, name: string) => page.getByRole('region', { name, exact: true })
+
+export const press = (within: Page | Locator, name: string | RegExp) =>
+  within.getByRole('button', { name }).click()
+
+export const see = (within: Page | Locator, text: string | RegExp) =>
+  within.getByText(text).first().waitFor()
+
+export const upload = (within: Locator, name: string, text: string) =>
+  within
+    .locator('input[type=file]')
+    .setInputFiles({ name, mimeType: 'text/csv', buffer: Buffer.from(text) })
+
+/** A table's body, as its row headings and the cells beside each. */
+export async function tableOf(within: Locator): Promise<Record<string, string[]>> {
+  const rows = await within.locator('tbody tr').allInnerTexts()
+  return Object.fromEntries(
+    rows.map((row) => row.split('\t')).map(([label, ...cells]) => [label, cells]),
+  )
+}

@@ -1,0 +1,129 @@
+/** The parts of the pages that need neither a browser nor a network. */
+
+import { checkpointsAbi, decryptionAbi, keyGenerationAbi } from '@veilpay/sdk'
+import { type Abi, type AbiParameter, encodeAbiParameters, getAddress, type Hex } from 'viem'
+import { describe, expect, test } from 'vitest'
+import { artifact } from '../../sdk/test/support/localnet.ts'
+import { exactDollars, formatMicros, parseCents } from '../src/format.ts'
+import { extend, type Overview } from '../src/network/overview.ts'
+import { payrollAbi } from '../src/payroll/abi.ts'
+import { HIRE_LAYOUT, PAY_LAYOUT, parseCsv } from '../src/payroll/csv.ts'
+import { findLeaks } from './support/leaks.ts'
+
+test.each<[string, Abi]>([
+  ['Payroll', payrollAbi],
+  ['Decryption', decryptionAbi],
+  ['KeyGeneration', keyGenerationAbi],
+  ['Checkpoints', checkpointsAbi],
+])('what we use of %s is in the compiled contract', (name, used) => {
+  type Parameter = AbiParameter & { indexed?: boolean; components?: readonly Parameter[] }
+  const describeAll = (parameters: readonly Parameter[] = []): string =>
+    parameters
+      .map((p) => `${p.type}${p.indexed ? ' indexed' : ''}(${describeFields(p.components)})`)
+      .join()
+  const describeFields = (fields: readonly Parameter[] = []) =>
+    fields.map((field) => `${field.name}: ${describeAll([field])}`).join()
+  const signatures = (abi: Abi) =>
+    abi.flatMap((item) =>
+      'name' in item
+        ? `${item.name}(${describeAll(item.inputs)}) ${describeAll('outputs' in item ? item.outputs : [])}`
+        : [],
+    )
+  const compiled = signatures(artifact(name).abi)
+  expect(signatures(used).filter((signature) => !compiled.includes(signature))).toEqual([])
+})
+
+describe('amounts', () => {
+  test('are read exactly, or not at all', () => {
+    const good = ['0', '12.5', '0.07', ' $1,234,567.89 ']
+    expect(good.map(parseCents)).toEqual([0n, 1250n, 7n, 123_456_789n])
+    for (const bad of ['', '-1', '1.234', '1e3', '12,50', '1.', '0x10'])
+      expect(parseCents(bad)).toBeUndefined()
+  })
+
+  test('are rounded for display, and not for export', () => {
+    const amounts = [1_234_565_000n, -4_999n, -5_000n]
+    expect(amounts.map(formatMicros)).toEqual(['$1,234.57', '$0.00', '−$0.01'])
+    expect(amounts.map(exactDollars)).toEqual(['1234.565000', '-0.004999', '-0.005000'])
+  })
+})
+
+describe('CSV files', () => {
+  const address = (digit: string) => getAddress(`0x${digit.repeat(40)}`)
+  const [a, b] = [address('a'), address('b')]
+
+  test("a spreadsheet's export is read by its header", () => {
+    const file = `\uFEFFName,Salary,Address,Limit\r\n"Doe, ""J""","1,500.25",${a},\r\n\r\nKim,20,${b},3\r\n`
+    expect(parseCsv(file, HIRE_LAYOUT)).toEqual({
+      problems: [],
+      rows: [
+        { line: 2, worker: a, cents: { salary: 150_025n } },
+        { line: 4, worker: b, cents: { salary: 2000n, limit: 300n } },
+      ],
+    })
+  })
+
+  test.each([
+    [`address,bonsu\n${a},1`, 1, 'named "bonus"'],
+    ['address,bonus\n', 2, 'no rows'],
+    [`address,bonus\n${a},1,500.00`, 2, '3 cells'],
+    [`address,bonus\n${a},"1`, 2, 'quotation mark'],
+    [`address,bonus\n${a},-5`, 2, 'not an amount'],
+    [`address,bonus\n${a},42949672.96`, 2, 'above $42,949,672.95'],
+    [`address,bonus\n${a.replace('A', 'a')},1`, 2, 'checksum'],
+    [`address,bonus\n${a},1\n${a.toLowerCase()},2`, 3, 'already on line 2'],
+  ])('%j is refused at line %i', (file, line, words) => {
+    const { problems } = parseCsv(file, PAY_LAYOUT)
+    expect(problems).toEqual([{ line, message: expect.stringContaining(words) }])
+  })
+})
+
+describe('the dashboard', () => {
+  function overview(evaluated: (number | undefined)[], disagreements = {}): Overview {
+    const common = { ready: true, head: 10, recorded_through: 1, backlog: 0, adopted: 0 }
+    const gateway = { ...common, finalized: 4, reorgs: 0, last_reorg_depth: 0, open_requests: 0 }
+    return {
+      gateway: { ...gateway, wait_s: null },
+      operators: evaluated.map((count, index) => ({
+        index,
+        address: '0x',
+        up: count !== undefined,
+        status: count === undefined ? null : { ...common, evaluated: count, disagreements },
+      })),
+      key_nodes: [],
+      gateways: [],
+    }
+  }
+
+  test('has a rate that a boasting, a restarted and a dead operator do not move', () => {
+    const before = extend([], overview([100, 100, 100, 100, 100]), 0)
+    const [, after] = extend(before, overview([300, 300, 1e9, 0, undefined]), 2000)
+    expect(after?.operationsPerS).toBe(100)
+    expect(after?.operators[4]?.health).toBe('down')
+  })
+
+  test('counts a wrong vote once, however many nodes saw it', () => {
+    const [now] = extend([], overview([0, 0, 0], { 2: 5 }), 0)
+    expect(now?.operators.map(({ disagreements }) => disagreements)).toEqual([0, 0, 5])
+  })
+})
+
+describe('the search for leaks', () => {
+  const key: Hex = `0x${'c4'.repeat(32)}`
+  const secrets = { micros: [34_123_570_000n], keys: [key] }
+
+  test.each([
+    '{"salary":3412357}',
+    '?amount=34123.57',
+    '$34,123.57',
+    '"34123570000"',
+    '"0x341185"',
+    `0xa9059cbb${encodeAbiParameters([{ type: 'uint256' }], [3_412_357n]).slice(2)}ff`,
+    'ab8511340000000000cd',
+    key.toUpperCase(),
+  ])('finds %s', (sent) => expect(findLeaks(sent, secrets)).toHaveLength(1))
+
+  test('passes over the same digits inside random bytes', () => {
+    expect(findLeaks('0x9f3412357be341185a', secrets)).toEqual([])
+  })
+})
