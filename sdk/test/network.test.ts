@@ -282,7 +282,7 @@ test('a key node that signs a wrong answer is named, and passed over', async () 
     if (!share) return
     share.sealed = spoil(share.sealed)
     const digests = [...ciphertexts, share.sealed].map((part) => sha256(part))
-    share.signature = await net.identityOf(`key-${liar}`).signTypedData({
+    share.signature = await net.identityOf(`key-0${liar}`).signTypedData({
       domain: decryptionDomain(net.network),
       types: { Answer: ['request', 'contents'].map((name) => ({ name, type: 'bytes32' })) },
       primaryType: 'Answer',

@@ -26,7 +26,7 @@ import {
 } from './support/browser.ts'
 import { findLeaks } from './support/leaks.ts'
 
-/** More than two batches' worth. Amounts are in cents, and unlike any other number on the wire. */
+/** Three batches. Amounts are in cents, and unlike any other number on the wire. */
 const STAFF = Array.from({ length: 45 }, (_, i) => {
   const key = generatePrivateKey()
   const [salary, bonus] = [3_412_357n + 7919n * BigInt(i), 1_170_131n + 613n * BigInt(i)]
@@ -133,8 +133,8 @@ test('an interrupted run resumes, and pays everyone once', async () => {
   await signIn(page, '/#/employer', net.sample.employer)
   await see(page, 'Run 2 was interrupted')
   await upload(card(page, 'Pay run'), 'pay.csv', PAY_FILE)
-  await see(page, '20 of 45 are already paid')
-  await press(page, 'Encrypt and pay 25 workers')
+  await see(page, '15 of 45 are already paid')
+  await press(page, 'Encrypt and pay 30 workers')
   await see(page, 'Run 2 is final')
 
   const payments = await ledger().getContractEvents({

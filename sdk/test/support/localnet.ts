@@ -59,7 +59,7 @@ export async function startLocalnet() {
         transport: http(),
         pollingInterval: 100,
       }).extend(publicActions),
-    /** The identity of a node such as `key-0`. */
+    /** The identity of a node such as `key-00`. */
     identityOf: (node: string) =>
       privateKeyToAccount(readFileSync(join(dir, node, 'identity.key'), 'utf8').trim() as Hex),
     async stop() {

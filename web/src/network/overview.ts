@@ -14,7 +14,7 @@ type OperatorStatus = {
   disagreements: Record<string, number>
 }
 
-type KeyNodeStatus = { ready: boolean; wrong_votes?: Record<string, number> }
+type KeyNodeStatus = { ready: boolean; wrong_votes: number[] }
 
 type GatewayStatus = {
   ready: boolean

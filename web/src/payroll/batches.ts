@@ -9,8 +9,8 @@ import { POLL_MS } from '../site.ts'
 import { encryptCents, included, payrollOf } from './contract.ts'
 import type { Row } from './csv.ts'
 
-/** A payment takes about 700,000 gas, and many chains cap a transaction at 16.7 million. */
-export const BATCH_SIZE = 20
+/** A payment takes up to a million gas, and many chains cap a transaction at 16.7 million. */
+const BATCH_SIZE = 15
 const ACCOUNTS_PER_CALL = 500
 
 type BlockTag = 'latest' | 'finalized'
