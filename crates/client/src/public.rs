@@ -35,6 +35,11 @@ impl DecryptPublic {
         self.0.id()
     }
 
+    /// See [`Decrypt::request`].
+    pub fn request(&self) -> &veilpay_protocol::SignedRequest {
+        self.0.request()
+    }
+
     /// See [`Decrypt::timeout`].
     pub fn timeout(self, timeout: Duration) -> Self {
         Self(self.0.timeout(timeout))
