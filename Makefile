@@ -16,7 +16,7 @@ demo: programs
 
 # Plays a scenario, checks every answer and writes a report. See scenarios/README.md.
 bench: programs
-	bin/veilpay-lab bench $(SCENARIO) --report $(REPORT)
+	bin/veilpay-lab bench --scenario $(SCENARIO) --report $(REPORT)
 
 test: lint test-contracts test-rust test-web
 

@@ -1,0 +1,121 @@
+//! The command line.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::{Context, Result};
+use clap::{Args, Parser};
+use veilpay_adversary::FrontArgs;
+use veilpay_node::{identity_file, network_file};
+use veilpay_protocol::{Identity, Network};
+use veilpay_scenario::Scenario;
+
+use crate::start::StartArgs;
+
+/// Veilpay's payday benchmark and promise checker.
+#[derive(Debug, Parser)]
+#[command(
+    version,
+    after_help = "Exit codes: 0 all is well, 1 a violation or an incomplete run, 2 it could not run."
+)]
+pub enum Command {
+    /// Play a scenario, check every answer, and write the report
+    Bench(BenchArgs),
+    /// Check a saved history, and write its report again
+    Check(CheckArgs),
+    /// Offer a part of the flood of a `bench --flood-helpers` on another machine
+    Flood(FloodArgs),
+    /// Stand before one node, record what leaves it, and make it misbehave
+    Front(FrontArgs),
+}
+
+#[derive(Debug, Args)]
+pub struct BenchArgs {
+    #[command(flatten)]
+    pub scenario: ScenarioArgs,
+    /// Where to write the report. The plot goes beside it, as .svg
+    #[arg(long, value_name = "FILE")]
+    pub report: PathBuf,
+    /// Keep the history and the nodes' logs in this new folder. Otherwise they are kept only after a failure
+    #[arg(long, value_name = "DIR")]
+    pub history: Option<PathBuf>,
+    #[command(flatten)]
+    pub start: StartArgs,
+    #[command(flatten, next_help_heading = "A network that was started elsewhere")]
+    pub elsewhere: ElsewhereArgs,
+    /// The ledger's control port, through which to force the scenario's reorganizations
+    #[arg(long, value_name = "URL", requires = "network")]
+    pub control: Option<String>,
+    /// Leave the flood to this many `flood` processes
+    #[arg(long, value_name = "N", default_value_t = 0, requires_all = ["network", "history", "start_file"])]
+    pub flood_helpers: usize,
+    /// How many machines the network has, for the report
+    #[arg(long, value_name = "N", default_value_t = 1, requires = "network")]
+    pub machines: usize,
+    /// How many cores they have in all, for the report
+    #[arg(long, value_name = "N", requires = "network")]
+    pub cores: Option<usize>,
+}
+
+#[derive(Debug, Args)]
+pub struct CheckArgs {
+    /// The history's folder. To merge the records of several machines, copy their files into it
+    pub history: PathBuf,
+    /// Also write the report here, and the plot beside it
+    #[arg(long, value_name = "FILE")]
+    pub report: Option<PathBuf>,
+}
+
+#[derive(Debug, Args)]
+pub struct FloodArgs {
+    #[command(flatten)]
+    pub scenario: ScenarioArgs,
+    #[command(flatten)]
+    pub elsewhere: ElsewhereArgs,
+    /// Which part this is, from 0
+    #[arg(long)]
+    pub part: usize,
+    /// How many parts there are
+    #[arg(long)]
+    pub of: usize,
+    /// The folder to record in
+    #[arg(long, value_name = "DIR")]
+    pub history: PathBuf,
+    #[command(flatten)]
+    pub start: StartArgs,
+}
+
+#[derive(Debug, Args)]
+pub struct ScenarioArgs {
+    /// A file in the format of scenarios/README.md
+    #[arg(long = "scenario", value_name = "FILE")]
+    file: PathBuf,
+    /// Use this seed instead of the file's
+    #[arg(long, allow_negative_numbers = true)]
+    seed: Option<i64>,
+}
+
+#[derive(Debug, Args)]
+pub struct ElsewhereArgs {
+    /// Its network file. The benchmark then starts no node and inflicts no fault
+    #[arg(long, value_name = "FILE", requires = "funder")]
+    network: Option<PathBuf>,
+    /// The key file of an account that pays for everyone's gas
+    #[arg(long, value_name = "FILE", requires = "network")]
+    funder: Option<PathBuf>,
+}
+
+impl ScenarioArgs {
+    pub fn read(&self) -> Result<Scenario> {
+        let name = self.file.display();
+        let text = fs::read_to_string(&self.file).with_context(|| format!("cannot read {name}"))?;
+        let scenario: Scenario = text.parse().with_context(|| format!("{name} is not a valid scenario"))?;
+        Ok(Scenario { seed: self.seed.unwrap_or(scenario.seed), ..scenario })
+    }
+}
+
+impl ElsewhereArgs {
+    pub fn read(&self) -> Result<Option<(Network, Identity)>> {
+        let (Some(network), Some(funder)) = (&self.network, &self.funder) else { return Ok(None) };
+        Ok(Some((network_file::read(network)?, identity_file::read(funder)?)))
+    }
+}

@@ -1,0 +1,193 @@
+//! One run of the benchmark, from starting the network to saving what was measured.
+
+use std::{
+    path::Path,
+    sync::Arc,
+    thread::available_parallelism,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use tokio::time::{sleep, timeout, timeout_at};
+use veilpay_checker::{Record, Recorder, now_ms};
+use veilpay_scenario::{Pad, Role, Scenario};
+
+use crate::{
+    args::BenchArgs,
+    books::miscounted,
+    cast::Cast,
+    chronicle::Chronicle,
+    commit,
+    load::{
+        Load,
+        flood::{self, Part},
+    },
+    measure::{Measurements, Meters, Probe, Reading, read_all},
+    progress::Progress,
+    setup,
+    site::Site,
+    stage::Stage,
+};
+
+const POLL: Duration = Duration::from_millis(100);
+const OPERATOR_PATIENCE: Duration = Duration::from_secs(60);
+/// Set-up on a network that has stalled is an error and not a hang: this long, and a bit for each worker.
+const SETUP_PATIENCE_BLOCKS: u32 = 300;
+const SETUP_PATIENCE_PER_WORKER: Duration = Duration::from_millis(200);
+
+/// Plays the scenario, and leaves its history and measurements in the folder `history`.
+pub async fn run(args: &BenchArgs, scenario: Scenario, history: &Path) -> Result<()> {
+    let began = Instant::now();
+    let recorder = Recorder::create(history, "bench")
+        .with_context(|| format!("cannot start a history in {}; use a new folder", history.display()))?;
+    let mut site = match args.elsewhere.read()? {
+        Some((network, funder)) => Site::join(network, funder, args.control.as_deref(), recorder.clone())?,
+        None => {
+            eprintln!("starting the network, and generating its key");
+            Site::start(&scenario, recorder.clone()).await?
+        }
+    };
+    let measured = measure(args, scenario, &mut site, recorder, began).await;
+    site.close(&history.join("logs")).context("cannot keep the nodes' logs")?;
+    measured?.save(history)
+}
+
+async fn measure(
+    args: &BenchArgs,
+    scenario: Scenario,
+    site: &mut Site,
+    recorder: Recorder,
+    began: Instant,
+) -> Result<Measurements> {
+    let stage =
+        Stage::connect(Cast::new(scenario.clone(), &site.funder), site.network.clone(), recorder).await?;
+    let (chronicle, load) = set_up(args, site, &stage, began).await?;
+    let floods_here = args.flood_helpers == 0 && !scenario.floods.is_empty();
+    let readable = if floods_here { Some(flood::gather(&stage).await) } else { None };
+    let setup_s = began.elapsed().as_secs_f64();
+
+    let clock = args.start.clock(&chronicle, scenario.ledger.block_ms).await?;
+    eprintln!("the clock starts at Unix time {:.3}", clock.start_unix_s());
+    stage.start(clock);
+    let mut notes = site.play_faults(&stage);
+    load.play(&stage);
+    readable.inspect(|readable| flood::play(&stage, readable, Part { index: 0, of: 1 }));
+    chronicle.tally.lock().restart();
+    // Before the start, and before any block can bring work, but late enough for the pad to be on.
+    tokio::time::sleep_until(clock.instant(0.0) - 3 * POLL).await;
+    let probes = Arc::new(site.probes(scenario.faultless(Role::Operator)));
+    let before = Meters::read(site, &probes).await;
+
+    let progress = Progress::start(stage.clone(), chronicle.clone(), probes.clone());
+    let deadline_ms = now_ms() + ((stage.deadline_s - stage.now_s()).max(0.0) * 1e3) as u64;
+    let _ = timeout_at(clock.instant(stage.deadline_s), drained(&stage, &chronicle, args.flood_helpers > 0))
+        .await;
+    let ended_s = stage.now_s();
+    let mut offered = stage.close(Meters::clients_cpu_s() - before.clients_cpu_s).await;
+    let samples = progress.stop().await;
+    let after = Meters::read(site, &probes).await;
+
+    stage.recorder.record_at(deadline_ms, Record::Ended { quorum: scenario.quorum_at_end() });
+    if scenario.has_quorum_at_end(Role::Ledger) {
+        for (worker, run) in chronicle.books.lock().unpaid() {
+            stage.recorder.record(miscounted(format!("worker {worker} was never paid in run {run}")));
+        }
+    }
+    let mut operators = Vec::new();
+    for (probe, readings) in probes.iter().zip(before.operators.iter().zip(&after.operators)) {
+        let (index, work) =
+            (probe.index, readings.0.zip(*readings.1).and_then(|(start, end)| end.since(&start)));
+        match readings.0.map(|start| start.pad()) {
+            Some(pad) if pad != scenario.pad => notes.push(format!("operator {index} started with {pad:?}")),
+            _ if work.is_none() => notes.push(format!("operator {index} restarted or did not answer")),
+            _ => {}
+        }
+        operators.extend(work);
+    }
+    notes.iter().for_each(|note| eprintln!("note: {note}"));
+    eprintln!("saving the ledger, and checking");
+    offered.errors.extend(site.finish().await?);
+
+    let tally = chronicle.tally.lock();
+    Ok(Measurements {
+        commit: commit::current(),
+        machines: args.machines,
+        cores: args.cores.unwrap_or_else(|| available_parallelism().map_or(1, usize::from)),
+        setup_s,
+        start_unix_s: clock.start_unix_s(),
+        ended_s,
+        operations: tally.operations,
+        drained_at_s: (tally.backlog() == 0)
+            .then(|| tally.last_recorded_at.map_or(0.0, |at| clock.reading_s(at))),
+        operators,
+        cpu_s: after.cpu_s_since(&before),
+        samples,
+        offered,
+        flood_helpers: args.flood_helpers,
+        notes,
+        scenario,
+    })
+}
+
+async fn set_up(
+    args: &BenchArgs,
+    site: &Site,
+    stage: &Arc<Stage>,
+    began: Instant,
+) -> Result<(Arc<Chronicle>, Load)> {
+    let scenario = &stage.cast.scenario;
+    let say = |what: &str| eprintln!("{what} ({:.0} s)", began.elapsed().as_secs_f64());
+    say(&format!("setting up {} firms with {} workers", scenario.firms.count, scenario.firms.workers));
+    let set_up = async {
+        let (venue, finalizing) =
+            setup::open(stage, &stage.sender(&site.funder), args.flood_helpers.max(1)).await?;
+        let chronicle = venue.chronicle.clone();
+        say("proving bonuses ahead, while the operators accept set-up");
+        let (accepted, load) =
+            tokio::join!(finalizing.accepted(&chronicle), Load::prepare(stage, Arc::new(venue)));
+        accepted.map(|()| (chronicle, load))
+    };
+    let patience = Duration::from_millis(scenario.ledger.block_ms.max(1000)) * SETUP_PATIENCE_BLOCKS
+        + SETUP_PATIENCE_PER_WORKER.mul_f64((scenario.firms.workers + scenario.firms.count) as f64);
+    let ready = timeout(patience, set_up).await.context("set-up was not accepted in time")??;
+
+    if site.is_here() {
+        // A quorum has accepted set-up, but a straggler must not pay the pad for it on the clock.
+        let all = site.probes(0..stage.network.operators.len());
+        until_all(&all, |reading| reading.backlog == 0).await.context("an operator did not finish set-up")?;
+        site.pad_on(scenario.pad).await?;
+        let costs = |pad: Pad| [pad.add_ms, pad.mul_ms, pad.input_ms];
+        let is_padded = |reading: &Reading| costs(reading.pad()) == costs(scenario.pad);
+        until_all(&all, is_padded).await.context("an operator did not switch its pad on")?;
+    }
+    say("set-up is accepted");
+    Ok(ready)
+}
+
+async fn until_all(probes: &[Probe], holds: impl Fn(&Reading) -> bool) -> Result<()> {
+    let wait = async {
+        while !read_all(probes).await.iter().all(|reading| reading.as_ref().is_some_and(&holds)) {
+            sleep(POLL).await;
+        }
+    };
+    Ok(timeout(OPERATOR_PATIENCE, wait).await?)
+}
+
+/// Returns once every fault has been played, all load has its answers, and every operation is recorded.
+async fn drained(stage: &Stage, chronicle: &Chronicle, has_helpers: bool) {
+    let scenario = &stage.cast.scenario;
+    let faults = scenario.faults.iter().map(|fault| fault.until_s().unwrap_or(fault.at_s));
+    let reorgs = scenario.reorg_schedule().into_iter().map(|reorg| reorg.at_s);
+    let last_change_s = faults.chain(reorgs).filter(|&at_s| at_s < stage.deadline_s).fold(0.0, f64::max);
+    // A node that comes back gets a moment in which to show that it cannot.
+    stage.clock().until((last_change_s + 2.0).max(scenario.last_due_s())).await;
+    loop {
+        if stage.is_load_over() {
+            let tally = chronicle.tally.lock();
+            if tally.is_drained() && !(has_helpers && tally.has_open_requests()) {
+                return;
+            }
+        }
+        sleep(POLL).await;
+    }
+}

@@ -1,0 +1,221 @@
+//! The scenario's own payroll arithmetic, kept beside the finalized ledger.
+//!
+//! The checker's reference run shows that the network computed what the contracts asked for. These books
+//! show that the contracts asked for the right thing: each payment and each advance once, and no more
+//! credit than the limit. They take only the order of things from the ledger, never an amount.
+
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
+
+use veilpay_checker::{Record, Violation};
+use veilpay_protocol::{B256, Handle};
+
+use crate::cast::{Cast, Rates};
+
+const MICROS_PER_CENT: i128 = 10_000;
+
+/// Gross, federal, state, social, retirement and net.
+pub type Split<T> = [T; 6];
+pub const NET: usize = 5;
+
+/// A payroll contract's word that something happened.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Entry {
+    Paid { worker: usize, run: usize, payslip: Box<Payslip> },
+    BatchPaid { firm: usize, run: usize, workers_paid: usize, totals: Split<Handle>, treasury: Handle },
+    AdvanceSettled { worker: usize, draw: Handle },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Payslip {
+    pub amounts: Split<Handle>,
+    pub balance: Handle,
+    pub year_to_date: Split<Handle>,
+    pub bonus_to_date: Handle,
+}
+
+#[derive(Default)]
+struct Account {
+    owed_cents: u64,
+    balance: i128,
+    year_to_date: Split<i128>,
+    bonus_cents: u64,
+}
+
+pub struct Books {
+    cast: Arc<Cast>,
+    accounts: Vec<Account>,
+    treasuries: Vec<i128>,
+    totals: HashMap<(usize, usize), Split<i128>>,
+    paid: HashSet<(usize, usize)>,
+    /// The cents of each draw that was sent and has not settled.
+    draws: HashMap<Handle, u64>,
+}
+
+fn split(cents: u64, rates: Rates, owed_cents: u64) -> Split<i128> {
+    let gross = i128::from(cents) * MICROS_PER_CENT;
+    let [federal, state, social, retirement] = rates.map(|rate| i128::from(cents) * i128::from(rate));
+    let net = gross - federal - state - social - retirement - i128::from(owed_cents) * MICROS_PER_CENT;
+    [gross, federal, state, social, retirement, net]
+}
+
+fn add(sum: &mut Split<i128>, amounts: Split<i128>) {
+    sum.iter_mut().zip(amounts).for_each(|(sum, amount)| *sum += amount);
+}
+
+fn expected(handle: Handle, value: i128, what: &str) -> Record {
+    Record::Expected { handle: B256::from(handle), value, what: what.into() }
+}
+
+fn each_expected(handles: Split<Handle>, values: Split<i128>, what: &str) -> impl Iterator<Item = Record> {
+    handles.into_iter().zip(values).map(move |(handle, value)| expected(handle, value, what))
+}
+
+pub fn miscounted(text: String) -> Record {
+    Record::Finding { violation: Violation::Miscounted, text }
+}
+
+impl Books {
+    pub fn new(cast: Arc<Cast>) -> Self {
+        Self {
+            accounts: cast.workers.iter().map(|_| Account::default()).collect(),
+            treasuries: cast
+                .firms
+                .iter()
+                .map(|firm| i128::from(firm.funding_cents) * MICROS_PER_CENT)
+                .collect(),
+            totals: HashMap::new(),
+            paid: HashSet::new(),
+            draws: HashMap::new(),
+            cast,
+        }
+    }
+
+    /// Notes what a draw holds, before it is sent.
+    pub fn drawing(&mut self, draw: Handle, cents: u64) {
+        self.draws.insert(draw, cents);
+    }
+
+    /// Takes the next finalized entry, and says what its handles must hold and what is amiss.
+    pub fn enter(&mut self, entry: &Entry) -> Vec<Record> {
+        match *entry {
+            Entry::Paid { worker, run, ref payslip } => self.pay(worker, run, payslip),
+            Entry::AdvanceSettled { worker, draw } => self.settle(worker, draw).into_iter().collect(),
+            Entry::BatchPaid { firm, run, totals, treasury, .. } => {
+                let sums = self.totals.get(&(firm, run)).copied().unwrap_or_default();
+                let treasury = expected(treasury, self.treasuries[firm], "a treasury");
+                each_expected(totals, sums, "a run's total").chain([treasury]).collect()
+            }
+        }
+    }
+
+    /// Each worker and run whose payment is not in the books.
+    pub fn unpaid(&self) -> impl Iterator<Item = (usize, usize)> {
+        let runs = self.cast.scenario.pay.runs;
+        let all = (0..self.accounts.len()).flat_map(move |worker| (0..runs).map(move |run| (worker, run)));
+        all.filter(|payment| !self.paid.contains(payment))
+    }
+
+    fn pay(&mut self, worker: usize, run: usize, payslip: &Payslip) -> Vec<Record> {
+        if run >= self.cast.scenario.pay.runs || !self.paid.insert((worker, run)) {
+            return vec![miscounted(format!("worker {worker} was paid once too often, in run {run}"))];
+        }
+        let (terms, account) = (&self.cast.workers[worker], &mut self.accounts[worker]);
+        let bonus_cents = self.cast.bonus_cents(worker, run);
+        let owed_cents = std::mem::take(&mut account.owed_cents);
+        let amounts = split(terms.salary_cents + bonus_cents, self.cast.firms[terms.firm].rates, owed_cents);
+        account.balance += amounts[NET];
+        account.bonus_cents += bonus_cents;
+        add(&mut account.year_to_date, amounts);
+        add(self.totals.entry((terms.firm, run)).or_default(), amounts);
+        self.treasuries[terms.firm] -= amounts[0];
+        each_expected(payslip.amounts, amounts, "a payslip")
+            .chain(each_expected(payslip.year_to_date, account.year_to_date, "a year to date"))
+            .chain([expected(payslip.balance, account.balance, "a balance")])
+            .chain([expected(payslip.bonus_to_date, account.bonus_cents.into(), "a year's bonuses")])
+            .collect()
+    }
+
+    fn settle(&mut self, worker: usize, draw: Handle) -> Option<Record> {
+        let Some(cents) = self.draws.remove(&draw) else {
+            return Some(miscounted(format!("the advance {draw} of worker {worker} settled once too often")));
+        };
+        let account = &mut self.accounts[worker];
+        account.owed_cents += cents;
+        account.balance += i128::from(cents) * MICROS_PER_CENT;
+        let (owed, limit) = (account.owed_cents, self.cast.workers[worker].limit_cents.unwrap_or(0));
+        (owed > limit)
+            .then(|| miscounted(format!("worker {worker} owes {owed} cents, with a limit of {limit}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cast::tests::storm;
+
+    fn handle(byte: u8) -> Handle {
+        Handle(B256::repeat_byte(byte))
+    }
+
+    fn paid(worker: usize, run: usize) -> Entry {
+        let payslip = Payslip {
+            amounts: [1, 2, 3, 4, 5, 6].map(handle),
+            balance: handle(7),
+            year_to_date: [handle(8); 6],
+            bonus_to_date: handle(9),
+        };
+        Entry::Paid { worker, run, payslip: Box::new(payslip) }
+    }
+
+    fn advance(books: &mut Books, worker: usize, draw: u8, cents: u64) -> Vec<Record> {
+        books.drawing(handle(draw), cents);
+        books.enter(&Entry::AdvanceSettled { worker, draw: handle(draw) })
+    }
+
+    fn net(records: &[Record]) -> i128 {
+        let Record::Expected { value, .. } = records[NET] else { panic!("{records:?}") };
+        value
+    }
+
+    fn is_miscount(records: &[Record]) -> bool {
+        matches!(records, [Record::Finding { violation: Violation::Miscounted, .. }])
+    }
+
+    #[test]
+    fn net_pay_is_gross_less_withholdings_and_advances() {
+        let amounts = split(100_000, [2000, 500, 765, 300], 5000);
+        assert_eq!(amounts.map(|micros| micros / 10_000), [100_000, 20_000, 5000, 7650, 3000, 59_350]);
+    }
+
+    #[test]
+    fn an_advance_is_repaid_from_the_next_pay_only() {
+        let cast = Arc::new(storm(|_| ()));
+        let worker = cast.borrowers[0];
+        let (mut plain, mut indebted) = (Books::new(cast.clone()), Books::new(cast));
+        assert_eq!(advance(&mut indebted, worker, 20, 300), []);
+        let mut less = |run| net(&plain.enter(&paid(worker, run))) - net(&indebted.enter(&paid(worker, run)));
+        assert_eq!([less(0), less(1)], [3_000_000, 0]);
+    }
+
+    #[test]
+    fn paying_twice_or_not_at_all_shows() {
+        let mut books = Books::new(Arc::new(storm(|_| ())));
+        assert!(!is_miscount(&books.enter(&paid(3, 1))));
+        assert!(is_miscount(&books.enter(&paid(3, 1))));
+        assert_eq!(books.unpaid().count(), 2 * 2000 - 1);
+    }
+
+    #[test]
+    fn settling_twice_or_over_the_limit_shows() {
+        let cast = Arc::new(storm(|_| ()));
+        let worker = cast.borrowers[0];
+        let limit_cents = cast.workers[worker].limit_cents.unwrap();
+        let mut books = Books::new(cast);
+        assert_eq!(advance(&mut books, worker, 20, limit_cents), []);
+        assert!(is_miscount(&books.enter(&Entry::AdvanceSettled { worker, draw: handle(20) })));
+        assert!(is_miscount(&advance(&mut books, worker, 21, 1)));
+    }
+}

@@ -1,0 +1,132 @@
+//! Reads the ledger once for the whole run: people see their payments in it, the books follow its final
+//! blocks, and the tally counts its operations.
+
+mod sightings;
+mod tally;
+
+use std::{collections::VecDeque, sync::Arc};
+
+use alloy_primitives::{Address, Log, map::AddressMap};
+use alloy_sol_types::SolEvent;
+use anyhow::Result;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use veilpay_chain::{LogBlock, RawLog, Rpc, Start, follow_logs};
+use veilpay_checker::Recorder;
+use veilpay_protocol::{ChainUpdate, Contracts, Event, Handle, abi::Executor};
+
+use self::{sightings::Changes, tally::Page};
+pub use self::{
+    sightings::{Sightings, Subject, Watch},
+    tally::{Operations, Tally},
+};
+use crate::{
+    apps::{self, Apps, Workbench},
+    books::{Books, Entry, NET},
+    cast::Cast,
+};
+
+pub struct Chronicle {
+    pub sightings: Sightings,
+    pub tally: Mutex<Tally>,
+    pub books: Mutex<Books>,
+    cast: Arc<Cast>,
+    contracts: Contracts,
+    workbench: Address,
+    firm_of: AddressMap<usize>,
+}
+
+/// What must be undone if a block is reverted, or entered in the books if it is finalized.
+#[derive(Default)]
+struct NotFinal {
+    changes: Changes,
+    entries: Vec<Entry>,
+}
+
+impl Chronicle {
+    pub fn new(cast: Arc<Cast>, contracts: Contracts, apps: &Apps) -> Self {
+        Self {
+            sightings: Sightings::default(),
+            tally: Mutex::default(),
+            books: Mutex::new(Books::new(cast.clone())),
+            cast,
+            contracts,
+            workbench: apps.workbench,
+            firm_of: apps.payrolls.iter().copied().zip(0..).collect(),
+        }
+    }
+
+    /// Ends only if the ledger breaks its word.
+    pub async fn follow(&self, rpc: Rpc, from_block: u64, recorder: &Recorder) -> Result<()> {
+        let is_no_grant = |log: &RawLog<'_>| log.topics().first() != Some(&Executor::Granted::SIGNATURE_HASH);
+        let mut updates = follow_logs(rpc, is_no_grant, Start::At(from_block));
+        let mut not_final = VecDeque::new();
+        while let Some(update) = updates.recv().await {
+            match update? {
+                ChainUpdate::Commit(block) => not_final.push_back(self.commit(&block)?),
+                ChainUpdate::Revert(_) => {
+                    self.sightings.revert(not_final.pop_back().unwrap_or_default().changes);
+                    self.tally.lock().revert();
+                }
+                ChainUpdate::Finalize(_) => {
+                    let NotFinal { changes, entries } = not_final.pop_front().unwrap_or_default();
+                    self.sightings.finalize(changes, Instant::now());
+                    for entry in &entries {
+                        self.books.lock().enter(entry).into_iter().for_each(|record| recorder.record(record));
+                    }
+                    self.tally.lock().finalize();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn commit(&self, block: &LogBlock) -> Result<NotFinal> {
+        let mut page = Page::new(block.header.number, Instant::now());
+        let mut seen = NotFinal::default();
+        for log in block.logs.iter().map(|log| &log.log) {
+            let mut sighting = None;
+            match Event::decode(&self.contracts, log.address, log.topics(), &log.data.data)? {
+                Some(Event::Computation(computation)) => page.push(&computation),
+                Some(Event::Recorded { block, .. }) => page.recorded.push(block),
+                Some(Event::Requested(request)) => {
+                    page.has_requests = true;
+                    sighting = Some((Subject::Request(request.id), request.handles));
+                }
+                Some(_) => {}
+                None if log.address == self.workbench => sighting = workbench_sighting(log),
+                None => {
+                    let firm = self.firm_of.get(&log.address);
+                    let entry = firm.and_then(|&firm| apps::payroll_entry(&self.cast, firm, log));
+                    sighting = entry.as_ref().and_then(|entry| self.payroll_sighting(entry));
+                    seen.entries.extend(entry);
+                }
+            }
+            if let Some((subject, handles)) = sighting {
+                self.sightings.see(subject, handles, &mut seen.changes);
+            }
+        }
+        self.tally.lock().commit(page);
+        Ok(seen)
+    }
+
+    fn payroll_sighting(&self, entry: &Entry) -> Option<(Subject, Vec<Handle>)> {
+        match *entry {
+            Entry::Paid { worker, run, ref payslip } => {
+                Some((Subject::Payslip { worker, run }, vec![payslip.amounts[NET]]))
+            }
+            Entry::BatchPaid { firm, run, workers_paid, totals, treasury } => {
+                let is_complete = workers_paid >= self.cast.firms[firm].workers.len();
+                is_complete.then(|| (Subject::Totals { firm, run }, [&totals[..], &[treasury]].concat()))
+            }
+            Entry::AdvanceSettled { .. } => None,
+        }
+    }
+}
+
+fn workbench_sighting(log: &Log) -> Option<(Subject, Vec<Handle>)> {
+    let chain = || apps::event::<Workbench::ChainSummed>(log).map(|e| (Subject::ChainSum(e.chain), e.sum));
+    let account =
+        apps::event::<Workbench::AccountChanged>(log).map(|e| (Subject::Account(e.account), e.balance));
+    account.or_else(chain).map(|(subject, handle)| (subject, vec![Handle(handle)]))
+}

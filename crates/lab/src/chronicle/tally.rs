@@ -1,0 +1,173 @@
+//! Counts the ledger's operations, and knows which of them no checkpoint covers yet.
+
+use std::collections::{BTreeMap, HashSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use veilpay_protocol::{Computation, Handle, Operation};
+use veilpay_scenario::Pad;
+
+/// Distinct finalized handles, by what they cost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Operations {
+    pub adds: u64,
+    pub muls: u64,
+    pub inputs: u64,
+}
+
+impl Operations {
+    pub fn total(&self) -> u64 {
+        self.adds + self.muls + self.inputs
+    }
+
+    pub fn pad_s(&self, pad: &Pad) -> f64 {
+        (self.adds as f64 * pad.add_ms + self.muls as f64 * pad.mul_ms + self.inputs as f64 * pad.input_ms)
+            / 1e3
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Cost {
+    Add,
+    Mul,
+    Input,
+}
+
+/// What one block holds for the tally.
+pub struct Page {
+    number: u64,
+    seen_at: Instant,
+    operations: Vec<(Handle, Cost)>,
+    /// The blocks whose checkpoints it records.
+    pub recorded: Vec<u64>,
+    pub has_requests: bool,
+}
+
+impl Page {
+    pub fn new(number: u64, seen_at: Instant) -> Self {
+        Self { number, seen_at, operations: Vec::new(), recorded: Vec::new(), has_requests: false }
+    }
+
+    pub fn push(&mut self, computation: &Computation) {
+        let cost = match computation.operation {
+            Operation::Input(_) => Cost::Input,
+            Operation::Mul(..) | Operation::Fold(_) => Cost::Mul,
+            Operation::Add(..) | Operation::Sub(..) | Operation::Neg(_) | Operation::Constant(_) => Cost::Add,
+        };
+        self.operations.push((computation.result, cost));
+    }
+}
+
+#[derive(Default)]
+pub struct Tally {
+    not_final: VecDeque<Page>,
+    /// The first 8 bytes of each handle. Among a whole payday's 40 million, two collide in 1 run of 20,000.
+    finalized_handles: HashSet<u64>,
+    /// How many operations each finalized block holds, until its checkpoint is recorded for good.
+    unrecorded: BTreeMap<u64, usize>,
+    pub operations: Operations,
+    pub finalized: u64,
+    /// When the newest checkpoint that is now final first appeared in its block.
+    pub last_recorded_at: Option<Instant>,
+    pub last_block_at: Option<Instant>,
+}
+
+impl Tally {
+    pub fn commit(&mut self, page: Page) {
+        self.last_block_at = Some(page.seen_at);
+        self.not_final.push_back(page);
+    }
+
+    pub fn revert(&mut self) {
+        self.not_final.pop_back();
+    }
+
+    /// Finalizes the oldest block that is not final.
+    pub fn finalize(&mut self) {
+        let Some(page) = self.not_final.pop_front() else { return };
+        self.finalized = page.number;
+        if !page.operations.is_empty() {
+            self.unrecorded.insert(page.number, page.operations.len());
+        }
+        for (handle, cost) in page.operations {
+            if self.finalized_handles.insert(u64::from_be_bytes(std::array::from_fn(|byte| handle.0[byte]))) {
+                match cost {
+                    Cost::Add => self.operations.adds += 1,
+                    Cost::Mul => self.operations.muls += 1,
+                    Cost::Input => self.operations.inputs += 1,
+                }
+            }
+        }
+        for block in page.recorded {
+            if self.unrecorded.remove(&block).is_some() {
+                self.last_recorded_at = Some(page.seen_at);
+            }
+        }
+    }
+
+    /// Starts counting anew. Handles that set-up made are not counted again if they are emitted again.
+    pub fn restart(&mut self) {
+        self.operations = Operations::default();
+    }
+
+    /// Operations on the ledger, final or not, that no recorded checkpoint covers.
+    pub fn backlog(&self) -> usize {
+        let just_recorded: HashSet<_> = self.not_final.iter().flat_map(|page| &page.recorded).collect();
+        let waiting = self.unrecorded.iter().filter(|(block, _)| !just_recorded.contains(block));
+        let fresh = self.not_final.iter().map(|page| page.operations.len());
+        waiting.map(|(_, &count)| count).chain(fresh).sum()
+    }
+
+    /// Whether every operation is final and recorded, and no reorganization can undo that.
+    pub fn is_drained(&self) -> bool {
+        self.unrecorded.is_empty() && self.not_final.iter().all(|page| page.operations.is_empty())
+    }
+
+    pub fn has_open_requests(&self) -> bool {
+        self.not_final.iter().any(|page| page.has_requests)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use veilpay_protocol::{Address, B256};
+
+    use super::*;
+
+    fn page(number: u64, handles: &[u8], recorded: &[u64]) -> Page {
+        let mut page = Page { recorded: recorded.to_vec(), ..Page::new(number, Instant::now()) };
+        for &byte in handles {
+            let result = Handle(B256::repeat_byte(byte));
+            page.push(&Computation { result, operation: Operation::Fold(result), tenant: Address::ZERO });
+        }
+        page
+    }
+
+    #[test]
+    fn only_distinct_finalized_handles_after_the_restart_count() {
+        let mut tally = Tally::default();
+        tally.commit(page(1, &[1], &[]));
+        tally.finalize();
+        tally.restart();
+        tally.commit(page(2, &[9], &[]));
+        tally.revert();
+        tally.commit(page(2, &[1, 2, 2, 3], &[]));
+        tally.commit(page(3, &[4], &[]));
+        tally.finalize();
+        assert_eq!(tally.operations, Operations { muls: 2, ..Operations::default() });
+    }
+
+    #[test]
+    fn a_checkpoint_drains_its_block_only_once_it_is_final_itself() {
+        let mut tally = Tally::default();
+        tally.commit(page(1, &[1, 2], &[]));
+        tally.finalize();
+        tally.commit(page(2, &[], &[1]));
+        assert_eq!((tally.backlog(), tally.is_drained()), (0, false));
+        tally.revert();
+        assert_eq!(tally.backlog(), 2);
+        tally.commit(page(2, &[], &[1]));
+        tally.finalize();
+        assert!(tally.is_drained() && tally.last_recorded_at.is_some());
+    }
+}

@@ -1,0 +1,57 @@
+//! Offers one part of a scenario's flood, for a network whose answers one machine cannot verify alone.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use tokio::time::{sleep, timeout_at};
+use veilpay_checker::Recorder;
+
+use crate::{
+    args::FloodArgs,
+    cast::Cast,
+    load::flood::{self, Part},
+    measure::{Class, Percentiles, Usage, Wait},
+    stage::Stage,
+};
+
+const POLL: Duration = Duration::from_millis(100);
+
+/// Says whether it could play all of its part. Its answers are judged with the rest of the history.
+pub async fn run(args: &FloodArgs) -> Result<bool> {
+    let part = Part { index: args.part, of: args.of };
+    ensure!(part.index < part.of, "--part counts from 0, and must be below --of");
+    ensure!(
+        args.start.start_file.is_some(),
+        "a flood helper needs --start-file, to learn when the clock starts"
+    );
+    let (network, funder) = args.elsewhere.read()?.context("a flood helper needs --network and --funder")?;
+    let recorder = Recorder::create(&args.history, &format!("flood-{}", part.index))
+        .with_context(|| format!("cannot start a history in {}; use a new folder", args.history.display()))?;
+    let stage =
+        Stage::connect(Cast::new(args.scenario.read()?, &funder), Arc::new(network), recorder).await?;
+    let readable = flood::gather(&stage).await;
+
+    let clock = args.start.named_clock().await?.context("the start file must hold the start's Unix time")?;
+    stage.start(clock);
+    flood::play(&stage, &readable, part);
+    clock.until(0.0).await;
+    let cpu_before_s = Usage::own().cpu_s;
+    let answered = async {
+        while !stage.is_load_over() {
+            sleep(POLL).await;
+        }
+    };
+    let _ = timeout_at(clock.instant(stage.deadline_s), answered).await;
+
+    let offered = stage.close(Usage::own().cpu_s - cpu_before_s).await;
+    stage.recorder.flush().context("cannot write the history")?;
+    offered.save_as_helper(&args.history, part.index)?;
+    let floods = offered.waits.iter().filter(|wait| wait.class == Class::Flood);
+    if let Some(Percentiles { count, p99, .. }) = Percentiles::of(floods.map(Wait::length_s)) {
+        let (cpu_s, late_s) = (offered.cpu_s, offered.lateness_s);
+        println!(
+            "{count} requests for {cpu_s:.0} s of CPU, at most {late_s:.3} s late; flood p99 {p99:.2} s"
+        );
+    }
+    Ok(offered.errors.is_empty())
+}

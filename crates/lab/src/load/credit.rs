@@ -1,0 +1,190 @@
+//! Advances against a credit limit, from honest workers and from cheats.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use anyhow::{Result, bail};
+use rand::Rng;
+use tokio::{sync::Mutex, time::sleep};
+use veilpay_chain::{Pending, SendError, Status, Tag};
+use veilpay_payroll::contract::{self, Payroll};
+use veilpay_protocol::{Handle, Identity};
+
+use crate::{measure::Class, prover::Destination, setup::Venue, stage::Stage};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// A draw may go stale because a pay restores the headroom. More failures than pays can explain are an error.
+const SPARE_ATTEMPTS: usize = 16;
+
+#[derive(Clone, Copy, Debug)]
+enum Conduct {
+    Honest,
+    OverTheLimit,
+    /// Two draws, each of which the headroom covers, but not both.
+    Racing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Outcome {
+    /// When its settlement appeared in the block that became final.
+    Settled {
+        at_s: f64,
+    },
+    Refused,
+    /// A reorganization dropped the draw, and it never returns.
+    Dropped,
+}
+
+/// A worker draws one advance at a time, since each names the headroom that the one before left.
+struct Borrower {
+    stage: Arc<Stage>,
+    venue: Arc<Venue>,
+    identity: Arc<Identity>,
+    to: Destination,
+    limit_cents: u64,
+    /// What the worker knows of its own headrooms: the remainders that it encrypted.
+    remainders: parking_lot::Mutex<HashMap<Handle, u64>>,
+    turn: Mutex<()>,
+}
+
+pub async fn play(stage: Arc<Stage>, venue: Arc<Venue>) -> Result<()> {
+    let cast = &stage.cast;
+    let borrower = |&index: &usize| {
+        let worker = &cast.workers[index];
+        Arc::new(Borrower {
+            stage: stage.clone(),
+            venue: venue.clone(),
+            identity: worker.identity.clone(),
+            to: Destination { app: venue.apps.payrolls[worker.firm], sender: worker.identity.address() },
+            limit_cents: worker.limit_cents.unwrap_or(0),
+            remainders: Default::default(),
+            turn: Mutex::default(),
+        })
+    };
+    let borrowers: Vec<_> = cast.borrowers.iter().map(borrower).collect();
+    let credits = cast.scenario.credits.iter();
+    let mut draws: Vec<_> = credits
+        .flat_map(|credit| credit.stream().due_times_s().map(|due_s| (due_s, credit.over_limit_share)))
+        .collect();
+    draws.sort_by(|a, b| a.0.total_cmp(&b.0));
+
+    let mut rng = cast.rng("credit");
+    for ((due_s, cheat_share), borrower) in draws.into_iter().zip(borrowers.iter().cycle()) {
+        stage.until(due_s).await;
+        let cheat = if rng.r#gen() { Conduct::OverTheLimit } else { Conduct::Racing };
+        let conduct = if rng.gen_bool(cheat_share) { cheat } else { Conduct::Honest };
+        stage.spawn(borrower.clone().borrow(conduct, rng.r#gen(), due_s));
+    }
+    Ok(())
+}
+
+impl Borrower {
+    /// What cheats get is for the books to judge. `appetite` is the share of the headroom that is wanted.
+    async fn borrow(self: Arc<Self>, conduct: Conduct, appetite: f64, due_s: f64) -> Result<()> {
+        let share_of = |cents: u64| (cents as f64 * appetite) as u64;
+        if let Conduct::Honest = conduct {
+            return self.borrow_honestly(share_of, due_s).await;
+        }
+        let _turn = self.turn.lock().await;
+        let (credit, cents) = self.credit().await;
+        if let Conduct::Racing = conduct {
+            let most = (cents / 2 + 1 + share_of(cents / 2)).min(cents);
+            let draw = || self.draw(&credit, most, cents - most, None);
+            tokio::try_join!(draw(), draw())?;
+        } else {
+            self.draw(&credit, cents + 1 + share_of(cents), 0, None).await?;
+        }
+        Ok(())
+    }
+
+    async fn borrow_honestly(&self, share_of: impl Fn(u64) -> u64, due_s: f64) -> Result<()> {
+        let waits = &self.stage.waits;
+        let wait = waits.begin(Class::Credit, due_s);
+        let _turn = self.turn.lock().await;
+        for attempt in 0..self.stage.cast.scenario.pay.runs + SPARE_ATTEMPTS {
+            let (credit, cents) = self.credit().await;
+            let wanted = share_of(cents);
+            match self.draw(&credit, wanted, cents - wanted, (attempt == 0).then_some(due_s)).await? {
+                Outcome::Settled { at_s } => waits.end(wait, at_s),
+                Outcome::Dropped => waits.withdraw(wait),
+                Outcome::Refused => continue,
+            }
+            return Ok(());
+        }
+        bail!("the honest draws of {} are refused again and again", self.to.sender)
+    }
+
+    /// The present headroom, and the cents that it holds.
+    async fn credit(&self) -> (Payroll::creditOfReturn, u64) {
+        loop {
+            let call = Payroll::creditOfCall { account: self.to.sender };
+            if let Ok(credit) = self.stage.rpc().call(self.to.app, &call, Tag::Latest).await {
+                let cents = self.remainders.lock().get(&Handle(credit.headroom)).copied();
+                return (credit, cents.unwrap_or(self.limit_cents));
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Asks for an advance, has its check decrypted, and tries to settle it whatever the check says.
+    async fn draw(
+        &self,
+        credit: &Payroll::creditOfReturn,
+        cents: u64,
+        left_cents: u64,
+        due_s: Option<f64>,
+    ) -> Result<Outcome> {
+        let (stage, prover) = (&self.stage, &self.venue.prover);
+        let (draw, remainder) =
+            tokio::join!(prover.amount(self.to, cents), prover.amount(self.to, left_cents));
+        self.remainders.lock().insert(remainder.handle, left_cents);
+        self.venue.chronicle.books.lock().drawing(draw.handle, cents);
+        let tx = contract::request_advance(self.to.app, credit, draw.bytes, remainder.bytes).once();
+        let requested = match due_s {
+            Some(due_s) => stage.send_due(&self.identity, tx, due_s).await,
+            None => stage.send(&self.identity, tx).await,
+        };
+
+        let attested = async {
+            // A reorganization may turn a refused draw into a good one, so only a final refusal counts.
+            let receipt = match requested.included().await {
+                Err(SendError::Reverted(_)) => requested.finalized().await?,
+                included => included?,
+            };
+            let event = contract::events::<Payroll::AdvanceRequested>(self.to.app, &receipt.logs).next();
+            let check = Handle(event.expect("a draw that succeeds names its check").check);
+            Ok::<_, SendError>((check, stage.read_public(check).await))
+        };
+        let undone = async {
+            requested.finalized().await?;
+            std::future::pending().await
+        };
+        let (check, signatures) = match tokio::select! { done = attested => done, failed = undone => failed }
+        {
+            Ok(attested) => attested,
+            Err(error) => return failure(error),
+        };
+        self.settled(
+            stage.send(&self.identity, contract::settle_advance(self.to.app, check, signatures)).await,
+        )
+        .await
+    }
+
+    async fn settled(&self, mut settling: Pending) -> Result<Outcome> {
+        let (mut at_s, mut status) = (self.stage.now_s(), Some(settling.status()));
+        while let Some(now @ (Status::Waiting | Status::Included(_))) = status {
+            if now != Status::Waiting {
+                at_s = self.stage.now_s();
+            }
+            status = settling.changed().await;
+        }
+        settling.finalized().await.map_or_else(failure, |_| Ok(Outcome::Settled { at_s }))
+    }
+}
+
+fn failure(error: SendError) -> Result<Outcome> {
+    match error {
+        SendError::Reverted(_) => Ok(Outcome::Refused),
+        SendError::Dropped => Ok(Outcome::Dropped),
+        other => Err(other.into()),
+    }
+}

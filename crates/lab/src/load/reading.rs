@@ -1,0 +1,128 @@
+//! How people ask for plaintext. Every request and its outcome go into the history.
+
+use std::{sync::Arc, time::Duration};
+
+use alloy_primitives::{Address, Bytes};
+use anyhow::Result;
+use tokio::time::sleep;
+use veilpay_chain::{Pending, Tx};
+use veilpay_checker::{Opened, Record};
+use veilpay_client::{Decrypt, Decrypted, Error};
+use veilpay_protocol::{Handle, Identity, RequestId, abi::Decryption};
+
+use crate::{chronicle::Watch, measure::Class, stage::Stage};
+
+/// After a refusal, before asking again.
+pub const PAUSE: Duration = Duration::from_millis(250);
+const SUBMIT_GAS: u64 = 300_000;
+
+impl Stage {
+    /// Signs a request. `entitled` says that it is owed an answer even if it never reaches the ledger.
+    pub fn request(&self, reader: &Identity, handles: &[Handle], entitled: bool) -> Decrypt {
+        // Nobody gives up: the end of the run cuts off whoever still waits.
+        let request = self.client.decrypt(reader, handles).timeout(Duration::MAX);
+        self.asked(request.id(), reader.address(), handles, entitled);
+        request
+    }
+
+    /// Whether the request ends with verified plaintext. After a refusal its reader no longer waits for it,
+    /// even if a reorganization then lets it through.
+    pub async fn answer(&self, request: Decrypt) -> bool {
+        let id = request.id();
+        self.outcome(id, request.await.as_ref())
+    }
+
+    /// A read that is due and allowed. It is for whatever `handles` gives at the time of each attempt.
+    pub async fn read(&self, class: Class, due_s: f64, reader: &Identity, handles: impl Fn() -> Vec<Handle>) {
+        let wait = self.waits.begin(class, due_s);
+        while !self.answer(self.request(reader, &handles(), true)).await {
+            sleep(PAUSE).await;
+        }
+        self.waits.end(wait, self.now_s());
+    }
+
+    /// Asks as soon as a block shows the subject, and asks again whenever a reorganization replaces it.
+    /// Returns what `on_request` made of the request that was answered.
+    pub async fn read_seen<T>(
+        &self,
+        reader: &Identity,
+        subject: &Watch,
+        on_request: impl Fn(RequestId) -> T,
+    ) -> T {
+        loop {
+            let handles = subject.seen().await;
+            let request = self.request(reader, &handles, true);
+            let id = request.id();
+            let made = on_request(id);
+            tokio::select! {
+                is_answered = self.answer(request) => match is_answered {
+                    true => return made,
+                    false => sleep(PAUSE).await,
+                },
+                () = subject.replaced(&handles) => self.recorder.record(Record::Withdrawn { request: id }),
+            }
+        }
+    }
+
+    pub async fn read_when_seen(
+        self: Arc<Self>,
+        class: Class,
+        due_s: f64,
+        reader: Arc<Identity>,
+        subject: Watch,
+    ) -> Result<()> {
+        let wait = self.waits.begin(class, due_s);
+        self.read_seen(&reader, &subject, drop).await;
+        self.waits.end(wait, self.now_s());
+        Ok(())
+    }
+
+    /// The key nodes' signatures on the value of a publicly decryptable handle. Whether that is owed depends
+    /// on a transaction that may yet be dropped, so the ledger decides.
+    pub async fn read_public(&self, handle: Handle) -> Bytes {
+        loop {
+            let request = self.client.decrypt_public(&[handle]).timeout(Duration::MAX);
+            let id = request.id();
+            self.asked(id, request.request().request.reader, &[handle], false);
+            let attested = request.await;
+            self.outcome(id, attested.as_ref().map(|attested| &attested.decrypted));
+            match attested.map(|mut attested| attested.signatures.pop()) {
+                Ok(Some(signatures)) => return signatures,
+                _ => sleep(PAUSE).await,
+            }
+        }
+    }
+
+    /// Goes around the gateways, which would turn a forbidden request away before the ledger could.
+    pub async fn submit_directly(&self, courier: &Arc<Identity>, request: &Decrypt) -> Pending {
+        let call = Decryption::submitCall { requests: vec![request.request().to_abi()] };
+        self.send(courier, Tx::call(self.network.contracts.decryption, &call).gas(SUBMIT_GAS)).await
+    }
+
+    fn asked(&self, request: RequestId, reader: Address, handles: &[Handle], entitled: bool) {
+        let handles = handles.iter().map(|handle| handle.0).collect();
+        self.recorder.record(Record::Asked { request, reader, handles, entitled });
+    }
+
+    fn outcome(&self, request: RequestId, outcome: Result<&Decrypted, &Error>) -> bool {
+        match outcome {
+            Ok(Decrypted { values, .. }) => {
+                self.plaintexts.add(self.now_s(), values.len());
+                let opened = values.iter().map(|opened| Opened {
+                    value: opened.value,
+                    digest: opened.digest.0,
+                    key_nodes: opened.key_nodes.clone(),
+                });
+                self.recorder.record(Record::Answered { request, opened: opened.collect() });
+            }
+            Err(error) => {
+                self.recorder.record(Record::Refused { request, reason: error.to_string() });
+                // The client has seen for itself that the ledger denies it. Any other refusal stays owed.
+                if let Error::Denied = error {
+                    self.recorder.record(Record::Withdrawn { request });
+                }
+            }
+        }
+        outcome.is_ok()
+    }
+}

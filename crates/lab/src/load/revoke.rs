@@ -1,0 +1,104 @@
+//! An auditor is granted handles and has them revoked, and asks for them before, between and after.
+//!
+//! Which of these requests the access list allows depends on how reorganizations order them, so the checker
+//! decides that from the finalized ledger.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use tokio::time::sleep;
+use veilpay_chain::{Pending, SendError, Status, Tx};
+use veilpay_protocol::{Handle, Identity};
+
+use super::reading::PAUSE;
+use crate::{apps::Workbench, chronicle::Subject, measure::Class, setup::Venue, stage::Stage};
+
+const HANDLES_IN_A_GRANT: usize = 2;
+const GAS: u64 = 300_000;
+
+/// Each has an auditor of its own, so that no other grant can be the reason for an answer.
+struct Audit {
+    stage: Arc<Stage>,
+    venue: Arc<Venue>,
+    auditor: Identity,
+    picks: Vec<u16>,
+    handles: Vec<Handle>,
+}
+
+pub async fn play(stage: Arc<Stage>, venue: Arc<Venue>, index: usize) -> Result<()> {
+    let mut rng = stage.cast.rng(&format!("revoke/{index}"));
+    for due_s in stage.cast.scenario.revokes[index].due_times_s() {
+        stage.until(due_s).await;
+        let picks: Vec<u16> = (0..HANDLES_IN_A_GRANT).map(|_| venue.pick_amount(&mut rng)).collect();
+        let handles = picks.iter().map(|&pick| venue.amounts[usize::from(pick)]).collect();
+        let auditor = Identity::generate(&mut rand::thread_rng());
+        stage.spawn(Audit { stage: stage.clone(), venue: venue.clone(), auditor, picks, handles }.run());
+    }
+    Ok(())
+}
+
+impl Audit {
+    async fn run(self) -> Result<()> {
+        let (stage, owner, workbench) = (&self.stage, self.stage.cast.owner(), self.venue.apps.workbench);
+        let (auditor, picks) = (self.auditor.address(), self.picks.clone());
+        self.ask_without_a_grant().await?;
+
+        let grant = Tx::call(workbench, &Workbench::grantCall { auditor, picks: picks.clone() }).gas(GAS);
+        let grant = stage.send(&owner, grant.once()).await;
+        match grant.included().await {
+            Ok(_) => self.ask_with(&grant).await,
+            Err(SendError::Dropped) => {}
+            Err(error) => return Err(error.into()),
+        }
+
+        let revocation = Tx::call(workbench, &Workbench::revokeCall { auditor, picks }).gas(GAS);
+        stage.send(&owner, revocation).await.included().await?;
+        self.ask_without_a_grant().await
+    }
+
+    /// Through a gateway, and straight to the ledger. Returns once the one is refused and the other in a block.
+    async fn ask_without_a_grant(&self) -> Result<()> {
+        let stage = &self.stage;
+        let direct = stage.request(&self.auditor, &self.handles, false);
+        let submitted = stage.submit_directly(&stage.cast.vandal(), &direct).await;
+        let (of, pending) = (stage.clone(), submitted.clone());
+        stage.spawn(async move {
+            // A reorganization may have moved it to where it is allowed, and then it is owed its answer.
+            pending.finalized().await?;
+            of.answer(direct).await;
+            Ok(())
+        });
+        stage.answer(stage.request(&self.auditor, &self.handles, false)).await;
+        Ok(submitted.included().await.map(drop)?)
+    }
+
+    /// Returns as soon as a block allows the request, so that the revocation comes before the answer does.
+    async fn ask_with(&self, grant: &Pending) {
+        let stage = &self.stage;
+        let wait = stage.waits.begin(Class::Audit, stage.now_s());
+        while grant.status() != Status::Dropped {
+            let request = stage.request(&self.auditor, &self.handles, false);
+            let allowed = self.venue.chronicle.sightings.watch(Subject::Request(request.id()));
+            let of = stage.clone();
+            let mut answer = Box::pin(async move { of.answer(request).await });
+            let is_answered = tokio::select! {
+                is_answered = &mut answer => is_answered,
+                _ = allowed.seen() => {
+                    let of = stage.clone();
+                    return stage.spawn(async move {
+                        match answer.await {
+                            true => of.waits.end(wait, of.now_s()),
+                            false => of.waits.withdraw(wait),
+                        }
+                        Ok(())
+                    });
+                }
+            };
+            if is_answered {
+                return stage.waits.end(wait, stage.now_s());
+            }
+            sleep(PAUSE).await;
+        }
+        stage.waits.withdraw(wait);
+    }
+}

@@ -1,0 +1,105 @@
+//! Sums that are serial by nature: deep chains, and one hot account that many firms add into.
+
+use std::sync::Arc;
+
+use alloy_primitives::Bytes;
+use anyhow::Result;
+use futures::future::join_all;
+use rand::{Rng, seq::SliceRandom};
+use veilpay_chain::Tx;
+use veilpay_scenario::Stream;
+
+use crate::{
+    apps::Workbench,
+    chronicle::{Subject, Watch},
+    measure::Class,
+    prover::Destination,
+    setup::Venue,
+    stage::Stage,
+};
+
+const LINKS_IN_A_TRANSACTION: usize = 1000;
+const GAS_PER_LINK: u64 = 20_000;
+const BASE_GAS: u64 = 400_000;
+
+/// One firm's chain, ready to send.
+pub struct Chain {
+    id: u32,
+    due_s: f64,
+    firm: usize,
+    transactions: Vec<Tx>,
+}
+
+pub async fn prepare_chains(stage: &Stage, venue: &Venue) -> Vec<Chain> {
+    let (cast, workbench) = (&stage.cast, venue.apps.workbench);
+    let mut rng = cast.rng("chains");
+    let mut firms: Vec<usize> = (0..cast.firms.len()).collect();
+    firms.shuffle(&mut rng);
+    let each = cast.scenario.chains.iter().flat_map(|chain| std::iter::repeat_n(chain, chain.count));
+    let chains = each.zip(firms.into_iter().cycle()).zip(0..).map(|((chain, firm), id)| {
+        let picks: Vec<u16> = (0..chain.depth).map(|_| venue.pick_amount(&mut rng)).collect();
+        let start_cents = rng.gen_range(0..1_000_000);
+        async move {
+            let to = Destination { app: workbench, sender: cast.firms[firm].employer.address() };
+            let start = venue.prover.amount(to, start_cents).await.bytes;
+            let parts = picks.len().div_ceil(LINKS_IN_A_TRANSACTION).max(1);
+            let transaction = |part| {
+                let call = Workbench::extendChainCall {
+                    chain: id,
+                    start: if part == 0 { start.clone() } else { Bytes::new() },
+                    picks: picks.chunks(LINKS_IN_A_TRANSACTION).nth(part).unwrap_or_default().to_vec(),
+                    isLast: part + 1 == parts,
+                };
+                Tx::call(workbench, &call).gas(BASE_GAS + GAS_PER_LINK * call.picks.len() as u64)
+            };
+            Chain { id, due_s: chain.at_s, firm, transactions: (0..parts).map(transaction).collect() }
+        }
+    });
+    join_all(chains).await
+}
+
+pub async fn play_chain(stage: Arc<Stage>, venue: Arc<Venue>, chain: Chain) -> Result<()> {
+    stage.until(chain.due_s).await;
+    let employer = &stage.cast.firms[chain.firm].employer;
+    let sum = venue.chronicle.sightings.watch(Subject::ChainSum(chain.id));
+    stage.spawn(stage.clone().read_when_seen(Class::ChainSum, chain.due_s, employer.clone(), sum));
+    // One after another, so that their nonces keep the links in order.
+    let mut sent = Vec::new();
+    for tx in chain.transactions {
+        sent.push(stage.send_due(employer, tx, chain.due_s).await);
+    }
+    for pending in sent {
+        pending.finalized().await?;
+    }
+    Ok(())
+}
+
+pub async fn play_deposits(stage: Arc<Stage>, venue: Arc<Venue>, account: u32, hot: Stream) -> Result<()> {
+    let mut rng = stage.cast.rng(&format!("hot/{account}"));
+    for due_s in hot.due_times_s() {
+        stage.until(due_s).await;
+        let call = Workbench::depositCall { account, pick: venue.pick_amount(&mut rng) };
+        let tx = Tx::call(venue.apps.workbench, &call).gas(BASE_GAS);
+        let (of, firm) = (stage.clone(), rng.gen_range(0..stage.cast.firms.len()));
+        stage.spawn(async move {
+            of.send_due(&of.cast.firms[firm].employer, tx, due_s).await.finalized().await?;
+            Ok(())
+        });
+    }
+    Ok(())
+}
+
+/// The owner reads the balance that the newest block shows.
+pub async fn play_reads(stage: Arc<Stage>, venue: Arc<Venue>, account: u32, hot: Stream) -> Result<()> {
+    let balance: Arc<Watch> = Arc::new(venue.chronicle.sightings.watch(Subject::Account(account)));
+    let (owner, opening) = (stage.cast.owner(), venue.openings[account as usize]);
+    for due_s in hot.read_times_s() {
+        stage.until(due_s).await;
+        let (of, owner, balance) = (stage.clone(), owner.clone(), balance.clone());
+        stage.spawn(async move {
+            of.read(Class::Hot, due_s, &owner, || balance.now().unwrap_or_else(|| vec![opening])).await;
+            Ok(())
+        });
+    }
+    Ok(())
+}

@@ -1,0 +1,82 @@
+//! The payday benchmark. `scenarios/README.md` says what it measures, and `docs/benchmark.md` how.
+//!
+//! [`bench`] starts a [`site`], has [`setup`] hire the [`cast`], and plays the [`load`] on a [`stage`].
+//! The [`chronicle`] reads the ledger meanwhile, and keeps the [`books`]. What is [`measure`]d is saved with
+//! the history, from which the [`report`] is made.
+
+mod apps;
+mod args;
+mod bench;
+mod books;
+mod cast;
+mod chronicle;
+mod clock;
+mod commit;
+mod helper;
+mod load;
+mod measure;
+mod progress;
+mod prover;
+mod report;
+mod setup;
+mod site;
+mod stage;
+mod start;
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use tempfile::TempDir;
+use tokio_util::sync::CancellationToken;
+use veilpay_node::process;
+
+use crate::args::{BenchArgs, Command};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[tokio::main]
+async fn main() -> ExitCode {
+    veilpay_node::init_logs("error");
+    process::raise_open_file_limit();
+    match run(Command::parse()).await {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::from(1),
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}
+
+/// Says whether all is well.
+async fn run(command: Command) -> Result<bool> {
+    match command {
+        Command::Bench(args) => bench(&args).await,
+        Command::Check(args) => report::conclude(&args.history, args.report.as_deref()),
+        Command::Flood(args) => helper::run(&args).await,
+        Command::Front(args) => veilpay_adversary::run_front(args, on_signal()?).await.map(|()| true),
+    }
+}
+
+async fn bench(args: &BenchArgs) -> Result<bool> {
+    let scenario = args.scenario.read()?;
+    let scratch = TempDir::with_prefix("veilpay-history-")?;
+    let history = args.history.as_deref().unwrap_or(scratch.path());
+    // Leaving by this way, and not by the signal's default, deletes the nodes' data.
+    let interrupted = on_signal()?;
+    let played =
+        interrupted.run_until_cancelled(bench::run(args, scenario, history)).await.context("interrupted")?;
+    let outcome = played.and_then(|()| report::conclude(history, Some(&args.report)));
+    if args.history.is_none() && !matches!(outcome, Ok(true)) {
+        eprintln!("the history and the nodes' logs are in {}", scratch.keep().display());
+    }
+    outcome
+}
+
+fn on_signal() -> Result<CancellationToken> {
+    let token = CancellationToken::new();
+    process::cancel_on_signal(token.clone())?;
+    Ok(token)
+}

@@ -1,0 +1,41 @@
+//! The totals that are read once as the clock starts, and once at the end.
+
+use std::collections::BTreeMap;
+
+use super::{Probe, Reading, Usage, procfs::own_threads_cpu_s, read_all};
+use crate::site::{CpuTimes, Site};
+
+pub struct Meters {
+    pub operators: Vec<Option<Reading>>,
+    nodes: CpuTimes,
+    pub clients_cpu_s: f64,
+    fronts_cpu_s: f64,
+}
+
+impl Meters {
+    pub async fn read(site: &Site, probes: &[Probe]) -> Self {
+        Self {
+            nodes: site.cpu_times(),
+            clients_cpu_s: Self::clients_cpu_s(),
+            fronts_cpu_s: own_threads_cpu_s("front"),
+            operators: read_all(probes).await,
+        }
+    }
+
+    /// The fronts run in this process too, but a real network has none.
+    pub fn clients_cpu_s() -> f64 {
+        Usage::own().cpu_s - own_threads_cpu_s("front")
+    }
+
+    pub fn cpu_s_since(&self, start: &Self) -> BTreeMap<String, f64> {
+        let mut cpu_s = BTreeMap::from([
+            ("clients".into(), self.clients_cpu_s - start.clients_cpu_s),
+            ("fronts".into(), self.fronts_cpu_s - start.fronts_cpu_s),
+        ]);
+        for (pid, (role, now_s)) in &self.nodes {
+            *cpu_s.entry(role.name().into()).or_default() +=
+                now_s - start.nodes.get(pid).map_or(0.0, |at| at.1);
+        }
+        cpu_s
+    }
+}

@@ -1,0 +1,177 @@
+//! The report of `scenarios/README.md`, worked out from a saved history.
+
+mod plot;
+mod table;
+
+use std::{collections::BTreeMap, fs, path::Path};
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use veilpay_checker::{Checked, History, Verdict, Violations};
+use veilpay_scenario::PadMode;
+
+use crate::measure::{Class, Measurements, NEVER_S, OperatorWork, Percentiles, Wait, busiest_rate_per_s};
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    scenario: String,
+    seed: i64,
+    commit: String,
+    pad_mode: PadMode,
+    machines: usize,
+    cores: usize,
+    operations: u64,
+    ops_per_s: f64,
+    decryptions_per_s: f64,
+    wait_s: BTreeMap<Class, Percentiles>,
+    drain_s: f64,
+    operator: Operator,
+    violations: Violations,
+    delayed: u64,
+    errors: Vec<String>,
+    checked: Checked,
+    notes: Vec<String>,
+    setup_s: f64,
+    start_unix_s: f64,
+    run_s: f64,
+    /// Cores that each role kept busy on average, on the benchmark's machine.
+    busy_cores: BTreeMap<String, f64>,
+    harness: Harness,
+}
+
+#[derive(Debug, PartialEq, Serialize)]
+struct Operator {
+    /// How many operators the means are over.
+    count: usize,
+    owed_pad_s: f64,
+    pad_s: f64,
+    adopted: f64,
+    extra_adds: f64,
+    evaluated: f64,
+    overhead_us_per_op: f64,
+    peak_rss_mb: f64,
+}
+
+/// The cost of playing the clients, their verifying and decoding included.
+#[derive(Debug, Serialize)]
+struct Harness {
+    cpu_s: f64,
+    peak_rss_mb: f64,
+    /// The most by which it was late for a due time. The waits include it.
+    max_lateness_s: f64,
+}
+
+/// Checks a saved history, prints what it shows, writes the report if asked, and says whether all is well.
+pub fn conclude(history: &Path, report_file: Option<&Path>) -> Result<bool> {
+    let measured = Measurements::load(history)?;
+    let mut verdict = veilpay_checker::check(&History::load(history)?);
+    let Some(measured) = measured else {
+        anyhow::ensure!(report_file.is_none(), "{} holds no measurements to report", history.display());
+        print!("{verdict}");
+        return Ok(verdict.is_clean());
+    };
+    count_open_waits(&measured, &mut verdict);
+    let report = Report::new(&measured, &verdict);
+    if let Some(file) = report_file {
+        let write = || {
+            file.parent().map_or(Ok(()), fs::create_dir_all)?;
+            fs::write(file, serde_json::to_string_pretty(&report)? + "\n")?;
+            fs::write(file.with_extension("svg"), plot::draw(&measured))
+        };
+        write().with_context(|| format!("cannot write {}", file.display()))?;
+    }
+    print!("{verdict}\n{report}");
+    Ok(verdict.is_clean() && report.errors.is_empty())
+}
+
+/// The checker sees only requests that were sent, and trusts a denial that the grants on the ledger bear
+/// out. A worker whose payment never showed, or who was never granted its payslip, is still owed an answer.
+fn count_open_waits(measured: &Measurements, verdict: &mut Verdict) {
+    let is_open = |wait: &&Wait| wait.class.is_request() && wait.ended_s.is_none();
+    let open = measured.offered.waits.iter().filter(is_open).count() as u64;
+    let count = match measured.scenario.quorum_at_end() {
+        true => &mut verdict.violations.unanswered,
+        false => &mut verdict.delayed,
+    };
+    *count = open.max(*count);
+}
+
+/// Milliseconds are as fine as anything here is measured.
+fn rounded(value: f64) -> f64 {
+    (value * 1e3).round() / 1e3
+}
+
+impl Report {
+    fn new(measured: &Measurements, verdict: &Verdict) -> Self {
+        let Measurements { scenario, offered, .. } = measured;
+        let mut lengths_s = BTreeMap::<Class, Vec<f64>>::new();
+        offered
+            .waits
+            .iter()
+            .for_each(|wait| lengths_s.entry(wait.class).or_default().push(rounded(wait.length_s())));
+        let operations = measured.operations.total();
+        let busy = |(role, cpu_s): (&String, &f64)| (role.clone(), rounded(cpu_s / measured.ended_s));
+        Self {
+            scenario: scenario.name.clone(),
+            seed: scenario.seed,
+            commit: measured.commit.clone(),
+            pad_mode: scenario.pad.mode,
+            machines: measured.machines,
+            cores: measured.cores,
+            operations,
+            ops_per_s: rounded(operations as f64 / measured.drained_at_s.unwrap_or(NEVER_S).max(1e-3)),
+            decryptions_per_s: rounded(busiest_rate_per_s(&offered.plaintexts)),
+            wait_s: lengths_s
+                .into_iter()
+                .filter_map(|(class, all)| Some((class, Percentiles::of(all)?)))
+                .collect(),
+            drain_s: measured
+                .drained_at_s
+                .map_or(NEVER_S, |at_s| rounded((at_s - scenario.last_due_s()).max(0.0))),
+            operator: Operator::mean(measured),
+            violations: verdict.violations,
+            delayed: verdict.delayed,
+            errors: offered.errors.clone(),
+            checked: verdict.checked,
+            notes: (measured.notes.iter().cloned())
+                .chain(verdict.not_checked.iter().map(|what| format!("not checked: {what}")))
+                .collect(),
+            setup_s: rounded(measured.setup_s),
+            start_unix_s: rounded(measured.start_unix_s),
+            run_s: rounded(measured.ended_s),
+            busy_cores: measured.cpu_s.iter().map(busy).collect(),
+            harness: Harness {
+                cpu_s: rounded(offered.cpu_s),
+                peak_rss_mb: rounded(offered.peak_rss_mb),
+                max_lateness_s: rounded(offered.lateness_s),
+            },
+        }
+    }
+}
+
+impl Operator {
+    fn mean(measured: &Measurements) -> Self {
+        let (pad, all) = (measured.scenario.pad, &measured.operators);
+        let mean = |of: &dyn Fn(&OperatorWork) -> f64| {
+            rounded(all.iter().map(of).fold(0.0, |sum, each| sum + each) / all.len().max(1) as f64)
+        };
+        let ledger_pad_s = measured.operations.pad_s(&pad);
+        let burned_s = |work: &OperatorWork| if pad.mode == PadMode::Cpu { work.pad_s } else { 0.0 };
+        let operations = measured.operations.total().max(1) as f64;
+        Self {
+            count: all.len(),
+            owed_pad_s: mean(&|work| {
+                ledger_pad_s - work.adopted_pad_s + work.extra_adds as f64 * pad.add_ms / 1e3
+            }),
+            pad_s: mean(&|work| work.pad_s),
+            adopted: mean(&|work| work.adopted as f64),
+            extra_adds: mean(&|work| work.extra_adds as f64),
+            evaluated: mean(&|work| work.evaluated as f64),
+            overhead_us_per_op: mean(&|work| (work.cpu_s - burned_s(work)) * 1e6 / operations),
+            peak_rss_mb: mean(&|work| work.peak_rss_mb),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

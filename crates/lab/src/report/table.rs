@@ -1,0 +1,56 @@
+//! The report as a person reads it. The last line is the number that the benchmark exists for.
+
+use std::fmt;
+
+use veilpay_scenario::PadMode;
+
+use super::Report;
+use crate::measure::{Class, NEVER_S};
+
+fn seconds(value_s: f64) -> String {
+    if value_s >= NEVER_S { "never".into() } else { format!("{value_s:.2}") }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { scenario, seed, commit, machines, cores, operator, harness, .. } = self;
+        let pad = match self.pad_mode {
+            PadMode::Cpu => "real CPU pad",
+            PadMode::Wait => "EMULATED: the pad waits",
+        };
+        writeln!(
+            f,
+            "{scenario}, seed {seed}, commit {commit:.12}: {pad}, {cores} cores on {machines} machine(s)"
+        )?;
+        writeln!(f, "  {:<20}{:>9}{:>9}{:>9}{:>9}", "wait in seconds", "count", "p50", "p99", "max")?;
+        for (class, wait) in &self.wait_s {
+            let [p50, p99, max] = [wait.p50, wait.p99, wait.max].map(seconds);
+            writeln!(f, "  {:<20}{:>9}{p50:>9}{p99:>9}{max:>9}", class.name(), wait.count)?;
+        }
+        writeln!(
+            f,
+            "{} operations at {:.0}/s; {:.0} decryptions/s at the peak; drain {} s",
+            self.operations,
+            self.ops_per_s,
+            self.decryptions_per_s,
+            seconds(self.drain_s)
+        )?;
+        writeln!(
+            f,
+            "operator: pad {:.1} s of {:.1} s owed; adopted {:.0}; overhead {:.0} us/op; peak {:.0} MB",
+            operator.pad_s,
+            operator.owed_pad_s,
+            operator.adopted,
+            operator.overhead_us_per_op,
+            operator.peak_rss_mb
+        )?;
+        let busy: Vec<_> = self.busy_cores.iter().map(|(role, cores)| format!("{role} {cores:.1}")).collect();
+        writeln!(f, "busy cores: {}; load at most {:.3} s late", busy.join(", "), harness.max_lateness_s)?;
+        self.errors.iter().try_for_each(|error| writeln!(f, "ERROR: {error}"))?;
+        writeln!(f, "violations {}; delayed {}", self.violations.total(), self.delayed)?;
+        match self.wait_s.get(&Class::Payslip) {
+            Some(payslip) => writeln!(f, "payslip p99 {:.2} s", payslip.p99),
+            None => writeln!(f, "no payslip was asked for"),
+        }
+    }
+}

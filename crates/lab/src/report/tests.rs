@@ -1,0 +1,102 @@
+use serde_json::{Value, json};
+
+use super::*;
+use crate::{chronicle::Operations, measure::Offered};
+
+/// Ten payments, of which one operator adopted one, and one payslip that never opened.
+fn measured() -> Measurements {
+    let work = OperatorWork { pad_s: 2.8, cpu_s: 2.827, ..OperatorWork::default() };
+    let adopter = OperatorWork { adopted: 27, adopted_pad_s: 0.28, extra_adds: 16, ..work };
+    let payslip = |ended_s| Wait { class: Class::Payslip, due_s: 1.0, ended_s };
+    Measurements {
+        scenario: include_str!("../../../../scenarios/payday-small.toml").parse().unwrap(),
+        commit: "unknown".into(),
+        machines: 1,
+        cores: 2,
+        setup_s: 1.0,
+        start_unix_s: 0.0,
+        ended_s: 140.0,
+        operations: Operations { adds: 210, muls: 50, inputs: 10 },
+        drained_at_s: Some(135.0),
+        operators: vec![work, adopter],
+        cpu_s: BTreeMap::new(),
+        samples: Vec::new(),
+        offered: Offered { waits: [Some(9.5), Some(9.0), None].map(payslip).into(), ..Offered::default() },
+        flood_helpers: 0,
+        notes: Vec::new(),
+    }
+}
+
+fn report(measured: &Measurements) -> Report {
+    let mut verdict = Verdict::default();
+    count_open_waits(measured, &mut verdict);
+    Report::new(measured, &verdict)
+}
+
+fn as_json(measured: &Measurements) -> Value {
+    serde_json::to_value(report(measured)).unwrap()
+}
+
+#[test]
+fn the_report_has_every_key_that_the_readme_shows() {
+    let readme = include_str!("../../../../scenarios/README.md");
+    let example = readme.split("```jsonc").nth(1).unwrap().split("```").next().unwrap();
+    let without_comments: String = example.lines().map(|line| line.split("//").next().unwrap()).collect();
+    let example: BTreeMap<String, Value> = serde_json::from_str(&without_comments).unwrap();
+
+    let mut measured = measured();
+    let classes: Vec<&String> = example["wait_s"].as_object().unwrap().keys().collect();
+    let classes: Vec<Class> = serde_json::from_value(json!(classes)).unwrap();
+    measured.offered.waits.extend(classes.into_iter().map(|class| Wait { class, due_s: 0.0, ended_s: None }));
+    let report = as_json(&measured);
+    for (key, value) in &example {
+        assert!(!report[key].is_null(), "{key}");
+        for inner in value.as_object().into_iter().flat_map(|object| object.keys()) {
+            assert!(!report[key][inner].is_null(), "{key}.{inner}");
+        }
+    }
+}
+
+#[test]
+fn pad_is_owed_for_the_ledger_less_what_was_adopted_plus_extra_additions() {
+    let report = as_json(&measured());
+    assert_eq!(report["operator"]["owed_pad_s"], (2.8 + (2.8 - 0.28 + 0.08)) / 2.0);
+    assert_eq!(report["operator"]["overhead_us_per_op"], 100.0);
+    assert_eq!(report["ops_per_s"], 2.0);
+}
+
+#[test]
+fn a_pad_that_waits_is_not_taken_off_the_cpu_time() {
+    let mut measured = measured();
+    measured.scenario.pad.mode = PadMode::Wait;
+    assert_eq!(report(&measured).operator.overhead_us_per_op, rounded(2.827e6 / 270.0));
+}
+
+#[test]
+fn an_open_wait_is_unanswered_unless_the_faults_left_no_quorum() {
+    let mut measured = measured();
+    let report = as_json(&measured);
+    assert_eq!(report["wait_s"], json!({"payslip": {"count": 3, "p50": 8.5, "p99": 1e9, "max": 1e9}}));
+    assert_eq!((&report["violations"]["unanswered"], &report["delayed"]), (&json!(1), &json!(0)));
+
+    measured.scenario.faults[0].nodes = (0..7).collect();
+    let report = as_json(&measured);
+    assert_eq!((&report["violations"]["unanswered"], &report["delayed"]), (&json!(0), &json!(1)));
+}
+
+#[test]
+fn a_run_whose_flood_helper_is_missing_is_incomplete() {
+    let history = tempfile::tempdir().unwrap();
+    Measurements { flood_helpers: 2, ..measured() }.save(history.path()).unwrap();
+    measured().offered.save_as_helper(history.path(), 0).unwrap();
+    let merged = Measurements::load(history.path()).unwrap().unwrap().offered;
+    assert_eq!(merged.waits.len(), 6);
+    assert!(matches!(&merged.errors[..], [error] if error.starts_with("flood-1.json is missing")));
+}
+
+#[test]
+fn the_summary_ends_with_the_number() {
+    let mut measured = measured();
+    measured.offered.waits.pop();
+    assert!(report(&measured).to_string().ends_with("\npayslip p99 8.50 s\n"));
+}

@@ -1,0 +1,175 @@
+//! The untimed part: gas money, one payroll contract for each firm, its treasury and its staff.
+
+use std::{sync::Arc, time::Duration};
+
+use alloy_primitives::{U256, uint};
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use parking_lot::Mutex;
+use rand::Rng;
+use tokio::{task::JoinSet, time::sleep};
+use veilpay_chain::{SendError, Sender, Tag, Tx};
+use veilpay_localnet::deployment::fund;
+use veilpay_payroll::contract::{self, FUNDING_LIMBS, Hire, MAX_BATCH};
+use veilpay_protocol::{Address, Handle, Identity};
+
+use crate::{
+    apps::{self, Apps, Workbench},
+    cast::{Firm, Worker},
+    chronicle::{Chronicle, Tally},
+    prover::{Destination, Prover, bytes_of},
+    stage::Stage,
+};
+
+/// The README asks for at least 1,000 distinct handles.
+const STORED_AMOUNTS: usize = 1024;
+/// Firms that hire at once: enough to keep every core proving.
+const AT_ONCE: usize = 64;
+/// Each deployment waits for a block.
+const DEPLOYED_AT_ONCE: usize = 256;
+const POLL: Duration = Duration::from_millis(50);
+/// 10,000 ether, the gas of a whole payday at a gwei.
+const MOST_GAS_MONEY_WEI: U256 = uint!(10_000_000_000_000_000_000_000_U256);
+
+/// All that set-up leaves for the load to use.
+pub struct Venue {
+    pub apps: Apps,
+    pub prover: Prover,
+    pub chronicle: Arc<Chronicle>,
+    /// The workbench's stored amounts.
+    pub amounts: Vec<Handle>,
+    /// The first balance of each `[[hot]]` account.
+    pub openings: Vec<Handle>,
+}
+
+impl Venue {
+    pub fn pick_amount(&self, rng: &mut impl Rng) -> u16 {
+        rng.gen_range(0..self.amounts.len() as u16)
+    }
+}
+
+/// Returns once all of set-up is on its way. It is over when [`Finalizing::accepted`] returns.
+pub async fn open(stage: &Arc<Stage>, funder: &Sender, flood_parts: usize) -> Result<(Venue, Finalizing)> {
+    let from_block = stage.rpc().header(Tag::Latest).await?.number;
+    give_gas(stage, funder, flood_parts).await?;
+    let apps = deploy_apps(stage).await.context("cannot deploy the firms' contracts")?;
+
+    let chronicle = Arc::new(Chronicle::new(stage.cast.clone(), stage.network.contracts, &apps));
+    let (following, of) = (chronicle.clone(), stage.clone());
+    stage.spawn_service(async move { following.follow(of.rpc().clone(), from_block, &of.recorder).await });
+
+    let prover = Prover::new(stage.client.clone(), stage.recorder.clone());
+    let mut venue = Venue { apps, prover, chronicle, amounts: Vec::new(), openings: Vec::new() };
+    let finalizing = Finalizing::default();
+    stock_workbench(stage, &mut venue, &finalizing).await.context("cannot store the amounts")?;
+    let firms = stream::iter(0..stage.cast.firms.len()).map(|firm| staff(stage, &venue, firm, &finalizing));
+    firms.buffer_unordered(AT_ONCE).try_collect::<()>().await.context("cannot hire")?;
+    Ok((venue, finalizing))
+}
+
+/// Set-up's transactions that are not final yet. Each gives the number of its block.
+#[derive(Default)]
+pub struct Finalizing(Mutex<JoinSet<Result<u64, SendError>>>);
+
+impl Finalizing {
+    async fn send(&self, sender: &Sender, tx: Tx) -> Result<()> {
+        let pending = sender.send(tx).await?;
+        self.0.lock().spawn(async move { Ok(pending.finalized().await?.block.number) });
+        Ok(())
+    }
+
+    /// Waits until they all are final, and a checkpoint is recorded for every operation.
+    pub async fn accepted(self, chronicle: &Chronicle) -> Result<()> {
+        let mut last_block = 0;
+        for block in self.0.into_inner().join_all().await {
+            last_block = last_block.max(block.context("a transaction of set-up failed")?);
+        }
+        let is_accepted = |tally: &Tally| tally.finalized >= last_block && tally.backlog() == 0;
+        while !is_accepted(&chronicle.tally.lock()) {
+            sleep(POLL).await;
+        }
+        Ok(())
+    }
+}
+
+/// One account sends one transaction in each round trip, so the funder pays a few, who pay the rest.
+async fn give_gas(stage: &Stage, funder: &Sender, flood_parts: usize) -> Result<()> {
+    let cast = &stage.cast;
+    let employers = cast.firms.iter().map(|firm| firm.employer.clone());
+    let borrowers = cast.borrowers.iter().map(|&worker| cast.workers[worker].identity.clone());
+    let couriers = (0..flood_parts).map(|part| cast.courier(part));
+    let all: Vec<_> =
+        employers.chain(borrowers).chain(couriers).chain([cast.owner(), cast.vandal()]).collect();
+
+    let group_size = all.len().isqrt();
+    let balance_wei = stage.rpc().balance(funder.address(), Tag::Latest).await?;
+    ensure!(!balance_wei.is_zero(), "the funder {} has no money for gas", funder.address());
+    let each_wei = (balance_wei / U256::from(2 * (all.len() + group_size))).min(MOST_GAS_MONEY_WEI);
+    let heads: Vec<_> = all.chunks(group_size).map(|group| group[0].address()).collect();
+    fund(funder, &heads, each_wei * U256::from(group_size)).await?;
+    let pass_on = all.chunks(group_size).map(async |group| {
+        let rest: Vec<_> = group[1..].iter().map(|member| member.address()).collect();
+        fund(&stage.sender(&group[0]), &rest, each_wei).await
+    });
+    try_join_all(pass_on).await.map(drop)
+}
+
+async fn deploy_apps(stage: &Stage) -> Result<Apps> {
+    let decryption = stage.network.contracts.decryption;
+    let deploy = async |by: &Arc<Identity>, tx| -> Result<Address> {
+        Ok(by.address().create(stage.sender(by).send(tx).await?.included().await?.nonce))
+    };
+    let owner = stage.cast.owner();
+    let payroll =
+        async |firm: &Firm| deploy(&firm.employer, apps::deploy_payroll(decryption, firm.rates)).await;
+    let payrolls = stream::iter(&stage.cast.firms).map(payroll).buffered(DEPLOYED_AT_ONCE).try_collect();
+    let (workbench, payrolls) =
+        tokio::try_join!(deploy(&owner, apps::deploy_workbench(decryption)), payrolls)?;
+    Ok(Apps { workbench, payrolls })
+}
+
+async fn stock_workbench(stage: &Stage, venue: &mut Venue, finalizing: &Finalizing) -> Result<()> {
+    let scenario = &stage.cast.scenario;
+    if scenario.chains.is_empty() && scenario.hots.is_empty() && scenario.revokes.is_empty() {
+        return Ok(());
+    }
+    let owner = stage.sender(&stage.cast.owner());
+    let to = Destination { app: venue.apps.workbench, sender: owner.address() };
+    let mut rng = stage.cast.rng("amounts");
+    let cents = (0..STORED_AMOUNTS + scenario.hots.len()).map(|_| rng.gen_range(0..1_000_000)).collect();
+    let mut amounts = venue.prover.amounts(to, cents).await;
+    let openings = amounts.split_off(STORED_AMOUNTS);
+    venue.amounts = amounts.iter().map(|input| input.handle).collect();
+    venue.openings = openings.iter().map(|input| input.handle).collect();
+    for inputs in bytes_of(amounts).chunks(MAX_BATCH) {
+        finalizing.send(&owner, Tx::call(to.app, &Workbench::storeCall { inputs: inputs.to_vec() })).await?;
+    }
+    for (balance, account) in bytes_of(openings).into_iter().zip(0..) {
+        finalizing.send(&owner, Tx::call(to.app, &Workbench::openAccountCall { account, balance })).await?;
+    }
+    Ok(())
+}
+
+async fn staff(stage: &Stage, venue: &Venue, index: usize, finalizing: &Finalizing) -> Result<()> {
+    let firm = &stage.cast.firms[index];
+    let (employer, funding_cents) = (stage.sender(&firm.employer), firm.funding_cents);
+    let to = Destination { app: venue.apps.payrolls[index], sender: employer.address() };
+    let funding = venue.prover.run(move |prover| prover.prove(to, funding_cents, FUNDING_LIMBS)).await;
+    finalizing.send(&employer, contract::fund(to.app, funding.bytes)).await?;
+
+    for workers in stage.cast.workers[firm.workers.clone()].chunks(MAX_BATCH) {
+        let salaries = venue.prover.amounts(to, workers.iter().map(|worker| worker.salary_cents).collect());
+        let limits =
+            venue.prover.amounts(to, workers.iter().filter_map(|worker| worker.limit_cents).collect());
+        let (salaries, limits) = tokio::join!(salaries, limits);
+        let mut limits = bytes_of(limits).into_iter();
+        let hire = |(worker, salary): (&Worker, _)| Hire {
+            worker: worker.identity.address(),
+            salary,
+            limit: worker.limit_cents.and_then(|_| limits.next()).unwrap_or_default(),
+        };
+        let hires = workers.iter().zip(bytes_of(salaries)).map(hire).collect();
+        finalizing.send(&employer, contract::hire(to.app, hires)).await?;
+    }
+    Ok(())
+}

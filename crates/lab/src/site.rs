@@ -1,0 +1,152 @@
+//! Where the network runs: on this machine behind fronts, or wherever someone else started it.
+
+use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
+
+use anyhow::{Context, Result};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use veilpay_adversary::{Testbed, Witness};
+use veilpay_chain::Rpc;
+use veilpay_checker::{Record, Recorder};
+use veilpay_localnet::{NodeId, Options};
+use veilpay_node::Peer;
+use veilpay_protocol::{Identity, Network};
+use veilpay_scenario::{OPERATORS, Pad, Role, Scenario};
+
+use crate::{
+    measure::{Probe, Usage},
+    stage::Stage,
+};
+
+pub struct Site {
+    pub network: Arc<Network>,
+    pub funder: Arc<Identity>,
+    kind: Kind,
+}
+
+enum Kind {
+    /// The nodes are dropped before their folder is.
+    Here {
+        testbed: Testbed,
+        _folder: TempDir,
+    },
+    Elsewhere {
+        witness: Option<Witness>,
+        control: Option<Rpc>,
+    },
+}
+
+/// The CPU time so far of each process of the network, by its id.
+pub type CpuTimes = BTreeMap<u32, (Role, f64)>;
+
+impl Site {
+    /// Starts all nodes, unpadded until [`Self::pad_on`].
+    pub async fn start(scenario: &Scenario, recorder: Recorder) -> Result<Self> {
+        let folder = TempDir::with_prefix("veilpay-bench-")?;
+        let unpadded = Pad { add_ms: 0.0, mul_ms: 0.0, input_ms: 0.0, ..scenario.pad };
+        let options = Options { pad: unpadded, ..Options::default() };
+        let testbed = Testbed::start(folder.path(), options, scenario, recorder).await?;
+        let (network, funder) = (testbed.net().network().clone(), testbed.net().plan().funder().clone());
+        Ok(Self { network, funder: Arc::new(funder), kind: Kind::Here { testbed, _folder: folder } })
+    }
+
+    pub fn join(
+        network: Network,
+        funder: Identity,
+        control: Option<&str>,
+        recorder: Recorder,
+    ) -> Result<Self> {
+        let network = Arc::new(network);
+        let witness = Some(Witness::start(network.clone(), Rpc::new(&network.ledger)?, recorder));
+        let control = control.map(Rpc::new).transpose()?;
+        Ok(Self { network, funder: Arc::new(funder), kind: Kind::Elsewhere { witness, control } })
+    }
+
+    fn testbed(&self) -> Option<&Testbed> {
+        match &self.kind {
+            Kind::Here { testbed, .. } => Some(testbed),
+            Kind::Elsewhere { .. } => None,
+        }
+    }
+
+    pub fn is_here(&self) -> bool {
+        self.testbed().is_some()
+    }
+
+    pub fn probes(&self, operators: impl IntoIterator<Item = usize>) -> Vec<Probe> {
+        let probe = |index: usize| {
+            let advertised = &self.network.operators.get(index)?.url;
+            let (id, net) = (NodeId::operator(index), self.testbed().map(Testbed::net));
+            let url = net.map_or_else(|| advertised.clone(), |net| net.plan().node(id).direct_url());
+            Some(Probe { index, peer: Peer::new(&url), pid: net.and_then(|net| net.pid(id)) })
+        };
+        operators.into_iter().filter_map(probe).collect()
+    }
+
+    pub fn cpu_times(&self) -> CpuTimes {
+        let Some(net) = self.testbed().map(Testbed::net) else { return CpuTimes::new() };
+        let running = net.plan().nodes().filter_map(|node| Some((net.pid(node.id)?, node.id.role)));
+        running.filter_map(|(pid, role)| Some((pid, (role, Usage::of(pid)?.cpu_s)))).collect()
+    }
+
+    /// The last step before the clock starts. Elsewhere, whoever runs the operators takes it.
+    pub async fn pad_on(&self, pad: Pad) -> Result<()> {
+        let Some(testbed) = self.testbed() else { return Ok(()) };
+        (0..OPERATORS).try_for_each(|operator| testbed.net().set_pad(operator, pad))?;
+        testbed.prepare().await
+    }
+
+    /// Starts the scenario's faults and reorganizations, and says which of them are not played from here.
+    pub fn play_faults(&self, stage: &Arc<Stage>) -> Vec<String> {
+        let scenario = &stage.cast.scenario;
+        let mut notes = Vec::new();
+        match &self.kind {
+            Kind::Here { testbed, .. } => testbed.play(scenario, stage.clock().instant(0.0)),
+            Kind::Elsewhere { control, .. } => {
+                match control {
+                    Some(control) => stage.spawn(reorganize(stage.clone(), control.clone())),
+                    None if scenario.reorgs.is_empty() => {}
+                    None => notes
+                        .push("no control port was given, so the benchmark forced no reorganization".into()),
+                }
+                if !scenario.faults.is_empty() {
+                    notes.push("the faults were left to whoever ran the network".into());
+                }
+            }
+        }
+        notes
+    }
+
+    /// Completes the history, and gives what went wrong with the network that no fault explains.
+    pub async fn finish(&mut self) -> Result<Vec<String>> {
+        match &mut self.kind {
+            Kind::Here { testbed, .. } => testbed.finish().await,
+            Kind::Elsewhere { witness, .. } => {
+                witness.take().context("the history is finished already")?.finish().await.map(|()| Vec::new())
+            }
+        }
+    }
+
+    /// Kills the nodes and deletes their data, all but their logs.
+    pub fn close(self, logs: &Path) -> Result<()> {
+        let Some(net) = self.testbed().map(Testbed::net) else { return Ok(()) };
+        fs::create_dir_all(logs)?;
+        for node in net.plan().nodes() {
+            net.kill(node.id);
+            fs::copy(node.log_file(), logs.join(format!("{}-{}.log", node.id.role.name(), node.id.index)))?;
+        }
+        Ok(())
+    }
+}
+
+async fn reorganize(stage: Arc<Stage>, control: Rpc) -> Result<()> {
+    let scenario = &stage.cast.scenario;
+    for (count, reorg) in (0..).zip(scenario.reorg_schedule()) {
+        stage.until(reorg.at_s).await;
+        let params = json!([reorg.depth, reorg.fate, scenario.seed.wrapping_add(count)]);
+        control.request::<Value>("ledger_reorg", params).await.context("cannot reorganize the ledger")?;
+        let text = format!("reorganized {} blocks: {}", reorg.depth, reorg.fate.name());
+        stage.recorder.record(Record::Note { text });
+    }
+    Ok(())
+}

@@ -1,0 +1,158 @@
+//! What every part of the load shares: the people, the clock, the ways into the network, and the records.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+use veilpay_chain::{Pending, Rpc, Sender, Status, Tx, Watcher};
+use veilpay_checker::Recorder;
+use veilpay_client::Client;
+use veilpay_protocol::{Identity, Network};
+
+use crate::{
+    cast::Cast,
+    clock::Clock,
+    measure::{Class, Offered, Plaintexts, Usage, Waits},
+};
+
+const RESEND_PAUSE: Duration = Duration::from_millis(200);
+const ERRORS_KEPT: usize = 20;
+
+pub struct Stage {
+    pub cast: Arc<Cast>,
+    pub network: Arc<Network>,
+    pub client: Client,
+    pub recorder: Recorder,
+    /// When answers stop counting.
+    pub deadline_s: f64,
+    pub waits: Waits,
+    pub plaintexts: Plaintexts,
+    watcher: Watcher,
+    clock: OnceLock<Clock>,
+    load: TaskTracker,
+    curtain: CancellationToken,
+    errors: Mutex<Vec<String>>,
+    /// The most by which the benchmark itself was late for a due time.
+    lateness_s: Mutex<f64>,
+}
+
+impl Stage {
+    pub async fn connect(cast: Cast, network: Arc<Network>, recorder: Recorder) -> Result<Arc<Self>> {
+        let watcher = Watcher::start(Rpc::new(&network.ledger)?).await.context("cannot reach the ledger")?;
+        Ok(Arc::new(Self {
+            deadline_s: cast.scenario.last_due_s() + cast.scenario.drain_s,
+            cast: Arc::new(cast),
+            client: Client::connect(network.clone()).await?,
+            network,
+            recorder,
+            waits: Waits::default(),
+            plaintexts: Plaintexts::default(),
+            watcher,
+            clock: OnceLock::new(),
+            load: TaskTracker::new(),
+            curtain: CancellationToken::new(),
+            errors: Mutex::default(),
+            lateness_s: Mutex::default(),
+        }))
+    }
+
+    pub fn rpc(&self) -> &Rpc {
+        self.watcher.rpc()
+    }
+
+    pub fn start(&self, clock: Clock) {
+        self.clock.set(clock).expect("the clock starts once");
+    }
+
+    pub fn clock(&self) -> &Clock {
+        self.clock.get().expect("no load is played before the clock starts")
+    }
+
+    pub fn now_s(&self) -> f64 {
+        self.clock().now_s()
+    }
+
+    pub async fn until(&self, due_s: f64) {
+        self.clock().until(due_s).await;
+        let mut lateness_s = self.lateness_s.lock();
+        *lateness_s = lateness_s.max(self.now_s() - due_s);
+    }
+
+    /// Runs a piece of the load beside all others, so that nothing that is due waits for something earlier.
+    pub fn spawn(self: &Arc<Self>, task: impl Future<Output = Result<()>> + Send + 'static) {
+        self.load.spawn(self.clone().supervise(Box::pin(task)));
+    }
+
+    /// Runs something that the end of the load does not wait for.
+    pub fn spawn_service(self: &Arc<Self>, task: impl Future<Output = Result<()>> + Send + 'static) {
+        tokio::spawn(self.clone().supervise(Box::pin(task)));
+    }
+
+    async fn supervise(self: Arc<Self>, task: impl Future<Output = Result<()>>) {
+        if let Some(Err(error)) = self.curtain.run_until_cancelled(task).await {
+            let mut errors = self.errors.lock();
+            if errors.len() < ERRORS_KEPT {
+                tracing::error!("{error:#}");
+                errors.push(format!("{error:#}"));
+            }
+        }
+    }
+
+    pub fn is_load_over(&self) -> bool {
+        self.load.is_empty()
+    }
+
+    /// Ends all load, whether or not it has its answers, and gives what was measured. `cpu_s` is what it cost.
+    pub async fn close(&self, cpu_s: f64) -> Offered {
+        self.curtain.cancel();
+        self.load.close();
+        self.load.wait().await;
+        Offered {
+            waits: self.waits.all(),
+            plaintexts: self.plaintexts.counts(),
+            cpu_s,
+            peak_rss_mb: Usage::own().peak_rss_mb,
+            lateness_s: *self.lateness_s.lock(),
+            errors: self.errors.lock().clone(),
+        }
+    }
+
+    pub fn sender(&self, account: &Arc<Identity>) -> Sender {
+        Sender::new(&self.watcher, account.clone())
+    }
+
+    /// Tries until the transaction is sent, as someone would whose ledger is away.
+    pub async fn send(&self, account: &Arc<Identity>, tx: Tx) -> Pending {
+        let sender = self.sender(account);
+        loop {
+            match sender.send(tx.clone()).await {
+                Ok(pending) => return pending,
+                Err(error) => tracing::debug!(%error, "cannot send a transaction; trying again"),
+            }
+            sleep(RESEND_PAUSE).await;
+        }
+    }
+
+    /// Sends a transaction that the scenario schedules, and times it from then until it is first in a block.
+    pub async fn send_due(self: &Arc<Self>, account: &Arc<Identity>, tx: Tx, due_s: f64) -> Pending {
+        let inclusion = self.waits.begin(Class::Inclusion, due_s);
+        let pending = self.send(account, tx).await;
+        let (stage, mut watched) = (self.clone(), pending.clone());
+        self.spawn(async move {
+            let mut status = Some(watched.status());
+            while status == Some(Status::Waiting) {
+                status = watched.changed().await;
+            }
+            if matches!(status, Some(Status::Included(_) | Status::Final(_) | Status::Dropped)) {
+                stage.waits.end(inclusion, stage.now_s());
+            }
+            Ok(())
+        });
+        pending
+    }
+}
