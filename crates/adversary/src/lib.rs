@@ -28,6 +28,6 @@ mod witness;
 
 pub use rig::Exposure;
 pub use saboteur::Saboteur;
-pub use standalone::{FrontArgs, run_front};
+pub use standalone::{Behaviour, FrontArgs, run_front};
 pub use testbed::Testbed;
 pub use witness::Witness;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -12,6 +13,7 @@ use veilpay_checker::{Record, Recorder};
 use veilpay_localnet::{Ledger, Localnet, NodeId, Options, Plan};
 use veilpay_scenario::{Pad, Role, Scenario};
 
+use crate::behaviour::prowl;
 use crate::rig::{Exposure, Rig};
 use crate::{Saboteur, Witness, schedule};
 
@@ -76,8 +78,11 @@ impl Testbed {
     }
 
     /// Plays the scenario's faults and reorganizations in the background, counting from `clock_start`.
+    /// Meanwhile a stranger asks the key nodes for shares that they must not give.
     pub fn play(&self, scenario: &Scenario, clock_start: impl Into<Instant>) {
-        schedule::play(&self.saboteur, scenario, clock_start.into(), &mut self.schedule.lock());
+        let mut tasks = self.schedule.lock();
+        schedule::play(&self.saboteur, scenario, clock_start.into(), &mut tasks);
+        tasks.spawn(prowl::run(self.net().network().clone(), self.net().rpc().clone()).map(Ok));
     }
 
     /// Ends the schedule and completes the history; see [`Witness::finish`]. The nodes keep running.

@@ -6,6 +6,7 @@ pub mod lie_gateway;
 pub mod lie_key_node;
 pub mod lie_operator;
 pub mod muzzle;
+pub mod prowl;
 pub mod slow;
 pub mod spam;
 pub mod withhold;

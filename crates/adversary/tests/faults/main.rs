@@ -1,0 +1,9 @@
+//! Faults on real processes, one at a time. Each test ends by handing its history to the checker.
+//!
+//! They run the `veilpay` binary, which `cargo build -p veilpay-cli` makes.
+
+mod disks;
+mod liars;
+mod outages;
+mod scene;
+mod standalone;

@@ -1,0 +1,196 @@
+//! A network behind fronts, and one user who computes on it and records what she gets.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::hex;
+use alloy_sol_types::{SolValue, sol};
+use serde::de::DeserializeOwned;
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+use veilpay_adversary::{Exposure, Testbed};
+use veilpay_chain::{Sender, Tag, Tx, deploy};
+use veilpay_checker::{History, Opened, Record, Recorder, Verdict, check};
+use veilpay_client::{Client, Error};
+use veilpay_localnet::{Localnet, NodeId, Options, Plan};
+use veilpay_node::Peer;
+use veilpay_protocol::abi::Checkpoints;
+use veilpay_protocol::{Address, Handle, Identity, Operation};
+use veilpay_scenario::FaultKind;
+
+/// Only a bound on a hang.
+pub const PATIENCE: Duration = Duration::from_secs(240);
+/// Several times what an answer takes when there is a quorum.
+pub const A_WHILE: Duration = Duration::from_secs(8);
+const CALCULATOR: &str = include_str!("../../../../contracts/artifacts/Calculator.bin");
+
+sol! {
+    struct Step { uint8 op; uint32 a; uint32 b; uint64 number; bytes input; }
+    function run(Step[] steps);
+}
+
+/// The end of a chain of operations.
+#[derive(Clone, Copy)]
+pub struct Sum {
+    pub handle: Handle,
+    pub value: i128,
+    pub block: u64,
+}
+
+pub struct User {
+    pub client: Client,
+    identity: Arc<Identity>,
+    sender: Sender,
+    recorder: Recorder,
+}
+
+pub struct Scene {
+    pub bed: Testbed,
+    pub user: User,
+    dir: TempDir,
+}
+
+pub fn full() -> Options {
+    Options { block_ms: 250, ..Options::default() }
+}
+
+/// The same fault on each of these nodes.
+pub fn each(
+    node: fn(usize) -> NodeId,
+    indices: impl IntoIterator<Item = usize>,
+    kind: FaultKind,
+) -> Vec<(NodeId, FaultKind)> {
+    indices.into_iter().map(|index| (node(index), kind)).collect()
+}
+
+pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let poll = async {
+        while !holds().await {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(PATIENCE, poll).await.unwrap_or_else(|_| panic!("gave up waiting until {what}"));
+}
+
+pub async fn is_recorded(net: &Localnet, sum: Sum) -> bool {
+    let call = Checkpoints::rootOfCall { blockNumber: sum.block };
+    let root = net.rpc().call(net.network().contracts.checkpoints, &call, Tag::Finalized).await;
+    root.is_ok_and(|root| !root.is_zero())
+}
+
+impl User {
+    pub async fn join(net: &Localnet, recorder: Recorder) -> Self {
+        let identity = Arc::new(Identity::generate(&mut rand::thread_rng()));
+        net.fund(&[identity.address()]).await.unwrap();
+        let client = Client::connect(net.network().clone()).await.unwrap();
+        Self { client, sender: Sender::new(net.watcher(), identity.clone()), identity, recorder }
+    }
+
+    /// Adds an encrypted amount to itself `additions` times, in a contract of its own, and waits for finality.
+    pub async fn compute(&self, amount: u64, additions: u32) -> Sum {
+        let network = self.client.network();
+        let code = [hex::decode(CALCULATOR).unwrap(), network.contracts.decryption.abi_encode()].concat();
+        let app: Address = deploy(&self.sender, code).await.unwrap();
+        let input = self.client.encrypt(amount, 4, app, self.identity.address()).await.unwrap();
+        self.recorder.record(Record::Input { handle: input.handle.0, value: amount.into() });
+
+        let mut steps = vec![Step { op: 0, a: 0, b: 0, number: 4, input: input.bytes }];
+        let mut handle = input.handle;
+        for last in 0..additions {
+            steps.push(Step { op: 2, a: last, b: 0, number: 0, input: Default::default() });
+            let addition = Operation::Add(handle, input.handle);
+            handle = addition.handle(network.chain_id, network.contracts.executor, app).unwrap();
+        }
+        let pending = self.sender.send(Tx::call(app, &runCall { steps })).await.unwrap();
+        let block = pending.finalized().await.unwrap().block.number;
+        Sum { handle, value: i128::from(amount) * i128::from(additions + 1), block }
+    }
+
+    /// Asserts that the value is right, if there is one in time.
+    pub async fn read_within(&self, sum: Sum, patience: Duration) -> Result<(), Error> {
+        let decrypt = self.client.decrypt(&self.identity, &[sum.handle]).timeout(patience);
+        let (request, reader) = (decrypt.id(), self.identity.address());
+        self.recorder.record(Record::Asked { request, reader, handles: vec![sum.handle.0], entitled: true });
+        let got = decrypt
+            .await
+            .inspect_err(|_| self.recorder.record(Record::Withdrawn { request }))?
+            .values
+            .remove(0);
+        let opened = vec![Opened { value: got.value, digest: got.digest.0, key_nodes: got.key_nodes }];
+        self.recorder.record(Record::Answered { request, opened });
+        assert_eq!(got.value, sum.value);
+        Ok(())
+    }
+
+    pub async fn read(&self, sum: Sum) {
+        self.read_within(sum, PATIENCE).await.unwrap();
+    }
+}
+
+impl Scene {
+    /// Starts a network that is ready for these faults, and has none of them yet.
+    pub async fn start(options: Options, faults: &[(NodeId, FaultKind)]) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let recorder = Recorder::create(&dir.path().join("history"), "test").unwrap();
+        let mut exposure = Exposure::new();
+        faults.iter().for_each(|&(node, kind)| exposure.entry(node).or_default().push(kind));
+        let (pad, plan) = (options.pad, Plan::new(dir.path().join("net"), options).unwrap());
+        let bed = Testbed::launch(plan, exposure, pad, recorder.clone()).await.unwrap();
+        Self { user: User::join(bed.net(), recorder).await, bed, dir }
+    }
+
+    pub fn net(&self) -> &Localnet {
+        self.bed.net()
+    }
+
+    pub async fn inflict(&self, faults: &[(NodeId, FaultKind)]) {
+        for &(node, kind) in faults {
+            self.bed.saboteur().inflict(node, kind).await.unwrap();
+        }
+    }
+
+    pub async fn heal(&self, faults: &[(NodeId, FaultKind)]) {
+        for &(node, kind) in faults {
+            self.bed.saboteur().heal(node, kind).await.unwrap();
+        }
+    }
+
+    /// From the node itself, and not from its front.
+    pub async fn get<T: DeserializeOwned>(&self, node: NodeId, path: &str) -> T {
+        let body = Peer::new(self.net().plan().node(node).direct_url()).get(path, PATIENCE).await;
+        serde_json::from_slice(&body.unwrap()).unwrap()
+    }
+
+    pub async fn recorded(&self, sum: Sum) {
+        eventually("a checkpoint is final", async || is_recorded(self.net(), sum).await).await;
+    }
+
+    /// The checker's verdict, and the mishaps.
+    pub async fn audit(&self) -> (Verdict, Vec<String>) {
+        let mishaps = self.bed.finish().await.unwrap();
+        (check(&History::load(&self.dir.path().join("history")).unwrap()), mishaps)
+    }
+
+    /// Waits until these sums are recorded, and asserts that every promise was checked and kept.
+    pub async fn finish(self, sums: &[Sum]) -> Verdict {
+        for &sum in sums {
+            self.recorded(sum).await;
+        }
+        let (verdict, mishaps) = self.audit().await;
+        assert!(
+            verdict.is_clean() && verdict.not_checked.is_empty() && mishaps.is_empty(),
+            "{verdict}{mishaps:?}"
+        );
+        assert!(verdict.checked.plaintexts > 0 && verdict.checked.shares > 0, "{verdict}");
+        verdict
+    }
+}
+
+impl Drop for Scene {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.dir.disable_cleanup(true);
+            eprintln!("the nodes' logs and the history are in {}", self.dir.path().display());
+        }
+    }
+}
