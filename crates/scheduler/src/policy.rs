@@ -79,7 +79,7 @@ impl Default for Policy {
             patience: 20,
             gain: 2,
             small_tenant_ms: 500,
-            small_tenants_percent: 25,
+            small_tenants_percent: 30,
             lane_percent: 50,
             long_chain_ms: 3000,
         }

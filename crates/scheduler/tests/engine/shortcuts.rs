@@ -1,0 +1,75 @@
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use veilpay_protocol::{Handle, Operation};
+
+use crate::rig::Rig;
+
+/// 25 s of serial work, with terms on either side, subtractions, and a few links that cannot be skipped.
+fn awaited_chain(rig: &mut Rig) -> Vec<Handle> {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let terms: Vec<_> = (0..20).map(|_| rig.fresh(1)).collect();
+    let mut links = vec![rig.fresh(1)];
+    for _ in 0..5000 {
+        let (sum, term) = (links[links.len() - 1], terms[rng.gen_range(0..terms.len())]);
+        let operation = match rng.gen_range(0..2000) {
+            0 => Operation::Sub(term, sum),
+            1 => Operation::Mul(sum, 3),
+            2..700 => Operation::Add(term, sum),
+            700..1400 => Operation::Add(sum, term),
+            _ => Operation::Sub(sum, term),
+        };
+        links.push(rig.emit(1, operation));
+    }
+    rig.request(links[5000]);
+    rig.commit();
+    links
+}
+
+#[test]
+fn an_awaited_chain_is_summed_in_parallel_and_every_link_still_resolves() {
+    let mut rig = Rig::new(32);
+    let links = awaited_chain(&mut rig);
+    assert!(rig.work_until(|rig| rig.has(links[5000])) < 8.0);
+
+    rig.finalize();
+    rig.drain();
+    assert!(links.iter().all(|&link| rig.has(link)));
+    assert_eq!(rig.engine.archive().rows.len(), 5021, "partial sums are not stored");
+    assert_eq!(rig.engine.take_seals().len(), 1);
+}
+
+#[test]
+fn every_extra_addition_owes_its_pad() {
+    let owed_us = |slots| {
+        let mut rig = Rig::new(slots);
+        awaited_chain(&mut rig);
+        rig.drain();
+        (rig.engine.counters().owed_pad_us, rig.engine.counters().extra_adds)
+    };
+    let ((serial_us, none), (parallel_us, extra)) = (owed_us(2), owed_us(32));
+    assert_eq!(none, 0, "with no slots to spare the chain stays serial");
+    assert!(extra > 4000);
+    assert_eq!(parallel_us, serial_us + extra * 5000);
+}
+
+#[test]
+fn a_chain_whose_terms_are_its_own_links_is_left_alone() {
+    let mut rig = Rig::new(32);
+    let (mut a, mut b) = (rig.fresh(1), rig.fresh(1));
+    for _ in 0..2000 {
+        (a, b) = (b, rig.emit(1, Operation::Add(a, b)));
+    }
+    rig.request(b);
+    rig.commit();
+    rig.drain();
+    assert!(rig.has(b));
+    assert_eq!(rig.engine.counters().extra_adds, 0);
+}
+
+#[test]
+fn reverting_a_shortened_chain_cancels_its_partial_sums() {
+    let mut rig = Rig::new(32);
+    awaited_chain(&mut rig);
+    rig.revert();
+    assert_eq!(rig.engine.backlog(), 0);
+}
