@@ -1,0 +1,196 @@
+//! `GET /v1/handles/{handle}`: what the operators say of a handle, and its proof once there is one.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::Bytes;
+use futures::stream::{self, FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
+use veilpay_chain::Tag;
+use veilpay_node::Peer;
+use veilpay_protocol::abi::Checkpoints;
+use veilpay_protocol::checkpoint::InclusionProof;
+use veilpay_protocol::gateway::{HandleStage, HandleStatus, OperatorView, Problem};
+use veilpay_protocol::wire::{AskCiphertexts, AskHandle, AskProofs, HandleState};
+use veilpay_protocol::{Digest, Handle};
+
+use crate::Gateway;
+use crate::desk::{Bucket, Rate, rate_limited};
+
+/// Each look-up is a call to every operator.
+const LOOK_UPS: Rate = Rate { per_s: 200, burst_ms: 5000 };
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the remaining operators are given once a quorum agrees.
+const LINGER: Duration = Duration::from_millis(50);
+
+pub struct Handles {
+    gateway: Arc<Gateway>,
+    look_ups: Mutex<Bucket>,
+}
+
+/// What one operator says that it computed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+struct Outcome {
+    digest: Digest,
+    rejected: bool,
+}
+
+impl Handles {
+    pub fn new(gateway: Arc<Gateway>) -> Self {
+        Self { gateway, look_ups: Mutex::default() }
+    }
+
+    pub async fn status(&self, handle: Handle) -> Result<HandleStatus, Problem> {
+        let taken = self.look_ups.lock().take(LOOK_UPS, 1, self.gateway.now_ms());
+        taken.map_err(|wait_ms| rate_limited("too many handles are being looked up", wait_ms))?;
+        let states = self.survey(handle).await;
+        let quorum = self.gateway.ctx.network.operator_quorum;
+        let mut status = summarize(handle, &states, quorum, self.gateway.status().finalized);
+        let Some(digest) = status.digest else { return Ok(status) };
+        let holders: Vec<&Peer> = (self.gateway.operators.iter().zip(&states))
+            .filter(|(_, state)| state.and_then(outcome).is_some_and(|outcome| outcome.digest == digest))
+            .map(|(peer, _)| peer)
+            .collect();
+        // A checkpoint speaks for itself, however few operators are up.
+        status.proof = first(&holders, |peer| self.recorded_proof(peer, handle, digest)).await;
+        if let Some(proof) = &status.proof {
+            (status.stage, status.block) = (HandleStage::Recorded, Some(proof.block));
+        }
+        if status.stage >= HandleStage::Agreed {
+            status.ciphertext = first(&holders, |peer| ciphertext(peer, handle, digest)).await;
+        }
+        Ok(status)
+    }
+
+    async fn survey(&self, handle: Handle) -> Vec<Option<HandleState>> {
+        let (operators, call) = (&self.gateway.operators, AskHandle(handle));
+        let mut replies: FuturesUnordered<_> = (0..operators.len())
+            .map(async |index| (index, operators[index].call(&call, CALL_TIMEOUT).await.ok()))
+            .collect();
+        let (mut states, mut deadline) = (vec![None; operators.len()], Instant::now() + CALL_TIMEOUT);
+        while let Ok(Some((index, state))) = timeout_at(deadline, replies.next()).await {
+            states[index] = state;
+            if leading(&states).is_some_and(|(votes, _)| votes >= self.gateway.ctx.network.operator_quorum) {
+                deadline = deadline.min(Instant::now() + LINGER);
+            }
+        }
+        states
+    }
+
+    async fn recorded_proof(
+        &self,
+        operator: &Peer,
+        handle: Handle,
+        digest: Digest,
+    ) -> Option<InclusionProof> {
+        let proof = operator.call(&AskProofs(vec![handle]), CALL_TIMEOUT).await.ok()?.pop()??;
+        let checkpoints = self.gateway.ctx.network.contracts.checkpoints;
+        let call = Checkpoints::rootOfCall { blockNumber: proof.block };
+        let root = self.gateway.rpc.call(checkpoints, &call, Tag::Finalized).await.ok()?;
+        (proof.digest == digest && proof.root(handle) == root).then_some(proof)
+    }
+}
+
+async fn ciphertext(operator: &Peer, handle: Handle, digest: Digest) -> Option<Bytes> {
+    let bytes = operator.call(&AskCiphertexts(vec![handle]), CALL_TIMEOUT).await.ok()?.pop()??;
+    (Digest::of(&bytes) == digest).then(|| bytes.into())
+}
+
+/// The first that any of the operators gives. A third are asked at once, so silent ones seldom cost a time-out.
+async fn first<'a, T, F: Future<Output = Option<T>>>(
+    operators: &[&'a Peer],
+    ask: impl Fn(&'a Peer) -> F,
+) -> Option<T> {
+    let asks: Vec<F> = operators.iter().map(|&peer| ask(peer)).collect();
+    let mut replies = stream::iter(asks).buffer_unordered(operators.len() / 3 + 2);
+    while let Some(reply) = replies.next().await {
+        if reply.is_some() {
+            return reply;
+        }
+    }
+    None
+}
+
+fn outcome(state: HandleState) -> Option<Outcome> {
+    match state {
+        HandleState::Computed { digest, rejected, .. } => Some(Outcome { digest, rejected }),
+        _ => None,
+    }
+}
+
+/// The commonest outcome, after the number of operators that have it.
+fn leading(states: &[Option<HandleState>]) -> Option<(usize, Outcome)> {
+    let mut votes = HashMap::new();
+    for outcome in states.iter().flatten().copied().filter_map(outcome) {
+        *votes.entry(outcome).or_default() += 1;
+    }
+    votes.into_iter().map(|(outcome, votes)| (votes, outcome)).max()
+}
+
+fn stage_and_block(state: HandleState) -> (HandleStage, Option<u64>) {
+    match state {
+        HandleState::Unknown => (HandleStage::Unknown, None),
+        HandleState::Waiting { block } => (HandleStage::Waiting, Some(block)),
+        HandleState::Queued { block } => (HandleStage::Queued, Some(block)),
+        HandleState::Running { block } => (HandleStage::Running, Some(block)),
+        HandleState::Computed { block, .. } => (HandleStage::Computed, Some(block)),
+    }
+}
+
+/// Goes by the median operator, whom no minority can move outside what honest ones say.
+fn summarize(handle: Handle, states: &[Option<HandleState>], quorum: usize, finalized: u64) -> HandleStatus {
+    let mut seen: Vec<_> = states.iter().flatten().copied().map(stage_and_block).collect();
+    seen.sort_unstable();
+    let (stage, block) = seen.get(seen.len() / 2).copied().unwrap_or((HandleStage::Unknown, None));
+    let (votes, leader) = leading(states).filter(|_| stage != HandleStage::Unknown).unzip();
+    let is_agreed = votes >= Some(quorum);
+    let view = |state: HandleState| OperatorView {
+        stage: stage_and_block(state).0,
+        digest: outcome(state).map(|outcome| outcome.digest),
+    };
+    HandleStatus {
+        handle,
+        stage: match block {
+            Some(block) if is_agreed && block <= finalized => HandleStage::Accepted,
+            _ if is_agreed => HandleStage::Agreed,
+            _ => stage,
+        },
+        block,
+        digest: leader.map(|leader| leader.digest),
+        votes: votes.unwrap_or(0),
+        rejected: votes > Some(states.len() - quorum) && leader.is_some_and(|leader| leader.rejected),
+        ciphertext: None,
+        proof: None,
+        operators: states.iter().map(|state| state.map(view)).collect(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn summary(honest: usize, state: HandleState, finalized: u64) -> HandleStatus {
+        let lie = HandleState::Computed { block: 1, digest: Digest::of(b"lie"), rejected: true };
+        let mut states = vec![Some(lie); 6];
+        states.extend(vec![Some(state); honest]);
+        states.resize(20, None);
+        summarize(Handle(Default::default()), &states, 14, finalized)
+    }
+
+    #[test]
+    fn a_handle_is_accepted_only_with_a_quorum_and_finality() {
+        let computed = HandleState::Computed { block: 5, digest: Digest::of(b"truth"), rejected: false };
+        assert_eq!(summary(13, computed, 5).stage, HandleStage::Computed);
+        assert_eq!(summary(14, computed, 4).stage, HandleStage::Agreed);
+        assert_eq!(summary(14, computed, 5).stage, HandleStage::Accepted);
+    }
+
+    #[test]
+    fn six_liars_neither_invent_a_handle_nor_reject_an_input() {
+        let unknown = summary(14, HandleState::Unknown, 5);
+        assert_eq!((unknown.stage, unknown.digest), (HandleStage::Unknown, None));
+        assert!(!summary(14, HandleState::Queued { block: 5 }, 5).rejected);
+    }
+}

@@ -1,0 +1,101 @@
+//! The public API, as `openapi.json` describes it.
+
+mod claims;
+mod decrypt;
+mod handles;
+mod overview;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::rejection::BytesRejection;
+use axum::extract::{DefaultBodyLimit, Path};
+use axum::http::{Method, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router, body::Bytes};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tower_http::cors::{Any, CorsLayer};
+use veilpay_protocol::gateway::{CLAIMS_PATH, DECRYPT_PATH, HANDLES_PATH, Problem, ProblemKind};
+
+use crate::Gateway;
+
+const OPENAPI: &str = include_str!("../../openapi.json");
+const MAX_DECRYPT_BYTES: usize = 8 << 10;
+const MAX_CLAIM_BYTES: usize = 1 << 20;
+
+pub fn router(gateway: Arc<Gateway>) -> Router {
+    let claims = Arc::new(claims::Claims::new(gateway.clone()));
+    let handles = Arc::new(handles::Handles::new(gateway.clone()));
+    let overviews = Arc::new(overview::Overviews::new(gateway.clone()));
+    let (network, status) = (gateway.ctx.network.clone(), gateway.clone());
+
+    let decrypt = async move |body| respond(async { decrypt::decrypt(&gateway, parse(body)?).await }.await);
+    let claim = async move |body| respond(async { claims.gather(parse(body)?).await }.await);
+    let handle = async move |Path(text): Path<String>| {
+        respond(async { handles.status(text.parse().map_err(malformed)?).await }.await)
+    };
+    // Every request carries its own signature and none a cookie, so pages of any origin may call.
+    let cors = CorsLayer::new()
+        .allow_origin(Any)
+        .allow_methods([Method::GET, Method::POST])
+        .allow_headers([header::CONTENT_TYPE])
+        .max_age(Duration::from_secs(7200));
+    Router::new()
+        .route(DECRYPT_PATH, post(decrypt).layer(DefaultBodyLimit::max(MAX_DECRYPT_BYTES)))
+        .route(CLAIMS_PATH, post(claim).layer(DefaultBodyLimit::max(MAX_CLAIM_BYTES)))
+        .route(&format!("{HANDLES_PATH}/{{handle}}"), get(handle))
+        .route("/v1/network", get(async move || Json(network)))
+        .route("/v1/status", get(async move || Json(status.status())))
+        .route("/v1/overview", get(async move || Json(overviews.get().await)))
+        .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
+        .layer(cors)
+}
+
+fn parse<T: DeserializeOwned>(body: Result<Bytes, BytesRejection>) -> Result<T, Problem> {
+    serde_json::from_slice(&body.map_err(malformed)?).map_err(malformed)
+}
+
+fn malformed(reason: impl ToString) -> Problem {
+    Problem::new(ProblemKind::Malformed, reason)
+}
+
+fn respond(result: Result<impl Serialize, Problem>) -> Response {
+    match result {
+        Ok(reply) => Json(reply).into_response(),
+        Err(problem) => {
+            let status =
+                StatusCode::from_u16(problem.error.http_status()).expect("each kind has a real status");
+            (status, Json(problem)).into_response()
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use veilpay_protocol::gateway::{ClaimCall, DecryptCall};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_damaged_body_is_at_worst_malformed(at: prop::sample::Index, patch: Vec<u8>) {
+            let word = format!("0x{}", "11".repeat(32));
+            let call = serde_json::json!({
+                "request": { "reader": word[..42], "handles": [word], "public_key": word, "expiry": 1 },
+                "signature": format!("0x{}", "22".repeat(65)),
+                "id": word, "handles": [word], "values": ["-7"], "shares": [{ "key_node": 3, "opened": word }],
+            });
+            let mut body = call.to_string().into_bytes();
+            prop_assert!(parse::<DecryptCall>(Ok(body.clone().into())).is_ok());
+            prop_assert!(parse::<ClaimCall>(Ok(body.clone().into())).is_ok());
+            let at = at.index(body.len());
+            body.splice(at..=at, patch);
+            let body = Bytes::from(body);
+            let problems = [parse::<DecryptCall>(Ok(body.clone())).err(), parse::<ClaimCall>(Ok(body)).err()];
+            prop_assert!(problems.into_iter().flatten().all(|problem| problem.error == ProblemKind::Malformed));
+        }
+    }
+}

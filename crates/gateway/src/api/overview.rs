@@ -1,0 +1,95 @@
+//! `GET /v1/overview`: every node's status, for the dashboard.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::Serialize;
+use serde_json::{Map, Value};
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+use veilpay_node::Peer;
+use veilpay_protocol::Address;
+
+use crate::Gateway;
+use crate::desk::Status;
+
+/// However many dashboards are open, each node is asked at most this often.
+const CACHED_FOR: Duration = Duration::from_millis(900);
+const CALL_TIMEOUT: Duration = Duration::from_millis(800);
+const MAX_STATUS_BYTES: usize = 16 << 10;
+
+#[derive(Serialize)]
+pub struct Overview {
+    operator_quorum: usize,
+    key_threshold: usize,
+    gateway: Status,
+    operators: Vec<Member>,
+    key_nodes: Vec<Member>,
+    gateways: Vec<Member>,
+}
+
+#[derive(Serialize)]
+struct Member {
+    index: usize,
+    address: Address,
+    up: bool,
+    status: Option<Map<String, Value>>,
+}
+
+pub struct Overviews {
+    gateway: Arc<Gateway>,
+    gateways: Vec<Peer>,
+    latest: Mutex<Option<(Instant, Arc<Overview>)>>,
+}
+
+impl Overviews {
+    pub fn new(gateway: Arc<Gateway>) -> Self {
+        let gateways = gateway.ctx.network.gateways.iter().map(|info| Peer::new(&info.url)).collect();
+        Self { gateway, gateways, latest: Mutex::default() }
+    }
+
+    pub async fn get(self: Arc<Self>) -> Arc<Overview> {
+        // A task of its own, or callers that hang up could have the nodes asked over and over.
+        let refresh = tokio::spawn(async move {
+            let mut latest = self.latest.lock().await;
+            match &*latest {
+                Some((at, overview)) if at.elapsed() < CACHED_FOR => overview.clone(),
+                _ => {
+                    let overview = Arc::new(self.survey().await);
+                    *latest = Some((Instant::now(), overview.clone()));
+                    overview
+                }
+            }
+        });
+        refresh.await.expect("a survey is neither cancelled nor able to panic")
+    }
+
+    async fn survey(&self) -> Overview {
+        let network = &self.gateway.ctx.network;
+        let (operators, key_nodes, gateways) = tokio::join!(
+            members(&self.gateway.operators, network.operators.iter().map(|info| info.address).collect()),
+            members(&self.gateway.key_nodes, network.key_nodes.iter().map(|info| info.address).collect()),
+            members(&self.gateways, network.gateways.iter().map(|info| info.address).collect()),
+        );
+        let (operator_quorum, key_threshold) = (network.operator_quorum, network.key_threshold);
+        Overview {
+            operator_quorum,
+            key_threshold,
+            gateway: self.gateway.status(),
+            operators,
+            key_nodes,
+            gateways,
+        }
+    }
+}
+
+async fn members(peers: &[Peer], addresses: Vec<Address>) -> Vec<Member> {
+    let bodies = join_all(peers.iter().map(|peer| peer.get("/v1/status", CALL_TIMEOUT))).await;
+    let member = |(index, (body, address)): (usize, (Result<axum::body::Bytes, _>, _))| {
+        let body = body.ok().filter(|body| body.len() <= MAX_STATUS_BYTES);
+        let status = body.and_then(|body| serde_json::from_slice(&body).ok());
+        Member { index, address, up: status.is_some(), status }
+    };
+    bodies.into_iter().zip(addresses).enumerate().map(member).collect()
+}
