@@ -98,7 +98,7 @@ fn pay_input(nonce: u64) -> Bytes {
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let args = Args::parse();
-    let node = Node { url: args.url, http: reqwest::Client::builder().no_proxy().build()? };
+    let node = Node { url: args.url, http: veilpay_node::http::client() };
     let chain_id = node.number("eth_chainId", json!([])).await?;
     node.send(chain_id, 0, TxKind::Create, INIT_CODE).await.context("deploying")?;
     for _ in 0..args.followers {

@@ -23,7 +23,7 @@ pub struct Peer {
 impl Peer {
     pub fn new(url: Url) -> anyhow::Result<Self> {
         let client =
-            Client::builder().no_proxy().connect_timeout(SILENCE_TIMEOUT).read_timeout(SILENCE_TIMEOUT);
+            veilpay_node::http::builder().connect_timeout(SILENCE_TIMEOUT).read_timeout(SILENCE_TIMEOUT);
         Ok(Self { url, client: client.build()? })
     }
 

@@ -82,7 +82,7 @@ pub struct Client {
 
 impl Client {
     pub fn new(addr: SocketAddr) -> Self {
-        Self { url: format!("http://{addr}"), http: reqwest::Client::builder().no_proxy().build().unwrap() }
+        Self { url: format!("http://{addr}"), http: veilpay_node::http::client() }
     }
 
     pub async fn post(&self, body: &Value) -> reqwest::Result<Value> {
