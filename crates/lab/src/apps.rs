@@ -57,7 +57,7 @@ pub fn payroll_entry(cast: &Cast, firm: usize, log: &Log) -> Option<Entry> {
             firm,
             run,
             workers_paid,
-            totals: totals.handles(),
+            totals: Box::new(totals.handles()),
             treasury: Handle(treasury),
         })
     } else {

@@ -24,7 +24,7 @@ pub const NET: usize = 5;
 #[derive(Clone, Debug, PartialEq)]
 pub enum Entry {
     Paid { worker: usize, run: usize, payslip: Box<Payslip> },
-    BatchPaid { firm: usize, run: usize, workers_paid: usize, totals: Split<Handle>, treasury: Handle },
+    BatchPaid { firm: usize, run: usize, workers_paid: usize, totals: Box<Split<Handle>>, treasury: Handle },
     AdvanceSettled { worker: usize, draw: Handle },
 }
 
@@ -103,10 +103,10 @@ impl Books {
         match *entry {
             Entry::Paid { worker, run, ref payslip } => self.pay(worker, run, payslip),
             Entry::AdvanceSettled { worker, draw } => self.settle(worker, draw).into_iter().collect(),
-            Entry::BatchPaid { firm, run, totals, treasury, .. } => {
+            Entry::BatchPaid { firm, run, ref totals, treasury, .. } => {
                 let sums = self.totals.get(&(firm, run)).copied().unwrap_or_default();
                 let treasury = expected(treasury, self.treasuries[firm], "a treasury");
-                each_expected(totals, sums, "a run's total").chain([treasury]).collect()
+                each_expected(**totals, sums, "a run's total").chain([treasury]).collect()
             }
         }
     }

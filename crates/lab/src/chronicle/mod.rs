@@ -115,7 +115,7 @@ impl Chronicle {
             Entry::Paid { worker, run, ref payslip } => {
                 Some((Subject::Payslip { worker, run }, vec![payslip.amounts[NET]]))
             }
-            Entry::BatchPaid { firm, run, workers_paid, totals, treasury } => {
+            Entry::BatchPaid { firm, run, workers_paid, ref totals, treasury } => {
                 let is_complete = workers_paid >= self.cast.firms[firm].workers.len();
                 is_complete.then(|| (Subject::Totals { firm, run }, [&totals[..], &[treasury]].concat()))
             }
