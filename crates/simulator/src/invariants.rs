@@ -1,0 +1,98 @@
+//! What must always hold, and what must hold in the end.
+
+use std::collections::BTreeSet;
+
+use veilpay_protocol::{
+    B256, BlockId, Digest, Handle, RequestId, Signature,
+    abi::Checkpoints::SignedCheckpoint,
+    checkpoint::{Endorsement, Tree},
+    wire::Answer,
+};
+
+use crate::world::{Conduct, Counted, World};
+
+/// By then operators have cleared away what was abandoned before the last operation or reorganization.
+const QUIET_BLOCKS: u64 = 16;
+
+impl World {
+    pub fn check_final(&self, block: BlockId) {
+        let theirs = self.ledger.final_blocks().get(block.number as usize).map(|block| block.id());
+        assert_eq!(theirs, Some(block), "a node took a block for final that is not");
+    }
+
+    pub fn check_ciphertext(&self, handle: Handle, digest: Digest) {
+        assert_eq!(digest, Digest::of(&self.ledger.ciphertext(handle)), "{handle} has a wrong ciphertext");
+    }
+
+    pub fn check_root(&self, block: u64, root: B256) {
+        assert_eq!(root, Tree::new(&self.ledger.manifest(block)).root(), "block {block} has a wrong root");
+    }
+
+    pub fn check_quorum(&self, checkpoint: &SignedCheckpoint) {
+        let (block, root) = (checkpoint.blockNumber, checkpoint.root);
+        let signatures =
+            checkpoint.signatures.as_chunks::<65>().0.iter().map(|bytes| Signature(bytes.into()));
+        let signers: BTreeSet<_> = signatures
+            .filter_map(|signature| Endorsement { block, root, signature }.endorser(&self.network))
+            .collect();
+        assert!(
+            signers.len() >= self.network.operator_quorum,
+            "block {block} was submitted without a quorum"
+        );
+        self.check_root(block, root);
+    }
+
+    pub fn check_release(&self, id: RequestId, answer: &Answer) {
+        let mut requests = self.ledger.final_blocks().iter().flat_map(|block| block.requests());
+        let request =
+            requests.find(|request| request.id == id).expect("a request was answered that is not final");
+        let right: Vec<_> = request.handles.iter().map(|&handle| self.ledger.ciphertext(handle)).collect();
+        assert_eq!(answer.ciphertexts, right, "a wrong ciphertext was accepted");
+    }
+
+    pub fn check_blame(&mut self, operator: usize) {
+        assert_ne!(self.operators[operator].conduct, Conduct::Honest, "honest operator {operator} was named");
+        self.tally.add(Counted::LiesCaught, 1);
+    }
+
+    /// Something that the calm has not settled yet.
+    pub fn unfinished(&self) -> Option<String> {
+        let chain = &self.ledger.chain;
+        let last_busy =
+            chain.iter().rposition(|block| block.computations().next().is_some()).unwrap_or(0) as u64;
+        let mut busy = chain.iter().filter(|block| block.computations().next().is_some());
+        if let Some(block) = busy.find(|block| !self.ledger.records.contains_key(&block.number)) {
+            return Some(format!("block {} is not recorded", block.number));
+        }
+        let settled_by = last_busy.max(self.ledger.last_reorganized) + QUIET_BLOCKS;
+        for (index, operator) in self.operators.iter().enumerate() {
+            let settled = operator.recording.settled().map_or(0, |block| block.number);
+            if settled < settled_by || operator.engine.backlog() > 0 {
+                return Some(format!("operator {index} has settled only through block {settled}"));
+            }
+        }
+        let mut requests = chain.iter().flat_map(|block| block.requests());
+        let unanswered =
+            requests.find(|request| self.key_nodes.iter().any(|node| !node.answered.contains(&request.id)));
+        unanswered.map(|request| format!("request {} is unanswered", request.id))
+    }
+
+    /// Every operator holds every finalized handle. One that never crashed holds nothing else.
+    pub fn check_stores(&self) {
+        for (index, operator) in self.operators.iter().enumerate() {
+            for &handle in &self.ledger.handles {
+                let row = operator.engine.archive().rows.get(&handle);
+                let row = row.unwrap_or_else(|| panic!("operator {index} has lost {handle}"));
+                self.check_ciphertext(handle, Digest::of(&row.ciphertext));
+                assert!(self.proof(index, handle, false).is_some(), "operator {index} cannot prove {handle}");
+            }
+            if operator.view.restarts == 0 {
+                assert_eq!(
+                    operator.engine.archive().rows.len(),
+                    self.ledger.handles.len(),
+                    "abandoned rows are left"
+                );
+            }
+        }
+    }
+}

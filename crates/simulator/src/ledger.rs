@@ -1,0 +1,167 @@
+//! A ledger that reorganizes, with just enough of the contracts' rules.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    sync::Arc,
+};
+
+use alloy_primitives::keccak256;
+use bytes::Bytes;
+use rand::{Rng, seq::SliceRandom};
+use veilpay_chain::{Tips, Want};
+use veilpay_protocol::{B256, Block, Digest, Event, Handle, Vote};
+
+use crate::world::{Counted, World};
+
+const FINALITY_BLOCKS: usize = 6;
+
+/// A transaction is the events that it emits, if it does not revert.
+pub type Transaction = Vec<Event>;
+
+pub struct Ledger {
+    pub chain: Vec<Arc<Block>>,
+    pub finalized: usize,
+    pub last_reorganized: u64,
+    pub mempool: Vec<Transaction>,
+    /// The value of every handle that any fork has emitted.
+    pub truth: HashMap<Handle, i64>,
+    /// Of the canonical chain, in order of first emission.
+    pub handles: Vec<Handle>,
+    /// By block: the recorded root, and the block that holds the record.
+    pub records: BTreeMap<u64, (B256, u64)>,
+    transactions: Vec<Vec<Transaction>>,
+    by_hash: HashMap<B256, Arc<Block>>,
+}
+
+impl Ledger {
+    pub fn new() -> Self {
+        let genesis =
+            Block { number: 0, hash: B256::ZERO, parent: B256::ZERO, timestamp: 0, events: Vec::new() };
+        let (mempool, truth, handles, records, by_hash) = Default::default();
+        let (chain, transactions) = (vec![Arc::new(genesis)], vec![Vec::new()]);
+        Self {
+            chain,
+            finalized: 0,
+            last_reorganized: 0,
+            mempool,
+            truth,
+            handles,
+            records,
+            transactions,
+            by_hash,
+        }
+    }
+
+    pub fn tips(&self) -> Tips {
+        Tips { head: self.chain[self.chain.len() - 1].id(), finalized: self.chain[self.finalized].id() }
+    }
+
+    pub fn download(&self, want: Want) -> Option<Arc<Block>> {
+        match want {
+            Want::Hash(hash) => self.by_hash.get(&hash).cloned(),
+            Want::Final(height) => self.final_blocks().get(height as usize).cloned(),
+        }
+    }
+
+    pub fn final_blocks(&self) -> &[Arc<Block>] {
+        &self.chain[..=self.finalized]
+    }
+
+    pub fn ciphertext(&self, handle: Handle) -> Bytes {
+        self.truth[&handle].to_be_bytes().to_vec().into()
+    }
+
+    pub fn manifest(&self, block: u64) -> Vec<Vote> {
+        let mut seen = HashSet::new();
+        let handles = self.chain[block as usize]
+            .computations()
+            .map(|it| it.result)
+            .filter(|&handle| seen.insert(handle));
+        handles.map(|handle| Vote { handle, digest: Digest::of(&self.ciphertext(handle)) }).collect()
+    }
+
+    fn produce(&mut self, mut transactions: Vec<Transaction>, now_ms: u64) {
+        let number = self.chain.len() as u64;
+        let mut exist: HashSet<_> = self.handles.iter().copied().collect();
+        transactions.retain(|events| {
+            let mut minted = HashSet::new();
+            let succeeds = events.iter().all(|event| match event {
+                Event::Computation(it) => {
+                    let allowed = it
+                        .operation
+                        .operands()
+                        .all(|operand| exist.contains(&operand) || minted.contains(&operand));
+                    minted.insert(it.result);
+                    allowed
+                }
+                Event::Requested(request) => request.handles.iter().all(|handle| exist.contains(handle)),
+                Event::Recorded { block, root } => {
+                    self.records.entry(*block).or_insert((*root, number)).1 == number
+                }
+                _ => true,
+            });
+            exist.extend(minted.into_iter().filter(|_| succeeds));
+            succeeds
+        });
+        let (parent, hash) = (self.tips().head.hash, keccak256(self.by_hash.len().to_be_bytes()));
+        let block =
+            Arc::new(Block { number, hash, parent, timestamp: now_ms / 1000, events: transactions.concat() });
+        self.by_hash.insert(hash, block.clone());
+        self.chain.push(block);
+        self.transactions.push(transactions);
+        self.finalized = self.finalized.max((number as usize).saturating_sub(FINALITY_BLOCKS));
+        self.list_handles();
+    }
+
+    fn unwind(&mut self, depth: usize) -> Vec<Vec<Transaction>> {
+        let keep = (self.chain.len().saturating_sub(depth)).max(self.finalized + 1);
+        self.last_reorganized = self.tips().head.number;
+        self.chain.truncate(keep);
+        self.records.retain(|_, (_, holder)| (*holder as usize) < keep);
+        self.list_handles();
+        self.transactions.split_off(keep)
+    }
+
+    fn list_handles(&mut self) {
+        let mut seen = HashSet::new();
+        let emitted = self.chain.iter().flat_map(|block| block.computations()).map(|it| it.result);
+        self.handles = emitted.filter(|&handle| seen.insert(handle)).collect();
+    }
+}
+
+impl World {
+    pub fn ledger_tick(&mut self) {
+        if self.strikes(0.2) {
+            self.reorganize();
+        }
+        if self.is_stormy() {
+            self.offer_load();
+        }
+        let transactions = std::mem::take(&mut self.ledger.mempool);
+        self.ledger.produce(transactions, self.now_ms);
+    }
+
+    /// Replays, shuffles, drops, or drops and sends again later.
+    fn reorganize(&mut self) {
+        self.tally.add(Counted::Reorganizations, 1);
+        let mut blocks = self.ledger.unwind(self.rng.gen_range(1..=FINALITY_BLOCKS));
+        let fate = self.rng.gen_range(0..4);
+        if fate > 0 {
+            let mut loose: Vec<_> = blocks.iter_mut().flat_map(std::mem::take).collect();
+            match fate {
+                1 => {
+                    loose.shuffle(&mut self.rng);
+                    for transaction in loose {
+                        blocks.choose_mut(&mut self.rng).expect("it came from one").push(transaction);
+                    }
+                }
+                2 => {
+                    let delay_ms = self.rng.gen_range(0..16_000);
+                    self.after(delay_ms, move |world| world.ledger.mempool.extend(loose));
+                }
+                _ => {}
+            }
+        }
+        blocks.into_iter().for_each(|transactions| self.ledger.produce(transactions, self.now_ms));
+    }
+}

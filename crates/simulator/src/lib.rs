@@ -1,0 +1,17 @@
+//! Drives the real follower, scheduler, checkpoint turns, tally and key node on a virtual clock.
+//!
+//! A seed fixes everything: the committee, the liars, the graphs, the reorganizations, each message's delay,
+//! loss or repetition, and each crash. A run is a storm followed by a calm. Safety is asserted throughout, and
+//! by the end of the calm everything finalized must be recorded and answered. A failure is a panic.
+//!
+//! Ciphertexts are plain integers and answers are not sealed: the cipher has tests of its own.
+
+mod invariants;
+mod key_node;
+mod ledger;
+mod load;
+mod operator;
+mod view;
+mod world;
+
+pub use world::{Counted, Tally, run};

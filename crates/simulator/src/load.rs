@@ -1,0 +1,78 @@
+//! Random graphs and requests.
+
+use std::collections::HashMap;
+
+use alloy_primitives::keccak256;
+use rand::{Rng, seq::SliceRandom};
+use veilpay_protocol::{Address, B256, Computation, Event, Handle, Operation, Requested};
+
+use crate::{ledger::Transaction, world::World};
+
+pub fn evaluate(operation: &Operation, values: &HashMap<Handle, i64>) -> i64 {
+    match operation.map(|operand| values[&operand]) {
+        Operation::Constant(value) => value as i64,
+        Operation::Add(a, b) => a.wrapping_add(b),
+        Operation::Sub(a, b) => a.wrapping_sub(b),
+        Operation::Neg(a) => a.wrapping_neg(),
+        Operation::Mul(a, factor) => a.wrapping_mul(factor.into()),
+        Operation::Fold(a) => a.rotate_left(7),
+        Operation::Input(_) => unreachable!("the load has constants instead"),
+    }
+}
+
+impl World {
+    pub fn offer_load(&mut self) {
+        for _ in 0..self.rng.gen_range(0..4) {
+            let transaction = self.random_graph();
+            self.ledger.mempool.push(transaction);
+        }
+        for _ in 0..self.rng.gen_range(0..4) {
+            let handles: Vec<_> = (0..self.rng.gen_range(1..4)).filter_map(|_| self.some_handle()).collect();
+            if !handles.is_empty() {
+                self.ledger.mempool.push(request(self.rng.r#gen(), handles));
+            }
+        }
+    }
+
+    /// Constants come from a small set, so that the same handle is often emitted again.
+    fn random_graph(&mut self) -> Transaction {
+        let tenant = Address::repeat_byte(self.rng.gen_range(0..4));
+        let is_chain = self.rng.gen_bool(0.08);
+        let (mut events, mut last) = (Vec::new(), self.some_handle());
+        for _ in 0..self.rng.gen_range(if is_chain { 40..120 } else { 1..8 }) {
+            let kind = self.rng.gen_range(if is_chain { 0..3 } else { 0..8 });
+            let operation = match (kind, last, self.some_handle()) {
+                (0, Some(a), Some(b)) => Operation::Add(a, b),
+                (1, Some(a), Some(b)) => Operation::Add(b, a),
+                (2, Some(a), Some(b)) => Operation::Sub(a, b),
+                (3, Some(a), _) => Operation::Mul(a, self.rng.gen_range(0..4)),
+                (4, _, Some(b)) => Operation::Neg(b),
+                (5, Some(a), _) => Operation::Fold(a),
+                _ => Operation::Constant(self.rng.gen_range(0..12)),
+            };
+            let (code, lhs, rhs) = operation.words();
+            let mut result = Handle(keccak256([&[code], lhs.as_slice(), rhs.as_slice()].concat()));
+            result.0[25] = 1;
+            self.ledger.truth.insert(result, evaluate(&operation, &self.ledger.truth));
+            events.push(Event::Computation(Computation { result, operation, tenant }));
+            last = Some(result);
+        }
+        if let Some(end) = last.filter(|_| is_chain) {
+            let transaction = request(self.rng.r#gen(), vec![end]);
+            self.after(0, move |world| world.ledger.mempool.push(transaction));
+        }
+        events
+    }
+
+    /// Half of the time a recent one, which may be unfinished or about to be reverted.
+    fn some_handle(&mut self) -> Option<Handle> {
+        let handles = &self.ledger.handles;
+        let from = if self.rng.gen_bool(0.5) { handles.len().saturating_sub(10) } else { 0 };
+        handles[from..].choose(&mut self.rng).copied()
+    }
+}
+
+fn request(id: [u8; 32], handles: Vec<Handle>) -> Transaction {
+    let (reader, public_key) = (Address::ZERO, B256::ZERO);
+    vec![Event::Requested(Requested { id: id.into(), reader, public_key, is_public: false, handles })]
+}

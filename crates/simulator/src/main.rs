@@ -1,0 +1,26 @@
+use std::process::ExitCode;
+
+use clap::Parser;
+use rayon::prelude::*;
+
+/// Runs the simulator over a range of seeds. To replay a failure, give its seed and `--count 1`.
+#[derive(Parser)]
+struct Args {
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    #[arg(long, default_value_t = 10_000)]
+    count: u64,
+}
+
+fn main() -> ExitCode {
+    let Args { seed, count } = Args::parse();
+    let run = |seed| {
+        let named = std::thread::Builder::new().name(format!("seed {seed}"));
+        named.spawn(move || veilpay_simulator::run(seed)).ok()?.join().ok()
+    };
+    let passed: Vec<_> = (seed..seed + count).into_par_iter().filter_map(run).collect();
+    let failed = count - passed.len() as u64;
+    println!("{:#?}", passed.into_iter().sum::<veilpay_simulator::Tally>());
+    println!("{} passed, {failed} failed", count - failed);
+    ExitCode::from(u8::from(failed > 0))
+}

@@ -1,0 +1,238 @@
+//! An operator's shell, with a disk that forgets and workers that fail, and what it tells others.
+
+use std::collections::HashMap;
+
+use bytes::Bytes;
+use rand::Rng;
+use veilpay_protocol::{
+    B256, BlockId, ChainUpdate, Digest, Event, Handle, Identity, Network, SignedVotes, Vote,
+    checkpoint::Endorsement,
+};
+use veilpay_scheduler::{Capacity, Computed, Costs, Engine, Job, MemoryArchive, Policy, Recording};
+
+use crate::{
+    load::evaluate,
+    view::View,
+    world::{Conduct, Counted, Node, World},
+};
+
+const GENESIS: BlockId = BlockId { number: 0, hash: B256::ZERO };
+const COSTS: Costs = Costs { add_us: 20_000, mul_us: 100_000, input_us: 0 };
+/// What all liars say that every ciphertext is.
+pub const FORGERY: Bytes = Bytes::from_static(b"forgery");
+
+#[derive(Clone, Default)]
+struct Disk {
+    archive: MemoryArchive,
+    settled: Option<BlockId>,
+}
+
+pub struct SimOperator {
+    pub identity: Identity,
+    pub conduct: Conduct,
+    pub view: View,
+    pub engine: Engine<MemoryArchive>,
+    pub recording: Recording,
+    slots: u64,
+    /// States that a crash can fall back to, from the empty disk on.
+    disks: Vec<Disk>,
+}
+
+impl SimOperator {
+    pub fn new(network: &Network, index: usize, identity: Identity, conduct: Conduct, slots: u64) -> Self {
+        let (engine, recording) = boot(network, index, slots, Disk::default());
+        Self {
+            identity,
+            conduct,
+            view: View::new(GENESIS),
+            engine,
+            recording,
+            slots,
+            disks: vec![Disk::default()],
+        }
+    }
+}
+
+fn boot(network: &Network, index: usize, slots: u64, disk: Disk) -> (Engine<MemoryArchive>, Recording) {
+    let policy = Policy { long_chain_ms: 500, ageing_s: 10, ..Policy::default() };
+    (
+        Engine::new(disk.archive, Capacity { slots, costs: COSTS }, policy),
+        Recording::new(network, index, disk.settled),
+    )
+}
+
+impl World {
+    pub fn operator_tick(&mut self, index: usize) {
+        let node = Node::Operator(index);
+        if self.strikes(0.01) {
+            self.view(node).away_until_ms = self.now_ms + self.rng.gen_range(0..15_000);
+            if self.rng.gen_bool(0.7) {
+                self.crash_operator(index);
+            }
+        }
+        if self.is_away(node) {
+            return;
+        }
+        if self.strikes(0.1) {
+            let SimOperator { engine, recording, disks, .. } = &mut self.operators[index];
+            disks.push(Disk { archive: engine.archive().clone(), settled: recording.settled() });
+        }
+        self.poll_ledger(node);
+        self.dispatch(index);
+        self.record(index);
+        self.adopt(index);
+    }
+
+    pub fn operator_follows(&mut self, index: usize, update: &ChainUpdate) {
+        self.operators[index].engine.apply(update).unwrap();
+        self.operators[index].recording.apply(update);
+        self.publish(index);
+    }
+
+    pub fn count_work(&mut self, index: usize) {
+        let counters = self.operators[index].engine.counters();
+        self.tally.add(Counted::Evaluated, counters.evaluated);
+        self.tally.add(Counted::Adopted, counters.adopted);
+        self.tally.add(Counted::ExtraAdds, counters.extra_adds);
+    }
+
+    /// Whether the operator lies in this reply, or `None` if it gives none.
+    pub fn lies_now(&mut self, index: usize) -> Option<bool> {
+        if self.is_away(Node::Operator(index)) {
+            return None;
+        }
+        match self.operators[index].conduct {
+            Conduct::Honest => Some(false),
+            Conduct::Lies => Some(true),
+            Conduct::Equivocates => Some(self.rng.gen_bool(0.5)),
+            Conduct::Withholds => None,
+            Conduct::Besieges => Some(self.is_stormy()),
+        }
+    }
+
+    pub fn stored(&self, index: usize, handle: Handle) -> Option<Bytes> {
+        self.operators[index].engine.archive().rows.get(&handle).map(|row| row.ciphertext.clone())
+    }
+
+    pub fn signed_votes(&mut self, index: usize, mut votes: Vec<Vote>) -> Option<SignedVotes> {
+        votes.iter().for_each(|vote| self.check_ciphertext(vote.handle, vote.digest));
+        if self.lies_now(index)? {
+            votes.iter_mut().for_each(|vote| vote.digest = Digest::of(&FORGERY));
+            votes.push(Vote { handle: Handle(B256::new(self.rng.r#gen())), digest: Digest::of(&FORGERY) });
+        }
+        Some(SignedVotes::sign(&self.network, &self.operators[index].identity, votes))
+    }
+
+    /// Comes back on its newest synced state, on an older one, or on an empty disk.
+    fn crash_operator(&mut self, index: usize) {
+        self.tally.add(Counted::Crashes, 1);
+        self.count_work(index);
+        let operator = &mut self.operators[index];
+        let newest = operator.disks.len() - 1;
+        let disk = operator.disks
+            [[newest, newest, self.rng.gen_range(0..=newest), 0][self.rng.gen_range(0..4)]]
+        .clone();
+        operator.view.restart(disk.settled.unwrap_or(GENESIS));
+        (operator.engine, operator.recording) = boot(&self.network, index, operator.slots, disk);
+    }
+
+    fn dispatch(&mut self, index: usize) {
+        while self.operators[index].engine.running_jobs() < self.operators[index].slots as usize
+            && let Some(job) = self.operators[index].engine.next_job().unwrap()
+        {
+            let (node, results, is_lost) = (Node::Operator(index), work(&job), self.strikes(0.05));
+            if is_lost {
+                let (late, delay_ms) = (results.clone(), self.rng.gen_range(0..10_000));
+                self.after(delay_ms, move |world| world.operators[index].engine.evaluated(late));
+            }
+            self.for_process(node, job.pad_us() / 1000, move |world| {
+                world.operators[index].engine.finish(job.id, if is_lost { Vec::new() } else { results });
+                world.publish(index);
+                if !world.is_away(node) {
+                    world.dispatch(index);
+                }
+            });
+        }
+    }
+
+    fn publish(&mut self, index: usize) {
+        for seal in self.operators[index].engine.take_seals() {
+            self.check_final(seal.block);
+            self.check_root(seal.block.number, seal.root);
+            self.operators[index].recording.sealed(seal);
+        }
+        let votes = self.operators[index].engine.take_votes();
+        if !votes.is_empty() {
+            for key_node in 0..self.key_nodes.len() {
+                self.send_votes(index, key_node, votes.clone(), false);
+            }
+        }
+    }
+
+    fn record(&mut self, index: usize) {
+        self.publish(index);
+        for peer in 0..self.operators.len() {
+            let Some(lies) = self.lies_now(peer) else { continue };
+            let lies = lies && self.operators[peer].conduct != Conduct::Besieges;
+            let other = &self.operators[peer];
+            let seals = self.operators[index]
+                .recording
+                .wanted_from(peer)
+                .filter_map(|block| other.engine.archive().seals.get(&block));
+            let roots = seals
+                .map(|(seal, _)| (seal.block.number, if lies { B256::repeat_byte(1) } else { seal.root }));
+            let given: Vec<_> = roots
+                .map(|(block, root)| Endorsement::sign(&self.network, &other.identity, block, root))
+                .collect();
+            if !given.is_empty() {
+                self.send(Node::Operator(index), move |world| {
+                    given
+                        .into_iter()
+                        .for_each(|endorsement| world.operators[index].recording.endorsed(peer, endorsement));
+                });
+            }
+        }
+        let submits = matches!(self.operators[index].conduct, Conduct::Honest | Conduct::Besieges);
+        for checkpoint in self.operators[index].recording.take_submissions(&self.network, 4) {
+            self.check_quorum(&checkpoint);
+            if submits && !self.strikes(0.1) {
+                self.ledger
+                    .mempool
+                    .push(vec![Event::Recorded { block: checkpoint.blockNumber, root: checkpoint.root }]);
+            }
+        }
+        for (liar, _) in self.operators[index].recording.take_evidence() {
+            self.check_blame(liar);
+        }
+        assert_eq!(self.operators[index].recording.outvoted(), None);
+    }
+
+    /// The real shell checks a peer's bytes against the record, so here liars simply give nothing.
+    fn adopt(&mut self, index: usize) {
+        let peer = self.rng.gen_range(0..self.operators.len());
+        if self.lies_now(peer) != Some(false) {
+            return;
+        }
+        let SimOperator { engine, recording, .. } = &self.operators[index];
+        let missing = recording.adoptable().take(4).flat_map(|(block, _)| engine.missing(block));
+        let given: Vec<_> = missing
+            .filter_map(|handle| Some(Computed { handle, ciphertext: self.stored(peer, handle)? }))
+            .collect();
+        if !given.is_empty() {
+            self.send(Node::Operator(index), move |world| world.operators[index].engine.adopt(given));
+        }
+    }
+}
+
+fn work(job: &Job) -> Vec<Computed> {
+    let number =
+        |bytes: &Bytes| i64::from_be_bytes(bytes[..].try_into().expect("a forgery became an operand"));
+    let mut values: HashMap<_, _> =
+        job.operands.iter().map(|(handle, bytes)| (*handle, number(bytes))).collect();
+    let results = job.steps.iter().map(|step| {
+        let value = evaluate(&step.operation, &values);
+        values.insert(step.result, value);
+        Computed { handle: step.result, ciphertext: value.to_be_bytes().to_vec().into() }
+    });
+    results.collect()
+}

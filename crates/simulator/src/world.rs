@@ -1,0 +1,201 @@
+//! The clock, the network, and the plan of one run.
+
+use std::{collections::BTreeMap, iter::Sum, rc::Rc};
+
+use rand::{Rng, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+use veilpay_protocol::{Contracts, Identity, Network, OperatorInfo};
+
+use crate::{key_node::SimKeyNode, ledger::Ledger, operator::SimOperator};
+
+const BLOCK_MS: u64 = 1000;
+const TICK_MS: u64 = 250;
+const STORM_MS: u64 = 40_000;
+const CALM_MS: u64 = 200_000;
+/// They never hear from each other, so two show as much as thirteen.
+const KEY_NODES: usize = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Counted {
+    Messages,
+    Reorganizations,
+    Crashes,
+    Evaluated,
+    Adopted,
+    ExtraAdds,
+    Answers,
+    LiesCaught,
+}
+
+/// What happened, to show that runs reach what they are meant to test.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tally(pub BTreeMap<Counted, u64>);
+
+impl Tally {
+    pub(crate) fn add(&mut self, what: Counted, count: u64) {
+        *self.0.entry(what).or_default() += count;
+    }
+}
+
+impl Sum for Tally {
+    fn sum<I: Iterator<Item = Self>>(tallies: I) -> Self {
+        let mut total = Self::default();
+        tallies.flat_map(|tally| tally.0).for_each(|(what, count)| total.add(what, count));
+        total
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Node {
+    Operator(usize),
+    Key(usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Conduct {
+    Honest,
+    Lies,
+    Equivocates,
+    Withholds,
+    /// Lies in its votes and bytes, and only during the storm. One short of a quorum may do this.
+    Besieges,
+}
+
+type Happening = Box<dyn FnOnce(&mut World)>;
+
+pub struct World {
+    pub rng: ChaCha8Rng,
+    pub now_ms: u64,
+    pub network: Rc<Network>,
+    pub ledger: Ledger,
+    pub operators: Vec<SimOperator>,
+    pub key_nodes: Vec<SimKeyNode>,
+    pub tally: Tally,
+    loss: f64,
+    agenda: BTreeMap<(u64, u64), Happening>,
+    scheduled: u64,
+}
+
+pub fn run(seed: u64) -> Tally {
+    let mut world = World::new(seed);
+    world.every(BLOCK_MS, Rc::new(World::ledger_tick));
+    for index in 0..world.operators.len() {
+        world.every(TICK_MS, Rc::new(move |world| world.operator_tick(index)));
+    }
+    for index in 0..KEY_NODES {
+        world.every(TICK_MS, Rc::new(move |world| world.key_node_tick(index)));
+    }
+    for deadline_ms in (STORM_MS + 20 * BLOCK_MS..STORM_MS + CALM_MS).step_by(5000) {
+        world.run_until(deadline_ms);
+        if world.unfinished().is_none() {
+            break;
+        }
+    }
+    assert_eq!(world.unfinished(), None, "the calm did not settle everything");
+    world.check_stores();
+    (0..world.operators.len()).for_each(|index| world.count_work(index));
+    world.tally
+}
+
+impl World {
+    fn new(seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let (size, quorum) =
+            [(4, 3), (4, 3), (4, 3), (7, 5), (7, 5), (7, 5), (7, 5), (20, 14)][rng.gen_range(0..8)];
+        let identities: Vec<_> = (0..size).map(|_| Identity::generate(&mut rng)).collect();
+        let network = Rc::new(Network {
+            chain_id: 1,
+            ledger: String::new(),
+            deployed_at: 0,
+            operator_quorum: quorum,
+            key_threshold: KEY_NODES,
+            contracts: Contracts::default(),
+            operators: identities
+                .iter()
+                .map(|it| OperatorInfo { address: it.address(), url: String::new() })
+                .collect(),
+            key_nodes: Vec::new(),
+            gateways: Vec::new(),
+        });
+
+        let mut conducts = if rng.gen_bool(0.2) {
+            vec![Conduct::Besieges; quorum - 1]
+        } else {
+            let bad =
+                [Conduct::Lies, Conduct::Lies, Conduct::Equivocates, Conduct::Withholds, Conduct::Honest];
+            (quorum..size).map(|_| bad[rng.gen_range(0..bad.len())]).collect()
+        };
+        conducts.resize(size, Conduct::Honest);
+        conducts.shuffle(&mut rng);
+
+        let ledger = Ledger::new();
+        let operators = identities.into_iter().zip(conducts).enumerate();
+        Self {
+            operators: operators
+                .map(|(index, (identity, conduct))| {
+                    SimOperator::new(&network, index, identity, conduct, rng.gen_range(1..12))
+                })
+                .collect(),
+            key_nodes: (0..KEY_NODES)
+                .map(|index| SimKeyNode::new(&network, index, &ledger, &mut rng))
+                .collect(),
+            loss: [0.0, 0.05, 0.3][rng.gen_range(0..3)],
+            tally: Tally::default(),
+            agenda: BTreeMap::new(),
+            now_ms: 0,
+            scheduled: 0,
+            network,
+            ledger,
+            rng,
+        }
+    }
+
+    pub fn is_stormy(&self) -> bool {
+        self.now_ms < STORM_MS
+    }
+
+    /// True with this probability during the storm, and never after it.
+    pub fn strikes(&mut self, probability: f64) -> bool {
+        self.is_stormy() && self.rng.gen_bool(probability)
+    }
+
+    pub fn after(&mut self, delay_ms: u64, happening: impl FnOnce(&mut Self) + 'static) {
+        self.scheduled += 1;
+        self.agenda.insert((self.now_ms + delay_ms, self.scheduled), Box::new(happening));
+    }
+
+    /// A message, which may be late, lost or repeated, and which dies with the process that it was meant for.
+    pub fn send(&mut self, to: Node, deliver: impl FnOnce(&mut Self) + Clone + 'static) {
+        self.tally.add(Counted::Messages, 1);
+        let copies = if self.strikes(self.loss) { 0 } else { 1 + usize::from(self.strikes(0.02)) };
+        for _ in 0..copies {
+            let longest_ms = if self.strikes(0.03) { 8000 } else { 100 };
+            let delay_ms = self.rng.gen_range(1..longest_ms);
+            self.for_process(to, delay_ms, deliver.clone());
+        }
+    }
+
+    /// Happens only if the node has not restarted meanwhile.
+    pub fn for_process(&mut self, node: Node, delay_ms: u64, happening: impl FnOnce(&mut Self) + 'static) {
+        let restarts = self.view(node).restarts;
+        self.after(delay_ms, move |world| {
+            if world.view(node).restarts == restarts {
+                happening(world);
+            }
+        });
+    }
+
+    fn every(&mut self, period_ms: u64, tick: Rc<dyn Fn(&mut Self)>) {
+        self.after(period_ms, move |world| {
+            tick(world);
+            world.every(period_ms, tick);
+        });
+    }
+
+    fn run_until(&mut self, deadline_ms: u64) {
+        while let Some(next) = self.agenda.first_entry().filter(|next| next.key().0 <= deadline_ms) {
+            self.now_ms = next.key().0;
+            next.remove()(self);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+use rayon::prelude::*;
+use veilpay_simulator::{Counted, Tally, run};
+
+#[test]
+fn three_hundred_seeds_keep_every_invariant_and_reach_every_hazard() {
+    let named =
+        |seed| std::panic::catch_unwind(|| run(seed)).unwrap_or_else(|_| panic!("seed {seed} failed"));
+    let tally: Tally = (0..300).into_par_iter().map(named).sum();
+    for hazard in [
+        Counted::Reorganizations,
+        Counted::Crashes,
+        Counted::Adopted,
+        Counted::ExtraAdds,
+        Counted::LiesCaught,
+    ] {
+        assert!(tally.0[&hazard] > 300, "too few of {hazard:?}: {tally:?}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..8 {
+        assert_eq!(run(seed), run(seed));
+    }
+}
