@@ -1,0 +1,171 @@
+//! Key generation and recovery, with real key nodes, contracts and ledger in this process.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tokio::task::JoinHandle;
+use veilpay_chain::{Rpc, Sender, Tag, Tx, Watcher};
+use veilpay_ledger::{Args, Fate, Ledger};
+use veilpay_localnet::deployment::{Committee, deploy};
+use veilpay_node::{Context, NodeConfig, identity_file, network_file};
+use veilpay_protocol::abi::KeyGeneration::{attemptCall, dealCall, dealtAtCall, publicKeysCall};
+use veilpay_protocol::{B256, BlockId, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
+
+const KEY_NODES: usize = 4;
+const NOWHERE: &str = "http://127.0.0.1:1";
+
+struct Site {
+    dir: TempDir,
+    ledger: Ledger,
+    watcher: Watcher,
+    network: Network,
+}
+
+struct Running {
+    ctx: Context,
+    task: JoinHandle<anyhow::Result<()>>,
+}
+
+fn identity(index: usize) -> Identity {
+    Identity::from_secret(&[index as u8 + 1; 32]).unwrap()
+}
+
+async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let poll = async {
+        while !holds().await {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(180), poll).await.expect(what);
+}
+
+impl Site {
+    async fn new() -> Self {
+        let (dir, outsider) = (tempfile::tempdir().unwrap(), identity(KEY_NODES));
+        let fund = (0..=KEY_NODES).map(|index| identity(index).address()).collect();
+        let ledger = Args { block_ms: 100, fund, ..Args::local(dir.path().join("ledger")) };
+        let ledger = veilpay_ledger::start(ledger).await.unwrap();
+        ledger.ready().await.unwrap();
+        let watcher = Watcher::start(Rpc::new(ledger.url()).unwrap()).await.unwrap();
+
+        let key_node = |node: Identity| KeyNodeInfo {
+            address: node.address(),
+            sealing_key: node.sealing_key(),
+            url: NOWHERE.into(),
+        };
+        let committee = Committee {
+            operator_quorum: 1,
+            key_threshold: 3,
+            operators: vec![OperatorInfo { address: outsider.address(), url: NOWHERE.into() }],
+            key_nodes: (0..KEY_NODES).map(identity).map(key_node).collect(),
+            gateways: vec![GatewayInfo { address: outsider.address(), url: NOWHERE.into() }],
+        };
+        let deployment = deploy(&Sender::new(&watcher, Arc::new(outsider)), &committee).await.unwrap();
+        let site = Self { network: committee.on(&ledger.url(), deployment), dir, ledger, watcher };
+
+        let network = site.dir.path().join("network.toml");
+        network_file::write(&network, &site.network).unwrap();
+        let config = toml::to_string(&NodeConfig::new(network, ([127, 0, 0, 1], 0).into())).unwrap();
+        for index in 0..KEY_NODES {
+            fs::create_dir_all(site.folder(index).join("data")).unwrap();
+            fs::write(site.folder(index).join("node.toml"), &config).unwrap();
+            identity_file::write(&site.folder(index).join("identity.key"), &identity(index)).unwrap();
+        }
+        site
+    }
+
+    fn folder(&self, index: usize) -> PathBuf {
+        self.dir.path().join(format!("key-{index}"))
+    }
+
+    fn start(&self, index: usize) -> Running {
+        let ctx = Context::load(&self.folder(index).join("node.toml"), "keynode").unwrap();
+        Running { task: tokio::spawn(veilpay_keynode::run(ctx.clone())), ctx }
+    }
+
+    fn start_all(&self) -> Vec<Running> {
+        (0..KEY_NODES).map(|index| self.start(index)).collect()
+    }
+
+    async fn wipe(&self, index: usize, node: Running) {
+        node.ctx.shutdown.cancel();
+        node.task.await.unwrap().unwrap();
+        // Renamed, since a last write may still be on its way.
+        fs::rename(self.folder(index).join("data"), self.folder(index).join("lost")).unwrap();
+    }
+
+    async fn dealings(&self) -> usize {
+        let (rpc, contract) = (self.watcher.rpc(), self.network.contracts.key_generation);
+        let blocks = rpc.call(contract, &dealtAtCall { attempt: 0 }, Tag::Latest).await.unwrap();
+        blocks.iter().filter(|&&block| block > 0).count()
+    }
+
+    /// The attempt and its public keys, which are empty unless active and final.
+    async fn outcome(&self) -> (u32, Vec<u8>) {
+        let (rpc, contract) = (self.watcher.rpc(), self.network.contracts.key_generation);
+        let keys = rpc.call(contract, &publicKeysCall {}, Tag::Finalized).await.unwrap();
+        (rpc.call(contract, &attemptCall {}, Tag::Finalized).await.unwrap(), keys.into())
+    }
+}
+
+async fn all_ready(nodes: &[Running]) {
+    eventually("every key node is ready", async || nodes.iter().all(|node| node.ctx.is_ready())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_key_node_can_lose_its_disk_at_once_and_the_key_stays() {
+    let site = Site::new().await;
+    let nodes = site.start_all();
+    all_ready(&nodes).await;
+    let before = site.outcome().await;
+    assert_eq!(before.1.len(), 32 * (1 + KEY_NODES));
+
+    for (index, node) in nodes.into_iter().enumerate() {
+        site.wipe(index, node).await;
+    }
+    all_ready(&site.start_all()).await;
+    assert_eq!(site.outcome().await, before);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bad_dealing_restarts_the_ceremony() {
+    let site = Site::new().await;
+    let garbage = Tx::call(
+        site.network.contracts.key_generation,
+        &dealCall { attempt: 0, dealing: vec![7; 480].into() },
+    );
+    let cheat = Sender::new(&site.watcher, Arc::new(identity(3)));
+    cheat.send(garbage).await.unwrap().finalized().await.unwrap();
+
+    all_ready(&site.start_all()).await;
+    assert!(site.outcome().await.0 > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_ceremony_survives_dropped_dealings_and_a_dealer_that_loses_its_disk() {
+    let site = Site::new().await;
+    let mut nodes: Vec<Running> = (0..KEY_NODES - 1).map(|index| site.start(index)).collect();
+    eventually("a dealing is in a block", async || site.dealings().await > 0).await;
+    site.ledger.reorg(6, Fate::Drop, 1).await.unwrap();
+    eventually("three dealings are in blocks", async || site.dealings().await == 3).await;
+    assert!(nodes.iter().all(|node| !node.ctx.is_ready()));
+
+    site.wipe(0, nodes.remove(0)).await;
+    nodes.extend([site.start(0), site.start(KEY_NODES - 1)]);
+    all_ready(&nodes).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_halts_if_the_ledger_no_longer_has_the_block_that_it_saw_finalized() {
+    let site = Site::new().await;
+    let seen = BlockId { number: 1, hash: B256::repeat_byte(1) };
+    fs::write(site.folder(0).join("data/finalized.json"), serde_json::to_vec(&seen).unwrap()).unwrap();
+
+    let nodes = site.start_all();
+    eventually("the node stops", async || nodes[0].task.is_finished()).await;
+    assert!(nodes[0].ctx.alarm().unwrap().0.contains("rewrote finalized block 1"));
+    all_ready(&nodes[1..]).await;
+}
