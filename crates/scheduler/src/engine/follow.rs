@@ -47,8 +47,14 @@ impl<A: Archive> Engine<A> {
             self.queue.reassess();
         }
 
-        for handle in std::mem::take(&mut self.long_chains) {
-            self.consider_shortcut(handle);
+        self.long_chains.retain(|&(handle, _)| self.graph.get(handle).is_some());
+        for (handle, serial_us) in std::mem::take(&mut self.long_chains) {
+            // Chains only get shorter, so the old length says whether another walk can be worth it.
+            if self.shortcut_pays(serial_us) {
+                self.consider_shortcut(handle);
+            } else {
+                self.long_chains.push((handle, serial_us));
+            }
         }
         for request in block.requests() {
             self.request(&request.handles, block.timestamp)?;
@@ -124,6 +130,15 @@ impl<A: Archive> Engine<A> {
 
     /// A shortcut doubles a chain's work, so it pays only when the chain's length is what holds it back, and
     /// not a lack of slots.
+    fn shortcut_pays(&self, serial_us: u64) -> bool {
+        let ahead_us = match self.policy.shortcuts {
+            Shortcuts::WhenIdle => self.graph.work_us,
+            Shortcuts::WhenLittleDemand => self.graph.demanded_us() + serial_us,
+            Shortcuts::Always | Shortcuts::Never => return true,
+        };
+        (ahead_us + serial_us) / self.capacity.slots.max(1) * self.policy.gain < serial_us
+    }
+
     fn consider_shortcut(&mut self, handle: Handle) {
         let Some(node) = self.graph.get(handle) else { return };
         let long_us = self.policy.long_chain_ms * 1000;
@@ -137,14 +152,8 @@ impl<A: Archive> Engine<A> {
         if chain.serial_us < long_us {
             return;
         }
-        let ahead_us = if self.policy.shortcuts == Shortcuts::WhenIdle {
-            self.graph.work_us
-        } else {
-            self.graph.demanded_us() + chain.serial_us
-        };
-        let parallel_us = (ahead_us + chain.serial_us) / self.capacity.slots.max(1);
-        if parallel_us * self.policy.gain >= chain.serial_us && self.policy.shortcuts != Shortcuts::Always {
-            return self.long_chains.push(handle);
+        if !self.shortcut_pays(chain.serial_us) {
+            return self.long_chains.push((handle, chain.serial_us));
         }
         for changed in chain.shorten(&mut self.graph) {
             if let Some(node) = self.graph.get(changed).filter(|_| is_partial_sum(changed)) {

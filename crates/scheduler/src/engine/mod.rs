@@ -38,8 +38,8 @@ pub struct Engine<A> {
     blocks: Blocks,
     jobs: HashMap<JobId, Vec<Handle>>,
     partial_sums: HashMap<Handle, Bytes>,
-    /// Requested handles at the end of long chains, which wait for slots to spare.
-    long_chains: Vec<Handle>,
+    /// Requested handles at the end of long chains, which wait for slots to spare, and their serial time.
+    long_chains: Vec<(Handle, u64)>,
     next_position: u64,
     next_job: JobId,
     votes: Vec<Vote>,
