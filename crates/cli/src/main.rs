@@ -1,11 +1,13 @@
 //! The `veilpay` command.
 
+mod demo;
 mod exit;
 mod local;
 mod nodes;
 mod output;
 mod parties;
 mod payroll;
+mod sample;
 mod status;
 
 use std::{path::PathBuf, process::ExitCode};
@@ -43,6 +45,8 @@ enum Command {
 /// Commands that do something for a person, as opposed to being a node.
 #[derive(Subcommand)]
 enum Task {
+    /// Start a whole network, show a small payday on it, and stop it again
+    Demo(demo::Args),
     /// Start a whole network on this machine, with its web pages
     Up(local::UpArgs),
     /// Show which nodes are up, and whether each committee has its quorum
@@ -67,6 +71,7 @@ enum Task {
 impl Task {
     async fn run(self, output: Output) -> Result<()> {
         match self {
+            Self::Demo(args) => demo::run(args, output).await,
             Self::Up(args) => local::up(args, output).await,
             Self::Status(args) => status::run(args, output).await,
             Self::Down(args) => local::down(args, output).await,

@@ -17,6 +17,10 @@ pub enum Command {
     Operator(RoleArgs),
     /// Run a worker, which lends this machine's cores to an operator
     Worker(veilpay_operator::WorkerArgs),
+    /// Run a key node, which holds one share of the decryption key
+    Keynode(RoleArgs),
+    /// Run a gateway, which carries clients' requests to the ledger and the key nodes
+    Gateway(RoleArgs),
     /// Run the bundled EVM ledger, or a mirror of it
     Ledger(veilpay_ledger::Args),
 }
@@ -33,6 +37,8 @@ impl Command {
         veilpay_node::init_logs("info,fjall=warn,lsm_tree=warn");
         match self {
             Self::Operator(args) => run_role(args, "operator", veilpay_operator::run),
+            Self::Keynode(args) => run_role(args, "keynode", veilpay_keynode::run),
+            Self::Gateway(args) => run_role(args, "gateway", veilpay_gateway::run),
             Self::Worker(args) => {
                 let shutdown = CancellationToken::new();
                 run_until_stopped(IO_THREADS, &shutdown, veilpay_operator::run_worker(args, shutdown.clone()))

@@ -13,6 +13,8 @@ use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 use veilpay_protocol::Address;
 
+use crate::sample;
+
 #[derive(Args)]
 pub struct Folder {
     /// Where the network keeps its keys, data and logs
@@ -38,7 +40,11 @@ impl fmt::Display for Summary {
         writeln!(f, "  ledger        {}", self.ledger)?;
         writeln!(f, "  gateways      {}", self.gateways.join(" "))?;
         writeln!(f, "  network file  {}", self.network_file.display())?;
-        self.payroll.map_or(Ok(()), |payroll| writeln!(f, "  sample firm   {payroll}"))
+        if let Some(payroll) = self.payroll {
+            let keys = self.network_file.with_file_name(sample::FOLDER);
+            writeln!(f, "  sample firm   {payroll}, with keys and CSV files in {}", keys.display())?;
+        }
+        Ok(())
     }
 }
 

@@ -3,14 +3,15 @@
 use std::{env, path::PathBuf, sync::Arc};
 
 use axum::{Json, Router, http::StatusCode, routing::get};
-use serde_json::Value;
 use tower_http::services::ServeDir;
 use veilpay_protocol::Network;
+
+use crate::sample::Accounts;
 
 const NOT_BUILT: &str = "The pages are not built. Run `make build`, then `veilpay down` and `veilpay up`.\n";
 
 /// `sample` holds the sample accounts' secrets, which is why the pages are only ever served on loopback.
-pub fn routes(pages: Option<PathBuf>, network: Arc<Network>, sample: Option<Value>) -> Router {
+pub fn routes(pages: Option<PathBuf>, network: Arc<Network>, sample: Option<Accounts>) -> Router {
     let router = Router::new()
         .route("/network.json", get(async move || Json(network)))
         .route("/sample.json", get(async move || sample.map(Json).ok_or(StatusCode::NOT_FOUND)));

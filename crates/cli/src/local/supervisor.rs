@@ -5,7 +5,12 @@ use veilpay_localnet::{Localnet, Plan};
 use veilpay_node::{CancellationToken, Server, process::cancel_on_signal};
 
 use super::{UpArgs, folder::Summary, pages};
-use crate::output::Output;
+use crate::{
+    output::Output,
+    sample::{Accounts, Sample},
+};
+
+const SAMPLE_WORKERS: usize = 4;
 
 /// Starts the network, serves its pages until SIGTERM or Ctrl-C, and stops it again.
 pub async fn run(args: UpArgs, output: Output) -> Result<()> {
@@ -28,18 +33,30 @@ pub async fn run(args: UpArgs, output: Output) -> Result<()> {
 }
 
 async fn serve(args: &UpArgs, net: &Localnet, output: Output) -> Result<()> {
+    let sample = if args.sample { Some(sample_firm(net, output).await?) } else { Accounts::read(net) };
     let server = Server::bind(net.plan().free_address()?).await?;
     let summary = Summary {
         pages: format!("http://{}", server.address()),
         ledger: net.network().ledger.clone(),
         gateways: net.network().gateways.iter().map(|gateway| gateway.url.clone()).collect(),
         network_file: net.network_file(),
-        payroll: None,
+        payroll: sample.as_ref().map(|sample| sample.payroll),
     };
     args.folder.publish(&summary)?;
     output.result(&summary)?;
     server
-        .run(pages::routes(args.pages.clone(), net.network().clone(), None), CancellationToken::new())
+        .run(pages::routes(args.pages.clone(), net.network().clone(), sample), CancellationToken::new())
         .await;
     Ok(())
+}
+
+async fn sample_firm(net: &Localnet, output: Output) -> Result<Accounts> {
+    if let Some(accounts) = Accounts::read(net) {
+        return Ok(accounts);
+    }
+    output.progress("Creating a sample firm, and paying its workers once");
+    let sample = Sample::found(net, SAMPLE_WORKERS).await?;
+    sample.hire().await?;
+    sample.pay(1).await?;
+    sample.publish()
 }
