@@ -1,0 +1,87 @@
+//! Anvil is the peer that shows that this crate speaks the standard. `tools/install.sh` installs it.
+
+use std::process::Stdio;
+use std::sync::Arc;
+
+use alloy_primitives::U256;
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+use veilpay_chain::{FollowError, Rpc, SendError, Sender, Tag, Tx, Watcher};
+use veilpay_protocol::Identity;
+
+use crate::harness::{GAS, Notes, deploy_echo, eventually, note};
+
+/// Anvil's finalized block is two epochs behind its head.
+const FINALITY_DEPTH: u64 = 2 * 20;
+
+async fn start() -> (Child, Rpc, Sender) {
+    let mut anvil = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../.tools/bin/anvil"))
+        .args(["--port", "0", "--block-time", "0.1", "--slots-in-an-epoch", "20"])
+        .stdout(Stdio::piped())
+        .kill_on_drop(true)
+        .spawn()
+        .expect("anvil is missing: run tools/install.sh");
+    let mut lines = BufReader::new(anvil.stdout.take().unwrap()).lines();
+    let address = loop {
+        let line = eventually(lines.next_line()).await.unwrap().expect("anvil stopped");
+        if let Some(address) = line.strip_prefix("Listening on ") {
+            break address.to_owned();
+        }
+    };
+    tokio::spawn(async move { while let Ok(Some(_)) = lines.next_line().await {} });
+
+    let rpc = Rpc::new(format!("http://{address}")).unwrap();
+    let identity = Arc::new(Identity::generate(&mut rand::thread_rng()));
+    control(&rpc, "anvil_setBalance", json!([identity.address(), U256::from(u128::MAX)])).await;
+    let sender = Sender::new(&Watcher::start(rpc.clone()).await.unwrap(), identity);
+    (anvil, rpc, sender)
+}
+
+async fn control(rpc: &Rpc, method: &str, params: Value) {
+    rpc.request_optional::<Value>(method, params).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transactions_that_anvil_reorganized_away_land_once_and_are_followed() {
+    let (_anvil, rpc, sender) = start().await;
+    let echo = deploy_echo(&sender).await;
+    let mut notes = Notes::follow(&rpc, echo);
+    notes.final_through(rpc.header(Tag::Latest).await.unwrap().number).await;
+
+    sender.send(note(echo, 1)).await.unwrap();
+    let second = sender.send(note(echo, 2)).await.unwrap();
+    let undone = eventually(second.included()).await.unwrap();
+    control(&rpc, "anvil_reorg", json!([FINALITY_DEPTH - 10, []])).await;
+
+    let receipt = eventually(second.finalized()).await.unwrap();
+    assert_eq!(receipt.transaction, undone.transaction);
+    assert_ne!(receipt.block, undone.block);
+    assert_eq!(notes.final_through(receipt.block.number).await, [1, 2]);
+
+    let failing = sender.send(Tx::raw(echo, [1, 2, 3, 4]).gas(GAS)).await.unwrap();
+    let error = eventually(failing.included()).await.unwrap_err();
+    assert!(matches!(error, SendError::Reverted(revert) if revert.data[..] == [1, 2, 3, 4]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn anvil_rewriting_a_finalized_block_halts_followers_and_senders() {
+    let (_anvil, rpc, sender) = start().await;
+    let echo = deploy_echo(&sender).await;
+    let mut notes = Notes::follow(&rpc, echo);
+    let receipt = eventually(sender.send(note(echo, 1)).await.unwrap().finalized()).await.unwrap();
+    notes.final_through(receipt.block.number).await;
+
+    control(&rpc, "evm_setIntervalMining", json!([0])).await;
+    let stuck = sender.send(note(echo, 2)).await.unwrap();
+    let depth = rpc.header(Tag::Latest).await.unwrap().number - receipt.block.number + 1;
+    control(&rpc, "anvil_reorg", json!([depth, []])).await;
+
+    assert!(matches!(eventually(stuck.finalized()).await, Err(SendError::Halted(_))));
+    let fatal = loop {
+        if let Err(fatal) = eventually(notes.updates.recv()).await.unwrap() {
+            break fatal;
+        }
+    };
+    assert!(matches!(fatal, FollowError::FinalityViolated { .. }));
+}

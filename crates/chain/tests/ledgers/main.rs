@@ -1,0 +1,6 @@
+//! Following and sending against real ledgers: the bundled one, and anvil.
+
+mod anvil;
+mod following;
+mod harness;
+mod sending;
