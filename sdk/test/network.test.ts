@@ -197,7 +197,11 @@ describe('a bad gateway costs time, never a right answer', () => {
   }
 
   test.each(Object.entries(BEHAVIOURS))('one that %s is named', async (_, behaviour) => {
-    const client = owner([await bad(behaviour), honest()])
+    // On a slow machine the first one's turn could otherwise end before it has shares to spoil.
+    const afterwards = await bad(({ reply }) => {
+      if (client.faults.length === 0) reply.answers = []
+    })
+    const client = owner([await bad(behaviour), afterwards])
     expect(await client.decrypt({ handles: [secret] })).toEqual([SECRET])
     expect(client.faults).toContainEqual(expect.objectContaining({ role: 'gateway', index: 0 }))
     expect(client.faults.filter(({ role }) => role === 'keyNode')).toEqual([])

@@ -186,8 +186,9 @@ test('an auditor reads the totals only between grant and revocation', async () =
 
 test('a worker opens a payslip on a phone, with one signature from a wallet', async () => {
   const { page, prompts } = await asAnn()
+  const waiting = see(page, 'Waiting to be included in a block')
+  await page.route('**/v1/decrypt', (route) => waiting.then(() => route.continue()))
   await press(page, 'Open payslip')
-  await see(page, /^Waiting (to be included|for the block)/)
   await see(page, 'Verified and decrypted on this device')
 
   const lines = split(ANN.salary + ANN.bonus).map((amount, i) =>
