@@ -21,6 +21,8 @@ pub enum Error {
     NoCredit(Address),
     #[error("{asked} is more than the {headroom} that can still be drawn")]
     OverLimit { asked: Cents, headroom: Micros },
+    #[error("this account cannot pay for gas; on a local network, `veilpay fund` gives it some")]
+    NoGas,
     #[error("the contract refused: {}", explain(.0))]
     Refused(Revert),
     #[error(transparent)]
@@ -35,6 +37,11 @@ impl From<RpcError> for Error {
     fn from(error: RpcError) -> Self {
         match error {
             RpcError::Reverted(revert) => Self::Refused(revert),
+            RpcError::Rejected(rejection)
+                if rejection.message.to_lowercase().contains("insufficient funds") =>
+            {
+                Self::NoGas
+            }
             other => Self::Ledger(other),
         }
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use alloy_primitives::Address;
 use serde::Serialize;
 use veilpay_chain::Tag;
+use veilpay_client::Error as ClientError;
 use veilpay_protocol::{Handle, Identity};
 
 use crate::{
@@ -47,6 +48,14 @@ impl Worker {
     ///
     /// The payment need not be final yet: the answer comes only once it is, and this saves a round of waiting.
     pub async fn payslip(&self, run: Option<u32>) -> Result<Payslip, Error> {
+        match self.open_payslip(run).await {
+            // A worker is denied its own payslip only if a reorganization took the payment away meanwhile.
+            Err(Error::Client(ClientError::Denied)) => self.open_payslip(run).await,
+            outcome => outcome,
+        }
+    }
+
+    async fn open_payslip(&self, run: Option<u32>) -> Result<Payslip, Error> {
         let paid = self.find_payment(run).await?;
         let values = self.firm.decrypt(&self.identity, paid.payslip.handles()).await?;
         let split = |start: usize| Split::new(std::array::from_fn(|index| values[start + index]));

@@ -96,7 +96,7 @@ async fn apply(change: Change) -> Result<String> {
         }
         Change::Revoke { reader, at } => match at.employer().await?.revoke(reader).await? {
             true => format!("{reader} may no longer read."),
-            false => format!("{reader} had no access."),
+            false => format!("{reader} holds no grant as an auditor or a tax authority."),
         },
     })
 }
@@ -145,7 +145,7 @@ impl fmt::Display for Counted {
         let Outcome { now, before } = self.outcome;
         write!(f, "{} {now} of the file's {} workers.", self.verb, now + before)?;
         if before > 0 {
-            write!(f, " The other {before} had been before, and were left as they are.")?;
+            write!(f, " The other {before} were done before, and are left as they are.")?;
         }
         Ok(())
     }

@@ -69,7 +69,7 @@ pub fn exit_of(error: &Error) -> Exit {
             Exit::Refused
         }
         Error::Ledger(error) if error.is_transient() => Exit::Down,
-        Error::Ledger(_) => Exit::Refused,
+        Error::NoGas | Error::Ledger(_) => Exit::Refused,
         Error::Send(_) => Exit::Alarm,
         Error::Client(ClientError::Denied | ClientError::Expired) => Exit::Refused,
         Error::Client(ClientError::TooFewKeyNodes | ClientError::NoGateway | ClientError::Ledger(_)) => {
