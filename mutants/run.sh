@@ -1,0 +1,70 @@
+#!/usr/bin/env bash
+# Shows that the checker can fail. Each patch here plants one bug in a scratch copy of the source, which
+# then plays scenarios/squall.toml and must be caught for the violation that the patch names. An unpatched
+# copy must come out clean.
+#
+#   mutants/run.sh [name...]      all of them, if none is named; JOBS runs at once
+set -euo pipefail
+cd "$(dirname "$0")/.."
+root=$PWD
+work=$root/target/mutants
+jobs=${JOBS:-$((($(getconf _NPROCESSORS_ONLN) + 7) / 8))}
+names=("$@")
+((${#names[@]})) || names=(unpatched $(basename -s .patch mutants/*.patch))
+
+tools/install.sh
+rm -rf "$work/source"
+mkdir -p "$work/source"
+git ls-files -z --cached --others --exclude-standard | xargs -0 cp -p --parents -t "$work/source"
+ln -s "$root/.tools" "$work/source/.tools"
+cd "$work/source"
+# The last run may have been stopped with a bug compiled in, which cargo would not notice from the dates.
+find crates contracts -type f -exec touch {} +
+
+# A run that is bound to fail need not wait five minutes for its answers.
+{ echo 'drain_s = 45'; cat scenarios/squall.toml; } >"$work/scenario.toml"
+
+plant() {
+    [[ $1 == unpatched ]] && return
+    patch --quiet --no-backup-if-mismatch -p1 "${@:2}" <"$root/mutants/$1.patch"
+    if grep -q '^+++ b/contracts/' "$root/mutants/$1.patch"; then contracts/artifacts.sh; fi
+}
+
+play() {
+    local run=$work/runs/$1
+    "$run/veilpay-lab" bench --scenario "$work/scenario.toml" --report "$run/report.json" \
+        --history "$run/history" >"$run/output" 2>&1 || true
+    rm "$run/veilpay" "$run/veilpay-lab"
+}
+
+for name in "${names[@]}"; do
+    echo "building $name" >&2
+    plant "$name"
+    CARGO_TARGET_DIR=$work/target cargo build --quiet -p veilpay-cli -p veilpay-lab
+    rm -rf "$work/runs/$name"
+    mkdir -p "$work/runs/$name"
+    cp "$work"/target/debug/{veilpay,veilpay-lab} "$work/runs/$name"
+    plant "$name" --reverse
+    while (($(jobs -rp | wc -l) >= jobs)); do wait -n; done
+    VEILPAY_BIN=$work/runs/$name/veilpay VEILPAY_COMMIT=$name play "$name" &
+done
+wait
+
+python3 - "$root/mutants" "$work/runs" "${names[@]}" <<'PYTHON'
+import json, pathlib, re, sys
+
+patches, runs, failed = pathlib.Path(sys.argv[1]), pathlib.Path(sys.argv[2]), False
+print("| Planted bug | Expected | Found | |\n|---|---|---|---|")
+for name in sys.argv[3:]:
+    patch, report = patches / f"{name}.patch", runs / name / "report.json"
+    expected = re.search(r"Caught as: (\w+)", patch.read_text())[1] if patch.exists() else None
+    if not report.exists():
+        found, verdict = {}, f"DID NOT RUN: see {runs / name / 'output'}"
+    else:
+        found = {kind: n for kind, n in json.loads(report.read_text())["violations"].items() if n}
+        verdict = ("caught" if expected in found else "MISSED") if expected else ("NOT CLEAN" if found else "clean")
+    failed |= verdict not in ("caught", "clean")
+    counts = ", ".join(f"{kind} {n}" for kind, n in found.items())
+    print(f"| `{name}` | {expected or 'nothing'} | {counts or 'nothing'} | {verdict} |")
+sys.exit(failed)
+PYTHON
