@@ -103,7 +103,7 @@ impl Limits {
 
     /// One transaction's worth of requests, and its gas limit. `is_queued` says which still need sending.
     pub fn dequeue(&mut self, now_ms: u64, is_queued: impl Fn(RequestId) -> bool) -> (Vec<RequestId>, u64) {
-        let (mut ids, mut batch_gas) = (Vec::new(), BATCH_GAS);
+        let (mut ids, mut batch_gas) = (Vec::new(), 0);
         let budgets = [
             (&mut self.public, self.settings.public_gas_per_s),
             (&mut self.readers, self.settings.gas_per_s),
@@ -112,6 +112,7 @@ impl Limits {
             let rate = Rate { per_s: gas_per_s.get(), burst_ms: GAS_BURST_MS };
             while let Some(&(id, gas)) = budget.queue.peek() {
                 if is_queued(id) && !ids.contains(&id) {
+                    let gas = gas + if ids.is_empty() { BATCH_GAS } else { 0 };
                     if batch_gas + gas > MAX_BATCH_GAS || budget.gas.take(rate, gas, now_ms).is_err() {
                         break;
                     }

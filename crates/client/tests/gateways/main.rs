@@ -1,0 +1,219 @@
+//! The client against gateways and key nodes that misbehave.
+
+mod world;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use axum::routing::{any, get, post};
+use axum::{Json, Router};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use veilpay_client::{Client, Error, HandleStage, HandleStatus, Opened, Waiting};
+use veilpay_protocol::checkpoint::InclusionProof;
+use veilpay_protocol::gateway::{CLAIMS_PATH, ClaimReply, ProblemKind, Stage};
+use veilpay_protocol::{Digest, Signature, plaintext_hash};
+use world::{Conduct, Ledger, VALUE, World, reader};
+
+/// For calls that can only time out. Any one reply within it settles the error.
+const BRIEFLY: Duration = Duration::from_secs(4);
+
+async fn read(client: &Client, world: &World) -> Result<Opened, Error> {
+    let opened = client.decrypt(&reader(), &[world.handle]).await?.values.remove(0);
+    assert_eq!((opened.value, opened.digest), (VALUE.into(), Digest::of(&world.ciphertext)));
+    Ok(opened)
+}
+
+/// Two requests start at different gateways, so one of them meets the bad one first.
+async fn survives(world: &Arc<World>, bad: Router) -> Client {
+    let client = world.client(Ledger::default(), [bad, world.honest_gateway()]).await;
+    let client = client.with_patience(Duration::from_secs(1));
+    try_join_all([read(&client, world), read(&client, world)]).await.unwrap();
+    client
+}
+
+#[tokio::test]
+async fn lying_key_nodes_are_named_and_passed_over_and_an_unsigned_lie_names_no_one() {
+    let world = World::new();
+    let conduct = |node| match node {
+        0 | 9 => Conduct::WrongShare,
+        3 => Conduct::WrongCiphertext,
+        5 => Conduct::Unsigned,
+        _ => Conduct::Honest,
+    };
+    let gateway = world.gateway(move |world, call| Ok(world.reply(&call, conduct)));
+    let client = world.client(Ledger::default(), [gateway]).await;
+    assert_eq!(read(&client, &world).await.unwrap().key_nodes, [1, 2, 4, 6, 7, 8, 10, 11, 12]);
+    assert_eq!(client.lying_key_nodes(), [0, 3, 9]);
+}
+
+#[tokio::test]
+async fn eight_good_shares_open_nothing() {
+    let world = World::new();
+    let conduct = |node| if node < 5 { Conduct::WrongShare } else { Conduct::Honest };
+    let gateway = world.gateway(move |world, call| Ok(world.reply(&call, conduct)));
+    let client = world.client(Ledger::default(), [gateway]).await;
+    let outcome = client.decrypt(&reader(), &[world.handle]).timeout(BRIEFLY).await;
+    assert!(matches!(outcome, Err(Error::TooFewKeyNodes)), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn a_key_node_that_lied_before_is_asked_again_when_it_is_needed() {
+    let world = World::new();
+    let calls = Arc::new(AtomicUsize::new(0));
+    let gateway = world.gateway(move |world, call| {
+        let is_first = calls.fetch_add(1, Ordering::Relaxed) == 0;
+        let conduct = |node| match node {
+            0 if is_first => Conduct::WrongShare,
+            0..9 => Conduct::Honest,
+            _ => Conduct::Down,
+        };
+        Ok(world.reply(&call, conduct))
+    });
+    let client = world.client(Ledger::default(), [gateway]).await.with_patience(Duration::from_secs(1));
+    for _ in 0..2 {
+        assert!(read(&client, &world).await.unwrap().key_nodes.contains(&0));
+    }
+}
+
+#[tokio::test]
+async fn shares_from_different_gateways_add_up() {
+    let world = World::new();
+    let reaching = |parity| {
+        let conduct = move |node| if node % 2 == parity { Conduct::Honest } else { Conduct::Down };
+        world.gateway(move |world, call| Ok(world.reply(&call, conduct)))
+    };
+    let client = world.client(Ledger::default(), [reaching(0), reaching(1)]).await;
+    read(&client.with_patience(Duration::from_secs(1)), &world).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_gateway_that_tampers_is_left_and_frames_no_key_node() {
+    let world = World::new();
+    for spoiled in [1, 4, 9] {
+        let tamperer = world.gateway(move |world, call| {
+            let mut reply = world.reply(&call, |_| Conduct::Honest);
+            for (index, group) in reply.answers.iter_mut().take(spoiled).enumerate() {
+                match index % 3 {
+                    0 => group.ciphertexts[0] = vec![0; 256].into(),
+                    1 => group.shares[0].sealed = vec![7; 272].into(),
+                    _ => group.shares[0].key_node = 12,
+                }
+            }
+            Ok(reply)
+        });
+        assert!(survives(&world, tamperer).await.lying_key_nodes().is_empty());
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_that_is_silent_or_talks_nonsense_is_left() {
+    let world = World::new();
+    survives(&world, Router::new().fallback(any(std::future::pending::<()>))).await;
+    survives(&world, Router::new().fallback(any(async || "nonsense"))).await;
+}
+
+#[tokio::test]
+async fn a_gateway_that_claims_one_stage_for_ever_is_left() {
+    let world = World::new();
+    for stage in [Stage::Queued, Stage::NotFinal, Stage::Computing, Stage::TooFewKeyNodes, Stage::Ready] {
+        survives(&world, world.gateway(move |world, call| Ok(world.at(&call, stage)))).await;
+    }
+}
+
+#[tokio::test]
+async fn no_refusal_is_believed_on_a_gateways_word() {
+    let world = World::new();
+    for kind in [ProblemKind::Denied, ProblemKind::Expired, ProblemKind::Forged, ProblemKind::RateLimited] {
+        survives(&world, world.gateway(move |_, _| Err(kind))).await;
+    }
+}
+
+#[tokio::test]
+async fn a_denial_is_believed_when_the_ledger_agrees_unless_the_request_got_in_before() {
+    let world = World::new();
+    let denier = || world.gateway(|_, _| Err(ProblemKind::Denied));
+    let client = world.client(Ledger { denies: true, ..Ledger::default() }, [denier()]).await;
+    assert!(matches!(read(&client, &world).await, Err(Error::Denied)));
+
+    let revoked_since = Ledger { denies: true, requested_at: 3, ..Ledger::default() };
+    let client = world.client(revoked_since, [denier(), world.honest_gateway()]).await;
+    try_join_all([read(&client, &world), read(&client, &world)]).await.unwrap();
+}
+
+#[tokio::test]
+async fn progress_and_the_time_out_say_what_is_awaited() {
+    let world = World::new();
+    let cases = [
+        (Ok(Stage::Queued), Waiting::Inclusion),
+        (Ok(Stage::NotFinal), Waiting::Finality),
+        (Ok(Stage::Computing), Waiting::Computation),
+        (Ok(Stage::TooFewKeyNodes), Waiting::KeyNodes),
+        (Err(ProblemKind::RateLimited), Waiting::RateLimit),
+        (Err(ProblemKind::Unavailable), Waiting::Gateway),
+    ];
+    let case = async |(reply, waiting): (Result<Stage, ProblemKind>, Waiting)| {
+        let gateway = world.gateway(move |world, call| reply.map(|stage| world.at(&call, stage)));
+        let (client, reports) =
+            (world.client(Ledger::default(), [gateway]).await, Arc::new(Mutex::new(Vec::new())));
+        let sink = reports.clone();
+        let request =
+            client.decrypt(&reader(), &[world.handle]).on_progress(move |waiting| sink.lock().push(waiting));
+        let error = request.timeout(BRIEFLY).await.unwrap_err();
+        assert_eq!(error.to_string(), Error::from(waiting).to_string());
+        assert_eq!(*reports.lock(), [waiting]);
+    };
+    futures::future::join_all(cases.map(case)).await;
+}
+
+#[tokio::test]
+async fn signatures_that_a_contract_would_refuse_are_not_returned() {
+    let world = World::new();
+    let attesting = |signers: usize, value: u64| {
+        let hash = plaintext_hash(&world.network, world.handle, value.into());
+        let signed = world.key_nodes[..signers].iter().map(|node| (node.address(), node.sign(hash)));
+        let reply = ClaimReply { signatures: vec![Signature::concatenate(signed)] };
+        (reply.signatures.clone(), world.honest_gateway().route(CLAIMS_PATH, post(async move || Json(reply))))
+    };
+    let ((right, honest), (_, too_few), (_, wrong_value)) =
+        (attesting(9, VALUE), attesting(8, VALUE), attesting(9, 0));
+
+    let cheats = world.client(Ledger::default(), [too_few.clone(), wrong_value.clone()]).await;
+    assert!(cheats.decrypt_public(&[world.handle]).timeout(BRIEFLY).await.is_err());
+    let mixed = world.client(Ledger::default(), [too_few, wrong_value, honest]).await;
+    assert_eq!(mixed.decrypt_public(&[world.handle]).await.unwrap().signatures, right);
+}
+
+#[tokio::test]
+async fn a_ciphertext_is_proved_only_by_the_root_on_the_ledger() {
+    let world = World::new();
+    let proof =
+        InclusionProof { block: 3, digest: Digest::of(&world.ciphertext), path: vec![B256::repeat_byte(2)] };
+    let serving = |ciphertext| {
+        let status = HandleStatus {
+            handle: world.handle,
+            stage: HandleStage::Recorded,
+            block: Some(3),
+            digest: Some(proof.digest),
+            votes: 20,
+            rejected: false,
+            ciphertext: Some(ciphertext),
+            proof: Some(proof.clone()),
+            operators: Vec::new(),
+        };
+        Router::new().fallback(get(async move || Json(status)))
+    };
+    let recorded = Ledger { root: proof.root(world.handle), ..Ledger::default() };
+    let prove = async |ledger, ciphertext, timeout| {
+        world.client(ledger, [serving(ciphertext)]).await.prove(world.handle, timeout).await
+    };
+    let (genuine, swapped, unrecorded) = tokio::join!(
+        prove(recorded, world.ciphertext.clone(), Duration::MAX),
+        prove(recorded, vec![0; 256].into(), BRIEFLY),
+        prove(Ledger::default(), world.ciphertext.clone(), BRIEFLY),
+    );
+    assert_eq!(genuine.unwrap().ciphertext, world.ciphertext);
+    assert!(swapped.is_err() && unrecorded.is_err());
+}
