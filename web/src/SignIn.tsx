@@ -69,7 +69,12 @@ export function SignIn({ site, title, accounts, children }: Props) {
             onInput={(event) => setFirm(event.currentTarget.value.trim())}
           />
         </label>
-        <button type="button" class="primary" disabled={signIn.busy} onClick={connect}>
+        <button
+          type="button"
+          class={provider && 'primary'}
+          disabled={signIn.busy}
+          onClick={connect}
+        >
           Connect wallet
         </button>
         <Failure error={signIn.error} />

@@ -244,6 +244,22 @@ test('the dashboard shows the committees, and follows a handle to its checkpoint
   expect(await overflow(page)).toBe(0)
 })
 
+test('with too few key nodes, the pages say so, and the payslip opens when they return', async () => {
+  const worker = await signIn(await browser.newPage(), '/#/worker', net.sample.workers[1] as Person)
+  const dashboard = await browser.newPage()
+  const wakers = ['key-00', 'key-01'].map(net.pause)
+  try {
+    await press(worker, 'Open payslip')
+    await see(worker, 'Waiting for more key nodes to answer (2 of the 3 needed)')
+    await dashboard.goto('/#/network')
+    await see(dashboard, 'Too few key nodes: decryption waits')
+    await see(card(dashboard, 'Key nodes'), '2 of 4 up, 3 needed')
+  } finally {
+    for (const wake of wakers) wake()
+  }
+  await see(worker, 'Verified and decrypted on this device')
+})
+
 test('in all of that, no amount and no key left the browser or was stored', () => {
   const { sample, network, pages } = net
   const cents = [

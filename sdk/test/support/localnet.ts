@@ -1,6 +1,6 @@
 /** A real network for a test file: `veilpay up --sample`, small and unpadded. */
 
-import { spawn } from 'node:child_process'
+import { execFileSync, spawn } from 'node:child_process'
 import { once } from 'node:events'
 import { mkdtempSync, readFileSync, rmSync } from 'node:fs'
 import { tmpdir } from 'node:os'
@@ -62,6 +62,13 @@ export async function startLocalnet() {
     /** The identity of a node such as `key-00`. */
     identityOf: (node: string) =>
       privateKeyToAccount(readFileSync(join(dir, node, 'identity.key'), 'utf8').trim() as Hex),
+    /** Freezes a node, and returns the way to wake it. */
+    pause(node: string) {
+      const children = execFileSync('pgrep', ['-P', `${supervisor.pid}`, '-f', `/${node}/`])
+      const pid = Number(children)
+      process.kill(pid, 'SIGSTOP')
+      return () => void process.kill(pid, 'SIGCONT')
+    },
     async stop() {
       supervisor.kill()
       await exited

@@ -1,6 +1,6 @@
 import { useState } from 'preact/hooks'
-import { type Address, isAddress } from 'viem'
-import { included, payrollOf } from '../payroll/contract.ts'
+import { type Address, type Hash, isAddress } from 'viem'
+import { finalized, included, payrollOf } from '../payroll/contract.ts'
 import type { Firm } from '../payroll/firm.ts'
 import type { Session } from '../session.ts'
 import { useTask } from '../ui/hooks.ts'
@@ -15,21 +15,23 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
   const { read, write } = payrollOf(session)
   const run = chosenRun ?? runs[0]?.run
 
+  const apply = async (sent: Promise<Hash>) => {
+    const receipt = await included(session, sent)
+    onChange()
+    await finalized(session, receipt)
+  }
   const grant = (event: Event) => {
     event.preventDefault()
     change.start(async () => {
       if (run === undefined) throw new Error('There is no run to show yet.')
       if (!isAddress(address)) throw new Error("Enter the auditor's address.")
-      await included(session, write.grantAuditor([address, run]))
-      onChange()
+      await apply(write.grantAuditor([address, run]))
     })
   }
   const revoke = (auditor: Address) =>
     change.start(async () => {
       // One transaction revokes only so many grants.
-      while ((await read.disclosedTo([auditor])) > 0n)
-        await included(session, write.revokeAccess([auditor]))
-      onChange()
+      while ((await read.disclosedTo([auditor])) > 0n) await apply(write.revokeAccess([auditor]))
     })
 
   return (
@@ -75,7 +77,7 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
           Grant
         </button>
       </form>
-      {change.busy && <p class="muted">Waiting to be included in a block…</p>}
+      {change.busy && <p class="muted">Waiting for the change to become final…</p>}
       <Failure error={change.error} />
     </Card>
   )

@@ -41,12 +41,14 @@ function OperatorTile({ index, address, health, blocksBehind, backlog, disagreem
   return (
     <li class={tone} title={address} aria-label={`Operator ${index}`}>
       <strong>Operator {index}</strong>
-      {health !== 'up' && <span class="flag">{health}</span>}
-      {blocksBehind !== undefined && <span>{plural(blocksBehind, 'block')} behind</span>}
-      {backlog !== undefined && <span>{formatCount(backlog)} in backlog</span>}
-      <span class={disagreements > 0 ? 'flag' : undefined}>
-        {plural(disagreements, 'wrong vote')}
-      </span>
+      {health !== 'up' && <span class="flag">{health === 'down' ? 'Down' : 'Catching up'}</span>}
+      {health === 'up' && (
+        <span class={isLagging ? 'flag' : undefined}>
+          {isLagging ? `${plural(blocksBehind ?? 0, 'block')} behind` : 'In step'}
+          {backlog ? `, ${formatCount(backlog)} to do` : ''}
+        </span>
+      )}
+      {disagreements > 0 && <span class="flag">{plural(disagreements, 'wrong vote')}</span>}
     </li>
   )
 }
@@ -60,6 +62,9 @@ export function OperatorsCard({ network, now: { operators } }: Props) {
           <OperatorTile key={operator.index} {...operator} />
         ))}
       </ul>
+      {operators.every(({ disagreements }) => disagreements === 0) && (
+        <p class="muted">No operator has signed a vote that disagrees with the quorum.</p>
+      )}
     </Card>
   )
 }

@@ -29,11 +29,13 @@ export function NetworkPage({ site }: { site: Site }) {
         <>
           <Trends history={history} now={now} />
           <div class="columns">
-            <OperatorsCard network={network} now={now} />
+            <div class="stack">
+              <OperatorsCard network={network} now={now} />
+              <LedgerCard now={now} />
+            </div>
             <div class="stack">
               <KeyNodesCard network={network} now={now} />
               <HandleCard site={site} />
-              <LedgerCard now={now} />
             </div>
           </div>
         </>

@@ -35,7 +35,7 @@ export function Trends({ history, now }: { history: Snapshot[]; now: Snapshot })
       <Card title="Backlog">
         <Headline
           figure={formatCount(now.backlog)}
-          note={`operations, and ${plural(now.openRequests, 'request')}`}
+          note={`operations, ${plural(now.openRequests, 'open request')}`}
         />
         <Chart
           {...axis}
@@ -47,7 +47,7 @@ export function Trends({ history, now }: { history: Snapshot[]; now: Snapshot })
         <Headline
           figure={now.waitS ? formatSeconds(now.waitS.p99) : '–'}
           note={
-            now.waitS ? `p99, and ${formatSeconds(now.waitS.p50)} p50` : 'none in the last minute'
+            now.waitS ? `at p99, median ${formatSeconds(now.waitS.p50)}` : 'none in the last minute'
           }
         />
         <Chart

@@ -11,7 +11,7 @@ type OperatorStatus = {
   backlog: number
   evaluated: number
   adopted: number
-  disagreements: Record<string, number>
+  disagreements: Record<number, number>
 }
 
 type KeyNodeStatus = { ready: boolean; wrong_votes: number[] }
@@ -80,7 +80,7 @@ function healthOf({ up, status }: Member<{ ready: boolean }>): Health {
 }
 
 function operatorsOf({ operators, key_nodes, gateway }: Overview): Operator[] {
-  const accusations = [
+  const accusations: (Record<number, number> | undefined)[] = [
     ...statuses(operators).map(({ disagreements }) => disagreements),
     ...statuses(key_nodes).map(({ wrong_votes }) => wrong_votes),
   ]

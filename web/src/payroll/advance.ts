@@ -4,7 +4,7 @@ import { describeProgress, type Handle } from '@veilpay/sdk'
 import { parseEventLogs } from 'viem'
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
-import { encryptCents, included, payrollOf } from './contract.ts'
+import { encryptCents, finalized, included, payrollOf } from './contract.ts'
 import type { Credit } from './worker.ts'
 
 export const ADVANCE_STEPS = [
@@ -52,6 +52,8 @@ export async function takeAdvance(session: Session, advance: Advance): Promise<H
   if (value !== 0n) throw new Error('The advance did not fit your limit. Nothing was drawn.')
 
   report({ step: 3 })
-  await included(session, write.settleAdvance([check, signatures]))
+  const settled = await included(session, write.settleAdvance([check, signatures]))
+  report({ step: 3, detail: describeProgress({ stage: 'not_final' }) })
+  await finalized(session, settled)
   return remainder.handle
 }

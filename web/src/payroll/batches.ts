@@ -5,8 +5,7 @@
 
 import type { Address, Hash } from 'viem'
 import type { Session } from '../session.ts'
-import { POLL_MS } from '../site.ts'
-import { encryptCents, included, payrollOf } from './contract.ts'
+import { encryptCents, included, nextPoll, payrollOf } from './contract.ts'
 import type { Row } from './csv.ts'
 
 /** A payment takes up to a million gas, and many chains cap a transaction at 16.7 million. */
@@ -92,7 +91,7 @@ export async function complete(
       await included(session, send())
     } else {
       report({ doing: 'finalizing', ...counts })
-      await new Promise((resolve) => setTimeout(resolve, POLL_MS / 2))
+      await nextPoll()
     }
     unsettled = await remaining(job, unsettled, 'finalized')
   }

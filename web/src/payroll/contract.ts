@@ -10,6 +10,7 @@ import {
   zeroHash,
 } from 'viem'
 import type { Session } from '../session.ts'
+import { POLL_MS } from '../site.ts'
 import { payrollAbi } from './abi.ts'
 
 /** Salaries, bonuses, limits and draws are cents in this many bytes. */
@@ -66,4 +67,29 @@ export async function included(session: Session, sent: Promise<Hash>): Promise<T
   })
   if (receipt.status !== 'success') throw new Error('The ledger refused the transaction.')
   return receipt
+}
+
+export const nextPoll = () => new Promise((resolve) => setTimeout(resolve, POLL_MS / 2))
+
+/** Waits until a transaction's block is final, wherever a reorganization moves it. */
+export async function finalized(
+  { ledger }: Session,
+  { transactionHash: hash }: TransactionReceipt,
+) {
+  for (;;) {
+    // In this order: a receipt that is read after its height became final cannot be from a fork.
+    const final = await ledger.getBlock({ blockTag: 'finalized' })
+    const receipt = await ledger
+      .waitForTransactionReceipt({ hash, timeout: INCLUSION_TIMEOUT_MS, checkReplacement: false })
+      .catch((cause: unknown) => {
+        throw new Error('The transaction is no longer on the ledger. Check, and try again.', {
+          cause,
+        })
+      })
+    if (receipt.blockNumber <= final.number) {
+      if (receipt.status === 'success') return
+      throw new Error('The ledger reorganized, and then refused the transaction.')
+    }
+    await nextPoll()
+  }
 }

@@ -7,7 +7,14 @@ import { payrollAbi } from './abi.ts'
 import { type Amounts, payrollOf } from './contract.ts'
 import { followLogs } from './logs.ts'
 
-export type Payslip = { run: number; paidAt: Date; amounts: Amounts; yearToDate: Amounts }
+export type Payslip = {
+  run: number
+  paidAt: Date
+  amounts: Amounts
+  yearToDate: Amounts
+  balance: Handle
+  bonusToDate: Handle
+}
 
 export type Credit = { version: bigint; headroom: Handle; limit: Handle }
 
@@ -69,9 +76,12 @@ export function followWorker(session: Session): () => Promise<WorkerRecord> {
 export type Reading = { id: Hex; reader: Address; isMine: boolean; at: Date; what: string[] }
 
 function describeHandles({ salary, credit, payslips }: WorkerRecord): Map<Handle, string> {
-  const entries = payslips.flatMap(({ run, amounts, yearToDate }) => [
+  const entries = payslips.flatMap(({ run, amounts, yearToDate, balance, bonusToDate }) => [
     ...Object.values(amounts).map((handle) => [handle, `payslip ${run}`] as const),
-    ...Object.values(yearToDate).map((handle) => [handle, 'year to date'] as const),
+    [balance, 'balance'] as const,
+    ...[...Object.values(yearToDate), bonusToDate].map(
+      (handle) => [handle, 'year to date'] as const,
+    ),
   ])
   return new Map<Handle, string>([
     ...entries,

@@ -44,7 +44,7 @@ function explain(error: unknown): string {
 }
 
 export function Avatar({ name, tone = 'good' }: { name: string; tone?: Tone }) {
-  const initials = name.startsWith('0x') ? name.slice(2, 4) : name.replace(/(\S)\S*\s*/g, '$1')
+  const initials = name.startsWith('0x') ? name.slice(2, 4) : name.replace(/\P{Lu}/gu, '') || name
   return (
     <span class={`avatar ${tone}`} aria-hidden="true">
       {initials.slice(0, 2).toUpperCase()}

@@ -1,3 +1,4 @@
+import type { Handle } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
 import { formatCents, parseCents } from '../format.ts'
 import { ADVANCE_STEPS, type AdvanceStatus, takeAdvance } from '../payroll/advance.ts'
@@ -14,7 +15,7 @@ type Props = { session: Session; worker: WorkerRecord; vault: Vault; onChange: (
 
 export function CreditCard({ session, worker: { credit, employed }, vault, onChange }: Props) {
   const opener = useOpener(session, vault)
-  const advance = useTask<bigint, AdvanceStatus>()
+  const advance = useTask<{ drawCents: bigint; left: Handle }, AdvanceStatus>()
   const [text, setText] = useState('')
   if (!employed || !isSet(credit.limit)) {
     return (
@@ -37,7 +38,7 @@ export function CreditCard({ session, worker: { credit, employed }, vault, onCha
       vault.put([[left, remainderCents]])
       setText('')
       onChange()
-      return drawCents
+      return { drawCents, left }
     })
   }
 
@@ -82,9 +83,9 @@ export function CreditCard({ session, worker: { credit, employed }, vault, onCha
           </button>
         </form>
       )}
-      {advance.result !== undefined && (
+      {advance.result?.left === credit.headroom && (
         <Notice tone="good">
-          {formatCents(advance.result)} advanced. It will be repaid from your next pay.
+          {formatCents(advance.result.drawCents)} advanced. It will be repaid from your next pay.
         </Notice>
       )}
       <Failure error={opener.error ?? advance.error} />

@@ -1,5 +1,4 @@
 import { useState } from 'preact/hooks'
-import { shortHex } from '../format.ts'
 import { lookUpLink } from '../network/HandleCard.tsx'
 import { AMOUNT_LABELS, type Amounts, isSet, WITHHOLDINGS } from '../payroll/contract.ts'
 import type { Payslip, WorkerRecord } from '../payroll/worker.ts'
@@ -71,9 +70,8 @@ export function PayslipCard({ session, worker: { payslips, credit }, vault }: Pr
       <p class="muted">
         The ledger knows this net pay only as{' '}
         <a href={lookUpLink(payslip.amounts.net)} target="_blank" rel="noreferrer">
-          {shortHex(payslip.amounts.net)}
+          {payslip.amounts.net.slice(0, 12)}…
         </a>
-        .
       </p>
     </Card>
   )
