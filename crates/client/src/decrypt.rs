@@ -63,6 +63,7 @@ struct Visit {
     /// Key nodes not to ask this gateway for: those that lied to this request, and those it spoiled.
     liars: Vec<u8>,
     spoiled: Vec<u8>,
+    /// The last that it reported. At first `Ready`, so that any real stage is news.
     stage: Stage,
 }
 

@@ -128,6 +128,14 @@ impl<B: Linked> Follower<B> {
         heights.filter(|height| !self.by_final_height.contains_key(height)).map(Want::Final).collect()
     }
 
+    /// Whether this ancestor of a wanted block will be wanted in its turn. Asking spares a deep reorganization
+    /// from being downloaded one block after another.
+    pub fn lacks(&self, block: BlockId) -> bool {
+        block.number > self.finalized.number.max(self.ledger.finalized.number)
+            && self.hash_at(block.number) != Some(block.hash)
+            && !self.by_hash.contains_key(&block.hash)
+    }
+
     fn advance(&mut self) -> Result<Vec<ChainUpdate<B>>, FollowError> {
         let mut updates = Vec::new();
         self.take_final_blocks(&mut updates)?;

@@ -35,7 +35,7 @@ where
         tokio::select! {
             () = sender.closed() => {}
             () = watch_tips(&rpc, &tips) => {}
-            Err(fatal) = drive(&rpc, start, Arc::new(load), tips.subscribe(), &sender) => {
+            Err(fatal) = drive(&rpc, start, load, tips.subscribe(), &sender) => {
                 error!(%fatal, "ALARM: the ledger broke finality; no longer following it");
                 let _ = sender.send(Err(fatal)).await;
             }
@@ -47,7 +47,7 @@ where
 async fn drive<B, F>(
     rpc: &Rpc,
     start: Start,
-    load: Arc<impl Fn(Rpc, Header) -> F + Send + Sync + 'static>,
+    load: impl Fn(Rpc, Header) -> F,
     mut tips: watch::Receiver<Option<Tips>>,
     deliveries: &Deliveries<B>,
 ) -> Result<(), FollowError>
@@ -63,29 +63,34 @@ where
     };
     let mut follower = Follower::new(anchor);
     let mut position = Position { head: anchor.number, finalized: anchor.number, is_settled: false };
-    let (mut downloads, mut under_way) = (JoinSet::new(), HashSet::new());
+    let (mut headers, mut blocks, mut under_way) = (JoinSet::new(), JoinSet::new(), HashSet::new());
     loop {
-        let updates = tokio::select! {
+        let (mut updates, mut parent) = (Vec::new(), None);
+        tokio::select! {
             biased;
             Ok(()) = tips.changed() => {
                 let Some(now) = *tips.borrow_and_update() else { continue };
-                follower.on_tips(now)?
+                updates = follower.on_tips(now)?;
             }
-            Some(Ok((want, block))) = downloads.join_next() => {
+            Some(Ok((want, header))) = headers.join_next() => match header {
+                Some(header @ Header { number, parent: hash, .. }) => {
+                    parent = Some(BlockId { number: number.saturating_sub(1), hash });
+                    blocks.spawn(attempt(want, load(rpc.clone(), header)));
+                }
+                None => _ = under_way.remove(&want),
+            },
+            Some(Ok((want, block))) = blocks.join_next() => {
                 under_way.remove(&want);
-                match block {
-                    Some(block) => follower.on_block(want, block)?,
-                    None => Vec::new(),
+                if let Some(block) = block {
+                    updates = follower.on_block(want, Arc::new(block))?;
                 }
             }
             else => return Ok(()),
-        };
-        for want in follower.wanted().into_iter().filter(|&want| under_way.insert(want)) {
-            let (rpc, load) = (rpc.clone(), load.clone());
-            downloads.spawn(async move {
-                let block = async { load(rpc.clone(), header(&rpc, want).await?).await };
-                (want, pause_on_failure(want, block.await).await.map(Arc::new))
-            });
+        }
+        let ahead = parent.filter(|&parent| follower.lacks(parent)).map(|parent| Want::Hash(parent.hash));
+        for want in follower.wanted().into_iter().chain(ahead).filter(|&want| under_way.insert(want)) {
+            let rpc = rpc.clone();
+            headers.spawn(attempt(want, async move { header(&rpc, want).await }));
         }
         let count = updates.len();
         for (index, update) in updates.into_iter().enumerate() {
@@ -134,9 +139,10 @@ async fn header(rpc: &Rpc, want: Want) -> Result<Header, RpcError> {
     }
 }
 
-async fn pause_on_failure<B>(want: Want, download: Result<B, RpcError>) -> Option<B> {
-    match download {
-        Ok(block) => return Some(block),
+/// A failure is reported after a pause, since the follower will at once want the same again.
+async fn attempt<T>(want: Want, download: impl Future<Output = Result<T, RpcError>>) -> (Want, Option<T>) {
+    match download.await {
+        Ok(downloaded) => return (want, Some(downloaded)),
         // Outages are reported once, by whoever watches the tips.
         Err(error @ (RpcError::Unreachable(_) | RpcError::TimedOut | RpcError::Missing)) => {
             debug!(?want, %error, "no block yet");
@@ -144,5 +150,5 @@ async fn pause_on_failure<B>(want: Want, download: Result<B, RpcError>) -> Optio
         Err(error) => warn!(?want, %error, "cannot read a block; trying again"),
     }
     sleep(RETRY_DELAY).await;
-    None
+    (want, None)
 }

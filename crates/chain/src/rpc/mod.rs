@@ -136,11 +136,15 @@ impl Rpc {
         if !is_read(method) {
             return attempt().await;
         }
-        let mut attempts = FuturesUnordered::new();
+        let (mut attempts, mut patience) = (FuturesUnordered::new(), self.patience());
         loop {
             attempts.push(attempt());
-            if let Ok(Some(outcome)) = timeout(self.patience(), attempts.next()).await {
+            if let Ok(Some(outcome)) = timeout(patience, attempts.next()).await {
                 return outcome;
+            }
+            // Headers are cheap, and are how a healed link is noticed. Other reads could add to an overload.
+            if !method.starts_with("eth_getBlockBy") {
+                patience *= 2;
             }
         }
     }
