@@ -1,0 +1,117 @@
+//! What a node accepts and refuses when it starts.
+
+use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf, time::Duration};
+
+use axum::Router;
+use serde::Deserialize;
+use tempfile::TempDir;
+use veilpay_node::{Context, identity_file, network_file};
+use veilpay_protocol::{Address, Contracts, KeyNodeInfo, Network, OperatorInfo};
+
+const CONFIG: &str = r#"
+    network = "network.toml"
+    identity = "identity.key"
+    data = "data"
+    listen = "127.0.0.1:0"
+"#;
+
+struct Folder(TempDir);
+
+impl Folder {
+    fn new() -> Self {
+        let folder = Self(tempfile::tempdir().unwrap());
+        let (address, url) = (Address::with_last_byte, String::new);
+        let network = Network {
+            chain_id: 1,
+            ledger: "http://shared".into(),
+            deployed_at: 0,
+            operator_quorum: 1,
+            key_threshold: 1,
+            contracts: Contracts::default(),
+            operators: vec![OperatorInfo { address: address(1), url: url() }],
+            key_nodes: vec![KeyNodeInfo { address: address(2), sealing_key: Default::default(), url: url() }],
+            gateways: Vec::new(),
+        };
+        network_file::write(&folder.path("network.toml"), &network).unwrap();
+        identity_file::read_or_create(&folder.path("identity.key")).unwrap();
+        folder
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn configure(&self, more: &str) {
+        fs::write(self.path("node.toml"), format!("{CONFIG}{more}")).unwrap();
+    }
+
+    fn load(&self, more: &str) -> Result<Context, String> {
+        self.configure(more);
+        Context::load(&self.path("node.toml"), "operator").map_err(|error| format!("{error:#}"))
+    }
+}
+
+#[test]
+fn a_partys_own_ledger_endpoint_replaces_the_shared_one() {
+    let folder = Folder::new();
+    assert_eq!(folder.load("").unwrap().ledger_url, "http://shared");
+    assert_eq!(folder.load("ledger = 'http://mine'").unwrap().ledger_url, "http://mine");
+}
+
+#[test]
+fn a_misspelt_setting_is_an_error_not_a_default() {
+    let folder = Folder::new();
+    for (more, name) in [("legder = 'x'", "legder"), ("[gateway]", "gateway"), ("[limits]\nbody = 1", "body")]
+    {
+        assert!(folder.load(more).err().unwrap().contains(&format!("`{name}`")), "{more}");
+    }
+}
+
+#[test]
+fn settings_are_read_anew_each_time() {
+    #[derive(Deserialize)]
+    struct Settings {
+        slots: u8,
+    }
+    let folder = Folder::new();
+    let node = folder.load("[operator]\nslots = 1").unwrap();
+    folder.configure("[operator]\nslots = 2");
+    assert_eq!(node.settings::<Settings>().unwrap().slots, 2);
+}
+
+#[test]
+fn a_key_is_never_replaced_and_never_used_if_others_can_read_it() {
+    let folder = Folder::new();
+    let key = folder.path("identity.key");
+    let identity = identity_file::read(&key).unwrap();
+    assert_eq!(identity_file::read_or_create(&key).unwrap().address(), identity.address());
+    assert!(identity_file::write(&key, &identity).is_err());
+
+    fs::set_permissions(&key, PermissionsExt::from_mode(0o640)).unwrap();
+    assert!(folder.load("").err().unwrap().contains("chmod 600"));
+}
+
+#[test]
+fn one_node_at_a_time_uses_a_data_folder() {
+    let folder = Folder::new();
+    let first = folder.load("").unwrap();
+    assert!(folder.load("").err().unwrap().contains("another process is using"));
+    drop(first);
+    folder.load("").unwrap();
+}
+
+#[tokio::test]
+async fn an_alarm_stops_the_server_and_keeps_its_first_reason() {
+    let folder = Folder::new();
+    let node = folder.load("").unwrap();
+    node.set_ready(true);
+    let raise = async {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        node.halt("the cause");
+        node.halt("a consequence");
+    };
+    let (served, ()) = tokio::join!(node.serve(Router::new()), raise);
+    served.unwrap();
+    assert_eq!(node.alarm().unwrap().0, "the cause");
+    assert!(!node.is_ready());
+}
