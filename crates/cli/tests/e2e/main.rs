@@ -1,0 +1,14 @@
+//! Tests of the whole system: real processes of the `veilpay` binary, used as their clients use them.
+
+mod alarm;
+mod alerts;
+mod anvil;
+mod bad_input;
+mod delays;
+mod graphs;
+mod local;
+mod malformed;
+mod parties;
+mod payday;
+mod quorums;
+mod support;

@@ -1,0 +1,146 @@
+//! Independent parties deploy a network over TLS, by the steps of docs/operating.md.
+
+use std::{
+    fmt::Write,
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use veilpay_chain::Rpc;
+use veilpay_localnet::{Ports, Process, ProcessGroup};
+use veilpay_node::http;
+
+use crate::support::{
+    command::{command, veilpay},
+    network::{PATIENCE, eventually},
+};
+
+/// Each role's subcommand, its list in the committee file, and how many parties run it.
+const ROLES: [(&str, &str, usize); 3] =
+    [("operator", "operators", 4), ("keynode", "key_nodes", 4), ("gateway", "gateways", 1)];
+
+/// A party's folder, into which no other party looks.
+struct Party {
+    role: &'static str,
+    dir: PathBuf,
+    listen: SocketAddr,
+}
+
+impl Party {
+    /// Makes a key and a certificate, and returns the party's lines of the committee file.
+    async fn prepare(&self, authority: &CertifiedIssuer<'_, KeyPair>) -> String {
+        fs::create_dir(&self.dir).unwrap();
+        let key = KeyPair::generate().unwrap();
+        let certificate = CertificateParams::new(["127.0.0.1".into()]).unwrap().signed_by(&key, authority);
+        fs::write(self.dir.join("tls.key"), key.serialize_pem()).unwrap();
+        fs::write(self.dir.join("tls.pem"), certificate.unwrap().pem()).unwrap();
+        fs::write(self.dir.join("ca.pem"), authority.pem()).unwrap();
+
+        let public = veilpay(&self.dir, "keygen identity.key --json").await.json();
+        let mut entry = format!("url = \"https://{}\"\naddress = {}\n", self.listen, public["address"]);
+        if self.role == "keynode" {
+            writeln!(entry, "sealing_key = {}", public["sealing_key"]).unwrap();
+        }
+        entry
+    }
+
+    /// Starts from the network file, its own key and its own ledger endpoint.
+    fn start(&self, group: &ProcessGroup, network_file: &Path, ledger: SocketAddr) -> Process {
+        fs::copy(network_file, self.dir.join("network.toml")).unwrap();
+        let config = format!(
+            r#"
+            network = "network.toml"
+            identity = "identity.key"
+            data = "data"
+            listen = "{}"
+            ledger = "http://localhost:{}"
+            ca = "ca.pem"
+            tls = {{ certificate = "tls.pem", key = "tls.key" }}
+            "#,
+            self.listen,
+            ledger.port(),
+        );
+        fs::write(self.dir.join("node.toml"), config).unwrap();
+        group.spawn(&mut command(&self.dir, self.role), &self.dir.join("node.log")).unwrap()
+    }
+}
+
+fn authority() -> CertifiedIssuer<'static, KeyPair> {
+    let mut params = CertificateParams::default();
+    params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    params.distinguished_name.push(DnType::CommonName, "Test authority");
+    CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn parties_that_share_only_public_halves_run_a_payday_over_tls() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, mut ports, group) = (root.path(), Ports::new(root.path()), ProcessGroup::new().unwrap());
+    let authority = authority();
+    fs::write(root.join("ca.pem"), authority.pem()).unwrap();
+
+    let deployer = veilpay(root, "keygen deployer.key --json").await.json();
+    let (deployer, ledger) = (deployer["address"].as_str().unwrap(), ports.take().unwrap());
+    let run_ledger = format!("ledger --data ledger --listen {ledger} --block-ms 200 --fund {deployer}");
+    let _ledger = group.spawn(&mut command(root, &run_ledger), &root.join("ledger.log")).unwrap();
+    let rpc = Rpc::new(format!("http://{ledger}")).unwrap();
+    eventually("the ledger is up", async || rpc.chain_id().await.ok()).await;
+
+    let mut committee = "operator_quorum = 3\nkey_threshold = 3\n".to_owned();
+    let mut parties = Vec::new();
+    for (role, list, count) in ROLES {
+        for index in 0..count {
+            let party =
+                Party { role, dir: root.join(format!("{role}-{index}")), listen: ports.take().unwrap() };
+            write!(committee, "[[{list}]]\n{}", party.prepare(&authority).await).unwrap();
+            parties.push(party);
+        }
+    }
+
+    let deploy = format!("deploy --committee committee.toml --ledger http://{ledger} --key deployer.key");
+    fs::write(root.join("committee.toml"), committee.replace("quorum = 3", "quorum = 2")).unwrap();
+    veilpay(root, &deploy).await.failed(3, "2 of 4 operators is unsafe");
+    fs::write(root.join("committee.toml"), committee).unwrap();
+    veilpay(root, &deploy).await.succeeded();
+    veilpay(root, &deploy).await.failed(3, "network.toml exists");
+    veilpay(root, "fund --network network.toml --key deployer.key").await.succeeded();
+
+    let network = root.join("network.toml");
+    let nodes: Vec<_> = parties.iter().map(|party| party.start(&group, &network, ledger)).collect();
+    let status = "status --network network.toml";
+    eventually("the network works", async || {
+        (veilpay(root, &format!("{status} --ca ca.pem")).await.code == 0).then_some(())
+    })
+    .await;
+    veilpay(root, status).await.failed(6, "too few nodes");
+    for party in &parties {
+        let plain = http::client().get(format!("http://{}/healthz", party.listen)).send().await;
+        assert!(plain.is_err(), "{} answers without TLS", party.dir.display());
+    }
+
+    pay_one_worker(root).await;
+
+    for (node, party) in nodes.into_iter().zip(&parties) {
+        let status = node.terminate(PATIENCE).await;
+        assert!(status.is_some_and(|status| status.success()), "{}: {status:?}", party.dir.display());
+    }
+}
+
+/// The deployer is the employer too. The worker has a key, and no gas.
+async fn pay_one_worker(root: &Path) {
+    let run = async |arguments: &str| {
+        veilpay(root, &format!("{arguments} --network network.toml --ca ca.pem --json")).await.json()
+    };
+    let worker = veilpay(root, "keygen worker.key --json").await.json();
+    let sheet = format!("address,salary,bonus\n{},1000,200\n", worker["address"]);
+    fs::write(root.join("staff.csv"), sheet).unwrap();
+
+    let rates = "--federal 20 --state 5 --social 0 --retirement 0";
+    let firm = run(&format!("payroll create --year 2030 {rates} --key deployer.key")).await;
+    let at_firm = format!("--payroll {}", firm["payroll"].as_str().unwrap());
+    run(&format!("payroll hire staff.csv {at_firm} --key deployer.key")).await;
+    run(&format!("payroll pay staff.csv --run 1 {at_firm} --key deployer.key")).await;
+    assert_eq!(run(&format!("payslip {at_firm} --key worker.key")).await["amounts"]["net"], "900.00");
+}

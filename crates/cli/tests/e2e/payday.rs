@@ -1,0 +1,135 @@
+//! Payday from start to finish, on 20 operators and 13 key nodes.
+
+use alloy_primitives::{Bytes, hex};
+use futures::future::join_all;
+use veilpay_chain::{Pending, SendError, Sender, Tag};
+use veilpay_client::{Attested, Error};
+use veilpay_localnet::Localnet;
+use veilpay_payroll::{
+    Cents,
+    contract::{self, AMOUNT_LIMBS, Payroll},
+};
+use veilpay_protocol::{Handle, Identity};
+
+use crate::support::{
+    firm::{LIMIT, Person, TestFirm, split},
+    network::{PATIENCE, TestNet, full_size},
+    search::{self, Search},
+};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn payday_equals_a_plaintext_run_and_no_amount_appears_in_the_clear() {
+    let net = TestNet::start(full_size()).await;
+    let firm = play(&net).await;
+    // The last worker's amounts are all ones, which turn up anywhere.
+    let amounts = firm.people[..3].iter().flat_map(|person| {
+        let pay = person.salary.0 + person.bonus.0;
+        let split = split(pay, 0);
+        [person.salary.0, person.bonus.0, pay, split.gross.0 as u64, split.net.0 as u64]
+    });
+    let secrets = Search::for_amounts(amounts.filter(|&amount| amount != 0));
+    let worker = firm.people[0].identity.address();
+    let public = Search::new([worker.to_vec(), hex::encode(worker).into()]);
+
+    // The ledger's files are compressed, so it is also searched as its clients see it.
+    let ledger = search::ledger_as_text(net.rpc()).await;
+    net.stop().await;
+    assert!(public.is_in(&ledger) && public.first_file(net.plan().dir()).is_some(), "the search is blind");
+    assert!(!secrets.is_in(&ledger), "an amount is on the ledger");
+    assert_eq!(secrets.first_file(net.plan().dir()), None);
+}
+
+/// Two runs, with outsiders prying and advances drawn between them.
+pub async fn play(net: &Localnet) -> TestFirm {
+    let mut firm = TestFirm::found(net).await;
+    firm.pay_and_check(1).await;
+    let ((), honest, (), raced) = tokio::join!(
+        only_its_worker_opens_a_payslip(&firm),
+        an_advance_within_the_limit_settles(&firm.people[0]),
+        an_advance_over_the_limit_does_not(net, &firm, &firm.people[1]),
+        only_one_of_two_racing_advances_does(net, &firm, &firm.people[2]),
+    );
+    (firm.people[0].owes, firm.people[2].owes) = (honest, raced);
+    // The second payslips repay exactly what settled.
+    firm.pay_and_check(2).await;
+    firm
+}
+
+async fn only_its_worker_opens_a_payslip(firm: &TestFirm) {
+    let (owner, colleague) = (&firm.people[3], &firm.people[0]);
+    let record = Payroll::workerOfCall { account: owner.identity.address() };
+    let record = firm.client.rpc().call(firm.employer.firm().address(), &record, Tag::Latest).await.unwrap();
+    let net_pay = [Handle(record.yearToDate.net)];
+    for outsider in [&*colleague.identity, &Identity::generate(&mut rand::thread_rng())] {
+        assert!(matches!(firm.client.decrypt(outsider, &net_pay).await, Err(Error::Denied)));
+        let totals = firm.employer.firm().totals(outsider, None).await;
+        assert!(matches!(totals, Err(veilpay_payroll::Error::Client(Error::Denied))));
+    }
+    assert!(matches!(firm.client.decrypt_public(&net_pay).await, Err(Error::Denied)));
+    firm.client.decrypt(&owner.identity, &net_pay).timeout(PATIENCE).await.unwrap();
+}
+
+async fn an_advance_within_the_limit_settles(person: &Person) -> Cents {
+    let advance = person.worker.advance(LIMIT, |_| ()).await.unwrap();
+    assert_eq!((advance.drawn, advance.headroom), (LIMIT.into(), Cents(0).into()));
+    LIMIT
+}
+
+async fn an_advance_over_the_limit_does_not(net: &Localnet, firm: &TestFirm, person: &Person) {
+    let cheat = Cheat::new(net, firm, person);
+    let (check, attested) = cheat.request(LIMIT.0 + 1, 0).await;
+    assert_eq!(attested.decrypted.values[0].value, -1);
+    let settled = cheat.settle(check, &attested).await.finalized().await;
+    assert!(matches!(settled, Err(SendError::Reverted(_))), "{settled:?}");
+    assert_eq!(person.worker.headroom().await.unwrap(), LIMIT.into());
+}
+
+async fn only_one_of_two_racing_advances_does(net: &Localnet, firm: &TestFirm, person: &Person) -> Cents {
+    let cheat = Cheat::new(net, firm, person);
+    let draws = [LIMIT.0 - 100, LIMIT.0 - 200];
+    let requests = join_all(draws.map(|draw| cheat.request(draw, LIMIT.0 - draw))).await;
+    let mut settlements = Vec::new();
+    for (check, attested) in &requests {
+        assert_eq!(attested.decrypted.values[0].value, 0, "each fits by itself");
+        settlements.push(cheat.settle(*check, attested).await);
+    }
+    settlements[0].finalized().await.unwrap();
+    let Err(SendError::Reverted(second)) = settlements[1].finalized().await else { panic!("both settled") };
+    assert!(second.is::<Payroll::StaleHeadroom>(), "{second}");
+    assert_eq!(person.worker.headroom().await.unwrap(), Cents(100).into());
+    Cents(draws[0])
+}
+
+/// A worker whose client checks nothing before it sends.
+struct Cheat<'a> {
+    firm: &'a TestFirm,
+    sender: Sender,
+}
+
+impl<'a> Cheat<'a> {
+    fn new(net: &Localnet, firm: &'a TestFirm, person: &Person) -> Self {
+        Self { firm, sender: Sender::new(net.watcher(), person.identity.clone()) }
+    }
+
+    async fn request(&self, draw: u64, remainder: u64) -> (Handle, Attested) {
+        let (client, payroll) = (&self.firm.client, self.firm.employer.firm().address());
+        let account = self.sender.address();
+        let encrypt = async |cents| -> Bytes {
+            client.encrypt(cents, AMOUNT_LIMBS, payroll, account).await.unwrap().bytes
+        };
+        let credit =
+            client.rpc().call(payroll, &Payroll::creditOfCall { account }, Tag::Latest).await.unwrap();
+        let request =
+            contract::request_advance(payroll, &credit, encrypt(draw).await, encrypt(remainder).await);
+        let receipt = self.sender.send(request).await.unwrap().included().await.unwrap();
+        let event = contract::events::<Payroll::AdvanceRequested>(payroll, &receipt.logs).next().unwrap();
+        let check = Handle(event.check);
+        (check, client.decrypt_public(&[check]).timeout(PATIENCE).await.unwrap())
+    }
+
+    async fn settle(&self, check: Handle, attested: &Attested) -> Pending {
+        let payroll = self.firm.employer.firm().address();
+        let settlement = contract::settle_advance(payroll, check, attested.signatures[0].clone());
+        self.sender.send(settlement).await.unwrap()
+    }
+}

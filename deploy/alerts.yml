@@ -1,0 +1,76 @@
+# Prometheus alert rules for a network of 20 operators (14 needed) and 13 key nodes (9 needed).
+# They assume that one Prometheus scrapes /metrics of every node, as the job "veilpay".
+# docs/operating.md says what to do about each.
+groups:
+  - name: veilpay-quorum
+    rules:
+      - alert: OperatorQuorumLost
+        expr: (sum(veilpay_ready{role="operator"}) or vector(0)) < 14
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} operators are ready and 14 are needed. Nothing new is accepted."
+      - alert: KeyQuorumLost
+        expr: (sum(veilpay_ready{role="keynode"}) or vector(0)) < 9
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} key nodes are ready and 9 are needed. Nothing can be decrypted."
+      - alert: NoGateway
+        expr: (sum(veilpay_ready{role="gateway"}) or vector(0)) < 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: No gateway is ready, so clients get no answers.
+      - alert: NodeDown
+        expr: up{job="veilpay"} == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is down. If it exited with code 7, read its log before restarting it."
+
+  - name: veilpay-lag
+    rules:
+      - alert: LedgerNotFinalizing
+        expr: max(delta(veilpay_operator_finalized[1m])) == 0
+        labels: { severity: page }
+        annotations:
+          summary: No operator has seen a block become final for a minute.
+      - alert: OperatorBehindLedger
+        expr: scalar(max(veilpay_operator_finalized)) - veilpay_operator_finalized > 30
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value }} blocks behind its peers. Check its ledger endpoint."
+      - alert: KeyNodeBehindLedger
+        expr: scalar(max(veilpay_keynode_finalized)) - veilpay_keynode_finalized > 30
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value }} blocks behind its peers. Check its ledger endpoint."
+      - alert: OperatorBacklog
+        # At about 10 ms an operation, 3,000 for each slot are half a minute of work.
+        expr: veilpay_operator_backlog > 3000 * veilpay_operator_slots
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} operations waiting. It needs more workers."
+      - alert: CheckpointsLagging
+        expr: max(veilpay_operator_finalized) - max(veilpay_operator_recorded_through) > 120
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Checkpoints are {{ $value }} blocks behind. Too few operators keep up, or they lack gas."
+
+  - name: veilpay-lies
+    rules:
+      - alert: OperatorVotedWrongly
+        expr: sum by (operator) (increase(veilpay_keynode_wrong_votes_total[10m])) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Operator {{ $labels.operator }} signed a wrong vote. The key nodes keep the evidence."
+      - alert: OperatorSignedWrongCheckpoint
+        expr: increase(veilpay_operator_disagreements_total[10m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} holds a signed checkpoint that the ledger contradicts. Its /v1/status names the signer."
