@@ -31,7 +31,7 @@ async fn payday_equals_a_plaintext_run_and_no_amount_appears_in_the_clear() {
     let worker = firm.people[0].identity.address();
     let public = Search::new([worker.to_vec(), hex::encode(worker).into()]);
 
-    // The ledger's files are compressed, so it is also searched as its clients see it.
+    // A store may compress its files, so the ledger is also searched as its clients see it.
     let ledger = search::ledger_as_text(net.rpc()).await;
     net.stop().await;
     assert!(public.is_in(&ledger) && public.first_file(net.plan().dir()).is_some(), "the search is blind");
