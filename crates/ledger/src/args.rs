@@ -23,6 +23,14 @@ pub struct Args {
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8545")]
     pub listen: SocketAddr,
 
+    /// Serve over TLS, with this PEM certificate chain.
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    pub tls_certificate: Option<PathBuf>,
+
+    /// The certificate's PEM private key.
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    pub tls_key: Option<PathBuf>,
+
     /// Time between blocks.
     #[arg(long, default_value_t = DEFAULT_BLOCK_MS, value_parser = value_parser!(u64).range(1..=3_600_000))]
     pub block_ms: u64,
@@ -66,6 +74,8 @@ impl Args {
         Self {
             data: data.into(),
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            tls_certificate: None,
+            tls_key: None,
             block_ms: DEFAULT_BLOCK_MS,
             chain_id: DEFAULT_CHAIN_ID,
             genesis: None,

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use axum::Router;
-use axum::serve::ListenerExt;
-use tokio::net::{TcpListener, TcpSocket};
+use futures::future::OptionFuture;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::DropGuard;
+use veilpay_node::{Server, TlsFiles};
 
 use crate::chain::Chain;
 use crate::finality::Rules;
@@ -20,7 +20,6 @@ use crate::node::{Node, Role, Stage};
 use crate::producer::{self, Fate, Inbox, Reorg};
 use crate::{Args, genesis, rpc, store};
 
-const ACCEPT_BACKLOG: u32 = 4_096;
 /// How long a stopping node waits for its last blocks to be written, and then for its files to close.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -58,15 +57,18 @@ pub async fn start(args: Args) -> anyhow::Result<Ledger> {
     };
     let node = Arc::new(Node::new(chain.clone(), role));
 
-    let (listener, control) = (listen(args.listen)?, args.control.map(listen).transpose()?);
-    let addr = listener.local_addr()?;
-    let control_addr = control.as_ref().map(TcpListener::local_addr).transpose()?;
+    let mut server = Server::bind(args.listen).await?;
+    if let Some((certificate, key)) = args.tls_certificate.zip(args.tls_key) {
+        server = server.with_tls(&TlsFiles { certificate, key })?;
+    }
+    let control = OptionFuture::from(args.control.map(Server::bind)).await.transpose()?;
+    let (addr, control_addr) = (server.address(), control.as_ref().map(Server::address));
     tracing::info!(%addr, head = chain.view().head().number(), "ledger listening");
 
     let mut tasks = JoinSet::new();
     tasks.spawn(store::keep_written(chain.clone(), disk));
     tasks.spawn(store::keep_indexed(chain.clone(), index));
-    tasks.spawn(serve(listener, rpc::routes().merge(mirror::routes()), node.clone()));
+    tasks.spawn(serve(server, rpc::routes().merge(mirror::routes()), node.clone()));
     if let Some(control) = control {
         tasks.spawn(serve(control, rpc::control_routes(), node.clone()));
     }
@@ -101,6 +103,7 @@ impl Ledger {
         self.addr
     }
 
+    /// Assumes plain HTTP.
     pub fn url(&self) -> String {
         format!("http://{}", self.addr)
     }
@@ -183,15 +186,8 @@ impl Drop for CloseInbox {
     }
 }
 
-fn listen(addr: SocketAddr) -> anyhow::Result<TcpListener> {
-    let socket = if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(addr).with_context(|| format!("listening on {addr}"))?;
-    Ok(socket.listen(ACCEPT_BACKLOG)?)
-}
-
-async fn serve(listener: TcpListener, routes: Router<Arc<Node>>, node: Arc<Node>) -> anyhow::Result<()> {
-    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-    let shutdown = node.shutdown.clone().cancelled_owned();
-    Ok(axum::serve(listener, routes.with_state(node)).with_graceful_shutdown(shutdown).await?)
+async fn serve(server: Server, routes: Router<Arc<Node>>, node: Arc<Node>) -> anyhow::Result<()> {
+    let shutdown = node.shutdown.clone();
+    server.run(routes.with_state(node), shutdown).await;
+    Ok(())
 }

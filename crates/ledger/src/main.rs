@@ -4,6 +4,6 @@ use clap::Parser;
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
-    tracing_subscriber::fmt().with_writer(std::io::stderr).init();
+    veilpay_node::init_logs("warn,veilpay_ledger=info");
     veilpay_ledger::run(veilpay_ledger::Args::parse()).await
 }

@@ -8,7 +8,7 @@ use std::path::Path;
 use alloy_consensus::Header;
 use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_rlp::Decodable;
-use fjall::config::PinningPolicy;
+use fjall::config::{PartitioningPolicy, PinningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Snapshot};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -18,6 +18,8 @@ use crate::block::Block;
 use crate::state::Account;
 
 const CACHE_BYTES: u64 = 1 << 30;
+/// Every read searches the memtable, which has no filter, so a small one is faster.
+const MEMTABLE_BYTES: u64 = 8 << 20;
 /// Bounds what a restart has to read back.
 const JOURNAL_BYTES: u64 = 256 << 20;
 
@@ -56,6 +58,8 @@ impl Index {
         // Most reads are of slots that were never written, and only the filters can answer those cheaply.
         let options = || {
             KeyspaceCreateOptions::default()
+                .max_memtable_size(MEMTABLE_BYTES)
+                .filter_block_partitioning_policy(PartitioningPolicy::all(false))
                 .filter_block_pinning_policy(PinningPolicy::all(true))
                 .index_block_pinning_policy(PinningPolicy::all(true))
         };
