@@ -14,13 +14,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::{Body, HttpBody};
+use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use axum::routing::{get, post};
 use bytes::Bytes;
+use futures::TryStreamExt;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 use tower_http::cors::CorsLayer;
 
@@ -30,7 +32,7 @@ use error::RpcError;
 
 const MAX_REQUEST_BYTES: usize = 32 << 20;
 /// Each request is charged this much on top of its size, so that one limit bounds the count too.
-const REQUEST_OVERHEAD_BYTES: usize = 32 << 10;
+const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 const PREFLIGHT_LIFETIME: Duration = Duration::from_secs(7_200);
 
@@ -50,17 +52,31 @@ pub fn control_routes() -> Router<Arc<Node>> {
 async fn call(State(node): State<Arc<Node>>, request: Request) -> Result<Response, StatusCode> {
     require_ready(&node)?;
     let (head, body) = request.into_parts();
-    let size = body.size_hint().upper().map_or(MAX_REQUEST_BYTES, |size| size as usize);
-    if size > MAX_REQUEST_BYTES {
+    let declared = head.headers.get(CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
+    if declared.is_some_and(|size: usize| size > MAX_REQUEST_BYTES) {
         return Err(StatusCode::PAYLOAD_TOO_LARGE);
     }
-    let charge = (size + REQUEST_OVERHEAD_BYTES) as u32;
-    let _held = node.request_bytes.try_acquire_many(charge).map_err(|_| StatusCode::TOO_MANY_REQUESTS)?;
-    let body = timeout(UPLOAD_TIMEOUT, axum::body::to_bytes(body, size)).await;
-    let body = body.map_err(|_| StatusCode::REQUEST_TIMEOUT)?.map_err(|_| StatusCode::PAYLOAD_TOO_LARGE)?;
+    let upload = timeout(UPLOAD_TIMEOUT, receive(&node.request_bytes, body)).await;
+    let (body, _charge) = upload.map_err(|_| StatusCode::REQUEST_TIMEOUT)??;
 
     let reply = respond(&body, |call| methods::handle(node.clone(), call)).await;
     send(&node, reply, accepts_zstd(&head.headers)).await
+}
+
+/// Charges the bytes as they arrive, so that a stranger cannot use up the budget by promising them.
+async fn receive(budget: &Semaphore, body: Body) -> Result<(Vec<u8>, SemaphorePermit<'_>), StatusCode> {
+    let charge =
+        |bytes: usize| budget.try_acquire_many(bytes as u32).map_err(|_| StatusCode::TOO_MANY_REQUESTS);
+    let (mut received, mut charged) = (Vec::new(), charge(REQUEST_OVERHEAD_BYTES)?);
+    let mut chunks = body.into_data_stream();
+    while let Some(chunk) = chunks.try_next().await.map_err(|_| StatusCode::BAD_REQUEST)? {
+        if received.len() + chunk.len() > MAX_REQUEST_BYTES {
+            return Err(StatusCode::PAYLOAD_TOO_LARGE);
+        }
+        charged.merge(charge(chunk.len())?);
+        received.extend_from_slice(&chunk);
+    }
+    Ok((received, charged))
 }
 
 fn require_ready(node: &Node) -> Result<(), StatusCode> {
