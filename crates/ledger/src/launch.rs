@@ -67,7 +67,7 @@ pub async fn start(args: Args) -> anyhow::Result<Ledger> {
 
     let mut tasks = JoinSet::new();
     tasks.spawn(store::keep_written(chain.clone(), disk));
-    tasks.spawn(store::keep_indexed(chain.clone(), index));
+    tasks.spawn(store::keep_indexed(chain.clone(), index, node.shutdown.clone()));
     tasks.spawn(serve(server, rpc::routes().merge(mirror::routes()), node.clone()));
     if let Some(control) = control {
         tasks.spawn(serve(control, rpc::control_routes(), node.clone()));

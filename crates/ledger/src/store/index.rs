@@ -4,6 +4,7 @@
 //! lacks after a crash is applied again from the log.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use alloy_consensus::Header;
 use alloy_primitives::{Address, B256, Bytes, U256};
@@ -12,7 +13,9 @@ use fjall::config::{PartitioningPolicy, PinningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Snapshot};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio_util::sync::CancellationToken;
 
+use super::known_slots::KnownSlots;
 use super::{Location, StoreError};
 use crate::block::Block;
 use crate::state::Account;
@@ -49,13 +52,14 @@ impl Table {
 pub struct Index {
     database: Database,
     keyspace: Keyspace,
+    known_slots: Arc<KnownSlots>,
 }
 
 impl Index {
     pub fn open(path: &Path) -> Result<Self, StoreError> {
         let database =
             Database::builder(path).cache_size(CACHE_BYTES).max_journaling_size(JOURNAL_BYTES).open()?;
-        // Most reads are of slots that were never written, and only the filters can answer those cheaply.
+        // A read consults every level's filter, so the filters stay in memory, in one piece.
         let options = || {
             KeyspaceCreateOptions::default()
                 .max_memtable_size(MEMTABLE_BYTES)
@@ -64,11 +68,27 @@ impl Index {
                 .index_block_pinning_policy(PinningPolicy::all(true))
         };
         let keyspace = database.keyspace("chain", options)?;
-        Ok(Self { database, keyspace })
+        Ok(Self { database, keyspace, known_slots: Arc::new(KnownSlots::new()) })
+    }
+
+    /// Fills the filter with the slots from before this start. Blocks may be applied meanwhile.
+    pub fn learn_slots(&self, stop: &CancellationToken) -> Result<(), StoreError> {
+        for row in self.keyspace.prefix(Table::Slot.key(&[])) {
+            if stop.is_cancelled() {
+                return Ok(());
+            }
+            self.known_slots.insert(&row.key()?);
+        }
+        self.known_slots.mark_complete();
+        Ok(())
     }
 
     pub fn snapshot(&self) -> IndexSnapshot {
-        IndexSnapshot { snapshot: self.database.snapshot(), keyspace: self.keyspace.clone() }
+        IndexSnapshot {
+            snapshot: self.database.snapshot(),
+            keyspace: self.keyspace.clone(),
+            known_slots: self.known_slots.clone(),
+        }
     }
 
     pub fn apply(&self, block: &Block) -> Result<(), StoreError> {
@@ -89,7 +109,9 @@ impl Index {
             rows.push(row(Table::Code, &[&hash[..]], code)?);
         }
         for ((address, slot), value) in &block.state.storage {
-            rows.push((slot_key(*address, *slot), value.to_be_bytes_trimmed_vec()));
+            let key = slot_key(*address, *slot);
+            self.known_slots.insert(&key);
+            rows.push((key, value.to_be_bytes_trimmed_vec()));
         }
         rows.sort_unstable();
 
@@ -112,6 +134,7 @@ fn slot_key(address: Address, slot: U256) -> Vec<u8> {
 pub struct IndexSnapshot {
     snapshot: Snapshot,
     keyspace: Keyspace,
+    known_slots: Arc<KnownSlots>,
 }
 
 impl IndexSnapshot {
@@ -125,7 +148,11 @@ impl IndexSnapshot {
     }
 
     pub fn slot(&self, address: Address, slot: U256) -> Result<U256, StoreError> {
-        let value = self.snapshot.get(&self.keyspace, slot_key(address, slot))?;
+        let key = slot_key(address, slot);
+        if !self.known_slots.may_contain(&key) {
+            return Ok(U256::ZERO);
+        }
+        let value = self.snapshot.get(&self.keyspace, key)?;
         U256::try_from_be_slice(value.as_deref().unwrap_or_default())
             .ok_or_else(|| StoreError::corrupt("oversized slot"))
     }

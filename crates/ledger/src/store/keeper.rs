@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tokio::task::spawn_blocking;
+use tokio_util::sync::CancellationToken;
 
 use super::log::Log;
 use super::{Index, Location, StoreError};
@@ -115,7 +116,17 @@ pub async fn keep_written(chain: Chain, mut disk: Disk) -> anyhow::Result<()> {
 }
 
 /// Moves old final blocks from memory into the index.
-pub async fn keep_indexed(chain: Chain, index: Index) -> anyhow::Result<()> {
+pub async fn keep_indexed(chain: Chain, index: Index, stop: CancellationToken) -> anyhow::Result<()> {
+    // The scan's handle on the chain makes a stopping node wait until the index is closed.
+    let scanning = (index.clone(), chain.clone());
+    let scan = spawn_blocking(move || {
+        let (index, _chain) = &scanning;
+        index.learn_slots(&stop)
+    });
+    tokio::try_join!(async { scan.await?.context("reading the index") }, index_blocks(chain, index)).map(drop)
+}
+
+async fn index_blocks(chain: Chain, index: Index) -> anyhow::Result<()> {
     loop {
         let block = chain.when(|view| view.next_to_index().is_some()).await.next_to_index().cloned();
         let (chain, index) = (chain.clone(), index.clone());

@@ -2,6 +2,7 @@
 
 mod index;
 mod keeper;
+mod known_slots;
 mod log;
 
 pub use index::{Index, IndexSnapshot};
