@@ -84,8 +84,8 @@ impl Rig {
     }
 
     pub fn finalize(&mut self) {
-        for block in self.chain[self.finalized..].to_vec() {
-            self.apply(ChainUpdate::Finalize(block.id()));
+        for position in self.finalized..self.chain.len() {
+            self.apply(ChainUpdate::Finalize(self.chain[position].id()));
         }
         self.finalized = self.chain.len();
     }
