@@ -9,7 +9,7 @@ use veilpay_node::{identity_file, network_file};
 use veilpay_protocol::{Identity, Network};
 use veilpay_scenario::Scenario;
 
-use crate::start::StartArgs;
+use crate::{soak::SoakArgs, start::StartArgs};
 
 /// Veilpay's payday benchmark and promise checker.
 #[derive(Debug, Parser)]
@@ -26,6 +26,8 @@ pub enum Command {
     Flood(FloodArgs),
     /// Stand before one node, record what leaves it, and make it misbehave
     Front(FrontArgs),
+    /// Put a whole payday through the ledger and one unpadded operator, to see whether cost grows with history
+    Soak(SoakArgs),
 }
 
 #[derive(Debug, Args)]

@@ -20,6 +20,7 @@ mod prover;
 mod report;
 mod setup;
 mod site;
+mod soak;
 mod stage;
 mod start;
 
@@ -56,6 +57,9 @@ async fn run(command: Command) -> Result<bool> {
         Command::Bench(args) => bench(&args).await,
         Command::Check(args) => report::conclude(&args.history, args.report.as_deref()),
         Command::Flood(args) => helper::run(&args).await,
+        Command::Soak(args) => {
+            on_signal()?.run_until_cancelled(soak::run(&args)).await.context("interrupted")?.map(|()| true)
+        }
         Command::Front(args) => veilpay_adversary::run_front(args, on_signal()?).await.map(|()| true),
     }
 }
