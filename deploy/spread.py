@@ -219,7 +219,7 @@ class Machine:
         sys.exit(subprocess.call([self.folder / "veilpay-lab", "check", merged, "--report", self.logs / "report.json"]))
 
 
-def fetch(url, patience_s=180):
+def fetch(url, patience_s=60):
     deadline = time.monotonic() + patience_s
     while True:
         try:
