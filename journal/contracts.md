@@ -71,3 +71,9 @@ For the same reason an advance does not touch the treasury; the pay that repays 
 - forge takes an existing `artifacts/` folder for Hardhat's and builds into it. `out` is now set by hand.
 - alloy's `sol!` cannot read an ABI whose value type is used by structs of base contracts, so the artifacts say `bytes32` for `eint`.
 - The solc shim broke when a `package.json` with `"type": "module"` appeared above it.
+
+## Can the tests fail?
+
+Seven bugs were planted, one at a time, and each failed at least one of the 71 tests: a vacated first place given out early, a handle that
+omits the calling contract, a signer counted twice, two sums from one zero, a missing `allowThis`, a stale advance that settles, and no
+expiry. The applications' tests run each call as its own transaction, since otherwise transient rights would hide a missing `allowThis`.

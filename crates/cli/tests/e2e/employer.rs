@@ -1,0 +1,175 @@
+//! The commands of employers, auditors and workers, each party with its own key file.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    process::Stdio,
+};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use veilpay_chain::Rpc;
+use veilpay_localnet::{Ledger, Options};
+use veilpay_node::identity_file;
+use veilpay_protocol::{Address, B256};
+
+use crate::support::{
+    command::{Ran, command, veilpay},
+    network::TestNet,
+};
+
+/// A firm that `boss` created, which withholds 37.2% in all.
+struct Office {
+    net: TestNet,
+    dir: TempDir,
+    payroll: String,
+}
+
+impl Office {
+    async fn open() -> Self {
+        let ledger = Ledger::Bundled { mirrors: 0, control: true };
+        let net = TestNet::start(Options { ledger, ..Options::small() }).await;
+        let mut office = Self { net, dir: tempfile::tempdir().unwrap(), payroll: String::new() };
+        office.net.fund(&[office.party("boss")]).await.unwrap();
+        let create = format!(
+            "payroll create --year 2027 --federal 22 --state 5 --social 6.2 --retirement 4 \
+             --json --key boss --network {}",
+            office.net.network_file().display()
+        );
+        office.payroll = veilpay(office.dir.path(), &create).await.json()["payroll"].as_str().unwrap().into();
+        office
+    }
+
+    fn party(&self, name: &str) -> Address {
+        identity_file::read_or_create(&self.dir.path().join(name)).unwrap().address()
+    }
+
+    fn write(&self, name: &str, text: String) {
+        fs::write(self.dir.path().join(name), text).unwrap();
+    }
+
+    fn line(&self, party: &str, arguments: &str) -> String {
+        let network = self.net.network_file();
+        format!("{arguments} --key {party} --payroll {} --network {}", self.payroll, network.display())
+    }
+
+    async fn run(&self, party: &str, arguments: &str) -> Ran {
+        veilpay(self.dir.path(), &self.line(party, &format!("{arguments} --json"))).await
+    }
+
+    /// Hires workers at $1,000 a run, and writes `all.csv`, which gives each a bonus of $1.
+    async fn hire_many(&self, count: u16) {
+        let workers =
+            (1..=count).map(|number| Address::from_word(B256::left_padding_from(&number.to_be_bytes())));
+        let rows: String = workers.map(|worker| format!("{worker},1000,100,1\n")).collect();
+        self.write("all.csv", format!("address,salary,limit,bonus\n{rows}"));
+        assert_eq!(self.run("boss", "payroll hire all.csv").await.json()["now"], count);
+    }
+
+    /// Replaces all the blocks that are not final.
+    async fn reorganize(&self, fate: &str) {
+        let control = Rpc::new(self.net.plan().control_url().unwrap()).unwrap();
+        control.request::<Value>("ledger_reorg", json!([6, fate, 1])).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_party_sees_its_own_part_of_a_payday_and_no_more() {
+    let office = Office::open().await;
+    let [ann, bob, auditor, taxman] = ["ann", "bob", "auditor", "taxman"].map(|name| office.party(name));
+    office.write("staff.csv", format!("address,salary,limit\n{ann},5000,800\n{bob},3000.01,\n"));
+    office.write("pay.csv", format!("address,bonus\n{ann},250\n{bob},\n"));
+    office.run("boss", "payroll fund 20000").await.succeeded();
+    office.run("boss", "payroll hire staff.csv").await.succeeded();
+    office.run("ann", "payroll pay pay.csv --run 1").await.failed(4, "the employer is");
+    office.run("boss", "payroll pay pay.csv --run 1").await.succeeded();
+
+    assert_eq!(office.run("bob", "payslip").await.json()["amounts"]["net"], "1884.00628");
+    let totals = office.run("boss", "payroll totals").await.json();
+    assert_eq!((&totals["amounts"]["gross"], &totals["treasury"]), (&json!("8250.01"), &json!("11749.99")));
+    office.run("ann", "payroll totals").await.failed(4, "access list");
+
+    office.run("bob", "advance 1").await.failed(4, "no credit");
+    office.run("ann", "advance 1").await.failed(4, "cannot pay for gas");
+    office.net.fund(&[ann]).await.unwrap();
+    office.run("ann", "advance 800.01").await.failed(4, "more than the $800.00");
+    assert_eq!(
+        office.run("ann", "advance 300").await.json(),
+        json!({ "drawn": "300.00", "headroom": "500.00" })
+    );
+    office.run("boss", "payroll pay pay.csv --run 2").await.succeeded();
+    let second = office.run("ann", "payslip").await.json();
+    assert_eq!((&second["amounts"]["net"], &second["balance"]), (&json!("2997.00"), &json!("6594.00")));
+    assert_eq!(office.run("ann", "payslip --run 1").await.json()["amounts"]["net"], "3297.00");
+    assert_eq!(office.run("ann", "advance").await.json()["headroom"], "800.00");
+
+    office.run("boss", &format!("payroll grant-auditor {auditor} --run 1")).await.succeeded();
+    assert_eq!(office.run("auditor", "payroll totals --run 1").await.json(), totals);
+    office.run("auditor", "payroll totals --run 2").await.failed(4, "access list");
+    office.run("boss", &format!("payroll revoke {auditor}")).await.succeeded();
+    office.run("auditor", "payroll totals --run 1").await.failed(4, "access list");
+
+    office.run("boss", &format!("payroll grant-tax {taxman} pay.csv")).await.succeeded();
+    assert_eq!(office.run("taxman", &format!("payroll taxes {ann}")).await.json()["federal"], "2310.00");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_with_one_bad_line_pays_nobody() {
+    let office = Office::open().await;
+    let [ann, bob] = ["ann", "bob"].map(|name| office.party(name));
+    office.write("staff.csv", format!("address,salary\n{ann},5000\n"));
+    office.run("boss", "payroll hire staff.csv").await.succeeded();
+
+    office.write("large.csv", format!("address,bonus\n{ann},1\n{bob},50000000\n"));
+    office
+        .run("boss", "payroll pay large.csv --run 1 --batch 1")
+        .await
+        .failed(3, "line 3: the bonus $50,000,000.00");
+    office.write("stranger.csv", format!("address,bonus\n{ann},1\n{bob},1\n"));
+    office
+        .run("boss", "payroll pay stranger.csv --run 1 --batch 1")
+        .await
+        .failed(3, &format!("line 3: {bob}"));
+    assert_eq!(office.run("boss", "payroll show").await.json()["paid_in_latest_run"], 0);
+    office.run("boss", &format!("payroll dismiss {bob}")).await.failed(4, "does not work for this firm");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_is_killed_and_reorganized_pays_everyone_once() {
+    let office = Office::open().await;
+    office.hire_many(60).await;
+    let pay = office.line("boss", "payroll pay all.csv --run 1 --batch 1");
+    let start = || {
+        let mut child =
+            command(office.dir.path(), &pay).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+        let progress = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+        (child, progress)
+    };
+
+    // Its last batches are in blocks when it dies, and then those blocks are gone.
+    let (mut first, mut progress) = start();
+    assert!(progress.any(|line| line.starts_with("32 of 60")));
+    first.kill().unwrap();
+    first.wait().unwrap();
+    office.reorganize("drop").await;
+
+    let (mut second, mut progress) = start();
+    for fate in ["drop", "shuffle", "replay"] {
+        progress.nth(4).unwrap();
+        office.reorganize(fate).await;
+    }
+    let last_words = progress.last();
+    assert!(second.wait().unwrap().success(), "{last_words:?}");
+
+    let again = office.run("boss", "payroll pay all.csv --run 1").await.json();
+    assert_eq!(again, json!({ "now": 0, "before": 60 }));
+    let totals = office.run("boss", "payroll totals").await.json();
+    assert_eq!((&totals["workers_paid"], &totals["treasury"]), (&json!(60), &json!("-60060.00")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_gas_formulas_cover_the_largest_batch_and_the_smallest() {
+    let office = Office::open().await;
+    office.hire_many(201).await;
+    assert_eq!(office.run("boss", "payroll pay all.csv --run 1").await.json()["now"], 201);
+}

@@ -1,0 +1,45 @@
+//! An application that is not payroll, from encrypted inputs to a sum that its contract has checked.
+
+use std::sync::Arc;
+
+use alloy_primitives::{I256, hex};
+use alloy_sol_types::{SolConstructor, sol};
+use veilpay_chain::{Sender, Tag, Tx, deploy};
+use veilpay_client::{Client, Error};
+use veilpay_localnet::Options;
+use veilpay_protocol::{Handle, Identity};
+
+use crate::support::network::TestNet;
+
+sol!(Tally, "../../contracts/artifacts/Tally.abi.json");
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tally_publishes_its_sum_and_none_of_its_parts() {
+    let net = TestNet::start(Options::small()).await;
+    let client = Client::connect(net.network().clone()).await.unwrap();
+    let members = [1, 2, 3].map(|byte| Arc::new(Identity::from_secret(&[byte; 32]).unwrap()));
+    let addresses: Vec<_> = members.iter().map(|member| member.address()).collect();
+    net.fund(&addresses).await.unwrap();
+
+    let mut code = hex::decode(include_str!("../../../../contracts/artifacts/Tally.bin")).unwrap();
+    let decryption = net.network().contracts.decryption;
+    code.extend(Tally::constructorCall { decryption, members_: addresses, deadline_: u64::MAX }.abi_encode());
+    let tally = deploy(net.funder(), code).await.unwrap();
+
+    for (member, amount) in members.iter().zip([u32::MAX.into(), 0, 1_234]) {
+        let input = client.encrypt(amount, 4, tally, member.address()).await.unwrap();
+        let contribute = Tx::call(tally, &Tally::contributeCall { input: input.bytes });
+        Sender::new(net.watcher(), member.clone()).send(contribute).await.unwrap().included().await.unwrap();
+        assert!(matches!(client.decrypt_public(&[input.handle]).await, Err(Error::Denied)));
+    }
+
+    let transact = async |tx| net.funder().send(tx).await.unwrap().included().await.unwrap();
+    transact(Tx::call(tally, &Tally::closeCall {})).await;
+    let sealed = net.rpc().call(tally, &Tally::sealedTotalCall {}, Tag::Latest).await.unwrap();
+    let mut attested = client.decrypt_public(&[Handle(sealed)]).await.unwrap();
+    let total_ = I256::try_from(attested.decrypted.values[0].value).unwrap();
+    transact(Tx::call(tally, &Tally::revealCall { total_, signatures: attested.signatures.remove(0) })).await;
+
+    let total = net.rpc().call(tally, &Tally::totalCall {}, Tag::Latest).await.unwrap();
+    assert_eq!(total.as_i64(), i64::from(u32::MAX) + 1_234);
+}
