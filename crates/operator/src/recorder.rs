@@ -10,7 +10,7 @@ use veilpay_protocol::{abi::Checkpoints, checkpoint::Endorsement, wire::AskEndor
 use crate::Operator;
 
 const POLL: Duration = Duration::from_millis(100);
-/// After a call to a peer that had nothing to give.
+/// After a call to a peer that had nothing useful to give.
 const BACK_OFF: Duration = Duration::from_millis(200);
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 const BLOCKS_PER_ASK: usize = 256;
@@ -33,12 +33,11 @@ async fn gather(operator: &Operator, peer: usize) -> Infallible {
         }
         let given =
             operator.peers[peer].call(&AskEndorsements(blocks), CALL_TIMEOUT).await.unwrap_or_default();
-        if given.is_empty() {
-            sleep(BACK_OFF).await;
-        }
         let is_signed = |endorsement: &Endorsement| endorsement.endorser(&operator.ctx.network) == Some(peer);
-        for endorsement in given.into_iter().take(BLOCKS_PER_ASK).take_while(is_signed) {
-            operator.recording.lock().endorsed(peer, endorsement);
+        let signed = given.into_iter().take(BLOCKS_PER_ASK).take_while(is_signed);
+        let useful = signed.filter(|&endorsement| operator.recording.lock().endorsed(peer, endorsement));
+        if useful.count() == 0 {
+            sleep(BACK_OFF).await;
         }
     }
 }

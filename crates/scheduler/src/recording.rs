@@ -21,8 +21,11 @@ struct Duty {
     root: Option<B256>,
     /// The head from which on this operator submits.
     turn_at: u64,
-    /// By operator. Those for other roots are kept too, as evidence.
-    endorsements: BTreeMap<usize, Endorsement>,
+    /// Signatures on `root`, by operator.
+    endorsements: BTreeMap<usize, Signature>,
+    /// Each operator's first endorsement of another root, which the record may prove wrong. Its signer is
+    /// still asked, since it may be repaired, and the quorum may need it then.
+    dissent: BTreeMap<usize, Endorsement>,
     /// The block that holds the record, and the recorded root.
     record: Option<(u64, B256)>,
 }
@@ -70,8 +73,7 @@ impl Recording {
                         && let Some(duty) = self.duties.get_mut(&recorded)
                     {
                         duty.record = Some((block.number, root));
-                        let wrong =
-                            duty.endorsements.extract_if(.., |_, endorsement| endorsement.root != root);
+                        let wrong = duty.dissent.extract_if(.., |_, endorsement| endorsement.root != root);
                         self.evidence.extend(wrong);
                     }
                 }
@@ -117,10 +119,14 @@ impl Recording {
         self.duties.iter().filter(move |(_, duty)| wanted(duty)).map(|(&block, _)| block)
     }
 
-    /// The caller has checked that `operator` signed it.
-    pub fn endorsed(&mut self, operator: usize, endorsement: Endorsement) {
-        if let Some(duty) = self.duties.get_mut(&endorsement.block) {
-            duty.endorsements.entry(operator).or_insert(endorsement);
+    /// Returns whether it brings a quorum closer. The caller has checked that `operator` signed it.
+    pub fn endorsed(&mut self, operator: usize, endorsement: Endorsement) -> bool {
+        let Some(duty) = self.duties.get_mut(&endorsement.block) else { return false };
+        if duty.root == Some(endorsement.root) {
+            duty.endorsements.insert(operator, endorsement.signature).is_none()
+        } else {
+            duty.dissent.entry(operator).or_insert(endorsement);
+            false
         }
     }
 
@@ -130,9 +136,10 @@ impl Recording {
         let due = self.duties.iter_mut().filter(|(_, duty)| duty.is_due(head));
         let submissions = due.filter_map(|(&block, duty)| {
             let root = duty.root?;
-            let agreeing = duty.endorsements.iter().filter(|(_, endorsement)| endorsement.root == root);
-            let signed: Vec<_> = agreeing
-                .map(|(&operator, endorsement)| (network.operators[operator].address, endorsement.signature))
+            let signed: Vec<_> = duty
+                .endorsements
+                .iter()
+                .map(|(&operator, &signature)| (network.operators[operator].address, signature))
                 .take(quorum)
                 .collect();
             (signed.len() == quorum).then(|| {

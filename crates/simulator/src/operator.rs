@@ -186,9 +186,9 @@ impl World {
                 .collect();
             if !given.is_empty() {
                 self.send(Node::Operator(index), move |world| {
-                    given
-                        .into_iter()
-                        .for_each(|endorsement| world.operators[index].recording.endorsed(peer, endorsement));
+                    given.into_iter().for_each(|endorsement| {
+                        _ = world.operators[index].recording.endorsed(peer, endorsement)
+                    });
                 });
             }
         }
