@@ -1,6 +1,9 @@
 //! Exit codes, so that a script can tell what to do next.
 
-use std::process::ExitCode;
+use std::{
+    io::{Write, stderr},
+    process::ExitCode,
+};
 
 use serde::Serialize;
 
@@ -50,10 +53,12 @@ impl Exit {
 /// Prints the error with its causes, on standard error.
 pub fn report(error: &anyhow::Error, output: Output) -> ExitCode {
     let exit = Exit::of(error);
-    if output.is_json() {
-        eprintln!("{}", serde_json::json!({ "error": exit, "message": format!("{error:#}") }));
+    let line = if output.is_json() {
+        serde_json::json!({ "error": exit, "message": format!("{error:#}") }).to_string()
     } else {
-        eprintln!("error: {error:#}");
-    }
+        format!("error: {error:#}")
+    };
+    // The error may be that the disk which holds the log is full. The exit code must still tell.
+    let _ = writeln!(stderr(), "{line}");
     ExitCode::from(exit as u8)
 }
