@@ -172,8 +172,8 @@ impl<'a> Accepted<'a> {
         self.first_checkpoint[position as usize].iter().chain(later).any(|block| {
             // One with no endorsement on record was made before the fronts were put up.
             history.endorsements.get(block).is_none_or(|ballot| {
-                // The operator that submits a checkpoint adds its own signature, which passes no front.
-                ballot.count_by(history.ledger.roots[block], by_ms) + coverage.unwatched_operators + 1
+                // An operator gathers even its own endorsement by its public address, and so through its front.
+                ballot.count_by(history.ledger.roots[block], by_ms) + coverage.unwatched_operators
                     >= self.quorum
             })
         })

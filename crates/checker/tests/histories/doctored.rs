@@ -108,8 +108,8 @@ fn a_share_before_the_last_vote_is_under_quorum_unless_a_checkpoint_came_first()
     let mut story = Story::honest();
     remove!(story, Record::Votes { operator: 2, .. });
     story.add(SHARED_MS + 1, Record::Votes { operator: 2, votes: vec![(story.net, digest_of(story.net))] });
-    assert_eq!(story.violations(), [("under_quorum", 1)]);
     for operator in 0..3 {
+        assert_eq!(story.violations(), [("under_quorum", 1)]);
         story.add(VOTED_MS, Record::Endorsement { operator, block: 1, root: story.root });
     }
     assert_eq!(story.violations(), []);
