@@ -5,7 +5,7 @@ REPORT ?= target/report.json
 
 export PATH := $(CURDIR)/.tools/bin:$(CURDIR)/bin:$(PATH)
 
-.PHONY: build demo bench test lint test-rust test-contracts test-web programs pages tools
+.PHONY: build demo bench mutants test lint test-rust test-contracts test-web programs pages tools
 
 # bin/veilpay, bin/veilpay-lab, and the pages that `veilpay up` serves.
 build: programs pages
@@ -17,6 +17,10 @@ demo: programs
 # Plays a scenario, checks every answer and writes a report. See scenarios/README.md.
 bench: programs
 	bin/veilpay-lab bench --scenario $(SCENARIO) --report $(REPORT)
+
+# Plants real bugs in a scratch copy of the source, and shows that the checker catches each one.
+mutants:
+	mutants/run.sh
 
 test: lint test-contracts test-rust test-web
 

@@ -1,0 +1,29 @@
+//! A short storm on all 37 processes: every kind of load, fault and reorganization.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+use veilpay_checker::{History, check};
+
+#[test]
+fn a_short_storm_breaks_no_promise() {
+    let mut dir = tempfile::tempdir().unwrap();
+    let (report, history) = (dir.path().join("report.json"), dir.path().join("history"));
+    let scenario = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/squall.toml");
+    let mut bench = Command::new(env!("CARGO_BIN_EXE_veilpay-lab"));
+    bench.args(["bench", "--scenario", scenario]).arg("--report").arg(&report).arg("--history").arg(&history);
+    let output = bench.output().unwrap();
+    dir.disable_cleanup(!output.status.success());
+    let said = [output.stderr, output.stdout].concat();
+    assert!(output.status.success(), "{}see {}", String::from_utf8_lossy(&said), history.display());
+
+    let report: Value = serde_json::from_slice(&fs::read(report).unwrap()).unwrap();
+    assert_eq!(report["wait_s"]["payslip"]["count"], 144);
+
+    // A calm, or a checker that looked at nothing, would have passed so far.
+    let verdict = check(&History::load(&history).unwrap());
+    assert!(verdict.is_clean() && verdict.not_checked.is_empty() && verdict.delayed == 0, "{verdict}");
+    assert!(verdict.checked.plaintexts > 144 && verdict.checked.shares > 9 * 144, "{verdict}");
+    assert!(verdict.dissent.keys().eq(&[0, 7, 12, 15]), "exactly the liars should dissent: {verdict}");
+}
