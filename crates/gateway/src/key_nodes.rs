@@ -15,6 +15,9 @@ use crate::ledger::make_room;
 
 /// Long, because a very slow key node may still be the ninth.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// A key node holds a call until it has an answer, or until the next multiple of this on our clock. Calls that
+/// time out together are merged into one, so a backlog costs a few calls a second however old it is.
+const HOLD_MS: u64 = 1000;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -22,20 +25,14 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 struct Pacing {
     requests_per_call: usize,
     calls: usize,
-    /// How long the key node may hold a call while it has none of the answers.
-    wait_ms: u64,
     /// Between calls, so that what trickles in is asked for together.
     pause: Duration,
 }
 
 fn pacing(round: Round) -> Pacing {
     match round {
-        Round::First => {
-            Pacing { requests_per_call: 1024, calls: 32, wait_ms: 250, pause: Duration::from_millis(5) }
-        }
-        Round::Again => {
-            Pacing { requests_per_call: 2048, calls: 16, wait_ms: 250, pause: Duration::from_millis(25) }
-        }
+        Round::First => Pacing { requests_per_call: 1024, calls: 32, pause: Duration::from_millis(5) },
+        Round::Again => Pacing { requests_per_call: 2048, calls: 16, pause: Duration::from_millis(25) },
     }
 }
 
@@ -58,14 +55,14 @@ async fn ask_forever(gateway: Arc<Gateway>, key_node: u8, round: Round) {
         if requests.is_empty() {
             gateway.ask[usize::from(key_node)][round as usize].notified().await;
         } else {
-            calls.spawn(ask(gateway.clone(), key_node, requests, pacing.wait_ms));
+            calls.spawn(ask(gateway.clone(), key_node, requests));
             sleep(pacing.pause).await;
         }
     }
 }
 
-async fn ask(gateway: Arc<Gateway>, key_node: u8, requests: Vec<(RequestId, u64)>, wait_ms: u64) {
-    let call = AskShares { requests, wait_ms };
+async fn ask(gateway: Arc<Gateway>, key_node: u8, requests: Vec<(RequestId, u64)>) {
+    let call = AskShares { requests, wait_ms: HOLD_MS - gateway.now_ms() % HOLD_MS };
     let states = match gateway.key_nodes[usize::from(key_node)].call(&call, CALL_TIMEOUT).await {
         Ok(states) => states,
         Err(error) => {
