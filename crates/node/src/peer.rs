@@ -55,7 +55,7 @@ impl Peer {
             .post(format!("{}{}", self.url, C::PATH))
             .header(header::CONTENT_TYPE, "application/octet-stream")
             .body(wire::encode(call));
-        Ok(wire::decode(&exchange(request, timeout).await?)?)
+        Ok(C::decode_reply(&exchange(request, timeout).await?)?)
     }
 
     /// Fetches a plain resource, such as `/v1/status`.

@@ -5,6 +5,7 @@
 
 pub mod abi;
 mod block;
+mod bounded;
 pub mod checkpoint;
 pub mod gateway;
 mod handle;

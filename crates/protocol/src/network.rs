@@ -7,7 +7,7 @@ use alloy_sol_types::{Eip712Domain, SolStruct, eip712_domain};
 use serde::{Deserialize, Serialize};
 
 /// Sets of committee members fit in one machine word.
-const MAX_COMMITTEE: usize = 64;
+pub(crate) const MAX_COMMITTEE: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

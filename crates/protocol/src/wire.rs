@@ -8,9 +8,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Digest, Handle, Identity, Network, RequestId, Signature, SignedVotes, Vote,
+    Digest, Handle, Identity, MAX_REQUEST_HANDLES, Network, RequestId, Signature, SignedVotes, Vote,
     abi::typed,
+    bounded::at_most,
     checkpoint::{Endorsement, InclusionProof},
+    network::MAX_COMMITTEE,
 };
 
 /// The most handles, requests or blocks that one call may name, and the most votes in one batch.
@@ -21,13 +23,21 @@ pub const MAX_WAIT_MS: u64 = 2000;
 pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     const PATH: &'static str;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
+
+    fn decode_reply(bytes: &[u8]) -> Result<Self::Reply, postcard::Error> {
+        decode(bytes)
+    }
 }
 
 macro_rules! calls {
-    ($($call:ty => $path:literal -> $reply:ty;)*) => {
+    ($($call:ty => $path:literal -> $reply:ty $(, by $decode:ident)?;)*) => {
         $(impl Call for $call {
             const PATH: &'static str = $path;
             type Reply = $reply;
+
+            $(fn decode_reply(bytes: &[u8]) -> Result<$reply, postcard::Error> {
+                $decode(bytes)
+            })?
         })*
     };
 }
@@ -36,12 +46,12 @@ macro_rules! calls {
 calls! {
     AskFeed => "/v1/feed" -> Feed;
     AskVotes => "/v1/votes" -> SignedVotes;
-    AskCiphertexts => "/v1/ciphertexts" -> Vec<Option<Bytes>>;
-    AskProofs => "/v1/proofs" -> Vec<Option<InclusionProof>>;
+    AskCiphertexts => "/v1/ciphertexts" -> Vec<Option<Bytes>>, by decode_list;
+    AskProofs => "/v1/proofs" -> Vec<Option<InclusionProof>>, by decode_list;
     AskEndorsements => "/v1/endorsements" -> Vec<Endorsement>;
     AskManifest => "/v1/manifest" -> Option<Vec<Vote>>;
     AskHandle => "/v1/handle" -> HandleState;
-    AskShares => "/v1/shares" -> Vec<ShareState>;
+    AskShares => "/v1/shares" -> Vec<ShareState>, by decode_list;
     Claim => "/v1/claims" -> Result<Vec<Signature>, ClaimRefusal>;
 }
 
@@ -51,6 +61,10 @@ pub fn encode(message: &impl Serialize) -> Vec<u8> {
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, postcard::Error> {
     postcard::from_bytes(bytes)
+}
+
+fn decode_list<T: DeserializeOwned>(bytes: &[u8]) -> Result<Vec<T>, postcard::Error> {
+    at_most::<MAX_ASK, _, _>(&mut postcard::Deserializer::from_bytes(bytes))
 }
 
 /// To an operator: its votes on requested handles since `cursor`, as soon as there are any.
@@ -143,6 +157,7 @@ pub enum ShareState {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Answer {
     /// The accepted ciphertext of each handle, in the request's order.
+    #[serde(deserialize_with = "at_most::<MAX_REQUEST_HANDLES, _, _>")]
     pub ciphertexts: Vec<Bytes>,
     /// A share of each, with its proof, sealed to the requester.
     pub sealed: Bytes,
@@ -181,8 +196,10 @@ impl Answer {
 pub struct Claim {
     pub request: RequestId,
     pub block: u64,
+    #[serde(deserialize_with = "at_most::<MAX_REQUEST_HANDLES, _, _>")]
     pub values: Vec<i128>,
     /// A key node's index, and what its sealed answer held.
+    #[serde(deserialize_with = "at_most::<MAX_COMMITTEE, _, _>")]
     pub shares: Vec<(u8, Bytes)>,
 }
 
