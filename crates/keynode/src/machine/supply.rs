@@ -21,8 +21,7 @@ const FIRST_PULL_MS: u64 = 1_000;
 const MAX_PULL_GAP_MS: u64 = 4_000;
 /// How long one operator has to deliver bytes before the next is asked as well.
 const HEDGE_MS: u64 = 250;
-/// Each proof may cost a call to the ledger.
-const MAX_PROOFS_PER_CALL: usize = 256;
+const MAX_PROOFS_PER_CALL: usize = 1_024;
 const MAX_PROOF_DEPTH: usize = 32;
 
 struct Want {
@@ -125,18 +124,22 @@ impl Supply {
         roots: &BTreeMap<u64, B256>,
         now_ms: u64,
     ) {
-        self.for_proofs[operator].on_reply(now_ms);
+        let mut all_held = true;
         for &(handle, ref proof) in proofs {
-            if proof.path.len() <= MAX_PROOF_DEPTH
-                && roots.get(&proof.block) == Some(&proof.root(handle))
-                && let Some(accepted) = self.tally.accept(handle, proof.digest)
-            {
+            let holds =
+                proof.path.len() <= MAX_PROOF_DEPTH && roots.get(&proof.block) == Some(&proof.root(handle));
+            all_held &= holds;
+            if holds && let Some(accepted) = self.tally.accept(handle, proof.digest) {
                 self.want_bytes(
                     handle,
                     Backing { voters: accepted.voters.with(operator), ..accepted },
                     now_ms,
                 );
             }
+        }
+        // Proofs cost reads of the ledger, so whoever sends useless ones is asked as rarely as if it were silent.
+        if all_held {
+            self.for_proofs[operator].on_reply(now_ms);
         }
     }
 

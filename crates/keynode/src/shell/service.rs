@@ -31,6 +31,8 @@ const FEED_REST_FACTOR: u32 = 4;
 /// A node this many finalized blocks behind stops answering, so that callers turn to others.
 const MAX_LAG_BLOCKS: u64 = 32;
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
+/// Reads of the ledger that one reply of an operator may cause.
+const MAX_ROOTS_PER_REPLY: usize = 64;
 const MAX_SEALING_THREADS: usize = 4;
 
 pub struct Service {
@@ -208,7 +210,11 @@ impl Service {
         let proofs: Vec<_> =
             call.0.into_iter().zip(reply).filter_map(|(handle, proof)| Some((handle, proof?))).collect();
         let blocks: BTreeSet<u64> = proofs.iter().map(|(_, proof)| proof.block).collect();
-        let calls: Vec<_> = blocks.iter().map(|&number| rootOfCall { blockNumber: number }).collect();
+        let calls: Vec<_> = blocks
+            .iter()
+            .take(MAX_ROOTS_PER_REPLY)
+            .map(|&number| rootOfCall { blockNumber: number })
+            .collect();
         // The record need not be final: a reorganization can drop it, but not unsign its quorum.
         let roots = self.rpc.call_each(self.ctx.network.contracts.checkpoints, &calls, Tag::Latest).await?;
         let roots: BTreeMap<_, _> = blocks.into_iter().zip(roots).collect();
