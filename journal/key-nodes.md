@@ -10,6 +10,7 @@ Only the chosen designs were built. Where an alternative has a figure, it is ari
 **Prepare early, release late.** Sealing at finality would add 0.7 s of CPU to every full block. So the answer is made as soon as its ciphertexts are accepted, and one function,
 `KeyNode::ask`, holds it back until its block is final. The price is wasted work on abandoned forks, and answers in memory that must never leave. A property test plays random
 forks, restarts and bad operators, and asks for every request under every block number after each step.
+Three bugs were planted to see the tests fail, and each was caught: a quorum of 13, finality judged by the asker's block number, and unchecked bytes.
 
 **Keep no state; reload on demand.** A node starts at the ledger's finalized block, and rebuilds its share at every start. A request that it does not hold is read from the
 block that the asker names. That one path serves eviction, restarts and lost disks alike, so there is no store to corrupt or rewind, and start-up does not grow with history.
