@@ -68,17 +68,21 @@ impl Gateways {
         self.gateways.len()
     }
 
-    /// Takes turns among the least blamed of the gateways that are not in `except`.
-    pub fn pick(&self, except: &[usize]) -> Option<usize> {
-        let others = (0..self.len()).filter(|index| !except.contains(index));
+    /// Takes turns among the least blamed of the gateways that one call's `round` has not tried yet.
+    pub fn pick(&self, round: &mut Vec<usize>) -> Option<usize> {
+        if round.len() == self.len() {
+            round.clear();
+        }
+        let others = (0..self.len()).filter(|index| !round.contains(index));
         let mut ranked: Vec<_> = others.map(|index| (self.current_blame(index), index)).collect();
         let least = ranked.iter().min()?.0;
         ranked.retain(|&(blame, _)| blame == least);
-        Some(ranked[self.picks.fetch_add(1, Ordering::Relaxed) % ranked.len()].1)
+        round.push(ranked[self.picks.fetch_add(1, Ordering::Relaxed) % ranked.len()].1);
+        round.last().copied()
     }
 
     pub fn turns(&self) -> Turns<'_> {
-        Turns { gateways: self, visited: Vec::new(), timeout: FIRST_TURN_TIMEOUT }
+        Turns { gateways: self, round: Vec::new(), timeout: FIRST_TURN_TIMEOUT }
     }
 
     pub fn blame(&self, gateway: usize, blame: Blame) {
@@ -140,21 +144,18 @@ impl Gateways {
 /// Every gateway in turn, round after round, for calls that hold no long poll.
 pub(crate) struct Turns<'a> {
     gateways: &'a Gateways,
-    visited: Vec<usize>,
+    round: Vec<usize>,
     timeout: Duration,
 }
 
 impl Turns<'_> {
     /// A gateway, and how long to give it. That grows with each round, in case all of them are merely slow.
     pub async fn next(&mut self) -> Option<(usize, Duration)> {
-        if self.visited.len() == self.gateways.len() {
-            self.visited.clear();
+        if self.round.len() == self.gateways.len() {
             self.timeout = (self.timeout * 2).min(LONGEST_TURN_TIMEOUT);
             tokio::time::sleep(ROUND_PAUSE).await;
         }
-        let gateway = self.gateways.pick(&self.visited)?;
-        self.visited.push(gateway);
-        Some((gateway, self.timeout))
+        Some((self.gateways.pick(&mut self.round)?, self.timeout))
     }
 }
 

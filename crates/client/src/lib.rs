@@ -21,6 +21,7 @@ mod gateways;
 mod handles;
 mod observer;
 mod public;
+mod pursuit;
 mod route;
 
 pub use client::{Client, EncryptedInput};
