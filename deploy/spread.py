@@ -130,7 +130,7 @@ class Machine:
         """Start all that the plan puts on this machine. After a fault, the same again."""
         self.serve_records()
         if self.plan["ledger"] == self.host:
-            listen = ["--listen", f"0.0.0.0:{LEDGER_PORT}", "--control", f"0.0.0.0:{CONTROL_PORT}"]
+            listen = ["--listen", f"0.0.0.0:{LEDGER_PORT}", "--control", f"127.0.0.1:{CONTROL_PORT}"]
             chain = ["--block-ms", self.scenario["ledger"]["block_ms"], "--fund", self.plan["funder"]]
             self.spawn("ledger", "veilpay", "ledger", "--data", self.data / "ledger", *listen, *chain)
         if not self.network.exists():
@@ -186,18 +186,28 @@ class Machine:
         machines = self.plan["load"]
         if self.host not in machines:
             return
+        fetch(f"http://{self.plan['gateway'][0]}:{port('gateway', 0)}/readyz")
+        for index, host in enumerate(self.plan["keynode"]):
+            fetch(f"http://{host}:{port('keynode', index)}/readyz")
         common = ["--scenario", self.folder / "scenario.toml", "--network", self.network, "--funder", self.folder / "funder.key"]
         common += ["--history", self.shared / "history-load", "--start-file", self.shared / "go"]
         part, helpers = machines.index(self.host) - 1, len(machines) - 1
         if part < 0:
-            control = f"http://{self.plan['ledger']}:{CONTROL_PORT}"
-            leading = ["--report", self.shared / "partial.json", "--control", control, "--flood-helpers", helpers]
+            leading = ["--report", self.shared / "partial.json", "--flood-helpers", helpers]
             self.spawn("load", "veilpay-lab", "bench", *common, *leading, *extra)
         else:
             self.spawn("load", "veilpay-lab", "flood", *common, "--part", part, "--of", helpers)
 
     def go(self, lead_s):
         (self.shared / "go").write_text(str(time.time() + lead_s))
+
+    def reorg(self, depth, fate):
+        """On the ledger's machine: replace its newest blocks."""
+        call = {"jsonrpc": "2.0", "id": 1, "method": "ledger_reorg", "params": [depth, fate, self.scenario["seed"]]}
+        request = urllib.request.Request(f"http://127.0.0.1:{CONTROL_PORT}", json.dumps(call).encode())
+        request.add_header("Content-Type", "application/json")
+        first = json.loads(fetch(request, patience_s=0))["result"]["first"]
+        (self.logs / f"reorg-{first}.txt").write_text(f"{depth} blocks, {fate}, at Unix time {time.time():.1f}\n")
 
     def pack(self):
         """Once the load has ended: stop the fronts, and offer this machine's records to the first load machine."""
@@ -256,13 +266,16 @@ def main():
     on_machine("start", help=Machine.start.__doc__).add_argument("--padded", action="store_true")
     on_machine("load", help=Machine.load.__doc__).add_argument("extra", nargs="*", help="for `veilpay-lab bench`")
     on_machine("go", help="On the load machines: start the clock.").add_argument("lead_s", type=float)
+    reorg = on_machine("reorg", help=Machine.reorg.__doc__)
+    reorg.add_argument("depth", type=int)
+    reorg.add_argument("fate", choices=("replay", "shuffle", "drop"))
     for name in ("lend", "pad", "pack", "check"):
         on_machine(name, help=getattr(Machine, name).__doc__)
 
     args = parser.parse_args()
     if args.command == "plan":
         return plan(args)
-    options = {name: value for name, value in vars(args).items() if name in ("padded", "extra", "lead_s")}
+    options = {name: value for name, value in vars(args).items() if name in ("padded", "extra", "lead_s", "depth", "fate")}
     getattr(Machine(args), args.command)(**options)
 
 

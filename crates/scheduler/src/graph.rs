@@ -32,6 +32,8 @@ pub struct Node {
     pub requested: bool,
     /// A request names this handle or one that needs it.
     pub demanded: bool,
+    /// That request has waited long enough for the lane.
+    pub overdue: bool,
     /// The manifest entries that wait for the digest, as block and index.
     pub entries: SmallVec<[(u64, usize); 1]>,
     /// May still name nodes that are gone, or no longer depend on this one.

@@ -66,6 +66,10 @@ pub struct Policy {
     pub small_tenants_percent: u64,
     /// The most of the slots' time that small tenants may take ahead of their turn.
     pub lane_percent: u64,
+    /// A request gets into the lane only after this many blocks. Until then finality hides its wait.
+    pub lane_after_blocks: u64,
+    /// With this many operations undone, at some 450 bytes each, further blocks are left on the ledger.
+    pub max_backlog: usize,
     /// An awaited chain that would take longer than this is worth summing in parallel.
     pub long_chain_ms: u64,
 }
@@ -75,12 +79,14 @@ impl Default for Policy {
         Self {
             order: Order::DemandWithLane,
             shortcuts: Shortcuts::WhenIdle,
-            ageing_s: 600,
-            patience: 20,
+            ageing_s: 1800,
+            patience: 40,
             gain: 2,
-            small_tenant_ms: 500,
-            small_tenants_percent: 30,
+            small_tenant_ms: 1000,
+            small_tenants_percent: 25,
             lane_percent: 50,
+            lane_after_blocks: 3,
+            max_backlog: 8_000_000,
             long_chain_ms: 3000,
         }
     }

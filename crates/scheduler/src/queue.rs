@@ -56,10 +56,12 @@ impl Queue {
     pub fn offer(&mut self, graph: &Graph, handle: Handle) {
         if let Some(node) = graph.ready(handle) {
             self.main.push(Reverse((node.rank, handle)));
-            if let Some(load_us) = self.lane_load_us(node) {
-                self.lane.push(Reverse((load_us, node.rank, handle)));
-            }
+            self.offer_to_lane(node, handle);
         }
+    }
+
+    pub fn offer_to_lane(&mut self, node: &Node, handle: Handle) {
+        self.lane.extend(self.lane_load_us(node).map(|load_us| Reverse((load_us, node.rank, handle))));
     }
 
     /// The line that the next job should come from.
@@ -99,7 +101,7 @@ impl Queue {
     }
 
     fn lane_load_us(&self, node: &Node) -> Option<u64> {
-        let load_us = node.demanded.then(|| self.tenants.load_us(node.tenant))?;
+        let load_us = node.overdue.then(|| self.tenants.load_us(node.tenant))?;
         match self.policy.order {
             Order::Ledger | Order::Demand => None,
             Order::EqualShares => Some(node.share_us),

@@ -87,7 +87,8 @@ impl Link {
 
 fn bypass(graph: &mut Graph, stretch: &[Link], changed: &mut Vec<Handle>) {
     let [first, .., last] = stretch else { return };
-    let Some(&Node { home, tenant, rank, demanded, share_us, work_us, .. }) = graph.get(last.result) else {
+    let Some(&Node { home, tenant, rank, demanded, overdue, share_us, work_us, .. }) = graph.get(last.result)
+    else {
         return;
     };
     let combine = |a, b, subtracts| if subtracts { Operation::Sub(a, b) } else { Operation::Add(a, b) };
@@ -108,6 +109,7 @@ fn bypass(graph: &mut Graph, stretch: &[Link], changed: &mut Vec<Handle>) {
             depth: 0,
             requested: false,
             demanded,
+            overdue,
             entries,
             dependents,
         };

@@ -44,6 +44,8 @@ struct Args {
     shortcuts: String,
     #[arg(long, default_value_t = Policy::default().ageing_s)]
     ageing_s: u64,
+    #[arg(long, default_value_t = Policy::default().lane_after_blocks)]
+    lane_after_blocks: u64,
     #[arg(long, default_value_t = Policy::default().small_tenants_percent)]
     small_tenants_percent: u64,
     #[arg(long, default_value_t = Policy::default().patience)]
@@ -65,6 +67,7 @@ fn main() -> Result<()> {
     scenario.seed = args.seed.unwrap_or(scenario.seed);
     let Args {
         ageing_s,
+        lane_after_blocks,
         patience,
         gain,
         small_tenants_percent,
@@ -89,12 +92,14 @@ fn main() -> Result<()> {
         order,
         shortcuts,
         ageing_s,
+        lane_after_blocks,
         patience,
         gain,
         small_tenants_percent,
         small_tenant_ms,
         lane_percent,
         long_chain_ms,
+        ..Policy::default()
     };
     println!("{}", play(&scenario, policy)?);
     Ok(())

@@ -56,8 +56,19 @@ impl<A: Archive> Engine<A> {
                 self.long_chains.push((handle, serial_us));
             }
         }
+        let mut demanded = Vec::new();
         for request in block.requests() {
-            self.request(&request.handles, block.timestamp)?;
+            demanded.extend(self.request(&request.handles, block.timestamp)?);
+        }
+        self.demands.push_back((block.number + self.policy.lane_after_blocks, demanded));
+        while let Some((_, overdue)) = self.demands.pop_front_if(|(from, _)| *from <= block.number) {
+            for handle in overdue {
+                let Some(node) = self.graph.get_mut(handle) else { continue };
+                node.overdue = true;
+                if let Some(node) = self.graph.ready(handle) {
+                    self.queue.offer_to_lane(node, handle);
+                }
+            }
         }
         Ok(())
     }
@@ -88,6 +99,7 @@ impl<A: Archive> Engine<A> {
                     .saturating_add(1),
                 requested: false,
                 demanded: false,
+                overdue: false,
                 entries: smallvec![(home.number, open.list(handle, None))],
                 dependents: smallvec![],
                 operation,
@@ -99,7 +111,8 @@ impl<A: Archive> Engine<A> {
     }
 
     /// Requests are served in order of time, but a costly one yields to cheap ones that come a little later.
-    fn request(&mut self, handles: &[Handle], now_s: u64) -> io::Result<()> {
+    /// Returns the nodes that no earlier request had demanded.
+    fn request(&mut self, handles: &[Handle], now_s: u64) -> io::Result<Vec<Handle>> {
         let mut awaited = Vec::new();
         for &handle in handles {
             let Some(node) = self.graph.get_mut(handle) else {
@@ -121,11 +134,10 @@ impl<A: Archive> Engine<A> {
         } else {
             now_s + self.policy.patience * cost_us / 1_000_000
         };
-        let hastened = self.graph.hasten(&awaited, due_s);
-        for handle in demanded.into_iter().chain(hastened) {
+        for handle in self.graph.hasten(&awaited, due_s) {
             self.queue.offer(&self.graph, handle);
         }
-        Ok(())
+        Ok(demanded)
     }
 
     /// A shortcut doubles a chain's work, so it pays only when the chain's length is what holds it back, and

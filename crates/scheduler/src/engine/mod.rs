@@ -3,16 +3,13 @@
 mod follow;
 mod work;
 
-use std::io;
+use std::{collections::VecDeque, io};
 
 use alloy_primitives::map::HashMap;
 use bytes::Bytes;
 use veilpay_protocol::{Digest, Handle, Vote, wire::HandleState};
 
 use crate::{Archive, Capacity, JobId, Policy, Seal, blocks::Blocks, graph::Graph, queue::Queue};
-
-/// About 1 GB of graph.
-const MAX_BACKLOG: usize = 2_000_000;
 
 /// Totals since the engine was made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -40,6 +37,8 @@ pub struct Engine<A> {
     partial_sums: HashMap<Handle, Bytes>,
     /// Requested handles at the end of long chains, which wait for slots to spare, and their serial time.
     long_chains: Vec<(Handle, u64)>,
+    /// What each of the newest blocks' requests demanded.
+    demands: VecDeque<(u64, Vec<Handle>)>,
     next_position: u64,
     next_job: JobId,
     votes: Vec<Vote>,
@@ -60,6 +59,7 @@ impl<A: Archive> Engine<A> {
             jobs: HashMap::default(),
             partial_sums: HashMap::default(),
             long_chains: Vec::new(),
+            demands: VecDeque::new(),
             next_position: 0,
             next_job: 0,
             votes: Vec::new(),
@@ -102,7 +102,7 @@ impl<A: Archive> Engine<A> {
 
     /// While this holds, further blocks should be left on the ledger.
     pub fn is_full(&self) -> bool {
-        self.backlog() >= MAX_BACKLOG
+        self.backlog() >= self.policy.max_backlog
     }
 
     pub fn running_jobs(&self) -> usize {

@@ -35,7 +35,7 @@ fn a_small_tenant_passes_a_large_one_that_floods_requests() {
     large.iter().cycle().take(5000).for_each(|&handle| rig.request(handle));
     rig.commit();
     let small = requested_products(&mut rig, 2, 3);
-    rig.commit();
+    rig.commit_empty(4);
     assert!(rig.work_until(|rig| small.iter().all(|&handle| rig.has(handle))) < 0.5);
 }
 
@@ -45,7 +45,7 @@ fn a_crowd_of_small_tenants_leaves_the_rest_half_of_the_slots() {
     let large = requested_products(&mut rig, 0, 100);
     rig.commit();
     (1..=250).for_each(|tenant| _ = requested_products(&mut rig, tenant, 10));
-    rig.commit();
+    rig.commit_empty(4);
     let alone_s = 3.0;
     assert!(rig.work_until(|rig| large.iter().all(|&handle| rig.has(handle))) < 2.2 * alone_s);
 }
