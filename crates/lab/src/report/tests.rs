@@ -60,7 +60,7 @@ fn the_report_has_every_key_that_the_readme_shows() {
 #[test]
 fn pad_is_owed_for_the_ledger_less_what_was_adopted_plus_extra_additions() {
     let report = as_json(&measured());
-    assert_eq!(report["operator"]["owed_pad_s"], (2.8 + (2.8 - 0.28 + 0.08)) / 2.0);
+    assert_eq!(report["operator"]["owed_pad_s"], 2.7, "the mean of 2.8 and 2.8 - 0.28 + 0.08");
     assert_eq!(report["operator"]["overhead_us_per_op"], 100.0);
     assert_eq!(report["ops_per_s"], 2.0);
 }

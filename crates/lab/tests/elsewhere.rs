@@ -1,0 +1,88 @@
+//! The benchmark against a network that it did not start. Needs the `veilpay` binary to be built.
+
+use std::{fs, path::Path, process::Stdio, time::SystemTime};
+
+use serde_json::Value;
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    process::{Child, Command},
+};
+use veilpay_localnet::{Ledger, Options, Plan};
+use veilpay_node::identity_file;
+
+const SCENARIO: &str = r#"
+name = "elsewhere"
+seed = 1
+seconds = 3
+ledger = { block_ms = 200 }
+pad = { mode = "cpu", slots = 2, add_ms = 0, mul_ms = 0, input_ms = 0 }
+firms = { count = 3, workers = 7, zipf = 1, same_salary = true }
+pay = { runs = 2, batch = 2, starts = [1], firm_workers_per_s = 10, payslip_share = 1 }
+flood = [{ at_s = 0, for_s = 3, per_s = 7, zipf = 0.5, forbidden_share = 0 }]
+reorg = [{ at_s = 2, depth = 6, fate = "drop" }]
+"#;
+
+fn lab(dir: &Path, args: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_veilpay-lab"));
+    command.current_dir(dir).args(args.split_whitespace()).kill_on_drop(true);
+    command
+}
+
+/// Returns once the process waits for its start file.
+async fn ready(dir: &Path, args: &str) -> Child {
+    let shared = "--scenario scenario.toml --network net/network.toml --funder funder.key --start-file go";
+    let mut child = lab(dir, &format!("{args} {shared}")).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+    let mut said = String::new();
+    while !said.contains("ready") {
+        said += &lines.next_line().await.unwrap().unwrap_or_else(|| panic!("it ended early: {said}"));
+    }
+    tokio::spawn(async move { tokio::io::copy(lines.get_mut(), &mut tokio::io::stderr()).await });
+    child
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_and_its_flood_helpers_merge_into_one_clean_report() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    let options = Options { ledger: Ledger::Bundled { mirrors: 0, control: true }, ..Options::small() };
+    let net = Plan::new(dir.join("net"), options).unwrap().start().await.unwrap();
+    identity_file::write(&dir.join("funder.key"), net.plan().funder()).unwrap();
+    fs::write(dir.join("scenario.toml"), SCENARIO).unwrap();
+
+    let control = net.plan().control_url().unwrap();
+    let args = format!("bench --report early.json --history history --flood-helpers 2 --control {control}");
+    let mut bench = ready(dir, &args).await;
+    let helper = async |part| ready(dir, &format!("flood --part {part} --of 2 --history helpers")).await;
+    let helpers = [helper(0).await, helper(1).await];
+    let start_unix_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 2;
+    fs::write(dir.join("go.new"), start_unix_s.to_string()).unwrap();
+    fs::rename(dir.join("go.new"), dir.join("go")).unwrap();
+
+    for mut helper in helpers {
+        assert!(helper.wait().await.unwrap().success());
+    }
+    assert_eq!(bench.wait().await.unwrap().code(), Some(1), "without its helpers' records it is incomplete");
+    for file in fs::read_dir(dir.join("helpers")).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), dir.join("history").join(file.file_name())).unwrap();
+    }
+    assert!(lab(dir, "check history --report merged.json").status().await.unwrap().success());
+
+    let report: Value = serde_json::from_slice(&fs::read(dir.join("merged.json")).unwrap()).unwrap();
+    let counts = ["payslip", "firm_total", "flood"].map(|class| &report["wait_s"][class]["count"]);
+    assert_eq!(counts, [14, 6, 21]);
+    assert_eq!(report["operations"], 14 * 27);
+    assert_eq!(report["checked"]["plaintexts"], 14 + 6 * 7 + 21);
+    assert_eq!(report["operator"]["count"], 4);
+    assert!(dir.join("merged.svg").exists());
+}
+
+#[tokio::test]
+async fn an_impossible_scenario_is_refused_before_anything_starts() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("scenario.toml"), SCENARIO.replace("depth = 6", "depth = 7")).unwrap();
+    let output =
+        lab(folder.path(), "bench --scenario scenario.toml --report out.json").output().await.unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("`reorg[0].depth` is 7"));
+}
