@@ -11,6 +11,7 @@ so compare only runs that were made side by side.
 |---|---|---|
 | 700 payments/s for 15 s, 36 followers | 41 | 28 ms from tick to announcement (mean); 0.7 cores; 850 MB resident; 2.4 KB to each follower for a payment |
 | Flat out for 70 s: 134,000 payments, 4.4 million slots, first version | 49 | 2,390 payments/s at first (the gas limit), about 1,650 at the end; 1.4 GB resident; 4.5 KB of log and 2.4 KB of index for a payment; ready 3.2 s after `kill -9` |
+| Flat out: 150,000 payments, 5 million slots, with the slot filter | 139 | 79 s; 2,243 payments/s in the first tenth and 1,856 in the last (83%), with a low of 1,481; 1.3 GB resident; 1.05 GB of disk; ready 3.8 s after `kill -9` |
 
 ## Decisions
 
@@ -22,6 +23,7 @@ second run shows. A profile put about 40% of the producer's time in the tree's m
 |---|---|---|---|
 | 64 MiB memtable against 8 MiB with unpartitioned filters, 210 s | 90 | 167,000 against 179,000 | 4.1 s against 2.5 s |
 | Without against with one Bloom filter over all slots, 14 s of 250 ms blocks | 115 | 27,000 against 35,000 | 1.6 s against 2.0 s |
+| The same, with 1 s blocks and up to 150,000 payments | 139 | 141,000 in 100 s against 150,000 in 79 s | 1.9 s against 3.8 s |
 
 The smaller memtable was expected to remove most of that cost, and gave 7%. Both changes were kept. The filter is refilled in the background after a restart.
 
@@ -47,6 +49,9 @@ mirrors together are sure to have it. A producer therefore cannot restart while 
   from one mirror only was caught when the producer answered too soon.
 
 ## Not shown
+
+The largest run had 180,000 payments, of a payday's 1.5 million. By proportion the whole would take about 11 GB of disk. The stand-in never reads a slot that
+it wrote, and real payroll does, which the filter cannot help.
 
 The tests kill processes, tear the log's last record and make its writes fail. None cuts real power. A full disk was tried once, by hand, on a small tmpfs under
 load: the head stopped at 49 and `finalized` at 38, both moved on by themselves once there was room, and the node then survived `kill -9`.
