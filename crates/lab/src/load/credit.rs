@@ -5,7 +5,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 use anyhow::{Result, bail};
 use rand::Rng;
 use tokio::{sync::Mutex, time::sleep};
-use veilpay_chain::{Pending, SendError, Status, Tag};
+use veilpay_chain::{Pending, Receipt, SendError, Status, Tag};
 use veilpay_payroll::contract::{self, Payroll};
 use veilpay_protocol::{Handle, Identity};
 
@@ -21,17 +21,6 @@ enum Conduct {
     OverTheLimit,
     /// Two draws, each of which the headroom covers, but not both.
     Racing,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Outcome {
-    /// When its settlement appeared in the block that became final.
-    Settled {
-        at_s: f64,
-    },
-    Refused,
-    /// A reorganization dropped the draw, and it never returns.
-    Dropped,
 }
 
 /// A worker draws one advance at a time, since each names the headroom that the one before left.
@@ -78,7 +67,7 @@ pub async fn play(stage: Arc<Stage>, venue: Arc<Venue>) -> Result<()> {
 }
 
 impl Borrower {
-    /// What cheats get is for the books to judge. `appetite` is the share of the headroom that is wanted.
+    /// `appetite` is the share of the headroom that is wanted.
     async fn borrow(self: Arc<Self>, conduct: Conduct, appetite: f64, due_s: f64) -> Result<()> {
         let share_of = |cents: u64| (cents as f64 * appetite) as u64;
         if let Conduct::Honest = conduct {
@@ -86,12 +75,13 @@ impl Borrower {
         }
         let _turn = self.turn.lock().await;
         let (credit, cents) = self.credit().await;
+        // What a cheat gets is for the books to judge.
+        let cheat = async |drawn, left| drop(self.draw(&credit, drawn, left, None).await);
         if let Conduct::Racing = conduct {
             let most = (cents / 2 + 1 + share_of(cents / 2)).min(cents);
-            let draw = || self.draw(&credit, most, cents - most, None);
-            tokio::try_join!(draw(), draw())?;
+            tokio::join!(cheat(most, cents - most), cheat(most, cents - most));
         } else {
-            self.draw(&credit, cents + 1 + share_of(cents), 0, None).await?;
+            cheat(cents + 1 + share_of(cents), 0).await;
         }
         Ok(())
     }
@@ -99,14 +89,21 @@ impl Borrower {
     async fn borrow_honestly(&self, share_of: impl Fn(u64) -> u64, due_s: f64) -> Result<()> {
         let waits = &self.stage.waits;
         let wait = waits.begin(Class::Credit, due_s);
-        let _turn = self.turn.lock().await;
         for attempt in 0..self.stage.cast.scenario.pay.runs + SPARE_ATTEMPTS {
-            let (credit, cents) = self.credit().await;
-            let wanted = share_of(cents);
-            match self.draw(&credit, wanted, cents - wanted, (attempt == 0).then_some(due_s)).await? {
-                Outcome::Settled { at_s } => waits.end(wait, at_s),
-                Outcome::Dropped => waits.withdraw(wait),
-                Outcome::Refused => continue,
+            let settled_at_s = async {
+                let turn = self.turn.lock().await;
+                let (credit, cents) = self.credit().await;
+                let (wanted, due_s) = (share_of(cents), (attempt == 0).then_some(due_s));
+                let settlement = self.draw(&credit, wanted, cents - wanted, due_s).await?;
+                drop(turn);
+                self.last_included_s(settlement).await
+            };
+            match settled_at_s.await {
+                Ok(at_s) => waits.end(wait, at_s),
+                // A draw that a reorganization dropped never returns.
+                Err(SendError::Dropped) => waits.withdraw(wait),
+                Err(SendError::Reverted(_)) => continue,
+                Err(error) => return Err(error.into()),
             }
             return Ok(());
         }
@@ -125,14 +122,15 @@ impl Borrower {
         }
     }
 
-    /// Asks for an advance, has its check decrypted, and tries to settle it whatever the check says.
+    /// Asks for an advance, has its check decrypted, and tries to settle it whatever the check says. Gives the
+    /// settlement once it is in a block.
     async fn draw(
         &self,
         credit: &Payroll::creditOfReturn,
         cents: u64,
         left_cents: u64,
         due_s: Option<f64>,
-    ) -> Result<Outcome> {
+    ) -> Result<Pending, SendError> {
         let (stage, prover) = (&self.stage, &self.venue.prover);
         let (draw, remainder) =
             tokio::join!(prover.amount(self.to, cents), prover.amount(self.to, left_cents));
@@ -145,11 +143,7 @@ impl Borrower {
         };
 
         let attested = async {
-            // A reorganization may turn a refused draw into a good one, so only a final refusal counts.
-            let receipt = match requested.included().await {
-                Err(SendError::Reverted(_)) => requested.finalized().await?,
-                included => included?,
-            };
+            let receipt = succeeded(&requested).await?;
             let event = contract::events::<Payroll::AdvanceRequested>(self.to.app, &receipt.logs).next();
             let check = Handle(event.expect("a draw that succeeds names its check").check);
             Ok::<_, SendError>((check, stage.read_public(check).await))
@@ -158,33 +152,29 @@ impl Borrower {
             requested.finalized().await?;
             std::future::pending().await
         };
-        let (check, signatures) = match tokio::select! { done = attested => done, failed = undone => failed }
-        {
-            Ok(attested) => attested,
-            Err(error) => return failure(error),
-        };
-        self.settled(
-            stage.send(&self.identity, contract::settle_advance(self.to.app, check, signatures)).await,
-        )
-        .await
+        let (check, signatures) = tokio::select! { done = attested => done, failed = undone => failed }?;
+        let settlement =
+            stage.send(&self.identity, contract::settle_advance(self.to.app, check, signatures)).await;
+        succeeded(&settlement).await?;
+        Ok(settlement)
     }
 
-    async fn settled(&self, mut settling: Pending) -> Result<Outcome> {
-        let (mut at_s, mut status) = (self.stage.now_s(), Some(settling.status()));
-        while let Some(now @ (Status::Waiting | Status::Included(_))) = status {
-            if now != Status::Waiting {
+    /// When the settlement appeared in the block that became final.
+    async fn last_included_s(&self, mut settlement: Pending) -> Result<f64, SendError> {
+        let mut at_s = self.stage.now_s();
+        while let Some(status) = settlement.changed().await {
+            if let Status::Included(_) = status {
                 at_s = self.stage.now_s();
             }
-            status = settling.changed().await;
         }
-        settling.finalized().await.map_or_else(failure, |_| Ok(Outcome::Settled { at_s }))
+        settlement.finalized().await.map(|_| at_s)
     }
 }
 
-fn failure(error: SendError) -> Result<Outcome> {
-    match error {
-        SendError::Reverted(_) => Ok(Outcome::Refused),
-        SendError::Dropped => Ok(Outcome::Dropped),
-        other => Err(other.into()),
+/// A reorganization may turn a refusal into a success, so only a final refusal counts.
+async fn succeeded(pending: &Pending) -> Result<Arc<Receipt>, SendError> {
+    match pending.included().await {
+        Err(SendError::Reverted(_)) => pending.finalized().await,
+        included => included,
     }
 }

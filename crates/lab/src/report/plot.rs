@@ -32,6 +32,12 @@ struct Series {
     points: Vec<(f64, f64)>,
 }
 
+#[derive(Clone, Copy)]
+enum Mark {
+    Dots,
+    Line,
+}
+
 struct Canvas {
     svg: String,
     end_s: f64,
@@ -62,8 +68,8 @@ pub fn draw(measured: &Measurements) -> String {
     let emulated = if scenario.pad.mode == PadMode::Wait { " (emulated: the pad waits)" } else { "" };
     let title = format!("{}, seed {}{emulated}", scenario.name, scenario.seed);
     canvas.text(LEFT, canvas.top, r#"font-size="16" font-weight="bold""#, &title);
-    canvas.panel("Longest wait, in seconds, by when it was due", &waits, scenario);
-    canvas.panel("Backlog, in operations", &backlogs, scenario);
+    canvas.panel("Longest wait, in seconds, by when it was due", &waits, Mark::Dots, scenario);
+    canvas.panel("Backlog, in operations", &backlogs, Mark::Line, scenario);
     canvas.text((LEFT + RIGHT) / 2.0, canvas.top + 14.0, r#"text-anchor="middle""#, "seconds");
     canvas.top += 22.0;
     scenario.faults.iter().for_each(|fault| canvas.fault(fault));
@@ -114,7 +120,7 @@ impl Canvas {
         );
     }
 
-    fn panel(&mut self, title: &str, all: &[Series], scenario: &Scenario) {
+    fn panel(&mut self, title: &str, all: &[Series], mark: Mark, scenario: &Scenario) {
         let top = self.top + 36.0;
         let bottom = top + PANEL_HEIGHT;
         self.text(LEFT, top - 10.0, r#"font-size="13""#, title);
@@ -146,13 +152,17 @@ impl Canvas {
         }
         let drawn: Vec<_> = all.iter().filter(|series| !series.points.is_empty()).collect();
         for (row, Series { name, colour, points }) in drawn.iter().enumerate() {
-            let points =
-                points.iter().map(|&(at_s, value)| format!("M{:.1} {:.1}h0", self.x(at_s), y(value)));
-            let path: String = points.collect();
-            let dots = format!(r#"stroke="{colour}" stroke-width="4" stroke-linecap="round""#);
-            self.svg += &format!("<path d=\"{path}\" {dots}/>\n");
+            let points: Vec<_> =
+                points.iter().map(|&(at_s, value)| format!("{:.1} {:.1}", self.x(at_s), y(value))).collect();
+            let (path, width) = match mark {
+                Mark::Dots => (points.join("h0M"), 4),
+                Mark::Line => (points.join("L"), 2),
+            };
+            let pen =
+                format!(r#"fill="none" stroke="{colour}" stroke-width="{width}" stroke-linecap="round""#);
+            self.svg += &format!("<path d=\"M{path}h0\" {pen}/>\n");
             let legend_y = top + 16.0 * (drawn.len() - row) as f64;
-            self.line((RIGHT + 12.0, legend_y - 4.0), (RIGHT + 30.0, legend_y - 4.0), &dots);
+            self.line((RIGHT + 12.0, legend_y - 4.0), (RIGHT + 30.0, legend_y - 4.0), &pen);
             self.text(RIGHT + 36.0, legend_y, "", name);
         }
         self.top = bottom + 15.0;
