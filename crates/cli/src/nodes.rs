@@ -22,7 +22,7 @@ pub enum Command {
     /// Run a gateway, which carries clients' requests to the ledger and the key nodes
     Gateway(RoleArgs),
     /// Run the bundled EVM ledger, or a mirror of it
-    Ledger(veilpay_ledger::Args),
+    Ledger(Box<veilpay_ledger::Args>),
 }
 
 #[derive(Args)]
@@ -44,7 +44,7 @@ impl Command {
                 run_until_stopped(IO_THREADS, &shutdown, veilpay_operator::run_worker(args, shutdown.clone()))
             }
             // Every node and client of the network reads from the ledger, so it gets every core.
-            Self::Ledger(args) => tokio::runtime::Runtime::new()?.block_on(veilpay_ledger::run(args)),
+            Self::Ledger(args) => tokio::runtime::Runtime::new()?.block_on(veilpay_ledger::run(*args)),
         }
     }
 }
