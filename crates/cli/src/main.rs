@@ -25,10 +25,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(name = "veilpay", version, after_help = exit::HELP)]
 struct Cli {
     /// Print the result as JSON
-    #[arg(long, global = true)]
+    #[arg(long, global = true, help_heading = "For every command")]
     json: bool,
     /// Trust the authorities in this PEM file for https URLs, beside the system's
-    #[arg(long, global = true, env = "VEILPAY_CA", value_name = "FILE")]
+    #[arg(long, global = true, help_heading = "For every command", env = "VEILPAY_CA", value_name = "FILE")]
     ca: Option<PathBuf>,
     #[command(subcommand)]
     command: Command,

@@ -2,11 +2,12 @@
 
 use std::{collections::BTreeMap, fs, path::PathBuf, process::ExitStatus, sync::Arc};
 
-use alloy_primitives::{Address, U256, uint};
+use alloy_primitives::{Address, Bytes, U256, uint};
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use rustix::process::Signal;
-use veilpay_chain::{Rpc, Sender, Watcher};
+use serde_json::json;
+use veilpay_chain::{Rpc, Sender, Tag, Watcher};
 use veilpay_node::network_file;
 use veilpay_protocol::{Identity, Network};
 
@@ -45,7 +46,7 @@ impl Localnet {
 
         let members = || plan.nodes().filter(|node| node.id.role != Role::Ledger);
         let committee = plan.committee(&BTreeMap::new());
-        let deployment = match earlier_deployment(plan)? {
+        let deployment = match earlier_deployment(plan, &rpc).await? {
             Some(deployment) => deployment,
             None => {
                 tracing::info!("deploying the contracts");
@@ -165,7 +166,7 @@ async fn start_all(nodes: &Nodes, which: impl Iterator<Item = &NodePlan>) -> Res
 }
 
 /// The contracts of an earlier run in the same folder. They fix the committees, but not the URLs.
-fn earlier_deployment(plan: &Plan) -> Result<Option<Deployment>> {
+async fn earlier_deployment(plan: &Plan, rpc: &Rpc) -> Result<Option<Deployment>> {
     if !plan.network_file().exists() {
         return Ok(None);
     }
@@ -178,6 +179,13 @@ fn earlier_deployment(plan: &Plan) -> Result<Option<Deployment>> {
         "{} holds a network with {quorum} of {operators} operators and {threshold} of {key_nodes} key nodes, \
          and committees cannot change",
         plan.dir().display(),
+    );
+    let code: Bytes = rpc.request("eth_getCode", json!([old.contracts.key_generation, Tag::Latest])).await?;
+    ensure!(
+        !code.is_empty(),
+        "the network in {} was deployed on another ledger, {}; use that one, or a new folder",
+        plan.dir().display(),
+        old.ledger,
     );
     Ok(Some((&old).into()))
 }

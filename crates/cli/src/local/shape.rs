@@ -16,19 +16,19 @@ use crate::exit::Exit;
 #[derive(Args)]
 #[command(next_help_heading = "Size and pace")]
 pub struct Shape {
-    /// [default: 20, or as many as the folder's network has]
+    /// Operators to start [default: 20, or as many as the network already has]
     #[arg(long, value_name = "COUNT")]
     operators: Option<usize>,
     /// Matching votes that accept a ciphertext [default: the fewest above two thirds]
     #[arg(long, value_name = "COUNT")]
     operator_quorum: Option<usize>,
-    /// [default: 13, or as many as the folder's network has]
+    /// Key nodes to start [default: 13, or as many as the network already has]
     #[arg(long, value_name = "COUNT")]
     key_nodes: Option<usize>,
     /// Shares that open a ciphertext [default: the fewest above two thirds]
     #[arg(long, value_name = "COUNT")]
     key_threshold: Option<usize>,
-    /// Any one of them can serve a client
+    /// Gateways to start
     #[arg(long, default_value_t = 3, value_name = "COUNT")]
     gateways: usize,
     /// Scales the CPU cost of each operation (add 5 ms, multiply 25 ms, input 50 ms); 0 is unpadded

@@ -86,6 +86,17 @@ async fn no_node_outlives_a_supervisor_that_is_killed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_network_is_not_started_on_a_ledger_that_lacks_its_contracts() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, _down) = (dir.path(), DownAtTheEnd(dir.path()));
+    veilpay(dir, &format!("up {SMALL}")).await.succeeded();
+    veilpay(dir, "down").await.succeeded();
+    fs::remove_dir_all(dir.join(".veilpay/ledger-00/data")).unwrap();
+    veilpay(dir, "up").await.failed(1, "deployed on another ledger");
+    until_no_process_is_left(dir).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn unsafe_thresholds_are_refused_before_anything_starts() {
     let dir = tempfile::tempdir().unwrap();
     veilpay(dir.path(), "up --operator-quorum 13").await.failed(3, "13 of 20 operators is unsafe");
