@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use reqwest::RequestBuilder;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use veilpay_node::{PeerError, http};
 use veilpay_protocol::GatewayInfo;
 use veilpay_protocol::gateway::{Problem, ProblemKind};
@@ -19,6 +19,9 @@ const MAX_REPLY_BYTES: usize = 4 << 20;
 const FIRST_TURN_TIMEOUT: Duration = Duration::from_secs(4);
 const LONGEST_TURN_TIMEOUT: Duration = Duration::from_secs(16);
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
+/// A gateway that answered any call this recently is busy, and its overdue calls get up to this much longer.
+const SILENCE: Duration = Duration::from_secs(3);
+const BUSY_EXTENSION: Duration = Duration::from_secs(8);
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What is held against a gateway, mildest first. It only orders the choice: none is ever ruled out.
@@ -49,6 +52,7 @@ pub(crate) struct Gateways {
 struct Gateway {
     url: String,
     blame: Mutex<Option<(Blame, Instant)>>,
+    last_heard: Mutex<Option<Instant>>,
 }
 
 impl Gateways {
@@ -56,6 +60,7 @@ impl Gateways {
         let gateway = |info: &GatewayInfo| Gateway {
             url: info.url.trim_end_matches('/').into(),
             blame: Mutex::default(),
+            last_heard: Mutex::default(),
         };
         Self {
             gateways: gateways.iter().map(gateway).map(Arc::new).collect(),
@@ -122,8 +127,8 @@ impl Gateways {
         body: &impl Serialize,
         timeout: Duration,
     ) -> Result<T, Problem> {
-        let url = format!("{}{path}", self.gateways[gateway].url);
-        exchange(self.connection().post(url).json(body).timeout(timeout)).await
+        let gateway = &self.gateways[gateway];
+        gateway.call(self.connection().post(format!("{}{path}", gateway.url)).json(body), timeout).await
     }
 
     pub async fn get<T: DeserializeOwned>(
@@ -132,12 +137,38 @@ impl Gateways {
         path: &str,
         timeout: Duration,
     ) -> Result<T, Problem> {
-        exchange(self.connection().get(format!("{}{path}", self.gateways[gateway].url)).timeout(timeout))
-            .await
+        let gateway = &self.gateways[gateway];
+        gateway.call(self.connection().get(format!("{}{path}", gateway.url)), timeout).await
     }
 
     fn connection(&self) -> &reqwest::Client {
         &self.connections[rand::random::<usize>() % CONNECTIONS]
+    }
+}
+
+impl Gateway {
+    /// A call that is overdue is still awaited, for a while, as long as the gateway answers others. It is busy and
+    /// not dead then, and giving up would have the next gateway do the same work over.
+    async fn call<T: DeserializeOwned>(
+        &self,
+        request: RequestBuilder,
+        timeout: Duration,
+    ) -> Result<T, Problem> {
+        let mut exchange = std::pin::pin!(exchange(request));
+        let mut deadline = Instant::now() + timeout;
+        let limit = deadline + BUSY_EXTENSION;
+        loop {
+            if let Ok(reply) = timeout_at(deadline, &mut exchange).await {
+                if reply.is_ok() {
+                    *self.last_heard.lock() = Some(Instant::now());
+                }
+                return reply;
+            }
+            let extended = self.last_heard.lock().map(|heard| limit.min(heard + SILENCE));
+            deadline = extended
+                .filter(|&extended| extended > deadline)
+                .ok_or_else(|| Problem::new(ProblemKind::Unavailable, PeerError::Timeout))?;
+        }
     }
 }
 

@@ -37,6 +37,7 @@ use crate::{Limits, Refusal, TlsFiles, tls};
 /// How long requests may go on after shutdown. Long polls are cut off then; their callers ask again.
 const GRACE: Duration = Duration::from_secs(1);
 const ACCEPT_QUEUE: u32 = 4096;
+const MAX_RESET_STREAMS: usize = 1024;
 
 /// A bound port. Handlers can extract the caller's address as `ConnectInfo<SocketAddr>`.
 pub struct Server {
@@ -152,6 +153,8 @@ impl Service {
         let mut builder = auto::Builder::new(TokioExecutor::new());
         builder.http2().timer(TokioTimer::new()).max_concurrent_streams(self.max_streams);
         builder.http2().keep_alive_interval(self.idle);
+        // The default of 20 takes a busy client's time-outs for an attack, and ends all its other long polls.
+        builder.http2().max_pending_accept_reset_streams(MAX_RESET_STREAMS);
         let mut connection =
             std::pin::pin!(builder.serve_connection_with_upgrades(TokioIo::new(io), handler));
         tokio::select! {

@@ -217,3 +217,27 @@ async fn a_ciphertext_is_proved_only_by_the_root_on_the_ledger() {
     assert_eq!(genuine.unwrap().ciphertext, world.ciphertext);
     assert!(swapped.is_err() && unrecorded.is_err());
 }
+
+#[tokio::test]
+async fn a_gateway_that_answers_all_requests_but_one_cannot_keep_that_one() {
+    let world = World::new();
+    let (scripted, calls) = (world.clone(), Arc::new(AtomicUsize::new(0)));
+    let selective = post(async move |Json(call)| {
+        if calls.fetch_add(1, Ordering::Relaxed) == 0 {
+            std::future::pending::<()>().await;
+        }
+        Json(scripted.reply(&call, |_| Conduct::Honest))
+    });
+    let client =
+        world.client(Ledger::default(), [Router::new().fallback(selective), world.honest_gateway()]).await;
+    let others = async {
+        loop {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            read(&client, &world).await.unwrap();
+        }
+    };
+    tokio::select! {
+        first = try_join_all([read(&client, &world), read(&client, &world)]) => drop(first.unwrap()),
+        () = others => {}
+    }
+}
