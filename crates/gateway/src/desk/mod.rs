@@ -65,6 +65,8 @@ struct Entry {
     /// Whose place it holds, once this gateway has taken on its gas.
     lane: Option<Lane>,
     answers: Answers,
+    /// The fewest answers that any poller has waited for. Pollers are not woken for less.
+    least_need: usize,
     arrived_ms: u64,
     polled_ms: u64,
     /// When answers were first handed out, and whether a poller has had all that it needed.
@@ -161,6 +163,7 @@ impl Desk {
             phase: Phase::Unscreened,
             lane: None,
             answers: Answers::default(),
+            least_need: self.threshold,
             arrived_ms: now_ms,
             polled_ms: now_ms,
             handed_out_ms: None,

@@ -46,7 +46,9 @@ impl Desk {
 
     pub fn view(&mut self, id: RequestId, Interest { have, need }: Interest) -> Option<View> {
         self.ask_missing(id);
-        let entry = self.entries.get(&id)?;
+        let tolerated = self.tolerated();
+        let entry = self.entries.get_mut(&id)?;
+        entry.least_need = entry.least_need.min(need);
         let answered = entry.answers.answered;
         let stage = match entry.phase {
             Phase::Unscreened | Phase::Screening | Phase::Queued | Phase::Sent => Stage::Queued,
@@ -56,7 +58,7 @@ impl Desk {
                 Stage::TooFewKeyNodes
             }
             // If more have answered than can be bad, the ciphertexts exist, and the rest are holding back.
-            Phase::Final(_) if answered.or(have).len() > self.tolerated() => Stage::TooFewKeyNodes,
+            Phase::Final(_) if answered.or(have).len() > tolerated => Stage::TooFewKeyNodes,
             Phase::Final(_) => Stage::Computing,
         };
         Some(View {
@@ -122,7 +124,9 @@ impl Desk {
                 continue;
             }
             entry.answers.asking.set(key_node, false);
-            entry.wake();
+            if entry.answers.answered.len() >= entry.least_need {
+                entry.wake();
+            }
             // An honest key node is among them, so the block came from a screening that a reorganization overtook.
             if entry.answers.unaware.len() > tolerated {
                 entry.answers.forget();

@@ -81,3 +81,17 @@ fn a_key_node_that_answers_too_little_is_asked_again() {
     world.desk.on_shares(0, &asked, vec![ready(1)]);
     assert_eq!(world.desk.take_asks(0, Round::Again, 10), asked[1..]);
 }
+
+#[test]
+fn a_poller_is_woken_by_the_answer_that_it_needs_and_not_by_those_before() {
+    for need in [1, 9] {
+        let mut world = World::new(Settings::default());
+        let mut poll = world.finalized_request();
+        world.desk.view(poll.id, wanting(need.into(), []));
+        poll.changes.mark_unchanged();
+        world.reply(1..need, Round::First, &ready(1));
+        assert!(!poll.changes.has_changed().unwrap());
+        world.reply([0], Round::First, &ready(1));
+        assert!(poll.changes.has_changed().unwrap());
+    }
+}
