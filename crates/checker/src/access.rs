@@ -1,38 +1,41 @@
 //! Who may read what, rebuilt from the ledger's events alone.
 
-use alloy_primitives::map::{B256Set, HashMap};
+use alloy_primitives::map::{B256Map, HashMap};
 use alloy_primitives::{Address, B256};
 
 #[derive(Default)]
 pub struct AccessList {
-    /// Who vouches for each (handle, account). One grantor's revocation leaves the others' grants standing.
-    grantors: HashMap<(B256, Address), Vec<Address>>,
-    public: B256Set,
+    /// Who vouches for each (handle, account), and since which block. One grantor's revocation leaves the
+    /// others' grants standing.
+    grants: HashMap<(B256, Address), Vec<(Address, u64)>>,
+    public_since: B256Map<u64>,
 }
 
 impl AccessList {
-    pub fn grant(&mut self, handle: B256, account: Address, grantor: Address) {
-        let grantors = self.grantors.entry((handle, account)).or_insert_with(|| Vec::with_capacity(1));
-        if !grantors.contains(&grantor) {
-            grantors.push(grantor);
+    pub fn grant(&mut self, handle: B256, account: Address, grantor: Address, block: u64) {
+        let grants = self.grants.entry((handle, account)).or_insert_with(|| Vec::with_capacity(1));
+        if grants.iter().all(|&(other, _)| other != grantor) {
+            grants.push((grantor, block));
         }
     }
 
     pub fn revoke(&mut self, handle: B256, account: Address, grantor: Address) {
-        if let Some(grantors) = self.grantors.get_mut(&(handle, account)) {
-            grantors.retain(|&other| other != grantor);
+        if let Some(grants) = self.grants.get_mut(&(handle, account)) {
+            grants.retain(|&(other, _)| other != grantor);
         }
     }
 
-    pub fn publish(&mut self, handle: B256) {
-        self.public.insert(handle);
+    pub fn publish(&mut self, handle: B256, block: u64) {
+        self.public_since.entry(handle).or_insert(block);
     }
 
     pub fn is_public(&self, handle: B256) -> bool {
-        self.public.contains(&handle)
+        self.public_since.contains_key(&handle)
     }
 
-    pub fn may_read(&self, handle: B256, account: Address) -> bool {
-        self.is_public(handle) || self.grantors.get(&(handle, account)).is_some_and(|by| !by.is_empty())
+    /// The block of the oldest right to read that still stands, if any does.
+    pub fn readable_since(&self, handle: B256, account: Address) -> Option<u64> {
+        let granted = self.grants.get(&(handle, account)).into_iter().flatten().map(|&(_, block)| block);
+        granted.chain(self.public_since.get(&handle).copied()).min()
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use alloy_primitives::map::{B256Map, B256Set, HashSet};
-use alloy_primitives::{B256, Bytes};
+use alloy_primitives::{Address, B256, Bytes};
 
 use crate::replay::Replay;
 use crate::{Entry, HistoryError, Opened, Record, Violation, Watched, journal};
@@ -59,6 +59,8 @@ pub struct Release {
 }
 
 pub struct Ask {
+    pub at_ms: u64,
+    pub reader: Address,
     pub handles: Vec<B256>,
     pub entitled: bool,
 }
@@ -66,7 +68,8 @@ pub struct Ask {
 #[derive(Default)]
 pub struct History {
     pub(crate) ledger: Replay,
-    pub(crate) finalized: Vec<(u64, B256)>,
+    /// When each block was seen to be the newest final one, in order.
+    pub(crate) finalized: Vec<(u64, u64, B256)>,
     pub(crate) drained_through: Option<u64>,
     pub(crate) certificates: Vec<Bytes>,
     pub(crate) manifests: BTreeMap<u64, Vec<B256>>,
@@ -102,8 +105,8 @@ impl History {
     pub fn add(&mut self, Entry { at_ms, record }: Entry) {
         match record {
             Record::Input { handle, value } => _ = self.inputs.insert(handle, value),
-            Record::Asked { request, handles, entitled, .. } => {
-                self.asked.insert(request, Ask { handles, entitled });
+            Record::Asked { request, reader, handles, entitled } => {
+                self.asked.insert(request, Ask { at_ms, reader, handles, entitled });
             }
             Record::Answered { request, opened } => self.answers.push((at_ms, request, opened)),
             Record::Refused { request, reason } => _ = self.refusals.insert(request, reason),
@@ -137,7 +140,7 @@ impl History {
             Record::Signed { key_node, request, values } => self.signed.push((key_node, request, values)),
 
             Record::Setup(setup) => self.ledger.setup = setup,
-            Record::Finalized { number, hash } => self.finalized.push((number, hash)),
+            Record::Finalized { number, hash } => self.finalized.push((at_ms, number, hash)),
             Record::Drained { through } => self.drained_through = Some(through),
             Record::Block(block) => self.ledger.apply(&block),
             Record::Certificate { calldata } => self.certificates.push(calldata),

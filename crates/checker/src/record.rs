@@ -28,6 +28,7 @@ pub enum Record {
     /// The client was turned away. That does not excuse a request that was owed an answer.
     Refused { request: B256, reason: String },
     /// The client no longer wants this answer, as when a reorganization dropped the payment it was about.
+    /// That excuses no refusal of a reader whose access was final.
     Withdrawn { request: B256 },
     /// What the application's own arithmetic says that a handle holds.
     Expected { handle: B256, value: i128, what: String },

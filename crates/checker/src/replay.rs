@@ -40,7 +40,7 @@ pub struct Replay {
     pub underived: usize,
     /// What is wrong with the ledger in itself.
     pub verdict: Verdict,
-    access: AccessList,
+    pub access: AccessList,
     last_app: Address,
 }
 
@@ -77,9 +77,11 @@ impl Replay {
                     }
                     emitted.push(self.define(number, result, Step::Input));
                 }
-                Event::Granted { handle, account, grantor } => self.access.grant(handle, account, grantor),
+                Event::Granted { handle, account, grantor } => {
+                    self.access.grant(handle, account, grantor, number)
+                }
                 Event::Revoked { handle, account, grantor } => self.access.revoke(handle, account, grantor),
-                Event::MadePublic { handle } => self.access.publish(handle),
+                Event::MadePublic { handle } => self.access.publish(handle, number),
                 Event::Requested { id, reader, is_public, ref handles } => {
                     self.request(number, id, reader, is_public, handles);
                 }
@@ -152,7 +154,7 @@ impl Replay {
         // Key nodes sign the plaintext of a request marked public, for anyone to see.
         let allowed = handles.iter().all(|&handle| match is_public {
             true => self.access.is_public(handle),
-            false => self.access.may_read(handle, reader),
+            false => self.access.readable_since(handle, reader).is_some(),
         });
         self.requests.insert(id, Request { block, reader, handles: handles.to_vec(), is_public, allowed });
     }

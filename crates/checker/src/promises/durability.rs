@@ -6,7 +6,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     let hashes = &history.ledger.hashes;
     let first = hashes.keys().next().copied().unwrap_or(0);
     let mut highest = 0;
-    for &(number, seen) in &history.finalized {
+    for &(_, number, seen) in &history.finalized {
         if number < highest {
             verdict
                 .found(Violation::Lost, || format!("the finalized height fell from {highest} to {number}"));

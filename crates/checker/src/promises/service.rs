@@ -2,6 +2,7 @@
 
 use alloy_primitives::map::B256Set;
 
+use crate::history::Ask;
 use crate::{History, Verdict, Violation};
 
 pub fn check(history: &History, verdict: &mut Verdict) {
@@ -12,7 +13,9 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     for (id, ask) in &history.asked {
         let taken = history.ledger.requests.get(id);
         let owed = taken.map_or(ask.entitled, |request| request.allowed);
-        if !owed || answered.contains(id) || history.withdrawn.contains(id) {
+        // A client that is told no gives up, and thinks that it was right to. That is not for it to judge.
+        let wronged = history.refusals.contains_key(id) && had_final_access(history, ask);
+        if answered.contains(id) || !(wronged || (owed && !history.withdrawn.contains(id))) {
             continue;
         }
         if history.quorum_was_lost() {
@@ -32,4 +35,15 @@ pub fn check(history: &History, verdict: &mut Verdict) {
             )
         });
     }
+}
+
+/// Whether the reader's right to every handle was final before it asked, and was never taken away. No
+/// reorganization and no race with a revocation can then explain a refusal.
+fn had_final_access(history: &History, ask: &Ask) -> bool {
+    let before = &history.finalized[..history.finalized.partition_point(|&(at_ms, ..)| at_ms < ask.at_ms)];
+    let since = |&handle| history.ledger.access.readable_since(handle, ask.reader);
+    before.last().is_some_and(|&(_, finalized, _)| {
+        !ask.handles.is_empty()
+            && ask.handles.iter().all(|handle| since(handle).is_some_and(|block| block <= finalized))
+    })
 }

@@ -211,6 +211,21 @@ fn a_request_that_never_reached_the_ledger_is_owed_only_if_entitled_and_still_wa
 }
 
 #[test]
+fn giving_up_after_a_refusal_is_excused_only_while_the_grant_could_still_be_undone() {
+    let refused_at = |at_ms| {
+        let mut story = Story::honest();
+        story.add(
+            at_ms,
+            Record::Asked { request: OTHER, reader: WORKER, handles: vec![story.net], entitled: true },
+        );
+        story.add(at_ms, Record::Refused { request: OTHER, reason: "denied".into() });
+        story.add(at_ms, Record::Withdrawn { request: OTHER });
+        story.verdict().violations.unanswered
+    };
+    assert_eq!([refused_at(VOTED_MS - 1), refused_at(VOTED_MS + 1)], [0, 1]);
+}
+
+#[test]
 fn without_fronts_it_says_so_and_still_compares_clients_with_checkpoints() {
     let mut story = Story::honest();
     remove!(
