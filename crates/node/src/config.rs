@@ -42,22 +42,30 @@ pub struct TlsFiles {
     pub key: PathBuf,
 }
 
-/// What callers can make a server hold.
+/// What callers can make a server hold. At a limit, an address that holds far more than another is cut off.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// Open connections. Further ones wait in the kernel's queue.
+    /// Open connections. A few more may wait for a place.
     pub connections: usize,
     /// Requests being answered, long polls included. Further ones get status 503.
     pub requests: usize,
     pub body_bytes: usize,
+    /// The bodies of requests being answered, and of replies not yet sent. Beyond it, status 503.
+    pub buffered_bytes: usize,
     /// A connection that carries no request for this long is closed.
     pub idle_ms: u64,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { connections: 16_384, requests: 131_072, body_bytes: 4 << 20, idle_ms: 60_000 }
+        Self {
+            connections: 16_384,
+            requests: 131_072,
+            body_bytes: 4 << 20,
+            buffered_bytes: 1 << 30,
+            idle_ms: 60_000,
+        }
     }
 }
 

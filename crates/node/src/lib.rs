@@ -7,11 +7,13 @@
 mod answer;
 mod config;
 mod context;
+mod exchange;
 pub mod http;
 pub mod identity_file;
 pub mod network_file;
 mod peer;
 pub mod process;
+mod room;
 mod server;
 mod telemetry;
 pub mod tls;

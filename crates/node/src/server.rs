@@ -13,8 +13,8 @@ use std::{
 use anyhow::{Context as _, Result};
 use axum::{
     Router,
+    body::Body,
     extract::{ConnectInfo, DefaultBodyLimit},
-    response::IntoResponse,
 };
 use hyper::{Request, body::Incoming, service::service_fn};
 use hyper_util::{
@@ -29,15 +29,21 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
-use tower::ServiceExt;
 use tower_http::timeout::RequestBodyTimeoutLayer;
 
-use crate::{Limits, Refusal, TlsFiles, tls};
+use crate::{
+    Limits, TlsFiles, exchange,
+    room::{Hold, Room},
+    tls,
+};
 
 /// How long requests may go on after shutdown. Long polls are cut off then; their callers ask again.
 const GRACE: Duration = Duration::from_secs(1);
 const ACCEPT_QUEUE: u32 = 4096;
 const MAX_RESET_STREAMS: usize = 1024;
+/// Connections that may wait for a place, and how often each looks for one. Any more are closed.
+const LOBBY: usize = 1024;
+const LOBBY_POLL: Duration = Duration::from_millis(500);
 
 /// A bound port. Handlers can extract the caller's address as `ConnectInfo<SocketAddr>`.
 pub struct Server {
@@ -79,24 +85,18 @@ impl Server {
                 .layer(DefaultBodyLimit::max(self.limits.body_bytes))
                 .layer(RequestBodyTimeoutLayer::new(idle)),
             tls: self.tls,
-            requests: Semaphore::new(self.limits.requests),
+            room: Room::new(self.limits),
+            lobby: Semaphore::new(LOBBY),
             max_streams: u32::try_from(self.limits.requests).unwrap_or(u32::MAX),
             idle,
             shutdown: shutdown.clone(),
         });
-        let places = Arc::new(Semaphore::new(self.limits.connections));
         let connections = TaskTracker::new();
 
         let accept = async {
-            while let Ok(place) = places.clone().acquire_owned().await {
+            loop {
                 match self.listener.accept().await {
-                    Ok((stream, caller)) => {
-                        let service = service.clone();
-                        connections.spawn(async move {
-                            service.accept(stream, caller).await;
-                            drop(place);
-                        });
-                    }
+                    Ok((stream, caller)) => drop(connections.spawn(service.clone().admit(stream, caller))),
                     // Out of descriptors, most likely: closing connections will free some.
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection");
@@ -115,38 +115,57 @@ impl Server {
 struct Service {
     router: Router,
     tls: Option<TlsAcceptor>,
-    requests: Semaphore,
+    room: Room,
+    lobby: Semaphore,
     max_streams: u32,
     idle: Duration,
     shutdown: CancellationToken,
 }
 
 impl Service {
-    async fn accept(self: Arc<Self>, stream: TcpStream, caller: SocketAddr) {
+    async fn admit(self: Arc<Self>, stream: TcpStream, caller: SocketAddr) {
+        let Some(Some(place)) = self.shutdown.run_until_cancelled(self.find_place(caller)).await else {
+            return;
+        };
+        tokio::select! {
+            () = self.accept(stream, caller, &place) => {}
+            () = place.cut_off() => {}
+        }
+    }
+
+    async fn find_place(&self, caller: SocketAddr) -> Option<Hold> {
+        let mut seat = None;
+        loop {
+            if let Some(place) = self.room.enter(caller.ip()) {
+                return Some(place);
+            }
+            seat = Some(seat.or_else(|| self.lobby.try_acquire().ok())?);
+            sleep(LOBBY_POLL).await;
+        }
+    }
+
+    async fn accept(&self, stream: TcpStream, caller: SocketAddr, place: &Hold) {
         // It fails only on a connection that is already gone, which the first read reports too.
         let _ = stream.set_nodelay(true);
-        let Some(tls) = &self.tls else { return self.converse(stream, caller).await };
+        let Some(tls) = &self.tls else { return self.converse(stream, caller, place).await };
         match self.shutdown.run_until_cancelled(timeout(self.idle, tls.accept(stream))).await {
-            Some(Ok(Ok(stream))) => self.converse(stream, caller).await,
+            Some(Ok(Ok(stream))) => self.converse(stream, caller, place).await,
             _ => tracing::debug!(%caller, "no TLS handshake"),
         }
     }
 
-    async fn converse<Io>(self: Arc<Self>, io: Io, caller: SocketAddr)
+    async fn converse<Io>(&self, io: Io, caller: SocketAddr, place: &Hold)
     where
         Io: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
         let activity = Arc::new(Activity::default());
         let handler = service_fn(|mut request: Request<Incoming>| {
-            let (this, busy) = (self.clone(), activity.begin());
             request.extensions_mut().insert(ConnectInfo(caller));
+            let busy = activity.begin();
+            let response = exchange::answer(self.router.clone(), request.map(Body::new), place.another());
             async move {
                 let _busy = busy;
-                let Ok(_place) = this.requests.try_acquire() else {
-                    metrics::counter!("veilpay_http_shed_total").increment(1);
-                    return Ok::<_, Infallible>(Refusal::unavailable("too many requests").into_response());
-                };
-                this.router.clone().oneshot(request).await
+                Ok::<_, Infallible>(response.await)
             }
         });
 

@@ -1,0 +1,80 @@
+//! One request and its reply, charged to the caller until the reply's last byte has left.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use axum::{
+    Router,
+    body::{Body, Bytes, HttpBody},
+    extract::Request,
+    http::{StatusCode, header::CONTENT_LENGTH},
+    response::{IntoResponse, Response},
+};
+use futures::StreamExt;
+use http_body_util::BodyExt;
+use parking_lot::Mutex;
+use tower::ServiceExt;
+
+use crate::room::{Hold, Resource};
+
+struct Tab {
+    hold: Mutex<Hold>,
+    is_refused: AtomicBool,
+}
+
+impl Tab {
+    fn charge(&self, resource: Resource, amount: usize) -> bool {
+        if !self.hold.lock().take(resource, amount) {
+            self.is_refused.store(true, Ordering::Relaxed);
+        }
+        !self.is_refused.load(Ordering::Relaxed)
+    }
+}
+
+/// A reply's bytes wait in the connection for as long as the caller does not read, long after its body is gone.
+struct Unsent(Bytes, #[expect(dead_code, reason = "it is only there to be dropped")] Arc<Tab>);
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+pub async fn answer(router: Router, request: Request, hold: Hold) -> Response {
+    let tab = Arc::new(Tab { hold: Mutex::new(hold), is_refused: AtomicBool::new(false) });
+    if !tab.charge(Resource::Requests, 1) {
+        return shed();
+    }
+    let Ok(response) = router.oneshot(request.map(|body| charged(body, tab.clone()))).await;
+    if !tab.charge(Resource::Bytes, size_bytes(&response)) {
+        return shed();
+    }
+    let unsent = move |data| Bytes::from_owner(Unsent(data, tab.clone()));
+    response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&unsent))))
+}
+
+/// Bytes count as they arrive, so that nobody can use up the room by promising them.
+fn charged(body: Body, tab: Arc<Tab>) -> Body {
+    Body::from_stream(body.into_data_stream().map(move |chunk| match chunk {
+        Ok(data) if !tab.charge(Resource::Bytes, data.len()) => {
+            Err(axum::Error::new(io::Error::other("full")))
+        }
+        chunk => chunk,
+    }))
+}
+
+fn size_bytes(response: &Response) -> usize {
+    let declared = response.headers().get(CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
+    declared.unwrap_or(response.body().size_hint().lower() as usize)
+}
+
+/// It has no body, which the caller could leave unread at no charge.
+fn shed() -> Response {
+    metrics::counter!("veilpay_http_shed_total").increment(1);
+    StatusCode::SERVICE_UNAVAILABLE.into_response()
+}
