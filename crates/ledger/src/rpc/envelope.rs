@@ -50,7 +50,7 @@ impl Call {
 pub struct Reply {
     pieces: Vec<Arc<Json>>,
     tail: Vec<u8>,
-    size_bytes: usize,
+    pieces_bytes: usize,
 }
 
 impl Reply {
@@ -59,16 +59,21 @@ impl Reply {
         match answer {
             Ok(result) => {
                 self.tail.extend(br#""result":"#);
-                self.size_bytes += result.text().len();
                 if result.text().len() < LARGE_RESULT_BYTES {
                     self.tail.extend_from_slice(result.text());
                 } else {
+                    self.pieces_bytes += self.tail.len() + result.text().len();
                     self.pieces.extend([Arc::new(Json::from_text(std::mem::take(&mut self.tail))), result]);
                 }
             }
             Err(error) => self.tail.extend(format!(r#""error":{}"#, json!(error)).as_bytes()),
         }
         self.tail.push(b'}');
+    }
+
+    /// Errors count too: a revert can carry megabytes.
+    fn size_bytes(&self) -> usize {
+        self.pieces_bytes + self.tail.len()
     }
 
     pub fn failure(error: RpcError) -> Self {
@@ -111,7 +116,7 @@ pub async fn respond<F: Future<Output = Answer>>(request: &[u8], handle: impl Fn
     let mut answers = stream::iter(calls).buffered(CONCURRENT_CALLS);
     let mut separator = b'[';
     while let Some((id, answer)) = answers.next().await {
-        if reply.size_bytes > FULL_BATCH_REPLY_BYTES {
+        if reply.size_bytes() > FULL_BATCH_REPLY_BYTES {
             return Reply::failure(RpcError::limit("the reply to this batch is too large"));
         }
         reply.tail.push(std::mem::replace(&mut separator, b','));

@@ -101,3 +101,13 @@ async fn no_mix_of_parameters_or_bytes_causes_an_internal_error() {
     }
     client.included(client.send(Wallet(0).count(1)).await).await;
 }
+
+#[tokio::test]
+async fn revert_data_counts_toward_the_size_of_a_batchs_reply() {
+    let site = Site::new();
+    let (_ledger, client) = site.start(10).await;
+    // PUSH3 2^20, PUSH0, REVERT: a megabyte of error for six bytes, from a caller with no account.
+    let call = json!({"id": 0, "method": "eth_call", "params": [{"data": "0x621000005ffd"}]});
+    let reply = client.post(&vec![call; 200].into()).await.unwrap();
+    assert_eq!(reply["error"]["code"], -32005);
+}
