@@ -3,7 +3,7 @@
 use veilpay_protocol::gateway::{Problem, ProblemKind};
 use veilpay_protocol::{ChainUpdate, Request, RequestId, SignedRequest};
 
-use super::{Desk, Lane, Phase};
+use super::{Desk, Lane, Phase, rate_limited};
 
 /// Keeps one screening's calls within what public endpoints allow.
 const MAX_SCREENED_REQUESTS: usize = 256;
@@ -59,6 +59,13 @@ impl Desk {
         };
         let request = &entry.signed.request;
         let lane = Lane::of(request, verdict.is_public);
+        // The ledger is full of public handles and old requests, so no limit on each would bound their sum.
+        if (verdict.is_public || verdict.requested_at.is_some()) && entry.lane.is_none() && !entry.is_guest {
+            if self.guests >= self.max_entries.div_ceil(2) {
+                return Err(rate_limited("too many public or repeated requests are waiting here", 500));
+            }
+            (entry.is_guest, self.guests) = (true, self.guests + 1);
+        }
         if let Some(block) = verdict.requested_at {
             if entry.lane.is_none() {
                 self.limits.charge_found(lane, request, now_ms)?;

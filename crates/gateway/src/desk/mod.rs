@@ -64,6 +64,8 @@ struct Entry {
     phase: Phase,
     /// Whose place it holds, once this gateway has taken on its gas.
     lane: Option<Lane>,
+    /// Anyone could have sent it: it is for public handles, or was copied from the ledger.
+    is_guest: bool,
     answers: Answers,
     /// The fewest answers that any poller has waited for. Pollers are not woken for less.
     least_need: usize,
@@ -103,6 +105,8 @@ pub struct Signals {
 pub struct Desk {
     entries: HashMap<RequestId, Entry>,
     max_entries: usize,
+    /// At least as many as the entries that are guests. Each sweep counts them anew.
+    guests: usize,
     threshold: usize,
     key_nodes: Nodes,
     key_nodes_up: Nodes,
@@ -122,6 +126,7 @@ impl Desk {
         Self {
             entries: HashMap::new(),
             max_entries: settings.open_requests,
+            guests: 0,
             threshold,
             key_nodes: (0..key_nodes).collect(),
             key_nodes_up: (0..key_nodes).collect(),
@@ -162,6 +167,7 @@ impl Desk {
             signed,
             phase: Phase::Unscreened,
             lane: None,
+            is_guest: false,
             answers: Answers::default(),
             least_need: self.threshold,
             arrived_ms: now_ms,
@@ -195,6 +201,7 @@ impl Desk {
         self.unscreened.retain(|&id| is_in(id, Phase::Unscreened));
         self.limits.sweep(now_ms, |id| is_in(id, Phase::Queued));
         self.asks.iter_mut().flatten().for_each(|queue| queue.retain(|id| self.entries.contains_key(id)));
+        self.guests = self.entries.values().filter(|entry| entry.is_guest).count();
         self.stats.open_requests = self.entries.values().filter(|entry| !entry.is_served).count();
     }
 

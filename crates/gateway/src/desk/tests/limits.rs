@@ -76,3 +76,26 @@ fn places_are_bounded_and_come_free_when_their_pollers_leave() {
     assert!(!world.desk.has_queued());
     assert_eq!(world.ask(1, ALLOWED).refusal(), None);
 }
+
+#[test]
+fn public_handles_and_replays_leave_half_of_the_places_to_readers() {
+    let replay = Verdict { requested_at: Some(1), ..ALLOWED };
+    for verdict in [PUBLIC, replay] {
+        let mut world = World::new(Settings { open_requests: 100, ..Settings::default() });
+        let mut flood = Vec::new();
+        for n in 0..100 {
+            flood.push(world.open(n.into(), &[Handle(B256::repeat_byte(n))]).unwrap());
+            world.screen(verdict);
+            world.pass(10);
+        }
+        for reader in 0..50 {
+            let poll = world.open(1000 + reader, &[HANDLE]).expect("a reader gets a place");
+            world.screen(ALLOWED);
+            assert_eq!(poll.refusal(), None);
+        }
+
+        drop(flood);
+        world.pass(KEEP_OPEN_MS);
+        assert_eq!(world.ask(1, verdict).refusal(), None);
+    }
+}
