@@ -21,7 +21,7 @@ const SHORTEST_STRETCH: usize = 16;
 
 /// The longest path of unfinished operations that leads to a handle, from first to last.
 pub struct Chain {
-    links: Vec<Handle>,
+    pub links: Vec<Handle>,
     pub serial_us: u64,
 }
 

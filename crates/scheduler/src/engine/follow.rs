@@ -16,6 +16,8 @@ use crate::{
 
 /// Beyond this many, further long chains are left serial.
 const MAX_LONG_CHAINS: usize = 256;
+/// Nothing is handed out during a walk, and a contract can have every link of one chain requested.
+const WALKED_LINKS_PER_BLOCK: u64 = 100_000;
 
 impl<A: Archive> Engine<A> {
     pub fn apply(&mut self, update: &ChainUpdate) -> io::Result<()> {
@@ -32,6 +34,7 @@ impl<A: Archive> Engine<A> {
     fn commit(&mut self, block: &Block) -> io::Result<()> {
         self.blocks.abandoned.retain(|abandoned| abandoned.hash != block.hash);
         self.queue.tenants.advance(block.timestamp);
+        self.walk_limit = self.counters.walked_links + WALKED_LINKS_PER_BLOCK;
 
         let (mut open, mut listed) = (OpenBlock::new(block.id()), HashSet::<Handle>::default());
         for computation in block.computations() {
@@ -157,10 +160,15 @@ impl<A: Archive> Engine<A> {
         if self.policy.shortcuts == Shortcuts::Never || self.long_chains.len() >= MAX_LONG_CHAINS {
             return;
         }
-        if u64::from(node.depth) * node.work_us < long_us {
+        let estimate_us = u64::from(node.depth) * node.work_us;
+        if estimate_us < long_us {
             return;
         }
+        if self.counters.walked_links >= self.walk_limit {
+            return self.long_chains.push((handle, estimate_us));
+        }
         let chain = Chain::to(&self.graph, handle);
+        self.counters.walked_links += chain.links.len() as u64;
         if chain.serial_us < long_us {
             return;
         }

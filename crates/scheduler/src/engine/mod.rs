@@ -24,6 +24,8 @@ pub struct Counters {
     pub owed_pad_us: u64,
     /// The pad that adopting saved.
     pub adopted_pad_us: u64,
+    /// Links that were looked at in search of shortcuts.
+    pub walked_links: u64,
 }
 
 pub struct Engine<A> {
@@ -39,6 +41,8 @@ pub struct Engine<A> {
     long_chains: Vec<(Handle, u64)>,
     /// What each of the newest blocks' requests demanded.
     demands: VecDeque<(u64, Vec<Handle>)>,
+    /// No walk starts in this block once `walked_links` has reached this.
+    walk_limit: u64,
     next_position: u64,
     next_job: JobId,
     votes: Vec<Vote>,
@@ -60,6 +64,7 @@ impl<A: Archive> Engine<A> {
             partial_sums: HashMap::default(),
             long_chains: Vec::new(),
             demands: VecDeque::new(),
+            walk_limit: 0,
             next_position: 0,
             next_job: 0,
             votes: Vec::new(),

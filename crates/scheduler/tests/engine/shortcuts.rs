@@ -73,3 +73,17 @@ fn reverting_a_shortened_chain_cancels_its_partial_sums() {
     rig.revert();
     assert_eq!(rig.engine.backlog(), 0);
 }
+
+#[test]
+fn requesting_every_link_of_a_chain_does_not_walk_it_once_for_each() {
+    let mut rig = Rig::new(32);
+    let mut link = rig.fresh(1);
+    for _ in 0..3000 {
+        link = rig.emit(1, Operation::Neg(link));
+        rig.request(link);
+    }
+    rig.commit();
+    assert!(rig.engine.counters().walked_links < 150_000);
+    rig.drain();
+    assert!(rig.has(link));
+}
