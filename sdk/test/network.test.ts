@@ -234,6 +234,14 @@ describe('a bad gateway costs time, never a right answer', () => {
     })
   })
 
+  test('its proof with an empty step does not end the wait', async () => {
+    const liar = await bad(({ reply }) => {
+      if (reply.proof) reply.proof.path = ['0x']
+    })
+    const proof = await owner().waitForHandle({ handle: secret })
+    expect(await owner([liar, honest()]).waitForHandle({ handle: secret })).toEqual(proof)
+  })
+
   test('its false signatures on a public value are not handed on', async () => {
     const liar = await bad(({ reply }) => {
       reply.signatures &&= reply.signatures.map(spoil)

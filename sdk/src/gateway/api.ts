@@ -5,7 +5,18 @@
 
 import type { Address, Hex } from 'viem'
 import type { Handle } from '../handle.ts'
-import { hex, list, nullable, number, object, oneOf, type Reader, text, truth } from './shape.ts'
+import {
+  hash,
+  hex,
+  list,
+  nullable,
+  number,
+  object,
+  oneOf,
+  type Reader,
+  text,
+  truth,
+} from './shape.ts'
 
 /** How long a gateway is asked to hold a call. */
 const WAIT_MS = 3000
@@ -61,7 +72,7 @@ const handleStatus = object({
   votes: number,
   rejected: truth,
   ciphertext: nullable(hex),
-  proof: nullable(object({ block: number, path: list(hex) })),
+  proof: nullable(object({ block: number, path: list(hash) })),
   operators: list(nullable(object({ stage: oneOf(...HANDLE_STAGES), digest: nullable(hex) }))),
 })
 /** What a gateway says of a handle. It is for display, and proves nothing. */

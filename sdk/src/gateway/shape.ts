@@ -24,6 +24,10 @@ export const hex = checked<Hex>(
   'hex bytes',
   (json) => typeof json === 'string' && json.length % 2 === 0 && /^0x[0-9a-f]*$/i.test(json),
 )
+export const hash = checked<Hex>(
+  'a hash',
+  (json) => typeof json === 'string' && /^0x[0-9a-f]{64}$/i.test(json),
+)
 
 export const oneOf = <const T extends string>(...options: T[]) =>
   checked<T>(options.join(' or '), (json) => options.includes(json as T))
