@@ -15,7 +15,7 @@ free, but would give the flood fewer handles and operators' caches an easy time.
 90 s on 8 cores for the 125,000 inputs of `payday-slice` (worked out, not run). Set-up of `payday-wide` took 23 s on a busy
 machine, after 24 s for starting the network and making its key.
 
-**The flood can be offered by other processes.** In a 60,000-request flood the clients used about 4.6 ms of CPU for each answer,
+**The flood can be offered by other processes.** In a 60,000-request flood the clients used 4 to 5 ms of CPU for each answer,
 so 2,000 a second need more than 8 cores. A helper needs only the seed, the funder's key and the ledger's grants, so the
 processes never talk to each other, and their records are merged afterwards. Payroll alone is cheap: 0.4 cores in
 `payday-wide`, and never more than 60 ms late for a due time.
