@@ -9,25 +9,25 @@ That has to happen in a browser without freezing it, and a fresh machine has to 
 
 WebAssembly was not built here, so there is no figure of ours for it. The design's prototype had it about twice as fast (64 ms against 120 ms for a value).
 It lost on set-up: our Rust toolchain has no wasm target, so the build would need a second Rust from the system's packages, as root, and `-Zbuild-std`, for everyone who wants the pages.
-The TypeScript costs some 600 lines (Merlin, a Bulletproofs prover, HPKE's receiving half, share proofs, decoding), and in exchange is a second implementation of [the cipher](../docs/cipher.md).
+The TypeScript costs some 700 lines (Merlin, a Bulletproofs prover, HPKE's receiving half, share proofs, decoding), and in exchange is a second implementation of [the cipher](../docs/cipher.md).
 Rust accepted its proofs at all eight widths on the first attempt, and the operators now do so in every test run.
 
 ## Measured
 
 One thread of a shared 32-core machine. "First" includes building tables; the median is of 15.
 
-| | Node 20: first | median |
-|---|---|---|
-| Prove an input of 4 limbs | 187 ms | 74 ms |
-| Prove an input of 8 limbs | 204 ms | 136 ms |
-| Verify 9 shares of 5 limbs, combine, decode | 55 ms | 35 ms |
+| | Node 20: first | median | Chromium 156, on a Web Worker: first | median |
+|---|---|---|---|---|
+| Prove an input of 4 limbs | 187 ms | 74 ms | 256 ms | 62 ms |
+| Prove an input of 8 limbs | 204 ms | 136 ms | 146 ms | 104 ms |
+| Verify 9 shares of 5 limbs, combine, decode | 55 ms | 35 ms | 53 ms | 30 ms |
 
 Decoding alone, single runs with the table growing from one to the next: 0.15 s for a limb near 2^26, 1.2 s near 2^32 and 8.7 s near 2^38. A payslip's limbs are below 2^16.
 
-In Chromium, on the full network with 1 s blocks and a tenth of the pad (single run):
+In Chromium, on the full network with 1 s blocks (one run at a tenth of the pad; one at a fifth, with two operators and two key nodes down):
 
-- A payslip took 7.3 s from the click, of which 0.3 s was verifying and decoding its 12 handles on four Web Workers. Nearly all the rest is the wait for finality, so twice the speed would not be noticed.
-- While 40 workers were hired and 44 paid, the page's own thread had no task over 50 ms.
+- A payslip took 7.3 s and 7.1 s from the click, of which 0.3 s and 0.2 s were verifying and decoding its 12 handles on four Web Workers. Nearly all the rest is the wait for finality, so twice the speed would not be noticed.
+- While 40 workers were hired and 44 paid, the page's own thread had no task over 50 ms in the first run, and one of 77 ms in the second.
 
 No phone was measured.
 

@@ -90,6 +90,11 @@ function Review({ plan: { fileName, rows, choices }, onPay, onCancel }: ReviewPr
         <strong>{fileName}</strong> has {plural(rows.length, 'worker')}, and {formatCents(bonuses)}{' '}
         in bonuses.
       </p>
+      {choices.length === 1 && chosen.run > 1 && (
+        <p class="muted">
+          All of them were paid in run {chosen.run - 1}. A new run pays them again.
+        </p>
+      )}
       {choices.map((choice) => (
         <label key={choice.run} class="choice">
           <input
