@@ -7,7 +7,7 @@ use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 use veilpay_cipher::testing::Dealer;
-use veilpay_cipher::{Ciphertext, Combiner, InputContext, InputKey, Result, SealingKey, Subject};
+use veilpay_cipher::{Ciphertext, Combiner, InputContext, InputKey, Result, SealingKey, Subject, Working};
 
 const CONTEXT: InputContext = InputContext { chain_id: 1, executor: [1; 20], app: [2; 20], sender: [3; 20] };
 const REQUEST: [u8; 32] = [4; 32];
@@ -41,6 +41,9 @@ fn main() -> Result<()> {
     measure("fold, 4 limbs", || pay.fold());
     measure("to_bytes, 5 limbs", || net.to_bytes());
     measure("from_bytes, 5 limbs", || Ciphertext::from_bytes(&bytes));
+    let (whole, halved) = (Working::from(pay.clone()), Working::from(net.clone()).halved());
+    measure("halve, 4 limbs", || whole.halved());
+    measure("encode 20 halved values of 5 limbs", || Working::encode_all(&[&halved; 20]));
 
     let subjects = [Subject::new([5; 32], &bytes)?];
     let (node, reader) = (dealer.key_share(0), SealingKey::generate(rng));

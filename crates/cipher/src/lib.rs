@@ -6,7 +6,7 @@
 //! | Who | Uses |
 //! |---|---|
 //! | whoever submits an amount | [`InputKey::encrypt`] |
-//! | operators | [`InputKey::verify`], the arithmetic on [`Ciphertext`] |
+//! | operators | [`InputKey::verify`], the arithmetic on [`Ciphertext`] or its faster form, [`Working`] |
 //! | key nodes | [`Ceremony`] once, then [`KeyShare::partial`] and [`KeyShare::answer`] |
 //! | whoever reads an amount | [`SealingKey::open_answer`], [`Combiner::combine`], [`Plaintext::decode`] |
 
@@ -23,6 +23,7 @@ mod seal;
 mod share;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod working;
 
 pub use ceremony::{Ceremony, Dealing};
 pub use ciphertext::{Ciphertext, LIMB_BYTES, MAX_LIMBS};
@@ -34,3 +35,4 @@ pub use keys::{KeyShare, PublicKeys};
 pub use rand_core::CryptoRngCore;
 pub use seal::SealingKey;
 pub use share::{Partial, Share, Subject};
+pub use working::Working;

@@ -1,6 +1,7 @@
-//! Workers hold no state: a [`Task`] carries all that it needs. They are threads of the operator, or
+//! Workers hold no state that matters: a [`Task`] carries all that it needs. They are threads of the operator, or
 //! processes on any machine that reach it through NATS, and the coordinator cannot tell which.
 
+mod decoded;
 mod evaluate;
 mod nats;
 mod pad;

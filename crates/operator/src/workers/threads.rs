@@ -4,7 +4,7 @@ use std::{io, time::Duration};
 
 use crossbeam_channel::Sender;
 
-use super::{Report, Task, evaluate::Evaluator};
+use super::{Report, Task, decoded::Decoded, evaluate::Evaluator};
 
 /// Workers yield to everything else on their machine, since a late block or vote delays more than a late job.
 #[cfg(target_os = "linux")]
@@ -17,13 +17,14 @@ pub fn spawn<Label: Send + 'static>(
     on_report: impl Fn(Label, Report) + Clone + Send + 'static,
 ) -> io::Result<Sender<(Label, Task)>> {
     let (sender, tasks) = crossbeam_channel::unbounded::<(Label, Task)>();
+    let decoded = Decoded::default();
     for _ in 0..slots {
+        let mut evaluator = Evaluator::new(decoded.clone());
         let (tasks, on_report) = (tasks.clone(), on_report.clone());
         std::thread::Builder::new().name("slot".into()).spawn(move || {
             // Only on Linux is niceness the thread's own.
             #[cfg(target_os = "linux")]
             let _ = rustix::process::nice(NICENESS);
-            let mut evaluator = Evaluator::default();
             for (label, task) in tasks {
                 let job = task.job.id;
                 let report = evaluator.run(task).unwrap_or_else(|error| {

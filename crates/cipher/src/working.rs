@@ -1,0 +1,143 @@
+//! The form in which an operator keeps a ciphertext while it computes with it.
+//!
+//! Every result must be encoded, and encoding a point takes a square root: far more than the operation that
+//! made it. The doubles of many points, though, can be encoded with one inversion between them. All operations
+//! are linear, so whatever is computed from halved points is itself halved, and can be encoded that way.
+//! The bytes are the same in either form.
+
+use curve25519_dalek::traits::VartimeMultiscalarMul;
+use curve25519_dalek::{RistrettoPoint, Scalar};
+
+use crate::Ciphertext;
+use crate::ciphertext::Limb;
+
+/// A ciphertext, or half of one.
+#[derive(Clone, Debug)]
+pub struct Working {
+    points: Ciphertext,
+    is_halved: bool,
+}
+
+impl From<Ciphertext> for Working {
+    /// Zero is its own half, so a sum that starts from it can stay halved.
+    fn from(points: Ciphertext) -> Self {
+        Self { is_halved: points.limbs.iter().all(|limb| *limb == Limb::default()), points }
+    }
+}
+
+#[allow(clippy::should_implement_trait, reason = "the names are those of the contracts' operations")]
+impl Working {
+    /// The same value, from which results are cheap to encode. This costs about as much as five encodings.
+    pub fn halved(&self) -> Self {
+        if self.is_halved {
+            return self.clone();
+        }
+        let half = Scalar::from_bytes_mod_order(HALF);
+        let halve = |point| RistrettoPoint::vartime_multiscalar_mul([half], [point]);
+        let limbs =
+            self.points.limbs.iter().map(|limb| Limb { hint: halve(limb.hint), masked: halve(limb.masked) });
+        Self { points: Ciphertext { limbs: limbs.collect() }, is_halved: true }
+    }
+
+    pub fn add(&self, other: &Self) -> Self {
+        self.combine(other, Ciphertext::add)
+    }
+
+    pub fn sub(&self, other: &Self) -> Self {
+        self.combine(other, Ciphertext::sub)
+    }
+
+    pub fn neg(&self) -> Self {
+        Self { points: self.points.neg(), ..*self }
+    }
+
+    pub fn mul(&self, factor: u16) -> Self {
+        Self { points: self.points.mul(factor), ..*self }
+    }
+
+    pub fn fold(&self) -> Self {
+        Self { points: self.points.fold(), ..*self }
+    }
+
+    /// What [`Ciphertext::to_bytes`] gives for each value.
+    pub fn encode_all(values: &[&Self]) -> Vec<Vec<u8>> {
+        let halves = values.iter().filter(|value| value.is_halved).flat_map(|value| &value.points.limbs);
+        let words =
+            RistrettoPoint::double_and_compress_batch(halves.flat_map(|limb| [&limb.hint, &limb.masked]));
+        let mut words = words.into_iter().map(|word| word.0);
+        let encode = |value: &&Self| match value.is_halved {
+            true => words.by_ref().take(2 * value.points.limbs.len()).collect::<Vec<_>>().into_flattened(),
+            false => value.points.to_bytes(),
+        };
+        values.iter().map(encode).collect()
+    }
+
+    /// Doubling is cheap and halving is not, so operands of different forms give a whole result.
+    fn combine(&self, other: &Self, operation: fn(&Ciphertext, &Ciphertext) -> Ciphertext) -> Self {
+        let (a, b) = (&self.points, &other.points);
+        let points = match (self.is_halved, other.is_halved) {
+            (true, false) => operation(&a.add(a), b),
+            (false, true) => operation(a, &b.add(b)),
+            _ => operation(a, b),
+        };
+        Self { points, is_halved: self.is_halved && other.is_halved }
+    }
+}
+
+/// The inverse of 2, which is (l + 1) / 2 for the group's order l. Working it out would cost more than using it.
+const HALF: [u8; 32] = [
+    0xf7, 0xe9, 0x7a, 0x2e, 0x8d, 0x31, 0x09, 0x2c, 0x6b, 0xce, 0x7b, 0x51, 0xef, 0x7c, 0x6f, 0x0a, 0, 0, 0,
+    0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0x08,
+];
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use rand_chacha::ChaCha20Rng;
+    use rand_core::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn half_is_the_inverse_of_two() {
+        assert_eq!(Scalar::from(2u8).invert().to_bytes(), HALF);
+    }
+
+    proptest! {
+        /// A value less its own decoded bytes is zero in disguise: the case that a batched inversion could get wrong.
+        #[test]
+        fn any_mix_of_forms_gives_the_bytes_of_plain_arithmetic(
+            seed: u64,
+            steps in prop::collection::vec((0..8u8, any::<prop::sample::Index>(), any::<prop::sample::Index>(), any::<u16>()), 0..24),
+        ) {
+            let rng = &mut ChaCha20Rng::seed_from_u64(seed);
+            let mut limb = || Limb { hint: RistrettoPoint::random(rng), masked: RistrettoPoint::random(rng) };
+            let mut plain = vec![
+                Ciphertext { limbs: vec![limb(), limb()] },
+                Ciphertext { limbs: vec![limb()] },
+                Ciphertext::zero(3),
+                Ciphertext::constant(0x01_00_07),
+            ];
+            let mut working: Vec<Working> = plain.iter().cloned().map(Working::from).collect();
+            for (kind, a, b, factor) in steps {
+                let (a, b) = (a.index(plain.len()), b.index(plain.len()));
+                let (expected, value) = match kind {
+                    0 => (plain[a].add(&plain[b]), working[a].add(&working[b])),
+                    1 => (plain[a].sub(&plain[b]), working[a].sub(&working[b])),
+                    2 => (plain[a].neg(), working[a].neg()),
+                    3 => (plain[a].fold(), working[a].fold()),
+                    4 if plain[a].limbs() < 8 => (plain[a].mul(factor), working[a].mul(factor)),
+                    5 => {
+                        let decoded = Working::from(Ciphertext::from_bytes(&plain[a].to_bytes()).unwrap());
+                        (Ciphertext::zero(plain[a].limbs()), working[a].halved().sub(&decoded.halved()))
+                    }
+                    _ => (plain[a].clone(), working[a].halved()),
+                };
+                plain.push(expected);
+                working.push(value);
+            }
+            let expected: Vec<_> = plain.iter().map(Ciphertext::to_bytes).collect();
+            prop_assert_eq!(Working::encode_all(&working.iter().collect::<Vec<_>>()), expected);
+        }
+    }
+}
