@@ -12,6 +12,9 @@ jobs=${JOBS:-$((($(getconf _NPROCESSORS_ONLN) + 7) / 8))}
 names=("$@")
 ((${#names[@]})) || names=(unpatched $(basename -s .patch mutants/*.patch))
 
+# Before the first long build: a patch that the source has outgrown must be written anew.
+for patch in mutants/*.patch; do git apply --check "$patch"; done
+
 tools/install.sh
 rm -rf "$work/source"
 mkdir -p "$work/source"
