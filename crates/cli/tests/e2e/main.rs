@@ -15,3 +15,4 @@ mod payday;
 mod quorums;
 mod support;
 mod tally;
+mod workers;
