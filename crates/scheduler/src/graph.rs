@@ -25,7 +25,6 @@ pub struct Node {
     pub tenant: Address,
     pub rank: Rank,
     pub work_us: u64,
-    pub share_us: u64,
     /// The longest path of unfinished operations that led here when the node was added.
     pub depth: u32,
     /// A request names this handle, so key nodes wait for the vote.
@@ -45,13 +44,18 @@ pub struct Graph {
     nodes: HashMap<Handle, Box<Node>>,
     /// Kept apart from the nodes, because a job outlives a reorganization that removes and restores them.
     running: HashSet<Handle>,
+    work_us: u64,
     demanded_us: u64,
-    pub work_us: u64,
 }
 
 impl Graph {
     pub fn len(&self) -> usize {
         self.nodes.len()
+    }
+
+    /// All the work that is left.
+    pub fn work_us(&self) -> u64 {
+        self.work_us
     }
 
     /// The work that requests are waiting for.

@@ -20,5 +20,5 @@ mod tenants;
 pub use archive::{Archive, Home, MemoryArchive, Row, Seal};
 pub use engine::{Counters, Engine};
 pub use job::{Computed, Job, JobId, Step};
-pub use policy::{Capacity, Costs, Order, Policy, Shortcuts};
+pub use policy::{Capacity, Costs, Policy};
 pub use recording::Recording;

@@ -35,31 +35,13 @@ pub struct Capacity {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Order {
-    Ledger,
-    Demand,
-    EqualShares,
-    DemandWithLane,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Shortcuts {
-    Never,
-    Always,
-    WhenLittleDemand,
-    WhenIdle,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Policy {
-    pub order: Order,
-    pub shortcuts: Shortcuts,
     /// Work that nobody asked for ranks as if it had been requested this long after it was emitted.
     pub ageing_s: u64,
     /// A request is put back by this many times as long as it would keep all slots busy.
     pub patience: u64,
     /// A shortcut must promise to be this many times as fast.
-    pub gain: u64,
+    pub least_speedup: u64,
     /// A tenant is small while its recent operations would keep all slots busy for less than this.
     pub small_tenant_ms: u64,
     /// So are the smallest tenants that together sent this much of the recent work.
@@ -77,11 +59,9 @@ pub struct Policy {
 impl Default for Policy {
     fn default() -> Self {
         Self {
-            order: Order::DemandWithLane,
-            shortcuts: Shortcuts::WhenIdle,
             ageing_s: 1800,
             patience: 40,
-            gain: 2,
+            least_speedup: 2,
             small_tenant_ms: 1000,
             small_tenants_percent: 25,
             lane_percent: 50,

@@ -1,8 +1,8 @@
 //! Which ready operation goes next.
 //!
-//! Every operation stands in the main line, by rank. Demanded operations of small tenants also stand in the
-//! lane, smallest tenant first. The lane goes first for as long as it has credit, which it earns as a share of
-//! all work that is handed out; so however it is abused, the main line keeps the rest.
+//! Every operation stands in the main line, by rank. Those that a small tenant's request has waited on for a
+//! few blocks also stand in the lane, smallest tenant first. The lane goes first for as long as it has credit,
+//! which it earns as a share of all work that is handed out; so however it is abused, the main line keeps the rest.
 //!
 //! Entries are never removed. One that no longer holds is skipped when it comes up.
 
@@ -11,7 +11,7 @@ use std::{cmp::Reverse, collections::BinaryHeap};
 use veilpay_protocol::Handle;
 
 use crate::{
-    Capacity, Order, Policy,
+    Capacity, Policy,
     graph::{Graph, Node, Rank},
     tenants::Tenants,
 };
@@ -66,8 +66,7 @@ impl Queue {
 
     /// The line that the next job should come from.
     pub fn turn(&mut self, graph: &Graph) -> Line {
-        let may_pass = self.lane_credit_us >= 0 || self.policy.order == Order::EqualShares;
-        if self.lane_head(graph).is_some() && may_pass { Line::Lane } else { Line::Main }
+        if self.lane_head(graph).is_some() && self.lane_credit_us >= 0 { Line::Lane } else { Line::Main }
     }
 
     pub fn pop(&mut self, graph: &Graph, line: Line) -> Option<Handle> {
@@ -101,11 +100,6 @@ impl Queue {
     }
 
     fn lane_load_us(&self, node: &Node) -> Option<u64> {
-        let load_us = node.overdue.then(|| self.tenants.load_us(node.tenant))?;
-        match self.policy.order {
-            Order::Ledger | Order::Demand => None,
-            Order::EqualShares => Some(node.share_us),
-            Order::DemandWithLane => (load_us <= self.small_us).then_some(load_us),
-        }
+        node.overdue.then(|| self.tenants.load_us(node.tenant)).filter(|&load_us| load_us <= self.small_us)
     }
 }

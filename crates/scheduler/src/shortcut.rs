@@ -87,8 +87,7 @@ impl Link {
 
 fn bypass(graph: &mut Graph, stretch: &[Link], changed: &mut Vec<Handle>) {
     let [first, .., last] = stretch else { return };
-    let Some(&Node { home, tenant, rank, demanded, overdue, share_us, work_us, .. }) = graph.get(last.result)
-    else {
+    let Some(&Node { home, tenant, rank, demanded, overdue, work_us, .. }) = graph.get(last.result) else {
         return;
     };
     let combine = |a, b, subtracts| if subtracts { Operation::Sub(a, b) } else { Operation::Add(a, b) };
@@ -105,7 +104,6 @@ fn bypass(graph: &mut Graph, stretch: &[Link], changed: &mut Vec<Handle>) {
             tenant,
             rank,
             work_us,
-            share_us,
             depth: 0,
             requested: false,
             demanded,

@@ -21,9 +21,7 @@ use clap::Parser;
 use serde_json::json;
 use veilpay_protocol::{B256, BlockId, ChainUpdate, Handle, Vote};
 use veilpay_scenario::Scenario;
-use veilpay_scheduler::{
-    Archive, Capacity, Computed, Costs, Engine, JobId, Order, Policy, Row, Seal, Shortcuts,
-};
+use veilpay_scheduler::{Archive, Capacity, Computed, Costs, Engine, JobId, Policy, Row, Seal};
 
 use crate::load::{Load, Read, serial};
 
@@ -38,26 +36,14 @@ struct Args {
     /// Instead of the scenario's
     #[arg(long)]
     seed: Option<i64>,
-    #[arg(long, default_value = "lane")]
-    order: String,
-    #[arg(long, default_value = "idle")]
-    shortcuts: String,
     #[arg(long, default_value_t = Policy::default().ageing_s)]
     ageing_s: u64,
-    #[arg(long, default_value_t = Policy::default().lane_after_blocks)]
-    lane_after_blocks: u64,
-    #[arg(long, default_value_t = Policy::default().small_tenants_percent)]
-    small_tenants_percent: u64,
     #[arg(long, default_value_t = Policy::default().patience)]
     patience: u64,
-    #[arg(long, default_value_t = Policy::default().gain)]
-    gain: u64,
     #[arg(long, default_value_t = Policy::default().small_tenant_ms)]
     small_tenant_ms: u64,
     #[arg(long, default_value_t = Policy::default().lane_percent)]
     lane_percent: u64,
-    #[arg(long, default_value_t = Policy::default().long_chain_ms)]
-    long_chain_ms: u64,
 }
 
 fn main() -> Result<()> {
@@ -65,42 +51,8 @@ fn main() -> Result<()> {
     let mut scenario: Scenario = std::fs::read_to_string(&args.scenario)?.parse()?;
     scenario.pad.slots = args.slots.unwrap_or(scenario.pad.slots);
     scenario.seed = args.seed.unwrap_or(scenario.seed);
-    let Args {
-        ageing_s,
-        lane_after_blocks,
-        patience,
-        gain,
-        small_tenants_percent,
-        small_tenant_ms,
-        lane_percent,
-        long_chain_ms,
-        ..
-    } = args;
-    let order = match args.order.as_str() {
-        "ledger" => Order::Ledger,
-        "demand" => Order::Demand,
-        "equal" => Order::EqualShares,
-        _ => Order::DemandWithLane,
-    };
-    let shortcuts = match args.shortcuts.as_str() {
-        "never" => Shortcuts::Never,
-        "always" => Shortcuts::Always,
-        "little-demand" => Shortcuts::WhenLittleDemand,
-        _ => Shortcuts::WhenIdle,
-    };
-    let policy = Policy {
-        order,
-        shortcuts,
-        ageing_s,
-        lane_after_blocks,
-        patience,
-        gain,
-        small_tenants_percent,
-        small_tenant_ms,
-        lane_percent,
-        long_chain_ms,
-        ..Policy::default()
-    };
+    let Args { ageing_s, patience, small_tenant_ms, lane_percent, .. } = args;
+    let policy = Policy { ageing_s, patience, small_tenant_ms, lane_percent, ..Policy::default() };
     println!("{}", play(&scenario, policy)?);
     Ok(())
 }

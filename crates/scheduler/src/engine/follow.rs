@@ -8,7 +8,7 @@ use veilpay_protocol::{Block, ChainUpdate, Computation, Digest, Handle, Vote};
 
 use super::Engine;
 use crate::{
-    Archive, Home, Order, Row, Shortcuts,
+    Archive, Home, Row,
     blocks::OpenBlock,
     graph::{Node, Rank},
     shortcut::{Chain, is_partial_sum},
@@ -50,29 +50,13 @@ impl<A: Archive> Engine<A> {
             self.queue.reassess();
         }
 
-        self.long_chains.retain(|&(handle, _)| self.graph.get(handle).is_some());
-        for (handle, serial_us) in std::mem::take(&mut self.long_chains) {
-            // Chains only get shorter, so the old length says whether another walk can be worth it.
-            if self.shortcut_pays(serial_us) {
-                self.consider_shortcut(handle);
-            } else {
-                self.long_chains.push((handle, serial_us));
-            }
-        }
+        self.reconsider_shortcuts();
         let mut demanded = Vec::new();
         for request in block.requests() {
             demanded.extend(self.request(&request.handles, block.timestamp)?);
         }
         self.demands.push_back((block.number + self.policy.lane_after_blocks, demanded));
-        while let Some((_, overdue)) = self.demands.pop_front_if(|(from, _)| *from <= block.number) {
-            for handle in overdue {
-                let Some(node) = self.graph.get_mut(handle) else { continue };
-                node.overdue = true;
-                if let Some(node) = self.graph.ready(handle) {
-                    self.queue.offer_to_lane(node, handle);
-                }
-            }
-        }
+        self.open_lane(block.number);
         Ok(())
     }
 
@@ -93,7 +77,6 @@ impl<A: Archive> Engine<A> {
                 tenant: computation.tenant,
                 rank: Rank { due_s: now_s + self.policy.ageing_s, position: self.next_position },
                 work_us: self.capacity.costs.work_us(&operation),
-                share_us: self.queue.tenants.load_us(computation.tenant),
                 depth: operation
                     .operands()
                     .map(|operand| self.graph.depth(operand))
@@ -132,36 +115,49 @@ impl<A: Archive> Engine<A> {
         let before_us = self.graph.demanded_us();
         let demanded = self.graph.demand(&awaited);
         let cost_us = (self.graph.demanded_us() - before_us) / self.capacity.slots.max(1);
-        let due_s = if self.policy.order == Order::Ledger {
-            u64::MAX
-        } else {
-            now_s + self.policy.patience * cost_us / 1_000_000
-        };
+        let due_s = now_s + self.policy.patience * cost_us / 1_000_000;
         for handle in self.graph.hasten(&awaited, due_s) {
             self.queue.offer(&self.graph, handle);
         }
         Ok(demanded)
     }
 
+    fn open_lane(&mut self, head: u64) {
+        while let Some((_, overdue)) = self.demands.pop_front_if(|(from, _)| *from <= head) {
+            for handle in overdue {
+                let Some(node) = self.graph.get_mut(handle) else { continue };
+                node.overdue = true;
+                if let Some(node) = self.graph.ready(handle) {
+                    self.queue.offer_to_lane(node, handle);
+                }
+            }
+        }
+    }
+
+    fn reconsider_shortcuts(&mut self) {
+        self.long_chains.retain(|&(handle, _)| self.graph.get(handle).is_some());
+        for (handle, serial_us) in std::mem::take(&mut self.long_chains) {
+            // Chains only get shorter, so the old length says whether another walk can be worth it.
+            if self.shortcut_pays(serial_us) {
+                self.consider_shortcut(handle);
+            } else {
+                self.long_chains.push((handle, serial_us));
+            }
+        }
+    }
+
     /// A shortcut doubles a chain's work, so it pays only when the chain's length is what holds it back, and
     /// not a lack of slots.
     fn shortcut_pays(&self, serial_us: u64) -> bool {
-        let ahead_us = match self.policy.shortcuts {
-            Shortcuts::WhenIdle => self.graph.work_us,
-            Shortcuts::WhenLittleDemand => self.graph.demanded_us() + serial_us,
-            Shortcuts::Always | Shortcuts::Never => return true,
-        };
-        (ahead_us + serial_us) / self.capacity.slots.max(1) * self.policy.gain < serial_us
+        let parallel_us = (self.graph.work_us() + serial_us) / self.capacity.slots.max(1);
+        parallel_us * self.policy.least_speedup < serial_us
     }
 
     fn consider_shortcut(&mut self, handle: Handle) {
         let Some(node) = self.graph.get(handle) else { return };
         let long_us = self.policy.long_chain_ms * 1000;
-        if self.policy.shortcuts == Shortcuts::Never || self.long_chains.len() >= MAX_LONG_CHAINS {
-            return;
-        }
         let estimate_us = u64::from(node.depth) * node.work_us;
-        if estimate_us < long_us {
+        if estimate_us < long_us || self.long_chains.len() >= MAX_LONG_CHAINS {
             return;
         }
         if self.counters.walked_links >= self.walk_limit {
