@@ -57,7 +57,7 @@ with 600. At 64 slots 600 s still gave 258, and 1,800 s gave 104. It is now 1,80
 nobody asks for, and its block's checkpoint, can lag in the worst rush. No two-minute scenario shows any of this.
 
 **The bound on memory blinded the lane.** A full graph stops reading blocks, and with them the small firms' requests.
-At 2 million operations, small firms waited 246 s at 64 slots. That rush needs 4.2 million; the bound is now 8.
+At 2 million operations, small firms waited 246 s at 64 slots. That rush needs 4.2 million; the bound is now 3.6 GB, about 8 million.
 
 **"Small" cannot be one number.** With half a second of all slots as the limit, small firms were served on `overload`
 but waited 32 s on a flatter rush (60 firms, Zipf 0.8). So the smallest tenants that together sent a quarter of the

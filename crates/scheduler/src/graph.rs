@@ -39,11 +39,19 @@ pub struct Node {
     pub dependents: SmallVec<[Handle; 1]>,
 }
 
+impl Node {
+    /// Roughly, with its entries in the queue and the manifest. An input also holds its proof.
+    fn bytes(&self) -> u64 {
+        450 + if let Operation::Input(input) = &self.operation { input.bytes.len() as u64 } else { 0 }
+    }
+}
+
 #[derive(Default)]
 pub struct Graph {
     nodes: HashMap<Handle, Box<Node>>,
     /// Kept apart from the nodes, because a job outlives a reorganization that removes and restores them.
     running: HashSet<Handle>,
+    bytes: u64,
     work_us: u64,
     demanded_us: u64,
 }
@@ -51,6 +59,10 @@ pub struct Graph {
 impl Graph {
     pub fn len(&self) -> usize {
         self.nodes.len()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
     }
 
     /// All the work that is left.
@@ -101,6 +113,7 @@ impl Graph {
 
     pub fn insert(&mut self, handle: Handle, node: Node) {
         self.link(handle, &node.operation);
+        self.bytes += node.bytes();
         self.work_us += node.work_us;
         if node.demanded {
             self.demanded_us += node.work_us;
@@ -119,6 +132,7 @@ impl Graph {
 
     pub fn remove(&mut self, handle: Handle) -> Option<Box<Node>> {
         let node = self.nodes.remove(&handle)?;
+        self.bytes -= node.bytes();
         self.work_us -= node.work_us;
         if node.demanded {
             self.demanded_us -= node.work_us;

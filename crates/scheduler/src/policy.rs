@@ -50,8 +50,8 @@ pub struct Policy {
     pub lane_percent: u64,
     /// A request gets into the lane only after this many blocks. Until then finality hides its wait.
     pub lane_after_blocks: u64,
-    /// With this many operations undone, at some 450 bytes each, further blocks are left on the ledger.
-    pub max_backlog: usize,
+    /// Once the undone operations take this much memory, further blocks are left on the ledger.
+    pub max_backlog_bytes: u64,
     /// An awaited chain that would take longer than this is worth summing in parallel.
     pub long_chain_ms: u64,
 }
@@ -66,7 +66,7 @@ impl Default for Policy {
             small_tenants_percent: 25,
             lane_percent: 50,
             lane_after_blocks: 3,
-            max_backlog: 8_000_000,
+            max_backlog_bytes: 3_600_000_000,
             long_chain_ms: 3000,
         }
     }

@@ -107,7 +107,7 @@ impl<A: Archive> Engine<A> {
 
     /// While this holds, further blocks should be left on the ledger.
     pub fn is_full(&self) -> bool {
-        self.backlog() >= self.policy.max_backlog
+        self.graph.bytes() >= self.policy.max_backlog_bytes
     }
 
     pub fn running_jobs(&self) -> usize {
