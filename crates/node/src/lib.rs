@@ -22,6 +22,7 @@ pub use answer::{Refusal, RouterExt};
 pub use config::{Limits, NodeConfig, TlsFiles};
 pub use context::{Alarm, Context};
 pub use peer::{Peer, PeerError};
+pub use room::caller_at;
 pub use server::Server;
 pub use telemetry::{init_logs, metrics_routes};
 pub use tokio_util::sync::CancellationToken;

@@ -131,8 +131,8 @@ fn subtract(from: &mut Amounts, amounts: Amounts) {
     from.iter_mut().zip(amounts).for_each(|(total, amount)| *total -= amount);
 }
 
-/// Anyone with IPv6 has a whole /64.
-fn caller_at(address: IpAddr) -> IpAddr {
+/// Who counts as one caller. Anyone with IPv6 has a whole /64.
+pub fn caller_at(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
         address => address,

@@ -1,5 +1,6 @@
 //! `POST /v1/claims`: gathers the key nodes' signatures on the values of a public request.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -16,14 +17,15 @@ use crate::Gateway;
 use crate::desk::{Buckets, Rate, rate_limited};
 use crate::key_nodes::CALL_TIMEOUT;
 
-/// Every key node verifies a claim's shares, so one request is not claimed over and over.
+/// Every key node verifies a claim's shares, so one request is not claimed over and over. Request ids are
+/// public, so each caller has its own allowance, or a stranger's false claims would keep the true one out.
 const CLAIMS_PER_REQUEST: Rate = Rate { per_s: 2, burst_ms: 2000 };
 const MAX_CLAIMS: usize = 512;
 
 pub struct Claims {
     gateway: Arc<Gateway>,
     places: Semaphore,
-    by_request: Mutex<Buckets<RequestId>>,
+    by_request: Mutex<Buckets<(RequestId, IpAddr)>>,
 }
 
 impl Claims {
@@ -31,7 +33,7 @@ impl Claims {
         Self { gateway, places: Semaphore::new(MAX_CLAIMS), by_request: Mutex::default() }
     }
 
-    pub async fn gather(&self, call: ClaimCall) -> Result<ClaimReply, Problem> {
+    pub async fn gather(&self, call: ClaimCall, caller: IpAddr) -> Result<ClaimReply, Problem> {
         let network = &self.gateway.ctx.network;
         let values: Vec<i128> =
             call.values.iter().map(|&value| value.try_into()).collect::<Result<_, _>>().map_err(malformed)?;
@@ -46,7 +48,7 @@ impl Claims {
         }
         let _place = self.places.try_acquire().map_err(|_| rate_limited("too many claims at once", 200))?;
         let block = self.final_block(call.id).await?;
-        self.charge(call.id)?;
+        self.charge(call.id, caller)?;
 
         let hashes: Vec<B256> = call
             .handles
@@ -71,10 +73,10 @@ impl Claims {
         }
     }
 
-    fn charge(&self, id: RequestId) -> Result<(), Problem> {
+    fn charge(&self, id: RequestId, caller: IpAddr) -> Result<(), Problem> {
         let (mut by_request, now_ms) = (self.by_request.lock(), self.gateway.now_ms());
         by_request.forget_full(now_ms);
-        let taken = by_request.take(id, CLAIMS_PER_REQUEST, 1, now_ms);
+        let taken = by_request.take((id, veilpay_node::caller_at(caller)), CLAIMS_PER_REQUEST, 1, now_ms);
         taken.map_err(|wait_ms| rate_limited("this request is claimed too often", wait_ms))
     }
 

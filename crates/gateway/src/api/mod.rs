@@ -5,11 +5,12 @@ mod decrypt;
 mod handles;
 mod overview;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::rejection::BytesRejection;
-use axum::extract::{DefaultBodyLimit, Path};
+use axum::extract::{ConnectInfo, DefaultBodyLimit, Path};
 use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -32,7 +33,9 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
     let (network, status) = (gateway.ctx.network.clone(), gateway.clone());
 
     let decrypt = async move |body| respond(async { decrypt::decrypt(&gateway, parse(body)?).await }.await);
-    let claim = async move |body| respond(async { claims.gather(parse(body)?).await }.await);
+    let claim = async move |ConnectInfo(caller): ConnectInfo<SocketAddr>, body| {
+        respond(async { claims.gather(parse(body)?, caller.ip()).await }.await)
+    };
     let handle = async move |Path(text): Path<String>| {
         respond(async { handles.status(text.parse().map_err(malformed)?).await }.await)
     };
