@@ -17,6 +17,7 @@ mod room;
 mod server;
 mod telemetry;
 pub mod tls;
+mod turns;
 
 pub use answer::{Refusal, RouterExt};
 pub use config::{Limits, NodeConfig, TlsFiles};
@@ -26,3 +27,4 @@ pub use room::caller_at;
 pub use server::Server;
 pub use telemetry::{init_logs, metrics_routes};
 pub use tokio_util::sync::CancellationToken;
+pub use turns::take_turns;

@@ -4,7 +4,7 @@ use std::{collections::HashMap, io, sync::Arc};
 
 use axum::{Json, Router, routing::get};
 use tokio::sync::{Semaphore, oneshot};
-use veilpay_node::{Refusal, RouterExt};
+use veilpay_node::{Refusal, RouterExt, take_turns};
 use veilpay_protocol::{
     Digest, Handle, SignedVotes, Vote,
     checkpoint::{Endorsement, InclusionProof, Tree},
@@ -18,6 +18,8 @@ use crate::{Operator, Status, coordinator::Command};
 
 /// Calls that read the store at once. The rest wait their turn, so callers cannot take the workers' cores.
 const READERS: usize = 4;
+/// So a key node waits behind at most this many of a stranger's calls.
+const CALLS_PER_CALLER: usize = 4 * READERS;
 /// Each block's tree is built anew, so one call gets proofs from this many blocks at most.
 const MAX_PROOF_BLOCKS: usize = 64;
 const MAX_ENDORSEMENTS: usize = 256;
@@ -25,16 +27,12 @@ const MAX_ENDORSEMENTS: usize = 256;
 pub fn router(operator: Arc<Operator>) -> Router {
     let api = Api { operator, readers: Arc::new(Semaphore::new(READERS)) };
     let (feed, handles, status) = (api.clone(), api.clone(), api.operator.clone());
-    Router::new()
+    let reads = Router::new()
         .merge(api.reading(|ask: &AskVotes| ask.0.len(), votes))
         .merge(api.reading(|ask: &AskCiphertexts| ask.0.len(), ciphertexts))
         .merge(api.reading(|ask: &AskProofs| ask.0.len(), proofs))
         .merge(api.reading(|ask: &AskEndorsements| ask.0.len(), endorsements))
         .merge(api.reading(|_| 1, |operator, AskManifest(block)| operator.store.manifest(block)))
-        .answer(move |AskFeed { cursor }| {
-            let api = feed.clone();
-            async move { Ok(api.ready()?.feed.read(cursor).await) }
-        })
         .answer(move |AskHandle(handle)| {
             let (api, (reply, state)) = (handles.clone(), oneshot::channel());
             async move {
@@ -42,6 +40,11 @@ pub fn router(operator: Arc<Operator>) -> Router {
                 _ = api.ready()?.commands.send(Command::Locate(handle, reply)).await;
                 state.await.map_err(|_| Refusal::unavailable("stopping"))
             }
+        });
+    take_turns(reads, CALLS_PER_CALLER)
+        .answer(move |AskFeed { cursor }| {
+            let api = feed.clone();
+            async move { Ok(api.ready()?.feed.read(cursor).await) }
         })
         .route("/v1/status", get(async move || Json(current_status(&status))))
 }

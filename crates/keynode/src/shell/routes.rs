@@ -10,7 +10,7 @@ use metrics::counter;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
-use veilpay_node::{Context, Refusal, RouterExt};
+use veilpay_node::{Context, Refusal, RouterExt, take_turns};
 use veilpay_protocol::Signature;
 use veilpay_protocol::wire::{Answer, AskShares, Claim, ClaimRefusal, MAX_ASK, MAX_WAIT_MS, ShareState};
 
@@ -69,9 +69,9 @@ impl Front {
         let front = Arc::new(self);
         let (shares, claims, status, disk) =
             (front.clone(), front.clone(), front.clone(), front.disk.clone());
-        Router::new()
+        let claims = Router::new().answer(move |claim: Claim| claims.clone().claim(claim));
+        take_turns(claims, MAX_QUEUED_CLAIMS / 4)
             .answer(move |call: AskShares| shares.clone().shares(call))
-            .answer(move |claim: Claim| claims.clone().claim(claim))
             .route("/v1/status", get(async move || Json(status.status())))
             .route("/v1/evidence", get(async move || Json(disk.evidence())))
     }
