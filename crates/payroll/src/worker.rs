@@ -74,7 +74,7 @@ impl Worker {
         Ok(Micros::from_cents(self.open_credit().await?.1))
     }
 
-    /// Draws an advance, to be repaid from the next pay. Until its last step nothing is drawn.
+    /// Draws an advance, to be repaid from the next pay. Once it is requested, anyone can settle it.
     pub async fn advance(&self, draw: Cents, report: impl Fn(AdvanceStep)) -> Result<Advance, Error> {
         draw.within(AMOUNT_LIMBS)?;
         report(AdvanceStep::OpeningHeadroom);

@@ -24,7 +24,7 @@ type Advance = {
   signal: AbortSignal
 }
 
-/** Returns the handle of the new headroom. Stopping before the last step draws nothing. */
+/** Returns the handle of the new headroom. Once it is requested, anyone can settle it. */
 export async function takeAdvance(session: Session, advance: Advance): Promise<Handle> {
   const { credit, report, signal } = advance
   const { write } = payrollOf(session)

@@ -1,0 +1,58 @@
+//! A signature is good for one message, of one kind, on one network.
+
+use rand::{SeedableRng, rngs::StdRng};
+use veilpay_protocol::{
+    Address, B256, Contracts, Digest, Handle, Identity, KeyNodeInfo, Network, OperatorInfo, Request,
+    Signature, SignedRequest, SignedVotes, Vote, checkpoint::Endorsement, plaintext_hash, wire::Answer,
+};
+
+const WORD: B256 = B256::repeat_byte(1);
+
+/// The signer holds every role, so that only the message can tell its signatures apart.
+fn network(chain_id: u64, deployment: u8, address: Address) -> Network {
+    let contract = Address::repeat_byte(deployment);
+    Network {
+        chain_id,
+        ledger: String::new(),
+        deployed_at: 0,
+        operator_quorum: 1,
+        key_threshold: 1,
+        contracts: Contracts { checkpoints: contract, decryption: contract, ..Contracts::default() },
+        operators: vec![OperatorInfo { address, url: String::new() }],
+        key_nodes: vec![KeyNodeInfo { address, sealing_key: WORD, url: String::new() }],
+        gateways: Vec::new(),
+    }
+}
+
+#[test]
+fn no_signature_passes_as_another_kind_or_on_another_chain_or_deployment() {
+    let signer = Identity::generate(&mut StdRng::seed_from_u64(1));
+    let (reader, handle) = (signer.address(), Handle(WORD));
+    let home = network(1, 1, reader);
+    let votes = vec![Vote { handle, digest: Digest(WORD) }];
+    let request = Request { reader, handles: vec![handle], public_key: WORD, expiry: 1 };
+    let answer = Answer::sign(&home, &signer, WORD, Vec::new(), WORD.to_vec().into());
+
+    let signatures = [
+        SignedVotes::sign(&home, &signer, votes.clone()).signature,
+        Endorsement::sign(&home, &signer, 1, WORD).signature,
+        request.clone().sign(&home, &signer).signature,
+        answer.signature,
+        signer.sign(plaintext_hash(&home, handle, 1)),
+    ];
+    let passes_as = |network: &Network, signature: Signature| {
+        [
+            SignedVotes { votes: votes.clone(), signature }.voter(network).is_some(),
+            Endorsement { block: 1, root: WORD, signature }.endorser(network).is_some(),
+            SignedRequest { request: request.clone(), signature }.verify(network).is_ok(),
+            Answer { signature, ..answer.clone() }.signer(network, WORD).is_some(),
+            signature.signer(plaintext_hash(network, handle, 1)) == Some(reader),
+        ]
+    };
+    for (kind, signature) in signatures.into_iter().enumerate() {
+        assert_eq!(passes_as(&home, signature), std::array::from_fn(|other| other == kind));
+        for elsewhere in [network(2, 1, reader), network(1, 2, reader)] {
+            assert_eq!(passes_as(&elsewhere, signature), [false; 5]);
+        }
+    }
+}
