@@ -12,6 +12,7 @@ use crate::mirror::Peer;
 use crate::producer::Inbox;
 
 const MAX_REQUEST_BYTES_IN_FLIGHT: usize = 1 << 30;
+const MAX_REPLY_BYTES_IN_THE_MAKING: usize = 1 << 30;
 const MAX_WEBSOCKETS: usize = 4_096;
 
 pub enum Role {
@@ -35,6 +36,7 @@ pub struct Node {
     pub metrics: Metrics,
     pub lanes: Lanes,
     pub request_bytes: Semaphore,
+    pub reply_bytes: Semaphore,
     pub websockets: Arc<Semaphore>,
     pub shutdown: CancellationToken,
 }
@@ -52,6 +54,7 @@ impl Node {
             metrics: Metrics::default(),
             lanes: Lanes::new(),
             request_bytes: Semaphore::new(MAX_REQUEST_BYTES_IN_FLIGHT),
+            reply_bytes: Semaphore::new(MAX_REPLY_BYTES_IN_THE_MAKING),
             websockets: Arc::new(Semaphore::new(MAX_WEBSOCKETS)),
             shutdown: CancellationToken::new(),
         }

@@ -7,12 +7,15 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
+use tokio::sync::Semaphore;
 
 use super::error::RpcError;
 use crate::json::Json;
 
 const MAX_BATCH_CALLS: usize = 1_000;
 const FULL_BATCH_REPLY_BYTES: usize = 256 << 20;
+/// A batch needs nothing from the shared budget for this much, so large ones cannot keep small ones out.
+const FREE_BATCH_REPLY_BYTES: usize = 256 << 10;
 const CONCURRENT_CALLS: usize = 8;
 /// Smaller results are copied into the reply, and not worth compressing.
 const LARGE_RESULT_BYTES: usize = 2 << 10;
@@ -89,7 +92,12 @@ impl Reply {
 }
 
 /// Answers one call or a batch. The calls of a batch run side by side, and are answered in order.
-pub async fn respond<F: Future<Output = Answer>>(request: &[u8], handle: impl Fn(Call) -> F) -> Reply {
+/// `budget` bounds what all unfinished batches hold together.
+pub async fn respond<F: Future<Output = Answer>>(
+    request: &[u8],
+    budget: &Semaphore,
+    handle: impl Fn(Call) -> F,
+) -> Reply {
     let run = |raw: &RawValue| {
         let call = serde_json::from_str::<Call>(raw.get()).map_err(RpcError::invalid_request);
         let id = call.as_ref().map_or(Value::Null, |call| call.id.clone());
@@ -114,14 +122,53 @@ pub async fn respond<F: Future<Output = Answer>>(request: &[u8], handle: impl Fn
 
     let calls: Vec<_> = batch.into_iter().map(run).collect();
     let mut answers = stream::iter(calls).buffered(CONCURRENT_CALLS);
-    let mut separator = b'[';
+    let (mut separator, mut paid_bytes, mut charges) = (b'[', FREE_BATCH_REPLY_BYTES, Vec::new());
     while let Some((id, answer)) = answers.next().await {
         if reply.size_bytes() > FULL_BATCH_REPLY_BYTES {
             return Reply::failure(RpcError::limit("the reply to this batch is too large"));
         }
+        // A cached result is in memory anyway, and every follower asks for the same ones.
+        let cached = answer.as_ref().ok().filter(|result| Arc::strong_count(result) > 1);
+        paid_bytes += cached.map_or(0, |result| result.text().len());
         reply.tail.push(std::mem::replace(&mut separator, b','));
         reply.push(&id, answer);
+
+        let owed_bytes = reply.size_bytes().saturating_sub(paid_bytes);
+        let Ok(charge) = budget.try_acquire_many(u32::try_from(owed_bytes).unwrap_or(u32::MAX)) else {
+            return Reply::failure(RpcError::limit("too many large batches at once; try again"));
+        };
+        charges.push(charge);
+        paid_bytes += owed_bytes;
     }
     reply.tail.push(b']');
     reply
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    /// How many of eight batches, each of ten results that take turns, are answered within 20 MB.
+    async fn answered(result: impl Fn() -> Answer) -> usize {
+        let batch = json!(vec![json!({"method": "any"}); 10]).to_string();
+        let (budget, turn) = (Semaphore::new(20 << 20), tokio::sync::Mutex::new(()));
+        let handle = |_| async {
+            let _turn = turn.lock().await;
+            tokio::task::yield_now().await;
+            result()
+        };
+        let replies = join_all((0..8).map(|_| respond(batch.as_bytes(), &budget, handle))).await;
+        assert_eq!(budget.available_permits(), 20 << 20);
+        replies.iter().filter(|reply| reply.size_bytes() > 10 << 20).count()
+    }
+
+    #[tokio::test]
+    async fn unfinished_batches_share_one_budget_which_cached_results_do_not_use() {
+        let large = || answer("x".repeat(1 << 20));
+        assert!((1..8).contains(&answered(large).await));
+        let cached = large().unwrap();
+        assert_eq!(answered(|| Ok(cached.clone())).await, 8);
+    }
 }

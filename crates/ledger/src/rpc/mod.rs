@@ -59,7 +59,7 @@ async fn call(State(node): State<Arc<Node>>, request: Request) -> Result<Respons
     let upload = timeout(UPLOAD_TIMEOUT, receive(&node.request_bytes, body)).await;
     let (body, _charge) = upload.map_err(|_| StatusCode::REQUEST_TIMEOUT)??;
 
-    let reply = respond(&body, |call| methods::handle(node.clone(), call)).await;
+    let reply = respond(&body, &node.reply_bytes, |call| methods::handle(node.clone(), call)).await;
     send(&node, reply, accepts_zstd(&head.headers)).await
 }
 
@@ -129,7 +129,7 @@ async fn control(
     if headers.contains_key(axum::http::header::ORIGIN) {
         return Err(StatusCode::FORBIDDEN);
     }
-    send(&node, respond(&body, |call| reorg(&node, call)).await, false).await
+    send(&node, respond(&body, &node.reply_bytes, |call| reorg(&node, call)).await, false).await
 }
 
 async fn reorg(node: &Node, call: Call) -> Answer {

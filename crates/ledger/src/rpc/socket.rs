@@ -103,7 +103,7 @@ impl Connection {
 
     async fn reply(&mut self, request: &[u8]) -> anyhow::Result<()> {
         let (node, subscriptions) = (&self.node, &self.subscriptions);
-        let reply = respond(request, |call| async move {
+        let reply = respond(request, &node.reply_bytes, |call| async move {
             match call.method.as_str() {
                 "eth_subscribe" => subscriptions.lock().subscribe(&call),
                 "eth_unsubscribe" => subscriptions.lock().unsubscribe(&call),
