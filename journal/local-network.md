@@ -45,3 +45,6 @@ Tests use 200 ms blocks for the small network and 500 ms for the full one, since
 - The search for salaries in the nodes' files first read only the files. The stores may compress, so it could have
   missed a salary in a transaction; it now also reads the ledger through JSON-RPC, and must find a worker's address
   in both places to show that it can see.
+- The first whole `make test` failed one fault test that had passed for its author, and then 7 of 8 repeats. A wiped
+  operator was ready as soon as it had read the ledger, and its workers raced the adopter's 100 ms poll, so it redid
+  what it could have copied. It is now ready only once the adopter has all that any peer can give: 8 of 8, with the test unchanged.

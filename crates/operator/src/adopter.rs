@@ -1,7 +1,7 @@
 //! Catches up by copying. Once a block's checkpoint is on the ledger, its ciphertexts are accepted, and any
 //! peer's bytes will do if they hash to it.
 
-use std::{collections::HashMap, convert::Infallible, time::Duration};
+use std::{collections::HashMap, convert::Infallible, sync::atomic::Ordering, time::Duration};
 
 use anyhow::{Context as _, Result, ensure};
 use futures::future::join_all;
@@ -20,10 +20,13 @@ const POLL: Duration = Duration::from_millis(100);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const BLOCKS_AT_ONCE: usize = 8;
 
+/// Also declares the operator ready, once it has adopted all that it can.
 pub async fn run(operator: &Operator) -> Infallible {
     // It stays with a peer for as long as that one delivers.
     let mut favourite = operator.index + 1;
+    let mut peers_failed = 0;
     loop {
+        let had_read_all = operator.has_read_all.load(Ordering::Relaxed);
         let blocks: Vec<_> = operator.recording.lock().adoptable().take(BLOCKS_AT_ONCE).collect();
         let peer = &operator.peers[favourite % operator.peers.len()];
         let outcomes = join_all(blocks.iter().map(|&(block, root)| adopt(operator, peer, block, root))).await;
@@ -32,7 +35,15 @@ pub async fn run(operator: &Operator) -> Infallible {
             tracing::debug!(peer = peer.url(), "cannot adopt: {error:#}");
             favourite += 1;
         }
-        if failure.is_some() || !outcomes.iter().any(|adopted| matches!(adopted, Ok(true))) {
+        let has_adopted = outcomes.iter().any(|adopted| matches!(adopted, Ok(true)));
+        peers_failed = if failure.is_some() && !has_adopted { peers_failed + 1 } else { 0 };
+
+        // Until then nothing is computed. What no peer can give, as when all lost their disks, has to be.
+        let is_finished = failure.is_none() && !has_adopted && !operator.store.is_congested();
+        if had_read_all && (is_finished || peers_failed >= operator.peers.len()) {
+            operator.ctx.set_ready(true);
+        }
+        if failure.is_some() || !has_adopted {
             sleep(POLL).await;
         }
     }

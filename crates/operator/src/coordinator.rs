@@ -1,6 +1,9 @@
 //! Drives the scheduler: chain updates and results in, jobs and votes out.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -142,9 +145,8 @@ impl Coordinator {
     /// and is adopted for a fraction of the cost.
     fn dispatch(&mut self) -> Result<()> {
         let ctx = &self.operator.ctx;
-        if !ctx.is_ready() && self.has_caught_up() {
-            ctx.set_ready(true);
-        }
+        let has_read_all = self.updates.caught_up() || self.engine.is_full();
+        self.operator.has_read_all.store(has_read_all, Ordering::Relaxed);
         while ctx.is_ready()
             && self.engine.running_jobs() < self.crew.room
             && !self.operator.store.is_congested()
@@ -153,12 +155,6 @@ impl Coordinator {
             self.workers.send(Task::new(job, self.settings.mode, self.rules.clone()));
         }
         Ok(())
-    }
-
-    /// A backlog too large to take in must be worked off here if no peer has done it yet.
-    fn has_caught_up(&self) -> bool {
-        let nothing_to_adopt = || self.operator.recording.lock().adoptable().next().is_none();
-        self.updates.caught_up() || (self.engine.is_full() && nothing_to_adopt())
     }
 
     fn report(&self) -> Result<()> {

@@ -20,7 +20,10 @@ mod status;
 mod store;
 mod workers;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
 
 use anyhow::{Context as _, Result};
 use bytes::Bytes;
@@ -58,6 +61,8 @@ struct Operator {
     store: Store,
     feed: VoteFeed,
     recording: Mutex<Recording>,
+    /// The coordinator is at the ledger's head, or has taken in as large a backlog as it may.
+    has_read_all: AtomicBool,
     status: Mutex<Status>,
     commands: mpsc::Sender<Command>,
 }
@@ -78,6 +83,7 @@ pub async fn run(ctx: Context) -> Result<()> {
         feed: VoteFeed::new(),
         recording: Mutex::new(Recording::new(&ctx.network, index, store.settled()?)),
         status: Mutex::new(Status::new(index, &settings)),
+        has_read_all: AtomicBool::new(false),
         store,
         commands,
         ctx: ctx.clone(),

@@ -53,6 +53,19 @@ async fn a_wiped_or_rewound_operator_adopts_what_is_accepted_and_evaluates_none_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn operators_that_all_lost_their_disks_compute_again_what_none_can_adopt() {
+    let faults = each(NodeId::operator, 0..4, Wipe);
+    let scene = Scene::start(Options::small(), &faults).await;
+    let old = scene.user.compute(100, 5).await;
+    scene.recorded(old).await;
+    scene.inflict(&faults).await;
+    scene.heal(&faults).await;
+    let new = scene.user.compute(200, 5).await;
+    tokio::join!(scene.user.read(old), scene.user.read(new));
+    scene.finish(&[new]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_ledger_with_mirrors_loses_its_disk_and_no_finalized_block() {
     let faults = [Wipe, Rewind].map(|kind| (NodeId::LEDGER, kind));
     let options = Options { ledger: Ledger::Bundled { mirrors: 2, control: false }, ..Options::small() };
