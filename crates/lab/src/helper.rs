@@ -5,12 +5,13 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Context, Result, ensure};
 use tokio::time::{sleep, timeout_at};
 use veilpay_checker::Recorder;
+use veilpay_node::usage::Usage;
 
 use crate::{
     args::FloodArgs,
     cast::Cast,
     load::flood::{self, Part},
-    measure::{Class, Percentiles, Usage, Wait},
+    measure::{Class, Percentiles, Wait},
     stage::Stage,
 };
 

@@ -9,14 +9,11 @@ use veilpay_adversary::{Testbed, Witness};
 use veilpay_chain::Rpc;
 use veilpay_checker::{Record, Recorder};
 use veilpay_localnet::{NodeId, Options};
-use veilpay_node::Peer;
+use veilpay_node::{Peer, usage::Usage};
 use veilpay_protocol::{Identity, Network};
 use veilpay_scenario::{OPERATORS, Pad, Role, Scenario};
 
-use crate::{
-    measure::{Probe, Usage},
-    stage::Stage,
-};
+use crate::{measure::Probe, stage::Stage};
 
 pub struct Site {
     pub network: Arc<Network>,

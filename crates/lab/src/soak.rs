@@ -25,14 +25,14 @@ use tokio::{
 use veilpay_chain::{Sender, Tx};
 use veilpay_client::Client;
 use veilpay_localnet::{Localnet, NodeId, Options, Plan};
-use veilpay_node::Peer;
+use veilpay_node::{Peer, usage::Usage};
 use veilpay_payroll::{
     Firm,
     contract::{self, AMOUNT_LIMBS, FUNDING_LIMBS, Hire, Rates},
 };
 use veilpay_protocol::Identity;
 
-use crate::{commit, measure::Usage};
+use crate::commit;
 
 const OPERATOR: NodeId = NodeId::operator(0);
 const WORKERS_PER_FIRM: usize = 500;

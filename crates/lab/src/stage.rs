@@ -12,12 +12,13 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use veilpay_chain::{Pending, Rpc, Sender, Status, Tx, Watcher};
 use veilpay_checker::Recorder;
 use veilpay_client::Client;
+use veilpay_node::usage::Usage;
 use veilpay_protocol::{Identity, Network};
 
 use crate::{
     cast::Cast,
     clock::Clock,
-    measure::{Class, Offered, Plaintexts, Usage, Waits},
+    measure::{Class, Offered, Plaintexts, Waits},
 };
 
 const RESEND_PAUSE: Duration = Duration::from_millis(200);

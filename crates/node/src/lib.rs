@@ -18,6 +18,7 @@ mod server;
 mod telemetry;
 pub mod tls;
 mod turns;
+pub mod usage;
 
 pub use answer::{Refusal, RouterExt};
 pub use config::{Limits, NodeConfig, TlsFiles};

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use metrics::{counter, gauge};
 use rustix::time::ClockId;
 use serde::{Deserialize, Serialize};
+use veilpay_node::usage::Usage;
 
 use crate::{PadMode, Settings, workers::cpu_time};
 
@@ -64,7 +65,7 @@ impl Status {
     /// Adds what only the operating system knows.
     pub(crate) fn with_own_usage(mut self) -> Self {
         self.cpu_s += cpu_time(ClockId::ProcessCPUTime).as_secs_f64();
-        self.peak_rss_mb = peak_rss_kb().unwrap_or(0.0) / 1024.0;
+        self.peak_rss_mb = Usage::own().peak_rss_mb;
         self
     }
 
@@ -82,9 +83,4 @@ impl Status {
         counter!("veilpay_operator_reorganizations_total").absolute(self.reorganizations);
         counter!("veilpay_operator_disagreements_total").absolute(self.disagreements.values().sum());
     }
-}
-
-fn peak_rss_kb() -> Option<f64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?.split_whitespace().next()?.parse().ok()
 }

@@ -33,14 +33,21 @@ impl Cluster {
     async fn start() -> Self {
         let dir = tempfile::tempdir().unwrap();
         let pad = Pad { mode: PadMode::Wait, slots: 8, add_ms: 5.0, mul_ms: 200.0, input_ms: 200.0 };
-        let alone = Options { operators: 1, operator_quorum: 1, pad, binary: BINARY.into(), ..Options::small() };
+        let alone =
+            Options { operators: 1, operator_quorum: 1, pad, binary: BINARY.into(), ..Options::small() };
         let mut plan = Plan::new(dir.path().join("network"), alone).unwrap();
         let (nats, token_file) = (plan.free_address().unwrap(), dir.path().join("token"));
         std::fs::write(&token_file, TOKEN).unwrap();
         let table = format!("url = 'nats://{nats}'\ntoken_file = '{}'", token_file.display());
         plan.node_mut(OPERATOR).settings.insert("nats".into(), table.parse::<toml::Table>().unwrap().into());
         let net = plan.start().await.unwrap();
-        Self { calculator: Calculator::deploy(&net).await, processes: ProcessGroup::new().unwrap(), net, nats, dir }
+        Self {
+            calculator: Calculator::deploy(&net).await,
+            processes: ProcessGroup::new().unwrap(),
+            net,
+            nats,
+            dir,
+        }
     }
 
     async fn server(&self) -> Process {
@@ -54,7 +61,9 @@ impl Cluster {
     fn worker(&self) -> Process {
         let mut command = Command::new(BINARY);
         command.current_dir(&self.dir).args(["worker", "--threads", "2", "--token-file", "token", "--nats"]);
-        self.processes.spawn(command.arg(self.nats.to_string()), &self.dir.path().join("workers.log")).unwrap()
+        self.processes
+            .spawn(command.arg(self.nats.to_string()), &self.dir.path().join("workers.log"))
+            .unwrap()
     }
 
     async fn status_when(&self, what: &str, holds: impl Fn(&Status) -> bool) -> Status {

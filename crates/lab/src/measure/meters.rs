@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::{Probe, Reading, Usage, procfs::own_threads_cpu_s, read_all};
+use veilpay_node::usage::{Usage, own_threads_cpu_s};
+
+use super::{Probe, Reading, read_all};
 use crate::site::{CpuTimes, Site};
 
 pub struct Meters {

@@ -4,7 +4,6 @@
 mod meters;
 mod operators;
 mod plaintexts;
-mod procfs;
 mod waits;
 
 use std::{
@@ -22,7 +21,6 @@ pub use self::{
     meters::Meters,
     operators::{OperatorWork, Probe, Reading, read_all},
     plaintexts::{Plaintexts, busiest_rate_per_s},
-    procfs::Usage,
     waits::{Class, NEVER_S, Percentiles, Wait, Waits},
 };
 use crate::chronicle::Operations;

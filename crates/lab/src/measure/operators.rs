@@ -4,10 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use veilpay_node::Peer;
+use veilpay_node::{Peer, usage::Usage};
 use veilpay_scenario::{Pad, PadMode};
-
-use super::Usage;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
