@@ -20,12 +20,10 @@ use bytes::Bytes;
 use clap::Parser;
 use serde_json::json;
 use veilpay_protocol::{B256, BlockId, ChainUpdate, Handle, Vote};
-use veilpay_scenario::Scenario;
+use veilpay_scenario::{FINALITY_BLOCKS, Scenario};
 use veilpay_scheduler::{Archive, Capacity, Computed, Costs, Engine, JobId, Policy, Row, Seal};
 
 use crate::load::{Load, Read, serial};
-
-const FINALITY_BLOCKS: u64 = 6;
 
 #[derive(Parser)]
 struct Args {

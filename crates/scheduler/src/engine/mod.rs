@@ -92,10 +92,6 @@ impl<A: Archive> Engine<A> {
         &self.archive
     }
 
-    pub fn archive_mut(&mut self) -> &mut A {
-        &mut self.archive
-    }
-
     pub fn counters(&self) -> Counters {
         self.counters
     }
