@@ -8,21 +8,24 @@ use tokio::time::Instant;
 use veilpay_chain::{Rpc, Tag};
 use veilpay_cipher::{Combiner, InputContext, InputKey, PublicKeys};
 use veilpay_protocol::abi::KeyGeneration;
-use veilpay_protocol::{Handle, Input, Network, Operation};
+use veilpay_protocol::wire::Answer;
+use veilpay_protocol::{Handle, Input, Network, Operation, RequestId};
 
+use crate::Error;
 use crate::gateways::Gateways;
-use crate::{Error, Observer};
 
 /// A little more than a request takes with one-second blocks.
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(10);
 /// How long a key node that was caught lying is asked only when the others do not suffice.
 const LIAR_PASSED_OVER: Duration = Duration::from_secs(60);
 
+type OnLie = dyn Fn(RequestId, u8, &Answer) + Send + Sync;
+
 /// A connection to one network, for any number of identities and requests. Clones share it.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) shared: Arc<Shared>,
-    pub(crate) observer: Arc<dyn Observer>,
+    pub(crate) on_lie: Arc<OnLie>,
     pub(crate) patience: Duration,
 }
 
@@ -79,11 +82,12 @@ impl Client {
             network,
             rpc,
         };
-        Ok(Self { shared: Arc::new(shared), observer: Arc::new(()), patience: DEFAULT_PATIENCE })
+        Ok(Self { shared: Arc::new(shared), on_lie: Arc::new(|_, _, _| {}), patience: DEFAULT_PATIENCE })
     }
 
-    pub fn with_observer(self, observer: Arc<dyn Observer>) -> Self {
-        Self { observer, ..self }
+    /// Hands over the evidence whenever a key node has signed a wrong answer. `keep` must not block.
+    pub fn on_lie(self, keep: impl Fn(RequestId, u8, &Answer) + Send + Sync + 'static) -> Self {
+        Self { on_lie: Arc::new(keep), ..self }
     }
 
     /// How long a request stays with one gateway before another is tried. Allow for ten blocks or so.

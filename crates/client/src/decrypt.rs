@@ -98,15 +98,10 @@ impl Decrypt {
         if !(1..=MAX_REQUEST_HANDLES).contains(&handles) {
             return Err(RequestError::Handles(handles).into());
         }
-        self.client.observer.asked(self.id, &self.signed.request);
         let pursuit =
             Pursuit::new(&self.client, self.id, self.signed, self.on_progress, deadline_in(self.timeout));
-        let outcome = pursuit
-            .run(self.key)
-            .await
-            .map(|Opening { values, shares }| (Decrypted { id: self.id, values }, shares));
-        self.client.observer.finished(self.id, outcome.as_ref().map(|(decrypted, _)| decrypted));
-        outcome
+        let Opening { values, shares } = pursuit.run(self.key).await?;
+        Ok((Decrypted { id: self.id, values }, shares))
     }
 }
 

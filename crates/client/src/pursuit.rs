@@ -124,9 +124,7 @@ impl<'a> Pursuit<'a> {
             wait_ms: wait.as_millis() as u64,
         };
         let timeout = wait + self.route.grace();
-        let reply = self.client.shared.gateways.post(visit.gateway, DECRYPT_PATH, &call, timeout).await;
-        self.client.observer.replied(self.id, visit.gateway, reply.as_ref());
-        reply
+        self.client.shared.gateways.post(visit.gateway, DECRYPT_PATH, &call, timeout).await
     }
 
     /// The collector goes to another thread, and comes back.
@@ -145,7 +143,7 @@ impl<'a> Pursuit<'a> {
                 .await;
         for (key_node, answer) in &findings.lies {
             self.client.shared.name_liar(*key_node);
-            self.client.observer.key_node_lied(self.id, *key_node, answer);
+            (self.client.on_lie)(self.id, *key_node, answer);
             visit.liars.push(*key_node);
         }
         visit.spoiled.extend(findings.spoiled);

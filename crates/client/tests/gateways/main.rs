@@ -2,6 +2,7 @@
 
 mod world;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -45,8 +46,12 @@ async fn lying_key_nodes_are_named_and_passed_over_and_an_unsigned_lie_names_no_
     };
     let gateway = world.gateway(move |world, call| Ok(world.reply(&call, conduct)));
     let client = world.client(Ledger::default(), [gateway]).await;
+    let signers = Arc::new(Mutex::new(BTreeSet::new()));
+    let (network, proved) = (client.network().clone(), signers.clone());
+    let client = client.on_lie(move |id, _, answer| _ = proved.lock().insert(answer.signer(&network, id)));
     assert_eq!(read(&client, &world).await.unwrap().key_nodes, [1, 2, 4, 6, 7, 8, 10, 11, 12]);
     assert_eq!(client.lying_key_nodes(), [0, 3, 9]);
+    assert_eq!(*signers.lock(), [0, 3, 9].map(Some).into());
 }
 
 #[tokio::test]
