@@ -11,6 +11,8 @@ mod blocks;
 mod engine;
 mod graph;
 mod job;
+#[cfg(feature = "testing")]
+pub mod plain;
 mod policy;
 mod queue;
 mod recording;

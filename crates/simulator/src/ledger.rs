@@ -10,6 +10,7 @@ use bytes::Bytes;
 use rand::{Rng, seq::SliceRandom};
 use veilpay_chain::{Tips, Want};
 use veilpay_protocol::{B256, Block, Digest, Event, Handle, Vote};
+use veilpay_scheduler::plain;
 
 use crate::world::{Counted, World};
 
@@ -68,7 +69,7 @@ impl Ledger {
     }
 
     pub fn ciphertext(&self, handle: Handle) -> Bytes {
-        self.truth[&handle].to_be_bytes().to_vec().into()
+        plain::ciphertext(self.truth[&handle])
     }
 
     pub fn manifest(&self, block: u64) -> Vec<Vote> {

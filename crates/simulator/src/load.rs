@@ -1,24 +1,10 @@
 //! Random graphs and requests.
 
-use std::collections::HashMap;
-
-use alloy_primitives::keccak256;
 use rand::{Rng, seq::SliceRandom};
 use veilpay_protocol::{Address, B256, Computation, Event, Handle, Operation, Requested};
+use veilpay_scheduler::plain;
 
 use crate::{ledger::Transaction, world::World};
-
-pub fn evaluate(operation: &Operation, values: &HashMap<Handle, i64>) -> i64 {
-    match operation.map(|operand| values[&operand]) {
-        Operation::Constant(value) => value as i64,
-        Operation::Add(a, b) => a.wrapping_add(b),
-        Operation::Sub(a, b) => a.wrapping_sub(b),
-        Operation::Neg(a) => a.wrapping_neg(),
-        Operation::Mul(a, factor) => a.wrapping_mul(factor.into()),
-        Operation::Fold(a) => a.rotate_left(7),
-        Operation::Input(_) => unreachable!("the load has constants instead"),
-    }
-}
 
 impl World {
     pub fn offer_load(&mut self) {
@@ -50,10 +36,8 @@ impl World {
                 (5, Some(a), _) => Operation::Fold(a),
                 _ => Operation::Constant(self.rng.gen_range(0..12)),
             };
-            let (code, lhs, rhs) = operation.words();
-            let mut result = Handle(keccak256([&[code], lhs.as_slice(), rhs.as_slice()].concat()));
-            result.0[25] = 1;
-            self.ledger.truth.insert(result, evaluate(&operation, &self.ledger.truth));
+            let result = plain::handle(&operation);
+            self.ledger.truth.insert(result, plain::evaluate(&operation, &self.ledger.truth));
             events.push(Event::Computation(Computation { result, operation, tenant }));
             last = Some(result);
         }

@@ -1,17 +1,14 @@
 //! An operator's shell, with a disk that forgets and workers that fail, and what it tells others.
 
-use std::collections::HashMap;
-
 use bytes::Bytes;
 use rand::Rng;
 use veilpay_protocol::{
     B256, BlockId, ChainUpdate, Digest, Event, Handle, Identity, Network, SignedVotes, Vote,
     checkpoint::Endorsement,
 };
-use veilpay_scheduler::{Capacity, Computed, Costs, Engine, Job, MemoryArchive, Policy, Recording};
+use veilpay_scheduler::{Capacity, Computed, Costs, Engine, MemoryArchive, Policy, Recording, plain};
 
 use crate::{
-    load::evaluate,
     view::View,
     world::{Conduct, Counted, Node, World},
 };
@@ -140,7 +137,7 @@ impl World {
         while self.operators[index].engine.running_jobs() < self.operators[index].slots as usize
             && let Some(job) = self.operators[index].engine.next_job().unwrap()
         {
-            let (node, results, is_lost) = (Node::Operator(index), work(&job), self.strikes(0.05));
+            let (node, results, is_lost) = (Node::Operator(index), plain::work(&job), self.strikes(0.05));
             if is_lost {
                 let (late, delay_ms) = (results.clone(), self.rng.gen_range(0..10_000));
                 self.after(delay_ms, move |world| world.operators[index].engine.evaluated(late));
@@ -222,17 +219,4 @@ impl World {
             self.send(Node::Operator(index), move |world| world.operators[index].engine.adopt(given));
         }
     }
-}
-
-fn work(job: &Job) -> Vec<Computed> {
-    let number =
-        |bytes: &Bytes| i64::from_be_bytes(bytes[..].try_into().expect("a forgery became an operand"));
-    let mut values: HashMap<_, _> =
-        job.operands.iter().map(|(handle, bytes)| (*handle, number(bytes))).collect();
-    let results = job.steps.iter().map(|step| {
-        let value = evaluate(&step.operation, &values);
-        values.insert(step.result, value);
-        Computed { handle: step.result, ciphertext: value.to_be_bytes().to_vec().into() }
-    });
-    results.collect()
 }

@@ -3,9 +3,8 @@
 use std::{collections::HashMap, sync::Arc};
 
 use alloy_primitives::keccak256;
-use bytes::Bytes;
 use veilpay_protocol::{Address, B256, Block, ChainUpdate, Computation, Event, Handle, Operation, Requested};
-use veilpay_scheduler::{Archive, Capacity, Computed, Costs, Engine, Job, MemoryArchive, Policy};
+use veilpay_scheduler::{Archive, Capacity, Costs, Engine, Job, MemoryArchive, Policy, plain};
 
 const COSTS: Costs = Costs { add_us: 5000, mul_us: 25_000, input_us: 50_000 };
 
@@ -37,10 +36,8 @@ impl Rig {
 
     /// Puts an operation into the next block.
     pub fn emit(&mut self, tenant: u8, operation: Operation) -> Handle {
-        let (code, lhs, rhs) = operation.words();
-        let mut result = Handle(keccak256([&[code], lhs.as_slice(), rhs.as_slice()].concat()));
-        result.0[25] = 1;
-        self.truth.insert(result, evaluate(&operation, &self.truth));
+        let result = plain::handle(&operation);
+        self.truth.insert(result, plain::evaluate(&operation, &self.truth));
         self.events.push(Event::Computation(Computation {
             result,
             operation,
@@ -102,14 +99,7 @@ impl Rig {
     }
 
     pub fn finish(&mut self, job: Job) {
-        let mut values: HashMap<_, _> =
-            job.operands.iter().map(|(handle, bytes)| (*handle, number(bytes))).collect();
-        let results = job.steps.iter().map(|step| {
-            let value = evaluate(&step.operation, &values);
-            values.insert(step.result, value);
-            Computed { handle: step.result, ciphertext: value.to_be_bytes().to_vec().into() }
-        });
-        self.engine.finish(job.id, results.collect());
+        self.engine.finish(job.id, plain::work(&job));
     }
 
     /// Fills the slots and empties them again until `done`, and returns how long that would take in seconds.
@@ -130,26 +120,10 @@ impl Rig {
     /// Whether the archive holds the handle. It must then hold the right value.
     pub fn has(&self, handle: Handle) -> bool {
         let row = self.engine.archive().row(handle).unwrap();
-        row.inspect(|row| assert_eq!(number(&row.ciphertext), self.truth[&handle])).is_some()
+        row.inspect(|row| assert_eq!(row.ciphertext, plain::ciphertext(self.truth[&handle]))).is_some()
     }
 
     fn apply(&mut self, update: ChainUpdate) {
         self.engine.apply(&update).unwrap();
-    }
-}
-
-fn number(bytes: &Bytes) -> i64 {
-    i64::from_be_bytes(bytes[..].try_into().unwrap())
-}
-
-fn evaluate(operation: &Operation, values: &HashMap<Handle, i64>) -> i64 {
-    match operation.map(|operand| values[&operand]) {
-        Operation::Constant(value) => value as i64,
-        Operation::Add(a, b) => a.wrapping_add(b),
-        Operation::Sub(a, b) => a.wrapping_sub(b),
-        Operation::Neg(a) => a.wrapping_neg(),
-        Operation::Mul(a, factor) => a.wrapping_mul(factor.into()),
-        Operation::Fold(a) => a,
-        Operation::Input(_) => unreachable!("these tests use constants"),
     }
 }
