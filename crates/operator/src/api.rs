@@ -79,8 +79,11 @@ impl Api {
                     return Err(Refusal::bad_call(format!("ask for at most {MAX_ASK} at once")));
                 }
                 let turn = api.readers.acquire_owned().await;
-                let reply =
-                    tokio::task::spawn_blocking(move || read(&api.operator, call).inspect(|_| drop(turn)));
+                let reply = tokio::task::spawn_blocking(move || {
+                    // The read goes on if the caller hangs up, and so must keep its turn.
+                    let _turn = turn;
+                    read(&api.operator, call)
+                });
                 reply.await.map_err(Refusal::unavailable)?.map_err(Refusal::unavailable)
             }
         })

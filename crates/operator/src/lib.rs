@@ -92,7 +92,11 @@ pub async fn run(ctx: Context) -> Result<()> {
 
     let writer = tokio::task::spawn_blocking({
         let (store, stop_all) = (operator.store.clone(), ctx.shutdown.clone().drop_guard());
-        move || store.write_behind().inspect(|()| drop(stop_all))
+        move || {
+            // However the writer ends, nothing more can be saved.
+            let _stop_all = stop_all;
+            store.write_behind()
+        }
     });
     let outcome = tokio::select! {
         served = ctx.serve(api::router(operator.clone())) => served,

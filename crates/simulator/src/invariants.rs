@@ -52,7 +52,7 @@ impl World {
 
     pub fn check_blame(&mut self, operator: usize) {
         assert_ne!(self.operators[operator].conduct, Conduct::Honest, "honest operator {operator} was named");
-        self.tally.add(Counted::LiesCaught, 1);
+        self.counts.add(Counted::LiesCaught, 1);
     }
 
     /// Something that the calm has not settled yet.

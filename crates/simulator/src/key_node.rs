@@ -50,7 +50,7 @@ impl World {
         if self.strikes(0.01) {
             self.view(node).away_until_ms = self.now_ms + self.rng.gen_range(0..10_000);
             if self.rng.gen_bool(0.5) {
-                self.tally.add(Counted::Crashes, 1);
+                self.counts.add(Counted::Crashes, 1);
                 let (key_node, finalized) = (&mut self.key_nodes[index], self.ledger.tips().finalized);
                 key_node.view.restart(finalized);
                 key_node.machine = KeyNode::new(&self.network, index, key_node.bounds, finalized.number);
@@ -94,7 +94,7 @@ impl World {
             {
                 key_node.answered.insert(id);
                 self.check_release(id, &answer);
-                self.tally.add(Counted::Answers, 1);
+                self.counts.add(Counted::Answers, 1);
             }
         }
     }

@@ -144,7 +144,7 @@ impl World {
 
     /// Replays, shuffles, drops, or drops and sends again later.
     fn reorganize(&mut self) {
-        self.tally.add(Counted::Reorganizations, 1);
+        self.counts.add(Counted::Reorganizations, 1);
         let mut blocks = self.ledger.unwind(self.rng.gen_range(1..=FINALITY_BLOCKS));
         let fate = self.rng.gen_range(0..4);
         if fate > 0 {

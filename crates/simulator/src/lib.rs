@@ -14,4 +14,4 @@ mod operator;
 mod view;
 mod world;
 
-pub use world::{Counted, Tally, run};
+pub use world::{Counted, Counts, run};

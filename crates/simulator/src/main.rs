@@ -20,7 +20,7 @@ fn main() -> ExitCode {
     };
     let passed: Vec<_> = (seed..seed + count).into_par_iter().filter_map(run).collect();
     let failed = count - passed.len() as u64;
-    println!("{:#?}", passed.into_iter().sum::<veilpay_simulator::Tally>());
+    println!("{:#?}", passed.into_iter().sum::<veilpay_simulator::Counts>());
     println!("{} passed, {failed} failed", count - failed);
     ExitCode::from(u8::from(failed > 0))
 }

@@ -88,9 +88,9 @@ impl World {
 
     pub fn count_work(&mut self, index: usize) {
         let counters = self.operators[index].engine.counters();
-        self.tally.add(Counted::Evaluated, counters.evaluated);
-        self.tally.add(Counted::Adopted, counters.adopted);
-        self.tally.add(Counted::ExtraAdds, counters.extra_adds);
+        self.counts.add(Counted::Evaluated, counters.evaluated);
+        self.counts.add(Counted::Adopted, counters.adopted);
+        self.counts.add(Counted::ExtraAdds, counters.extra_adds);
     }
 
     /// Whether the operator lies in this reply, or `None` if it gives none.
@@ -122,7 +122,7 @@ impl World {
 
     /// Comes back on its newest synced state, on an older one, or on an empty disk.
     fn crash_operator(&mut self, index: usize) {
-        self.tally.add(Counted::Crashes, 1);
+        self.counts.add(Counted::Crashes, 1);
         self.count_work(index);
         let operator = &mut self.operators[index];
         let newest = operator.disks.len() - 1;

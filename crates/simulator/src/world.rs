@@ -29,18 +29,18 @@ pub enum Counted {
 
 /// What happened, to show that runs reach what they are meant to test.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Tally(pub BTreeMap<Counted, u64>);
+pub struct Counts(pub BTreeMap<Counted, u64>);
 
-impl Tally {
+impl Counts {
     pub(crate) fn add(&mut self, what: Counted, count: u64) {
         *self.0.entry(what).or_default() += count;
     }
 }
 
-impl Sum for Tally {
-    fn sum<I: Iterator<Item = Self>>(tallies: I) -> Self {
+impl Sum for Counts {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
         let mut total = Self::default();
-        tallies.flat_map(|tally| tally.0).for_each(|(what, count)| total.add(what, count));
+        all.flat_map(|counts| counts.0).for_each(|(what, count)| total.add(what, count));
         total
     }
 }
@@ -70,13 +70,13 @@ pub struct World {
     pub ledger: Ledger,
     pub operators: Vec<SimOperator>,
     pub key_nodes: Vec<SimKeyNode>,
-    pub tally: Tally,
+    pub counts: Counts,
     loss: f64,
     agenda: BTreeMap<(u64, u64), Happening>,
     scheduled: u64,
 }
 
-pub fn run(seed: u64) -> Tally {
+pub fn run(seed: u64) -> Counts {
     let mut world = World::new(seed);
     world.every(BLOCK_MS, Rc::new(World::ledger_tick));
     for index in 0..world.operators.len() {
@@ -94,7 +94,7 @@ pub fn run(seed: u64) -> Tally {
     assert_eq!(world.unfinished(), None, "the calm did not settle everything");
     world.check_stores();
     (0..world.operators.len()).for_each(|index| world.count_work(index));
-    world.tally
+    world.counts
 }
 
 impl World {
@@ -140,7 +140,7 @@ impl World {
                 .map(|index| SimKeyNode::new(&network, index, &ledger, &mut rng))
                 .collect(),
             loss: [0.0, 0.05, 0.3][rng.gen_range(0..3)],
-            tally: Tally::default(),
+            counts: Counts::default(),
             agenda: BTreeMap::new(),
             now_ms: 0,
             scheduled: 0,
@@ -166,7 +166,7 @@ impl World {
 
     /// A message, which may be late, lost or repeated, and which dies with the process that it was meant for.
     pub fn send(&mut self, to: Node, deliver: impl FnOnce(&mut Self) + Clone + 'static) {
-        self.tally.add(Counted::Messages, 1);
+        self.counts.add(Counted::Messages, 1);
         let copies = if self.strikes(self.loss) { 0 } else { 1 + usize::from(self.strikes(0.02)) };
         for _ in 0..copies {
             let longest_ms = if self.strikes(0.03) { 8000 } else { 100 };

@@ -1,11 +1,11 @@
 use rayon::prelude::*;
-use veilpay_simulator::{Counted, Tally, run};
+use veilpay_simulator::{Counted, Counts, run};
 
 #[test]
 fn three_hundred_seeds_keep_every_invariant_and_reach_every_hazard() {
     let named =
         |seed| std::panic::catch_unwind(|| run(seed)).unwrap_or_else(|_| panic!("seed {seed} failed"));
-    let tally: Tally = (0..300).into_par_iter().map(named).sum();
+    let counts: Counts = (0..300).into_par_iter().map(named).sum();
     for hazard in [
         Counted::Reorganizations,
         Counted::Crashes,
@@ -13,7 +13,7 @@ fn three_hundred_seeds_keep_every_invariant_and_reach_every_hazard() {
         Counted::ExtraAdds,
         Counted::LiesCaught,
     ] {
-        assert!(tally.0[&hazard] > 300, "too few of {hazard:?}: {tally:?}");
+        assert!(counts.0[&hazard] > 300, "too few of {hazard:?}: {counts:?}");
     }
 }
 
