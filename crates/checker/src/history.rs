@@ -7,7 +7,7 @@ use alloy_primitives::map::{B256Map, B256Set, HashSet};
 use alloy_primitives::{Address, B256, Bytes};
 
 use crate::replay::Replay;
-use crate::{Entry, HistoryError, Opened, Record, Violation, Watched, journal};
+use crate::{Entry, HistoryError, Opened, Record, Violation, Watched, storage};
 
 /// When each node was first seen to send one and the same thing.
 #[derive(Default)]
@@ -98,7 +98,7 @@ impl History {
     /// Reads every file of a saved history.
     pub fn load(dir: &Path) -> Result<Self, HistoryError> {
         let mut history = Self::default();
-        journal::read(dir, |entry| history.add(entry))?;
+        storage::read(dir, |entry| history.add(entry))?;
         Ok(history)
     }
 

@@ -9,16 +9,16 @@ mod access;
 mod certificate;
 mod events;
 mod history;
-mod journal;
 mod promises;
 mod record;
 mod reference;
 mod replay;
+mod storage;
 mod verdict;
 
 pub use certificate::checkpoint_root;
 pub use history::History;
-pub use journal::{HistoryError, Recorder, now_ms, read};
 pub use promises::check;
 pub use record::{Entry, FinalBlock, Log, Opened, Record, Released, Setup, Watched};
+pub use storage::{HistoryError, Recorder, now_ms, read};
 pub use verdict::{Checked, Verdict, Violation, Violations};

@@ -12,7 +12,7 @@ mod cast;
 mod chronicle;
 mod clock;
 mod commit;
-mod helper;
+mod flood_helper;
 mod load;
 mod measure;
 mod progress;
@@ -56,7 +56,7 @@ async fn run(command: Command) -> Result<bool> {
     match command {
         Command::Bench(args) => bench(&args).await,
         Command::Check(args) => report::conclude(&args.history, args.report.as_deref()),
-        Command::Flood(args) => helper::run(&args).await,
+        Command::Flood(args) => flood_helper::run(&args).await,
         Command::Soak(args) => {
             on_signal()?.run_until_cancelled(soak::run(&args)).await.context("interrupted")?.map(|()| true)
         }
