@@ -58,3 +58,4 @@ It would also mean two copies of the curve library and a build flag. It is the n
 
 With every default feature off, the crate was expected to build for `wasm32-unknown-unknown`. But `hpke` still pulls in `getrandom`, which refuses that target unless told
 where entropy comes from. With its `custom` feature the crate compiles (checked with rustc 1.96 and `-Zbuild-std`; it has not been run there).
+The pages [use TypeScript instead](browser-cryptography.md), so that setting was removed again.
