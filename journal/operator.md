@@ -25,7 +25,7 @@ fourteen blocks after a revert the rows still at home there are deleted. So a re
 
 The number alone was my first plan. It loses data: a fork can change while the operator is down, and a later revert of
 that height would delete a live row. `a_fork_that_changed_during_a_restart_loses_nothing` holds that case. What remains:
-rows of a fork that was abandoned while the process was down are never reclaimed. That is at most six blocks a crash.
+rows of a fork that was abandoned while the process was down, or in the fourteen blocks before, are never reclaimed.
 
 ## One cursor
 
@@ -44,8 +44,8 @@ because its liars never repented.
 
 ## Catching up
 
-An operator computes nothing until it has read to the head, and copies every block that turns out to be recorded. The
-same rule lets a slow operator keep up.
+An operator computes nothing until it has read to the head and copied every recorded block that a peer will give it.
+What no peer has, it computes. Copying goes on afterward, which lets a slow operator keep up.
 
 ## The simulator
 
