@@ -12,10 +12,13 @@ use axum::{
     Router,
     body::{Body, Bytes, HttpBody},
     extract::Request,
-    http::{StatusCode, header::CONTENT_LENGTH},
+    http::{
+        HeaderValue, StatusCode, Version,
+        header::{CONNECTION, CONTENT_LENGTH},
+    },
     response::{IntoResponse, Response},
 };
-use futures::StreamExt;
+use futures::{StreamExt, stream};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use tower::ServiceExt;
@@ -25,6 +28,8 @@ use crate::room::{Hold, Resource};
 struct Tab {
     hold: Mutex<Hold>,
     is_refused: AtomicBool,
+    /// The request's body has been read to its end.
+    is_read: AtomicBool,
 }
 
 impl Tab {
@@ -46,7 +51,17 @@ impl AsRef<[u8]> for Unsent {
 }
 
 pub async fn answer(router: Router, request: Request, hold: Hold) -> Response {
-    let tab = Arc::new(Tab { hold: Mutex::new(hold), is_refused: AtomicBool::new(false) });
+    let (is_http1, is_read) = (request.version() < Version::HTTP_2, request.body().is_end_stream().into());
+    let tab = Arc::new(Tab { hold: Mutex::new(hold), is_refused: AtomicBool::new(false), is_read });
+    let mut response = route(router, request, tab.clone()).await;
+    // The connection cannot go on past an unread body. A caller that was not told would lose its next call.
+    if is_http1 && !tab.is_read.load(Ordering::Relaxed) {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
+    response
+}
+
+async fn route(router: Router, request: Request, tab: Arc<Tab>) -> Response {
     if !tab.charge(Resource::Requests, 1) {
         return shed();
     }
@@ -60,11 +75,18 @@ pub async fn answer(router: Router, request: Request, hold: Hold) -> Response {
 
 /// Bytes count as they arrive, so that nobody can use up the room by promising them.
 fn charged(body: Body, tab: Arc<Tab>) -> Body {
-    Body::from_stream(body.into_data_stream().map(move |chunk| match chunk {
-        Ok(data) if !tab.charge(Resource::Bytes, data.len()) => {
-            Err(axum::Error::new(io::Error::other("full")))
-        }
-        chunk => chunk,
+    let mut chunks = body.into_data_stream();
+    Body::from_stream(stream::poll_fn(move |context| {
+        chunks.poll_next_unpin(context).map(|chunk| match chunk {
+            Some(Ok(data)) if !tab.charge(Resource::Bytes, data.len()) => {
+                Some(Err(axum::Error::new(io::Error::other("full"))))
+            }
+            None => {
+                tab.is_read.store(true, Ordering::Relaxed);
+                None
+            }
+            chunk => chunk,
+        })
     }))
 }
 

@@ -72,6 +72,15 @@ async fn malformed_and_oversized_messages_are_refused() {
 }
 
 #[tokio::test]
+async fn a_reply_that_leaves_its_request_unread_says_that_the_connection_ends() {
+    let url = start(zeros(), Limits { body_bytes: 100, ..Limits::default() }).await;
+    for (size, ends) in [(1, false), (100, false), (20_000, true)] {
+        let response = http::client().post(format!("{url}/zeros")).body(vec![1; size]).send().await.unwrap();
+        assert_eq!(response.headers().get("connection").is_some_and(|value| value == "close"), ends);
+    }
+}
+
+#[tokio::test]
 async fn an_oversized_reply_is_not_kept() {
     let peer = Peer::new(start(zeros(), Limits::default()).await);
     assert!(matches!(peer.call(&Zeros(33 << 20), PATIENCE).await, Err(PeerError::TooLarge { .. })));
