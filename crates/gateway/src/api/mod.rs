@@ -32,9 +32,9 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
     let overviews = Arc::new(overview::Overviews::new(gateway.clone()));
     let (network, status) = (gateway.ctx.network.clone(), gateway.clone());
 
-    let decrypt = async move |body| respond(async { decrypt::decrypt(&gateway, parse(body)?).await }.await);
+    let decrypt = async move |body| respond_to(body, |call| decrypt::decrypt(&gateway, call)).await;
     let claim = async move |ConnectInfo(caller): ConnectInfo<SocketAddr>, body| {
-        respond(async { claims.gather(parse(body)?, caller.ip()).await }.await)
+        respond_to(body, |call| claims.gather(call, caller.ip())).await
     };
     let handle = async move |Path(text): Path<String>| {
         respond(async { handles.status(text.parse().map_err(malformed)?).await }.await)
@@ -56,8 +56,18 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
         .layer(cors)
 }
 
-fn parse<T: DeserializeOwned>(body: Result<Bytes, BytesRejection>) -> Result<T, Problem> {
-    serde_json::from_slice(&body.map_err(malformed)?).map_err(malformed)
+async fn respond_to<C: DeserializeOwned, R: Serialize, F: Future<Output = Result<R, Problem>>>(
+    body: Result<Bytes, BytesRejection>,
+    handle: impl FnOnce(C) -> F,
+) -> Response {
+    match body {
+        Ok(body) => respond(async { handle(parse(&body)?).await }.await),
+        Err(rejection) => (rejection.status(), Json(malformed(rejection))).into_response(),
+    }
+}
+
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
+    serde_json::from_slice(body).map_err(malformed)
 }
 
 fn malformed(reason: impl ToString) -> Problem {
@@ -92,12 +102,11 @@ mod tests {
                 "id": word, "handles": [word], "values": ["-7"], "shares": [{ "key_node": 3, "opened": word }],
             });
             let mut body = call.to_string().into_bytes();
-            prop_assert!(parse::<DecryptCall>(Ok(body.clone().into())).is_ok());
-            prop_assert!(parse::<ClaimCall>(Ok(body.clone().into())).is_ok());
+            prop_assert!(parse::<DecryptCall>(&body).is_ok());
+            prop_assert!(parse::<ClaimCall>(&body).is_ok());
             let at = at.index(body.len());
             body.splice(at..=at, patch);
-            let body = Bytes::from(body);
-            let problems = [parse::<DecryptCall>(Ok(body.clone())).err(), parse::<ClaimCall>(Ok(body)).err()];
+            let problems = [parse::<DecryptCall>(&body).err(), parse::<ClaimCall>(&body).err()];
             prop_assert!(problems.into_iter().flatten().all(|problem| problem.error == ProblemKind::Malformed));
         }
     }
