@@ -18,6 +18,9 @@ pub struct KeygenArgs {
     /// Where to keep the secret. If the file exists, it is left as it is and its public half is printed
     #[arg(value_name = "FILE")]
     key: PathBuf,
+    /// Print the address alone, as for a shell variable
+    #[arg(long)]
+    address: bool,
 }
 
 /// What a party hands to whoever writes the committee file.
@@ -36,6 +39,9 @@ impl fmt::Display for PublicHalf {
 
 pub fn keygen(args: KeygenArgs, output: Output) -> Result<()> {
     let identity = identity_file::read_or_create(&args.key)?;
+    if args.address {
+        return output.result(&identity.address());
+    }
     output.result(&PublicHalf { address: identity.address(), sealing_key: identity.sealing_key() })
 }
 
@@ -104,10 +110,16 @@ pub struct FundArgs {
 #[derive(Serialize)]
 struct Funded {
     accounts: Vec<Address>,
+    #[serde(skip)]
+    are_nodes: bool,
 }
 
 impl fmt::Display for Funded {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        // An unset shell variable gets here too, and must not look like what was meant.
+        if self.are_nodes {
+            return write!(f, "No address was given, so the {} nodes were funded.", self.accounts.len());
+        }
         self.accounts.iter().try_for_each(|account| writeln!(f, "Funded {account}"))
     }
 }
@@ -116,14 +128,15 @@ pub async fn fund(args: FundArgs, output: Output) -> Result<()> {
     let network = args.network.read()?;
     let funder = identity_file::read(&args.key).map_err(|error| Exit::BadInput.because(error))?;
     let mut accounts = args.accounts;
-    if accounts.is_empty() {
+    let are_nodes = accounts.is_empty();
+    if are_nodes {
         accounts.extend(network.operators.iter().map(|node| node.address));
         accounts.extend(network.key_nodes.iter().map(|node| node.address));
         accounts.extend(network.gateways.iter().map(|node| node.address));
     }
     let funder = connect(&network.ledger, funder).await?;
     deployment::fund(&funder, &accounts, args.ether).await?;
-    output.result(&Funded { accounts })
+    output.result(&Funded { accounts, are_nodes })
 }
 
 async fn connect(ledger: &str, account: Identity) -> Result<Sender> {

@@ -108,6 +108,11 @@ impl Node {
             status: status.ok().and_then(|body| serde_json::from_slice(&body).ok()),
         }
     }
+
+    /// Such an operator is ready all the same, since it still serves what it has.
+    fn has_no_workers(&self) -> bool {
+        self.status.as_ref().is_some_and(|status| status["workers"] == 0)
+    }
 }
 
 impl fmt::Display for Status {
@@ -137,11 +142,35 @@ impl fmt::Display for Group {
         }
         for (index, node) in self.nodes.iter().enumerate() {
             match node.state {
+                State::Ready if node.has_no_workers() => {
+                    writeln!(f, "  {index:>2} has no workers, and computes nothing ({})", node.url)?
+                }
                 State::Ready => {}
                 State::CatchingUp => writeln!(f, "  {index:>2} is catching up ({})", node.url)?,
                 State::Down => writeln!(f, "  {index:>2} is down ({})", node.url)?,
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn an_operator_without_workers_stands_out() {
+        let node = |url: &str, status| Node { url: url.into(), state: State::Ready, status: Some(status) };
+        let nodes = vec![
+            node("a", json!({ "workers": 1 })),
+            node("b", json!({ "workers": 0 })),
+            node("c", json!({})),
+        ];
+        assert_eq!(
+            Group { ready: 3, needed: 3, nodes }.to_string(),
+            "3 of 3 ready, 3 needed\n   1 has no workers, and computes nothing (b)\n"
+        );
     }
 }

@@ -9,11 +9,11 @@ pub enum Error {
     Sheet(#[from] SheetError),
     #[error(transparent)]
     Amount(#[from] AmountError),
-    #[error("there is no payroll at {0}")]
+    #[error("there is no payroll at {0}; give the address on the line `Payroll` of `veilpay payroll create`")]
     NoPayroll(Address),
     #[error("this key is {account}, but the employer is {employer}")]
     NotEmployer { account: Address, employer: Address },
-    #[error("there is no such payslip for {0}")]
+    #[error("there is no such payslip: {0} was not paid in that run, or not yet at all")]
     NoPayslip(Address),
     #[error("nobody was paid in that run")]
     EmptyRun,

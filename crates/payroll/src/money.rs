@@ -89,6 +89,10 @@ impl Micros {
         Self(cents * MICROS_PER_CENT)
     }
 
+    pub(crate) fn is_whole_cents(self) -> bool {
+        self.0 % MICROS_PER_CENT == 0
+    }
+
     /// Dollars with every digit that is not zero, and at least two decimals.
     fn parts(self) -> (&'static str, u128, String) {
         let micros = self.0.unsigned_abs();

@@ -100,12 +100,21 @@ fn write_splits(f: &mut fmt::Formatter<'_>, splits: &[Split]) -> fmt::Result {
     Ok(())
 }
 
+/// Unexplained, `$957.055` looks like a mistake, or like thousands.
+fn note_fractions(f: &mut fmt::Formatter<'_>, splits: &[Split]) -> fmt::Result {
+    if splits.iter().flat_map(|split| split.column()).all(Micros::is_whole_cents) {
+        return Ok(());
+    }
+    writeln!(f, "Amounts are exact: fractions of a cent are not rounded.")
+}
+
 impl fmt::Display for Payslip {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write_row(f, "Payslip", [format!("Run {}", self.run), "Year to date".into()])?;
         write_splits(f, &[self.amounts, self.year_to_date])?;
         write_row(f, "Bonuses", [String::new(), self.bonus_to_date.to_string()])?;
-        write_row(f, "Balance", [self.balance])
+        write_row(f, "Received, all time", [String::new(), self.balance.to_string()])?;
+        note_fractions(f, &[self.amounts, self.year_to_date])
     }
 }
 
@@ -114,7 +123,8 @@ impl fmt::Display for Totals {
         write_row(f, "Totals", [format!("Run {}", self.run)])?;
         write_row(f, "Workers paid", [self.workers_paid])?;
         write_splits(f, &[self.amounts])?;
-        write_row(f, "Treasury", [self.treasury])
+        write_row(f, "Treasury", [self.treasury])?;
+        note_fractions(f, &[self.amounts])
     }
 }
 

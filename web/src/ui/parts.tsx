@@ -1,6 +1,6 @@
 /** The small parts that every page is made of. Their looks are in styles/parts.css. */
 
-import { VeilError } from '@veilpay/sdk'
+import { AccessDeniedError, VeilError } from '@veilpay/sdk'
 import type { ComponentChildren } from 'preact'
 import { BaseError } from 'viem'
 
@@ -37,6 +37,9 @@ export function Failure({ error }: { error: unknown }) {
 }
 
 function explain(error: unknown): string {
+  // The SDK's advice is for the author of a contract, and this reader is an auditor.
+  if (error instanceof AccessDeniedError)
+    return `${error.shortMessage} Ask the employer to grant you this run.`
   if (error instanceof VeilError) return `${error.shortMessage} ${error.advice}`
   if (error instanceof BaseError) return error.shortMessage
   // Wallets throw plain objects.

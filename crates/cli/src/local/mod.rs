@@ -9,7 +9,7 @@ mod shape;
 mod supervisor;
 
 use std::{
-    env,
+    env, fmt,
     fs::{self, File},
     io::{BufRead, BufReader},
     path::PathBuf,
@@ -20,6 +20,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use rustix::process::{Pid, Signal, kill_process};
+use serde::Serialize;
 use tokio::time::sleep;
 use veilpay_node::{CancellationToken, network_file, process::cancel_on_signal};
 use veilpay_protocol::Network;
@@ -87,7 +88,9 @@ pub async fn up(args: UpArgs, output: Output) -> Result<()> {
     }
     if args.folder.supervisor()?.is_some() {
         let summary = args.folder.summary().context("this network is already being started")?;
-        output.progress("This network is already up.");
+        output.progress(
+            "This network is already up. To change its options or revive a node, run `veilpay down` first.",
+        );
         return output.result(&summary);
     }
     args.shape.options(&args.folder.path)?;
@@ -124,15 +127,28 @@ async fn start_supervisor(folder: &Folder, output: Output) -> Result<()> {
     }
 }
 
+#[derive(Serialize)]
+struct Stopped {
+    was_running: bool,
+    dir: PathBuf,
+}
+
+impl fmt::Display for Stopped {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.was_running {
+            true => write!(f, "Stopped. The data stays in {}; delete it to start anew.", self.dir.display()),
+            false => write!(f, "No network is running in {}.", self.dir.display()),
+        }
+    }
+}
+
 pub async fn down(args: DownArgs, output: Output) -> Result<()> {
     let Some(supervisor) = args.folder.supervisor()? else {
-        output.progress(format!("No network is running in {}.", args.folder.path.display()));
-        return Ok(());
+        return output.result(&Stopped { was_running: false, dir: args.folder.path });
     };
     kill_process(supervisor, Signal::TERM).context("cannot stop the network")?;
     while args.folder.supervisor()?.is_some() {
         sleep(POLL).await;
     }
-    output.progress(format!("Stopped. The data stays in {}.", args.folder.path.display()));
-    Ok(())
+    output.result(&Stopped { was_running: true, dir: args.folder.path })
 }

@@ -4,6 +4,7 @@ use std::{fmt, fs, path::Path};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
+use veilpay_client::Error as ClientError;
 use veilpay_payroll::{
     Employer, Error, Outcome, Progress,
     sheet::{self, SheetError},
@@ -26,7 +27,10 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             let (client, watcher, identity) = party.connect().await?;
             output.progress("Deploying, and waiting for finality");
             let employer = Employer::deploy(&client, &watcher, identity, rates, year).await?;
-            output.result(&employer.firm().summary().await?)
+            output.result(&employer.firm().summary().await?)?;
+            let payroll = employer.firm().address();
+            output.progress(format!("\nFor the commands that follow:\n  export VEILPAY_PAYROLL={payroll}"));
+            Ok(())
         }
         Command::Show { at } => output.result(&at.open().await?.0.summary().await?),
         Command::Fund { amount, restart, at } => {
@@ -52,11 +56,15 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Totals { run, at } => {
             let (firm, reader) = at.open().await?;
             output.progress("Asking the key nodes, who answer once the request is final");
-            output.result(&firm.totals(&reader, run).await?)
+            let advice = "the employer has not granted this run (`veilpay payroll grant-auditor`)";
+            output.result(&advise_if_denied(firm.totals(&reader, run).await, advice)?)
         }
         Command::Taxes { worker, at } => {
             let (firm, reader) = at.open().await?;
-            output.result(&firm.taxes(&reader, worker).await?)
+            let advice =
+                "the employer has made no grant since this worker's last pay (`veilpay payroll grant-tax`)";
+            output.progress("Asking the key nodes, who answer once the request is final");
+            output.result(&advise_if_denied(firm.taxes(&reader, worker).await, advice)?)
         }
         Command::Change(change) => output.result(&Done::new(apply(change).await?)),
     }
@@ -105,6 +113,14 @@ impl AtFirm {
     async fn employer(&self) -> Result<Employer> {
         let (firm, identity) = self.open().await?;
         Ok(Employer::new(firm, identity)?)
+    }
+}
+
+/// The network speaks of handles. An auditor needs to hear whom to ask, and for what.
+fn advise_if_denied<T>(opened: Result<T, Error>, advice: &'static str) -> Result<T> {
+    match opened {
+        Err(Error::Client(ClientError::Denied)) => opened.context(advice),
+        _ => Ok(opened?),
     }
 }
 

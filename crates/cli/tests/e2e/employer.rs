@@ -87,6 +87,8 @@ async fn each_party_sees_its_own_part_of_a_payday_and_no_more() {
     assert_eq!(office.run("bob", "payslip").await.json()["amounts"]["net"], "1884.00628");
     let totals = office.run("boss", "payroll totals").await.json();
     assert_eq!((&totals["amounts"]["gross"], &totals["treasury"]), (&json!("8250.01"), &json!("11749.99")));
+    let text = veilpay(office.dir.path(), &office.line("bob", "payslip")).await.succeeded();
+    assert!(text.contains("$1,884.00628") && text.contains("not rounded"), "{text}");
     office.run("ann", "payroll totals").await.failed(4, "access list");
 
     office.run("bob", "advance 1").await.failed(4, "no credit");
@@ -105,7 +107,7 @@ async fn each_party_sees_its_own_part_of_a_payday_and_no_more() {
 
     office.run("boss", &format!("payroll grant-auditor {auditor} --run 1")).await.succeeded();
     assert_eq!(office.run("auditor", "payroll totals --run 1").await.json(), totals);
-    office.run("auditor", "payroll totals --run 2").await.failed(4, "access list");
+    office.run("auditor", "payroll totals --run 2").await.failed(4, "grant-auditor`): the access list");
     office.run("boss", &format!("payroll revoke {auditor}")).await.succeeded();
     office.run("auditor", "payroll totals --run 1").await.failed(4, "access list");
 

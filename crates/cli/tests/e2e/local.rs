@@ -49,10 +49,14 @@ async fn a_network_keeps_its_data_across_down_and_up() {
     let as_sample = |who: &str| format!("--payroll {payroll} --key .veilpay/sample/{who}.key --json");
     let payslip = veilpay(dir, &format!("payslip {}", as_sample("ada"))).await.json();
 
-    veilpay(dir, "down").await.succeeded();
+    let ann = veilpay(dir, "keygen ann.key --address").await.succeeded();
+    assert_eq!(veilpay(dir, &format!("fund {ann}")).await.succeeded(), format!("Funded {ann}"));
+    assert!(veilpay(dir, "fund").await.succeeded().starts_with("No address was given"));
+
+    assert_eq!(veilpay(dir, "down --json").await.json()["was_running"], true);
     until_no_process_is_left(dir).await;
     veilpay(dir, "status").await.failed(6, "not running");
-    veilpay(dir, "down").await.succeeded();
+    assert_eq!(veilpay(dir, "down --json").await.json()["was_running"], false);
     veilpay(dir, "up --operators 7").await.failed(1, "committees cannot change");
 
     let second = veilpay(dir, "up --json --block-ms 200 --pad-scale 0").await.json();
