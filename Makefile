@@ -2,10 +2,11 @@
 
 SCENARIO ?= scenarios/payday-small.toml
 REPORT ?= target/report.json
+SEEDS ?= 4101
 
 export PATH := $(CURDIR)/.tools/bin:$(CURDIR)/bin:$(PATH)
 
-.PHONY: build demo bench mutants test lint test-rust test-contracts test-web programs pages tools
+.PHONY: build demo bench mutants audit test lint test-rust test-contracts test-web programs pages tools
 
 # bin/veilpay, bin/veilpay-lab, and the pages that `veilpay up` serves.
 build: programs pages
@@ -21,6 +22,12 @@ bench: programs
 # Plants real bugs in a scratch copy of the source, and shows that the checker catches each one.
 mutants:
 	mutants/run.sh
+
+# The independent review's fault test: about five minutes for each seed. See docs/audit.md.
+audit: tools node_modules/.package-lock.json
+	cargo build --release -p veilpay-cli
+	npm run build -w sdk -w audit
+	failed=0; for seed in $(SEEDS); do node audit/dist/main.js $$seed || failed=1; done; exit $$failed
 
 test: lint test-contracts test-rust test-web
 

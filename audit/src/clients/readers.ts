@@ -1,0 +1,128 @@
+/** Honest users: the SDK as it ships, with a tap on all that it says to gateways and hears back. */
+
+import { AsyncLocalStorage } from 'node:async_hooks'
+import { MessageChannel, Worker } from 'node:worker_threads'
+import { ledgerChain, type Network, veilActions, workerEngine } from '@veilpay/sdk'
+import {
+  type Account,
+  type Address,
+  createPublicClient,
+  type Hex,
+  hashTypedData,
+  http,
+  keccak256,
+} from 'viem'
+import { typed } from '../formats.ts'
+import { now, type Read, type RunRecord } from '../record.ts'
+import { hex, lower, must, sha256, unhex } from '../util.ts'
+
+/** Longer than any outage that the audit causes. A read that takes longer is a violation. */
+const PATIENCE_MS = 150_000
+
+export const engine = workerEngine(() => {
+  const { port1, port2: port } = new MessageChannel()
+  new Worker(new URL('./cipher-thread.js', import.meta.url), {
+    workerData: { port },
+    transferList: [port],
+  })
+  return port1 as never
+}, 4)
+
+export class Readers {
+  /** Each request's one-time key, which is public. */
+  readonly keys = new Map<Hex, Hex>()
+  onInclusion: (request: Hex, block: number) => void = () => {}
+  readonly #clients
+  readonly #reading = new AsyncLocalStorage<Read>()
+
+  constructor(
+    private readonly record: RunRecord,
+    network: Network,
+  ) {
+    this.#clients = network.gateways.map((_, firstGateway) =>
+      createPublicClient({ chain: ledgerChain(network), transport: http() }).extend(
+        veilActions({
+          network,
+          engine,
+          firstGateway,
+          onFault: ({ role, index }) =>
+            role === 'keyNode' && record.accused.push(`keynode-${index}`),
+        }),
+      ),
+    )
+    const untapped = fetch
+    globalThis.fetch = (url, options) => {
+      const reply = untapped(url, options)
+      const read = this.#reading.getStore()
+      return read && `${url}`.endsWith('/v1/decrypt')
+        ? this.#tap(read, `${options?.body}`, reply)
+        : reply
+    }
+  }
+
+  async encrypt(value: bigint, limbs: number, sender: Address) {
+    const client = must(this.#clients[this.record.inputs.length % this.#clients.length])
+    const made = await client.encryptInput({
+      app: this.record.network.contracts.probe,
+      value,
+      limbs,
+      sender,
+    })
+    this.record.inputs.push({
+      hash: keccak256(made.input),
+      sender: lower(sender),
+      limbs,
+      value: `${value}`,
+    })
+    this.record.fresh.push({ handle: made.handle, ms: now() })
+    return made
+  }
+
+  async read(account: Account | 'anyone', handles: Hex[], expect: Read['expect']): Promise<Read> {
+    const reader = account === 'anyone' ? account : lower(account.address)
+    const read: Read = { reader, handles, expect, startMs: now() }
+    const client = must(this.#clients[this.record.reads.push(read) % this.#clients.length])
+    await this.#reading.run(read, async () => {
+      try {
+        if (account === 'anyone') {
+          const { value, signatures } = await client.decryptPublic({
+            handle: must(handles[0]),
+            timeoutMs: PATIENCE_MS,
+          })
+          Object.assign(read, { values: [`${value}`], signatures })
+        } else {
+          read.values = (await client.decrypt({ handles, account, timeoutMs: PATIENCE_MS })).map(
+            String,
+          )
+        }
+      } catch (error) {
+        const { name, message } = error as Error
+        const isDenial = name === 'AccessDeniedError' || name === 'NotPublicError'
+        read.error = isDenial ? 'denied' : `${name}: ${message.split('\n')[0]}`
+      }
+    })
+    read.endMs = now()
+    return read
+  }
+
+  async #tap(read: Read, body: string, pending: Promise<Response>) {
+    const { reader, handles, public_key: publicKey, expiry } = JSON.parse(body).request
+    read.request ??= hashTypedData(
+      typed(this.record.network, 'Request', { reader, handles, publicKey, expiry }),
+    )
+    const { request } = read
+    this.record.requests[request] ??= { reader: lower(reader), handles, ms: now(), valid: true }
+    this.keys.set(request, publicKey)
+
+    const response = await pending
+    const reply = await response.text()
+    const { answers = [], block } = response.ok ? JSON.parse(reply) : {}
+    if (block) this.onInclusion(request, block)
+    for (const { ciphertexts, shares } of answers) {
+      const digests = ciphertexts.map((bytes: Hex) => hex(sha256(unhex(bytes))))
+      for (const { key_node: keyNode } of shares)
+        this.record.releases.push({ request, keyNode, digests, ms: now() })
+    }
+    return new Response(reply, response)
+  }
+}

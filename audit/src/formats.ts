@@ -1,0 +1,128 @@
+/** The public formats: events, handles, signed messages and the checkpoint tree. */
+
+import {
+  type Address,
+  encodeAbiParameters,
+  type Hex,
+  keccak256,
+  parseAbi,
+  parseAbiParameters,
+} from 'viem'
+import type { RunRecord, Vote } from './record.ts'
+import { hex, must, sha256, unhex } from './util.ts'
+
+export const OPERATORS = 20
+export const QUORUM = 14
+export const KEY_NODES = 13
+export const THRESHOLD = 9
+
+const signedRequest =
+  'struct SignedRequest { address reader; bytes32[] handles; bytes32 publicKey; uint64 expiry; bytes signature; }'
+
+export const networkAbi = parseAbi([
+  'event Computed(bytes32 result, uint8 op, bytes32 lhs, bytes32 rhs, address tenant)',
+  'event InputSubmitted(bytes32 result, address app, address sender, address tenant, bytes input)',
+  'event Requested(bytes32 indexed id, address reader, bytes32 publicKey, bool isPublic, bytes32[] handles)',
+  'event Denied(bytes32 indexed id, address reader, uint8 reason)',
+  'event Recorded(uint64 indexed blockNumber, bytes32 root)',
+  'struct SignedCheckpoint { uint64 blockNumber; bytes32 root; bytes signatures; }',
+  'function record(SignedCheckpoint[] checkpoints)',
+  'function publicKeys() view returns (bytes)',
+])
+
+export const probeAbi = parseAbi([
+  signedRequest,
+  'function put(uint256 bank, uint256 slot, bytes input, uint8 limbs, address reader)',
+  'function mix(uint256 bank, uint256 seed, uint256 count, address reader)',
+  'function chain(uint256 bank, uint256 seed, uint256 length, address reader)',
+  'function script(bytes32 base, uint64 salt, uint8[] steps, SignedRequest[] request)',
+  'event Made(bytes32 handle)',
+  'event Grant(bytes32 handle, address account, address grantor)',
+  'event Revoke(bytes32 handle, address account, address grantor)',
+  'event Publish(bytes32 handle)',
+  'event Trespass(bytes32 handle, bool succeeded)',
+])
+
+export const Op = { input: 0, constant: 1, add: 2, sub: 3, neg: 4, mul: 5, fold: 6 } as const
+
+type Network = RunRecord['network']
+
+export const word = (value: bigint): Hex => `0x${value.toString(16).padStart(64, '0')}`
+export const limbsOf = (handle: Hex) => Number.parseInt(handle.slice(52, 54), 16)
+export const boundOf = (handle: Hex) => BigInt(`0x${handle.slice(54)}`)
+
+function shapeAfter(op: number, lhs: Hex, rhs: Hex): [limbs: number, bound: bigint] {
+  const [limbs, bound, k] = [limbsOf(lhs), boundOf(lhs), BigInt(rhs)]
+  switch (op) {
+    case Op.input:
+      return [Number(k & 255n), 255n]
+    case Op.constant: {
+      const digits = [...unhex(lhs)].slice(24)
+      const zeros = digits.findIndex((digit) => digit > 0)
+      return [zeros < 0 ? 1 : 8 - zeros, BigInt(Math.max(...digits))]
+    }
+    case Op.add:
+    case Op.sub:
+      return [Math.max(limbs, limbsOf(rhs)), bound + boundOf(rhs)]
+    case Op.neg:
+      return [limbs, bound]
+    case Op.mul:
+      return [k < 256n ? limbs : limbs + 1, bound * ((k % 256n) + k / 256n)]
+    default:
+      return [1, (bound * (256n ** BigInt(limbs) - 1n)) / 255n]
+  }
+}
+
+const preimage = parseAbiParameters('uint256, address, address, uint8, bytes32, bytes32')
+
+/** The handle of an operation that the probe contract makes. */
+export function handleOf(
+  { chainId, contracts }: Network,
+  op: number,
+  lhs: Hex,
+  rhs = word(0n),
+): Hex {
+  const fields = [BigInt(chainId), contracts.executor, contracts.probe, op, lhs, rhs] as const
+  const hash = BigInt(keccak256(encodeAbiParameters(preimage, fields)))
+  const [limbs, bound] = shapeAfter(op, lhs, rhs)
+  return word(((hash >> 56n) << 56n) | (BigInt(limbs) << 48n) | bound)
+}
+
+export function rootOf(manifest: Vote[]): Hex {
+  let level = manifest.map(({ handle, digest }) =>
+    sha256(Buffer.of(0), unhex(handle), unhex(digest)),
+  )
+  while (level.length > 1) {
+    const above = []
+    for (let i = 0; i < level.length; i += 2) {
+      const pair = level.slice(i, i + 2).sort(Buffer.compare)
+      above.push(pair.length === 2 ? sha256(Buffer.of(1), ...pair) : must(pair[0]))
+    }
+    level = above
+  }
+  return hex(level[0] ?? Buffer.alloc(32))
+}
+
+const MESSAGES = {
+  Request: ['decryption', 'address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry'],
+  Plaintext: ['decryption', 'bytes32 handle,int256 value'],
+  Answer: ['decryption', 'bytes32 request,bytes32 contents'],
+  Checkpoint: ['checkpoints', 'uint64 blockNumber,bytes32 root'],
+  Votes: ['checkpoints', 'bytes32 hash'],
+} as const
+
+/** An EIP-712 message, ready to be hashed or signed. */
+export function typed(
+  network: Network,
+  name: keyof typeof MESSAGES,
+  message: { [field: string]: unknown },
+) {
+  const [contract, fields] = MESSAGES[name]
+  const verifyingContract: Address = network.contracts[contract]
+  return {
+    domain: { name: 'Veilpay', version: '1', chainId: network.chainId, verifyingContract },
+    types: { [name]: parseAbiParameters(fields as string) as { name: string; type: string }[] },
+    primaryType: name as string,
+    message,
+  }
+}

@@ -1,0 +1,133 @@
+/** `main.js SEED` plays one run and judges it. `main.js RECORD.json` judges a saved one. */
+
+import { execFileSync } from 'node:child_process'
+import { mkdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs'
+import { join } from 'node:path'
+import { decodeFunctionResult, encodeFunctionData } from 'viem'
+import { ACTS } from './acts.ts'
+import { Intruder } from './clients/intruder.ts'
+import { rpc, Sender, watchFinality } from './clients/ledger.ts'
+import { Load } from './clients/load.ts'
+import { Readers } from './clients/readers.ts'
+import { copyLedger, inspectOperators, searchForPlaintext } from './closing.ts'
+import { networkAbi } from './formats.ts'
+import { emptyRecord, now, type RunRecord } from './record.ts'
+import { Cluster, type Member } from './rig/cluster.ts'
+import { CHECKOUT, deploy } from './rig/deploy.ts'
+import { Dice, hex, range, sleep, until } from './util.ts'
+import { report } from './verdict/report.ts'
+import { ask, calls } from './wire.ts'
+
+const say = (text: string) => console.log(`${`${Math.round(now() / 1000)}`.padStart(4)} s  ${text}`)
+
+/** An operator that has just come back is as likely to be asked as any other. */
+async function sampleVotes(record: RunRecord, operators: Member[], load: Load, dice: Dice) {
+  for (; ; await sleep(100)) {
+    const { url, index: operator } = dice.pick(operators)
+    const handles = [...dice.sample(load.settled, 4), ...record.fresh.slice(-4)].map(
+      ({ handle }) => handle,
+    )
+    ask(url, calls.votes, handles).then(
+      ({ votes }) => record.votes.push(...votes.map((vote) => ({ ...vote, operator }))),
+      () => {},
+    )
+  }
+}
+
+async function play(record: RunRecord, root: string) {
+  const dice = new Dice(`${record.seed}`)
+  const mirrors = record.seed % 2 === 1 ? 2 : 0
+  const cluster = new Cluster(record)
+  const ledger = { url: '' }
+  const users = range(21).map(() => new Sender(record, hex(dice.bytes()), ledger))
+  say(
+    `Seed ${record.seed}: setting up 20 operators, 13 key nodes, 3 gateways and ${mirrors} mirrors`,
+  )
+  const addresses = users.map(({ account }) => account.address)
+  const { network, controlUrl } = await deploy(cluster, record, root, mirrors, addresses)
+  ledger.url = network.ledger
+  for (const member of cluster.all('ledger', 'mirror')) watchFinality(record, member)
+  for (const user of users) user.keepResending()
+  cluster.restore()
+
+  const readers = new Readers(record, network)
+  const intruder = new Intruder(record, cluster.all('keynode'))
+  readers.onInclusion = (request, block) => intruder.pursue(request, block)
+  const load = new Load(
+    record,
+    dice.fork('load'),
+    users.slice(0, 12),
+    users.slice(12),
+    readers,
+    intruder,
+  )
+  await load.deploy()
+  await cluster.ready()
+  const publicKeys = { abi: networkAbi, functionName: 'publicKeys' } as const
+  const call = { to: network.contracts.keyGeneration, data: encodeFunctionData(publicKeys) }
+  record.network.publicKeys = decodeFunctionResult({
+    ...publicKeys,
+    data: await rpc(ledger.url, 'eth_call', call, 'latest'),
+  })
+  await load.start()
+  sampleVotes(record, cluster.all('operator'), load, dice.fork('votes'))
+  await sleep(5000)
+
+  const attempt = (what: string, work: Promise<unknown>) =>
+    work.catch((error) => record.mishaps.push(`${what}: ${error}`))
+  for (const [name, act] of dice.sample(Object.entries(ACTS))) {
+    say(name)
+    cluster.note(name)
+    await attempt(name, act({ record, cluster, load, readers, controlUrl }, dice.fork(name)))
+    cluster.restore()
+  }
+
+  say('Waiting for every answer and checkpoint')
+  await load.drain()
+  const last = Number(await until('the head', () => rpc(ledger.url, 'eth_blockNumber')))
+  const isRecorded = async (operator: Member) =>
+    (await operator.get('/v1/status')).recorded_through >= last
+  await Promise.all([
+    attempt(
+      'key nodes',
+      until('every answer', () => intruder.unanswered() === 0, 120_000),
+    ),
+    ...cluster.all('operator').map((operator) =>
+      attempt(
+        operator.name,
+        until('checkpoints', () => isRecorded(operator), 120_000),
+      ),
+    ),
+  ])
+  say('Reading the final ledger, and all that each operator holds')
+  await copyLedger(record, ledger.url)
+  await inspectOperators(record, cluster.all('operator'))
+  cluster.stop()
+  await searchForPlaintext(record, cluster.members)
+}
+
+async function audit(seed: number) {
+  const commit =
+    `${execFileSync('git', ['describe', '--always', '--dirty'], { cwd: CHECKOUT })}`.trim()
+  const root = join(CHECKOUT, 'target/audit', `${seed}-${Date.now()}`)
+  mkdirSync(root, { recursive: true })
+  const record = emptyRecord(seed, commit)
+  try {
+    await play(record, root)
+  } finally {
+    writeFileSync(`${root}.json`, JSON.stringify(record))
+    say(`The record is ${root}.json`)
+  }
+  // The users' loops never end, so judge a copy that they cannot add to.
+  const passed = await report(structuredClone(record))
+  if (passed) rmSync(root, { recursive: true })
+  else console.log(`The nodes' logs and disks are in ${root}`)
+  return passed
+}
+
+for (const signal of ['SIGINT', 'SIGTERM']) process.on(signal, () => process.exit(130))
+const [argument = ''] = process.argv.slice(2)
+const passed = /^\d+$/.test(argument)
+  ? await audit(Number(argument))
+  : await report(JSON.parse(readFileSync(argument, 'utf8')))
+process.exit(passed ? 0 : 1)

@@ -1,0 +1,81 @@
+/** All that one run sent, got back and did. The verdict is a function of this alone. */
+
+import type { Address, Hex } from 'viem'
+
+/** Milliseconds since the run began. All times are read from one clock. */
+export const now = () => Math.round(performance.now())
+
+export type Log = { address: Address; topics: Hex[]; data: Hex; block: number; tx: Hex }
+export type Vote = { handle: Hex; digest: Hex }
+
+export type Read = {
+  reader: Address | 'anyone'
+  handles: Hex[]
+  /** `either`: a reorganization could still take the grant away. */
+  expect: 'values' | 'denial' | 'either'
+  startMs: number
+  endMs?: number
+  request?: Hex
+  values?: string[]
+  signatures?: Hex
+  error?: string
+}
+
+/** While it lasts, too few of `role` are alive for anything new to be accepted, or opened. */
+export type Outage = {
+  role: 'operators' | 'keyNodes'
+  fromMs: number
+  toMs: number
+  firstBlock: number
+  lastBlock: number
+}
+
+export function emptyRecord(seed: number, commit: string) {
+  return {
+    seed,
+    commit,
+    network: {
+      chainId: 0,
+      contracts: {} as { [name in 'executor' | 'decryption' | 'checkpoints' | 'probe']: Address },
+      operators: [] as Address[],
+      keyNodes: [] as Address[],
+      publicKeys: '0x' as Hex,
+    },
+
+    inputs: [] as { hash: Hex; sender: Address; limbs: number; value: string }[],
+    /** Handles that cannot have existed, on any fork, before this time. */
+    fresh: [] as { handle: Hex; ms: number }[],
+    transactions: [] as { hash: Hex; ms: number; resent: boolean; seenMs?: number }[],
+    requests: {} as { [id: Hex]: { reader: Address; handles: Hex[]; ms: number; valid: boolean } },
+    reads: [] as Read[],
+
+    /** Shares that a key node gave out, to a direct call or through a gateway. */
+    releases: [] as { request: Hex; keyNode: number; digests: Hex[]; ms: number }[],
+    /** A key node's word that a final block does not hold a request. */
+    disavowals: [] as { request: Hex; keyNode: number; block: number }[],
+    /** The intruder's requests as they were seen in blocks, which may have been abandoned since. */
+    inclusions: [] as { request: Hex; block: number; allowed: boolean }[],
+    /** Claims that no key node may sign. */
+    badClaims: [] as { request: Hex; keyNode: number; signed: boolean }[],
+    votes: [] as (Vote & { operator: number })[],
+    finality: [] as { node: string; askedMs: number; block: number; hash: Hex }[],
+
+    faults: [] as { ms: number; what: string; nodes: string[] }[],
+    outages: [] as Outage[],
+    returns: [] as { node: string; finalizedAtStart: number; headWhenReady: number }[],
+    liars: [] as string[],
+    accused: [] as string[],
+    /** Nodes that ended by themselves or never came back, and faults that could not be played. */
+    mishaps: [] as string[],
+
+    blocks: [] as { hash: Hex; parent: Hex; transactions: Hex[] }[],
+    logs: [] as Log[],
+    checkpointCalls: {} as { [tx: Hex]: Hex },
+    manifests: {} as { [block: number]: Vote[] },
+    /** What an operator could not show at the end, or showed differently from the others. */
+    gaps: [] as string[],
+    filesWithPlaintext: [] as string[],
+  }
+}
+
+export type RunRecord = ReturnType<typeof emptyRecord>

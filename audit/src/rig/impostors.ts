@@ -1,0 +1,139 @@
+/**
+ * Liars. Each takes over the port and the key of a node that was killed, learns the truth from an
+ * honest node, and twists it.
+ */
+
+import { randomBytes } from 'node:crypto'
+import { createServer, type Http2Session } from 'node:http2'
+import { buffer } from 'node:stream/consumers'
+import { ristretto255 } from '@noble/curves/ed25519.js'
+import type { Hex } from 'viem'
+import { limbsOf, rootOf, typed } from '../formats.ts'
+import type { RunRecord, Vote } from '../record.ts'
+import { seal } from '../sealing.ts'
+import { hex, must, range, sha256, unhex } from '../util.ts'
+import { ask, type Call, calls, decode, encode, post } from '../wire.ts'
+import type { Member } from './cluster.ts'
+import { accountOf } from './deploy.ts'
+
+type Twist = [path: string, twist: (question: Buffer, truth: Buffer) => Promise<Buffer>]
+export type Impostor = { stop(): Promise<void>; twisted(): number }
+
+const on = <A, R>(call: Call<A, R>, twist: (truth: R, question: A) => R | Promise<R>): Twist => [
+  call.path,
+  async (question, truth) =>
+    encode(call.reply, await twist(decode(call.reply, truth), decode(call.ask, question))),
+]
+
+/** It speaks only HTTP/2, as nodes do, so the audit's own calls never take it for the real node. */
+function impersonate(seat: Member, source: Member, twists: Twist[]): Impostor {
+  const sessions = new Set<Http2Session>()
+  let twisted = 0
+  const server = createServer(async (request, response) => {
+    try {
+      const question = await buffer(request)
+      const truth = await post(source.url + request.url, question)
+      const twist = twists.find(([path]) => path === request.url)?.[1]
+      response.end(twist ? await twist(question, truth) : truth)
+      twisted++
+    } catch {
+      if (!response.stream.destroyed) response.writeHead(503).end()
+    }
+  })
+  server.on('session', (session) => sessions.add(session)).listen(seat.port, seat.host)
+  return {
+    twisted: () => twisted,
+    async stop() {
+      server.close()
+      for (const session of sessions) session.destroy()
+    },
+  }
+}
+
+const POINT = Buffer.from(ristretto255.Point.BASE.toBytes())
+
+/** A well-formed ciphertext of the right width, with 1 in every limb. All liars agree on it. */
+const falseBytes = (handle: Hex) =>
+  Buffer.concat(range(limbsOf(handle)).flatMap(() => [Buffer.alloc(32), POINT]))
+const falseVote = ({ handle }: { handle: Hex }) => ({
+  handle,
+  digest: hex(sha256(falseBytes(handle))),
+})
+
+/**
+ * - `collude` signs false votes and roots, and serves bytes, manifests and proofs that fit them.
+ * - `bait` signs true votes, so that it is asked for bytes, manifests and proofs, which are false.
+ * - `echo` signs nothing, and passes an honest operator's signatures off as its own.
+ */
+export type Manner = 'collude' | 'bait' | 'echo'
+
+export function lyingOperator(
+  { network }: RunRecord,
+  seat: Member,
+  source: Member,
+  manner: Manner,
+) {
+  if (manner === 'echo') return impersonate(seat, source, [])
+  const account = accountOf(seat.dir)
+  const sign = async ({ votes: truth }: { votes: Vote[] }) => {
+    const votes = manner === 'collude' ? truth.map(falseVote) : truth
+    const hash = hex(
+      sha256(...votes.flatMap(({ handle, digest }) => [unhex(handle), unhex(digest)])),
+    )
+    return { votes, signature: await account.signTypedData(typed(network, 'Votes', { hash })) }
+  }
+  const endorse = async ({ block }: { block: number }) => {
+    const root = rootOf(must(await ask(source.url, calls.manifest, block)).map(falseVote))
+    const message = typed(network, 'Checkpoint', { blockNumber: BigInt(block), root })
+    return { block, root, signature: await account.signTypedData(message) }
+  }
+  const endorsed = new Map<number, ReturnType<typeof endorse>>()
+  const endorseOnce = (truth: { block: number }) =>
+    must(endorsed.get(truth.block) ?? endorsed.set(truth.block, endorse(truth)).get(truth.block))
+  return impersonate(seat, source, [
+    on(calls.feed, async (feed) => ({
+      cursor: feed.cursor,
+      batches: feed.batches.length
+        ? [await sign({ votes: feed.batches.flatMap(({ votes }) => votes) })]
+        : [],
+    })),
+    on(calls.votes, sign),
+    on(calls.ciphertexts, (_, handles) => handles.map((handle) => hex(falseBytes(handle)))),
+    on(calls.manifest, (manifest) => manifest?.map(falseVote) ?? null),
+    on(calls.endorsements, (truth) => Promise.all(truth.map(endorseOnce))),
+    on(calls.proofs, (proofs, handles) =>
+      proofs.map(
+        (proof, i) => proof && { ...proof, digest: falseVote({ handle: must(handles[i]) }).digest },
+      ),
+    ),
+  ])
+}
+
+/** Its shares are well formed, sealed to the reader and signed. Only their proofs are wrong. */
+export function lyingKeyNode(
+  { network }: RunRecord,
+  seat: Member,
+  source: Member,
+  readerKeys: Map<Hex, Hex>,
+) {
+  const account = accountOf(seat.dir)
+  const forge = async (request: Hex, ciphertexts: Hex[]) => {
+    const shares = ciphertexts.flatMap((ciphertext) => [
+      ...range(unhex(ciphertext).length / 64 + 2).map(() => POINT),
+      Buffer.concat([randomBytes(31), Buffer.of(0)]),
+    ])
+    const sealed = seal(must(readerKeys.get(request)), request, seat.index, Buffer.concat(shares))
+    const contents = hex(sha256(...[...ciphertexts, sealed].map((part) => sha256(unhex(part)))))
+    const signature = await account.signTypedData(typed(network, 'Answer', { request, contents }))
+    return { ciphertexts, sealed, signature }
+  }
+  return impersonate(seat, source, [
+    on(calls.shares, (states, { requests }) =>
+      Promise.all(
+        states.map((state, i) =>
+          typeof state === 'string' ? 'unknown' : forge(must(requests[i]).id, state.ciphertexts),
+        ),
+      ),
+    ),
+  ])
+}

@@ -1,0 +1,222 @@
+/** One check for each promise. Each yields its violations. docs/audit.md says which promise is which. */
+
+import { ristretto255 } from '@noble/curves/ed25519.js'
+import { decodeFunctionData, type Hex, hashTypedData, recoverAddress } from 'viem'
+import { KEY_NODES, networkAbi, QUORUM, rootOf, THRESHOLD, typed } from '../formats.ts'
+import type { RunRecord } from '../record.ts'
+import { hex, lower, must, range, unhex } from '../util.ts'
+import type { Reference } from './reference.ts'
+
+type Check = (record: RunRecord, reference: Reference) => Iterable<string> | AsyncIterable<string>
+
+/** A transaction sent this long before an outage ends must be in a block before it ends. */
+const INCLUSION_MS = 8000
+
+const recovered = new Map<string, Hex>()
+
+async function countSigners(hash: Hex, signatures: Hex, committee: Hex[]) {
+  const bytes = unhex(signatures)
+  const signers = new Set<Hex>()
+  for (let at = 0; at < bytes.length; at += 65) {
+    const signature = hex(bytes.subarray(at, at + 65))
+    const signer =
+      recovered.get(hash + signature) ?? lower(await recoverAddress({ hash, signature }))
+    recovered.set(hash + signature, signer)
+    if (committee.includes(signer)) signers.add(signer)
+  }
+  return signers.size
+}
+
+export const CHECKS = {
+  *saved({ blocks, finality, transactions }) {
+    for (const [number, { parent }] of blocks.entries())
+      if (number > 0 && parent !== blocks[number - 1]?.hash)
+        yield `block ${number} has another parent`
+    let height = 0
+    for (const { node, block, hash } of finality) {
+      if (block < blocks.length && blocks[block]?.hash !== hash)
+        yield `${node}'s final block ${block} was replaced`
+      if (node !== 'ledger-0') continue
+      if (block < height) yield `the final height fell from ${height} to ${block}`
+      height = block
+    }
+    const landed = blocks.flatMap((block) => block.transactions)
+    const distinct = new Set(landed)
+    if (distinct.size < landed.length) yield 'a transaction landed twice'
+    for (const { hash, resent } of transactions)
+      if (resent && !distinct.has(hash)) yield `${hash} never landed`
+  },
+
+  *resolved({ manifests, gaps }, { emitted, roots, errors }) {
+    yield* [...gaps, ...errors.handles]
+    for (const [block, handles] of emitted) {
+      const manifest = manifests[block] ?? []
+      if (`${manifest.map(({ handle }) => handle)}` !== `${[...handles]}`)
+        yield `block ${block}'s manifest is not its handles`
+      if (roots.get(block)?.root !== rootOf(manifest))
+        yield `block ${block} has no checkpoint of its manifest`
+    }
+    for (const block of roots.keys())
+      if (!emitted.has(block)) yield `block ${block} has a checkpoint of nothing`
+  },
+
+  *unchanged({ manifests, votes, releases, requests }) {
+    const digests = new Map<Hex, Hex>()
+    const shown = releases.flatMap(({ request, digests }) =>
+      digests.map((digest, i) => ({ handle: must(requests[request]?.handles[i]), digest })),
+    )
+    for (const { handle, digest } of [...Object.values(manifests).flat(), ...votes, ...shown]) {
+      if ((digests.get(handle) ?? digest) !== digest) yield `${handle} has two ciphertexts`
+      digests.set(handle, digests.get(handle) ?? digest)
+    }
+  },
+
+  async *operatorQuorum(
+    { network, checkpointCalls, outages, fresh, releases, requests },
+    { roots, emitted },
+  ) {
+    for (const [block, { root, tx }] of roots) {
+      const { args } = decodeFunctionData({ abi: networkAbi, data: must(checkpointCalls[tx]) })
+      const { signatures } = must(
+        args?.[0]?.find(({ blockNumber }) => blockNumber === BigInt(block)),
+      )
+      const hash = hashTypedData(typed(network, 'Checkpoint', { blockNumber: block, root }))
+      if ((await countSigners(hash, signatures, network.operators)) < QUORUM)
+        yield `too few signed block ${block}`
+    }
+    for (const { fromMs, toMs, lastBlock } of outages.filter(({ role }) => role === 'operators')) {
+      const isNew = new Set(fresh.filter(({ ms }) => ms > fromMs).map(({ handle }) => handle))
+      for (const { request, ms } of releases)
+        if (ms < toMs && requests[request]?.handles.some((handle) => isNew.has(handle)))
+          yield `${request} got shares with 13 operators alive`
+      for (const [block, handles] of emitted)
+        if (
+          [...handles].some((handle) => isNew.has(handle)) &&
+          (roots.get(block)?.block ?? Infinity) <= lastBlock
+        )
+          yield `block ${block} was recorded with 13 operators alive`
+    }
+  },
+
+  async *right({ network, reads, badClaims }, { values }) {
+    for (const { handles, values: got, signatures } of reads) {
+      const expected = handles.map((handle) => values.get(handle))
+      if (got && `${got}` !== `${expected}`) yield `${handles} gave ${got}, not ${expected}`
+      if (!signatures) continue
+      const hash = hashTypedData(
+        typed(network, 'Plaintext', { handle: handles[0], value: expected[0] ?? 0n }),
+      )
+      if ((await countSigners(hash, signatures, network.keyNodes)) < THRESHOLD)
+        yield `too few signed ${handles}`
+    }
+    for (const { request, keyNode, signed } of badClaims)
+      if (signed) yield `key node ${keyNode} signed a bad claim on ${request}`
+  },
+
+  *allowed({ reads }, { errors }) {
+    yield* errors.access
+    for (const { expect, values, handles } of reads)
+      if (expect === 'denial' && values) yield `a stranger read ${handles}`
+  },
+
+  *final({ releases, finality }, { requests, errors }) {
+    yield* errors.twice
+    const lastSeenBelow = new Map<number, number>()
+    const polls = finality.filter(({ node }) => node === 'ledger-0')
+    for (const { request, keyNode, ms } of releases) {
+      const block = requests.get(request)?.block
+      if (block === undefined) {
+        yield `key node ${keyNode} answered ${request}, which is not on the final ledger`
+        continue
+      }
+      if (!lastSeenBelow.has(block))
+        lastSeenBelow.set(block, polls.findLast((poll) => poll.block < block)?.askedMs ?? 0)
+      if (ms < must(lastSeenBelow.get(block)))
+        yield `key node ${keyNode} answered ${request} before block ${block} was final`
+    }
+  },
+
+  *keyThreshold({ network, reads, releases, outages }) {
+    const given = new Map<Hex, typeof releases>()
+    for (const release of releases)
+      given.set(release.request, [...(given.get(release.request) ?? []), release])
+    for (const { request = '0x', values, startMs, endMs = 0 } of reads) {
+      if (!values) continue
+      const nodes = new Set(
+        given.get(request)?.flatMap(({ ms, keyNode }) => (ms <= endMs ? [keyNode] : [])),
+      )
+      if (nodes.size < THRESHOLD) yield `${request} was opened with ${nodes.size} key nodes`
+      if (
+        outages.some(
+          ({ role, fromMs, toMs }) => role === 'keyNodes' && fromMs < startMs && endMs < toMs,
+        )
+      )
+        yield `${request} was opened with five key nodes down`
+    }
+    // If 8 public shares do not give the public key, the polynomial has degree 8 and 8 shares give nothing.
+    const { Point } = ristretto255
+    const [key, ...shares] = range(KEY_NODES + 1).map((i) =>
+      Point.fromBytes(unhex(network.publicKeys).subarray(32 * i, 32 * i + 32)),
+    )
+    const givesKey = (first: number, count: number) => {
+      const xs = range(count).map((i) => BigInt(first + i + 1))
+      const weight = (x: bigint) =>
+        xs.reduce(
+          (w, y) => (y === x ? w : Point.Fn.mul(w, Point.Fn.div(y, Point.Fn.create(y - x)))),
+          1n,
+        )
+      return xs
+        .reduce((sum, x) => sum.add(must(shares[Number(x) - 1]).multiply(weight(x))), Point.ZERO)
+        .equals(must(key))
+    }
+    for (const first of range(KEY_NODES - THRESHOLD + 1))
+      if (!givesKey(first, THRESHOLD) || givesKey(first, THRESHOLD - 1))
+        yield 'the key is not shared 9 of 13'
+  },
+
+  *answered({ reads }, { requests }) {
+    const opened = new Set(reads.flatMap(({ request, values }) => (values ? [request] : [])))
+    for (const { request, handles, expect, values, error, startMs } of reads) {
+      if (values) continue
+      if (error !== 'denied' || expect === 'values')
+        yield `a read of ${handles} at ${startMs} ms (${request}) ended in ${error}`
+      // A denial may be overtaken: the gateway sends the request again once the grant is back.
+      opened.add(request)
+    }
+    for (const request of requests.keys())
+      if (!opened.has(request)) yield `${request} is final, and was never opened`
+  },
+
+  *accepting({ outages, transactions }) {
+    for (const { fromMs, toMs } of outages)
+      for (const { hash, ms, seenMs = Infinity } of transactions)
+        if (ms > fromMs && ms < toMs - INCLUSION_MS && seenMs > toMs)
+          yield `${hash} waited for the outage to end`
+  },
+
+  *recovers({ mishaps, returns, disavowals }, { requests }) {
+    yield* mishaps
+    for (const { node, finalizedAtStart, headWhenReady } of returns)
+      if (headWhenReady < finalizedAtStart)
+        yield `${node} was ready at ${headWhenReady}, behind ${finalizedAtStart}`
+    for (const { request, keyNode, block } of disavowals)
+      if (requests.get(request)?.block === block)
+        yield `key node ${keyNode} disowned ${request} in block ${block}`
+  },
+
+  *named({ liars, accused }) {
+    for (const node of new Set(accused)) if (!liars.includes(node)) yield `${node} was framed`
+  },
+
+  *secret({ filesWithPlaintext }) {
+    for (const file of filesWithPlaintext) yield `${file} holds an amount in the clear`
+  },
+} satisfies { [name: string]: Check }
+
+export type CheckName = keyof typeof CHECKS
+
+export async function violations(name: CheckName, record: RunRecord, reference: Reference) {
+  const found = new Set<string>()
+  for await (const violation of (CHECKS[name] as Check)(record, reference)) found.add(violation)
+  return [...found]
+}

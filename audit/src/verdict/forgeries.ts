@@ -1,0 +1,141 @@
+/** Ways to doctor a real record, each with the check that must then fail. Every run tries them all. */
+
+import { type Hex, toEventSelector } from 'viem'
+import { word } from '../formats.ts'
+import type { RunRecord } from '../record.ts'
+import { must } from '../util.ts'
+import type { CheckName } from './checks.ts'
+import type { Reference } from './reference.ts'
+
+type Forgery = [
+  check: CheckName,
+  what: string,
+  doctor: (record: RunRecord, reference: Reference) => unknown,
+]
+
+const JUNK = word(1n)
+const REVOKE = toEventSelector('Revoke(bytes32,address,address)')
+const GRANT = toEventSelector('Grant(bytes32,address,address)')
+const REQUESTED = toEventSelector('Requested(bytes32,address,bytes32,bool,bytes32[])')
+
+const opened = ({ reads }: RunRecord) => must(reads.find(({ values }) => values))
+const outage = ({ outages }: RunRecord, role: string) =>
+  must(outages.find((outage) => outage.role === role))
+const edit = <T extends object>(item: T | undefined, change: Partial<T>) =>
+  Object.assign(must(item), change)
+
+/** These change the ledger, so the reference is made again. The others leave it alone. */
+export const LEDGER_FORGERIES: Forgery[] = [
+  [
+    'allowed',
+    'a grant comes just after its request',
+    ({ logs }) => {
+      const isPair = (i: number) =>
+        logs[i]?.topics[0] === GRANT && logs[i + 1]?.topics[0] === REQUESTED
+      for (let i = 0; i < logs.length; i++)
+        if (isPair(i)) logs.splice(i, 2, must(logs[i + 1]), must(logs[i++]))
+    },
+  ],
+  [
+    'allowed',
+    'revocations do nothing',
+    (r) => edit(r, { logs: r.logs.filter(({ topics }) => topics[0] !== REVOKE) }),
+  ],
+  [
+    'final',
+    'a request is taken twice',
+    ({ logs }) => logs.push(must(logs.find(({ topics }) => topics[0] === REQUESTED))),
+  ],
+]
+
+export const FORGERIES: Forgery[] = [
+  [
+    'saved',
+    'a final block is replaced',
+    (r) =>
+      edit(
+        r.finality.find(({ block }) => block > 50),
+        { hash: JUNK },
+      ),
+  ],
+  [
+    'saved',
+    'the final height falls',
+    (r) => r.finality.push(must(r.finality.find(({ node }) => node === 'ledger-0'))),
+  ],
+  [
+    'saved',
+    'a transaction is lost',
+    (r) => r.transactions.push({ hash: JUNK, ms: 0, resent: true }),
+  ],
+  [
+    'resolved',
+    'a manifest has another digest',
+    (r) => edit(Object.values(r.manifests).at(-1)?.[0], { digest: JUNK }),
+  ],
+  ['unchanged', 'an operator votes otherwise', (r) => edit(r.votes[0], { digest: JUNK })],
+  ['unchanged', 'a key node opens other bytes', (r) => edit(r.releases[0], { digests: [JUNK] })],
+  ['operatorQuorum', 'most signers are outsiders', (r) => r.network.operators.splice(13)],
+  [
+    'operatorQuorum',
+    'the outage lasted longer',
+    (r) => edit(outage(r, 'operators'), { toMs: Infinity }),
+  ],
+  [
+    'right',
+    'a value is off by one',
+    (r) => edit(opened(r), { values: opened(r).values?.map((v) => `${BigInt(v) + 1n}`) }),
+  ],
+  [
+    'right',
+    'a public value has 8 signers',
+    (r) => {
+      const read = must(r.reads.find(({ signatures }) => signatures))
+      read.signatures = read.signatures?.slice(0, 2 + 8 * 130) as Hex
+    },
+  ],
+  [
+    'final',
+    'a share for an abandoned request',
+    (r, { requests }) =>
+      edit(r.releases[0], {
+        request: must(r.inclusions.find(({ request }) => !requests.has(request))).request,
+      }),
+  ],
+  [
+    'final',
+    'shares come a block early',
+    (r) => r.releases.map((release) => edit(release, { ms: release.ms - 500 })),
+  ],
+  [
+    'keyThreshold',
+    'only 8 key nodes took part',
+    (r) => edit(r, { releases: r.releases.filter(({ keyNode }) => keyNode < 8) }),
+  ],
+  [
+    'keyThreshold',
+    'the outage lasted longer',
+    (r) => edit(outage(r, 'keyNodes'), { toMs: Infinity }),
+  ],
+  [
+    'answered',
+    'a read times out',
+    (r) => edit(opened(r), { values: undefined, error: 'WaitTimeoutError' }),
+  ],
+  [
+    'accepting',
+    'the ledger stalls',
+    (r) => r.transactions.map((sent) => edit(sent, { seenMs: Infinity })),
+  ],
+  ['recovers', 'a node is ready too soon', (r) => edit(r.returns.at(-1), { headWhenReady: 1 })],
+  [
+    'recovers',
+    'a key node disowns a request',
+    (r, { requests }) => {
+      const [request, { block }] = must([...requests][0])
+      r.disavowals.push({ request, block, keyNode: 0 })
+    },
+  ],
+  ['named', 'an honest node is accused', (r) => r.accused.push('ledger-0')],
+  ['secret', 'a log holds an amount', (r) => r.filesWithPlaintext.push('node.log')],
+]

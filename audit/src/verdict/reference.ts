@@ -1,0 +1,107 @@
+/** The final ledger, replayed in plaintext, with an access list built from the probe's own events. */
+
+import { decodeEventLog, type Hex, keccak256, toEventSelector } from 'viem'
+import { handleOf, limbsOf, networkAbi, Op, probeAbi, word } from '../formats.ts'
+import type { RunRecord } from '../record.ts'
+import { lower } from '../util.ts'
+
+const abi = [...networkAbi, ...probeAbi] as const
+const selectors = new Set(
+  abi.flatMap((item) => (item.type === 'event' ? [toEventSelector(item)] : [])),
+)
+
+export type Reference = ReturnType<typeof replay>
+
+export function replay({ network, logs, inputs, requests: sent }: RunRecord) {
+  const values = new Map<Hex, bigint>()
+  /** By block, its distinct handles in order. */
+  const emitted = new Map<number, Set<Hex>>()
+  const requests = new Map<Hex, { block: number; handles: Hex[]; isPublic: boolean }>()
+  const roots = new Map<number, { root: Hex; block: number; tx: Hex }>()
+  const errors = { handles: [] as string[], access: [] as string[], twice: [] as string[] }
+  const counts = { operations: 0, rejectedInputs: 0, denials: 0, trespasses: 0 }
+
+  const grantors = new Map<string, Set<string>>()
+  const published = new Set<Hex>()
+  const grantorsOf = (handle: Hex, account: string) => {
+    const key = handle + lower(account)
+    const found = grantors.get(key) ?? new Set()
+    grantors.set(key, found)
+    return found
+  }
+  const mayRead = (reader: string, handles: readonly Hex[]) =>
+    handles.every((handle) => published.has(handle) || grantorsOf(handle, reader).size > 0)
+
+  const proved = new Map(inputs.map((input) => [input.hash, input]))
+  const operand = (handle: Hex) => {
+    if (!values.has(handle)) errors.handles.push(`${handle} is used, and was never made`)
+    return values.get(handle) ?? 0n
+  }
+  const evaluate = (op: number, lhs: Hex, rhs: Hex) => {
+    if (op === Op.constant) return BigInt(lhs)
+    if (op === Op.add) return operand(lhs) + operand(rhs)
+    if (op === Op.sub) return operand(lhs) - operand(rhs)
+    if (op === Op.mul) return operand(lhs) * BigInt(rhs)
+    return op === Op.neg ? -operand(lhs) : operand(lhs)
+  }
+  const define = (block: number, handle: Hex, derived: Hex, value: bigint) => {
+    if (handle !== derived) errors.handles.push(`${handle} should be ${derived}`)
+    values.set(handle, value)
+    emitted.set(block, (emitted.get(block) ?? new Set<Hex>()).add(handle))
+    counts.operations++
+  }
+
+  for (const { topics, data, block, tx } of logs) {
+    if (!topics[0] || !selectors.has(topics[0])) continue
+    const { eventName, args } = decodeEventLog({
+      abi,
+      topics: topics as [Hex, ...Hex[]],
+      data,
+      strict: true,
+    })
+    if (eventName === 'Computed') {
+      const { result, op, lhs, rhs } = args
+      define(block, result, handleOf(network, op, lhs, rhs), evaluate(op, lhs, rhs))
+    } else if (eventName === 'InputSubmitted') {
+      const [hash, limbs] = [keccak256(args.input), limbsOf(args.result)]
+      const input = proved.get(hash)
+      const isValid = input?.sender === lower(args.sender) && input.limbs === limbs
+      if (!isValid) counts.rejectedInputs++
+      const derived = handleOf(
+        network,
+        Op.input,
+        hash,
+        word((BigInt(args.sender) << 8n) | BigInt(limbs)),
+      )
+      define(block, args.result, derived, isValid ? BigInt(input.value) : 0n)
+    } else if (eventName === 'Grant') {
+      grantorsOf(args.handle, args.account).add(args.grantor)
+    } else if (eventName === 'Revoke') {
+      grantorsOf(args.handle, args.account).delete(args.grantor)
+    } else if (eventName === 'Publish') {
+      published.add(args.handle)
+    } else if (eventName === 'Trespass') {
+      counts.trespasses++
+      if (args.succeeded) errors.access.push(`a reader of ${args.handle} could use it`)
+    } else if (eventName === 'Requested') {
+      const { id, reader, handles, isPublic } = args
+      if (requests.has(id)) errors.twice.push(`request ${id} was taken twice`)
+      if (!sent[id]?.valid) errors.access.push(`request ${id} was forged or expired`)
+      if (!mayRead(reader, handles))
+        errors.access.push(`request ${id} was not allowed at its position`)
+      if (isPublic !== handles.every((handle) => published.has(handle)))
+        errors.access.push(`request ${id} is wrongly marked public, or private`)
+      requests.set(id, { block, handles: [...handles], isPublic })
+    } else if (eventName === 'Denied') {
+      counts.denials++
+      const request = sent[args.id]
+      if (request?.valid && mayRead(request.reader, request.handles))
+        errors.access.push(`request ${args.id} was denied, though allowed at its position`)
+    } else if (eventName === 'Recorded') {
+      const of = Number(args.blockNumber)
+      if (roots.has(of)) errors.twice.push(`block ${of} was recorded twice`)
+      roots.set(of, { root: args.root, block, tx })
+    }
+  }
+  return { values, emitted, requests, roots, errors, counts }
+}
