@@ -1,7 +1,7 @@
 //! An operator whose workers are processes behind a real NATS server. It is the only operator, so every answer
 //! must come through them.
 
-use std::{net::SocketAddr, process::Command};
+use std::{net::SocketAddr, process::Command, time::Duration};
 
 use rustix::process::Signal;
 use tempfile::TempDir;
@@ -141,4 +141,26 @@ async fn a_restarted_server_or_coordinator_does_not_redo_finished_work() {
     cluster.assert_right(&products).await;
     let done = cluster.status_when("all is counted", |status| status.ready && status.backlog == 0).await;
     assert!(done.evaluated <= 2 * PRODUCTS - stalled.evaluated, "{done:?} after {stalled:?}");
+}
+
+/// As after a power cut, when an operator's machines come back in any order.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_worker_that_starts_before_its_server_waits_for_it() {
+    let cluster = Cluster::start().await;
+    let mut worker = cluster.worker();
+    let log = async || std::fs::read_to_string(cluster.dir.path().join("workers.log")).ok();
+    eventually("the worker finds no server", async || log().await.filter(|log| log.contains("cannot join")))
+        .await;
+
+    let _server = cluster.server().await;
+    let has_joined = cluster.status_when("the worker joins", |status| status.workers == 1);
+    let has_ended = async {
+        while worker.exit_status().is_none() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        _ = has_joined => {}
+        () = has_ended => panic!("the worker gave up"),
+    }
 }

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
-use async_nats::{Client, ConnectOptions};
+use async_nats::{Client, ConnectError, ConnectErrorKind, ConnectOptions};
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::{self, UnboundedSender};
@@ -20,6 +20,7 @@ use crate::NatsSettings;
 
 pub const TO_COORDINATOR: &str = "veilpay.coordinator";
 const RECONNECT_AFTER: Duration = Duration::from_millis(200);
+const JOIN_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// Finds a connection that was cut silently.
 const PING_EVERY: Duration = Duration::from_secs(2);
 
@@ -36,8 +37,21 @@ pub fn to_worker(worker: WorkerId) -> String {
     format!("veilpay.worker.{worker}")
 }
 
-/// With `patient`, a server that is not up yet is waited for. A lost one always is.
-pub async fn connect(server: &NatsSettings, patient: bool) -> Result<Client> {
+/// Waits for a server that is not up yet, but fails if it is up and turns the worker away.
+pub async fn join(server: &NatsSettings) -> Result<Client> {
+    use ConnectErrorKind::{Dns, Io, TimedOut};
+    let is_absent = |error: &ConnectError| matches!(error.kind(), Dns | Io | TimedOut);
+    loop {
+        match connect(server, false).await {
+            Err(error) if error.downcast_ref().is_some_and(is_absent) => tracing::warn!("{error:#}"),
+            outcome => return outcome,
+        }
+        tokio::time::sleep(JOIN_AGAIN_AFTER).await;
+    }
+}
+
+/// With `patient`, any failure to connect is retried in the background. A lost server always is.
+async fn connect(server: &NatsSettings, patient: bool) -> Result<Client> {
     let mut options = ConnectOptions::new()
         .ping_interval(PING_EVERY)
         .reconnect_delay_callback(|attempts| if attempts > 1 { RECONNECT_AFTER } else { Duration::ZERO })

@@ -31,7 +31,9 @@ pub struct WorkerArgs {
 pub async fn run_worker(args: WorkerArgs, shutdown: CancellationToken) -> Result<()> {
     let worker: WorkerId = rand::random();
     let slots = args.threads.map_or_else(cores, usize::from);
-    let client = nats::connect(&args.server, false).await?;
+    let Some(client) = shutdown.run_until_cancelled(nats::join(&args.server)).await.transpose()? else {
+        return Ok(());
+    };
     let mut messages = client.subscribe(nats::to_worker(worker)).await?;
     let (finished, mut reports) = mpsc::unbounded_channel();
     let mut tasks =
