@@ -217,7 +217,8 @@ impl Supply {
         let is_computed = leaders.len() > self.tolerated;
         ask(&mut self.for_votes, if is_computed { missing } else { missing.pair(turn) }, handle);
         if round > 0 && voters.len() == voters_before {
-            ask(&mut self.for_proofs, if is_computed { leaders } else { voters }.pair(turn), handle);
+            // Without a quorum the leaders may all be liars, so those who disagree are asked as well.
+            ask(&mut self.for_proofs, leaders.pair(turn).union(voters.except(leaders).pair(turn)), handle);
         }
         let gap_ms = (FIRST_PULL_MS * (round as u64 + 1)).min(MAX_PULL_GAP_MS);
         self.set(handle, now_ms + gap_ms, Stage::Digest { round: round + 1, voters: voters.len() });

@@ -80,6 +80,15 @@ fn a_checkpointed_handle_stays_readable_with_one_honest_operator_left() {
 }
 
 #[test]
+fn a_checkpointed_handle_stays_readable_when_liars_outnumber_the_honest() {
+    let mut world = with_bad(13, Conduct::Lying);
+    world.compute_quietly([10, 11]);
+    world.checkpoint();
+    world.commit_final([request(1, &[11])]);
+    assert!(world.is_answered_within(1, 1, 60_000));
+}
+
+#[test]
 fn operators_that_serve_wrong_bytes_or_none_cost_time_once_and_are_then_passed_over() {
     for conduct in [Conduct::Corrupting, Conduct::Hoarding] {
         let mut world = with_bad(6, conduct);
