@@ -6,7 +6,8 @@ import type { Readers } from './clients/readers.ts'
 import { now, type Outage, type RunRecord } from './record.ts'
 import type { Cluster, Member } from './rig/cluster.ts'
 import { NATS_OPERATORS } from './rig/deploy.ts'
-import { type Impostor, lyingKeyNode, lyingOperator } from './rig/impostors.ts'
+import { type Impostor, lyingKeyNode } from './rig/impostors.ts'
+import { startLiar } from './rig/liar-thread.ts'
 import { type Dice, must, range, sleep, until } from './util.ts'
 
 export type Stage = {
@@ -49,9 +50,9 @@ async function unmask(
   impostors: Impostor[],
 ) {
   cluster.note(what, seats)
-  if (impostors.every((impostor) => impostor.twisted() === 0))
+  const answered = await Promise.all(impostors.map((impostor) => impostor.stop()))
+  if (answered.every((calls) => calls === 0))
     record.mishaps.push(`nobody called those that ${what}`)
-  await Promise.all(impostors.map((impostor) => impostor.stop()))
 }
 
 export const ACTS: { [name: string]: Act } = {
@@ -147,7 +148,9 @@ export const ACTS: { [name: string]: Act } = {
       return load.settled.findLast(({ block }) => block <= recorded_through)
     })
     await cluster.kill(down)
-    const echoes = down.slice(1).map((seat) => lyingOperator(record, seat, source, 'echo'))
+    const echoes = await Promise.all(
+      down.slice(1).map((seat) => startLiar(record, seat, source, 'echo')),
+    )
     // Fresh key nodes have no votes left over, so only a checkpoint can make an old handle readable.
     await cluster.wipe(cluster.all('keynode'))
     cluster.restore(cluster.all('keynode'))
@@ -181,7 +184,7 @@ export const ACTS: { [name: string]: Act } = {
     await cluster.kill([...seats, ...keySeats])
     const keyLiars = keySeats.map((seat) => lyingKeyNode(record, seat, keySource, readers.keys))
     for (const manner of ['collude', 'bait'] as const) {
-      const liars = seats.map((seat) => lyingOperator(record, seat, source, manner))
+      const liars = await Promise.all(seats.map((seat) => startLiar(record, seat, source, manner)))
       await sleep(4000)
       await reorg(stage, dice, 6)
       await cluster.wipe([novice])
@@ -230,6 +233,8 @@ export const ACTS: { [name: string]: Act } = {
       cluster.restore()
       await cluster.ready(mirrors)
     }
+    // A starting producer must hear from every mirror, and would refuse the reorganization below.
+    await cluster.ready(producer)
     await cluster.kill(mirrors)
     await sleep(mirrors.length > 0 ? 5000 : 0)
     await reorg(stage, dice, 6)

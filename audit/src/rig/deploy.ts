@@ -2,17 +2,17 @@
 
 import { execFile } from 'node:child_process'
 import { randomInt } from 'node:crypto'
-import { readFileSync, writeFileSync } from 'node:fs'
+import { writeFileSync } from 'node:fs'
 import { join } from 'node:path'
 import { fileURLToPath } from 'node:url'
 import { promisify } from 'node:util'
 import { parseNetwork } from '@veilpay/sdk'
-import type { Address, Hex } from 'viem'
-import { privateKeyToAccount } from 'viem/accounts'
+import type { Address } from 'viem'
 import { KEY_NODES, OPERATORS, QUORUM, THRESHOLD } from '../formats.ts'
 import type { RunRecord } from '../record.ts'
 import { lower, must, range } from '../util.ts'
 import { type Cluster, Member, type Role } from './cluster.ts'
+import { accountOf } from './identity.ts'
 import { Relay } from './relay.ts'
 
 export const CHECKOUT = fileURLToPath(new URL('../../..', import.meta.url))
@@ -23,9 +23,6 @@ const FIRST_PORT = 11_000
 const CONTROL_PORT = FIRST_PORT - 1
 /** The first operators have a NATS server and two workers each. */
 export const NATS_OPERATORS = 3
-
-export const accountOf = (dir: string) =>
-  privateKeyToAccount(readFileSync(join(dir, 'identity.key'), 'utf8').trim() as Hex)
 
 const table = (fields: object) =>
   Object.entries(fields)
@@ -103,7 +100,7 @@ export async function deploy(
   for (const node of Object.values(committees).flat()) {
     const endpoint = node.role === 'keynode' ? must(ledgers[node.index % ledgers.length]) : producer
     node.readsMirror = endpoint !== producer
-    node.link = new Relay(host, node.port + 1000, endpoint.port)
+    node.link = new Relay({ host, port: node.port + 1000, targetPort: endpoint.port })
     let config = table({
       network: '../network.toml',
       identity: 'identity.key',

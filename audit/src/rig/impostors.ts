@@ -14,10 +14,12 @@ import { seal } from '../sealing.ts'
 import { hex, must, range, sha256, unhex } from '../util.ts'
 import { ask, type Call, calls, decode, encode, post } from '../wire.ts'
 import type { Member } from './cluster.ts'
-import { accountOf } from './deploy.ts'
+import { accountOf } from './identity.ts'
 
 type Twist = [path: string, twist: (question: Buffer, truth: Buffer) => Promise<Buffer>]
-export type Impostor = { stop(): Promise<void>; twisted(): number }
+/** Stopping it tells how many calls it answered. */
+export type Impostor = { stop(): Promise<number> }
+export type Seat = Pick<Member, 'dir' | 'host' | 'port' | 'url' | 'index'>
 
 const on = <A, R>(call: Call<A, R>, twist: (truth: R, question: A) => R | Promise<R>): Twist => [
   call.path,
@@ -26,7 +28,7 @@ const on = <A, R>(call: Call<A, R>, twist: (truth: R, question: A) => R | Promis
 ]
 
 /** It speaks only HTTP/2, as nodes do, so the audit's own calls never take it for the real node. */
-function impersonate(seat: Member, source: Member, twists: Twist[]): Impostor {
+function impersonate(seat: Seat, source: Seat, twists: Twist[]): Impostor {
   const sessions = new Set<Http2Session>()
   let twisted = 0
   const server = createServer(async (request, response) => {
@@ -42,10 +44,10 @@ function impersonate(seat: Member, source: Member, twists: Twist[]): Impostor {
   })
   server.on('session', (session) => sessions.add(session)).listen(seat.port, seat.host)
   return {
-    twisted: () => twisted,
     async stop() {
       server.close()
       for (const session of sessions) session.destroy()
+      return twisted
     },
   }
 }
@@ -68,9 +70,9 @@ const falseVote = ({ handle }: { handle: Hex }) => ({
 export type Manner = 'collude' | 'bait' | 'echo'
 
 export function lyingOperator(
-  { network }: RunRecord,
-  seat: Member,
-  source: Member,
+  network: RunRecord['network'],
+  seat: Seat,
+  source: Seat,
   manner: Manner,
 ) {
   if (manner === 'echo') return impersonate(seat, source, [])
@@ -112,8 +114,8 @@ export function lyingOperator(
 /** Its shares are well formed, sealed to the reader and signed. Only their proofs are wrong. */
 export function lyingKeyNode(
   { network }: RunRecord,
-  seat: Member,
-  source: Member,
+  seat: Seat,
+  source: Seat,
   readerKeys: Map<Hex, Hex>,
 ) {
   const account = accountOf(seat.dir)
