@@ -1,7 +1,14 @@
 //! Catches up by copying. Once a block's checkpoint is on the ledger, its ciphertexts are accepted, and any
 //! peer's bytes will do if they hash to it.
 
-use std::{collections::HashMap, convert::Infallible, sync::atomic::Ordering, time::Duration};
+mod sources;
+
+use std::{
+    collections::HashMap,
+    convert::Infallible,
+    sync::atomic::Ordering,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context as _, Result, ensure};
 use futures::future::join_all;
@@ -14,6 +21,7 @@ use veilpay_protocol::{
 };
 use veilpay_scheduler::Computed;
 
+use self::sources::{Round, Sources};
 use crate::{Operator, coordinator::Command};
 
 const POLL: Duration = Duration::from_millis(100);
@@ -22,40 +30,37 @@ const BLOCKS_AT_ONCE: usize = 8;
 
 /// Also declares the operator ready, once it has adopted all that it can.
 pub async fn run(operator: &Operator) -> Infallible {
-    // It stays with a peer for as long as that one delivers.
-    let mut favourite = operator.index + 1;
-    let mut peers_failed = 0;
+    let mut sources = Sources::new(operator.index, operator.peers.len());
     loop {
         let had_read_all = operator.has_read_all.load(Ordering::Relaxed);
         let blocks: Vec<_> = operator.recording.lock().adoptable().take(BLOCKS_AT_ONCE).collect();
-        let peer = &operator.peers[favourite % operator.peers.len()];
+        let (peer, start) = (&operator.peers[sources.favourite()], Instant::now());
         let outcomes = join_all(blocks.iter().map(|&(block, root)| adopt(operator, peer, block, root))).await;
         let failure = outcomes.iter().find_map(|outcome| outcome.as_ref().err());
         if let Some(error) = failure {
             tracing::debug!(peer = peer.url(), "cannot adopt: {error:#}");
-            favourite += 1;
         }
-        let has_adopted = outcomes.iter().any(|adopted| matches!(adopted, Ok(true)));
-        peers_failed = if failure.is_some() && !has_adopted { peers_failed + 1 } else { 0 };
+        let (adopted, failed) = (outcomes.iter().flatten().sum(), failure.is_some());
+        sources.note(Round { adopted, failed, took: start.elapsed() });
 
         // Until then nothing is computed. What no peer can give, as when all lost their disks, has to be.
-        let is_finished = failure.is_none() && !has_adopted && !operator.store.is_congested();
-        if had_read_all && (is_finished || peers_failed >= operator.peers.len()) {
+        let is_finished = !failed && adopted == 0 && !operator.store.is_congested();
+        if had_read_all && (is_finished || sources.have_all_failed()) {
             operator.ctx.set_ready(true);
         }
-        if failure.is_some() || !has_adopted {
+        if failed || adopted == 0 {
             sleep(POLL).await;
         }
     }
 }
 
-/// Returns whether there was anything left to adopt.
-async fn adopt(operator: &Operator, peer: &Peer, block: u64, root: B256) -> Result<bool> {
+/// Returns how many handles it adopted.
+async fn adopt(operator: &Operator, peer: &Peer, block: u64, root: B256) -> Result<usize> {
     let (reply, missing) = oneshot::channel();
     _ = operator.commands.send(Command::Missing(block, reply)).await;
     let missing = missing.await?;
     if missing.is_empty() || operator.store.is_congested() {
-        return Ok(false);
+        return Ok(0);
     }
     let manifest =
         peer.call(&AskManifest(block), CALL_TIMEOUT).await?.context("it has not sealed the block")?;
@@ -74,5 +79,5 @@ async fn adopt(operator: &Operator, peer: &Peer, block: u64, root: B256) -> Resu
         _ = operator.commands.send(Command::Adopt(right)).await;
         ensure!(complete, "some of its ciphertexts are missing or wrong");
     }
-    Ok(true)
+    Ok(missing.len())
 }
