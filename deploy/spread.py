@@ -209,6 +209,25 @@ class Machine:
         first = json.loads(fetch(request, patience_s=0))["result"]["first"]
         (self.logs / f"reorg-{first}.txt").write_text(f"{depth} blocks, {fate}, at Unix time {time.time():.1f}\n")
 
+    def share(self, window_s):
+        """On an operator's machine: print how much of its workers' cores goes into the pad."""
+        ((role, index),) = self.nodes("operator")
+
+        def read():
+            return json.loads(fetch(f"http://127.0.0.1:{port(role, index)}/v1/status")) | {"at": time.monotonic()}
+
+        before = read()
+        time.sleep(window_s)
+        after = read()
+        grown = {name: after[name] - before[name] for name in ("at", "pad_s", "evaluated", "retried_jobs")}
+        figures = {name: after[name] for name in ("workers", "slots", "backlog")} | {
+            "window_s": round(grown["at"], 1),
+            "pad_share": round(grown["pad_s"] / grown["at"] / after["slots"], 4),
+            "ops_per_s": round(grown["evaluated"] / grown["at"]),
+            "retried_jobs": grown["retried_jobs"],
+        }
+        print(json.dumps(figures))
+
     def pack(self):
         """Once the load has ended: stop the fronts, and offer this machine's records to the first load machine."""
         for role, index in self.nodes(*FIRST_PORT):
@@ -269,13 +288,15 @@ def main():
     reorg = on_machine("reorg", help=Machine.reorg.__doc__)
     reorg.add_argument("depth", type=int)
     reorg.add_argument("fate", choices=("replay", "shuffle", "drop"))
+    on_machine("share", help=Machine.share.__doc__).add_argument("window_s", type=float)
     for name in ("lend", "pad", "pack", "check"):
         on_machine(name, help=getattr(Machine, name).__doc__)
 
     args = parser.parse_args()
     if args.command == "plan":
         return plan(args)
-    options = {name: value for name, value in vars(args).items() if name in ("padded", "extra", "lead_s", "depth", "fate")}
+    common = ("folder", "command", "host", "data", "logs", "records")
+    options = {name: value for name, value in vars(args).items() if name not in common}
     getattr(Machine(args), args.command)(**options)
 
 
