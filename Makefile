@@ -2,7 +2,7 @@
 
 SCENARIO ?= scenarios/payday-small.toml
 REPORT ?= target/report.json
-SEEDS ?= 4101
+SEED ?= 4101
 
 export PATH := $(CURDIR)/.tools/bin:$(CURDIR)/bin:$(PATH)
 
@@ -23,11 +23,11 @@ bench: programs
 mutants:
 	mutants/run.sh
 
-# The independent review's fault test: about five minutes for each seed. See docs/audit.md.
+# The independent review's fault test: about eight minutes for each seed in SEED. See docs/audit.md.
 audit: tools node_modules/.package-lock.json
 	cargo build --release -p veilpay-cli
 	npm run build -w sdk -w audit
-	failed=0; for seed in $(SEEDS); do node audit/dist/main.js $$seed || failed=1; done; exit $$failed
+	failed=0; for seed in $(SEED); do node audit/dist/main.js $$seed || failed=1; done; exit $$failed
 
 test: lint test-contracts test-rust test-web
 

@@ -17,7 +17,7 @@ export type Stage = {
   readers: Readers
   controlUrl: string
 }
-type Act = (stage: Stage, dice: Dice) => Promise<void>
+export type Act = (stage: Stage, dice: Dice) => Promise<void>
 
 const FATES = ['replay', 'shuffle', 'drop'] as const
 
@@ -26,7 +26,12 @@ const head = ({ cluster }: Stage) =>
     Number(await rpc(must(cluster.all('ledger')[0]).url, 'eth_blockNumber')),
   )
 
-async function reorg(stage: Stage, dice: Dice, depth = 1 + dice.below(6), fate = dice.pick(FATES)) {
+export async function reorg(
+  stage: Stage,
+  dice: Dice,
+  depth = 1 + dice.below(6),
+  fate = dice.pick(FATES),
+) {
   const seed = dice.below(2 ** 31)
   await until(
     'a reorganization',
@@ -36,14 +41,14 @@ async function reorg(stage: Stage, dice: Dice, depth = 1 + dice.below(6), fate =
   stage.cluster.note(`reorganization ${depth} ${fate}`)
 }
 
-/** Records a time in which nothing new may be accepted or opened. */
-async function outage(stage: Stage, role: Outage['role'], during: () => Promise<unknown>) {
+/** Records a time in which nothing new may be accepted or opened, or the operators are behind. */
+export async function outage(stage: Stage, role: Outage['role'], during: () => Promise<unknown>) {
   const [fromMs, firstBlock] = [now(), await head(stage)]
   await during()
   stage.record.outages.push({ role, fromMs, firstBlock, lastBlock: await head(stage), toMs: now() })
 }
 
-async function unmask(
+export async function unmask(
   { record, cluster }: Stage,
   what: string,
   seats: Member[],

@@ -2,7 +2,7 @@
 
 import { execFileSync } from 'node:child_process'
 import { mkdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs'
-import { join } from 'node:path'
+import { join, relative } from 'node:path'
 import { decodeFunctionResult, encodeFunctionData } from 'viem'
 import { ACTS } from './acts.ts'
 import { Intruder } from './clients/intruder.ts'
@@ -10,6 +10,7 @@ import { rpc, Sender, watchFinality } from './clients/ledger.ts'
 import { Load } from './clients/load.ts'
 import { Readers } from './clients/readers.ts'
 import { copyLedger, inspectOperators, searchForPlaintext } from './closing.ts'
+import { ENCORES } from './encores.ts'
 import { networkAbi } from './formats.ts'
 import { emptyRecord, now, type RunRecord } from './record.ts'
 import { Cluster, type Member } from './rig/cluster.ts'
@@ -75,7 +76,9 @@ async function play(record: RunRecord, root: string) {
 
   const attempt = (what: string, work: Promise<unknown>) =>
     work.catch((error) => record.mishaps.push(`${what}: ${error}`))
-  for (const [name, act] of dice.sample(Object.entries(ACTS))) {
+  for (const [name, act] of dice
+    .sample(Object.entries(ACTS))
+    .concat(dice.sample(Object.entries(ENCORES)))) {
     say(name)
     cluster.note(name)
     await attempt(name, act({ record, cluster, load, readers, controlUrl }, dice.fork(name)))
@@ -116,12 +119,12 @@ async function audit(seed: number) {
     await play(record, root)
   } finally {
     writeFileSync(`${root}.json`, JSON.stringify(record))
-    say(`The record is ${root}.json`)
+    say(`The record is ${relative('.', root)}.json`)
   }
   // The users' loops never end, so judge a copy that they cannot add to.
   const passed = await report(structuredClone(record))
   if (passed) rmSync(root, { recursive: true })
-  else console.log(`The nodes' logs and disks are in ${root}`)
+  else console.log(`The nodes' logs and disks are in ${relative('.', root)}`)
   return passed
 }
 

@@ -21,9 +21,9 @@ export type Read = {
   error?: string
 }
 
-/** While it lasts, too few of `role` are alive for anything new to be accepted, or opened. */
+/** While it lasts, too few of `role` are in reach for anything new to be accepted, or opened. A backlog only delays. */
 export type Outage = {
-  role: 'operators' | 'keyNodes'
+  role: 'operators' | 'keyNodes' | 'backlog'
   fromMs: number
   toMs: number
   firstBlock: number
@@ -63,6 +63,9 @@ export function emptyRecord(seed: number, commit: string) {
     faults: [] as { ms: number; what: string; nodes: string[] }[],
     outages: [] as Outage[],
     returns: [] as { node: string; finalizedAtStart: number; headWhenReady: number }[],
+    /** How much of the settled past a returning node did not know when it first answered. */
+    firstReplies: [] as { node: string; unknown: number }[],
+    tamperedReplies: 0,
     liars: [] as string[],
     accused: [] as string[],
     /** Nodes that ended by themselves or never came back, and faults that could not be played. */

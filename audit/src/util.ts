@@ -23,9 +23,10 @@ export async function until<T>(
   what: string,
   attempt: () => T | Promise<T>,
   limitMs = 180_000,
+  gapMs = 150,
 ): Promise<Exclude<NonNullable<T>, false>> {
   let failure: unknown = 'no result'
-  for (const end = now() + limitMs; now() < end; await sleep(150)) {
+  for (const end = now() + limitMs; now() < end; await sleep(gapMs)) {
     try {
       const result = await attempt()
       if (result !== undefined && result !== null && result !== false) return result as never

@@ -110,6 +110,10 @@ export class Load {
     while (this.#tasks.size > 0) await Promise.all(this.#tasks)
   }
 
+  deepChain(dice: Dice) {
+    this.#spawn(this.#chain(dice, SHARED_BANKS + dice.below(8), 5000))
+  }
+
   async #readOld(dice: Dice) {
     if (this.settled.length === 0) return
     const { handle, reader } = dice.pick(this.settled)

@@ -2,6 +2,7 @@
 
 import { AsyncLocalStorage } from 'node:async_hooks'
 import { MessageChannel, Worker } from 'node:worker_threads'
+import { ristretto255 } from '@noble/curves/ed25519.js'
 import { ledgerChain, type Network, veilActions, workerEngine } from '@veilpay/sdk'
 import {
   type Account,
@@ -12,9 +13,9 @@ import {
   http,
   keccak256,
 } from 'viem'
-import { typed } from '../formats.ts'
+import { KEY_NODES, typed } from '../formats.ts'
 import { now, type Read, type RunRecord } from '../record.ts'
-import { hex, lower, must, sha256, unhex } from '../util.ts'
+import { type Dice, hex, lower, must, sha256, unhex } from '../util.ts'
 
 /** Longer than any outage that the audit causes. A read that takes longer is a violation. */
 const PATIENCE_MS = 150_000
@@ -28,10 +29,22 @@ export const engine = workerEngine(() => {
   return port1 as never
 }, 4)
 
+function plusOne(ciphertext: Hex) {
+  const { Point } = ristretto255
+  const bytes = unhex(ciphertext)
+  bytes.set(Point.fromBytes(bytes.subarray(32, 64)).add(Point.BASE).toBytes(), 32)
+  return hex(bytes)
+}
+
+type Answers = { ciphertexts: Hex[]; shares: { key_node: number }[] }[]
+
 export class Readers {
   /** Each request's one-time key, which is public. */
   readonly keys = new Map<Hex, Hex>()
   onInclusion: (request: Hex, block: number) => void = () => {}
+  /** The replies of these gateways are twisted before the SDK sees them. */
+  tampering?: { urls: string[]; dice: Dice }
+  #otherAnswers: Answers = []
   readonly #clients
   readonly #reading = new AsyncLocalStorage<Read>()
 
@@ -123,6 +136,23 @@ export class Readers {
       for (const { key_node: keyNode } of shares)
         this.record.releases.push({ request, keyNode, digests, ms: now() })
     }
-    return new Response(reply, response)
+    const isTwisted =
+      response.ok && this.tampering?.urls.some((url) => response.url.startsWith(url))
+    const result = isTwisted ? this.#twist(JSON.parse(reply)) : new Response(reply, response)
+    if (answers.length > 0) this.#otherAnswers = answers
+    return result
+  }
+
+  /** A false denial, a stall, another request's answers, a shifted value, or shares under other names. */
+  #twist(truth: { answers: Answers }) {
+    const lie = must(this.tampering).dice.below(5)
+    if (lie < 3 || truth.answers.length > 0) this.record.tamperedReplies++
+    if (lie === 0) return Response.json({ error: 'denied', message: 'no' }, { status: 403 })
+    if (lie === 1) return Response.json({ ...truth, stage: 'computing', answers: [] })
+    if (lie === 2) return Response.json({ ...truth, stage: 'ready', answers: this.#otherAnswers })
+    for (const group of truth.answers)
+      if (lie === 3) group.ciphertexts = group.ciphertexts.map(plusOne)
+      else for (const share of group.shares) share.key_node = (share.key_node + 1) % KEY_NODES
+    return Response.json(truth)
   }
 }

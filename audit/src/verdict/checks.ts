@@ -194,11 +194,13 @@ export const CHECKS = {
           yield `${hash} waited for the outage to end`
   },
 
-  *recovers({ mishaps, returns, disavowals }, { requests }) {
+  *recovers({ mishaps, returns, firstReplies, disavowals }, { requests }) {
     yield* mishaps
     for (const { node, finalizedAtStart, headWhenReady } of returns)
       if (headWhenReady < finalizedAtStart)
         yield `${node} was ready at ${headWhenReady}, behind ${finalizedAtStart}`
+    for (const { node, unknown } of firstReplies)
+      if (unknown > 0) yield `${node} answered while it did not know ${unknown} settled things`
     for (const { request, keyNode, block } of disavowals)
       if (requests.get(request)?.block === block)
         yield `key node ${keyNode} disowned ${request} in block ${block}`

@@ -136,6 +136,7 @@ export const FORGERIES: Forgery[] = [
       r.disavowals.push({ request, block, keyNode: 0 })
     },
   ],
+  ['recovers', 'a node answers too soon', (r) => r.firstReplies.push({ node: '', unknown: 1 })],
   ['named', 'an honest node is accused', (r) => r.accused.push('ledger-0')],
   ['secret', 'a log holds an amount', (r) => r.filesWithPlaintext.push('node.log')],
 ]

@@ -31,7 +31,9 @@ function coverage(record: RunRecord, { counts, requests, roots }: Reference) {
     nodeFaults: faults.reduce((count, { nodes }) => count + nodes.length, 0),
     reorganizations: faults.filter(({ what }) => what.startsWith('reorganization')).length,
     returnsChecked: record.returns.length,
-    liars: record.liars.length,
+    firstReplies: record.firstReplies.length,
+    tamperedReplies: record.tamperedReplies,
+    liars: new Set(record.liars).size,
     liarsNamed: new Set(record.accused).size,
   }
 }
