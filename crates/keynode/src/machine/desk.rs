@@ -15,6 +15,10 @@ use super::Bounds;
 /// Numbers requests in order of arrival.
 type Ticket = u64;
 
+/// How long a request is safe from those that come back, which would otherwise evict each other for ever.
+/// Time enough to pull votes from a slow operator, fetch the bytes and seal an answer.
+const TURN_MS: u64 = 15_000;
+
 /// A request, with the accepted ciphertext of each of its handles.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Job {
@@ -27,6 +31,7 @@ pub struct Entry {
     pub block: u64,
     pub answer: Option<Answer>,
     ticket: Ticket,
+    admitted_at_ms: u64,
     ciphertexts: Vec<Option<Bytes>>,
 }
 
@@ -85,11 +90,26 @@ impl Desk {
         self.entries.get(&id)
     }
 
+    /// Whether admitting `request` would evict only requests that have had their turn.
+    pub fn has_room_for(&self, request: &Requested, now_ms: u64) -> bool {
+        let needed = request.handles.len();
+        let oldest = self.unanswered.requests.values().take(needed).map(|id| &self.entries[id]);
+        let had_turn = oldest.take_while(|entry| entry.admitted_at_ms + TURN_MS <= now_ms);
+        let freed: usize = had_turn.map(|entry| entry.request.handles.len()).sum();
+        self.unanswered.handles + needed <= self.bounds.waiting_handles + freed
+    }
+
     /// Takes a request of a canonical block, with those of its ciphertexts that are at hand.
-    pub fn admit(&mut self, request: &Requested, block: u64, ciphertexts: Vec<Option<Bytes>>) {
+    pub fn admit(&mut self, request: &Requested, block: u64, ciphertexts: Vec<Option<Bytes>>, now_ms: u64) {
         self.remove(request.id);
-        let entry =
-            Entry { request: request.clone(), block, answer: None, ticket: self.ticket(), ciphertexts };
+        let entry = Entry {
+            request: request.clone(),
+            block,
+            answer: None,
+            ticket: self.ticket(),
+            admitted_at_ms: now_ms,
+            ciphertexts,
+        };
         for handle in entry.missing() {
             self.parked.entry(handle).or_default().insert(entry.ticket);
         }

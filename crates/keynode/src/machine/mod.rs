@@ -220,6 +220,7 @@ impl KeyNode {
             None => match self.archive.find(id, block) {
                 Lookup::Absent => ShareState::Unknown,
                 Lookup::Later => ShareState::Computing,
+                Lookup::Found(request) if !self.desk.has_room_for(request, now_ms) => ShareState::Computing,
                 Lookup::Found(request) => {
                     let request = request.clone();
                     self.admit(&request, block, now_ms);
@@ -263,6 +264,6 @@ impl KeyNode {
 
     fn admit(&mut self, request: &Requested, block: u64, now_ms: u64) {
         let at_hand = request.handles.iter().map(|&handle| self.supply.want(handle, now_ms)).collect();
-        self.desk.admit(request, block, at_hand);
+        self.desk.admit(request, block, at_hand, now_ms);
     }
 }

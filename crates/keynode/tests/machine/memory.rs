@@ -85,3 +85,28 @@ fn many_requests_for_one_handle_fetch_it_once() {
     assert!(world.is_answered_within(5, 2, 50) && (0..5).all(|n| world.is_answered(n, 1)));
     assert_eq!(world.log.iter().filter(|action| matches!(action, Action::Fetch(_))).count(), 1);
 }
+
+#[test]
+fn requests_that_come_back_do_not_evict_one_whose_answer_is_being_made() {
+    let mut world = World::bounded(SMALL);
+    world.commit_final((100..200).map(|n| request(n, &[n])));
+    world.commit_final([request(1, &[10])]);
+    world.compute([10]);
+    world.ask(100, 1);
+    world.run_ms(10);
+    let Some(Action::Prepare(job)) = world.node.poll(world.now_ms).pop() else {
+        panic!("nothing to prepare")
+    };
+    (100..200).for_each(|n| drop(world.ask(n, 1)));
+    world.node.on_prepared(job.request.id, world.sealer.answer(job, &mut rand::thread_rng()));
+    assert!(world.is_answered(1, 2));
+}
+
+#[test]
+fn an_evicted_request_gets_its_turn_on_a_desk_full_of_unfinished_ones() {
+    let mut world = World::bounded(SMALL);
+    world.commit_final([request(1, &[10])]);
+    world.commit_final((100..200).map(|n| request(n, &[n])));
+    world.compute([10]);
+    assert!(world.is_answered_within(1, 1, 20_000));
+}
