@@ -53,7 +53,7 @@ impl Stamp {
 }
 
 /// A transaction with its receipt. Both stay encoded: most are only ever hashed, stored and sent.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Executed {
     pub hash: B256,
     pub sender: Address,
@@ -85,6 +85,8 @@ pub struct Block {
     pub stamp: Stamp,
     pub body: Vec<Executed>,
     pub state: StateDiff,
+    /// Known to have read no block's hash, so it would do the same on any parent with the same state.
+    pub is_portable: bool,
     /// Set once the block is in this node's log.
     pub location: OnceLock<Location>,
     positions: B256Map<usize>,
@@ -102,10 +104,18 @@ impl Block {
             stamp,
             body,
             state,
+            is_portable: false,
             positions,
             location: OnceLock::new(),
             raw_receipts: OnceLock::new(),
         }
+    }
+
+    /// What running a portable block again on `parent` would give.
+    pub fn moved_onto(&self, parent: &Self, stamp: Stamp) -> Self {
+        let extra_data = stamp.blank_header().extra_data;
+        let header = Header { parent_hash: parent.hash, extra_data, ..self.header.clone() };
+        Self { is_portable: true, ..Self::new(header, self.body.clone(), self.state.clone()) }
     }
 
     pub fn number(&self) -> u64 {

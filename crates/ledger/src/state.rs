@@ -2,6 +2,8 @@
 //!
 //! Nothing is changed in place, so undoing a block is forgetting its layer, and a reader needs no lock.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use alloy_primitives::map::HashMap;
 use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256};
 use revm::DatabaseRef;
@@ -23,7 +25,7 @@ impl Account {
 }
 
 /// The values that one block wrote.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StateDiff {
     pub accounts: HashMap<Address, Account>,
     pub storage: HashMap<(Address, U256), U256>,
@@ -56,20 +58,26 @@ pub struct State<'a> {
     view: &'a View,
     number: u64,
     unsealed: Option<&'a StateDiff>,
+    read_a_hash: Option<&'a AtomicBool>,
 }
 
 impl<'a> State<'a> {
     /// `None` if the block does not exist, or has been merged into the index.
     pub fn after(view: &'a View, number: u64) -> Option<Self> {
-        view.recent_block(number).map(|_| Self { view, number, unsealed: None })
+        view.recent_block(number).map(|_| Self { view, number, unsealed: None, read_a_hash: None })
     }
 
     pub fn latest(view: &'a View) -> Self {
-        Self { view, number: view.head().number(), unsealed: None }
+        Self { view, number: view.head().number(), unsealed: None, read_a_hash: None }
     }
 
     pub fn with(self, unsealed: &'a StateDiff) -> Self {
         Self { unsealed: Some(unsealed), ..self }
+    }
+
+    /// Raises `flag` if a contract reads the hash of a block.
+    pub fn noting_hash_reads(self, flag: &'a AtomicBool) -> Self {
+        Self { read_a_hash: Some(flag), ..self }
     }
 
     pub fn chain_id(&self) -> u64 {
@@ -125,6 +133,7 @@ impl DatabaseRef for State<'_> {
     }
 
     fn block_hash_ref(&self, number: u64) -> Result<B256, StoreError> {
+        self.read_a_hash.inspect(|flag| flag.store(true, Relaxed));
         Ok(self.view.hash_of(number)?.unwrap_or_default())
     }
 }

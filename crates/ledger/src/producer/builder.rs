@@ -1,9 +1,11 @@
 //! The open block: transactions run as they arrive, so that sealing is only hashing.
 
+use std::sync::atomic::AtomicBool;
+
 use alloy_consensus::proofs::ordered_trie_root_encoded;
 use alloy_consensus::{Header, Receipt, ReceiptEnvelope};
 use alloy_eips::Encodable2718;
-use alloy_primitives::{Address, Bytes};
+use alloy_primitives::{Address, Bytes, keccak256};
 use revm::context::result::InvalidTransaction;
 
 use crate::block::{Block, Executed, Stamp};
@@ -23,18 +25,27 @@ pub struct OpenBlock {
     state: StateDiff,
     log_count: u64,
     size_bytes: usize,
+    read_a_hash: AtomicBool,
 }
 
 impl OpenBlock {
     pub fn new(parent: &Block, stamp: Stamp, timestamp_s: u64) -> Self {
+        let number = parent.number() + 1;
         let header = Header {
             parent_hash: parent.hash,
-            number: parent.number() + 1,
+            number,
             timestamp: timestamp_s.max(parent.header.timestamp),
-            mix_hash: parent.hash,
+            mix_hash: keccak256(number.to_be_bytes()),
             ..stamp.blank_header()
         };
-        Self { header, body: Vec::new(), state: StateDiff::default(), log_count: 0, size_bytes: 0 }
+        Self {
+            header,
+            body: Vec::new(),
+            state: StateDiff::default(),
+            log_count: 0,
+            size_bytes: 0,
+            read_a_hash: false.into(),
+        }
     }
 
     pub fn gas_left(&self) -> u64 {
@@ -42,7 +53,7 @@ impl OpenBlock {
     }
 
     fn state<'a>(&'a self, view: &'a View) -> State<'a> {
-        State::latest(view).with(&self.state)
+        State::latest(view).with(&self.state).noting_hash_reads(&self.read_a_hash)
     }
 
     pub fn nonce_of(&self, view: &View, sender: Address) -> Result<u64, StoreError> {
@@ -94,6 +105,8 @@ impl OpenBlock {
         };
         self.header.transactions_root = root(|executed| &executed.raw_transaction);
         self.header.receipts_root = root(|executed| &executed.raw_receipt);
-        Block::new(self.header, self.body, self.state)
+        let mut block = Block::new(self.header, self.body, self.state);
+        block.is_portable = !self.read_a_hash.into_inner();
+        block
     }
 }

@@ -59,6 +59,17 @@ pub fn build_fork(view: &View, depth: u64, fate: Fate, seed: u64) -> anyhow::Res
 
     let ancestor = view.head().number() - depth;
     let replaced: Vec<_> = view.recent().filter(|block| block.number() > ancestor).cloned().collect();
+    // Running six full blocks again would stop the clock for two seconds.
+    if fate == Fate::Replay && replaced.iter().all(|block| block.is_portable) {
+        let (mut parent, mut blocks) = (view.rewound_to(ancestor).head().clone(), Vec::new());
+        for old in &replaced {
+            sequence += 1;
+            parent = Arc::new(old.moved_onto(&parent, Stamp { sequence, floor }));
+            blocks.push(parent.clone());
+        }
+        return Ok(Fork { replaced, blocks, left_out: Vec::new() });
+    }
+
     let executed = replaced.iter().flat_map(|block| &block.body);
     let transactions = executed.map(|executed| executed.transaction()).collect::<Result<Vec<_>, _>>()?;
     let (to_run, mut left_out) = match fate {

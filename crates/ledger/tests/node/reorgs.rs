@@ -1,6 +1,7 @@
 //! Reorganizations. A finality depth of 64 keeps a test's transactions replaceable on a slow machine.
 
-use alloy_primitives::{B256, U64};
+use alloy_consensus::TxEip1559;
+use alloy_primitives::{B256, TxKind, U64, bytes};
 use futures::{SinkExt, StreamExt};
 use serde_json::{Value, json};
 use tokio_tungstenite::connect_async;
@@ -58,6 +59,21 @@ async fn a_replay_keeps_every_transaction_in_its_place() {
     assert!(reorg.dropped.is_empty() && reorg.requeued.is_empty());
     assert_eq!(places(&client, &hashes).await, before);
     assert_eq!(client.counter("latest").await, 20);
+}
+
+#[tokio::test]
+async fn a_replayed_transaction_that_reads_a_block_hash_sees_the_new_fork() {
+    let site = Site::new();
+    let (ledger, client) = start_deep(&site).await;
+    client.reach("latest", 3).await;
+    // log1(0, 0, blockhash(number - 1))
+    let input = bytes!("60014303405f5fa1");
+    let hash = client.send(Wallet(0).sign(TxEip1559 { to: TxKind::Create, input, ..count(0) })).await;
+    client.included(hash).await;
+    reorg_all(&ledger, &client, Fate::Replay).await;
+    let receipt = client.included(hash).await;
+    let block = client.block(U64::from(receipt.block_number.unwrap())).await;
+    assert_eq!(receipt.logs()[0].topics(), [block.header.parent_hash]);
 }
 
 #[tokio::test]
