@@ -13,7 +13,7 @@ use std::{
 use alloy_primitives::map::HashMap;
 use fjall::{
     CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode,
-    config::CompressionPolicy,
+    config::{CompressionPolicy, PartitioningPolicy},
 };
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -26,6 +26,7 @@ const SYNC_EVERY: Duration = Duration::from_secs(5);
 /// Beyond this the disk is not keeping up, and no more work should start.
 const MAX_UNWRITTEN_ROWS: usize = 200_000;
 const CACHE_BYTES: u64 = 128 << 20;
+const MEMTABLE_BYTES: u64 = 16 << 20;
 const SETTLED_KEY: &[u8] = b"settled";
 
 #[derive(Clone)]
@@ -56,23 +57,31 @@ struct Batch {
 
 impl Store {
     pub fn open(path: &Path) -> fjall::Result<Self> {
+        Self::with_cache(path, CACHE_BYTES)
+    }
+
+    fn with_cache(path: &Path, cache_bytes: u64) -> fjall::Result<Self> {
         let database = Database::builder(path)
-            .cache_size(CACHE_BYTES)
+            .cache_size(cache_bytes)
             .worker_threads(2)
             .journal_compression(CompressionType::None)
             .open()?;
-        // Keys are random and values do not compress, so compaction should move only the keys.
-        let separated = || {
+        let options = || {
+            // Keys are random and values do not compress, so compaction should move only the keys.
             let values =
                 KvSeparationOptions::default().separation_threshold(128).compression(CompressionType::None);
             KeyspaceCreateOptions::default()
                 .with_kv_separation(Some(values))
                 .data_block_compression_policy(CompressionPolicy::disabled())
+                .max_memtable_size(MEMTABLE_BYTES)
+                // In one piece these outgrow what the cache admits, and then each look-up reads them anew.
+                .filter_block_partitioning_policy(PartitioningPolicy::all(true))
+                .index_block_partitioning_policy(PartitioningPolicy::all(true))
         };
         Ok(Self(Arc::new(Inner {
-            rows: database.keyspace("rows", separated)?,
-            manifests: database.keyspace("manifests", separated)?,
-            seals: database.keyspace("seals", KeyspaceCreateOptions::default)?,
+            rows: database.keyspace("rows", options)?,
+            manifests: database.keyspace("manifests", options)?,
+            seals: database.keyspace("seals", options)?,
             unwritten: Mutex::default(),
             database,
         })))
@@ -185,6 +194,36 @@ mod tests {
     use veilpay_protocol::B256;
 
     use super::*;
+
+    /// The cache is small here, so that a short history outgrows it as a long one outgrows the real one.
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_look_up_reads_only_a_few_pages_of_a_long_history() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::with_cache(folder.path(), 64 << 10).unwrap();
+        let handle = |serial: u64| Handle(alloy_primitives::keccak256(serial.to_be_bytes()));
+        let home = BlockId { number: 7, hash: B256::ZERO }.into();
+        let row = Row { home, rejected: false, ciphertext: vec![1; 320].into() };
+        for first in (0..200_000).step_by(20_000) {
+            let rows = (first..first + 20_000).map(|serial| (handle(serial), Some(row.clone()))).collect();
+            store.commit(&Batch { rows, ..Batch::default() }).unwrap();
+            store.0.rows.rotate_memtable_and_wait().unwrap();
+        }
+        while store.0.database.active_compactions() > 0 {
+            std::thread::sleep(COMMIT_EVERY);
+        }
+
+        let bytes_read = || -> u64 {
+            let io = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+            io.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
+        };
+        let before = bytes_read();
+        for serial in 199_500..200_500 {
+            assert_eq!(store.row(handle(serial)).unwrap().is_some(), serial < 200_000);
+        }
+        let each = (bytes_read() - before) / 1000;
+        assert!(each < 32 << 10, "each look-up read {each} bytes");
+    }
 
     #[test]
     fn writes_are_read_at_once_and_after_a_restart() {
