@@ -63,7 +63,8 @@ impl Store {
     fn with_cache(path: &Path, cache_bytes: u64) -> fjall::Result<Self> {
         let database = Database::builder(path)
             .cache_size(cache_bytes)
-            .worker_threads(2)
+            // The first thread leaves compactions to the others, and spins for as long as they all are busy.
+            .worker_threads(3)
             .journal_compression(CompressionType::None)
             .open()?;
         let options = || {
