@@ -24,13 +24,16 @@ block, by number and eight bytes of hash. A block that emits a handle whose home
 fourteen blocks after a revert the rows still at home there are deleted. So a replayed transaction costs nothing.
 
 The number alone was my first plan. It loses data: a fork can change while the operator is down, and a later revert of
-that height would delete a live row. `a_fork_that_changed_during_a_restart_loses_nothing` holds that case. What remains:
-rows of a fork that was abandoned while the process was down, or in the fourteen blocks before, are never reclaimed.
+that height would delete a live row. `a_fork_that_changed_during_a_restart_loses_nothing` holds that case.
+
+At first only memory knew which blocks had been reverted, so a fork that was abandoned around a restart kept its rows for
+good. A scan of the store would find them, at a cost that grows with history. Instead each block leaves a **draft** on
+disk, the list of its handles, until its height is final. That is 32 more bytes written for each operation.
 
 ## One cursor
 
 A restart resumes after the last block up to which everything is sealed and its checkpoint is final. All later blocks
-are read again, and their handles are found in the store. Nothing else is saved: no queue, no votes, no duties.
+are read again, and their handles are found in the store. Nothing else is needed: no queue, no votes, no duties.
 
 ## Checkpoints with no leader
 

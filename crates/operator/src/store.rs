@@ -18,7 +18,7 @@ use fjall::{
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use veilpay_protocol::{BlockId, Handle, Vote, wire};
-use veilpay_scheduler::{Archive, Row, Seal};
+use veilpay_scheduler::{Archive, Home, Row, Seal};
 
 const COMMIT_EVERY: Duration = Duration::from_millis(100);
 /// Bounds the work that a power cut can undo.
@@ -28,6 +28,8 @@ const MAX_UNWRITTEN_ROWS: usize = 200_000;
 const CACHE_BYTES: u64 = 128 << 20;
 const MEMTABLE_BYTES: u64 = 16 << 20;
 const SETTLED_KEY: &[u8] = b"settled";
+/// Drafts share the manifests' keyspace, since each keyspace has a write buffer of its own.
+const DRAFT_PREFIX: &[u8] = b"draft";
 
 #[derive(Clone)]
 pub struct Store(Arc<Inner>);
@@ -37,6 +39,7 @@ struct Inner {
     rows: Keyspace,
     seals: Keyspace,
     manifests: Keyspace,
+    drafts_at_start: Vec<Home>,
     unwritten: Mutex<Unwritten>,
 }
 
@@ -52,15 +55,17 @@ struct Batch {
     /// `None` removes the row.
     rows: HashMap<Handle, Option<Row>>,
     seals: HashMap<u64, (Seal, Vec<Vote>)>,
+    /// `None` removes the draft.
+    drafts: HashMap<Home, Option<Vec<Handle>>>,
     settled: Option<BlockId>,
 }
 
 impl Store {
-    pub fn open(path: &Path) -> fjall::Result<Self> {
+    pub fn open(path: &Path) -> anyhow::Result<Self> {
         Self::with_cache(path, CACHE_BYTES)
     }
 
-    fn with_cache(path: &Path, cache_bytes: u64) -> fjall::Result<Self> {
+    fn with_cache(path: &Path, cache_bytes: u64) -> anyhow::Result<Self> {
         let database = Database::builder(path)
             .cache_size(cache_bytes)
             // The first thread leaves compactions to the others, and spins for as long as they all are busy.
@@ -79,9 +84,12 @@ impl Store {
                 .filter_block_partitioning_policy(PartitioningPolicy::all(true))
                 .index_block_partitioning_policy(PartitioningPolicy::all(true))
         };
+        let manifests = database.keyspace("manifests", options)?;
+        let drafts = manifests.prefix(DRAFT_PREFIX).map(|draft| Ok(wire::decode(&draft.key()?[DRAFT_PREFIX.len()..])?));
         Ok(Self(Arc::new(Inner {
+            drafts_at_start: drafts.collect::<anyhow::Result<_>>()?,
             rows: database.keyspace("rows", options)?,
-            manifests: database.keyspace("manifests", options)?,
+            manifests,
             seals: database.keyspace("seals", options)?,
             unwritten: Mutex::default(),
             database,
@@ -147,6 +155,12 @@ impl Store {
             writes.insert(seals, block.to_be_bytes(), wire::encode(seal));
             writes.insert(manifests, block.to_be_bytes(), wire::encode(manifest));
         }
+        for (&block, handles) in &batch.drafts {
+            match handles {
+                Some(handles) => writes.insert(manifests, draft_key(block), wire::encode(handles)),
+                None => writes.remove(manifests, draft_key(block)),
+            }
+        }
         if let Some(settled) = &batch.settled {
             writes.insert(seals, SETTLED_KEY, wire::encode(settled));
         }
@@ -183,6 +197,27 @@ impl Archive for Store {
     fn put_seal(&mut self, seal: Seal, manifest: Vec<Vote>) {
         self.0.unwritten.lock().gathering.seals.insert(seal.block.number, (seal, manifest));
     }
+
+    fn put_draft(&mut self, block: Home, handles: Vec<Handle>) {
+        self.0.unwritten.lock().gathering.drafts.insert(block, Some(handles));
+    }
+
+    fn draft(&self, block: Home) -> io::Result<Option<Vec<Handle>>> {
+        self.unwritten(|batch| batch.drafts.get(&block).cloned())
+            .map_or_else(|| read(&self.0.manifests, &draft_key(block)), Ok)
+    }
+
+    fn remove_draft(&mut self, block: Home) {
+        self.0.unwritten.lock().gathering.drafts.insert(block, None);
+    }
+
+    fn drafts(&self) -> Vec<Home> {
+        self.0.drafts_at_start.clone()
+    }
+}
+
+fn draft_key(block: Home) -> Vec<u8> {
+    [DRAFT_PREFIX, &wire::encode(&block)].concat()
 }
 
 fn read<T: DeserializeOwned>(keyspace: &Keyspace, key: &[u8]) -> io::Result<Option<T>> {
@@ -232,18 +267,24 @@ mod tests {
         let block = BlockId { number: 7, hash: B256::repeat_byte(7) };
         let row = Row { home: block.into(), rejected: false, ciphertext: vec![1; 320].into() };
         let (kept, removed) = (Handle(B256::repeat_byte(1)), Handle(B256::repeat_byte(2)));
+        let rival = Home::from(BlockId { number: 7, hash: B256::ZERO });
         let holds_the_writes = |store: &Store| {
             assert_eq!(store.row(kept).unwrap().as_ref(), Some(&row));
             assert_eq!(store.row(removed).unwrap(), None);
             assert_eq!(store.seal(7).unwrap().unwrap().block, block);
+            assert_eq!(store.draft(rival).unwrap(), Some(vec![removed]));
+            assert_eq!(store.draft(block.into()).unwrap(), None);
         };
 
         let mut store = Store::open(folder.path()).unwrap();
         store.close();
         store.put_row(removed, row.clone());
+        store.put_draft(block.into(), vec![kept]);
         store.write_behind().unwrap();
         store.put_row(kept, row.clone());
         store.remove_row(removed);
+        store.remove_draft(block.into());
+        store.put_draft(rival, vec![removed]);
         store.put_seal(Seal { block, root: B256::ZERO }, Vec::new());
         store.put_settled(block);
         holds_the_writes(&store);
@@ -253,5 +294,6 @@ mod tests {
         let store = Store::open(folder.path()).unwrap();
         holds_the_writes(&store);
         assert_eq!(store.settled().unwrap(), Some(block));
+        assert_eq!(store.drafts(), [rival]);
     }
 }

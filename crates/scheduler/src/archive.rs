@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use veilpay_protocol::{B256, BlockId, Handle, Vote};
 
 /// The first block that emits a handle. If that block is abandoned, so is the handle.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Home {
     pub number: u64,
     /// Enough of the block's hash to tell it from its rivals, since every row carries one.
@@ -43,6 +43,14 @@ pub trait Archive {
     fn put_row(&mut self, handle: Handle, row: Row);
     fn remove_row(&mut self, handle: Handle);
     fn put_seal(&mut self, seal: Seal, manifest: Vec<Vote>);
+
+    /// A draft lists the handles of a block that is not known to be final. Should the block be abandoned,
+    /// perhaps while the operator is down, nothing else can say which rows it left.
+    fn put_draft(&mut self, block: Home, handles: Vec<Handle>);
+    fn draft(&self, block: Home) -> io::Result<Option<Vec<Handle>>>;
+    fn remove_draft(&mut self, block: Home);
+    /// The blocks that had a draft when this archive was opened.
+    fn drafts(&self) -> Vec<Home>;
 }
 
 /// An archive for tests and simulations.
@@ -50,6 +58,7 @@ pub trait Archive {
 pub struct MemoryArchive {
     pub rows: HashMap<Handle, Row>,
     pub seals: BTreeMap<u64, (Seal, Vec<Vote>)>,
+    pub drafts: BTreeMap<Home, Vec<Handle>>,
 }
 
 impl Archive for MemoryArchive {
@@ -71,5 +80,21 @@ impl Archive for MemoryArchive {
 
     fn put_seal(&mut self, seal: Seal, manifest: Vec<Vote>) {
         self.seals.insert(seal.block.number, (seal, manifest));
+    }
+
+    fn put_draft(&mut self, block: Home, handles: Vec<Handle>) {
+        self.drafts.insert(block, handles);
+    }
+
+    fn draft(&self, block: Home) -> io::Result<Option<Vec<Handle>>> {
+        Ok(self.drafts.get(&block).cloned())
+    }
+
+    fn remove_draft(&mut self, block: Home) {
+        self.drafts.remove(&block);
+    }
+
+    fn drafts(&self) -> Vec<Home> {
+        self.drafts.keys().copied().collect()
     }
 }

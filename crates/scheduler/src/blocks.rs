@@ -1,6 +1,6 @@
 //! The blocks that still need something: to be finished, to become final, or to be cleared away.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::{BTreeMap, BTreeSet}, io};
 
 use veilpay_protocol::{B256, Block, BlockId, Digest, Handle, Vote, checkpoint::Tree};
 
@@ -36,14 +36,26 @@ impl OpenBlock {
     }
 }
 
-#[derive(Default)]
 pub struct Blocks {
     pub open: BTreeMap<u64, OpenBlock>,
-    pub abandoned: Vec<Arc<Block>>,
     pub finalized: u64,
+    /// Of any fork, and of earlier processes too.
+    drafts: BTreeSet<Home>,
 }
 
 impl Blocks {
+    pub fn new(archive: &impl Archive) -> Self {
+        Self { open: BTreeMap::new(), finalized: 0, drafts: archive.drafts().into_iter().collect() }
+    }
+
+    /// Call it before any row is given this block for its home.
+    pub fn draft(&mut self, archive: &mut impl Archive, block: &Block) {
+        let handles: Vec<_> = block.computations().map(|computation| computation.result).collect();
+        if !handles.is_empty() && self.drafts.insert(block.id().into()) {
+            archive.put_draft(block.id().into(), handles);
+        }
+    }
+
     /// A row's home is stale if its block was reverted, whether or not this process saw that happen.
     pub fn is_canonical(&self, archive: &impl Archive, home: Home) -> io::Result<bool> {
         let id = match self.open.get(&home.number) {
@@ -65,16 +77,22 @@ impl Blocks {
         done.then(|| self.open.remove(&block)).flatten()
     }
 
-    /// Removes the ciphertexts of handles that only long-abandoned blocks emitted.
+    /// Drops the drafts of final blocks, and the ciphertexts of handles that only long-abandoned blocks emitted.
     pub fn reclaim(&mut self, archive: &mut impl Archive) -> io::Result<()> {
-        let finalized = self.finalized;
-        for block in self.abandoned.extract_if(.., |block| block.number + KEEP_ABANDONED_BLOCKS <= finalized)
-        {
-            for computation in block.computations() {
-                if archive.row(computation.result)?.is_some_and(|row| row.home == block.id().into()) {
-                    archive.remove_row(computation.result);
+        let decided = self.drafts.iter().take_while(|block| block.number <= self.finalized);
+        for block in decided.copied().collect::<Vec<_>>() {
+            if !self.is_canonical(archive, block)? {
+                if block.number + KEEP_ABANDONED_BLOCKS > self.finalized {
+                    continue;
+                }
+                for handle in archive.draft(block)?.unwrap_or_default() {
+                    if archive.row(handle)?.is_some_and(|row| row.home == block) {
+                        archive.remove_row(handle);
+                    }
                 }
             }
+            archive.remove_draft(block);
+            self.drafts.remove(&block);
         }
         Ok(())
     }

@@ -77,7 +77,7 @@ impl World {
         unanswered.map(|request| format!("request {} is unanswered", request.id))
     }
 
-    /// Every operator holds every finalized handle. One that never crashed holds nothing else.
+    /// Every operator holds every finalized handle, and nothing else.
     pub fn check_stores(&self) {
         for (index, operator) in self.operators.iter().enumerate() {
             for &handle in &self.ledger.handles {
@@ -86,13 +86,9 @@ impl World {
                 self.check_ciphertext(handle, Digest::of(&row.ciphertext));
                 assert!(self.proof(index, handle, false).is_some(), "operator {index} cannot prove {handle}");
             }
-            if operator.view.restarts == 0 {
-                assert_eq!(
-                    operator.engine.archive().rows.len(),
-                    self.ledger.handles.len(),
-                    "abandoned rows are left"
-                );
-            }
+            let rows = operator.engine.archive().rows.len();
+            assert_eq!(rows, self.ledger.handles.len(), "operator {index} keeps abandoned rows");
+            assert!(operator.engine.archive().drafts.is_empty(), "operator {index} keeps drafts");
         }
     }
 }

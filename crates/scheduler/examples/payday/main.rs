@@ -21,7 +21,7 @@ use clap::Parser;
 use serde_json::json;
 use veilpay_protocol::{B256, BlockId, ChainUpdate, Handle, Vote};
 use veilpay_scenario::{FINALITY_BLOCKS, Scenario};
-use veilpay_scheduler::{Archive, Capacity, Computed, Costs, Engine, JobId, Policy, Row, Seal};
+use veilpay_scheduler::{Home, Archive, Capacity, Computed, Costs, Engine, JobId, Policy, Row, Seal};
 
 use crate::load::{Load, Read, serial};
 
@@ -138,6 +138,18 @@ impl Archive for Finished {
     fn remove_row(&mut self, _: Handle) {}
 
     fn put_seal(&mut self, _: Seal, _: Vec<Vote>) {}
+
+    fn put_draft(&mut self, _: Home, _: Vec<Handle>) {}
+
+    fn draft(&self, _: Home) -> io::Result<Option<Vec<Handle>>> {
+        Ok(None)
+    }
+
+    fn remove_draft(&mut self, _: Home) {}
+
+    fn drafts(&self) -> Vec<Home> {
+        Vec::new()
+    }
 }
 
 /// A read ends when its request is final and its last handle has been voted on.

@@ -1,6 +1,6 @@
 //! Takes in the chain. This is the only place where an operator handles a reorganization.
 
-use std::{io, sync::Arc};
+use std::io;
 
 use alloy_primitives::map::HashSet;
 use smallvec::smallvec;
@@ -32,7 +32,7 @@ impl<A: Archive> Engine<A> {
     }
 
     fn commit(&mut self, block: &Block) -> io::Result<()> {
-        self.blocks.abandoned.retain(|abandoned| abandoned.hash != block.hash);
+        self.blocks.draft(&mut self.archive, block);
         self.queue.tenants.advance(block.timestamp);
         self.walk_limit = self.counters.walked_links + WALKED_LINKS_PER_BLOCK;
 
@@ -183,7 +183,7 @@ impl<A: Archive> Engine<A> {
 
     /// Whatever depends on a block's handles is in that block or a newer one, so nothing is left dangling.
     /// Finished ciphertexts stay for a while: the same transactions usually come back, and then cost nothing.
-    fn revert(&mut self, block: &Arc<Block>) {
+    fn revert(&mut self, block: &Block) {
         let Some(open) = self.blocks.open.remove(&block.number) else { return };
         for computation in block.computations() {
             self.queue
@@ -198,7 +198,6 @@ impl<A: Archive> Engine<A> {
             }
         }
         self.discard(&open.partial_sums);
-        self.blocks.abandoned.push(block.clone());
     }
 
     fn finalize(&mut self, number: u64) -> io::Result<()> {

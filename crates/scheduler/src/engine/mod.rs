@@ -54,12 +54,12 @@ impl<A: Archive> Engine<A> {
     /// Feed it the chain from any finalized block up to which `archive` has sealed everything.
     pub fn new(archive: A, capacity: Capacity, policy: Policy) -> Self {
         Self {
+            blocks: Blocks::new(&archive),
             archive,
             policy,
             capacity,
             graph: Graph::default(),
             queue: Queue::new(policy, capacity),
-            blocks: Blocks::default(),
             jobs: HashMap::default(),
             partial_sums: HashMap::default(),
             long_chains: Vec::new(),

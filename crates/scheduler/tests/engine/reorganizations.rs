@@ -21,6 +21,24 @@ fn abandoned_work_is_cancelled_and_its_storage_reclaimed() {
 }
 
 #[test]
+fn a_fork_that_was_abandoned_around_a_restart_is_reclaimed() {
+    for saw_the_revert in [false, true] {
+        let mut rig = Rig::new(1);
+        let (dropped, sent_again) = (rig.fresh(1), rig.emit(1, Constant(77)));
+        rig.commit();
+        rig.drain();
+        if saw_the_revert {
+            rig.revert();
+        }
+        rig.restart();
+        rig.emit(1, Constant(77));
+        rig.commit_empty(20);
+        rig.finalize();
+        assert!(!rig.has(dropped) && rig.has(sent_again));
+    }
+}
+
+#[test]
 fn a_replayed_operation_is_neither_computed_again_nor_reclaimed() {
     let mut rig = Rig::new(1);
     let handle = rig.emit(1, Constant(7));
