@@ -52,5 +52,5 @@ What no peer has, it computes. Copying goes on afterward, which lets a slow oper
 
 ## The simulator
 
-It drives the follower, the scheduler, the checkpoint turns and the key node. It passed its first 300 seeds, which
+It drives the follower, the scheduler, the checkpoint turns, adoption and the key node. It passed its first 300 seeds, which
 proves little, so bugs were planted to see it fail; `docs/simulator.md` lists them.

@@ -85,7 +85,9 @@ impl Store {
                 .index_block_partitioning_policy(PartitioningPolicy::all(true))
         };
         let manifests = database.keyspace("manifests", options)?;
-        let drafts = manifests.prefix(DRAFT_PREFIX).map(|draft| Ok(wire::decode(&draft.key()?[DRAFT_PREFIX.len()..])?));
+        let drafts = manifests
+            .prefix(DRAFT_PREFIX)
+            .map(|draft| Ok(wire::decode(&draft.key()?[DRAFT_PREFIX.len()..])?));
         Ok(Self(Arc::new(Inner {
             drafts_at_start: drafts.collect::<anyhow::Result<_>>()?,
             rows: database.keyspace("rows", options)?,

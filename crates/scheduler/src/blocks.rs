@@ -1,6 +1,9 @@
 //! The blocks that still need something: to be finished, to become final, or to be cleared away.
 
-use std::{collections::{BTreeMap, BTreeSet}, io};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
 use veilpay_protocol::{B256, Block, BlockId, Digest, Handle, Vote, checkpoint::Tree};
 

@@ -6,6 +6,7 @@
 //!
 //! The scheduler sees graphs, senders and requests, and nothing of any application.
 
+mod adoption;
 mod archive;
 mod blocks;
 mod engine;
@@ -19,6 +20,7 @@ mod recording;
 mod shortcut;
 mod tenants;
 
+pub use adoption::{Accepted, Round, Sources};
 pub use archive::{Archive, Home, MemoryArchive, Row, Seal};
 pub use engine::{Counters, Engine};
 pub use job::{Computed, Job, JobId, Step};

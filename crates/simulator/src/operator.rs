@@ -6,9 +6,10 @@ use veilpay_protocol::{
     B256, BlockId, ChainUpdate, Digest, Event, Handle, Identity, Network, SignedVotes, Vote,
     checkpoint::Endorsement,
 };
-use veilpay_scheduler::{Capacity, Computed, Costs, Engine, MemoryArchive, Policy, Recording, plain};
+use veilpay_scheduler::{Capacity, Costs, Engine, MemoryArchive, Policy, Recording, plain};
 
 use crate::{
+    adopter::Adopter,
     view::View,
     world::{Conduct, Counted, Node, World},
 };
@@ -30,6 +31,7 @@ pub struct SimOperator {
     pub view: View,
     pub engine: Engine<MemoryArchive>,
     pub recording: Recording,
+    pub adopter: Adopter,
     slots: u64,
     /// States that a crash can fall back to, from the empty disk on.
     disks: Vec<Disk>,
@@ -44,6 +46,7 @@ impl SimOperator {
             view: View::new(GENESIS),
             engine,
             recording,
+            adopter: Adopter::new(network, index),
             slots,
             disks: vec![Disk::default()],
         }
@@ -130,11 +133,13 @@ impl World {
             [[newest, newest, self.rng.gen_range(0..=newest), 0][self.rng.gen_range(0..4)]]
         .clone();
         operator.view.restart(disk.settled.unwrap_or(GENESIS));
+        operator.adopter = Adopter::new(&self.network, index);
         (operator.engine, operator.recording) = boot(&self.network, index, operator.slots, disk);
     }
 
     fn dispatch(&mut self, index: usize) {
-        while self.operators[index].engine.running_jobs() < self.operators[index].slots as usize
+        while self.operators[index].adopter.is_done
+            && self.operators[index].engine.running_jobs() < self.operators[index].slots as usize
             && let Some(job) = self.operators[index].engine.next_job().unwrap()
         {
             let (node, results, is_lost) = (Node::Operator(index), plain::work(&job), self.strikes(0.05));
@@ -202,21 +207,5 @@ impl World {
             self.check_blame(liar);
         }
         assert_eq!(self.operators[index].recording.outvoted(), None);
-    }
-
-    /// The real shell checks a peer's bytes against the record, so here liars simply give nothing.
-    fn adopt(&mut self, index: usize) {
-        let peer = self.rng.gen_range(0..self.operators.len());
-        if self.lies_now(peer) != Some(false) {
-            return;
-        }
-        let SimOperator { engine, recording, .. } = &self.operators[index];
-        let missing = recording.adoptable().take(4).flat_map(|(block, _)| engine.missing(block));
-        let given: Vec<_> = missing
-            .filter_map(|handle| Some(Computed { handle, ciphertext: self.stored(peer, handle)? }))
-            .collect();
-        if !given.is_empty() {
-            self.send(Node::Operator(index), move |world| world.operators[index].engine.adopt(given));
-        }
     }
 }

@@ -22,6 +22,7 @@ pub enum Counted {
     Crashes,
     Evaluated,
     Adopted,
+    ForgeriesOffered,
     ExtraAdds,
     Answers,
     LiesCaught,

@@ -10,6 +10,7 @@ fn three_hundred_seeds_keep_every_invariant_and_reach_every_hazard() {
         Counted::Reorganizations,
         Counted::Crashes,
         Counted::Adopted,
+        Counted::ForgeriesOffered,
         Counted::ExtraAdds,
         Counted::LiesCaught,
     ] {

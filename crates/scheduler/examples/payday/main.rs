@@ -21,7 +21,7 @@ use clap::Parser;
 use serde_json::json;
 use veilpay_protocol::{B256, BlockId, ChainUpdate, Handle, Vote};
 use veilpay_scenario::{FINALITY_BLOCKS, Scenario};
-use veilpay_scheduler::{Home, Archive, Capacity, Computed, Costs, Engine, JobId, Policy, Row, Seal};
+use veilpay_scheduler::{Archive, Capacity, Computed, Costs, Engine, Home, JobId, Policy, Row, Seal};
 
 use crate::load::{Load, Read, serial};
 

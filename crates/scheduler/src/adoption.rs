@@ -1,11 +1,35 @@
-//! Which peer to adopt from, and when to give up on them all. There is no IO or clock here.
+//! Catching up by copying: what to take from a peer, which peer to ask, and when to give up on them all.
 
 use std::time::Duration;
+
+use alloy_primitives::map::HashMap;
+use bytes::Bytes;
+use veilpay_protocol::{B256, Digest, Handle, Vote, checkpoint::Tree};
+
+use crate::Computed;
 
 /// A peer keeps its place only if a round takes no longer than this, and that for each handle. The ledger
 /// grows more slowly even at the full rate.
 const PER_ROUND: Duration = Duration::from_secs(1);
 const PER_HANDLE: Duration = Duration::from_micros(50);
+
+/// The digests of a block whose checkpoint is on the ledger.
+pub struct Accepted(HashMap<Handle, Digest>);
+
+impl Accepted {
+    /// `None` unless a peer's manifest is the recorded one.
+    pub fn check(manifest: &[Vote], root: B256) -> Option<Self> {
+        let digests = manifest.iter().map(|entry| (entry.handle, entry.digest));
+        (Tree::new(manifest).root() == root).then(|| Self(digests.collect()))
+    }
+
+    /// Keeps what is right of the bytes that a peer gave for these handles.
+    pub fn sift(&self, handles: &[Handle], given: impl IntoIterator<Item = Option<Bytes>>) -> Vec<Computed> {
+        let given = handles.iter().zip(given);
+        let given = given.filter_map(|(&handle, bytes)| Some(Computed { handle, ciphertext: bytes? }));
+        given.filter(|it| self.0.get(&it.handle) == Some(&Digest::of(&it.ciphertext))).collect()
+    }
+}
 
 /// What came of asking one peer for a few blocks.
 #[derive(Clone, Copy)]
@@ -20,20 +44,22 @@ pub struct Sources {
     peers: usize,
     favourite: usize,
     failures_in_a_row: usize,
+    lacked_nothing: bool,
 }
 
 impl Sources {
     /// Each operator starts with its neighbour, so that those who catch up together spread out.
     pub fn new(own_index: usize, peers: usize) -> Self {
-        Self { peers, favourite: (own_index + 1) % peers, failures_in_a_row: 0 }
+        Self { peers, favourite: (own_index + 1) % peers, failures_in_a_row: 0, lacked_nothing: false }
     }
 
     pub fn favourite(&self) -> usize {
         self.favourite
     }
 
-    pub fn have_all_failed(&self) -> bool {
-        self.failures_in_a_row >= self.peers
+    /// Nothing was missing in the last round, or no peer can give it, as when all have lost their disks.
+    pub fn are_exhausted(&self) -> bool {
+        self.lacked_nothing || self.failures_in_a_row >= self.peers
     }
 
     /// Right bytes are not enough: a peer could send each just inside the time-out, and keep this operator
@@ -44,6 +70,7 @@ impl Sources {
             self.favourite = (self.favourite + 1) % self.peers;
         }
         self.failures_in_a_row = if failed && adopted == 0 { self.failures_in_a_row + 1 } else { 0 };
+        self.lacked_nothing = !failed && adopted == 0;
     }
 }
 
@@ -70,9 +97,9 @@ mod tests {
         for _ in 0..20 {
             let slow = Round { took: Duration::from_secs(8), ..PROMPT };
             sources.note(if sources.favourite() == 2 { slow } else { FAILED });
-            assert!(!sources.have_all_failed());
+            assert!(!sources.are_exhausted());
         }
         (0..4).for_each(|_| sources.note(FAILED));
-        assert!(sources.have_all_failed());
+        assert!(sources.are_exhausted());
     }
 }

@@ -1,10 +1,7 @@
 //! Catches up by copying. Once a block's checkpoint is on the ledger, its ciphertexts are accepted, and any
 //! peer's bytes will do if they hash to it.
 
-mod sources;
-
 use std::{
-    collections::HashMap,
     convert::Infallible,
     sync::atomic::Ordering,
     time::{Duration, Instant},
@@ -15,13 +12,11 @@ use futures::future::join_all;
 use tokio::{sync::oneshot, time::sleep};
 use veilpay_node::Peer;
 use veilpay_protocol::{
-    B256, Digest,
-    checkpoint::Tree,
+    B256,
     wire::{AskCiphertexts, AskManifest, MAX_ASK},
 };
-use veilpay_scheduler::Computed;
+use veilpay_scheduler::{Accepted, Round, Sources};
 
-use self::sources::{Round, Sources};
 use crate::{Operator, coordinator::Command};
 
 const POLL: Duration = Duration::from_millis(100);
@@ -43,9 +38,8 @@ pub async fn run(operator: &Operator) -> Infallible {
         let (adopted, failed) = (outcomes.iter().flatten().sum(), failure.is_some());
         sources.note(Round { adopted, failed, took: start.elapsed() });
 
-        // Until then nothing is computed. What no peer can give, as when all lost their disks, has to be.
-        let is_finished = !failed && adopted == 0 && !operator.store.is_congested();
-        if had_read_all && (is_finished || sources.have_all_failed()) {
+        // Until then nothing is computed.
+        if had_read_all && sources.are_exhausted() && !operator.store.is_congested() {
             operator.ctx.set_ready(true);
         }
         if failed || adopted == 0 {
@@ -64,17 +58,11 @@ async fn adopt(operator: &Operator, peer: &Peer, block: u64, root: B256) -> Resu
     }
     let manifest =
         peer.call(&AskManifest(block), CALL_TIMEOUT).await?.context("it has not sealed the block")?;
-    ensure!(Tree::new(&manifest).root() == root, "its manifest is not the recorded one");
-    let accepted: HashMap<_, _> = manifest.into_iter().map(|entry| (entry.handle, entry.digest)).collect();
+    let accepted = Accepted::check(&manifest, root).context("its manifest is not the recorded one")?;
 
     for handles in missing.chunks(MAX_ASK) {
         let given = peer.call(&AskCiphertexts(handles.to_vec()), CALL_TIMEOUT).await?;
-        let given = handles
-            .iter()
-            .zip(given)
-            .filter_map(|(&handle, bytes)| Some(Computed { handle, ciphertext: bytes? }));
-        let right: Vec<_> =
-            given.filter(|it| accepted.get(&it.handle) == Some(&Digest::of(&it.ciphertext))).collect();
+        let right = accepted.sift(handles, given);
         let complete = right.len() == handles.len();
         _ = operator.commands.send(Command::Adopt(right)).await;
         ensure!(complete, "some of its ciphertexts are missing or wrong");
