@@ -62,10 +62,18 @@ struct BlocksReply {
 }
 
 /// A mirror's life: copy the producer's blocks. It is ready once it has caught up.
+///
+/// Having all that the producer has written is not enough. During a reorganization that ends at the fork's
+/// ancestor, where this mirror would call fewer blocks final than it did before it restarted.
 pub async fn follow(chain: Chain, producer: Peer, stage: watch::Sender<Stage>) -> anyhow::Result<()> {
+    let mut first_seen_sequence = None;
     loop {
         let tip = pull(&chain, &producer).await?;
-        if tip.ready && chain.view().head().hash == tip.hash && *stage.borrow() != Stage::Ready {
+        let head = chain.view().head().clone();
+        let has_caught_up = tip.ready
+            && *first_seen_sequence.get_or_insert(tip.head_sequence) <= head.stamp.sequence
+            && head.hash == tip.hash;
+        if has_caught_up && *stage.borrow() != Stage::Ready {
             chain.when(|view| view.unwritten().next().is_none()).await;
             stage.send_replace(Stage::Ready);
         }

@@ -1,6 +1,5 @@
 //! A lone producer keeps all that it called final.
 
-use std::process::Command;
 use std::slice::from_ref;
 use std::time::Duration;
 
@@ -46,20 +45,12 @@ async fn a_lost_index_is_rebuilt_from_the_log() {
     witness.check(&[client]).await;
 }
 
-/// A limit on file size makes the log's writes fail part of the way through, as a full disk does.
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn failing_writes_pause_the_producer_until_there_is_room() {
-    use rustix::process::{Pid, Resource, Rlimit, prlimit};
-
     let (site, addr) = (Site::new(), free_addr());
     let client = Client::new(addr);
-    let mut shell = Command::new("sh");
-    shell.args(["-c", r#"trap "" XFSZ; exec "$0" "$@""#, env!("CARGO_BIN_EXE_veilpay-ledger")]);
-    let process = site.spawn_with(shell, "ledger", addr, &[]);
-    let limit = |current| {
-        prlimit(Some(Pid::from_child(&process.0)), Resource::Fsize, Rlimit { current, maximum: None })
-    };
+    let process = site.spawn_limitable("ledger", addr, &[]);
     client.ready().await;
     // Incompressible input goes into the log only, so the index stays well under the limit.
     let mut rng = ChaCha8Rng::seed_from_u64(1);
@@ -67,7 +58,7 @@ async fn failing_writes_pause_the_producer_until_there_is_room() {
         let input = (0..1 << 20).map(|_| rng.r#gen::<u8>()).collect();
         Wallet(0).sign(alloy_consensus::TxEip1559 { input, gas_limit: 50_000_000, ..count(nonce) })
     };
-    limit(Some(3 << 19)).unwrap();
+    process.limit_files(Some(3 << 19));
     client.included(client.send(bulky(0)).await).await;
     let stuck = client.included(client.send(bulky(1)).await).await.block_number.unwrap();
 
@@ -77,7 +68,7 @@ async fn failing_writes_pause_the_producer_until_there_is_room() {
     assert!(client.height("finalized").await <= stuck.saturating_sub(DEPTH));
     assert!(!client.is_ready().await);
 
-    limit(None).unwrap();
+    process.limit_files(None);
     client.reach("finalized", stuck).await;
     drop(process);
     let _process = site.spawn("ledger", addr, &[]);

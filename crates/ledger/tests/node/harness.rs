@@ -189,15 +189,19 @@ impl Site {
         self.spawn_with(Command::new(env!("CARGO_BIN_EXE_veilpay-ledger")), name, listen, flags)
     }
 
-    pub fn spawn_with(
-        &self,
-        mut command: Command,
-        name: &str,
-        listen: SocketAddr,
-        flags: &[String],
-    ) -> Process {
+    /// A node that sees an error, and not a signal, when it runs into [`Process::limit_files`].
+    pub fn spawn_limitable(&self, name: &str, listen: SocketAddr, flags: &[String]) -> Process {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", r#"trap "" XFSZ; exec "$0" "$@""#, env!("CARGO_BIN_EXE_veilpay-ledger")]);
+        self.spawn_with(shell, name, listen, flags)
+    }
+
+    fn spawn_with(&self, mut command: Command, name: &str, listen: SocketAddr, flags: &[String]) -> Process {
         command.arg("--data").arg(self.path(name)).arg("--genesis").arg(self.path("genesis.json"));
-        command.args(["--listen", &listen.to_string(), "--block-ms", "20", "--min-free-mb", "0"]);
+        command.args(["--listen", &listen.to_string(), "--min-free-mb", "0"]);
+        if !flags.iter().any(|flag| flag == "--block-ms") {
+            command.args(["--block-ms", "20"]);
+        }
         Process(command.args(flags).stderr(Stdio::null()).spawn().unwrap())
     }
 }
@@ -210,6 +214,16 @@ pub async fn start(args: Args) -> (Ledger, Client) {
 
 /// Dropping it is `kill -9`.
 pub struct Process(pub Child);
+
+impl Process {
+    /// A limit on file size makes writes fail part of the way through, as a full disk does.
+    #[cfg(target_os = "linux")]
+    pub fn limit_files(&self, bytes: Option<u64>) {
+        use rustix::process::{Pid, Resource, Rlimit, prlimit};
+        let limit = Rlimit { current: bytes, maximum: None };
+        prlimit(Some(Pid::from_child(&self.0)), Resource::Fsize, limit).unwrap();
+    }
+}
 
 impl Drop for Process {
     fn drop(&mut self) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::sleep;
 use veilpay_ledger::Args;
 
@@ -130,6 +130,35 @@ async fn a_wiped_producer_waits_for_the_mirror_that_alone_has_the_newest_blocks(
         client.reach("finalized", receipt.block_number.unwrap()).await;
         assert_eq!(client.receipt(receipt.transaction_hash).await.as_ref(), Some(&receipt));
     }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_wiped_mirror_does_not_take_an_unwritten_forks_ancestor_for_the_head() {
+    let (site, [addr, mirror_addr, control]) = (Site::new(), [(); 3].map(|()| free_addr()));
+    let (producer, mirror) = (Client::new(addr), Client::new(mirror_addr));
+    let ticking = site.spawn("producer", addr, &[]);
+    producer.ready().await;
+    producer.reach("finalized", 2 * DEPTH).await;
+    drop(ticking);
+    let flags = ["--block-ms", "3600000", "--control", &control.to_string()].map(String::from);
+    let still = site.spawn_limitable("producer", addr, &flags);
+    let follow = ["--follow".into(), producer.url.clone()];
+    let before = site.spawn("mirror", mirror_addr, &follow);
+    mirror.ready().await;
+    let finalized = mirror.height("finalized").await;
+    drop(before);
+
+    still.limit_files(Some(0));
+    Client::new(control).call::<Value>("ledger_reorg", json!([DEPTH, "replay", 0])).await;
+    let _after = site.spawn("wiped", mirror_addr, &follow);
+    eventually("the port to open", async || mirror.get("/healthz").await).await;
+    sleep(A_WHILE).await;
+    assert!(mirror.error("eth_blockNumber", json!([])).await.is_string(), "it answered too early");
+
+    still.limit_files(None);
+    mirror.ready().await;
+    assert_eq!(mirror.height("finalized").await, finalized);
 }
 
 #[tokio::test]
