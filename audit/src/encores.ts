@@ -153,7 +153,8 @@ export const ENCORES: { [name: string]: Act } = {
   async 'four lying key nodes and two lying gateways'(stage, dice) {
     const { cluster, record, readers } = stage
     await cluster.ready()
-    const [source, ...seats] = dice.sample(cluster.all('keynode'), 5) as [Member, ...Member[]]
+    const [source, ...others] = dice.sample(cluster.all('keynode'), 6) as [Member, ...Member[]]
+    const [seats, ninth] = [others.slice(0, 4), others.slice(4)]
     const gateways = dice.sample(cluster.all('gateway'), 2)
     record.liars.push(...seats.map(({ name }) => name))
     await cluster.kill(seats)
@@ -163,6 +164,12 @@ export const ENCORES: { [name: string]: Act } = {
     await sleep(7000)
     await reorg(stage, dice, 6).finally(async () => {
       await sleep(7000)
+      // Liars are slower than honest nodes, so their shares reach readers mostly when nine cannot be had without.
+      const accusations = record.accused.length
+      cluster.pause(ninth)
+      await sleep(6000)
+      if (record.accused.length === accusations)
+        record.mishaps.push('no reader named a lying key node')
       readers.tampering = undefined
       await unmask(stage, 'forge shares', seats, liars)
     })

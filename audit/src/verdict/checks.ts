@@ -32,13 +32,13 @@ export const CHECKS = {
     for (const [number, { parent }] of blocks.entries())
       if (number > 0 && parent !== blocks[number - 1]?.hash)
         yield `block ${number} has another parent`
-    let height = 0
+    const heights = new Map<string, number>()
     for (const { node, block, hash } of finality) {
       if (block < blocks.length && blocks[block]?.hash !== hash)
         yield `${node}'s final block ${block} was replaced`
-      if (node !== 'ledger-0') continue
-      if (block < height) yield `the final height fell from ${height} to ${block}`
-      height = block
+      const height = heights.get(node) ?? 0
+      if (block < height) yield `${node}'s final height fell from ${height} to ${block}`
+      heights.set(node, block)
     }
     const landed = blocks.flatMap((block) => block.transactions)
     const distinct = new Set(landed)
