@@ -43,6 +43,20 @@ impl LogReader {
         Ok((self.header_at(location.offset)? == header_for(&payload)).then_some(payload))
     }
 
+    /// If so, what is at `offset` was once synced, and is damaged rather than torn.
+    fn has_record_after(&self, offset: u64, file_bytes: u64) -> Result<bool, StoreError> {
+        for offset in (offset..=file_bytes - HEADER_BYTES).step_by(HEADER_BYTES as usize) {
+            let room = file_bytes - offset - HEADER_BYTES;
+            if let Some(payload_bytes) =
+                payload_bytes(&self.header_at(offset)?).filter(|&bytes| bytes <= room)
+                && self.read_if_intact(Location { offset, payload_bytes })?.is_some()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     fn header_at(&self, offset: u64) -> Result<[u8; HEADER_BYTES as usize], StoreError> {
         let mut header = [0; HEADER_BYTES as usize];
         self.0.read_exact_at(&mut header, offset)?;
@@ -83,7 +97,7 @@ impl Log {
             return self.cut().map(|()| None);
         }
         let header = self.reader.header_at(self.end)?;
-        if header == [0; HEADER_BYTES as usize] {
+        if header == [0; HEADER_BYTES as usize] && !self.reader.has_record_after(self.end, file_bytes)? {
             return self.cut().map(|()| None);
         }
         let payload_bytes = payload_bytes(&header).ok_or_else(|| damaged(self.end))?;
@@ -185,6 +199,20 @@ mod tests {
             torn[hole..hole + 16].fill(0);
             std::fs::write(&path, torn).unwrap();
             assert_eq!(read_all(&path).unwrap().1, [vec![1; 32]]);
+        }
+    }
+
+    #[test]
+    fn zeros_before_the_last_record_are_an_error_and_nothing_is_cut() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("log");
+        let (bytes, second) = two_records(&path);
+        for end in (16..=second).step_by(16) {
+            let mut zeroed = bytes.clone();
+            zeroed[..end].fill(0);
+            std::fs::write(&path, &zeroed).unwrap();
+            assert!(matches!(read_all(&path), Err(StoreError::Corrupt(_))));
+            assert_eq!(std::fs::read(&path).unwrap(), zeroed);
         }
     }
 
