@@ -11,26 +11,25 @@ use anyhow::{Context as _, Result, ensure};
 use futures::future::join_all;
 use tokio::{sync::oneshot, time::sleep};
 use veilpay_node::Peer;
-use veilpay_protocol::{
-    B256,
-    wire::{AskCiphertexts, AskManifest, MAX_ASK},
-};
-use veilpay_scheduler::{Accepted, Round, Sources};
+use veilpay_protocol::wire::{AskCiphertexts, AskManifest, MAX_ASK};
+use veilpay_scheduler::{Accepted, Gap, Round, Sources};
 
 use crate::{Operator, coordinator::Command};
 
 const POLL: Duration = Duration::from_millis(100);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
-const BLOCKS_AT_ONCE: usize = 8;
 
 /// Also declares the operator ready, once it has adopted all that it can.
 pub async fn run(operator: &Operator) -> Infallible {
     let mut sources = Sources::new(operator.index, operator.peers.len());
     loop {
         let had_read_all = operator.has_read_all.load(Ordering::Relaxed);
-        let blocks: Vec<_> = operator.recording.lock().adoptable().take(BLOCKS_AT_ONCE).collect();
+        let Some(gaps) = gaps(operator).await.filter(|_| !operator.store.is_congested()) else {
+            sleep(POLL).await;
+            continue;
+        };
         let (peer, start) = (&operator.peers[sources.favourite()], Instant::now());
-        let outcomes = join_all(blocks.iter().map(|&(block, root)| adopt(operator, peer, block, root))).await;
+        let outcomes = join_all(gaps.into_iter().map(|gap| adopt(operator, peer, gap))).await;
         let failure = outcomes.iter().find_map(|outcome| outcome.as_ref().err());
         if let Some(error) = failure {
             tracing::debug!(peer = peer.url(), "cannot adopt: {error:#}");
@@ -39,7 +38,7 @@ pub async fn run(operator: &Operator) -> Infallible {
         sources.note(Round { adopted, failed, took: start.elapsed() });
 
         // Until then nothing is computed.
-        if had_read_all && sources.are_exhausted() && !operator.store.is_congested() {
+        if had_read_all && sources.are_exhausted() {
             operator.ctx.set_ready(true);
         }
         if failed || adopted == 0 {
@@ -48,14 +47,14 @@ pub async fn run(operator: &Operator) -> Infallible {
     }
 }
 
+async fn gaps(operator: &Operator) -> Option<Vec<Gap>> {
+    let (reply, gaps) = oneshot::channel();
+    _ = operator.commands.send(Command::Gaps(reply)).await;
+    gaps.await.ok()
+}
+
 /// Returns how many handles it adopted.
-async fn adopt(operator: &Operator, peer: &Peer, block: u64, root: B256) -> Result<usize> {
-    let (reply, missing) = oneshot::channel();
-    _ = operator.commands.send(Command::Missing(block, reply)).await;
-    let missing = missing.await?;
-    if missing.is_empty() || operator.store.is_congested() {
-        return Ok(0);
-    }
+async fn adopt(operator: &Operator, peer: &Peer, Gap { block, root, missing }: Gap) -> Result<usize> {
     let manifest =
         peer.call(&AskManifest(block), CALL_TIMEOUT).await?.context("it has not sealed the block")?;
     let accepted = Accepted::check(&manifest, root).context("its manifest is not the recorded one")?;

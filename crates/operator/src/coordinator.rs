@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot};
 use veilpay_chain::{Scope, Updates, follow};
 use veilpay_protocol::{ChainUpdate, Handle, wire::HandleState};
-use veilpay_scheduler::{Computed, Engine, Policy};
+use veilpay_scheduler::{Computed, Engine, Gap, Policy};
 
 use crate::{
     Operator, Settings,
@@ -22,8 +22,8 @@ const REPORT_EVERY: Duration = Duration::from_millis(100);
 
 pub enum Command {
     Recalibrate(Settings),
-    /// Which of a block's handles are not computed yet?
-    Missing(u64, oneshot::Sender<Vec<Handle>>),
+    /// What is still to be adopted, once all earlier commands have had their effect?
+    Gaps(oneshot::Sender<Vec<Gap>>),
     /// These match a recorded checkpoint.
     Adopt(Vec<Computed>),
     Locate(Handle, oneshot::Sender<HandleState>),
@@ -134,7 +134,9 @@ impl Coordinator {
                 self.operator.status.lock().show_pad(&settings);
                 self.settings = settings;
             }
-            Command::Missing(block, reply) => _ = reply.send(self.engine.missing(block)),
+            Command::Gaps(reply) => {
+                _ = reply.send(self.engine.gaps(self.operator.recording.lock().adoptable()))
+            }
             Command::Adopt(accepted) => self.engine.adopt(accepted),
             Command::Locate(handle, reply) => _ = reply.send(self.engine.state(handle)?),
         }

@@ -13,6 +13,14 @@ use crate::Computed;
 const PER_ROUND: Duration = Duration::from_secs(1);
 const PER_HANDLE: Duration = Duration::from_micros(50);
 
+/// What an operator lacks of a block whose checkpoint is on the ledger.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Gap {
+    pub block: u64,
+    pub root: B256,
+    pub missing: Vec<Handle>,
+}
+
 /// The digests of a block whose checkpoint is on the ledger.
 pub struct Accepted(HashMap<Handle, Digest>);
 

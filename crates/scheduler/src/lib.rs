@@ -20,7 +20,7 @@ mod recording;
 mod shortcut;
 mod tenants;
 
-pub use adoption::{Accepted, Round, Sources};
+pub use adoption::{Accepted, Gap, Round, Sources};
 pub use archive::{Archive, Home, MemoryArchive, Row, Seal};
 pub use engine::{Counters, Engine};
 pub use job::{Computed, Job, JobId, Step};

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use veilpay_protocol::{B256, Digest, Handle, Network, Vote};
-use veilpay_scheduler::{Accepted, Round, Sources};
+use veilpay_scheduler::{Accepted, Gap, Round, Sources};
 
 use crate::{
     operator::FORGERY,
@@ -13,7 +13,6 @@ use crate::{
 };
 
 const TIMEOUT_MS: u64 = 3000;
-const BLOCKS_AT_ONCE: usize = 8;
 
 pub struct Adopter {
     /// It has once had all that its peers could give. Until then the operator computes nothing.
@@ -57,20 +56,13 @@ impl World {
         }
         operator.adopter.began_ms = Some(now_ms);
         operator.adopter.had_read_all = operator.view.follower.is_at_head();
-        let blocks = operator.recording.adoptable().take(BLOCKS_AT_ONCE);
-        let wanted: Vec<_> = blocks
-            .map(|(block, root)| (block, root, operator.engine.missing(block)))
-            .filter(|(.., missing)| !missing.is_empty())
-            .collect();
-        if wanted.is_empty() {
+        let gaps = operator.engine.gaps(operator.recording.adoptable());
+        if gaps.is_empty() {
             return operator.adopter.end_round(0, false, now_ms);
         }
         let peer = operator.adopter.sources.favourite();
         let Some(lies) = self.lies_now(peer) else { return };
-        let exchanges: Vec<_> = wanted
-            .into_iter()
-            .map(|(block, root, missing)| self.offer(peer, lies, block, root, missing))
-            .collect();
+        let exchanges: Vec<_> = gaps.into_iter().map(|gap| self.offer(peer, lies, gap)).collect();
         self.send(Node::Operator(index), move |world| {
             if world.operators[index].adopter.began_ms == Some(now_ms) {
                 world.take_offers(index, exchanges);
@@ -79,7 +71,7 @@ impl World {
     }
 
     /// A liar forges some of the bytes, and gives either the true manifest or one that fits them.
-    fn offer(&mut self, peer: usize, lies: bool, block: u64, root: B256, missing: Vec<Handle>) -> Exchange {
+    fn offer(&mut self, peer: usize, lies: bool, Gap { block, root, missing }: Gap) -> Exchange {
         let sealed = self.operators[peer].engine.archive().seals.get(&block);
         let mut manifest = sealed.map(|(_, manifest)| manifest.clone());
         let mut given: Vec<_> = missing.iter().map(|&handle| self.stored(peer, handle)).collect();

@@ -7,9 +7,11 @@ use std::{collections::VecDeque, io};
 
 use alloy_primitives::map::HashMap;
 use bytes::Bytes;
-use veilpay_protocol::{Digest, Handle, Vote, wire::HandleState};
+use veilpay_protocol::{B256, Digest, Handle, Vote, wire::HandleState};
 
-use crate::{Archive, Capacity, JobId, Policy, Seal, blocks::Blocks, graph::Graph, queue::Queue};
+use crate::{Archive, Capacity, Gap, JobId, Policy, Seal, blocks::Blocks, graph::Graph, queue::Queue};
+
+const GAPS_AT_ONCE: usize = 8;
 
 /// Totals since the engine was made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -110,8 +112,13 @@ impl<A: Archive> Engine<A> {
         self.jobs.len()
     }
 
-    /// The handles of a canonical block that are not computed yet.
-    pub fn missing(&self, block: u64) -> Vec<Handle> {
+    /// The oldest of these recorded blocks that lack something. It is empty only if none of them does.
+    pub fn gaps(&self, recorded: impl Iterator<Item = (u64, B256)>) -> Vec<Gap> {
+        let gaps = recorded.map(|(block, root)| Gap { block, root, missing: self.missing(block) });
+        gaps.filter(|gap| !gap.missing.is_empty()).take(GAPS_AT_ONCE).collect()
+    }
+
+    fn missing(&self, block: u64) -> Vec<Handle> {
         let manifest = self.blocks.open.get(&block).into_iter().flat_map(|open| &open.manifest);
         manifest.map(|entry| entry.handle).filter(|&handle| self.graph.get(handle).is_some()).collect()
     }

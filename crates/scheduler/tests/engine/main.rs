@@ -1,5 +1,6 @@
 //! The engine's behaviour. Times are those of a virtual clock.
 
+mod adoption;
 mod order;
 mod reorganizations;
 mod rig;
