@@ -1,0 +1,94 @@
+# Payday on many machines
+
+**The problem.** The pad alone needs 58 cores of each operator, so one machine can only emulate payday. Emulation hides
+three things: whether an operator can keep a dozen machines busy, what distance costs, and what a power cut does.
+
+The machines were virtual, with AMD EPYC processors that differ by up to a factor of two, and their traffic went
+through tunnels that use their own cores. CPU "from outside" is the hypervisor's reading. Every row is one run.
+
+## 1. Can one coordinator feed 96 cores?
+
+One operator with `scenarios/saturate.toml`, real pad, eight-core workers over NATS, in windows of a minute.
+
+| Workers | 1 | 2 | 4 | 12 |
+|---|---|---|---|---|
+| Share of their cores in the pad (`7f45c32`) | 98.9% | 99.0% | 98.7% | 97.9% |
+| Operations a second | 545 | 1,110 | 2,558 | 7,318 |
+| CPU from outside | 100% | 100% | 100% | 99% |
+| Share in an earlier run (`152c965`, report lost) | 98.9% | 98.8% | 98.6% | 98.7% |
+
+Operations a second do not scale exactly, because requested work goes first and is dearer than the additions that
+follow. My first window for twelve read 74%: the work ran out inside it, so it was measured again in a run of its own.
+
+I expected the round trip to cost several percent. It does not, because a job is a run of dependent operations, and a
+quarter more jobs are out than there are slots. No other way of feeding workers was built.
+
+## 2. Distance, and a reorganization at full rate
+
+`payday-slice`, **emulated** (the pad waits), each node on its own machine, 41 in all, 50 ms between any two.
+
+| Commit | Payslip p50 / p99 / max | Totals p99 | Inclusion p99 | Drain | Violations |
+|---|---|---|---|---|---|
+| `bf86586` (report lost) | 7.78 / 9.07 / 11.38 | 10.32 | 1.66 | 16.2 | 0 |
+| `7ec6951` | 7.79 / 9.76 / 12.29 | 9.83 | 1.65 | 15.6 | 0 |
+
+That passes, but 9.76 is too near 10. By due time, the p99 was 8.1 to 8.4 s in every ten seconds but two: 12.3 and 9.7,
+on either side of the reorganization. So distance costs about a tenth of a second, and the whole tail was that one event.
+
+I suspected the key nodes, which seal 12,000 answers again. But the order to reorganize took the **ledger** 1.7 s, and
+2.4 s in the next run. It ran all six blocks again on the thread that seals them, missed its ticks, and so put off
+finality for everyone. A real chain's fork is built elsewhere, and the scenario says "at once". Now a replayed block
+is moved onto its new parent without being run, unless it read a block's hash (`be039fa`), and the order takes 0.2 s.
+Every follower still reverts and reads six blocks. This removed a flaw of the stand-in ledger and made no node faster.
+A `shuffle` must run its transactions, and at this rate would still stop the clock for two seconds.
+
+## 3. Faults at the peak
+
+The same, on `7ec6951`, and on top of the scenario's own faults. Votes and shares were not recorded in this run, since
+their records would have gone with the machines; answers, checkpoints and the ledger were checked. **No violation.**
+
+| Seconds | Fault | Payslip p99 of those due |
+|---|---|---|
+| 0 to 50 | Six bad operators, as always | 8.2 |
+| 64 to 72 | Power cut: the ledger, an operator, a key node | 16.9 (due 50 to 80) |
+| 84 to 104 | Seven honest operators partitioned | 27.8 (due 80 to 100) |
+| 105 to 151 | An honest operator's machine destroyed and replaced | 70.5 (due 100 to 170) |
+| 105 to 194 | A key node's likewise; two more are down from 120 to 180 | 8.3 (due 170 to the end) |
+
+The new operator was ready 11 s after it started, by copying from its peers. Payslips that were due 19 s after its
+machine came back were at the floor again, before the last repair. An earlier run (`f5822cb`, report lost) also had no
+violation, and was worse: a p99 of 74.7 s overall against 31.5, and normal from 9 s after the last repair, but for 11.0 and
+9.2 s in two later periods of ten seconds. I did not find out why its key nodes lagged.
+
+While 13 honest operators were left, many payslips still opened. Six bad ones include two that are only slow, and
+their late votes count.
+
+## 4. The real thing
+
+`payday-slice` as written, on `bd507c3`: 209 machines and 1,528 cores, with 12 workers for each honest operator. The six
+bad ones had four cores and only held their slots. No delay was added. All 4.9 million votes and 4.7 million shares were
+recorded and checked. At 125 s the median machine was 96% busy, seen from outside.
+
+| | Payslip p99 | Small firms | Totals p99 | Chain max | Inclusion p99 | Drain | Violations |
+|---|---|---|---|---|---|---|---|
+| Limit | 10 | 10 | 20 | 20 | 2 | 60 | 0 |
+| Measured | **8.14** | 8.13 | 8.22 | 7.64 | 1.19 | 15.4 | 0 |
+
+The slowest of 62,500 payslips took 8.30 s. The backlog reached 75,000 operations, eight seconds of all the cores, and
+no payslip noticed: what waited was what nobody had asked for. The reorganization shows only in four advances.
+
+This is one run on one seed, because it costs some 400 core-hours. Five minutes also hide the long overlaps of large
+firms: the whole two hours, [simulated](scheduling.md), give a p99 of 9.7 s.
+
+## What would break first at ten times the load
+
+These are estimates from the costs above, not runs.
+
+1. **The ledger's one thread**, at about three times. Six blocks took it 1.7 s, so it is already over a quarter busy. Its
+   gas limit is 7.7 times the average load. It would need parallel execution; firms share no state but the access list's contract.
+2. **The ledger's network.** Every one of 36 nodes reads every receipt from it. Key nodes and gateways need only the
+   requests, and parties can run their own mirrors.
+3. **An operator's coordinator.** One thread keeps the graph and one store takes every ciphertext. Unpadded, they did
+   30,000 to 40,000 operations a second, and 56,000 would be needed. Tenants share little, so both could be split by tenant.
+4. **Key nodes** would need 7 cores each, which is no problem. Their limit on reading old requests again, 4,000 handles a
+   second, would have to rise, or one that restarts would never gain on its backlog.
