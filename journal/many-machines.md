@@ -74,8 +74,8 @@ recorded and checked. At 125 s the median machine was 96% busy, seen from outsid
 | Limit | 10 | 10 | 20 | 20 | 2 | 60 | 0 |
 | Measured | **8.14** | 8.13 | 8.22 | 7.64 | 1.19 | 15.4 | 0 |
 
-The slowest of 62,500 payslips took 8.30 s. The backlog reached 75,000 operations, eight seconds of all the cores, and
-no payslip noticed: what waited was what nobody had asked for. The reorganization shows only in four advances.
+The slowest of 62,500 payslips took 8.30 s. The backlog reached 75,000 operations, and
+no payslip noticed: their work went first. The reorganization shows only in a few advances.
 
 This is one run on one seed, because it costs some 400 core-hours. Five minutes also hide the long overlaps of large
 firms: the whole two hours, [simulated](scheduling.md), give a p99 of 9.7 s.

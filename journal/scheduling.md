@@ -72,5 +72,5 @@ earns only half of the slots' time. Both are tests in `crates/scheduler/tests/en
 ## Jobs
 
 A job is a run of dependent operations of up to 300 ms, so a whole payslip is one message and its points are decoded
-once. Unrelated small operations are packed up to 40 ms. Over NATS that put 98.6% of 96 cores into the pad
+once. Unrelated small operations are packed up to 40 ms. Over NATS that put 98% of 96 cores into the pad
 (`many-machines.md`), so no other sizes were tried.
