@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, path::PathBuf, process::ExitStatus, sync::A
 
 use alloy_primitives::{Address, Bytes, U256, uint};
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use futures::{TryStreamExt, stream::FuturesUnordered};
 use rustix::process::Signal;
 use serde_json::json;
 use veilpay_chain::{Rpc, Sender, Tag, Watcher};
@@ -162,7 +162,8 @@ impl Localnet {
 async fn start_all(nodes: &Nodes, which: impl Iterator<Item = &NodePlan>) -> Result<()> {
     let ids: Vec<_> = which.map(|node| node.id).collect();
     ids.iter().try_for_each(|&id| nodes.start(id))?;
-    try_join_all(ids.iter().map(|&id| nodes.wait_ready(id))).await.map(drop)
+    // Unordered: if one key node has died, the others never get ready, and must not hide it.
+    ids.iter().map(|&id| nodes.wait_ready(id)).collect::<FuturesUnordered<_>>().try_collect().await
 }
 
 /// The contracts of an earlier run in the same folder. They fix the committees, but not the URLs.
