@@ -80,13 +80,19 @@ no payslip noticed: their work went first. The reorganization shows only in a fe
 This is one run on one seed, because it costs some 400 core-hours. Five minutes also hide the long overlaps of large
 firms: the whole two hours, [simulated](scheduling.md), give a p99 of 9.7 s.
 
+## 5. History
+
+Forty million operations ran at 93% of their first speed at the end ([figures](../results/README.md#forty-million-operations)).
+One commit earlier they would not have: beyond 800,000 handles, each look-up in the operator's store read a whole filter again
+([overhead.md](overhead.md)). The runs of sections 1 to 3 had that flaw, and did not show it.
+
 ## What would break first at ten times the load
 
 These are estimates from the costs above, not runs.
 
 1. **The ledger's one thread**, at about three times. Six blocks took it 1.7 s, so it is already over a quarter busy. Its
    gas limit is 7.7 times the average load. It would need parallel execution; firms share no state but the access list's contract.
-2. **The ledger's network.** Every one of 36 nodes reads every receipt from it. Key nodes and gateways need only the
+2. **The ledger's network.** Every one of 36 nodes reads every receipt from it, at 148 bytes an operation: 30 MB/s now, and 300 then. Key nodes and gateways need only the
    requests, and parties can run their own mirrors.
 3. **An operator's coordinator.** One thread keeps the graph and one store takes every ciphertext. Unpadded, they did
    30,000 to 40,000 operations a second, and 56,000 would be needed. Tenants share little, so both could be split by tenant.

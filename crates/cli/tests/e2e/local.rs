@@ -1,14 +1,15 @@
 //! `veilpay up`, `status`, `down` and `demo`.
 
-use std::{fs, path::Path};
+use std::{fs, net::TcpListener, path::Path};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+use veilpay_localnet::{NodeId, Options, Plan};
 use veilpay_node::http;
 
 use crate::support::{
-    command::{command, processes_in, veilpay},
-    network::eventually,
+    command::{BINARY, command, processes_in, veilpay},
+    network::{PATIENCE, eventually, full_size},
 };
 
 const SMALL: &str = "--operators 4 --key-nodes 4 --gateways 1 --block-ms 200 --pad-scale 0";
@@ -120,4 +121,14 @@ async fn the_demo_shows_a_payday_and_leaves_nothing_behind() {
     }
     until_no_process_is_left(dir.path()).await;
     assert_eq!(fs::read_dir(&dir).unwrap().count(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_node_that_dies_at_the_start_is_reported_and_not_waited_for() {
+    let dir = tempfile::tempdir().unwrap();
+    let plan = Plan::new(&dir, Options { binary: BINARY.into(), ..full_size() }).unwrap();
+    let _squatter = TcpListener::bind(plan.node(NodeId::key(12)).listen).unwrap();
+    let started = tokio::time::timeout(PATIENCE, plan.start()).await.expect("the start hung");
+    let error = format!("{:#}", started.err().expect("the network started without a key node"));
+    assert!(error.contains("cannot listen"), "{error}");
 }
