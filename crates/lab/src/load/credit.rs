@@ -4,7 +4,10 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail};
 use rand::Rng;
-use tokio::{sync::Mutex, time::sleep};
+use tokio::{
+    sync::Mutex,
+    time::{sleep, timeout_at},
+};
 use veilpay_chain::{Pending, Receipt, SendError, Status, Tag};
 use veilpay_payroll::contract::{self, Payroll};
 use veilpay_protocol::{Handle, Identity};
@@ -73,7 +76,9 @@ impl Borrower {
         if let Conduct::Honest = conduct {
             return self.borrow_honestly(share_of, due_s).await;
         }
-        let _turn = self.turn.lock().await;
+        // With few workers, cheats that all waited their turn would still be sending when the run ends.
+        let last_due = self.stage.clock().instant(self.stage.cast.scenario.last_due_s());
+        let _turn = timeout_at(last_due, self.turn.lock()).await;
         let (credit, cents) = self.credit().await;
         // What a cheat gets is for the books to judge.
         let cheat = async |drawn, left| drop(self.draw(&credit, drawn, left, None).await);
