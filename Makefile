@@ -23,7 +23,7 @@ bench: programs
 mutants:
 	mutants/run.sh
 
-# The independent review's fault test: about eight minutes for each seed in SEED. See docs/audit.md.
+# The independent review's fault test: about seven minutes for each seed in SEED. See docs/audit.md.
 audit: tools node_modules/.package-lock.json
 	cargo build --release -p veilpay-cli
 	npm run build -w sdk -w audit
