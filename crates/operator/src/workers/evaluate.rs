@@ -1,14 +1,14 @@
-//! Does a job's arithmetic and pays its pad. Only the workers have any contact with the cipher.
+//! Does a job's arithmetic. Only the workers have any contact with the cipher.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use alloy_primitives::map::HashMap;
 use bytes::Bytes;
 use veilpay_cipher::{Ciphertext, Error, InputContext, InputKey, PublicKeys, Working};
 use veilpay_protocol::{Handle, Input, Operation};
-use veilpay_scheduler::Computed;
+use veilpay_scheduler::{Computed, Job};
 
-use super::{InputRules, Report, Task, decoded::Decoded, pad};
+use super::{InputRules, decoded::Decoded};
 
 /// Halving a value pays only if many results come of it. This many products of it in one job are the sign.
 const PRODUCTS_WORTH_HALVING: usize = 3;
@@ -25,7 +25,7 @@ impl Evaluator {
     }
 
     /// Points stay decoded from one step to the next: decoding costs ten times as much as adding.
-    pub fn run(&mut self, Task { job, mode, rules }: Task) -> Result<Report, Error> {
+    pub fn run(&mut self, job: &Job, rules: &InputRules) -> Result<Vec<Computed>, Error> {
         let mut products = HashMap::<Handle, usize>::default();
         for step in &job.steps {
             if let Operation::Mul(operand, _) = step.operation {
@@ -44,7 +44,7 @@ impl Evaluator {
         for step in &job.steps {
             let value_of = |operand| values.get(operand).ok_or(Error::Malformed("job"));
             let value = match &step.operation {
-                Operation::Input(input) => self.admit(input, &rules)?.into(),
+                Operation::Input(input) => self.admit(input, rules)?.into(),
                 Operation::Constant(value) => Ciphertext::constant(*value).into(),
                 Operation::Add(a, b) => value_of(a)?.add(value_of(b)?),
                 Operation::Sub(a, b) => value_of(a)?.sub(value_of(b)?),
@@ -62,7 +62,7 @@ impl Evaluator {
             self.decoded.keep(handle, ciphertext.clone(), values[&handle].clone());
             results.push(Computed { handle, ciphertext });
         }
-        Ok(Report { job: job.id, results, pad: pad::pay(mode, Duration::from_micros(job.pad_us())) })
+        Ok(results)
     }
 
     /// An input whose proof fails is zero, on every operator alike.

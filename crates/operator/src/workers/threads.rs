@@ -2,14 +2,19 @@
 
 use std::{io, time::Duration};
 
-use crossbeam_channel::Sender;
+use crossbeam_channel::{Receiver, Sender};
 
-use super::{Report, Task, decoded::Decoded, evaluate::Evaluator};
+use super::{Report, Task, decoded::Decoded, evaluate::Evaluator, pad};
+use crate::PadMode;
 
 /// Workers yield to everything else on their machine, since a late block or vote delays more than a late job.
 #[cfg(target_os = "linux")]
 const NICENESS: i32 = 10;
 const AFTER_FAILURE: Duration = Duration::from_secs(1);
+/// A slot whose pad only waits needs a core for about a hundredth of its time. If all such slots compute at
+/// once, as when a block arrives, their number outweighs their niceness.
+const WAITING_SLOTS_PER_TURN: usize = 16;
+const LEAST_TURNS: usize = 4;
 
 /// Each task goes in with a `Label` that comes back with its report. The threads end with the sender.
 pub fn spawn<Label: Send + 'static>(
@@ -18,23 +23,47 @@ pub fn spawn<Label: Send + 'static>(
 ) -> io::Result<Sender<(Label, Task)>> {
     let (sender, tasks) = crossbeam_channel::unbounded::<(Label, Task)>();
     let decoded = Decoded::default();
+    let turns = Turns::new((slots / WAITING_SLOTS_PER_TURN).max(LEAST_TURNS));
     for _ in 0..slots {
         let mut evaluator = Evaluator::new(decoded.clone());
-        let (tasks, on_report) = (tasks.clone(), on_report.clone());
+        let (tasks, turns, on_report) = (tasks.clone(), turns.clone(), on_report.clone());
         std::thread::Builder::new().name("slot".into()).spawn(move || {
             // Only on Linux is niceness the thread's own.
             #[cfg(target_os = "linux")]
             let _ = rustix::process::nice(NICENESS);
-            for (label, task) in tasks {
-                let job = task.job.id;
-                let report = evaluator.run(task).unwrap_or_else(|error| {
-                    tracing::error!(job, %error, "cannot evaluate a job");
-                    std::thread::sleep(AFTER_FAILURE);
-                    Report { job, results: Vec::new(), pad: Duration::ZERO }
-                });
-                on_report(label, report);
+            for (label, Task { job, mode, rules }) in tasks {
+                let cost = Duration::from_micros(job.pad_us());
+                let mut evaluate = || evaluator.run(&job, &rules);
+                let waits = mode == PadMode::Wait && !cost.is_zero();
+                let (results, pad) = match if waits { turns.take(evaluate) } else { evaluate() } {
+                    Ok(results) => (results, pad::pay(mode, cost)),
+                    Err(error) => {
+                        tracing::error!(job = job.id, %error, "cannot evaluate a job");
+                        std::thread::sleep(AFTER_FAILURE);
+                        (Vec::new(), Duration::ZERO)
+                    }
+                };
+                on_report(label, Report { job: job.id, results, pad });
             }
         })?;
     }
     Ok(sender)
+}
+
+/// Lets only so many threads work at once. Each holds a place in the channel meanwhile.
+#[derive(Clone)]
+struct Turns(Sender<()>, Receiver<()>);
+
+impl Turns {
+    fn new(count: usize) -> Self {
+        let (enter, leave) = crossbeam_channel::bounded(count);
+        Self(enter, leave)
+    }
+
+    fn take<T>(&self, work: impl FnOnce() -> T) -> T {
+        _ = self.0.send(());
+        let done = work();
+        _ = self.1.recv();
+        done
+    }
 }
