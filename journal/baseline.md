@@ -27,3 +27,8 @@ To compare a later version with this one, run both again side by side on a quiet
 
 `payday-small` needs 19 cores of pad to keep up, and its operators got 10. In `payday-wide` the whole network used only
 8 cores, but slots were held half as long again as was owed, and the ledger's blocks came late.
+
+## The seeds of the final runs
+
+Chosen before any run or simulation used them: each scenario's own seed, **1104** and **2027** for
+[`results/one-machine.md`](../results/one-machine.md), and **3101**, **3102** and **3103** for the comparison with the baseline.
