@@ -36,6 +36,14 @@ that would give one could pass. The prowler asks for them in every benchmark.
 | With the log's disk full, a node did not exit with its error's own code. | `37c84ca` |
 | A wiped operator raced its own adopter, and computed again what it could have copied. | `dcbcab8` |
 | Under a flood on a starved machine, late calls moved to other gateways and fed the overload. | `353fa78` |
+| Requests that came back to a full key node evicted each other for ever. The simulator found it, in 8 of about 5,000 seeds. | `7ec6951` |
+| A fork that was abandoned around an operator's restart kept its rows for good. The simulator had excused operators that restarted. | `0d4e514` |
+| A mirror that restarted during a reorganization could show a lower finalized height than before. A test saw it fall from 28 to 26, on an overloaded machine. | `7765fe7` |
+| The ledger took a zeroed header in the middle of its log for a torn end, and cut off final blocks. Found by the [audit](../docs/audit.md). | `f139b2b` |
+| A wiped operator could call itself caught up too soon, because blocks that it had just adopted hid the rest. Found by the audit. | `e6950b2` |
+
+None of these came from `storm.toml`. It has one ledger and no damaged disk, and an operator that computes what it could have
+copied breaks no count.
 
 ## Wrong guesses
 
@@ -46,9 +54,54 @@ The checker was changed twice after it had first been used, both times to be str
 - It allowed each checkpoint one endorsement that no front had seen, the submitter's own. That one passes a front too, so
   13 endorsements would have excused a share. Now it takes all 14 (`8cd4f0a`).
 
+An independent review read both changes, and found that they only add violations.
+
+A lying gateway did not get to tell its best lie. In the short storm clients shunned it after its first one, at second 2,
+before it had any share to tamper with. A planted bug showed that, by being missed. Now it is the only gateway for 7 s (`2a04bb4`).
+
 ## The storms
 
 The seeds were chosen before the storm had ever been run: **1** (its own), and **2, 37, 1009, 65537, 20270104**.
 
 Seed 1 was clean once on earlier code. Several other early runs were aborted or starved, when builds had taken the
 machine's load average to 500, and their records are lost. They count for nothing here.
+
+Every run since is below. All are **emulated** (the pad waits), on one 32-core machine. Each storm checks about 122,000 handles,
+33,000 plaintexts and 420,000 shares. These first ones shared the machine with other networks and builds, so their waits
+say little: at a load of 1,000 even inclusion took half a minute.
+
+| Scenario | Seed | Commit | Load average at the end | Violations | Payslip p99, s |
+|---|---|---|---|---|---|
+| `storm` | 1 | `7765fe7` | 122 | 0 | 25.3 |
+| `storm` | 2 | `7765fe7` | 456 | 0 | 51.0 |
+| `storm` | 37 | `7765fe7` | 273 | 0 | 53.1 |
+| `storm` | 1009 | `e6950b2` | 1,056 | 0 | 164.8 |
+| `storm` | 65537 | `e6950b2` | 766 | 0 | 184.3 |
+| `storm` | 20270104 | `1a01b23` | 261 | 0 | 25.9 |
+| `storm` | 1 | `1a01b23` | 383 | 0 | 39.5 |
+| `gauntlet` | 1 | `7765fe7` | 245 | 0 | 16.5 |
+
+## Planted bugs
+
+`make mutants` caught 15 of 16 at `e6950b2`. It flagged the sixteenth too, but not for the violation that its patch names.
+With the short storm mended as above, that one was caught, and eight others again; the last seven have not been repeated on it.
+The unpatched copy was clean both times. Counts are those of the expected violation.
+
+| Planted bug | Expected | First | Mended storm |
+|---|---|---|---|
+| `abandoned-request-kept` | `leaked` | 98 | 87 |
+| `access-check-skipped` | `leaked` | 162 | 168 |
+| `advance-unchecked` | `miscounted` | 4 | 4 |
+| `advances-race` | `miscounted` | 3 | 3 |
+| `bytes-unchecked` | `changed` | 175 | 42 |
+| `denial-believed` | `unanswered` | 1 | 26 |
+| `eight-shares` | `under_quorum` | 528 | 527 |
+| `finalized-too-soon` | `lost` | 2 | 3 |
+| `share-unverified` | `wrong` | **0** (38 `unanswered`, 1 `under_quorum`) | 98 |
+| `input-proof-ignored` | `wrong` | 7 | |
+| `one-recorder-a-block` | `unresolved` | 823 | |
+| `release-before-finality` | `leaked` | 407 | |
+| `release-one-block-early` | `leaked` | 326 | |
+| `subtraction-adds` | `wrong` | 987 | |
+| `thirteen-signatures` | `under_quorum` | 140 | |
+| `thirteen-votes` | `under_quorum` | 114 | |
