@@ -17,6 +17,8 @@ use crate::{measure::Class, prover::Destination, setup::Venue, stage::Stage};
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A draw may go stale because a pay restores the headroom. More failures than pays can explain are an error.
 const SPARE_ATTEMPTS: usize = 16;
+/// Enough for a draw, its settlement and their checkpoint to become final, one after another.
+const LAST_CALL_BLOCKS: u64 = 30;
 
 #[derive(Clone, Copy, Debug)]
 enum Conduct {
@@ -77,8 +79,10 @@ impl Borrower {
             return self.borrow_honestly(share_of, due_s).await;
         }
         // With few workers, cheats that all waited their turn would still be sending when the run ends.
-        let last_due = self.stage.clock().instant(self.stage.cast.scenario.last_due_s());
-        let _turn = timeout_at(last_due, self.turn.lock()).await;
+        let scenario = &self.stage.cast.scenario;
+        let needed_s = (LAST_CALL_BLOCKS * scenario.ledger.block_ms) as f64 / 1e3;
+        let last_call_s = (self.stage.deadline_s - needed_s).max(scenario.last_due_s());
+        let _turn = timeout_at(self.stage.clock().instant(last_call_s), self.turn.lock()).await;
         let (credit, cents) = self.credit().await;
         // What a cheat gets is for the books to judge.
         let cheat = async |drawn, left| drop(self.draw(&credit, drawn, left, None).await);
