@@ -14,8 +14,8 @@ the fixes below: 1.2 million operations and 90,000 requests. No answer was wrong
   futures, `try_join_all` gives its results in order, so the error queued behind nodes that were waiting for the key.
 - **Seed 34 ended with two unanswered requests.** It has two workers and 52 cheating draws. The benchmark made the cheats
   take turns, so they were still sending in the run's last second; all 13 key nodes had answered. The load was wrong,
-  since it must be open loop. Every cheat now goes by the last due time (`8f3623c`), which an
-  [independent review](../docs/audit.md) checked, and the seed is clean.
+  since it must be open loop. Cheats that are still waiting 30 blocks before the end now all go (`8f3623c`, `1087b6a`), which an
+  [independent review](../docs/audit.md) checked. The seed was clean after each.
 
 ## What each fault costs a payslip
 
