@@ -63,11 +63,27 @@ before it had any share to tamper with. A planted bug showed that, by being miss
 
 The seeds were chosen before the storm had ever been run: **1** (its own), and **2, 37, 1009, 65537, 20270104**.
 
+At `1087b6a`, each on an 8-core machine of its own, and **emulated** (the pad waits). These are the reports in [results/](../results).
+
+| Scenario | Seed | Violations | Payslip p99, s |
+|---|---|---|---|
+| `storm` | 1 | 0 | 38.8 |
+| `storm` | 2 | 0 | 37.6 |
+| `storm` | 37 | 0 | 26.6 |
+| `storm` | 1009 | 0 | 26.9 |
+| `storm` | 65537 | 0 | 33.7 |
+| `storm` | 20270104 | 0 | 29.2 |
+| `gauntlet` | 1 | 0 | 22.0 |
+
+The waits include outages in which no quorum exists: five key nodes, for one, are down for 15 s.
+
+### Earlier runs
+
 Seed 1 was clean once on earlier code. Several other early runs were aborted or starved, when builds had taken the
 machine's load average to 500, and their records are lost. They count for nothing here.
 
-Every run since is below. All are **emulated** (the pad waits), on one 32-core machine. Each storm checks about 122,000 handles,
-33,000 plaintexts and 420,000 shares. These first ones shared the machine with other networks and builds, so their waits
+Every other run is below, also emulated, on one 32-core machine. Each storm checks about 122,000 handles,
+33,000 plaintexts and 420,000 shares. These shared the machine with other networks and builds, so their waits
 say little: at a load of 1,000 even inclusion took half a minute.
 
 | Scenario | Seed | Commit | Load average at the end | Violations | Payslip p99, s |
