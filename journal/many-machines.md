@@ -31,37 +31,42 @@ quarter more jobs are out than there are slots. No other way of feeding workers 
 |---|---|---|---|---|---|
 | `bf86586` (report lost) | 7.78 / 9.07 / 11.38 | 10.32 | 1.66 | 16.2 | 0 |
 | `7ec6951` | 7.79 / 9.76 / 12.29 | 9.83 | 1.65 | 15.6 | 0 |
+| `1087b6a`, after the change below, and on a new seed | 7.75 / 8.28 / 9.09 | 13.35 | 1.72 | 16.3 | 0 |
 
-That passes, but 9.76 is too near 10. By due time, the p99 was 8.1 to 8.4 s in every ten seconds but two: 12.3 and 9.7,
+The first two pass, but 9.76 is too near 10. By due time, the p99 was 8.1 to 8.4 s in every ten seconds but two: 12.3 and 9.7,
 on either side of the reorganization. So distance costs about a tenth of a second, and the whole tail was that one event.
 
 I suspected the key nodes, which seal 12,000 answers again. But the order to reorganize took the **ledger** 1.7 s, and
 2.4 s in the next run. It ran all six blocks again on the thread that seals them, missed its ticks, and so put off
 finality for everyone. A real chain's fork is built elsewhere, and the scenario says "at once". Now a replayed block
-is moved onto its new parent without being run, unless it read a block's hash (`be039fa`), and the order takes 0.2 s.
+is moved onto its new parent without being run, unless it read a block's hash (`be039fa`), and the order takes 0.2 to 0.8 s.
 Every follower still reverts and reads six blocks. This removed a flaw of the stand-in ledger and made no node faster.
 A `shuffle` must run its transactions, and at this rate would still stop the clock for two seconds.
 
 ## 3. Faults at the peak
 
-The same, on `7ec6951`, and on top of the scenario's own faults. Votes and shares were not recorded in this run, since
-their records would have gone with the machines; answers, checkpoints and the ledger were checked. **No violation.**
+The same, with more faults on top of the scenario's own. Votes and shares were not recorded in these runs, since their
+records would have gone with the machines; answers, checkpoints and the ledger were checked. **None had a violation.**
+Cells are the worst payslip p99 of any ten seconds, by due time.
 
-| Seconds | Fault | Payslip p99 of those due |
-|---|---|---|
-| 0 to 50 | Six bad operators, as always | 8.2 |
-| 64 to 72 | Power cut: the ledger, an operator, a key node | 16.9 (due 50 to 80) |
-| 84 to 104 | Seven honest operators partitioned | 27.8 (due 80 to 100) |
-| 105 to 151 | An honest operator's machine destroyed and replaced | 70.5 (due 100 to 170) |
-| 105 to 194 | A key node's likewise; two more are down from 120 to 180 | 8.3 (due 170 to the end) |
+| Due, s | Fault | `f5822cb` (report lost) | `7ec6951` | `1087b6a` |
+|---|---|---|---|---|
+| 0 to 50 | Six bad operators, as always | 8.3 | 8.2 | 8.2 |
+| 50 to 80 | Power cut for 8 s: the ledger, an operator, a key node | 25.2 | 16.9 | 17.4 |
+| 80 to 100 | Seven honest operators partitioned for 20 s | 30 | 27.8 | 27.7 |
+| 100 to 190 | An honest operator's and a key node's machines destroyed, and replaced after 45 and 86 s | 75 | 70.5 | 74.0 |
+| From 190 | Repaired | 11.0 | 8.3 | 8.3 |
+| All | | 74.7 | 31.5 | 73.6 |
 
-The new operator was ready 11 s after it started, by copying from its peers. Payslips that were due 19 s after its
-machine came back were at the floor again, before the last repair. An earlier run (`f5822cb`, report lost) also had no
-violation, and was worse: a p99 of 74.7 s overall against 31.5, and normal from 9 s after the last repair, but for 11.0 and
-9.2 s in two later periods of ten seconds. I did not find out why its key nodes lagged.
+The long waits are the price of a seventh missing operator. The new one was ready 11 s after it started, by copying what was
+recorded. But with 13 honest operators next to nothing is recorded, so it had to compute the whole outage itself, while
+everyone waited for its vote. That took another 35 s.
 
-While 13 honest operators were left, many payslips still opened. Six bad ones include two that are only slow, and
-their late votes count.
+In the middle run many payslips opened during the outage. I first blamed lagging key nodes for the other two. More likely the
+equivocator happened to tell the truth to the right peers in that one, and was the 14th vote. I have not confirmed it.
+
+The way to shorten this is to let a returning operator copy what 7 others agree on, since one of them is honest. It was not
+built: such a vote would be no independent check, and the pad rule forbids sharing work that is not yet accepted.
 
 ## 4. The real thing
 
@@ -84,7 +89,7 @@ firms: the whole two hours, [simulated](scheduling.md), give a p99 of 9.7 s.
 
 Forty million operations ran at 93% of their first speed at the end ([figures](../results/README.md#forty-million-operations)).
 One commit earlier they would not have: beyond 800,000 handles, each look-up in the operator's store read a whole filter again
-([overhead.md](overhead.md)). The runs of sections 1 to 3 had that flaw, and did not show it.
+([overhead.md](overhead.md)). The runs before `bd507c3` had that flaw, and did not show it.
 
 ## What would break first at ten times the load
 
