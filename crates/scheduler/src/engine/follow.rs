@@ -51,8 +51,11 @@ impl<A: Archive> Engine<A> {
         }
 
         self.reconsider_shortcuts();
+        // Shallow ones first, or a sum that came early in the block would be put back for its terms' work too.
+        let mut requests: Vec<_> = block.requests().collect();
+        requests.sort_by_cached_key(|it| it.handles.iter().map(|&handle| self.graph.depth(handle)).max());
         let mut demanded = Vec::new();
-        for request in block.requests() {
+        for request in requests {
             demanded.extend(self.request(&request.handles, block.timestamp)?);
         }
         self.demands.push_back((block.number + self.policy.lane_after_blocks, demanded));
