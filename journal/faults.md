@@ -63,17 +63,17 @@ before it had any share to tamper with. A planted bug showed that, by being miss
 
 The seeds were chosen before the storm had ever been run: **1** (its own), and **2, 37, 1009, 65537, 20270104**.
 
-At `1087b6a`, each on an 8-core machine of its own, and **emulated** (the pad waits). These are the reports in [results/](../results).
+Each ran on an 8-core machine of its own, **emulated** (the pad waits). The reports in [results/](../results) are those of `853db28`.
 
-| Scenario | Seed | Violations | Payslip p99, s |
-|---|---|---|---|
-| `storm` | 1 | 0 | 38.8 |
-| `storm` | 2 | 0 | 37.6 |
-| `storm` | 37 | 0 | 26.6 |
-| `storm` | 1009 | 0 | 26.9 |
-| `storm` | 65537 | 0 | 33.7 |
-| `storm` | 20270104 | 0 | 29.2 |
-| `gauntlet` | 1 | 0 | 22.0 |
+| Scenario | Seed | Violations, both times | Payslip p99 at `1087b6a`, s | At `853db28` |
+|---|---|---|---|---|
+| `storm` | 1 | 0 | 38.8 | 38.3 |
+| `storm` | 2 | 0 | 37.6 | 33.0 |
+| `storm` | 37 | 0 | 26.6 | 28.8 |
+| `storm` | 1009 | 0 | 26.9 | 24.7 |
+| `storm` | 65537 | 0 | 33.7 | 48.5 |
+| `storm` | 20270104 | 0 | 29.2 | 28.5 |
+| `gauntlet` | 1 | 0 | 22.0 | 22.0 |
 
 The waits include outages in which no quorum exists: five key nodes, for one, are down for 15 s.
 
