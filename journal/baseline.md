@@ -9,7 +9,7 @@ code, the one with anvil as the ledger included.
 
 Both are single runs of `7eb4435`, untuned, on one 32-core machine; the reports are in `results/baseline/`.
 **The machine was shared with builds and other tests**, so the waits say more about the machine than about the code.
-To compare a later version with this one, run both again side by side on a quiet machine.
+The fair comparison is in the next section.
 
 | | `payday-small` (real CPU pad) | `payday-wide` (emulated: the pad waits) |
 |---|---|---|
@@ -27,6 +27,27 @@ To compare a later version with this one, run both again side by side on a quiet
 
 `payday-small` needs 19 cores of pad to keep up, and its operators got 10. In `payday-wide` the whole network used only
 8 cores, but slots were held half as long again as was owed, and the ledger's blocks came late.
+
+## Side by side, on a quiet machine
+
+`7eb4435` against `e854e05`, in turn, on a 32-core AMD EPYC that ran nothing else. Each cell is the baseline, then the later commit.
+These are all the runs, and none had a violation. To repeat one, build each commit and run `veilpay-lab bench --scenario F --seed N --report R`.
+
+| Scenario | Seed | Payslip p99 | Payslip max | Totals p99 | Drain | Overhead (us) | Memory (MB) |
+|---|---|---|---|---|---|---|---|
+| `payday-small` (real CPU pad) | 3101 | 8.00, 8.01 | 8.01, 8.01 | 8.03, 10.03 | 7.2, 7.2 | 384, 368 | 137, 76 |
+| | 3102 | **10.99**, 9.88 | 12.58, 10.13 | 16.85, **21.74** | 7.8, 7.8 | 412, 351 | 133, 77 |
+| | 3103 | 8.03, 8.03 | 8.03, 8.03 | 9.08, 8.15 | 7.1, 7.1 | 364, 324 | 134, 75 |
+| `payday-wide` (emulated) | 3101 | 8.06, 8.05 | 8.13, 8.10 | 8.11, 8.09 | 7.4, 7.4 | 193, 148 | 643, 345 |
+| | 3102 | 8.06, 8.04 | 8.12, 8.09 | 8.10, 8.10 | 7.3, 7.3 | 195, 146 | 658, 346 |
+| | 3103 | 8.04, 8.04 | 8.09, 8.06 | 8.08, 8.06 | 7.4, 7.4 | 186, 132 | 633, 340 |
+
+**The waits did not improve: given a quiet machine, the baseline was already at the floor.** What improved is cost. On `payday-wide` the
+median overhead fell by 24% and memory by 46%, both well outside the baseline's range. Neither scenario is long enough for the largest gain,
+which is that an operator no longer collapses beyond 800,000 handles ([overhead.md](overhead.md)).
+
+On seed 3102 each commit missed one limit of `payday-small`, in bold, and the later one's totals were worse on two seeds of three. Both commits still
+put totals back too far when they were requested early in a block ([scheduling.md](scheduling.md)); these runs were not repeated after that fix.
 
 ## The seeds of the final runs
 

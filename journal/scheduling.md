@@ -6,7 +6,7 @@ A payment is 280 ms of pad, of which the payslip needs 205. Payday uses 61% of a
 large firms overlap for minutes, and then a queue forms. With six operators bad, the slowest honest one sets the
 pace, so the order must be good and the same everywhere.
 
-All figures here are **simulated**: the real scheduler on a virtual clock, with no overhead
+Unless they say otherwise, figures here are **simulated**: the real scheduler on a virtual clock, with no overhead
 (`cargo run --release -p veilpay-scheduler --example payday -- FILE`). Waits are seconds from the due time, so the
 floor is 8. Commit **152c965** has every option below behind `--order` and `--shortcuts`; the losers were removed after it.
 
@@ -63,6 +63,26 @@ At 2 million operations, small firms waited 246 s at 64 slots. That rush needs 4
 but waited 32 s on a flatter rush (60 firms, Zipf 0.8). So the smallest tenants that together sent a quarter of the
 recent work count as small too. That cured one of three seeds of that rush and left 22 and 25 s on the others. When the
 smaller half of the firms is a third of all the work (Zipf 0.6), they still queue like everyone else.
+
+## What only real runs showed
+
+On `overload` the slowest totals took 56.9 s in one run and **61.6 s**, over the limit, in the next, where the simulation said 49.7 s with 1% of overhead.
+The simulation always put a firm's request for its totals after its last payslips' requests. Real gateways put them in any order, and totals that came
+first were charged for those payslips' work as well, and put back by 40 times that. With the totals first the simulation gave 62.1 s, and in random order 58.5 to 62.8 s.
+A block's requests are now taken shallowest first, which gives 49.7 s in every order. Payslips lose what they had gained by the accident: 33.0 s at p99, not 31.3 to 32.2.
+
+**Left as it is.** Over seeds 1 to 40 of `overload`, simulated, payslip p99 is above 1.5 times the ideal plus 3 s on one, and the slowest totals are above 60 s on 26.
+
+| Seeds 1 to 40 of `overload` | Mean payslip p99 | Mean of slowest totals | Seeds with small-firm p99 over 9.5 s |
+|---|---|---|---|
+| `ideal.py` | 24.5 | | |
+| Kept | 32.6 | 62.4 | 1 |
+| No lane | 29.4 | 61.7 | 40 |
+| A lane of a fifth of the slots | 32.1 | 62.4 | 26 |
+| `patience` 100 | 31.5 | 71.3 | 0 |
+| Small only up to 1.5 times the median tenant, or 0.25 s of all slots | 30.9 | 62.0 | 1 |
+
+The last is 5% better here. But a crowd of tiny accounts could then lower the median, and so push real small firms out of the lane at almost no cost.
 
 ## Abuse
 
