@@ -48,7 +48,9 @@ mirrors together are sure to have it. A producer therefore cannot restart while 
 - Two bugs were planted to see that the crash tests can fail. Counting a block as written 50 ms early gave "finalized went from 4 to 1", and restoring
   from one mirror only was caught when the producer answered too soon.
 
-## Not shown
+## Not shown here
+
+A whole payday of real payroll, and real power cuts, came later: see [many-machines.md](many-machines.md).
 
 The largest run had 180,000 payments, of a payday's 1.5 million. By proportion the whole would take about 11 GB of disk. The stand-in never reads a slot that
 it wrote, and real payroll does, which the filter cannot help.
