@@ -33,7 +33,7 @@ thread, 12.8 with two and 8.3 with three. Three are kept, so that a flush never 
 their niceness. Now one in sixteen computes at a time. In single runs at the full rate, inclusion p99 went from 1.39 to 1.16 s, and the
 slowest payslip from 9.12 to 8.18 s; the first of the two was also being profiled. Slots that burn their pad are not affected.
 
-**5. The machine.** Beyond the full rate the cores run out, and transactions are the first to be late.
+**5. The machine.** At one and a half times the full rate the cores run out, and transactions are the first to be late.
 
 | `payday-wide`, scaled; payslip p99 / inclusion p99 | 5,625 ops/s | 8,440 | 9,840 | 11,250 |
 |---|---|---|---|---|
@@ -43,7 +43,7 @@ slowest payslip from 9.12 to 8.18 s; the first of the two was also being profile
 | After 4, on the same | **8.09** / 1.2 | 26 / 9.4 | | |
 
 Single runs. "Never" is not within 45 s of the last due time, which was all that those runs were given. The run of 253 s shared the machine
-with builds from its 100th second on.
+with builds from about its 100th second on. **The highest rate that held is 7,030 operations a second**, with a p99 of 8.39 s, at `853db28` on the Xeon.
 
 ## What is left
 

@@ -70,6 +70,7 @@ On `overload` the slowest totals took 56.9 s in one run and **61.6 s**, over the
 The simulation always put a firm's request for its totals after its last payslips' requests. Real gateways put them in any order, and totals that came
 first were charged for those payslips' work as well, and put back by 40 times that. With the totals first the simulation gave 62.1 s, and in random order 58.5 to 62.8 s.
 A block's requests are now taken shallowest first, which gives 49.7 s in every order. Payslips lose what they had gained by the accident: 33.0 s at p99, not 31.3 to 32.2.
+A real run then gave totals of 51.8 s and a payslip p99 of 33.6.
 
 **Left as it is.** Over seeds 1 to 40 of `overload`, simulated, payslip p99 is above 1.5 times the ideal plus 3 s on one, and the slowest totals are above 60 s on 26.
 
