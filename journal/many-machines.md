@@ -64,6 +64,7 @@ everyone waited for its vote. That took another 35 s.
 
 In the middle run many payslips opened during the outage. I first blamed lagging key nodes for the other two. More likely the
 equivocator happened to tell the truth to the right peers in that one, and was the 14th vote. I have not confirmed it.
+One attempt to reproduce an outage on one machine starved it, and showed only a p99 of 199 s with no violation.
 
 The way to shorten this is to let a returning operator copy what 7 others agree on, since one of them is honest. It was not
 built: such a vote would be no independent check, and the pad rule forbids sharing work that is not yet accepted.
