@@ -102,12 +102,6 @@ impl Run {
     }
 }
 
-impl From<Payroll::BatchPaid> for Run {
-    fn from(event: Payroll::BatchPaid) -> Self {
-        Self { workersPaid: event.workersPaid, totals: event.totals, treasury: event.treasury }
-    }
-}
-
 impl Payslip {
     /// The six amounts, the same six for the year, the balance, and the year's bonuses.
     pub fn handles(&self) -> [Handle; 14] {

@@ -67,6 +67,10 @@ fn explain(revert: &Revert) -> String {
         PayrollErrors::NeverPaid(error) => format!("{} was never paid", error.worker),
         PayrollErrors::NotAnOutsider(error) => format!("{} belongs to the firm", error.reader),
         PayrollErrors::EmptyRun(error) => format!("nobody was paid in run {}", error.run),
+        PayrollErrors::RunOfAnotherFile(error) => format!("run {} was begun with another file", error.run),
+        PayrollErrors::RunSuperseded(error) => {
+            format!("run {} has begun, and ends those before", error.latest)
+        }
         PayrollErrors::YearNotLater(error) => format!("the year must be after {}", error.current),
         PayrollErrors::BatchOutOfRange(error) => format!("a batch cannot have {} workers", error.size),
         PayrollErrors::LengthMismatch(_) => "there must be one bonus for each worker".into(),

@@ -25,8 +25,21 @@ abstract contract PayRuns is Advances {
         eint bonusToDate;
     }
 
+    /// @notice The file that a run is paid from. All zeros for a run that names none.
+    struct PayFile {
+        /// @dev Keyed by a secret of the employer, so that nobody can try guesses of the bonuses.
+        bytes16 fingerprint;
+        uint32 size;
+    }
+
+    /// @dev The first four fields share one slot.
     struct Run {
         uint32 workersPaid;
+        /// @dev The workers in the run's file. It is finished when that many are paid.
+        uint32 size;
+        /// @dev The block of the run's first batch.
+        uint64 startedAt;
+        bytes16 fingerprint;
         Amounts totals;
         /// @dev As it stood after the run's latest batch.
         eint treasury;
@@ -64,6 +77,8 @@ abstract contract PayRuns is Advances {
     error RatesAboveWholePay();
     error YearNotLater(uint16 current);
     error LengthMismatch();
+    error RunOfAnotherFile(uint32 run);
+    error RunSuperseded(uint32 latest);
 
     constructor(address decryption, Rates memory rates_, uint16 year_) {
         Veil.connect(decryption);
@@ -103,13 +118,40 @@ abstract contract PayRuns is Advances {
         external
         onlyEmployer
     {
+        _pay(run, PayFile(0, 0), workers, bonuses);
+    }
+
+    /// @notice Like `pay`, but the first batch ties the run to `file`, and a batch of any other
+    /// file reverts. So whoever is skipped was paid what this very file says.
+    /// @dev A later run may have paid those whom this one left out, so only the latest can go on.
+    function payFromFile(
+        uint32 run,
+        PayFile calldata file,
+        address[] calldata workers,
+        bytes[] calldata bonuses
+    ) external onlyEmployer {
+        require(run >= latestRun, RunSuperseded(latestRun));
+        _pay(run, file, workers, bonuses);
+    }
+
+    function _pay(
+        uint32 run,
+        PayFile memory file,
+        address[] calldata workers,
+        bytes[] calldata bonuses
+    ) private {
         _checkBatch(workers.length);
         require(workers.length == bonuses.length, LengthMismatch());
 
         // Sums inside the batch need only transient rights: just the last ones are stored.
         Run memory batch = _runs[run];
         uint32 paidBefore = batch.workersPaid;
-        if (paidBefore == 0) batch.totals = _allOf(_runZero);
+        if (paidBefore == 0) {
+            batch.totals = _allOf(_runZero);
+            (batch.fingerprint, batch.size) = (file.fingerprint, file.size);
+            batch.startedAt = uint64(block.number);
+        }
+        require(batch.fingerprint == file.fingerprint, RunOfAnotherFile(run));
         batch.treasury = treasury;
 
         for (uint256 i; i < workers.length; ++i) {
