@@ -9,7 +9,7 @@ use veilpay_node::{identity_file, network_file};
 use veilpay_protocol::{Identity, Network};
 use veilpay_scenario::Scenario;
 
-use crate::{soak::SoakArgs, start::StartArgs};
+use crate::{playable, soak::SoakArgs, start::StartArgs};
 
 /// Veilpay's payday benchmark and promise checker.
 #[derive(Debug, Parser)]
@@ -111,6 +111,7 @@ impl ScenarioArgs {
         let name = self.file.display();
         let text = fs::read_to_string(&self.file).with_context(|| format!("cannot read {name}"))?;
         let scenario: Scenario = text.parse().with_context(|| format!("{name} is not a valid scenario"))?;
+        playable::check(&scenario).with_context(|| format!("{name} is refused"))?;
         Ok(Scenario { seed: self.seed.unwrap_or(scenario.seed), ..scenario })
     }
 }

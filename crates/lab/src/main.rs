@@ -15,6 +15,7 @@ mod commit;
 mod flood_helper;
 mod load;
 mod measure;
+mod playable;
 mod progress;
 mod prover;
 mod report;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GATEWAYS, KEY_NODES, KEY_THRESHOLD, OPERATOR_QUORUM, OPERATORS, Scenario};
+use crate::{GATEWAYS, KEY_NODES, KEY_THRESHOLD, LEDGER_REPLICAS, OPERATOR_QUORUM, OPERATORS, Scenario};
 
 /// The newest `depth` blocks are replaced at once by as many others.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,6 +55,8 @@ pub enum FaultKind {
     Lie,
     Equivocate,
     Withhold,
+    Stall,
+    Pester,
 }
 
 impl Fate {
@@ -109,12 +111,19 @@ impl FaultKind {
             Self::Lie => "lie",
             Self::Equivocate => "equivocate",
             Self::Withhold => "withhold",
+            Self::Stall => "stall",
+            Self::Pester => "pester",
         }
     }
 
-    /// The ledger is trusted not to lie, so it can only crash or be cut off.
-    pub fn applies_to_ledger(self) -> bool {
-        matches!(self, Self::Kill | Self::Pause | Self::Cut | Self::Wipe | Self::Rewind)
+    pub fn applies_to(self, role: Role) -> bool {
+        match self {
+            Self::Kill | Self::Pause | Self::Cut | Self::Wipe | Self::Rewind => true,
+            // The ledger is trusted not to lie, so it can only crash or be cut off.
+            Self::Slow | Self::Lie | Self::Equivocate | Self::Withhold => role != Role::Ledger,
+            Self::Stall => role == Role::Gateway,
+            Self::Pester => matches!(role, Role::Operator | Role::Key),
+        }
     }
 }
 
@@ -150,6 +159,11 @@ impl Scenario {
     pub fn needs_mirrors(&self) -> bool {
         let loses_disk = |kind| matches!(kind, FaultKind::Wipe | FaultKind::Rewind);
         self.faults.iter().any(|fault| fault.role == Role::Ledger && loses_disk(fault.kind))
+    }
+
+    /// How many nodes the ledger has: what the file says, or else the fewest that its faults need.
+    pub fn ledger_nodes(&self) -> usize {
+        self.ledger.nodes.unwrap_or(if self.needs_mirrors() { LEDGER_REPLICAS } else { 1 })
     }
 
     /// The nodes of a role that no fault ever touches.

@@ -4,7 +4,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Fault, Reorg, ScenarioError};
+use crate::{Attack, Fault, Reorg, Role, ScenarioError};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -35,6 +35,10 @@ pub struct Scenario {
     /// Malformed, out-of-range and copied inputs.
     #[serde(default, rename = "bad_input")]
     pub bad_inputs: Vec<Stream>,
+    #[serde(default, rename = "attack")]
+    pub attacks: Vec<Attack>,
+    #[serde(default, rename = "replace")]
+    pub replaces: Vec<Replace>,
     #[serde(default, rename = "reorg")]
     pub reorgs: Vec<Reorg>,
     #[serde(default, rename = "fault")]
@@ -60,6 +64,8 @@ impl FromStr for Scenario {
 #[serde(deny_unknown_fields)]
 pub struct Ledger {
     pub block_ms: u64,
+    /// 1, or 3 replicas. [`Scenario::ledger_nodes`] fills in the default.
+    pub nodes: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -105,6 +111,9 @@ pub struct Pay {
     pub firm_workers_per_s: f64,
     /// Share of paid workers who ask for their payslip.
     pub payslip_share: f64,
+    /// Share of those who also ask for the payment's other 13 amounts, in a second request.
+    #[serde(default)]
+    pub statement_share: f64,
 }
 
 /// `count` firms each add `depth` stored amounts onto a fresh input, and read the sum.
@@ -135,6 +144,14 @@ pub struct Flood {
     pub zipf: f64,
     /// Share of the requests that come from strangers.
     pub forbidden_share: f64,
+    /// The way that every allowed request must take. Without it, the client chooses.
+    pub via: Option<Via>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Via {
+    Ledger,
 }
 
 impl Flood {
@@ -158,4 +175,15 @@ impl Credit {
     pub fn stream(&self) -> Stream {
         Stream { at_s: self.at_s, for_s: self.for_s, per_s: self.per_s }
     }
+}
+
+/// These operators' or key nodes' seats go to new processes. For key nodes with no `nodes`, the shares are
+/// only refreshed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Replace {
+    pub at_s: f64,
+    pub role: Role,
+    #[serde(default)]
+    pub nodes: Vec<usize>,
 }

@@ -3,13 +3,15 @@
 //! `scenarios/README.md` defines the format and `scenarios/ideal.py` the schedule. This crate does no IO,
 //! so the benchmark, the fault injector and the simulator all read a scenario the same way.
 
+mod attack;
 mod fault;
 mod format;
 mod schedule;
 mod validate;
 
+pub use attack::{Attack, AttackKind};
 pub use fault::{Fate, Fault, FaultKind, Reorg, Role};
-pub use format::{Chain, Credit, Firms, Flood, Ledger, Pad, PadMode, Pay, Scenario, Stream};
+pub use format::{Chain, Credit, Firms, Flood, Ledger, Pad, PadMode, Pay, Replace, Scenario, Stream, Via};
 pub use schedule::{PayTransaction, firm_sizes};
 pub use validate::ScenarioError;
 
@@ -18,6 +20,8 @@ pub const OPERATOR_QUORUM: usize = 14;
 pub const KEY_NODES: usize = 13;
 pub const KEY_THRESHOLD: usize = 9;
 pub const GATEWAYS: usize = 3;
+/// The nodes of a ledger that is replicated.
+pub const LEDGER_REPLICAS: usize = 3;
 /// Block `n` is final once block `n + FINALITY_BLOCKS` exists.
 pub const FINALITY_BLOCKS: u64 = 6;
 /// The most workers that one transaction pays.

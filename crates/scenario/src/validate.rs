@@ -2,7 +2,9 @@
 
 use std::fmt::Display;
 
-use crate::{FINALITY_BLOCKS, Fault, MAX_BATCH, Role, Scenario, Stream};
+use crate::{
+    Attack, FINALITY_BLOCKS, Fault, FaultKind, LEDGER_REPLICAS, MAX_BATCH, Replace, Role, Scenario, Stream,
+};
 
 /// A year. Keeps every time far inside what a `Duration` holds.
 const MAX_TIME_S: f64 = 365.0 * 86_400.0;
@@ -47,23 +49,44 @@ fn stream(table: &str, index: usize, stream: Stream) -> Checked {
     not_negative(format!("{table}[{index}].per_s"), stream.per_s)
 }
 
-fn fault(index: usize, fault: &Fault) -> Checked {
+fn nodes(field: &str, nodes: &[usize], role: Role, count: usize) -> Checked {
+    let (shown, role) = (format!("{nodes:?}"), role.name());
+    for (position, node) in nodes.iter().enumerate() {
+        require(*node < count, field, &shown, format!("below {count} for the role \"{role}\""))?;
+        require(!nodes[..position].contains(node), field, &shown, "free of repeats")?;
+    }
+    Ok(())
+}
+
+fn fault(index: usize, fault: &Fault, ledger_nodes: usize) -> Checked {
     let field = |name| format!("fault[{index}].{name}");
     time(field("at_s"), fault.at_s)?;
     fault.for_s.map_or(Ok(()), |for_s| time(field("for_s"), for_s))?;
     require(!fault.nodes.is_empty(), field("nodes"), "empty", "a list of node indices")?;
-    let (role, count) = (fault.role.name(), fault.role.count());
-    for (position, node) in fault.nodes.iter().enumerate() {
-        let nodes = format!("{:?}", fault.nodes);
-        require(*node < count, field("nodes"), &nodes, format!("below {count} for the role \"{role}\""))?;
-        require(!fault.nodes[..position].contains(node), field("nodes"), &nodes, "free of repeats")?;
-    }
-    require(
-        fault.role != Role::Ledger || fault.kind.applies_to_ledger(),
-        field("kind"),
-        fault.kind.name(),
-        "kill, pause, cut, wipe or rewind: the ledger is trusted not to lie",
-    )
+    let count = if fault.role == Role::Ledger { ledger_nodes } else { fault.role.count() };
+    nodes(&field("nodes"), &fault.nodes, fault.role, count)?;
+    let expected = match (fault.role, fault.kind) {
+        (Role::Ledger, _) => "kill, pause, cut, wipe or rewind: the ledger is trusted not to lie",
+        (_, FaultKind::Stall) => "another kind: only gateways stall",
+        _ => "another kind: only operators and key nodes pester",
+    };
+    require(fault.kind.applies_to(fault.role), field("kind"), fault.kind.name(), expected)
+}
+
+fn attack(index: usize, attack: &Attack) -> Checked {
+    stream("attack", index, attack.stream())?;
+    positive(format!("attack[{index}].accounts"), attack.accounts as f64)?;
+    not_negative(format!("attack[{index}].quota_s"), attack.quota_s)
+}
+
+fn replace(index: usize, replace: &Replace) -> Checked {
+    let field = |name| format!("replace[{index}].{name}");
+    time(field("at_s"), replace.at_s)?;
+    let role = replace.role;
+    require(matches!(role, Role::Operator | Role::Key), field("role"), role.name(), "operator or key")?;
+    let expected = "a list of node indices: only key nodes have shares to refresh";
+    require(role == Role::Key || !replace.nodes.is_empty(), field("nodes"), "empty", expected)?;
+    nodes(&field("nodes"), &replace.nodes, role, role.count())
 }
 
 impl Scenario {
@@ -74,6 +97,10 @@ impl Scenario {
         time("seconds", self.seconds)?;
         time("drain_s", self.drain_s)?;
         positive("ledger.block_ms", self.ledger.block_ms as f64)?;
+        let ledger_nodes = self.ledger_nodes();
+        require([1, LEDGER_REPLICAS].contains(&ledger_nodes), "ledger.nodes", ledger_nodes, "1 or 3")?;
+        let expected = "3, since a fault wipes or rewinds the ledger";
+        require(ledger_nodes > 1 || !self.needs_mirrors(), "ledger.nodes", ledger_nodes, expected)?;
         positive("pad.slots", self.pad.slots as f64)?;
         not_negative("pad.add_ms", self.pad.add_ms)?;
         not_negative("pad.mul_ms", self.pad.mul_ms)?;
@@ -89,7 +116,9 @@ impl Scenario {
                 require((0.001..=MAX_TIME_S).contains(&every_s), field("every_s"), every_s, "0.001 or more")?;
             }
         }
-        self.faults.iter().enumerate().try_for_each(|(index, each)| fault(index, each))
+        self.attacks.iter().enumerate().try_for_each(|(index, each)| attack(index, each))?;
+        self.replaces.iter().enumerate().try_for_each(|(index, each)| replace(index, each))?;
+        self.faults.iter().enumerate().try_for_each(|(index, each)| fault(index, each, ledger_nodes))
     }
 
     fn validate_payroll(&self) -> Checked {
@@ -107,7 +136,8 @@ impl Scenario {
         positive("pay.firm_workers_per_s", pace)?;
         let longest_s = firms.workers as f64 * pay.runs as f64 / pace;
         require(longest_s <= MAX_TIME_S, "pay.firm_workers_per_s", pace, "enough to finish within a year")?;
-        share("pay.payslip_share", pay.payslip_share)
+        share("pay.payslip_share", pay.payslip_share)?;
+        share("pay.statement_share", pay.statement_share)
     }
 
     fn validate_side_load(&self) -> Checked {

@@ -63,6 +63,40 @@ fn an_impossible_value_is_named_with_what_would_do() {
 }
 
 #[test]
+fn impossible_attacks_replacements_and_ledgers_are_named() {
+    let attack = "[[attack]]\nat_s = 1\nfor_s = 1\nkind = 'junk'\nper_s = 1";
+    let fault = "[[fault]]\nat_s = 1\nnodes = [2]";
+    for (table, error) in [
+        (format!("{attack}\naccounts = 0"), "`attack[0].accounts`"),
+        (format!("{attack}\naccounts = 1\nquota_s = -1"), "`attack[0].quota_s`"),
+        ("[[replace]]\nat_s = 1\nrole = 'gateway'\nnodes = [0]".into(), "`replace[0].role`"),
+        ("[[replace]]\nat_s = 1\nrole = 'operator'\nnodes = []".into(), "`replace[0].nodes`"),
+        ("[[replace]]\nat_s = 1\nrole = 'key'\nnodes = [13]".into(), "`replace[0].nodes`"),
+        (format!("{fault}\nrole = 'key'\nkind = 'stall'"), "only gateways stall"),
+        (format!("{fault}\nrole = 'gateway'\nkind = 'pester'"), "only operators and key nodes pester"),
+    ] {
+        let refusal = format!("{STORM}\n{table}").parse::<Scenario>().unwrap_err().to_string();
+        assert!(refusal.contains(error), "{refusal}");
+    }
+    assert!(error_after("[ledger]", "[ledger]\nnodes = 2").contains("must be 1 or 3"));
+    assert!(error_after("[pay]", "[pay]\nstatement_share = 2").contains("`pay.statement_share`"));
+    assert!(error_after("[[flood]]", "[[flood]]\nvia = 'post'").contains("unknown variant `post`"));
+}
+
+#[test]
+fn a_ledger_that_loses_its_disk_has_three_nodes() {
+    let small = fs::read_to_string(folder().join("payday-small.toml")).unwrap();
+    let with = |kind, node| {
+        format!("{small}\n[[fault]]\nat_s = 1\nrole = 'ledger'\nnodes = [{node}]\nkind = '{kind}'")
+    };
+    let nodes = |text: String| text.parse::<Scenario>().ok().map(|scenario| scenario.ledger_nodes());
+    assert_eq!(nodes(with("kill", 0)), Some(1));
+    assert_eq!(nodes(with("kill", 2)), None);
+    assert_eq!(nodes(with("wipe", 2)), Some(3));
+    assert_eq!(nodes(with("wipe", 0).replace("[ledger]", "[ledger]\nnodes = 1")), None);
+}
+
+#[test]
 fn reorganizations_repeat_until_the_load_ends() {
     let storm: Scenario = STORM.parse().unwrap();
     let deep: Vec<f64> = storm.reorg_schedule().iter().filter(|r| r.depth == 6).map(|r| r.at_s).collect();
