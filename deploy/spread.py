@@ -181,6 +181,12 @@ class Machine:
             if (self.shared / f"worker-{index}.pid").exists():
                 self.signal(f"worker-{index}", "TERM")
 
+    def unpad(self):
+        """After an attack, once the load has read the operators' figures: switch the pad off."""
+        for role, index in self.nodes("operator"):
+            self.configure(role, index, padded=False)
+            self.signal(f"operator-{index}", "HUP")
+
     def load(self, extra):
         """Set up the payday, and wait for `go`. The first load machine leads, and the others share the flood."""
         machines = self.plan["load"]
@@ -289,7 +295,7 @@ def main():
     reorg.add_argument("depth", type=int)
     reorg.add_argument("fate", choices=("replay", "shuffle", "drop"))
     on_machine("share", help=Machine.share.__doc__).add_argument("window_s", type=float)
-    for name in ("lend", "pad", "pack", "check"):
+    for name in ("lend", "pad", "unpad", "pack", "check"):
         on_machine(name, help=getattr(Machine, name).__doc__)
 
     args = parser.parse_args()

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use alloy_primitives::{Address, Bytes};
 use parking_lot::Mutex;
+use rayon::ThreadPool;
 use tokio::time::Instant;
 use veilpay_chain::{Rpc, Tag};
 use veilpay_cipher::{Combiner, InputContext, InputKey, PublicKeys};
@@ -27,6 +28,7 @@ pub struct Client {
     pub(crate) shared: Arc<Shared>,
     pub(crate) on_lie: Arc<OnLie>,
     pub(crate) patience: Duration,
+    pub(crate) verifiers: Option<Arc<ThreadPool>>,
 }
 
 pub(crate) struct Shared {
@@ -82,7 +84,12 @@ impl Client {
             network,
             rpc,
         };
-        Ok(Self { shared: Arc::new(shared), on_lie: Arc::new(|_, _, _| {}), patience: DEFAULT_PATIENCE })
+        Ok(Self {
+            shared: Arc::new(shared),
+            on_lie: Arc::new(|_, _, _| {}),
+            patience: DEFAULT_PATIENCE,
+            verifiers: None,
+        })
     }
 
     /// Hands over the evidence whenever a key node has signed a wrong answer. `keep` must not block.
@@ -93,6 +100,11 @@ impl Client {
     /// How long a request stays with one gateway before another is tried. Allow for ten blocks or so.
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, ..self }
+    }
+
+    /// Verifies and decodes answers on these threads, instead of on rayon's global pool.
+    pub fn verifying_on(self, threads: Arc<ThreadPool>) -> Self {
+        Self { verifiers: Some(threads), ..self }
     }
 
     pub fn network(&self) -> &Arc<Network> {
@@ -121,7 +133,7 @@ impl Client {
         sender: Address,
     ) -> Result<EncryptedInput, Error> {
         let client = self.clone();
-        off_thread(move || client.encrypt_blocking(value, limbs, app, sender)).await
+        off_thread(None, move || client.encrypt_blocking(value, limbs, app, sender)).await
     }
 
     /// [`encrypt`](Self::encrypt) on the caller's thread. The proof takes milliseconds.
@@ -161,8 +173,15 @@ impl Shared {
 }
 
 /// Runs curve arithmetic on a pool with one thread for each core, however many requests are in flight.
-pub(crate) async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+pub(crate) async fn off_thread<T: Send + 'static>(
+    pool: Option<&ThreadPool>,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
     let (done, result) = tokio::sync::oneshot::channel();
-    rayon::spawn_fifo(move || drop(done.send(work())));
+    let job = move || drop(done.send(work()));
+    match pool {
+        Some(pool) => pool.spawn_fifo(job),
+        None => rayon::spawn_fifo(job),
+    }
     result.await.expect("rayon aborts on a panic, and so always finishes the job")
 }

@@ -138,9 +138,10 @@ impl<'a> Pursuit<'a> {
             return (collector, None);
         }
         let shared = self.client.shared.clone();
-        let (findings, collector) =
-            off_thread(move || (collector.absorb(answers, &shared.network, &shared.combiner), collector))
-                .await;
+        let (findings, collector) = off_thread(self.client.verifiers.as_deref(), move || {
+            (collector.absorb(answers, &shared.network, &shared.combiner), collector)
+        })
+        .await;
         for (key_node, answer) in &findings.lies {
             self.client.shared.name_liar(*key_node);
             (self.client.on_lie)(self.id, *key_node, answer);

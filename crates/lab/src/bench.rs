@@ -14,6 +14,7 @@ use veilpay_scenario::{Pad, Role, Scenario};
 
 use crate::{
     args::BenchArgs,
+    attack::{Attacks, census},
     books::miscounted,
     cast::Cast,
     chronicle::Chronicle,
@@ -22,7 +23,7 @@ use crate::{
         Load,
         flood::{self, Part},
     },
-    measure::{Measurements, Meters, Probe, Reading, read_all},
+    measure::{Attacked, Measurements, Meters, OperatorWork, Probe, Reading, read_all},
     progress::Progress,
     setup,
     site::Site,
@@ -31,6 +32,8 @@ use crate::{
 
 const POLL: Duration = Duration::from_millis(100);
 const OPERATOR_PATIENCE: Duration = Duration::from_secs(60);
+/// On a network that was started elsewhere, a person may have to do it.
+const PAD_OFF_PATIENCE: Duration = Duration::from_secs(300);
 /// Set-up on a network that has stalled is an error and not a hang: this long, and a bit for each worker.
 const SETUP_PATIENCE_BLOCKS: u32 = 300;
 const SETUP_PATIENCE_PER_WORKER: Duration = Duration::from_millis(200);
@@ -61,7 +64,7 @@ async fn measure(
 ) -> Result<Measurements> {
     let stage =
         Stage::connect(Cast::new(scenario.clone(), &site.funder), site.network.clone(), recorder).await?;
-    let (chronicle, load) = set_up(args, site, &stage, began).await?;
+    let (chronicle, load, attacks) = set_up(args, site, &stage, began).await?;
     let floods_here = args.flood_helpers == 0 && !scenario.floods.is_empty();
     let readable = if floods_here { Some(flood::gather(&stage).await) } else { None };
     let setup_s = began.elapsed().as_secs_f64();
@@ -71,8 +74,10 @@ async fn measure(
     stage.start(clock);
     let mut notes = site.play_faults(&stage);
     load.play(&stage);
+    attacks.play();
     readable.inspect(|readable| flood::play(&stage, readable, Part { index: 0, of: 1 }));
     chronicle.tally.lock().restart();
+    chronicle.attack_tally.lock().restart();
     // Before the start, and before any block can bring work, but late enough for the pad to be on.
     tokio::time::sleep_until(clock.instant(0.0) - 3 * POLL).await;
     let probes = Arc::new(site.probes(scenario.faultless(Role::Operator)));
@@ -82,9 +87,17 @@ async fn measure(
     let deadline_ms = now_ms() + ((stage.deadline_s - stage.now_s()).max(0.0) * 1e3) as u64;
     let _ = timeout_at(clock.instant(stage.deadline_s), drained(&stage, &chronicle, args.flood_helpers > 0))
         .await;
-    let ended_s = stage.now_s();
     let mut offered = stage.close(Meters::clients_cpu_s() - before.clients_cpu_s).await;
+    let (operations, drained_at_s) = {
+        let tally = chronicle.tally.lock();
+        let recorded_at_s = tally.last_recorded_at.map_or(0.0, |at| clock.reading_s(at));
+        (tally.operations, (tally.backlog() == 0).then_some(recorded_at_s))
+    };
+    attacks.played().await;
     let samples = progress.stop().await;
+    // In this order, all that is found to be owed has been paid when the meters are read.
+    let for_attackers = census(&chronicle, &probes, &mut notes).await;
+    let ended_s = stage.now_s();
     let after = Meters::read(site, &probes).await;
 
     stage.recorder.record_at(deadline_ms, Record::Ended { quorum: scenario.quorum_at_end() });
@@ -94,7 +107,8 @@ async fn measure(
         }
     }
     let mut operators = Vec::new();
-    for (probe, readings) in probes.iter().zip(before.operators.iter().zip(&after.operators)) {
+    let readings = before.operators.iter().zip(&after.operators);
+    for ((probe, readings), for_attackers) in probes.iter().zip(readings).zip(for_attackers) {
         let (index, work) =
             (probe.index, readings.0.zip(*readings.1).and_then(|(start, end)| end.since(&start)));
         match readings.0.map(|start| start.pad()) {
@@ -102,13 +116,14 @@ async fn measure(
             _ if work.is_none() => notes.push(format!("operator {index} restarted or did not answer")),
             _ => {}
         }
-        operators.extend(work);
+        operators.extend(work.map(|work| OperatorWork { for_attackers, ..work }));
     }
+    let attacked = end_attacks(&attacks, site, &stage, &chronicle, &probes, &mut notes).await?;
+    stage.end_services();
     notes.iter().for_each(|note| eprintln!("note: {note}"));
     eprintln!("saving the ledger, and checking");
     offered.errors.extend(site.finish().await?);
 
-    let tally = chronicle.tally.lock();
     Ok(Measurements {
         commit: commit::current(),
         machines: args.machines,
@@ -116,13 +131,13 @@ async fn measure(
         setup_s,
         start_unix_s: clock.start_unix_s(),
         ended_s,
-        operations: tally.operations,
-        drained_at_s: (tally.backlog() == 0)
-            .then(|| tally.last_recorded_at.map_or(0.0, |at| clock.reading_s(at))),
+        operations,
+        drained_at_s,
         operators,
         cpu_s: after.cpu_s_since(&before),
         samples,
         offered,
+        attacked,
         flood_helpers: args.flood_helpers,
         notes,
         scenario,
@@ -134,7 +149,7 @@ async fn set_up(
     site: &Site,
     stage: &Arc<Stage>,
     began: Instant,
-) -> Result<(Arc<Chronicle>, Load)> {
+) -> Result<(Arc<Chronicle>, Load, Attacks)> {
     let scenario = &stage.cast.scenario;
     let say = |what: &str| eprintln!("{what} ({:.0} s)", began.elapsed().as_secs_f64());
     say(&format!("setting up {} firms with {} workers", scenario.firms.count, scenario.firms.workers));
@@ -143,9 +158,13 @@ async fn set_up(
             setup::open(stage, &stage.sender(&site.funder), args.flood_helpers.max(1)).await?;
         let chronicle = venue.chronicle.clone();
         say("proving bonuses ahead, while the operators accept set-up");
-        let (accepted, load) =
-            tokio::join!(finalizing.accepted(&chronicle), Load::prepare(stage, Arc::new(venue)));
-        accepted.map(|()| (chronicle, load))
+        let prover = venue.prover.clone();
+        let (accepted, load, attacks) = tokio::join!(
+            finalizing.accepted(&chronicle),
+            Load::prepare(stage, Arc::new(venue)),
+            Attacks::prepare(stage, &chronicle, &prover)
+        );
+        accepted.and(attacks).map(|attacks| (chronicle, load, attacks))
     };
     let patience = Duration::from_millis(scenario.ledger.block_ms.max(1000)) * SETUP_PATIENCE_BLOCKS
         + SETUP_PATIENCE_PER_WORKER.mul_f64((scenario.firms.workers + scenario.firms.count) as f64);
@@ -154,23 +173,60 @@ async fn set_up(
     if site.is_here() {
         // A quorum has accepted set-up, but a straggler must not pay the pad for it on the clock.
         let all = site.probes(0..stage.network.operators.len());
-        until_all(&all, |reading| reading.backlog == 0).await.context("an operator did not finish set-up")?;
+        until_all(&all, |reading| reading.backlog == 0, OPERATOR_PATIENCE)
+            .await
+            .context("an operator did not finish set-up")?;
         site.pad_on(scenario.pad).await?;
         let costs = |pad: Pad| [pad.add_ms, pad.mul_ms, pad.input_ms];
         let is_padded = |reading: &Reading| costs(reading.pad()) == costs(scenario.pad);
-        until_all(&all, is_padded).await.context("an operator did not switch its pad on")?;
+        until_all(&all, is_padded, OPERATOR_PATIENCE)
+            .await
+            .context("an operator did not switch its pad on")?;
     }
     say("set-up is accepted");
     Ok(ready)
 }
 
-async fn until_all(probes: &[Probe], holds: impl Fn(&Reading) -> bool) -> Result<()> {
+/// Once the operators' figures are read: turns the pad off, and lets the network work off what attackers left.
+async fn end_attacks(
+    attacks: &Attacks,
+    site: &Site,
+    stage: &Stage,
+    chronicle: &Chronicle,
+    probes: &[Probe],
+    notes: &mut Vec<String>,
+) -> Result<Attacked> {
+    if attacks.is_empty() {
+        return Ok(Attacked::default());
+    }
+    let scenario = &stage.cast.scenario;
+    if scenario.attacks.iter().any(|attack| attack.quota_s > 0.0) {
+        notes.push("the network has no quotas, so `quota_s` gave no attacker any".into());
+    }
+    site.pad_off(scenario.pad)?;
+    if !site.is_here() {
+        eprintln!("measured: waiting for the pad to be turned off");
+        if until_all(probes, Reading::is_unpadded, PAD_OFF_PATIENCE).await.is_err() {
+            notes.push("not every operator was seen to turn its pad off".into());
+        }
+    }
+    eprintln!(
+        "{} of the attackers' operations are not recorded yet",
+        chronicle.attack_tally.lock().backlog()
+    );
+    let resolved_in = if scenario.quorum_at_end() { attacks.resolved(chronicle).await } else { None };
+    let outcomes = attacks.close().await;
+    let operations = chronicle.attack_tally.lock().operations;
+    Ok(Attacked { outcomes, operations, resolved_in_s: resolved_in.map(|time| time.as_secs_f64()) })
+}
+
+async fn until_all(probes: &[Probe], holds: impl Fn(&Reading) -> bool, patience: Duration) -> Result<()> {
     let wait = async {
         while !read_all(probes).await.iter().all(|reading| reading.as_ref().is_some_and(&holds)) {
             sleep(POLL).await;
         }
     };
-    Ok(timeout(OPERATOR_PATIENCE, wait).await?)
+    Ok(timeout(patience, wait).await?)
 }
 
 /// Returns once every fault has been played, all load has its answers, and every operation is recorded.

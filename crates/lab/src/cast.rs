@@ -3,12 +3,15 @@
 
 use std::{ops::Range, sync::Arc};
 
-use alloy_primitives::{Address, keccak256, map::AddressMap};
+use alloy_primitives::{
+    Address, keccak256,
+    map::{AddressMap, AddressSet},
+};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha12Rng;
 use rayon::prelude::*;
 use veilpay_protocol::Identity;
-use veilpay_scenario::{PayTransaction, Scenario};
+use veilpay_scenario::{Attack, PayTransaction, Scenario};
 
 /// A log-normal monthly salary with a median of $4,000.
 const MEDIAN_SALARY_CENTS: f64 = 400_000.0;
@@ -41,6 +44,9 @@ pub struct Cast {
     pub workers: Vec<Worker>,
     /// The workers who draw advances, in the order that they take turns.
     pub borrowers: Vec<usize>,
+    /// The accounts of each attack.
+    pub attackers: Vec<Vec<Arc<Identity>>>,
+    attacker_at: AddressSet,
     worker_at: AddressMap<usize>,
     firm_at: AddressMap<usize>,
     keys: Keys,
@@ -112,7 +118,14 @@ impl Cast {
         }
         let worker_at = workers.iter().map(|worker| worker.identity.address()).zip(0..).collect();
         let firm_at = firms.iter().map(|firm| firm.employer.address()).zip(0..).collect();
-        Self { scenario, firms, workers, borrowers, worker_at, firm_at, keys }
+        let accounts = |(index, attack): (usize, &Attack)| {
+            (0..attack.accounts)
+                .map(|account| keys.identity(&format!("attacker/{index}/{account}")))
+                .collect()
+        };
+        let attackers: Vec<Vec<_>> = scenario.attacks.iter().enumerate().map(accounts).collect();
+        let attacker_at = attackers.iter().flatten().map(|attacker| attacker.address()).collect();
+        Self { scenario, firms, workers, borrowers, attackers, attacker_at, worker_at, firm_at, keys }
     }
 
     /// The random choices of one part of the load, apart from all others.
@@ -142,6 +155,10 @@ impl Cast {
 
     pub fn worker_at(&self, account: Address) -> Option<usize> {
         self.worker_at.get(&account).copied()
+    }
+
+    pub fn is_attacker(&self, account: Address) -> bool {
+        self.attacker_at.contains(&account)
     }
 
     pub fn worker_or_employer(&self, account: Address) -> Option<&Arc<Identity>> {

@@ -1,11 +1,13 @@
 //! The payday benchmark. `scenarios/README.md` says what it measures, and `docs/benchmark.md` how.
 //!
 //! [`bench`] starts a [`site`], has [`setup`] hire the [`cast`], and plays the [`load`] on a [`stage`].
+//! Each [`attack`] runs beside it.
 //! The [`chronicle`] reads the ledger meanwhile, and keeps the [`books`]. What is [`measure`]d is saved with
 //! the history, from which the [`report`] is made.
 
 mod apps;
 mod args;
+mod attack;
 mod bench;
 mod books;
 mod cast;

@@ -17,7 +17,6 @@ pub fn check(scenario: &Scenario) -> Result<()> {
         // A ledger that is wiped or rewound gets two mirrors, but neither can take over from it.
         ("`ledger.nodes = 3`", scenario.ledger.nodes.is_some_and(|nodes| nodes > 1)),
         ("a fault on the ledger's nodes 1 and 2", hits_follower),
-        ("`[[attack]]`", !scenario.attacks.is_empty()),
     ];
     let used: Vec<&str> = parts.into_iter().filter_map(|(part, is_used)| is_used.then_some(part)).collect();
     ensure!(used.is_empty(), "the benchmark cannot play {} yet", used.join(", "));

@@ -98,8 +98,8 @@ async fn give_gas(stage: &Stage, funder: &Sender, flood_parts: usize) -> Result<
     let employers = cast.firms.iter().map(|firm| firm.employer.clone());
     let borrowers = cast.borrowers.iter().map(|&worker| cast.workers[worker].identity.clone());
     let couriers = (0..flood_parts).map(|part| cast.courier(part));
-    let all: Vec<_> =
-        employers.chain(borrowers).chain(couriers).chain([cast.owner(), cast.vandal()]).collect();
+    let others = [cast.owner(), cast.vandal()].into_iter().chain(cast.attackers.iter().flatten().cloned());
+    let all: Vec<_> = employers.chain(borrowers).chain(couriers).chain(others).collect();
 
     let group_size = all.len().isqrt();
     let balance_wei = stage.rpc().balance(funder.address(), Tag::Latest).await?;

@@ -40,8 +40,7 @@ impl Site {
     /// Starts all nodes, unpadded until [`Self::pad_on`].
     pub async fn start(scenario: &Scenario, recorder: Recorder) -> Result<Self> {
         let folder = TempDir::with_prefix("veilpay-bench-")?;
-        let unpadded = Pad { add_ms: 0.0, mul_ms: 0.0, input_ms: 0.0, ..scenario.pad };
-        let options = Options { pad: unpadded, ..Options::default() };
+        let options = Options { pad: unpadded(scenario.pad), ..Options::default() };
         let testbed = Testbed::start(folder.path(), options, scenario, recorder).await?;
         let (network, funder) = (testbed.net().network().clone(), testbed.net().plan().funder().clone());
         Ok(Self { network, funder: Arc::new(funder), kind: Kind::Here { testbed, _folder: folder } })
@@ -93,6 +92,12 @@ impl Site {
         testbed.prepare().await
     }
 
+    /// Lets the operators work off what attackers left. Elsewhere, whoever runs them does this too.
+    pub fn pad_off(&self, pad: Pad) -> Result<()> {
+        let Some(testbed) = self.testbed() else { return Ok(()) };
+        (0..OPERATORS).try_for_each(|operator| testbed.net().set_pad(operator, unpadded(pad)))
+    }
+
     /// Starts the scenario's faults and reorganizations, and says which of them are not played from here.
     pub fn play_faults(&self, stage: &Arc<Stage>) -> Vec<String> {
         let scenario = &stage.cast.scenario;
@@ -134,6 +139,10 @@ impl Site {
         }
         Ok(())
     }
+}
+
+fn unpadded(pad: Pad) -> Pad {
+    Pad { add_ms: 0.0, mul_ms: 0.0, input_ms: 0.0, ..pad }
 }
 
 async fn reorganize(stage: Arc<Stage>, control: Rpc) -> Result<()> {

@@ -37,6 +37,7 @@ pub struct Stage {
     clock: OnceLock<Clock>,
     load: TaskTracker,
     curtain: CancellationToken,
+    services_ended: CancellationToken,
     errors: Mutex<Vec<String>>,
     /// The most by which the benchmark itself was late for a due time.
     lateness_s: Mutex<f64>,
@@ -57,6 +58,7 @@ impl Stage {
             clock: OnceLock::new(),
             load: TaskTracker::new(),
             curtain: CancellationToken::new(),
+            services_ended: CancellationToken::new(),
             errors: Mutex::default(),
             lateness_s: Mutex::default(),
         }))
@@ -86,16 +88,20 @@ impl Stage {
 
     /// Runs a piece of the load beside all others, so that nothing that is due waits for something earlier.
     pub fn spawn(self: &Arc<Self>, task: impl Future<Output = Result<()>> + Send + 'static) {
-        self.load.spawn(self.clone().supervise(Box::pin(task)));
+        self.load.spawn(self.clone().supervise(self.curtain.clone(), Box::pin(task)));
     }
 
-    /// Runs something that the end of the load does not wait for.
+    /// Runs something that the end of the load does not wait for. It lasts until [`Self::end_services`].
     pub fn spawn_service(self: &Arc<Self>, task: impl Future<Output = Result<()>> + Send + 'static) {
-        tokio::spawn(self.clone().supervise(Box::pin(task)));
+        tokio::spawn(self.clone().supervise(self.services_ended.clone(), Box::pin(task)));
     }
 
-    async fn supervise(self: Arc<Self>, task: impl Future<Output = Result<()>>) {
-        if let Some(Err(error)) = self.curtain.run_until_cancelled(task).await {
+    pub fn end_services(&self) {
+        self.services_ended.cancel();
+    }
+
+    async fn supervise(self: Arc<Self>, end: CancellationToken, task: impl Future<Output = Result<()>>) {
+        if let Some(Err(error)) = end.run_until_cancelled(task).await {
             let mut errors = self.errors.lock();
             if errors.len() < ERRORS_KEPT {
                 tracing::error!("{error:#}");

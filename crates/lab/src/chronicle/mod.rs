@@ -18,7 +18,7 @@ use veilpay_protocol::{ChainUpdate, Contracts, Event, Handle, abi::Executor};
 use self::{sightings::Changes, tally::Page};
 pub use self::{
     sightings::{Sightings, Subject, Watch},
-    tally::{Operations, Tally},
+    tally::{Cost, Operations, Tally},
 };
 use crate::{
     apps::{self, Apps, Workbench},
@@ -28,7 +28,9 @@ use crate::{
 
 pub struct Chronicle {
     pub sightings: Sightings,
+    /// All but the attackers' operations.
     pub tally: Mutex<Tally>,
+    pub attack_tally: Mutex<Tally>,
     pub books: Mutex<Books>,
     cast: Arc<Cast>,
     contracts: Contracts,
@@ -48,6 +50,7 @@ impl Chronicle {
         Self {
             sightings: Sightings::default(),
             tally: Mutex::default(),
+            attack_tally: Mutex::new(Tally::listing()),
             books: Mutex::new(Books::new(cast.clone())),
             cast,
             contracts,
@@ -67,6 +70,7 @@ impl Chronicle {
                 ChainUpdate::Revert(_) => {
                     self.sightings.revert(not_final.pop_back().unwrap_or_default().changes);
                     self.tally.lock().revert();
+                    self.attack_tally.lock().revert();
                 }
                 ChainUpdate::Finalize(_) => {
                     let NotFinal { changes, entries } = not_final.pop_front().unwrap_or_default();
@@ -75,6 +79,7 @@ impl Chronicle {
                         self.books.lock().enter(entry).into_iter().for_each(|record| recorder.record(record));
                     }
                     self.tally.lock().finalize();
+                    self.attack_tally.lock().finalize();
                 }
             }
         }
@@ -83,14 +88,18 @@ impl Chronicle {
 
     fn commit(&self, block: &LogBlock) -> Result<NotFinal> {
         let mut page = Page::new(block.header.number, Instant::now());
+        let mut attack_page = Page::new(block.header.number, Instant::now());
         let mut seen = NotFinal::default();
         for log in block.logs.iter().map(|log| &log.log) {
             let mut sighting = None;
             match Event::decode(&self.contracts, log.address, log.topics(), &log.data.data)? {
+                Some(Event::Computation(computation)) if self.cast.is_attacker(computation.tenant) => {
+                    attack_page.push(&computation)
+                }
                 Some(Event::Computation(computation)) => page.push(&computation),
                 Some(Event::Recorded { block, .. }) => page.recorded.push(block),
                 Some(Event::Requested(request)) => {
-                    page.has_requests = true;
+                    page.has_requests |= !self.cast.is_attacker(request.reader);
                     sighting = Some((Subject::Request(request.id), request.handles));
                 }
                 Some(_) => {}
@@ -106,6 +115,8 @@ impl Chronicle {
                 self.sightings.see(subject, handles, &mut seen.changes);
             }
         }
+        attack_page.recorded.clone_from(&page.recorded);
+        self.attack_tally.lock().commit(attack_page);
         self.tally.lock().commit(page);
         Ok(seen)
     }

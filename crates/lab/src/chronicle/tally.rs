@@ -16,6 +16,14 @@ pub struct Operations {
 }
 
 impl Operations {
+    pub fn add(&mut self, cost: Cost) {
+        match cost {
+            Cost::Add => self.adds += 1,
+            Cost::Mul => self.muls += 1,
+            Cost::Input => self.inputs += 1,
+        }
+    }
+
     pub fn total(&self) -> u64 {
         self.adds + self.muls + self.inputs
     }
@@ -27,7 +35,7 @@ impl Operations {
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Cost {
+pub enum Cost {
     Add,
     Mul,
     Input,
@@ -66,13 +74,33 @@ pub struct Tally {
     /// How many operations each finalized block holds, until its checkpoint is recorded for good.
     unrecorded: BTreeMap<u64, usize>,
     pub operations: Operations,
+    /// The same one by one, if this tally lists them.
+    list: Option<Vec<(Handle, Cost)>>,
     pub finalized: u64,
     /// When the newest checkpoint that is now final first appeared in its block.
     pub last_recorded_at: Option<Instant>,
     pub last_block_at: Option<Instant>,
 }
 
+fn short(handle: Handle) -> u64 {
+    u64::from_be_bytes(std::array::from_fn(|byte| handle.0[byte]))
+}
+
 impl Tally {
+    /// A tally that also keeps the handles that it counts, for [`Self::listed`].
+    pub fn listing() -> Self {
+        Self { list: Some(Vec::new()), ..Self::default() }
+    }
+
+    /// The distinct operations since the restart, final or not.
+    pub fn listed(&self) -> Vec<(Handle, Cost)> {
+        let mut seen = HashSet::new();
+        let fresh = self.not_final.iter().flat_map(|page| &page.operations);
+        let fresh = fresh
+            .filter(|(handle, _)| !self.finalized_handles.contains(&short(*handle)) && seen.insert(*handle));
+        self.list.iter().flatten().chain(fresh).copied().collect()
+    }
+
     pub fn commit(&mut self, page: Page) {
         self.last_block_at = Some(page.seen_at);
         self.not_final.push_back(page);
@@ -90,12 +118,9 @@ impl Tally {
             self.unrecorded.insert(page.number, page.operations.len());
         }
         for (handle, cost) in page.operations {
-            if self.finalized_handles.insert(u64::from_be_bytes(std::array::from_fn(|byte| handle.0[byte]))) {
-                match cost {
-                    Cost::Add => self.operations.adds += 1,
-                    Cost::Mul => self.operations.muls += 1,
-                    Cost::Input => self.operations.inputs += 1,
-                }
+            if self.finalized_handles.insert(short(handle)) {
+                self.operations.add(cost);
+                self.list.iter_mut().for_each(|list| list.push((handle, cost)));
             }
         }
         for block in page.recorded {
@@ -108,6 +133,7 @@ impl Tally {
     /// Starts counting anew. Handles that set-up made are not counted again if they are emitted again.
     pub fn restart(&mut self) {
         self.operations = Operations::default();
+        self.list.iter_mut().for_each(Vec::clear);
     }
 
     /// Operations on the ledger, final or not, that no recorded checkpoint covers.

@@ -1,6 +1,7 @@
 //! What a run measures. It is saved beside the history, so that the report can be made again later, with
 //! the measurements of other machines merged in.
 
+mod attacks;
 mod meters;
 mod operators;
 mod plaintexts;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use veilpay_scenario::Scenario;
 
 pub use self::{
+    attacks::{ATTACKER_THREADS, AttackCounts, AttackOutcome, Attacked, Fates},
     meters::Meters,
     operators::{OperatorWork, Probe, Reading, read_all},
     plaintexts::{Plaintexts, busiest_rate_per_s},
@@ -44,6 +46,7 @@ pub struct Measurements {
     pub cpu_s: BTreeMap<String, f64>,
     pub samples: Vec<Sample>,
     pub offered: Offered,
+    pub attacked: Attacked,
     /// How many other processes offered the flood.
     pub flood_helpers: usize,
     /// What a reader of the figures should know.

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use veilpay_node::{Peer, usage::Usage};
 use veilpay_scenario::{Pad, PadMode};
 
+use crate::chronicle::Operations;
+
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The part of an operator's `/v1/status` that the report needs. Totals count from its start.
@@ -37,12 +39,18 @@ pub struct OperatorWork {
     pub pad_s: f64,
     pub cpu_s: f64,
     pub peak_rss_mb: f64,
+    /// The attackers' operations that it evaluated or adopted.
+    pub for_attackers: Operations,
 }
 
 impl Reading {
     pub fn pad(&self) -> Pad {
         let Self { mode, slots, add_ms, mul_ms, input_ms, .. } = *self;
         Pad { mode, slots, add_ms, mul_ms, input_ms }
+    }
+
+    pub fn is_unpadded(&self) -> bool {
+        [self.add_ms, self.mul_ms, self.input_ms] == [0.0; 3]
     }
 
     /// `None` if the operator has restarted in between, and so has lost its totals.
@@ -56,6 +64,7 @@ impl Reading {
             pad_s: self.pad_s - start.pad_s,
             cpu_s: self.cpu_s - start.cpu_s,
             peak_rss_mb: self.peak_rss_mb,
+            for_attackers: Operations::default(),
         })
     }
 }

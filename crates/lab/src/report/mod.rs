@@ -1,5 +1,6 @@
 //! The report of `scenarios/README.md`, worked out from a saved history.
 
+mod attacks;
 mod plot;
 mod table;
 
@@ -25,6 +26,8 @@ pub struct Report {
     decryptions_per_s: f64,
     wait_s: BTreeMap<Class, Percentiles>,
     drain_s: f64,
+    attack: attacks::Total,
+    attacks: Vec<attacks::Attack>,
     operator: Operator,
     violations: Violations,
     delayed: u64,
@@ -128,10 +131,12 @@ impl Report {
             drain_s: measured
                 .drained_at_s
                 .map_or(NEVER_S, |at_s| rounded((at_s - scenario.last_due_s()).max(0.0))),
+            attack: attacks::total(measured),
+            attacks: attacks::each(measured),
             operator: Operator::mean(measured),
             violations: verdict.violations,
             delayed: verdict.delayed,
-            errors: offered.errors.clone(),
+            errors: [offered.errors.clone(), attacks::errors(measured)].concat(),
             checked: verdict.checked,
             notes: (measured.notes.iter().cloned())
                 .chain(verdict.not_checked.iter().map(|what| format!("not checked: {what}")))
@@ -161,7 +166,8 @@ impl Operator {
         Self {
             count: all.len(),
             owed_pad_s: mean(&|work| {
-                ledger_pad_s - work.adopted_pad_s + work.extra_adds as f64 * pad.add_ms / 1e3
+                ledger_pad_s + work.for_attackers.pad_s(&pad) - work.adopted_pad_s
+                    + work.extra_adds as f64 * pad.add_ms / 1e3
             }),
             pad_s: mean(&|work| work.pad_s),
             adopted: mean(&|work| work.adopted as f64),

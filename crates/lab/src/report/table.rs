@@ -5,7 +5,7 @@ use std::fmt;
 use veilpay_scenario::PadMode;
 
 use super::Report;
-use crate::measure::{Class, NEVER_S};
+use crate::measure::{Class, Fates, NEVER_S};
 
 fn seconds(value_s: f64) -> String {
     if value_s >= NEVER_S { "never".into() } else { format!("{value_s:.2}") }
@@ -44,6 +44,17 @@ impl fmt::Display for Report {
             operator.overhead_us_per_op,
             operator.peak_rss_mb
         )?;
+        for attack in &self.attacks {
+            let (Fates { sent, turned_away, served }, asked) = (attack.schedule, attack.requests);
+            writeln!(
+                f,
+                "attack {}: sent {sent} of {}, turned away {turned_away}, served {served}; {} of {} requests answered",
+                attack.kind.name(),
+                attack.scheduled,
+                asked.served,
+                asked.sent
+            )?;
+        }
         let busy: Vec<_> = self.busy_cores.iter().map(|(role, cores)| format!("{role} {cores:.1}")).collect();
         writeln!(f, "busy cores: {}; load at most {:.3} s late", busy.join(", "), harness.max_lateness_s)?;
         self.errors.iter().try_for_each(|error| writeln!(f, "ERROR: {error}"))?;

@@ -1,7 +1,11 @@
 use serde_json::{Value, json};
+use veilpay_scenario::{Attack, AttackKind};
 
 use super::*;
-use crate::{chronicle::Operations, measure::Offered};
+use crate::{
+    chronicle::Operations,
+    measure::{AttackCounts, AttackOutcome, Attacked, Fates, Offered},
+};
 
 /// Ten payments, of which one operator adopted one, and one payslip that never opened.
 fn measured() -> Measurements {
@@ -22,6 +26,7 @@ fn measured() -> Measurements {
         cpu_s: BTreeMap::new(),
         samples: Vec::new(),
         offered: Offered { waits: [Some(9.5), Some(9.0), None].map(payslip).into(), ..Offered::default() },
+        attacked: Attacked::default(),
         flood_helpers: 0,
         notes: Vec::new(),
     }
@@ -44,8 +49,6 @@ fn the_report_has_every_key_that_the_readme_shows() {
     let without_comments: String = example.lines().map(|line| line.split("//").next().unwrap()).collect();
     let mut example: BTreeMap<String, Value> = serde_json::from_str(&without_comments).unwrap();
     // The benchmark does not report these yet.
-    example.retain(|key, _| !key.starts_with("attack"));
-
     for key in ["recovery_s", "gas_per_payment", "committee_changes", "faults"] {
         example.remove(key);
     }
@@ -72,6 +75,40 @@ fn pad_is_owed_for_the_ledger_less_what_was_adopted_plus_extra_additions() {
     assert_eq!(report["operator"]["owed_pad_s"], 2.7, "the mean of 2.8 and 2.8 - 0.28 + 0.08");
     assert_eq!(report["operator"]["overhead_us_per_op"], 100.0);
     assert_eq!(report["ops_per_s"], 2.0);
+}
+
+/// A chain of 100 links, of which so many were sent, and so many computed by each operator.
+fn attacked(sent: u64, computed: u64) -> Measurements {
+    let mut measured = measured();
+    let attack =
+        Attack { at_s: 0.0, for_s: 1.0, kind: AttackKind::Chain, per_s: 100.0, accounts: 1, quota_s: 0.0 };
+    measured.scenario.attacks.push(attack);
+    let counts = AttackCounts { schedule: Fates { sent, ..Fates::default() }, ..AttackCounts::default() };
+    measured.attacked = Attacked {
+        outcomes: vec![AttackOutcome { form: String::new(), counts, error: None }],
+        operations: Operations { muls: sent, ..Operations::default() },
+        resolved_in_s: Some(1.0),
+    };
+    measured.operators.iter_mut().for_each(|work| work.for_attackers.muls = computed);
+    measured
+}
+
+#[test]
+fn of_the_attackers_operations_only_those_computed_are_owed_and_none_is_counted() {
+    let report = as_json(&attacked(100, 4));
+    assert_eq!(report["operator"]["owed_pad_s"], 2.8);
+    assert_eq!((&report["operations"], &report["attack"]["operations"]), (&json!(270), &json!(100)));
+}
+
+#[test]
+fn an_attack_that_fell_short_or_was_never_served_is_an_error() {
+    let errors = |measured| attacks::errors(&measured).join("\n");
+    assert_eq!(errors(attacked(90, 1)), "");
+    assert!(errors(attacked(89, 1)).contains("sent 89 of 100"));
+    assert!(errors(attacked(100, 0)).contains("no operator evaluated"));
+    let mut unresolved = attacked(100, 1);
+    unresolved.attacked.resolved_in_s = None;
+    assert!(errors(unresolved).contains("ten minutes"));
 }
 
 #[test]
