@@ -4,15 +4,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_primitives::Bytes;
+use alloy_primitives::{Bytes, U64};
 use alloy_sol_types::SolEvent;
 use anyhow::{Context, Result};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
-use veilpay_chain::{Rpc, RpcError, Tag};
+use veilpay_chain::{Header, Rpc, RpcError, Tag};
 use veilpay_checker::{FinalBlock, Log, Record, Recorder, Setup, checkpoint_root};
 use veilpay_node::Peer;
 use veilpay_protocol::abi::Checkpoints::Recorded;
@@ -101,7 +101,7 @@ impl Witness {
             input: Bytes,
         }
 
-        let header = self.ledger.header(Tag::Number(number)).await?;
+        let header = unchecked_header(&self.ledger, json!(U64::from(number))).await?;
         let block =
             FinalBlock { number, hash: header.hash, parent: header.parent, complete: true, logs: Vec::new() };
         let mut fetched = Fetched { block, calls: Vec::new(), roots: Vec::new() };
@@ -157,13 +157,18 @@ impl Witness {
 async fn watch(ledger: Rpc, recorder: Recorder) {
     let mut last = None;
     loop {
-        if let Ok(header) = ledger.header(Tag::Finalized).await
+        if let Ok(header) = unchecked_header(&ledger, json!(Tag::Finalized)).await
             && last.replace(header.hash) != Some(header.hash)
         {
             recorder.record(Record::Finalized { number: header.number, hash: header.hash });
         }
         sleep(POLL_EVERY).await;
     }
+}
+
+/// The ledger's very words. [`Rpc::header`] would hide a `finalized` that moves back.
+async fn unchecked_header(ledger: &Rpc, block: Value) -> Result<Header, RpcError> {
+    ledger.request("eth_getBlockByNumber", json!([block, false])).await
 }
 
 /// Tries again while the ledger is restarting.

@@ -1,15 +1,18 @@
 //! Follows and writes to any EVM ledger that has a `finalized` tag.
 //!
-//! - [`Rpc`] makes single calls.
+//! - [`Rpc`] makes single calls. It names blocks by tag or by hash, and [`Rpc::final_header`] is its one way from
+//!   a height to a block.
 //! - [`follow`] and [`follow_logs`] turn the ledger into one stream of commits, reverts and finalizations.
 //!   The decisions are made by [`Follower`], which does no IO.
 //! - [`Sender`] sees an account's transactions through to finality, whatever happens to the ledger meanwhile.
 
+mod finality;
 mod follow;
 mod receipts;
 mod rpc;
 mod send;
 
+pub use finality::{Backends, FinalHashes, Link, MAX_FORK_BLOCKS};
 pub use follow::{
     FollowError, Follower, Linked, LogBlock, Scope, Start, Tips, TxLog, Updates, Want, follow, follow_logs,
 };

@@ -191,15 +191,16 @@ impl<'a> Pursuit<'a> {
             readers: vec![*reader],
             handles: vec![handles.iter().map(|handle| handle.0).collect()],
         };
-        let refusal = if rpc.call(decryption, &call, Tag::Latest).await? != [true] {
+        let head = rpc.header(Tag::Latest).await?;
+        let refusal = if rpc.call(decryption, &call, head.tag()).await? != [true] {
             Error::Denied
-        } else if rpc.header(Tag::Latest).await?.timestamp > *expiry {
+        } else if head.timestamp > *expiry {
             Error::Expired
         } else {
             return Ok(None);
         };
-        // Asked last: a request that got into a block while it was allowed is still owed its answer.
-        let block = rpc.call(decryption, &Decryption::requestedAtCall { id: self.id }, Tag::Latest).await?;
+        // A request that got into a block while it was allowed is still owed its answer.
+        let block = rpc.call(decryption, &Decryption::requestedAtCall { id: self.id }, head.tag()).await?;
         Ok((block == 0).then_some(refusal))
     }
 }

@@ -104,10 +104,9 @@ async fn verdicts(gateway: &Gateway, requests: &[(RequestId, Request)]) -> Resul
         access.handles.extend([handles.clone(), handles]);
     }
     let lookups: Vec<_> = requests.iter().map(|&(id, _)| Decryption::requestedAtCall { id }).collect();
-    let (allowed, blocks) = tokio::try_join!(
-        rpc.call(decryption, &access, Tag::Latest),
-        rpc.call_each(decryption, &lookups, Tag::Latest)
-    )?;
+    let head = rpc.header(Tag::Latest).await?.tag();
+    let (allowed, blocks) =
+        tokio::try_join!(rpc.call(decryption, &access, head), rpc.call_each(decryption, &lookups, head))?;
     if allowed.len() != access.readers.len() {
         return Err(RpcError::Malformed("mayRead left out some readers".into()));
     }

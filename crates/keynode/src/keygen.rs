@@ -38,7 +38,7 @@ impl Keygen {
         Self { index, view: None, changed_at_block: 0, stalled_since_ms: None }
     }
 
-    /// `finalized` must have been read before `view`, or a dealing on a fork could pass as final.
+    /// `view` may be from any fork: it only says what to try, and dealings are read from final blocks.
     pub fn step(&mut self, view: &View, head: u64, finalized: u64, now_ms: u64) -> Step {
         if self.view.as_ref() != Some(view) {
             (self.view, self.changed_at_block, self.stalled_since_ms) = (Some(view.clone()), head, None);

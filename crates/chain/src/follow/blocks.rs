@@ -5,7 +5,7 @@ use veilpay_protocol::{Block, BlockId, Contracts, Event};
 
 use super::Linked;
 use crate::rpc::off_thread;
-use crate::{Header, RawLog, Rpc, RpcError, Tag};
+use crate::{Header, RawLog, Rpc, RpcError};
 
 /// Which of the network's events a block is decoded to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,9 +41,14 @@ impl Linked for LogBlock {
 }
 
 impl Rpc {
-    /// The network's events in the block that is at this height now.
-    pub async fn block(&self, number: u64, contracts: Contracts, scope: Scope) -> Result<Block, RpcError> {
-        self.decode_block(self.header(Tag::Number(number)).await?, contracts, scope).await
+    /// The network's events in the final block at this height; see [`Self::final_header`].
+    pub async fn final_block(
+        &self,
+        number: u64,
+        contracts: Contracts,
+        scope: Scope,
+    ) -> Result<Block, RpcError> {
+        self.decode_block(self.final_header(number).await?, contracts, scope).await
     }
 
     pub(super) async fn decode_block(

@@ -36,7 +36,7 @@ pub struct Tips {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Want {
     Hash(B256),
-    /// The block at this height, from an endpoint that holds it final.
+    /// The final block at this height, as [`FinalHashes`](crate::FinalHashes) finds it.
     Final(u64),
 }
 

@@ -121,21 +121,13 @@ async fn anchor(rpc: &Rpc, start: Start) -> Result<BlockId, RpcError> {
     if first > finalized.number {
         return Ok(finalized.id());
     }
-    Ok(header(rpc, Want::Final(first.saturating_sub(1))).await?.id())
+    Ok(rpc.final_header(first.saturating_sub(1)).await?.id())
 }
 
 async fn header(rpc: &Rpc, want: Want) -> Result<Header, RpcError> {
     match want {
-        Want::Hash(hash) => rpc.header_by_hash(hash).await,
-        Want::Final(height) => {
-            // Whoever answers may be further behind than whoever reported the tips, and on a stale fork.
-            let [finalized, header] = rpc.header_pair([Tag::Finalized, Tag::Number(height)]).await?;
-            if finalized.number >= height && header.number == height {
-                Ok(header)
-            } else {
-                Err(RpcError::Missing)
-            }
-        }
+        Want::Hash(hash) => rpc.header(Tag::Hash(hash)).await,
+        Want::Final(height) => rpc.final_header(height).await,
     }
 }
 

@@ -14,7 +14,7 @@ use tokio_tungstenite::tungstenite::Message;
 use tracing::{debug, info, warn};
 
 use super::Tips;
-use crate::{Rpc, Tag};
+use crate::Rpc;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A ledger may announce a head just before finality moves with it, so polls start this close and then double.
@@ -40,7 +40,7 @@ async fn poll(rpc: &Rpc, new_head: &Notify, tips: &watch::Sender<Option<Tips>>) 
     let (mut pause, mut is_reachable) = (POLL_INTERVAL, true);
     loop {
         pause = (pause * 2).min(POLL_INTERVAL);
-        match rpc.header_pair([Tag::Finalized, Tag::Latest]).await {
+        match rpc.tips().await {
             Ok([finalized, head]) => {
                 if !std::mem::replace(&mut is_reachable, true) {
                     info!(head = head.number, "the ledger is back");

@@ -56,8 +56,23 @@ pub struct Rejection {
     pub data: Value,
 }
 
+impl Rejection {
+    pub(crate) fn is_unknown_method(&self) -> bool {
+        self.code == -32601
+    }
+
+    /// EIP-1474 has a code for it, and geth has only words.
+    fn is_unknown_block(&self) -> bool {
+        self.code == -32001
+            || ["header not found", "header for hash not found"].contains(&self.message.as_str())
+    }
+}
+
 impl From<Rejection> for RpcError {
     fn from(rejection: Rejection) -> Self {
+        if rejection.is_unknown_block() {
+            return Self::Missing;
+        }
         if !rejection.message.contains("revert") {
             return Self::Rejected(rejection);
         }

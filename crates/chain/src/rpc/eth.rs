@@ -6,20 +6,23 @@ use alloy_consensus::ReceiptEnvelope;
 use alloy_eips::Encodable2718;
 use alloy_primitives::{Address, B256, Bytes, U64, U128, U256};
 use alloy_sol_types::SolCall;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use serde_json::json;
-use veilpay_protocol::BlockId;
+use futures::future::try_join_all;
+use serde::de::DeserializeOwned;
+use serde::{Serialize, Serializer};
+use serde_json::{Value, json};
 
-use super::{Rpc, RpcError, off_thread};
+use super::{Header, Rpc, RpcError, off_thread, until_found};
 use crate::receipts::Receipts;
 
-/// Which state of the ledger a call reads.
+/// Which state of the ledger a call reads. There is no height, since a stale backend may have another block there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tag {
     Pending,
+    /// The head of whichever backend answers. Reads that must agree take a header first, and use its tag.
     Latest,
+    /// At least as new as any block that this `Rpc` or a clone of it has seen finalized.
     Finalized,
-    Number(u64),
+    Hash(B256),
 }
 
 impl Serialize for Tag {
@@ -28,37 +31,9 @@ impl Serialize for Tag {
             Self::Pending => serializer.serialize_str("pending"),
             Self::Latest => serializer.serialize_str("latest"),
             Self::Finalized => serializer.serialize_str("finalized"),
-            Self::Number(number) => U64::from(*number).serialize(serializer),
+            Self::Hash(hash) => json!({ "blockHash": hash }).serialize(serializer),
         }
     }
-}
-
-/// The parts of a block that come without its receipts.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub struct Header {
-    #[serde(deserialize_with = "quantity")]
-    pub number: u64,
-    pub hash: B256,
-    #[serde(rename = "parentHash")]
-    pub parent: B256,
-    #[serde(deserialize_with = "quantity")]
-    pub timestamp: u64,
-    pub receipts_root: B256,
-    #[serde(default, deserialize_with = "quantity")]
-    pub base_fee_per_gas: u64,
-    /// Transaction hashes, in the order of the block's receipts.
-    pub transactions: Vec<B256>,
-}
-
-impl Header {
-    pub fn id(&self) -> BlockId {
-        BlockId { number: self.number, hash: self.hash }
-    }
-}
-
-fn quantity<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
-    Ok(Option::<U64>::deserialize(deserializer)?.map_or(0, |quantity| quantity.to()))
 }
 
 impl Rpc {
@@ -69,7 +44,7 @@ impl Rpc {
     /// Reads a contract without sending a transaction.
     pub async fn call<C: SolCall>(&self, to: Address, call: &C, tag: Tag) -> Result<C::Return, RpcError> {
         let data = Bytes::from(call.abi_encode());
-        let output: Bytes = self.request("eth_call", json!([{ "to": to, "data": data }, tag])).await?;
+        let output: Bytes = self.read_state("eth_call", json!({ "to": to, "data": data }), tag).await?;
         C::abi_decode_returns(&output).map_err(RpcError::malformed)
     }
 
@@ -80,43 +55,43 @@ impl Rpc {
         calls: &[C],
         tag: Tag,
     ) -> Result<Vec<C::Return>, RpcError> {
+        let tag = self.pin(tag).await?;
         let params =
             calls.iter().map(|call| json!([{ "to": to, "data": Bytes::from(call.abi_encode()) }, tag]));
         let outputs = self.batch::<Bytes>("eth_call", params.collect()).await?;
-        let decode = |output: Option<Bytes>| {
-            C::abi_decode_returns(&output.ok_or(RpcError::Missing)?).map_err(RpcError::malformed)
-        };
-        outputs.into_iter().map(decode).collect()
+        let decode = outputs.into_iter().zip(calls).map(|(output, call)| async move {
+            match output {
+                Some(output) => C::abi_decode_returns(&output).map_err(RpcError::malformed),
+                None => self.call(to, call, tag).await,
+            }
+        });
+        try_join_all(decode).await
     }
 
     pub async fn balance(&self, account: Address, tag: Tag) -> Result<U256, RpcError> {
-        self.request("eth_getBalance", json!([account, tag])).await
+        self.read_state("eth_getBalance", json!(account), tag).await
     }
 
     /// The account's next nonce. At [`Tag::Pending`] this counts the mempool, up to its first gap.
     pub async fn nonce(&self, account: Address, tag: Tag) -> Result<u64, RpcError> {
-        Ok(self.request::<U64>("eth_getTransactionCount", json!([account, tag])).await?.to())
+        Ok(self.read_state::<U64>("eth_getTransactionCount", json!(account), tag).await?.to())
     }
 
     pub(crate) async fn priority_fee_wei(&self) -> Result<u128, RpcError> {
         Ok(self.request::<U128>("eth_maxPriorityFeePerGas", json!([])).await?.to())
     }
 
-    pub async fn header(&self, tag: Tag) -> Result<Header, RpcError> {
-        self.request("eth_getBlockByNumber", json!([tag, false])).await
+    /// Calls a method whose parameters are what to read and at which block.
+    pub async fn read_state<T>(&self, method: &str, subject: Value, tag: Tag) -> Result<T, RpcError>
+    where
+        T: DeserializeOwned + Send + 'static,
+    {
+        until_found(|| async { self.request(method, json!([subject, self.pin(tag).await?])).await }).await
     }
 
-    /// Two headers from one round trip, and so from one node, even behind a load balancer.
-    pub(crate) async fn header_pair(&self, tags: [Tag; 2]) -> Result<[Header; 2], RpcError> {
-        let headers =
-            self.batch("eth_getBlockByNumber", tags.map(|tag| json!([tag, false])).to_vec()).await?;
-        let headers: Vec<Header> = headers.into_iter().flatten().collect();
-        headers.try_into().map_err(|_| RpcError::Missing)
-    }
-
-    pub async fn header_by_hash(&self, hash: B256) -> Result<Header, RpcError> {
-        let header: Header = self.request("eth_getBlockByHash", json!([hash, false])).await?;
-        if header.hash == hash { Ok(header) } else { Err(RpcError::malformed("it sent another block")) }
+    /// A stale backend would take `finalized` for an older block than the caller knows of.
+    async fn pin(&self, tag: Tag) -> Result<Tag, RpcError> {
+        Ok(if tag == Tag::Finalized { self.header(tag).await?.tag() } else { tag })
     }
 
     /// All receipts of a block, checked against its `receiptsRoot`, so that a missing log is an error.
@@ -126,13 +101,14 @@ impl Rpc {
         }
         let (root, params) = (header.receipts_root, json!([header.hash]));
         if self.endpoint.has_raw_receipts.load(Ordering::Relaxed) {
-            match self.request::<Vec<Bytes>>("debug_getRawReceipts", params.clone()).await {
+            match until_found(|| self.request::<Vec<Bytes>>("debug_getRawReceipts", params.clone())).await {
                 Ok(raw) => return off_thread(move || Receipts::checked(raw, root)).await,
                 Err(RpcError::Rejected(_)) => {}
                 Err(error) => return Err(error),
             }
         }
-        let receipts: Vec<ReceiptEnvelope> = self.request("eth_getBlockReceipts", params).await?;
+        let receipts: Vec<ReceiptEnvelope> =
+            until_found(|| self.request("eth_getBlockReceipts", params.clone())).await?;
         let encode = |receipt: &ReceiptEnvelope| receipt.encoded_2718().into();
         let receipts =
             off_thread(move || Receipts::checked(receipts.iter().map(encode).collect(), root)).await?;

@@ -2,6 +2,7 @@
 
 mod error;
 mod eth;
+mod headers;
 
 use std::io::Read;
 use std::sync::Arc;
@@ -9,15 +10,20 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
 use reqwest::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
 use reqwest::{Response, Url};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 pub use error::{Rejection, Revert, RpcError};
-pub use eth::{Header, Tag};
+pub use eth::Tag;
+use headers::Furthest;
+pub use headers::Header;
+
+use crate::{FinalHashes, MAX_FORK_BLOCKS};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
 /// The least that a read is given before it is sent again on another connection.
@@ -29,6 +35,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_REPLY_BYTES: usize = 512 << 20;
 /// Longer replies are parsed on a blocking thread, so that a full block never stalls the runtime.
 const INLINE_PARSE_BYTES: usize = 16 << 10;
+/// How often a read is repeated in the hope of a backend that is not stale. The pauses add up to 132 ms.
+const RETRIES_WHILE_MISSING: u32 = 12;
+const RETRY_PAUSE_STEP: Duration = Duration::from_millis(2);
 
 /// A ledger endpoint. Clones share their connections.
 #[derive(Clone, Debug)]
@@ -43,6 +52,10 @@ struct Endpoint {
     http: reqwest::Client,
     /// Cleared once the endpoint turns out not to serve `debug_getRawReceipts`.
     has_raw_receipts: AtomicBool,
+    /// Cleared once it turns out not to serve `ledger_getFinalizedHash`.
+    has_final_hashes: AtomicBool,
+    final_hashes: FinalHashes,
+    furthest: Mutex<Furthest>,
     /// How long the last reply took to begin.
     latency_ms: AtomicU64,
 }
@@ -56,7 +69,11 @@ struct Envelope<T> {
 
 impl<T> Envelope<T> {
     fn open(self) -> Result<Option<T>, RpcError> {
-        self.error.map_or(Ok(self.result), |rejection| Err(rejection.into()))
+        match self.error.map(RpcError::from) {
+            None => Ok(self.result),
+            Some(RpcError::Missing) => Ok(None),
+            Some(error) => Err(error),
+        }
     }
 }
 
@@ -71,8 +88,15 @@ impl Rpc {
             .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS)
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build()?;
-        let endpoint =
-            Endpoint { url, http, has_raw_receipts: AtomicBool::new(true), latency_ms: AtomicU64::new(0) };
+        let endpoint = Endpoint {
+            url,
+            http,
+            has_raw_receipts: AtomicBool::new(true),
+            has_final_hashes: AtomicBool::new(true),
+            final_hashes: FinalHashes::new(MAX_FORK_BLOCKS),
+            furthest: Mutex::default(),
+            latency_ms: AtomicU64::new(0),
+        };
         Ok(Self { endpoint: Arc::new(endpoint), timeout: DEFAULT_TIMEOUT })
     }
 
@@ -85,7 +109,7 @@ impl Rpc {
         &self.endpoint.url
     }
 
-    /// Calls any method. A `null` result is `None`.
+    /// Calls any method. A `null` result, or a block that the backend lacks, is `None`.
     pub async fn request_optional<T>(&self, method: &str, params: Value) -> Result<Option<T>, RpcError>
     where
         T: DeserializeOwned + Send + 'static,
@@ -181,8 +205,23 @@ impl Rpc {
     }
 }
 
+/// Repeats a read while it finds nothing, since the next call may reach a backend that is further along.
+async fn until_found<T, F>(read: impl Fn() -> F) -> Result<T, RpcError>
+where
+    F: Future<Output = Result<T, RpcError>>,
+{
+    for retry in 0..RETRIES_WHILE_MISSING {
+        match read().await {
+            Err(RpcError::Missing) => {}
+            outcome => return outcome,
+        }
+        sleep(RETRY_PAUSE_STEP * retry).await;
+    }
+    read().await
+}
+
 fn is_read(method: &str) -> bool {
-    ["eth_get", "debug_get", "eth_call", "eth_chainId", "eth_estimateGas"]
+    ["eth_get", "debug_get", "ledger_get", "eth_call", "eth_chainId", "eth_estimateGas"]
         .iter()
         .any(|read| method.starts_with(read))
 }

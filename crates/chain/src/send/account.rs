@@ -138,8 +138,9 @@ impl Account {
             self.submit(shared, &tx, &status).await?;
             shared.outbox.lock().remove((self.address(), nonce));
         }
-        let height = shared.rpc.header(Tag::Finalized).await?.number;
-        *spent = Spent { count: shared.rpc.nonce(self.address(), Tag::Number(height)).await?, height };
+        let finalized = shared.rpc.header(Tag::Finalized).await?;
+        let count = shared.rpc.nonce(self.address(), finalized.tag()).await?;
+        *spent = Spent { count, height: finalized.number };
         Ok(())
     }
 }

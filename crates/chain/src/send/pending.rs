@@ -88,7 +88,7 @@ impl Pending {
         match status {
             Ok(Status::Included(receipt) | Status::Final(receipt)) if receipt.succeeded => Ok(receipt),
             Ok(Status::Included(receipt) | Status::Final(receipt)) => {
-                Err(SendError::Reverted(self.reason(receipt.block.number).await))
+                Err(SendError::Reverted(self.reason(receipt.block.hash).await))
             }
             Ok(Status::Halted(error)) => Err(error.into()),
             Ok(Status::Dropped | Status::Waiting) | Err(_) => Err(SendError::Dropped),
@@ -96,8 +96,8 @@ impl Pending {
     }
 
     /// Receipts hold no reason, so the call is run again: on its block's state, or on the latest if that is gone.
-    async fn reason(&self, block: u64) -> Revert {
-        for tag in [Tag::Number(block), Tag::Latest] {
+    async fn reason(&self, block: B256) -> Revert {
+        for tag in [Tag::Hash(block), Tag::Latest] {
             let params = json!([self.tx.to_json(self.from), tag]);
             if let Err(RpcError::Reverted(revert)) =
                 self.watcher.rpc().request::<Bytes>("eth_call", params).await

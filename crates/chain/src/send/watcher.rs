@@ -14,7 +14,7 @@ use super::account::Account;
 use super::outbox::Outbox;
 use super::tx::Terms;
 use crate::follow::follow_with;
-use crate::{Header, Linked, Rpc, RpcError, Start, Tag, Updates};
+use crate::{Header, Linked, Rpc, RpcError, Start, Updates};
 
 /// A fee is never raised, since the same bytes are sent again. This covers 17 full blocks in a row.
 const BASE_FEE_HEADROOM: u128 = 8;
@@ -53,11 +53,8 @@ impl Linked for OurBlock {
 impl Watcher {
     /// Fails if the ledger cannot be reached now. Later outages are waited out.
     pub async fn start(rpc: Rpc) -> Result<Self, RpcError> {
-        let (chain_id, priority_fee_wei, [finalized, head]) = tokio::try_join!(
-            rpc.chain_id(),
-            rpc.priority_fee_wei(),
-            rpc.header_pair([Tag::Finalized, Tag::Latest])
-        )?;
+        let (chain_id, priority_fee_wei, [finalized, head]) =
+            tokio::try_join!(rpc.chain_id(), rpc.priority_fee_wei(), rpc.tips())?;
         let shared = Arc::new(Shared {
             rpc: rpc.clone(),
             outbox: Mutex::default(),

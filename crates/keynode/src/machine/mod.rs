@@ -179,7 +179,7 @@ impl KeyNode {
         }
     }
 
-    /// `block` must come from a ledger that holds it final.
+    /// `block` must be the final block at its height, which a block that was read by number need not be.
     pub fn on_reloaded(&mut self, block: &Block) {
         self.reloaded += 1;
         self.archive.store(block);

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use tracing::{info, warn};
-use veilpay_chain::{Rpc, Scope, Sender, Tag, Tx, Watcher};
+use veilpay_chain::{Header, Rpc, Scope, Sender, Tag, Tx, Watcher};
 use veilpay_cipher::{Ceremony, KeyShare, PublicKeys, SealingKey};
 use veilpay_node::Context;
 use veilpay_protocol::Event;
@@ -59,9 +59,10 @@ impl Member<'_> {
     async fn advance(&mut self, now_ms: u64) -> Result<Option<Key>> {
         let contract = self.ctx.network.contracts.key_generation;
         let finalized = self.rpc.header(Tag::Finalized).await?.number;
-        let view = self.view(Tag::Latest).await?;
-        let (attempt, head) = (view.attempt, self.rpc.header(Tag::Latest).await?.number);
-        let tx = match self.keygen.step(&view, head, finalized, now_ms) {
+        let head = self.rpc.header(Tag::Latest).await?;
+        let view = self.view(&head).await?;
+        let attempt = view.attempt;
+        let tx = match self.keygen.step(&view, head.number, finalized, now_ms) {
             Step::Wait if view.is_active => return self.rebuild().await,
             Step::Wait => return Ok(None),
             Step::Deal => {
@@ -92,11 +93,12 @@ impl Member<'_> {
 
     async fn rebuild(&self) -> Result<Option<Key>> {
         let contract = self.ctx.network.contracts.key_generation;
-        let active = self.rpc.call(contract, &publicKeysCall {}, Tag::Finalized).await?;
+        let finalized = self.rpc.header(Tag::Finalized).await?;
+        let active = self.rpc.call(contract, &publicKeysCall {}, finalized.tag()).await?;
         if active.is_empty() {
             return Ok(None);
         }
-        let view = self.view(Tag::Finalized).await?;
+        let view = self.view(&finalized).await?;
         let reason = match self.derive(view.attempt, &self.dealings(&view).await?) {
             Ok((keys, share)) if keys.to_bytes() == active => {
                 info!(
@@ -114,8 +116,8 @@ impl Member<'_> {
             .into())
     }
 
-    async fn view(&self, tag: Tag) -> Result<View> {
-        let contract = self.ctx.network.contracts.key_generation;
+    async fn view(&self, block: &Header) -> Result<View> {
+        let (contract, tag) = (self.ctx.network.contracts.key_generation, block.tag());
         let attempt = self.rpc.call(contract, &attemptCall {}, tag).await?;
         Ok(View {
             attempt,
@@ -133,7 +135,7 @@ impl Member<'_> {
         let mut found = BTreeMap::new();
         for &number in view.dealt_at.iter().collect::<BTreeSet<_>>() {
             for event in
-                self.rpc.block(number, self.ctx.network.contracts, Scope::WithoutExecutor).await?.events
+                self.rpc.final_block(number, self.ctx.network.contracts, Scope::WithoutExecutor).await?.events
             {
                 if let Event::Dealt { attempt, dealer, dealing } = event
                     && attempt == view.attempt

@@ -60,7 +60,7 @@ async fn starting_point(rpc: &Rpc, last_seen: Option<BlockId>) -> Result<BlockId
         if finalized.number < ours.number {
             return Err(RpcError::Missing);
         }
-        let found = rpc.header(Tag::Number(ours.number)).await?.hash;
+        let found = rpc.final_header(ours.number).await?.hash;
         Ok(if found == ours.hash {
             Ok(finalized)
         } else {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail};
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -186,12 +186,8 @@ impl Service {
                 self.node.lock().on_ciphertexts(&fetch, reply, self.now_ms());
             }
             Action::Reload { block } => {
-                // An endpoint that has fallen behind may have a stale fork at this height.
-                ensure!(
-                    self.rpc.header(Tag::Finalized).await?.number >= block,
-                    "the ledger is behind block {block}"
-                );
-                let block = self.rpc.block(block, self.ctx.network.contracts, Scope::WithoutExecutor).await?;
+                let contracts = self.ctx.network.contracts;
+                let block = self.rpc.final_block(block, contracts, Scope::WithoutExecutor).await?;
                 self.node.lock().on_reloaded(&block);
                 self.progress.send_replace(());
             }

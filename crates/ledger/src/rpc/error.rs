@@ -46,7 +46,11 @@ impl RpcError {
     }
 
     pub fn unknown_block() -> Self {
-        Self::new(-32001, "block not found")
+        Self::not_found("block not found")
+    }
+
+    pub fn not_found(reason: impl ToString) -> Self {
+        Self::new(-32001, reason)
     }
 
     pub fn limit(reason: impl ToString) -> Self {

@@ -108,6 +108,11 @@ fn read(node: &Node, call: &Call) -> Answer {
         "eth_getHeaderByNumber" | "eth_getHeaderByHash" => {
             answer(named_block()?.as_deref().map(render::header))
         }
+        // Finality and the hash come from one view, which two standard calls cannot promise behind a load balancer.
+        "ledger_getFinalizedHash" => {
+            let number: u64 = call.param::<U64>(0)?.to();
+            answer(if number <= view.finalized() { view.hash_of(number)? } else { None })
+        }
         "eth_getBlockTransactionCountByNumber" | "eth_getBlockTransactionCountByHash" => {
             answer(named_block()?.map(|block| U64::from(block.body.len())))
         }

@@ -32,7 +32,7 @@ pub fn state(view: &View, id: Option<BlockId>) -> Result<(&Block, State<'_>), Rp
     let number = number(view, id.unwrap_or_default())?.filter(|number| *number <= view.head().number());
     let number = number.ok_or_else(RpcError::unknown_block)?;
     let found = view.recent_block(number).map(Arc::as_ref).zip(State::after(view, number));
-    found.ok_or_else(|| RpcError::refused(format!("state is kept only from block {} on", view.indexed())))
+    found.ok_or_else(|| RpcError::not_found(format!("state is kept only from block {} on", view.indexed())))
 }
 
 fn number(view: &View, id: BlockId) -> Result<Option<u64>, RpcError> {

@@ -46,7 +46,7 @@ impl Search {
 pub async fn ledger_as_text(rpc: &Rpc) -> String {
     let mut text = String::new();
     for number in 0..=rpc.header(Tag::Latest).await.unwrap().number {
-        let tag = Tag::Number(number);
+        let tag = format!("{number:#x}");
         let block: Value = rpc.request("eth_getBlockByNumber", json!([tag, true])).await.unwrap();
         let receipts: Value = rpc.request("eth_getBlockReceipts", json!([tag])).await.unwrap();
         text += &format!("{block}{receipts}");

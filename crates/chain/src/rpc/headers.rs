@@ -1,0 +1,191 @@
+//! Headers, from an endpoint whose backends may be stale. A height alone never names a block here.
+
+use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering;
+
+use alloy_primitives::{B256, U64};
+use serde::{Deserialize, Deserializer};
+use serde_json::json;
+use veilpay_protocol::BlockId;
+
+use super::{Rpc, RpcError, Tag, until_found};
+use crate::finality::{Backends, Link};
+
+const BY_NUMBER: &str = "eth_getBlockByNumber";
+/// Hosted endpoints refuse longer batches.
+const HEADERS_PER_BATCH: usize = 100;
+
+/// The parts of a block that come without its receipts.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Header {
+    #[serde(deserialize_with = "quantity")]
+    pub number: u64,
+    pub hash: B256,
+    #[serde(rename = "parentHash")]
+    pub parent: B256,
+    #[serde(deserialize_with = "quantity")]
+    pub timestamp: u64,
+    pub receipts_root: B256,
+    #[serde(default, deserialize_with = "quantity")]
+    pub base_fee_per_gas: u64,
+    /// Transaction hashes, in the order of the block's receipts.
+    pub transactions: Vec<B256>,
+}
+
+impl Header {
+    pub fn id(&self) -> BlockId {
+        BlockId { number: self.number, hash: self.hash }
+    }
+
+    /// Names this very block, so that several reads see one state.
+    pub fn tag(&self) -> Tag {
+        Tag::Hash(self.hash)
+    }
+
+    fn link(&self) -> Link {
+        Link { id: self.id(), parent: self.parent }
+    }
+}
+
+fn quantity<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    Ok(Option::<U64>::deserialize(deserializer)?.map_or(0, |quantity| quantity.to()))
+}
+
+/// The furthest that any backend has been seen to be, by which the stale ones are known.
+#[derive(Debug, Default)]
+pub(super) struct Furthest {
+    finalized: Option<Header>,
+    head: u64,
+}
+
+impl Furthest {
+    /// At the same height the newer answer counts, so that a ledger which breaks finality is found out.
+    fn newest_finalized(&mut self, heard: Header) -> Header {
+        match &self.finalized {
+            Some(known) if known.number > heard.number => known.clone(),
+            _ => self.finalized.insert(heard).clone(),
+        }
+    }
+
+    fn accept_head(&mut self, heard: Header) -> Result<Header, RpcError> {
+        if heard.number < self.head
+            || self.finalized.as_ref().is_some_and(|known| heard.number < known.number)
+        {
+            return Err(RpcError::Missing);
+        }
+        self.head = heard.number;
+        Ok(heard)
+    }
+}
+
+impl Rpc {
+    /// Among clones of one `Rpc`, the finalized block never moves back, and the head is never below it.
+    pub async fn header(&self, tag: Tag) -> Result<Header, RpcError> {
+        match tag {
+            Tag::Hash(hash) => self.header_by_hash(hash).await,
+            Tag::Latest | Tag::Pending => self.head().await,
+            Tag::Finalized => {
+                let heard = self.request(BY_NUMBER, json!([tag, false])).await?;
+                Ok(self.endpoint.furthest.lock().newest_finalized(heard))
+            }
+        }
+    }
+
+    /// The final block at this height. Fails with [`RpcError::Missing`] if there is none yet.
+    pub async fn final_header(&self, number: u64) -> Result<Header, RpcError> {
+        let hash = self.endpoint.final_hashes.get(&Calls(self), number).await?;
+        let header = self.header_by_hash(hash).await?;
+        if header.number == number { Ok(header) } else { Err(RpcError::malformed("it named another block")) }
+    }
+
+    /// The block at this height in the chain that ends with `tip`, for a height that was read from `tip`'s state.
+    /// `tip` must be recent: one that was abandoned for good gets final blocks that are not its own.
+    pub async fn ancestor(&self, tip: &Header, number: u64) -> Result<Header, RpcError> {
+        if number > tip.number {
+            return Err(RpcError::Missing);
+        }
+        if number <= self.header(Tag::Finalized).await?.number {
+            return self.final_header(number).await;
+        }
+        let mut at = tip.clone();
+        while at.number > number {
+            at = self.header_by_hash(at.parent).await?;
+        }
+        Ok(at)
+    }
+
+    /// The finalized block and the head, usually from one round trip.
+    pub(crate) async fn tips(&self) -> Result<[Header; 2], RpcError> {
+        let params = [Tag::Finalized, Tag::Latest].map(|tag| json!([tag, false]));
+        let heard: Vec<Header> =
+            self.batch(BY_NUMBER, params.to_vec()).await?.into_iter().flatten().collect();
+        let [finalized, head] = heard.try_into().map_err(|_| RpcError::Missing)?;
+        let (finalized, head) = {
+            let mut furthest = self.endpoint.furthest.lock();
+            (furthest.newest_finalized(finalized), furthest.accept_head(head))
+        };
+        match head {
+            Ok(head) => Ok([finalized, head]),
+            Err(_) => Ok([finalized, self.head().await?]),
+        }
+    }
+
+    async fn head(&self) -> Result<Header, RpcError> {
+        let ask = || async {
+            let heard = self.request(BY_NUMBER, json!([Tag::Latest, false])).await?;
+            self.endpoint.furthest.lock().accept_head(heard)
+        };
+        match until_found(ask).await {
+            // Every answer was lower, so the chain has really become shorter, as it may when its producer crashes.
+            Err(RpcError::Missing) => {
+                self.endpoint.furthest.lock().head = 0;
+                ask().await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn header_by_hash(&self, hash: B256) -> Result<Header, RpcError> {
+        let header: Header = until_found(|| self.request("eth_getBlockByHash", json!([hash, false]))).await?;
+        if header.hash == hash { Ok(header) } else { Err(RpcError::malformed("it sent another block")) }
+    }
+}
+
+/// Private, because what it reads by number may be from any fork.
+struct Calls<'a>(&'a Rpc);
+
+impl Backends for Calls<'_> {
+    async fn final_hash(&self, number: u64) -> Result<Option<B256>, RpcError> {
+        let is_offered = &self.0.endpoint.has_final_hashes;
+        if !is_offered.load(Ordering::Relaxed) {
+            return Ok(None);
+        }
+        match until_found(|| self.0.request("ledger_getFinalizedHash", json!([U64::from(number)]))).await {
+            Err(RpcError::Rejected(rejection)) => {
+                // Endpoints refuse unknown methods in many ways, and only this one is sure to last.
+                is_offered.store(!rejection.is_unknown_method(), Ordering::Relaxed);
+                Ok(None)
+            }
+            outcome => outcome.map(Some),
+        }
+    }
+
+    async fn finalized(&self) -> Result<BlockId, RpcError> {
+        Ok(self.0.header(Tag::Finalized).await?.id())
+    }
+
+    async fn at_heights(&self, numbers: RangeInclusive<u64>) -> Result<Vec<Link>, RpcError> {
+        let params: Vec<_> = numbers.map(|number| json!([U64::from(number), false])).collect();
+        let mut links = Vec::new();
+        for params in params.chunks(HEADERS_PER_BATCH) {
+            let headers = self.0.batch::<Header>(BY_NUMBER, params.to_vec()).await?;
+            links.extend(headers.iter().flatten().map(Header::link));
+        }
+        Ok(links)
+    }
+
+    async fn by_hash(&self, hash: B256) -> Result<Link, RpcError> {
+        Ok(self.0.header_by_hash(hash).await?.link())
+    }
+}
