@@ -14,6 +14,7 @@
 //! ledger's side of the story in the history. [`run_front`] guards one node on a machine of its own.
 
 mod ailments;
+mod balancer;
 mod behaviour;
 mod conduct;
 mod disk;

@@ -11,6 +11,7 @@ use veilpay_checker::Recorder;
 use veilpay_localnet::{Ledger, Localnet, NodeId, Plan};
 use veilpay_scenario::{FaultKind, Role};
 
+use crate::balancer;
 use crate::behaviour::Signer;
 use crate::conduct::Switch;
 use crate::front::{self, Guard, Notebook};
@@ -26,6 +27,8 @@ pub type Exposure = BTreeMap<NodeId, Vec<FaultKind>>;
 pub struct Rig {
     pub switches: BTreeMap<NodeId, Switch>,
     pub notebook: Notebook,
+    /// Of the way from the replica that goes stale to the rest of the ledger.
+    pub stale_link: Switch,
     signers: BTreeMap<NodeId, Arc<OnceLock<Signer>>>,
     _threads: Threads,
 }
@@ -66,11 +69,16 @@ impl Rig {
                 switches: ids.iter().map(|&id| (id, Switch::default())).collect(),
                 signers: ids.iter().map(|&id| (id, Arc::default())).collect(),
                 notebook: Notebook::open(recorder, ledger, 0),
+                stale_link: Switch::default(),
                 _threads: threads,
             };
+            let mut ledger_url = plan.ledger_url().to_owned();
+            if kinds(NodeId::LEDGER).contains(&FaultKind::Stale) {
+                ledger_url = rig.balance(&mut plan).await?;
+            }
             for id in ids {
                 rig.guard_inward(&plan, id, kinds(id)).await?;
-                rig.guard_outward(&mut plan, id, kinds(id))?;
+                rig.guard_outward(&mut plan, id, kinds(id), &ledger_url)?;
             }
             Ok((rig, plan))
         };
@@ -102,7 +110,27 @@ impl Rig {
         Ok(())
     }
 
-    fn guard_outward(&self, plan: &mut Plan, id: NodeId, kinds: &[FaultKind]) -> Result<()> {
+    /// Gives every node the ledger through a load balancer, and returns its URL.
+    async fn balance(&self, plan: &mut Plan) -> Result<String> {
+        let replica = plan.nodes_of(Role::Ledger).skip(1).last().context("the ledger has no replica")?.id;
+        let healthy = plan.ledger_url().to_owned();
+        let link = relay::spawn(ANY_PORT, address_of(&healthy)?, Link::Outward, self.stale_link.clone())?;
+        plan.node_mut(replica).peer_urls.insert(NodeId::LEDGER, format!("http://{link}"));
+
+        let (stale, switch) = (plan.node(replica).direct_url(), self.stale_link.clone());
+        let url = format!("http://{}", balancer::spawn(ANY_PORT, healthy, stale, switch).await?);
+        let callers: Vec<_> = plan.nodes().map(|node| node.id).filter(|id| id.role != Role::Ledger).collect();
+        callers.into_iter().for_each(|id| plan.node_mut(id).ledger_url = Some(url.clone()));
+        Ok(url)
+    }
+
+    fn guard_outward(
+        &self,
+        plan: &mut Plan,
+        id: NodeId,
+        kinds: &[FaultKind],
+        ledger_url: &str,
+    ) -> Result<()> {
         let detour = |url: &str, link| {
             let relay = relay::spawn(ANY_PORT, address_of(url)?, link, self.switches[&id].clone())?;
             anyhow::Ok(format!("http://{relay}"))
@@ -110,7 +138,7 @@ impl Rig {
         let is_operator = id.role == Role::Operator;
         if id.role != Role::Ledger && (loses_packets(kinds) || (is_operator && is_hostile(kinds))) {
             let link = if is_operator { Link::OperatorToLedger } else { Link::Outward };
-            plan.node_mut(id).ledger_url = Some(detour(plan.ledger_url(), link)?);
+            plan.node_mut(id).ledger_url = Some(detour(ledger_url, link)?);
         }
         if loses_packets(kinds) {
             // Ledgers call only each other, and the rest reach the ledger by the relay above.

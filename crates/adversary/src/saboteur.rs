@@ -125,6 +125,9 @@ impl Saboteur {
             conduct.slow = now.has(FaultKind::Slow);
             conduct.cut = now.has(FaultKind::Cut);
         });
+        if node == NodeId::LEDGER {
+            self.rig.stale_link.change(|conduct| conduct.cut = now.has(FaultKind::Stale));
+        }
         let is_slow = now.has(FaultKind::Slow);
         if node.role == Role::Operator && is_slow != before.has(FaultKind::Slow) {
             self.net.set_pad(node.index, if is_slow { slow::pad(self.pad) } else { self.pad })?;

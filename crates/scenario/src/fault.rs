@@ -57,6 +57,8 @@ pub enum FaultKind {
     Withhold,
     Stall,
     Pester,
+    /// The ledger's last replica is cut off, and every node's endpoint goes on sending calls to it.
+    Stale,
 }
 
 impl Fate {
@@ -113,6 +115,7 @@ impl FaultKind {
             Self::Withhold => "withhold",
             Self::Stall => "stall",
             Self::Pester => "pester",
+            Self::Stale => "stale",
         }
     }
 
@@ -121,6 +124,7 @@ impl FaultKind {
             Self::Kill | Self::Pause | Self::Cut | Self::Wipe | Self::Rewind => true,
             // The ledger is trusted not to lie, so it can only crash or be cut off.
             Self::Slow | Self::Lie | Self::Equivocate | Self::Withhold => role != Role::Ledger,
+            Self::Stale => role == Role::Ledger,
             Self::Stall => role == Role::Gateway,
             Self::Pester => matches!(role, Role::Operator | Role::Key),
         }
@@ -155,10 +159,10 @@ impl Scenario {
         all
     }
 
-    /// Whether the ledger loses its disk, and so must run with its two mirrors.
+    /// Whether the ledger loses its disk or has a stale replica, and so must run with its two mirrors.
     pub fn needs_mirrors(&self) -> bool {
-        let loses_disk = |kind| matches!(kind, FaultKind::Wipe | FaultKind::Rewind);
-        self.faults.iter().any(|fault| fault.role == Role::Ledger && loses_disk(fault.kind))
+        let needs_one = |kind| matches!(kind, FaultKind::Wipe | FaultKind::Rewind | FaultKind::Stale);
+        self.faults.iter().any(|fault| fault.role == Role::Ledger && needs_one(fault.kind))
     }
 
     /// How many nodes the ledger has: what the file says, or else the fewest that its faults need.
@@ -171,11 +175,14 @@ impl Scenario {
         (0..role.count()).filter(|&node| !self.faults.iter().any(|fault| fault.hits(role, node))).collect()
     }
 
-    /// Whether enough nodes of a role work at the end of the drain. A slow node is late, but it works.
+    /// Whether enough nodes of a role work at the end of the drain. A slow node is late, but it works,
+    /// and so does a ledger with a stale replica.
     pub fn has_quorum_at_end(&self, role: Role) -> bool {
         let end_s = self.last_due_s() + self.drain_s;
         let lasts = |fault: &Fault| {
-            fault.kind != FaultKind::Slow && fault.at_s < end_s && fault.until_s().is_none_or(|s| s >= end_s)
+            !matches!(fault.kind, FaultKind::Slow | FaultKind::Stale)
+                && fault.at_s < end_s
+                && fault.until_s().is_none_or(|s| s >= end_s)
         };
         let works = |&node: &usize| !self.faults.iter().any(|fault| fault.hits(role, node) && lasts(fault));
         (0..role.count()).filter(works).count() >= role.needed()

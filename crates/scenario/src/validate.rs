@@ -65,8 +65,16 @@ fn fault(index: usize, fault: &Fault, ledger_nodes: usize) -> Checked {
     require(!fault.nodes.is_empty(), field("nodes"), "empty", "a list of node indices")?;
     let count = if fault.role == Role::Ledger { ledger_nodes } else { fault.role.count() };
     nodes(&field("nodes"), &fault.nodes, fault.role, count)?;
+    let names_the_ledger = fault.kind != FaultKind::Stale || fault.nodes == [0];
+    require(
+        names_the_ledger,
+        field("nodes"),
+        format!("{:?}", fault.nodes),
+        "[0], which stands for the whole ledger",
+    )?;
     let expected = match (fault.role, fault.kind) {
-        (Role::Ledger, _) => "kill, pause, cut, wipe or rewind: the ledger is trusted not to lie",
+        (Role::Ledger, _) => "kill, pause, cut, wipe, rewind or stale: the ledger is trusted not to lie",
+        (_, FaultKind::Stale) => "another kind: only the ledger has replicas",
         (_, FaultKind::Stall) => "another kind: only gateways stall",
         _ => "another kind: only operators and key nodes pester",
     };
@@ -99,7 +107,7 @@ impl Scenario {
         positive("ledger.block_ms", self.ledger.block_ms as f64)?;
         let ledger_nodes = self.ledger_nodes();
         require([1, LEDGER_REPLICAS].contains(&ledger_nodes), "ledger.nodes", ledger_nodes, "1 or 3")?;
-        let expected = "3, since a fault wipes or rewinds the ledger";
+        let expected = "3, since a fault wipes or rewinds the ledger, or makes a replica stale";
         require(ledger_nodes > 1 || !self.needs_mirrors(), "ledger.nodes", ledger_nodes, expected)?;
         positive("pad.slots", self.pad.slots as f64)?;
         not_negative("pad.add_ms", self.pad.add_ms)?;

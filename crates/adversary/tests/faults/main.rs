@@ -6,4 +6,5 @@ mod disks;
 mod liars;
 mod outages;
 mod scene;
+mod stale;
 mod standalone;

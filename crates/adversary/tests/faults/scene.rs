@@ -39,8 +39,8 @@ pub struct Sum {
 
 pub struct User {
     pub client: Client,
-    identity: Arc<Identity>,
-    sender: Sender,
+    pub identity: Arc<Identity>,
+    pub sender: Sender,
     recorder: Recorder,
 }
 
