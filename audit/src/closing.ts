@@ -34,17 +34,17 @@ export async function copyLedger(record: RunRecord, url: string) {
 
 /** Every operator must serve every block's manifest, and bytes that match it. */
 export async function inspectOperators(record: RunRecord, operators: Member[]) {
-  const blocks = [...replay(record).emitted.keys()]
+  const batches = [...replay(record).emitted.keys()]
   const inspect = async ({ name, url }: Member) => {
-    for (const block of blocks) {
+    for (const batch of batches) {
       const manifest = await until(
-        `${name}'s manifest of ${block}`,
-        () => ask(url, calls.manifest, block),
+        `${name}'s manifest of ${batch}`,
+        () => ask(url, calls.manifest, batch),
         30_000,
       )
-      record.manifests[block] ??= manifest
-      if (JSON.stringify(manifest) !== JSON.stringify(record.manifests[block]))
-        record.gaps.push(`${name} has another manifest of block ${block}`)
+      record.manifests[batch] ??= manifest
+      if (JSON.stringify(manifest) !== JSON.stringify(record.manifests[batch]))
+        record.gaps.push(`${name} has another manifest of batch ${batch}`)
       for (let from = 0; from < manifest.length; from += 1000) {
         const part = manifest.slice(from, from + 1000)
         const served = await ask(
@@ -56,7 +56,7 @@ export async function inspectOperators(record: RunRecord, operators: Member[]) {
           ({ digest }, i) => !served[i] || hex(sha256(unhex(served[i] as Hex))) !== digest,
         )
         if (wrong.length > 0)
-          record.gaps.push(`${name} lacks ${wrong.length} ciphertexts of block ${block}`)
+          record.gaps.push(`${name} lacks ${wrong.length} ciphertexts of batch ${batch}`)
       }
     }
   }

@@ -24,8 +24,8 @@ export const networkAbi = parseAbi([
   'event InputSubmitted(bytes32 result, address app, address sender, address tenant, bytes input)',
   'event Requested(bytes32 indexed id, address reader, bytes32 publicKey, bool isPublic, bytes32[] handles)',
   'event Denied(bytes32 indexed id, address reader, uint8 reason)',
-  'event Recorded(uint64 indexed blockNumber, bytes32 root)',
-  'struct SignedCheckpoint { uint64 blockNumber; bytes32 root; bytes signatures; }',
+  'event Recorded(uint64 indexed batch, bytes32 root)',
+  'struct SignedCheckpoint { uint64 batch; bytes32 root; bytes signatures; }',
   'function record(SignedCheckpoint[] checkpoints)',
   'function publicKeys() view returns (bytes)',
 ])
@@ -107,7 +107,7 @@ const MESSAGES = {
   Request: ['decryption', 'address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry'],
   Plaintext: ['decryption', 'bytes32 handle,int256 value'],
   Answer: ['decryption', 'bytes32 request,bytes32 contents'],
-  Checkpoint: ['checkpoints', 'uint64 blockNumber,bytes32 root'],
+  Checkpoint: ['checkpoints', 'uint64 batch,bytes32 root'],
   Votes: ['checkpoints', 'bytes32 hash'],
 } as const
 

@@ -74,7 +74,7 @@ export function emptyRecord(seed: number, commit: string) {
     blocks: [] as { hash: Hex; parent: Hex; transactions: Hex[] }[],
     logs: [] as Log[],
     checkpointCalls: {} as { [tx: Hex]: Hex },
-    manifests: {} as { [block: number]: Vote[] },
+    manifests: {} as { [batch: number]: Vote[] },
     /** What an operator could not show at the end, or showed differently from the others. */
     gaps: [] as string[],
     filesWithPlaintext: [] as string[],

@@ -99,12 +99,12 @@ export const calls = {
   proofs: call(
     'proofs',
     handles,
-    list(option(struct({ block: number, digest: bytes, path: handles }))),
+    list(option(struct({ batch: number, digest: bytes, path: handles }))),
   ),
   endorsements: call(
     'endorsements',
     list(number),
-    list(struct({ block: number, root: bytes, signature: bytes })),
+    list(struct({ batch: number, root: bytes, signature: bytes })),
   ),
   manifest: call('manifest', number, option(votes)),
   shares: call(

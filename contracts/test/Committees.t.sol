@@ -111,18 +111,14 @@ contract CheckpointsTest is Network {
         vm.assertEq(checkpoints.rootOf(5), ROOT);
     }
 
-    function _record(uint64 blockNumber, bytes32 root, bytes memory signatures) private {
-        Checkpoints.SignedCheckpoint[] memory batch = new Checkpoints.SignedCheckpoint[](1);
-        batch[0] = Checkpoints.SignedCheckpoint(blockNumber, root, signatures);
-        checkpoints.record(batch);
+    function _record(uint64 batch, bytes32 root, bytes memory signatures) private {
+        Checkpoints.SignedCheckpoint[] memory signed = new Checkpoints.SignedCheckpoint[](1);
+        signed[0] = Checkpoints.SignedCheckpoint(batch, root, signatures);
+        checkpoints.record(signed);
     }
 
-    function _message(Checkpoints to, uint64 blockNumber, bytes32 root)
-        private
-        view
-        returns (bytes32)
-    {
-        bytes32 typeHash = keccak256("Checkpoint(uint64 blockNumber,bytes32 root)");
-        return _digest(address(to), keccak256(abi.encode(typeHash, blockNumber, root)));
+    function _message(Checkpoints to, uint64 batch, bytes32 root) private view returns (bytes32) {
+        bytes32 typeHash = keccak256("Checkpoint(uint64 batch,bytes32 root)");
+        return _digest(address(to), keccak256(abi.encode(typeHash, batch, root)));
     }
 }

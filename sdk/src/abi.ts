@@ -11,6 +11,4 @@ export const decryptionAbi = parseAbi([
 
 export const keyGenerationAbi = parseAbi(['function publicKeys() view returns (bytes)'])
 
-export const checkpointsAbi = parseAbi([
-  'function rootOf(uint64 blockNumber) view returns (bytes32)',
-])
+export const checkpointsAbi = parseAbi(['function rootOf(uint64 batch) view returns (bytes32)'])

@@ -84,14 +84,14 @@ export function lyingOperator(
     )
     return { votes, signature: await account.signTypedData(typed(network, 'Votes', { hash })) }
   }
-  const endorse = async ({ block }: { block: number }) => {
-    const root = rootOf(must(await ask(source.url, calls.manifest, block)).map(falseVote))
-    const message = typed(network, 'Checkpoint', { blockNumber: BigInt(block), root })
-    return { block, root, signature: await account.signTypedData(message) }
+  const endorse = async ({ batch }: { batch: number }) => {
+    const root = rootOf(must(await ask(source.url, calls.manifest, batch)).map(falseVote))
+    const message = typed(network, 'Checkpoint', { batch: BigInt(batch), root })
+    return { batch, root, signature: await account.signTypedData(message) }
   }
   const endorsed = new Map<number, ReturnType<typeof endorse>>()
-  const endorseOnce = (truth: { block: number }) =>
-    must(endorsed.get(truth.block) ?? endorsed.set(truth.block, endorse(truth)).get(truth.block))
+  const endorseOnce = (truth: { batch: number }) =>
+    must(endorsed.get(truth.batch) ?? endorsed.set(truth.batch, endorse(truth)).get(truth.batch))
   return impersonate(seat, source, [
     on(calls.feed, async (feed) => ({
       cursor: feed.cursor,

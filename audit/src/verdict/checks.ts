@@ -49,15 +49,15 @@ export const CHECKS = {
 
   *resolved({ manifests, gaps }, { emitted, roots, errors }) {
     yield* [...gaps, ...errors.handles]
-    for (const [block, handles] of emitted) {
-      const manifest = manifests[block] ?? []
+    for (const [batch, handles] of emitted) {
+      const manifest = manifests[batch] ?? []
       if (`${manifest.map(({ handle }) => handle)}` !== `${[...handles]}`)
-        yield `block ${block}'s manifest is not its handles`
-      if (roots.get(block)?.root !== rootOf(manifest))
-        yield `block ${block} has no checkpoint of its manifest`
+        yield `batch ${batch}'s manifest is not its handles`
+      if (roots.get(batch)?.root !== rootOf(manifest))
+        yield `batch ${batch} has no checkpoint of its manifest`
     }
-    for (const block of roots.keys())
-      if (!emitted.has(block)) yield `block ${block} has a checkpoint of nothing`
+    for (const batch of roots.keys())
+      if (!emitted.has(batch)) yield `batch ${batch} has a checkpoint of nothing`
   },
 
   *unchanged({ manifests, votes, releases, requests }) {
@@ -75,26 +75,24 @@ export const CHECKS = {
     { network, checkpointCalls, outages, fresh, releases, requests },
     { roots, emitted },
   ) {
-    for (const [block, { root, tx }] of roots) {
+    for (const [batch, { root, tx }] of roots) {
       const { args } = decodeFunctionData({ abi: networkAbi, data: must(checkpointCalls[tx]) })
-      const { signatures } = must(
-        args?.[0]?.find(({ blockNumber }) => blockNumber === BigInt(block)),
-      )
-      const hash = hashTypedData(typed(network, 'Checkpoint', { blockNumber: block, root }))
+      const { signatures } = must(args?.[0]?.find((one) => one.batch === BigInt(batch)))
+      const hash = hashTypedData(typed(network, 'Checkpoint', { batch, root }))
       if ((await countSigners(hash, signatures, network.operators)) < QUORUM)
-        yield `too few signed block ${block}`
+        yield `too few signed batch ${batch}`
     }
     for (const { fromMs, toMs, lastBlock } of outages.filter(({ role }) => role === 'operators')) {
       const isNew = new Set(fresh.filter(({ ms }) => ms > fromMs).map(({ handle }) => handle))
       for (const { request, ms } of releases)
         if (ms < toMs && requests[request]?.handles.some((handle) => isNew.has(handle)))
           yield `${request} got shares with 13 operators alive`
-      for (const [block, handles] of emitted)
+      for (const [batch, handles] of emitted)
         if (
           [...handles].some((handle) => isNew.has(handle)) &&
-          (roots.get(block)?.block ?? Infinity) <= lastBlock
+          (roots.get(batch)?.block ?? Infinity) <= lastBlock
         )
-          yield `block ${block} was recorded with 13 operators alive`
+          yield `batch ${batch} was recorded with 13 operators alive`
     }
   },
 

@@ -47,7 +47,8 @@ export function replay({ network, logs, inputs, requests: sent }: RunRecord) {
   const define = (block: number, handle: Hex, derived: Hex, value: bigint) => {
     if (handle !== derived) errors.handles.push(`${handle} should be ${derived}`)
     values.set(handle, value)
-    emitted.set(block, (emitted.get(block) ?? new Set<Hex>()).add(handle))
+    const batch = 2 * block
+    emitted.set(batch, (emitted.get(batch) ?? new Set<Hex>()).add(handle))
     counts.operations++
   }
 
@@ -98,8 +99,8 @@ export function replay({ network, logs, inputs, requests: sent }: RunRecord) {
       if (request?.valid && mayRead(request.reader, request.handles))
         errors.access.push(`request ${args.id} was denied, though allowed at its position`)
     } else if (eventName === 'Recorded') {
-      const of = Number(args.blockNumber)
-      if (roots.has(of)) errors.twice.push(`block ${of} was recorded twice`)
+      const of = Number(args.batch)
+      if (roots.has(of)) errors.twice.push(`batch ${of} was recorded twice`)
       roots.set(of, { root: args.root, block, tx })
     }
   }

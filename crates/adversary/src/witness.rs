@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 use veilpay_chain::{Header, Rpc, RpcError, Tag};
 use veilpay_checker::{FinalBlock, Log, Record, Recorder, Setup, checkpoint_root};
 use veilpay_node::Peer;
+use veilpay_protocol::BatchId;
 use veilpay_protocol::abi::Checkpoints::Recorded;
 use veilpay_protocol::wire::AskManifest;
 use veilpay_protocol::{B256, Network};
@@ -119,7 +120,7 @@ impl Witness {
                 if log.address == self.network.contracts.checkpoints
                     && let Ok(recorded) = Recorded::decode_raw_log(log.topics(), log.data)
                 {
-                    fetched.roots.push((recorded.blockNumber, recorded.root));
+                    fetched.roots.push((recorded.batch, recorded.root));
                 }
                 let (topics, data) = (log.topics().to_vec(), Bytes::copy_from_slice(log.data));
                 fetched.block.logs.push(Log { address: log.address, topics, data });
@@ -135,16 +136,16 @@ impl Witness {
 
     /// Stays with an operator for as long as its manifests fit the roots, and drops those that are down.
     async fn save_manifests(&self, roots: Vec<(u64, B256)>, mut operators: VecDeque<Peer>) {
-        for (block, root) in roots {
+        for (batch, root) in roots {
             for _ in 0..operators.len() {
                 let Some(operator) = operators.pop_front() else { return };
-                let Ok(manifest) = operator.call(&AskManifest(block), MANIFEST_TIMEOUT).await else {
+                let Ok(manifest) = operator.call(&AskManifest(BatchId(batch)), MANIFEST_TIMEOUT).await else {
                     continue;
                 };
                 let pairs = manifest.iter().flatten().map(|vote| (vote.handle.0, vote.digest.0));
                 if checkpoint_root(pairs.clone()) == Some(root) {
                     let digests = pairs.map(|(_, digest)| digest).collect();
-                    self.recorder.record(Record::Manifest { block, digests });
+                    self.recorder.record(Record::Manifest { batch, digests });
                     operators.push_front(operator);
                     break;
                 }

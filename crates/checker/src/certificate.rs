@@ -8,7 +8,7 @@ use sha2::{Digest, Sha256};
 use crate::Setup;
 use crate::events::Abi;
 
-/// The root over a block's (handle, digest) pairs, in order of first emission.
+/// The root over a batch's (handle, digest) pairs, in order of first emission.
 pub fn checkpoint_root(pairs: impl IntoIterator<Item = (B256, B256)>) -> Option<B256> {
     let hash = |tag: u8, a: B256, b: B256| {
         B256::new(Sha256::new().chain_update([tag]).chain_update(a).chain_update(b).finalize().into())
@@ -26,7 +26,7 @@ pub fn checkpoint_root(pairs: impl IntoIterator<Item = (B256, B256)>) -> Option<
 
 /// One checkpoint in a call of `record`.
 pub struct Certificate {
-    pub block: u64,
+    pub batch: u64,
     pub root: B256,
     /// Distinct members of the committee whose signatures on it are valid.
     pub signers: usize,
@@ -38,17 +38,17 @@ pub fn certificates(calldata: &[u8], setup: &Setup) -> Option<Vec<Certificate>> 
     let (length, items) = Abi(arguments).array(0)?;
     let certificate = |index| {
         let item = items.nested(index)?;
-        let (block, root) = (item.number(0)?, item.word(1)?);
-        let hash = signed_hash(setup, block, root);
+        let (batch, root) = (item.number(0)?, item.word(1)?);
+        let hash = signed_hash(setup, batch, root);
         let signers: Vec<_> = item.bytes(2)?.as_chunks().0.iter().filter_map(|s| signer(hash, s)).collect();
         let signers = setup.operators.iter().filter(|operator| signers.contains(operator)).count();
-        Some(Certificate { block, root, signers })
+        Some(Certificate { batch, root, signers })
     };
     (0..length).map(certificate).collect()
 }
 
 /// The EIP-712 hash of a checkpoint.
-fn signed_hash(setup: &Setup, block: u64, root: B256) -> B256 {
+fn signed_hash(setup: &Setup, batch: u64, root: B256) -> B256 {
     let number = |number: u64| B256::from(U256::from(number));
     let hash = |words: &[B256]| keccak256(words.iter().flat_map(|word| word.0).collect::<Vec<u8>>());
     let domain = hash(&[
@@ -58,7 +58,7 @@ fn signed_hash(setup: &Setup, block: u64, root: B256) -> B256 {
         number(setup.chain_id),
         setup.checkpoints.into_word(),
     ]);
-    let checkpoint = hash(&[keccak256("Checkpoint(uint64 blockNumber,bytes32 root)"), number(block), root]);
+    let checkpoint = hash(&[keccak256("Checkpoint(uint64 batch,bytes32 root)"), number(batch), root]);
     keccak256([&[0x19, 0x01], &domain[..], &checkpoint[..]].concat())
 }
 

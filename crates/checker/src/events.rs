@@ -14,7 +14,7 @@ pub enum Event<'a> {
     MadePublic { handle: B256 },
     Requested { id: B256, reader: Address, is_public: bool, handles: Vec<B256> },
     Denied { id: B256, reason: u8 },
-    Recorded { block: u64, root: B256 },
+    Recorded { batch: u64, root: B256 },
 }
 
 static TOPICS: LazyLock<[B256; 8]> = LazyLock::new(|| {
@@ -77,7 +77,7 @@ impl<'a> Event<'a> {
                 }
             }
             6 => Self::Denied { id: indexed?, reason: data.byte(1)? },
-            _ => Self::Recorded { block: Abi(indexed?.as_slice()).number(0)?, root: data.word(0)? },
+            _ => Self::Recorded { batch: Abi(indexed?.as_slice()).number(0)?, root: data.word(0)? },
         })
     }
 }

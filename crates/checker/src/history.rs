@@ -30,7 +30,7 @@ impl Senders {
     }
 }
 
-/// For one handle or block, who vouched for each digest or root.
+/// For one handle or batch, who vouched for each digest or root.
 #[derive(Default)]
 pub struct Ballot(pub Vec<(B256, Senders)>);
 
@@ -124,8 +124,8 @@ impl History {
                     self.votes.entry(handle).or_default().note(digest, operator, at_ms);
                 }
             }
-            Record::Endorsement { operator, block, root } => {
-                self.endorsements.entry(block).or_default().note(root, operator, at_ms);
+            Record::Endorsement { operator, batch, root } => {
+                self.endorsements.entry(batch).or_default().note(root, operator, at_ms);
             }
             Record::Shares { key_node, finalized, tampered, released } => {
                 for shares in released {
@@ -144,7 +144,7 @@ impl History {
             Record::Drained { through } => self.drained_through = Some(through),
             Record::Block(block) => self.ledger.apply(&block),
             Record::Certificate { calldata } => self.certificates.push(calldata),
-            Record::Manifest { block, digests } => _ = self.manifests.insert(block, digests),
+            Record::Manifest { batch, digests } => _ = self.manifests.insert(batch, digests),
             Record::Note { .. } => {}
         }
     }

@@ -43,7 +43,7 @@ pub enum Record {
     /// (handle, digest) pairs that left an operator, true or not.
     Votes { operator: u8, votes: Vec<(B256, B256)> },
     /// An operator's signature on a checkpoint left it.
-    Endorsement { operator: u8, block: u64, root: B256 },
+    Endorsement { operator: u8, batch: u64, root: B256 },
     /// Shares left a key node. `finalized` was read from the ledger afterwards, so it is never lower than
     /// what the node knew. `tampered` shares were spoiled by the front and can open nothing.
     Shares { key_node: u8, finalized: u64, tampered: bool, released: Vec<Released> },
@@ -61,8 +61,8 @@ pub enum Record {
     Block(FinalBlock),
     /// The call data of a transaction that recorded checkpoints.
     Certificate { calldata: Bytes },
-    /// The digests that an operator gave for a block's distinct handles, in order of first emission.
-    Manifest { block: u64, digests: Vec<B256> },
+    /// The digests that an operator gave for a batch's distinct handles, in order of first emission.
+    Manifest { batch: u64, digests: Vec<B256> },
 
     /// For whoever reads the history: a fault began or ended, a reorganization was forced.
     Note { text: String },

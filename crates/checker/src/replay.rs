@@ -30,7 +30,8 @@ pub struct Replay {
     pub handles: Vec<B256>,
     steps: Vec<Step>,
     pub positions: B256Map<u32>,
-    /// For each block with operations, the positions of its distinct handles.
+    /// For each batch with operations, the positions of its distinct handles. Block n's batches are 2n, which
+    /// is covered, and 2n + 1, which is best effort.
     pub emitted: BTreeMap<u64, Vec<u32>>,
     pub requests: B256Map<Request>,
     /// Requests that the contract turned down for want of access.
@@ -87,13 +88,13 @@ impl Replay {
                 }
                 Event::Denied { id, reason: DENIED_AS_NOT_ALLOWED } => _ = self.denied.insert(id),
                 Event::Denied { .. } => {}
-                Event::Recorded { block, root } => self.record(block, root),
+                Event::Recorded { batch, root } => self.record(batch, root),
             }
         }
         let mut seen = HashSet::<u32>::default();
         emitted.retain(|&position| seen.insert(position));
         if !emitted.is_empty() {
-            self.emitted.insert(number, emitted);
+            self.emitted.insert(2 * number, emitted);
         }
     }
 
@@ -159,11 +160,11 @@ impl Replay {
         self.requests.insert(id, Request { block, reader, handles: handles.to_vec(), is_public, allowed });
     }
 
-    fn record(&mut self, block: u64, root: B256) {
-        if let Some(before) = self.roots.insert(block, root) {
+    fn record(&mut self, batch: u64, root: B256) {
+        if let Some(before) = self.roots.insert(batch, root) {
             let violation = if before == root { Violation::Miscounted } else { Violation::Changed };
             self.verdict
-                .found(violation, || format!("block {block} was recorded as {before} and again as {root}"));
+                .found(violation, || format!("batch {batch} was recorded as {before} and again as {root}"));
         }
     }
 }

@@ -73,7 +73,7 @@ impl Client {
         ciphertext: &[u8],
         proof: &InclusionProof,
     ) -> Result<bool, RpcError> {
-        let call = Checkpoints::rootOfCall { blockNumber: proof.block };
+        let call = Checkpoints::rootOfCall { batch: proof.batch.0 };
         let root = self.rpc().call(self.network().contracts.checkpoints, &call, Tag::Finalized).await?;
         Ok(proof.digest == Digest::of(ciphertext) && proof.root(handle) == root)
     }

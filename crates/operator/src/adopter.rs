@@ -11,7 +11,10 @@ use anyhow::{Context as _, Result, ensure};
 use futures::future::join_all;
 use tokio::{sync::oneshot, time::sleep};
 use veilpay_node::Peer;
-use veilpay_protocol::wire::{AskCiphertexts, AskManifest, MAX_ASK};
+use veilpay_protocol::{
+    BatchId, Tier,
+    wire::{AskCiphertexts, AskManifest, MAX_ASK},
+};
 use veilpay_scheduler::{Accepted, Gap, Round, Sources};
 
 use crate::{Operator, coordinator::Command};
@@ -55,8 +58,10 @@ async fn gaps(operator: &Operator) -> Option<Vec<Gap>> {
 
 /// Returns how many handles it adopted.
 async fn adopt(operator: &Operator, peer: &Peer, Gap { block, root, missing }: Gap) -> Result<usize> {
-    let manifest =
-        peer.call(&AskManifest(block), CALL_TIMEOUT).await?.context("it has not sealed the block")?;
+    let manifest = peer
+        .call(&AskManifest(BatchId::new(block, Tier::Covered)), CALL_TIMEOUT)
+        .await?
+        .context("it has not sealed the block")?;
     let accepted = Accepted::check(&manifest, root).context("its manifest is not the recorded one")?;
 
     for handles in missing.chunks(MAX_ASK) {

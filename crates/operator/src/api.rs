@@ -6,7 +6,7 @@ use axum::{Json, Router, routing::get};
 use tokio::sync::{Semaphore, oneshot};
 use veilpay_node::{Refusal, RouterExt, take_turns};
 use veilpay_protocol::{
-    Digest, Handle, SignedVotes, Vote,
+    BatchId, Digest, Handle, SignedVotes, Tier, Vote,
     checkpoint::{Endorsement, InclusionProof, Tree},
     wire::{
         AskCiphertexts, AskEndorsements, AskFeed, AskHandle, AskManifest, AskProofs, AskVotes, Call, MAX_ASK,
@@ -32,7 +32,7 @@ pub fn router(operator: Arc<Operator>) -> Router {
         .merge(api.reading(|ask: &AskCiphertexts| ask.0.len(), ciphertexts))
         .merge(api.reading(|ask: &AskProofs| ask.0.len(), proofs))
         .merge(api.reading(|ask: &AskEndorsements| ask.0.len(), endorsements))
-        .merge(api.reading(|_| 1, |operator, AskManifest(block)| operator.store.manifest(block)))
+        .merge(api.reading(|_| 1, |operator, AskManifest(batch)| operator.store.manifest(batch.block())))
         .answer(move |AskHandle(handle)| {
             let (api, (reply, state)) = (handles.clone(), oneshot::channel());
             async move {
@@ -130,7 +130,7 @@ fn proofs(operator: &Operator, AskProofs(handles): AskProofs) -> io::Result<Vec<
         for (index, entry) in manifest.iter().enumerate() {
             if let Some(proof) = found.get_mut(&entry.handle) {
                 proof.get_or_insert_with(|| InclusionProof {
-                    block,
+                    batch: BatchId::new(block, Tier::Covered),
                     digest: entry.digest,
                     path: tree.path(index),
                 });
@@ -142,14 +142,21 @@ fn proofs(operator: &Operator, AskProofs(handles): AskProofs) -> io::Result<Vec<
 
 fn endorsements(
     operator: &Operator,
-    AskEndorsements(blocks): AskEndorsements,
+    AskEndorsements(batches): AskEndorsements,
 ) -> io::Result<Vec<Endorsement>> {
-    let seals = blocks.into_iter().filter_map(|block| operator.store.seal(block).transpose());
+    let seals = batches.into_iter().filter_map(|batch| operator.store.seal(batch.block()).transpose());
     let ctx = &operator.ctx;
     seals
         .take(MAX_ENDORSEMENTS)
         .map(|seal| {
-            seal.map(|seal| Endorsement::sign(&ctx.network, &ctx.identity, seal.block.number, seal.root))
+            seal.map(|seal| {
+                Endorsement::sign(
+                    &ctx.network,
+                    &ctx.identity,
+                    BatchId::new(seal.block.number, Tier::Covered),
+                    seal.root,
+                )
+            })
         })
         .collect()
 }

@@ -75,7 +75,7 @@ fn keep_evidence(operator: &Operator) {
             *operator.status.lock().disagreements.entry(liar).and_modify(|count| *count += 1).or_insert(1);
         if count == 1 {
             let path = operator.ctx.data_dir.join(format!("evidence-operator-{liar}.json"));
-            tracing::warn!(liar, block = endorsement.block, evidence = %path.display(), "a wrong checkpoint was signed");
+            tracing::warn!(liar, batch = %endorsement.batch, evidence = %path.display(), "a wrong checkpoint was signed");
             if let Err(error) = std::fs::write(path, serde_json::json!(endorsement).to_string()) {
                 tracing::warn!(%error, "cannot keep the evidence");
             }

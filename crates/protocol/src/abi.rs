@@ -34,15 +34,15 @@ sol! {
 
     interface Checkpoints {
         struct SignedCheckpoint {
-            uint64 blockNumber;
+            uint64 batch;
             bytes32 root;
             bytes signatures;
         }
 
-        event Recorded(uint64 indexed blockNumber, bytes32 root);
+        event Recorded(uint64 indexed batch, bytes32 root);
 
         function record(SignedCheckpoint[] checkpoints) external;
-        function rootOf(uint64 blockNumber) external view returns (bytes32);
+        function rootOf(uint64 batch) external view returns (bytes32);
     }
 
     interface KeyGeneration {
@@ -74,7 +74,7 @@ pub(crate) mod typed {
         }
 
         struct Checkpoint {
-            uint64 blockNumber;
+            uint64 batch;
             bytes32 root;
         }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Contracts, Handle, Input, Operation, RequestId,
+    BatchId, Computation, Contracts, Handle, Input, Operation, Program, RequestId, Tier,
     abi::{Checkpoints, Decryption, Executor, KeyGeneration},
 };
 
@@ -34,11 +34,22 @@ impl Block {
         BlockId { number: self.number, hash: self.hash }
     }
 
-    pub fn computations(&self) -> impl DoubleEndedIterator<Item = &Computation> {
+    pub fn programs(&self) -> impl Iterator<Item = &Program> {
         self.events.iter().filter_map(|event| match event {
-            Event::Computation(computation) => Some(computation),
+            Event::Program(program) => Some(program),
             _ => None,
         })
+    }
+
+    pub fn computations(&self) -> impl Iterator<Item = &Computation> {
+        self.programs().flat_map(|program| &program.computations)
+    }
+
+    /// The operations that the checkpoint of this tier is over.
+    pub fn batch(&self, tier: Tier) -> impl Iterator<Item = &Computation> {
+        self.programs()
+            .filter(move |program| program.tier() == tier)
+            .flat_map(|program| &program.computations)
     }
 
     pub fn requests(&self) -> impl Iterator<Item = &Requested> {
@@ -58,15 +69,6 @@ pub enum ChainUpdate<B = Block> {
     Finalize(BlockId),
 }
 
-/// An operation that a contract performed.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Computation {
-    pub result: Handle,
-    pub operation: Operation,
-    /// The account that sent the transaction.
-    pub tenant: Address,
-}
-
 /// A request that the access list allowed at its position in its block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Requested {
@@ -82,10 +84,10 @@ pub struct Requested {
 /// The events that nodes act on. Grants are not among them: only the ledger applies the access list.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
-    Computation(Computation),
+    Program(Program),
     Requested(Requested),
     Denied { id: RequestId, reader: Address, reason: u8 },
-    Recorded { block: u64, root: B256 },
+    Recorded { batch: BatchId, root: B256 },
     Dealt { attempt: u32, dealer: u8, dealing: Bytes },
 }
 
@@ -109,13 +111,13 @@ impl Event {
         let event = if let Some(event) = log.parse::<Executor::Computed>(contracts.executor)? {
             let operation = Operation::from_words(event.op, event.lhs, event.rhs)
                 .ok_or(EventError::UnknownOperation(event.op))?;
-            Self::Computation(Computation { result: event.result.into(), operation, tenant: event.tenant })
+            Self::single(event.tenant, Computation { result: event.result.into(), operation })
         } else if let Some(event) = log.parse::<Executor::InputSubmitted>(contracts.executor)? {
             let result = Handle(event.result);
             let input =
                 Input { app: event.app, sender: event.sender, limbs: result.limbs(), bytes: event.input.0 };
             let operation = Operation::Input(Box::new(input));
-            Self::Computation(Computation { result, operation, tenant: event.tenant })
+            Self::single(event.tenant, Computation { result, operation })
         } else if let Some(event) = log.parse::<Decryption::Requested>(contracts.decryption)? {
             Self::Requested(Requested {
                 id: event.id,
@@ -127,13 +129,17 @@ impl Event {
         } else if let Some(event) = log.parse::<Decryption::Denied>(contracts.decryption)? {
             Self::Denied { id: event.id, reader: event.reader, reason: event.reason }
         } else if let Some(event) = log.parse::<Checkpoints::Recorded>(contracts.checkpoints)? {
-            Self::Recorded { block: event.blockNumber, root: event.root }
+            Self::Recorded { batch: BatchId(event.batch), root: event.root }
         } else if let Some(event) = log.parse::<KeyGeneration::Dealt>(contracts.key_generation)? {
             Self::Dealt { attempt: event.attempt, dealer: event.dealer, dealing: event.dealing.0 }
         } else {
             return Ok(None);
         };
         Ok(Some(event))
+    }
+
+    fn single(sponsor: Address, computation: Computation) -> Self {
+        Self::Program(Program { sponsor, computations: vec![computation], ..Program::default() })
     }
 }
 

@@ -1,16 +1,46 @@
-//! Checkpoints: the ledger's record of a finalized block's ciphertexts.
+//! Checkpoints: the ledger's record of a finalized batch's ciphertexts.
 //!
-//! A checkpoint is the Merkle root over the block's manifest: its distinct handles with their digests, in
+//! A checkpoint is the Merkle root over the batch's manifest: its distinct handles with their digests, in
 //! order of first emission. Pairs are hashed in sorted order, so a proof needs no index.
+
+use std::fmt;
 
 use alloy_primitives::B256;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
-use crate::{Digest, Handle, Identity, Network, Signature, Vote, abi::typed};
+use crate::{Digest, Handle, Identity, Network, Signature, Tier, Vote, abi::typed};
 
 const LEAF: u8 = 0;
 const BRANCH: u8 = 1;
+
+/// Names a batch: one block's operations of one tier. Each batch has its own checkpoint, so that covered work is
+/// recorded without waiting for best-effort work. The number is twice the block's, plus one for best effort.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BatchId(pub u64);
+
+impl BatchId {
+    pub const fn new(block: u64, tier: Tier) -> Self {
+        Self(block << 1 | matches!(tier, Tier::BestEffort) as u64)
+    }
+
+    pub fn block(self) -> u64 {
+        self.0 >> 1
+    }
+
+    pub fn tier(self) -> Tier {
+        if self.0 & 1 == 0 { Tier::Covered } else { Tier::BestEffort }
+    }
+}
+
+impl fmt::Display for BatchId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.tier() {
+            Tier::Covered => write!(f, "block {}", self.block()),
+            Tier::BestEffort => write!(f, "block {} (best effort)", self.block()),
+        }
+    }
+}
 
 /// A manifest's Merkle tree, with every level kept so that proofs cost no hashing.
 pub struct Tree {
@@ -60,10 +90,10 @@ fn hash(kind: u8, left: B256, right: B256) -> B256 {
     B256::new(Sha256::new_with_prefix([kind]).chain_update(left).chain_update(right).finalize().into())
 }
 
-/// Shows that a handle has `digest` in the checkpoint of `block`.
+/// Shows that a handle has `digest` in the checkpoint of `batch`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InclusionProof {
-    pub block: u64,
+    pub batch: BatchId,
     pub digest: Digest,
     pub path: Vec<B256>,
 }
@@ -75,27 +105,27 @@ impl InclusionProof {
     }
 }
 
-/// One operator's signature on a finalized block's root.
+/// One operator's signature on a finalized batch's root.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Endorsement {
-    pub block: u64,
+    pub batch: BatchId,
     pub root: B256,
     pub signature: Signature,
 }
 
 impl Endorsement {
-    pub fn sign(network: &Network, operator: &Identity, block: u64, root: B256) -> Self {
-        Self { block, root, signature: operator.sign(signing_hash(network, block, root)) }
+    pub fn sign(network: &Network, operator: &Identity, batch: BatchId, root: B256) -> Self {
+        Self { batch, root, signature: operator.sign(signing_hash(network, batch, root)) }
     }
 
     /// The index of the operator that signed, if one did.
     pub fn endorser(&self, network: &Network) -> Option<usize> {
-        network.operator_index(self.signature.signer(signing_hash(network, self.block, self.root))?)
+        network.operator_index(self.signature.signer(signing_hash(network, self.batch, self.root))?)
     }
 }
 
-fn signing_hash(network: &Network, block: u64, root: B256) -> B256 {
-    network.signing_hash(network.contracts.checkpoints, &typed::Checkpoint { blockNumber: block, root })
+fn signing_hash(network: &Network, batch: BatchId, root: B256) -> B256 {
+    network.signing_hash(network.contracts.checkpoints, &typed::Checkpoint { batch: batch.0, root })
 }
 
 #[cfg(test)]
@@ -110,7 +140,7 @@ mod tests {
                 .collect();
             let tree = Tree::new(&manifest);
             for (index, vote) in manifest.iter().enumerate() {
-                let proof = InclusionProof { block: 1, digest: vote.digest, path: tree.path(index) };
+                let proof = InclusionProof { batch: BatchId(2), digest: vote.digest, path: tree.path(index) };
                 assert_eq!(proof.root(vote.handle), tree.root());
                 assert_ne!(
                     InclusionProof { digest: Digest::of(b"other"), ..proof }.root(vote.handle),

@@ -11,14 +11,17 @@ pub mod gateway;
 mod handle;
 mod identity;
 mod network;
+mod program;
 mod request;
 mod vote;
 pub mod wire;
 
 pub use alloy_primitives::{Address, B256};
-pub use block::{Block, BlockId, ChainUpdate, Computation, Event, EventError, Requested};
+pub use block::{Block, BlockId, ChainUpdate, Event, EventError, Requested};
+pub use checkpoint::BatchId;
 pub use handle::{Digest, Handle, Input, MAX_BOUND, MAX_LIMBS, Operation, ShapeError};
 pub use identity::{Identity, IdentityError, Signature};
 pub use network::{Contracts, GatewayInfo, KeyNodeInfo, Network, NetworkError, OperatorInfo};
+pub use program::{Computation, Program, ProgramId, Tier};
 pub use request::{MAX_REQUEST_HANDLES, Request, RequestError, RequestId, SignedRequest, plaintext_hash};
 pub use vote::{SignedVotes, Vote};

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Digest, Handle, Identity, MAX_REQUEST_HANDLES, Network, RequestId, Signature, SignedVotes, Vote,
+    BatchId, Digest, Handle, Identity, MAX_REQUEST_HANDLES, Network, RequestId, Signature, SignedVotes, Vote,
     abi::typed,
     bounded::at_most,
     checkpoint::{Endorsement, InclusionProof},
@@ -96,17 +96,17 @@ pub struct AskVotes(pub Vec<Handle>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AskCiphertexts(pub Vec<Handle>);
 
-/// To an operator: proofs of these handles against their blocks' checkpoints, which may not be recorded yet.
+/// To an operator: proofs of these handles against their batches' checkpoints, which may not be recorded yet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AskProofs(pub Vec<Handle>);
 
-/// To an operator: its signatures on those of these finalized blocks that it has finished.
+/// To an operator: its signatures on those of these finalized batches that it has finished.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AskEndorsements(pub Vec<u64>);
+pub struct AskEndorsements(pub Vec<BatchId>);
 
-/// To an operator: the leaves of this finalized block's checkpoint.
+/// To an operator: the leaves of this finalized batch's checkpoint.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AskManifest(pub u64);
+pub struct AskManifest(pub BatchId);
 
 /// To an operator: how far it is with this handle. The reply is for display, and proves nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]

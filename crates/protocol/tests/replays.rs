@@ -2,7 +2,7 @@
 
 use rand::{SeedableRng, rngs::StdRng};
 use veilpay_protocol::{
-    Address, B256, Contracts, Digest, Handle, Identity, KeyNodeInfo, Network, OperatorInfo, Request,
+    Address, B256, BatchId, Contracts, Digest, Handle, Identity, KeyNodeInfo, Network, OperatorInfo, Request,
     Signature, SignedRequest, SignedVotes, Vote, checkpoint::Endorsement, plaintext_hash, wire::Answer,
 };
 
@@ -35,7 +35,7 @@ fn no_signature_passes_as_another_kind_or_on_another_chain_or_deployment() {
 
     let signatures = [
         SignedVotes::sign(&home, &signer, votes.clone()).signature,
-        Endorsement::sign(&home, &signer, 1, WORD).signature,
+        Endorsement::sign(&home, &signer, BatchId(2), WORD).signature,
         request.clone().sign(&home, &signer).signature,
         answer.signature,
         signer.sign(plaintext_hash(&home, handle, 1)),
@@ -43,7 +43,7 @@ fn no_signature_passes_as_another_kind_or_on_another_chain_or_deployment() {
     let passes_as = |network: &Network, signature: Signature| {
         [
             SignedVotes { votes: votes.clone(), signature }.voter(network).is_some(),
-            Endorsement { block: 1, root: WORD, signature }.endorser(network).is_some(),
+            Endorsement { batch: BatchId(2), root: WORD, signature }.endorser(network).is_some(),
             SignedRequest { request: request.clone(), signature }.verify(network).is_ok(),
             Answer { signature, ..answer.clone() }.signer(network, WORD).is_some(),
             signature.signer(plaintext_hash(network, handle, 1)) == Some(reader),

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use veilpay_protocol::{
-    B256, BlockId, ChainUpdate, Event, Network, Signature, abi::Checkpoints::SignedCheckpoint,
+    B256, BatchId, BlockId, ChainUpdate, Event, Network, Signature, Tier, abi::Checkpoints::SignedCheckpoint,
     checkpoint::Endorsement,
 };
 
@@ -69,8 +69,8 @@ impl Recording {
                     self.duties.insert(block.number, Duty::default());
                 }
                 for event in &block.events {
-                    if let Event::Recorded { block: recorded, root } = *event
-                        && let Some(duty) = self.duties.get_mut(&recorded)
+                    if let Event::Recorded { batch, root } = *event
+                        && let Some(duty) = self.duties.get_mut(&batch.block())
                     {
                         duty.record = Some((block.number, root));
                         let wrong = duty.dissent.extract_if(.., |_, endorsement| endorsement.root != root);
@@ -114,15 +114,18 @@ impl Recording {
     }
 
     /// The blocks for which this operator now needs `operator`'s endorsement.
-    pub fn wanted_from(&self, operator: usize) -> impl Iterator<Item = u64> {
+    pub fn wanted_from(&self, operator: usize) -> impl Iterator<Item = BatchId> {
         let wanted = move |duty: &Duty| duty.is_due(self.head) && !duty.endorsements.contains_key(&operator);
-        self.duties.iter().filter(move |(_, duty)| wanted(duty)).map(|(&block, _)| block)
+        self.duties
+            .iter()
+            .filter(move |(_, duty)| wanted(duty))
+            .map(|(&block, _)| BatchId::new(block, Tier::Covered))
     }
 
     /// Returns whether it brings a quorum closer. The caller has checked that `operator` signed it.
     pub fn endorsed(&mut self, operator: usize, endorsement: Endorsement) -> bool {
-        let Some(duty) = self.duties.get_mut(&endorsement.block) else { return false };
-        if duty.root == Some(endorsement.root) {
+        let Some(duty) = self.duties.get_mut(&endorsement.batch.block()) else { return false };
+        if duty.root == Some(endorsement.root) && endorsement.batch.tier() == Tier::Covered {
             duty.endorsements.insert(operator, endorsement.signature).is_none()
         } else {
             duty.dissent.entry(operator).or_insert(endorsement);
@@ -144,7 +147,11 @@ impl Recording {
                 .collect();
             (signed.len() == quorum).then(|| {
                 duty.turn_at = head + RESUBMIT_BLOCKS;
-                SignedCheckpoint { blockNumber: block, root, signatures: Signature::concatenate(signed) }
+                SignedCheckpoint {
+                    batch: BatchId::new(block, Tier::Covered).0,
+                    root,
+                    signatures: Signature::concatenate(signed),
+                }
             })
         });
         submissions.take(most).collect()

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use veilpay_protocol::{
-    B256, BlockId, Digest, Handle, RequestId, Signature,
+    B256, BatchId, BlockId, Digest, Handle, RequestId, Signature,
     abi::Checkpoints::SignedCheckpoint,
     checkpoint::{Endorsement, Tree},
     wire::Answer,
@@ -29,17 +29,14 @@ impl World {
     }
 
     pub fn check_quorum(&self, checkpoint: &SignedCheckpoint) {
-        let (block, root) = (checkpoint.blockNumber, checkpoint.root);
+        let (batch, root) = (BatchId(checkpoint.batch), checkpoint.root);
         let signatures =
             checkpoint.signatures.as_chunks::<65>().0.iter().map(|bytes| Signature(bytes.into()));
         let signers: BTreeSet<_> = signatures
-            .filter_map(|signature| Endorsement { block, root, signature }.endorser(&self.network))
+            .filter_map(|signature| Endorsement { batch, root, signature }.endorser(&self.network))
             .collect();
-        assert!(
-            signers.len() >= self.network.operator_quorum,
-            "block {block} was submitted without a quorum"
-        );
-        self.check_root(block, root);
+        assert!(signers.len() >= self.network.operator_quorum, "{batch} was submitted without a quorum");
+        self.check_root(batch.block(), root);
     }
 
     pub fn check_release(&self, id: RequestId, answer: &Answer) {

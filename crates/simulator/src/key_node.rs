@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand::Rng;
 use veilpay_keynode::{Action, Bounds, CheckedVotes, KeyNode};
 use veilpay_protocol::{
-    Digest, Handle, Network, RequestId, Signature, Vote,
+    BatchId, Digest, Handle, Network, RequestId, Signature, Tier, Vote,
     checkpoint::{InclusionProof, Tree},
     wire::{Answer, ShareState},
 };
@@ -111,7 +111,12 @@ impl World {
                 let Some(lies) = self.lies_now(operator) else { return };
                 let proofs: Vec<_> =
                     handles.into_iter().filter_map(|handle| self.proof(operator, handle, lies)).collect();
-                let roots = self.ledger.records.iter().map(|(&block, &(root, _))| (block, root)).collect();
+                let roots = self
+                    .ledger
+                    .records
+                    .iter()
+                    .map(|(&block, &(root, _))| (BatchId::new(block, Tier::Covered), root))
+                    .collect();
                 self.send(node, move |world| {
                     world.key_nodes[index].machine.on_proofs(operator, &proofs, &roots, world.now_ms)
                 });
@@ -149,6 +154,13 @@ impl World {
         let (_, manifest) = archive.seals.get(&block)?;
         let index = manifest.iter().position(|entry| entry.handle == handle)?;
         let digest = if lies { Digest::of(&FORGERY) } else { manifest[index].digest };
-        Some((handle, InclusionProof { block, digest, path: Tree::new(manifest).path(index) }))
+        Some((
+            handle,
+            InclusionProof {
+                batch: BatchId::new(block, Tier::Covered),
+                digest,
+                path: Tree::new(manifest).path(index),
+            },
+        ))
     }
 }

@@ -87,17 +87,17 @@ impl Ledger {
         transactions.retain(|events| {
             let mut minted = HashSet::new();
             let succeeds = events.iter().all(|event| match event {
-                Event::Computation(it) => {
+                Event::Program(program) => program.computations.iter().all(|it| {
                     let allowed = it
                         .operation
                         .operands()
                         .all(|operand| exist.contains(&operand) || minted.contains(&operand));
                     minted.insert(it.result);
                     allowed
-                }
+                }),
                 Event::Requested(request) => request.handles.iter().all(|handle| exist.contains(handle)),
-                Event::Recorded { block, root } => {
-                    self.records.entry(*block).or_insert((*root, number)).1 == number
+                Event::Recorded { batch, root } => {
+                    self.records.entry(batch.block()).or_insert((*root, number)).1 == number
                 }
                 _ => true,
             });

@@ -1,7 +1,7 @@
 //! Random graphs and requests.
 
 use rand::{Rng, seq::SliceRandom};
-use veilpay_protocol::{Address, B256, Computation, Event, Handle, Operation, Requested};
+use veilpay_protocol::{Address, B256, Computation, Event, Handle, Operation, Program, Requested};
 use veilpay_scheduler::plain;
 
 use crate::{ledger::Transaction, world::World};
@@ -38,7 +38,11 @@ impl World {
             };
             let result = plain::handle(&operation);
             self.ledger.truth.insert(result, plain::evaluate(&operation, &self.ledger.truth));
-            events.push(Event::Computation(Computation { result, operation, tenant }));
+            events.push(Event::Program(Program {
+                sponsor: tenant,
+                computations: vec![Computation { result, operation }],
+                ..Program::default()
+            }));
             last = Some(result);
         }
         if let Some(end) = last.filter(|_| is_chain) {

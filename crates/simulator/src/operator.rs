@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use rand::Rng;
 use veilpay_protocol::{
-    B256, BlockId, ChainUpdate, Digest, Event, Handle, Identity, Network, SignedVotes, Vote,
+    B256, BatchId, BlockId, ChainUpdate, Digest, Event, Handle, Identity, Network, SignedVotes, Tier, Vote,
     checkpoint::Endorsement,
 };
 use veilpay_scheduler::{Capacity, Costs, Engine, MemoryArchive, Policy, Recording, plain};
@@ -180,11 +180,18 @@ impl World {
             let seals = self.operators[index]
                 .recording
                 .wanted_from(peer)
-                .filter_map(|block| other.engine.archive().seals.get(&block));
+                .filter_map(|batch| other.engine.archive().seals.get(&batch.block()));
             let roots = seals
                 .map(|(seal, _)| (seal.block.number, if lies { B256::repeat_byte(1) } else { seal.root }));
             let given: Vec<_> = roots
-                .map(|(block, root)| Endorsement::sign(&self.network, &other.identity, block, root))
+                .map(|(block, root)| {
+                    Endorsement::sign(
+                        &self.network,
+                        &other.identity,
+                        BatchId::new(block, Tier::Covered),
+                        root,
+                    )
+                })
                 .collect();
             if !given.is_empty() {
                 self.send(Node::Operator(index), move |world| {
@@ -200,7 +207,7 @@ impl World {
             if submits && !self.strikes(0.1) {
                 self.ledger
                     .mempool
-                    .push(vec![Event::Recorded { block: checkpoint.blockNumber, root: checkpoint.root }]);
+                    .push(vec![Event::Recorded { batch: BatchId(checkpoint.batch), root: checkpoint.root }]);
             }
         }
         for (liar, _) in self.operators[index].recording.take_evidence() {

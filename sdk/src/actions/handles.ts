@@ -16,8 +16,10 @@ export type HandleParameters = WaitOptions & { handle: Handle }
 export type HandleProof = {
   /** The handle's one accepted ciphertext. */
   ciphertext: Hex
-  /** The block whose checkpoint holds it. */
+  /** A block that holds its operation. */
   blockNumber: bigint
+  /** The part of that block whose checkpoint holds it: the argument of `rootOf`. */
+  batch: bigint
   /** That checkpoint, as a final block of the ledger records it. */
   root: Hex
   /** The siblings from the handle's leaf up to the root. */
@@ -75,12 +77,12 @@ async function verify(
   { proof, ciphertext }: HandleStatus,
 ): Promise<HandleProof | undefined> {
   if (!proof || !ciphertext) return undefined
-  const blockNumber = BigInt(proof.block)
+  const batch = BigInt(proof.batch)
   const root = await readContract(ledger, {
     address: network.contracts.checkpoints,
     abi: checkpointsAbi,
     functionName: 'rootOf',
-    args: [blockNumber],
+    args: [batch],
     blockTag: 'finalized',
   })
   if (root === zeroHash) return undefined
@@ -88,5 +90,5 @@ async function verify(
     throw new GatewayError("its proof does not lead to the ledger's checkpoint")
   // No valid input is all zeros, so this needs no gateway's word.
   const rejected = shapeOf(handle).bound === INPUT_BOUND && /^0x0+$/.test(ciphertext)
-  return { ciphertext, blockNumber, root, path: proof.path, rejected }
+  return { ciphertext, batch, blockNumber: batch / 2n, root, path: proof.path, rejected }
 }

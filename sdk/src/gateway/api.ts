@@ -72,7 +72,7 @@ const handleStatus = object({
   votes: number,
   rejected: truth,
   ciphertext: nullable(hex),
-  proof: nullable(object({ block: number, path: list(hash) })),
+  proof: nullable(object({ batch: number, path: list(hash) })),
   operators: list(nullable(object({ stage: oneOf(...HANDLE_STAGES), digest: nullable(hex) }))),
 })
 /** What a gateway says of a handle. It is for display, and proves nothing. */

@@ -13,7 +13,7 @@ use veilpay_cipher::{Ciphertext, MAX_LIMBS};
 use veilpay_node::Peer;
 use veilpay_protocol::checkpoint::{Endorsement, InclusionProof, Tree};
 use veilpay_protocol::wire::{AskManifest, HandleState};
-use veilpay_protocol::{B256, Digest, Handle, SignedVotes, Vote};
+use veilpay_protocol::{B256, BatchId, Digest, Handle, SignedVotes, Vote};
 
 use super::Signer;
 
@@ -64,26 +64,26 @@ pub fn state(handle: Handle, state: &mut HandleState) {
     }
 }
 
-/// The root of each block's forged manifest.
+/// The root of each batch's forged manifest.
 #[derive(Default)]
-pub struct Roots(Mutex<HashMap<u64, B256>>);
+pub struct Roots(Mutex<HashMap<BatchId, B256>>);
 
 impl Roots {
-    pub async fn endorse(&self, signer: &Signer, node: &Peer, block: u64) -> Option<Endorsement> {
-        let known = self.0.lock().get(&block).copied();
+    pub async fn endorse(&self, signer: &Signer, node: &Peer, batch: BatchId) -> Option<Endorsement> {
+        let known = self.0.lock().get(&batch).copied();
         let root = match known {
             Some(root) => root,
             None => {
-                let mut votes = node.call(&AskManifest(block), MANIFEST_TIMEOUT).await.ok()??;
+                let mut votes = node.call(&AskManifest(batch), MANIFEST_TIMEOUT).await.ok()??;
                 manifest(&mut votes);
                 let root = Tree::new(&votes).root();
                 let mut roots = self.0.lock();
                 if roots.len() >= KEPT_ROOTS {
                     roots.clear();
                 }
-                *roots.entry(block).or_insert(root)
+                *roots.entry(batch).or_insert(root)
             }
         };
-        Some(Endorsement::sign(&signer.network, &signer.identity, block, root))
+        Some(Endorsement::sign(&signer.network, &signer.identity, batch, root))
     }
 }

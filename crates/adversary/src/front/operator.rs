@@ -72,7 +72,7 @@ impl OperatorFront {
         } else if let Some((_, honest)) = exchange.open::<AskEndorsements>() {
             let mut forged = Vec::new();
             for endorsement in honest {
-                forged.extend(self.roots.endorse(signer, &self.node, endorsement.block).await);
+                forged.extend(self.roots.endorse(signer, &self.node, endorsement.batch).await);
             }
             exchange.replace::<AskEndorsements>(&forged);
         }
@@ -97,9 +97,10 @@ impl OperatorFront {
 
     fn record_endorsements(&self, endorsements: &[Endorsement]) {
         let at_ms = now_ms();
-        for &Endorsement { block, root, .. } in endorsements {
-            if self.endorsements.lock().is_new((block, root)) {
-                self.recorder.record_at(at_ms, Record::Endorsement { operator: self.index, block, root });
+        for &Endorsement { batch, root, .. } in endorsements {
+            if self.endorsements.lock().is_new((batch.0, root)) {
+                self.recorder
+                    .record_at(at_ms, Record::Endorsement { operator: self.index, batch: batch.0, root });
             }
         }
     }

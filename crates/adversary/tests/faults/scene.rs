@@ -15,7 +15,7 @@ use veilpay_client::{Client, Error};
 use veilpay_localnet::{Localnet, NodeId, Options, Plan};
 use veilpay_node::Peer;
 use veilpay_protocol::abi::Checkpoints;
-use veilpay_protocol::{Address, Handle, Identity, Operation};
+use veilpay_protocol::{Address, BatchId, Handle, Identity, Operation, Tier};
 use veilpay_scenario::FaultKind;
 
 /// Only a bound on a hang.
@@ -73,7 +73,7 @@ pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
 }
 
 pub async fn is_recorded(net: &Localnet, sum: Sum) -> bool {
-    let call = Checkpoints::rootOfCall { blockNumber: sum.block };
+    let call = Checkpoints::rootOfCall { batch: BatchId::new(sum.block, Tier::Covered).0 };
     let root = net.rpc().call(net.network().contracts.checkpoints, &call, Tag::Finalized).await;
     root.is_ok_and(|root| !root.is_zero())
 }

@@ -24,27 +24,27 @@ fn signers(history: &History, verdict: &mut Verdict) {
     let quorum = usize::from(setup.operator_quorum);
     let mut most = HashMap::<_, usize>::default();
     for one in history.certificates.iter().filter_map(|call| certificates(call, setup)).flatten() {
-        let signers = most.entry((one.block, one.root)).or_default();
+        let signers = most.entry((one.batch, one.root)).or_default();
         *signers = one.signers.max(*signers);
     }
     let mut unseen = 0;
-    for (&block, &root) in roots {
-        match most.get(&(block, root)) {
+    for (&batch, &root) in roots {
+        match most.get(&(batch, root)) {
             Some(&signers) if signers < quorum => verdict.found(Violation::UnderQuorum, || {
-                format!("block {block}'s checkpoint was recorded on {signers} operators' signatures")
+                format!("batch {batch}'s checkpoint was recorded on {signers} operators' signatures")
             }),
             Some(_) => {}
             None => unseen += 1,
         }
     }
     verdict.skipped(unseen, "checkpoints whose transaction is not in the history: their signers");
-    for (block, ballot) in &history.endorsements {
+    for (batch, ballot) in &history.endorsements {
         let mut certified =
             ballot.0.iter().filter(|(_, by)| by.nodes().len() >= quorum).map(|(root, _)| root);
-        if let Some(one) = roots.get(block).or_else(|| certified.next())
+        if let Some(one) = roots.get(batch).or_else(|| certified.next())
             && let Some(other) = certified.find(|other| *other != one)
         {
-            verdict.found(Violation::Changed, || format!("block {block} has quorums for {one} and {other}"));
+            verdict.found(Violation::Changed, || format!("batch {batch} has quorums for {one} and {other}"));
         }
     }
 }
@@ -54,7 +54,7 @@ struct Accepted<'a> {
     history: &'a History,
     quorum: usize,
     digests: Vec<Option<(B256, &'static str)>>,
-    /// The blocks whose recorded checkpoint covers each handle. Nearly always there is just one.
+    /// The batches whose recorded checkpoint covers each handle. Nearly always there is just one.
     first_checkpoint: Vec<Option<u64>>,
     later_checkpoints: HashMap<u32, Vec<u64>>,
     changed: B256Set,
@@ -85,18 +85,18 @@ impl<'a> Accepted<'a> {
     fn by_checkpoints(&mut self, verdict: &mut Verdict) {
         let (ledger, manifests) = (&self.history.ledger, &self.history.manifests);
         let mut unopened = 0;
-        for (&block, &root) in &ledger.roots {
-            let Some(positions) = ledger.emitted.get(&block) else {
+        for (&batch, &root) in &ledger.roots {
+            let Some(positions) = ledger.emitted.get(&batch) else {
                 verdict
-                    .found(Violation::Lost, || format!("block {block} has a checkpoint but no operations"));
+                    .found(Violation::Lost, || format!("batch {batch} has a checkpoint but no operations"));
                 continue;
             };
             for &position in positions {
-                if *self.first_checkpoint[position as usize].get_or_insert(block) != block {
-                    self.later_checkpoints.entry(position).or_default().push(block);
+                if *self.first_checkpoint[position as usize].get_or_insert(batch) != batch {
+                    self.later_checkpoints.entry(position).or_default().push(batch);
                 }
             }
-            let Some(digests) = manifests.get(&block) else {
+            let Some(digests) = manifests.get(&batch) else {
                 unopened += 1;
                 continue;
             };
@@ -105,7 +105,7 @@ impl<'a> Accepted<'a> {
             if digests.len() == positions.len() && checkpoint_root(pairs.clone()) == Some(root) {
                 pairs.for_each(|(handle, digest)| self.accept(handle, digest, "a checkpoint", verdict));
             } else {
-                let text = || format!("block {block}'s checkpoint is not a root over that block's handles");
+                let text = || format!("batch {batch}'s checkpoint is not a root over that batch's handles");
                 verdict.found(Violation::Changed, text);
             }
         }
@@ -127,7 +127,8 @@ impl<'a> Accepted<'a> {
     fn all_resolved(&self, verdict: &mut Verdict) {
         let ledger = &self.history.ledger;
         let mut counted = vec![false; ledger.handles.len()];
-        for (block, positions) in ledger.emitted.range(..=self.history.drained_through.unwrap_or(u64::MAX)) {
+        let last_batch = self.history.drained_through.map_or(u64::MAX, |block| 2 * block + 1);
+        for (batch, positions) in ledger.emitted.range(..=last_batch) {
             for position in positions.iter().map(|&position| position as usize) {
                 let resolved = self.first_checkpoint[position].is_some() || self.digests[position].is_some();
                 if resolved || std::mem::replace(&mut counted[position], true) {
@@ -136,7 +137,7 @@ impl<'a> Accepted<'a> {
                 if self.history.quorum_was_lost() {
                     verdict.delayed += 1;
                 } else {
-                    let text = || format!("{} of block {block} was never accepted", ledger.handles[position]);
+                    let text = || format!("{} of batch {batch} was never accepted", ledger.handles[position]);
                     verdict.found(Violation::Unresolved, text);
                 }
             }
@@ -169,11 +170,11 @@ impl<'a> Accepted<'a> {
         let history = self.history;
         let Some(&position) = history.ledger.positions.get(&handle) else { return false };
         let later = self.later_checkpoints.get(&position).into_iter().flatten();
-        self.first_checkpoint[position as usize].iter().chain(later).any(|block| {
+        self.first_checkpoint[position as usize].iter().chain(later).any(|batch| {
             // One with no endorsement on record was made before the fronts were put up.
-            history.endorsements.get(block).is_none_or(|ballot| {
+            history.endorsements.get(batch).is_none_or(|ballot| {
                 // An operator gathers even its own endorsement by its public address, and so through its front.
-                ballot.count_by(history.ledger.roots[block], by_ms) + coverage.unwatched_operators
+                ballot.count_by(history.ledger.roots[batch], by_ms) + coverage.unwatched_operators
                     >= self.quorum
             })
         })

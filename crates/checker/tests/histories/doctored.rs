@@ -110,7 +110,7 @@ fn a_share_before_the_last_vote_is_under_quorum_unless_a_checkpoint_came_first()
     story.add(SHARED_MS + 1, Record::Votes { operator: 2, votes: vec![(story.net, digest_of(story.net))] });
     for operator in 0..3 {
         assert_eq!(story.violations(), [("under_quorum", 1)]);
-        story.add(VOTED_MS, Record::Endorsement { operator, block: 1, root: story.root });
+        story.add(VOTED_MS, Record::Endorsement { operator, batch: 2, root: story.root });
     }
     assert_eq!(story.violations(), []);
 }
@@ -156,7 +156,7 @@ fn a_second_quorum_on_a_handle_is_a_change_and_a_minority_is_only_dissent() {
 fn a_checkpoint_is_recorded_once() {
     for (root, violation) in [(Story::honest().root, "miscounted"), (OTHER, "changed")] {
         let mut story = Story::honest();
-        story.logs(2).push(log(CHECKPOINTS, &Checkpoints::Recorded { blockNumber: 1, root }));
+        story.logs(2).push(log(CHECKPOINTS, &Checkpoints::Recorded { batch: 2, root }));
         assert_eq!(story.violations(), [(violation, 1)]);
     }
 }

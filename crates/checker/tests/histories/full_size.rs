@@ -37,10 +37,10 @@ fn two_million_operations_and_400_000_requests() {
             asked.push((id, sum.0, 5 * i128::from(serial)));
         }
         let root = checkpoint_root(handles.iter().map(|&handle| (handle, digest_of(handle)))).unwrap();
-        logs.push(log(CHECKPOINTS, &Checkpoints::Recorded { blockNumber: number, root }));
+        logs.push(log(CHECKPOINTS, &Checkpoints::Recorded { batch: 2 * number, root }));
         recorder.record(block(number, logs));
         recorder.record(Record::Manifest {
-            block: number,
+            batch: 2 * number,
             digests: handles.into_iter().map(digest_of).collect(),
         });
 

@@ -10,7 +10,9 @@ use veilpay_checker::{
 };
 use veilpay_protocol::abi::{Checkpoints, Decryption, Executor};
 use veilpay_protocol::checkpoint::{Endorsement, Tree};
-use veilpay_protocol::{Contracts, Digest, Handle, Identity, Input, Network, Operation, Signature, Vote};
+use veilpay_protocol::{
+    BatchId, Contracts, Digest, Handle, Identity, Input, Network, Operation, Signature, Vote,
+};
 
 pub const APP: Address = Address::repeat_byte(0xa0);
 pub const WORKER: Address = Address::repeat_byte(0xb0);
@@ -122,9 +124,9 @@ pub fn certificate(root: B256, signers: &[u8]) -> Record {
         key_nodes: Vec::new(),
         gateways: Vec::new(),
     };
-    let sign = |&index: &u8| Endorsement::sign(&network, &operator(index), 1, root).signature;
+    let sign = |&index: &u8| Endorsement::sign(&network, &operator(index), BatchId(2), root).signature;
     let signatures = signers.iter().map(sign).flat_map(|Signature(bytes)| bytes.0).collect();
-    let checkpoints = vec![Checkpoints::SignedCheckpoint { blockNumber: 1, root, signatures }];
+    let checkpoints = vec![Checkpoints::SignedCheckpoint { batch: 2, root, signatures }];
     Record::Certificate { calldata: Checkpoints::recordCall { checkpoints }.abi_encode().into() }
 }
 
@@ -160,7 +162,7 @@ impl Story {
             story.add(VOTED_MS, Record::Votes { operator: node, votes: vec![(net, digest)] });
             let released = vec![Released { request: REQUEST, digests: vec![digest] }];
             story.add(SHARED_MS, Record::Shares { key_node: node, finalized: 2, tampered: false, released });
-            story.add(ENDORSED_MS, Record::Endorsement { operator: node, block: 1, root });
+            story.add(ENDORSED_MS, Record::Endorsement { operator: node, batch: 2, root });
             let number = u64::from(node) + 1;
             story.add(VOTED_MS, Record::Finalized { number, hash: hash_of(number) });
         }
@@ -169,11 +171,10 @@ impl Story {
         story.add(ENDED_MS, Record::Ended { quorum: true });
         story.add(ENDED_MS, block(1, logs));
         story.add(ENDED_MS, block(2, vec![request(REQUEST, net, false)]));
-        story
-            .add(ENDED_MS, block(3, vec![log(CHECKPOINTS, &Checkpoints::Recorded { blockNumber: 1, root })]));
+        story.add(ENDED_MS, block(3, vec![log(CHECKPOINTS, &Checkpoints::Recorded { batch: 2, root })]));
         story.add(ENDED_MS, certificate(root, &[0, 1, 2]));
         story
-            .add(ENDED_MS, Record::Manifest { block: 1, digests: manifest.map(|vote| vote.digest.0).into() });
+            .add(ENDED_MS, Record::Manifest { batch: 2, digests: manifest.map(|vote| vote.digest.0).into() });
         story
     }
 

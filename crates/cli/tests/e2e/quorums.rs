@@ -9,7 +9,7 @@ use veilpay_client::Error;
 use veilpay_localnet::{Localnet, NodeId};
 use veilpay_node::Peer;
 use veilpay_protocol::{
-    Handle, Operation, Request, RequestId,
+    BatchId, Handle, Operation, Request, RequestId, Tier,
     abi::{Checkpoints, Decryption},
     wire::{AskShares, ShareState},
 };
@@ -39,7 +39,7 @@ async fn thirteen_votes_accept_nothing_and_the_fourteenth_does() {
     let_blocks_pass(&net).await;
 
     assert_eq!(request.ask(&net, 13).await, vec![ShareState::Computing; 13]);
-    let root_of = Checkpoints::rootOfCall { blockNumber: block };
+    let root_of = Checkpoints::rootOfCall { batch: BatchId::new(block, Tier::Covered).0 };
     let root = net.rpc().call(net.network().contracts.checkpoints, &root_of, Tag::Latest).await.unwrap();
     assert!(root.is_zero(), "a checkpoint was recorded on 13 signatures");
 

@@ -13,7 +13,7 @@ use axum::{Json, Router};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use veilpay_client::{Client, Error, HandleStage, HandleStatus, Opened, Waiting};
-use veilpay_protocol::checkpoint::InclusionProof;
+use veilpay_protocol::checkpoint::{BatchId, InclusionProof};
 use veilpay_protocol::gateway::{CLAIMS_PATH, ClaimReply, ProblemKind, Stage};
 use veilpay_protocol::{Digest, Signature, plaintext_hash};
 use world::{Conduct, Ledger, VALUE, World, reader};
@@ -194,8 +194,11 @@ async fn signatures_that_a_contract_would_refuse_are_not_returned() {
 #[tokio::test]
 async fn a_ciphertext_is_proved_only_by_the_root_on_the_ledger() {
     let world = World::new();
-    let proof =
-        InclusionProof { block: 3, digest: Digest::of(&world.ciphertext), path: vec![B256::repeat_byte(2)] };
+    let proof = InclusionProof {
+        batch: BatchId(6),
+        digest: Digest::of(&world.ciphertext),
+        path: vec![B256::repeat_byte(2)],
+    };
     let serving = |ciphertext| {
         let status = HandleStatus {
             handle: world.handle,

@@ -56,7 +56,7 @@ impl Handles {
         // A checkpoint speaks for itself, however few operators are up.
         status.proof = first(&holders, |peer| self.recorded_proof(peer, handle, digest)).await;
         if let Some(proof) = &status.proof {
-            (status.stage, status.block) = (HandleStage::Recorded, Some(proof.block));
+            (status.stage, status.block) = (HandleStage::Recorded, Some(proof.batch.block()));
         }
         if status.stage >= HandleStage::Agreed {
             status.ciphertext = first(&holders, |peer| ciphertext(peer, handle, digest)).await;
@@ -87,7 +87,7 @@ impl Handles {
     ) -> Option<InclusionProof> {
         let proof = operator.call(&AskProofs(vec![handle]), CALL_TIMEOUT).await.ok()?.pop()??;
         let checkpoints = self.gateway.ctx.network.contracts.checkpoints;
-        let call = Checkpoints::rootOfCall { blockNumber: proof.block };
+        let call = Checkpoints::rootOfCall { batch: proof.batch.0 };
         let root = self.gateway.rpc.call(checkpoints, &call, Tag::Finalized).await.ok()?;
         (proof.digest == digest && proof.root(handle) == root).then_some(proof)
     }

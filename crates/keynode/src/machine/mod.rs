@@ -22,7 +22,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use veilpay_protocol::checkpoint::InclusionProof;
 use veilpay_protocol::wire::{Answer, ClaimRefusal, ShareState};
-use veilpay_protocol::{B256, Block, ChainUpdate, Handle, Network, RequestId, Requested};
+use veilpay_protocol::{B256, BatchId, Block, ChainUpdate, Handle, Network, RequestId, Requested};
 
 use archive::{Archive, Lookup};
 pub use calls::Fetch;
@@ -67,7 +67,7 @@ pub enum Action {
         operator: usize,
         handles: Vec<Handle>,
     },
-    /// Reply to [`KeyNode::on_proofs`], with the roots that the ledger has for the proofs' blocks.
+    /// Reply to [`KeyNode::on_proofs`], with the roots that the ledger has for the proofs' batches.
     AskProofs {
         operator: usize,
         handles: Vec<Handle>,
@@ -162,12 +162,12 @@ impl KeyNode {
         self.supply.on_votes(votes, true, now_ms);
     }
 
-    /// `roots` must come from the ledger, by block number.
+    /// `roots` must come from the ledger.
     pub fn on_proofs(
         &mut self,
         operator: usize,
         proofs: &[(Handle, InclusionProof)],
-        roots: &BTreeMap<u64, B256>,
+        roots: &BTreeMap<BatchId, B256>,
         now_ms: u64,
     ) {
         self.supply.on_proofs(operator, proofs, roots, now_ms);

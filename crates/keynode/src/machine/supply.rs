@@ -10,7 +10,7 @@ use bytes::Bytes;
 use lru::LruCache;
 use veilpay_protocol::checkpoint::InclusionProof;
 use veilpay_protocol::wire::MAX_ASK;
-use veilpay_protocol::{B256, Digest, Handle, Network};
+use veilpay_protocol::{B256, BatchId, Digest, Handle, Network};
 
 use super::calls::{Fetch, Questions, Served, Sources, ask};
 use super::operators::Operators;
@@ -121,13 +121,13 @@ impl Supply {
         &mut self,
         operator: usize,
         proofs: &[(Handle, InclusionProof)],
-        roots: &BTreeMap<u64, B256>,
+        roots: &BTreeMap<BatchId, B256>,
         now_ms: u64,
     ) {
         let mut all_held = true;
         for &(handle, ref proof) in proofs {
             let holds =
-                proof.path.len() <= MAX_PROOF_DEPTH && roots.get(&proof.block) == Some(&proof.root(handle));
+                proof.path.len() <= MAX_PROOF_DEPTH && roots.get(&proof.batch) == Some(&proof.root(handle));
             all_held &= holds;
             if holds && let Some(accepted) = self.tally.accept(handle, proof.digest) {
                 self.want_bytes(

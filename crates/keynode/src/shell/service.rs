@@ -205,15 +205,12 @@ impl Service {
         let reply = self.operators[operator].call(&call, CALL_TIMEOUT).await?;
         let proofs: Vec<_> =
             call.0.into_iter().zip(reply).filter_map(|(handle, proof)| Some((handle, proof?))).collect();
-        let blocks: BTreeSet<u64> = proofs.iter().map(|(_, proof)| proof.block).collect();
-        let calls: Vec<_> = blocks
-            .iter()
-            .take(MAX_ROOTS_PER_REPLY)
-            .map(|&number| rootOfCall { blockNumber: number })
-            .collect();
+        let batches: BTreeSet<_> = proofs.iter().map(|(_, proof)| proof.batch).collect();
+        let calls: Vec<_> =
+            batches.iter().take(MAX_ROOTS_PER_REPLY).map(|batch| rootOfCall { batch: batch.0 }).collect();
         // The record need not be final: a reorganization can drop it, but not unsign its quorum.
         let roots = self.rpc.call_each(self.ctx.network.contracts.checkpoints, &calls, Tag::Latest).await?;
-        let roots: BTreeMap<_, _> = blocks.into_iter().zip(roots).collect();
+        let roots: BTreeMap<_, _> = batches.into_iter().zip(roots).collect();
         self.node.lock().on_proofs(operator, &proofs, &roots, self.now_ms());
         Ok(())
     }

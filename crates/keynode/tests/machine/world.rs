@@ -7,7 +7,7 @@ use bytes::Bytes;
 use veilpay_cipher::testing::Dealer;
 use veilpay_cipher::{Ciphertext, SealingKey};
 use veilpay_keynode::{Action, Bounds, CheckedVotes, Evidence, KeyNode, Sealer};
-use veilpay_protocol::checkpoint::{InclusionProof, Tree};
+use veilpay_protocol::checkpoint::{BatchId, InclusionProof, Tree};
 use veilpay_protocol::wire::ShareState;
 use veilpay_protocol::{
     Address, B256, Block, ChainUpdate, Contracts, Digest, Event, Handle, Identity, KeyNodeInfo, Network,
@@ -43,7 +43,7 @@ pub struct World {
     /// By number. Block 0 is empty.
     pub chain: Vec<Arc<Block>>,
     manifest: Vec<Vote>,
-    roots: BTreeMap<u64, B256>,
+    roots: BTreeMap<BatchId, B256>,
 }
 
 fn word(number: u64) -> B256 {
@@ -173,7 +173,7 @@ impl World {
             .iter()
             .map(|&handle| Vote { handle, digest: Digest::of(&ciphertext(handle)) })
             .collect();
-        self.roots.insert(0, Tree::new(&self.manifest).root());
+        self.roots.insert(BatchId(0), Tree::new(&self.manifest).root());
     }
 
     pub fn run_ms(&mut self, duration_ms: u64) {
@@ -239,7 +239,7 @@ impl World {
         } else {
             self.manifest[at].digest
         };
-        Some((handle, InclusionProof { block: 0, digest, path: Tree::new(&self.manifest).path(at) }))
+        Some((handle, InclusionProof { batch: BatchId(0), digest, path: Tree::new(&self.manifest).path(at) }))
     }
 
     fn perform(&mut self, action: Action) {

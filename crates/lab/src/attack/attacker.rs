@@ -159,12 +159,11 @@ impl Attacker {
         for log in &receipt.logs {
             let event =
                 Event::decode(&self.stage.network.contracts, log.address, log.topics(), &log.data.data)?;
-            if let Some(Event::Computation(Computation {
-                result, operation: Operation::Input(input), ..
-            })) = event
-                && input.bytes.is_empty()
-            {
-                self.stage.recorder.record(Record::Input { handle: result.0, value: 0 });
+            let Some(Event::Program(program)) = event else { continue };
+            for Computation { result, operation } in program.computations {
+                if matches!(operation, Operation::Input(input) if input.bytes.is_empty()) {
+                    self.stage.recorder.record(Record::Input { handle: result.0, value: 0 });
+                }
             }
         }
         Ok(readable(&receipt))

@@ -93,11 +93,12 @@ impl Chronicle {
         for log in block.logs.iter().map(|log| &log.log) {
             let mut sighting = None;
             match Event::decode(&self.contracts, log.address, log.topics(), &log.data.data)? {
-                Some(Event::Computation(computation)) if self.cast.is_attacker(computation.tenant) => {
-                    attack_page.push(&computation)
+                Some(Event::Program(program)) => {
+                    let page =
+                        if self.cast.is_attacker(program.sponsor) { &mut attack_page } else { &mut page };
+                    program.computations.iter().for_each(|it| page.push(it));
                 }
-                Some(Event::Computation(computation)) => page.push(&computation),
-                Some(Event::Recorded { block, .. }) => page.recorded.push(block),
+                Some(Event::Recorded { batch, .. }) => page.recorded.push(batch.block()),
                 Some(Event::Requested(request)) => {
                     page.has_requests |= !self.cast.is_attacker(request.reader);
                     sighting = Some((Subject::Request(request.id), request.handles));

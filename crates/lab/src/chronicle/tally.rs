@@ -156,7 +156,7 @@ impl Tally {
 
 #[cfg(test)]
 mod tests {
-    use veilpay_protocol::{Address, B256};
+    use veilpay_protocol::B256;
 
     use super::*;
 
@@ -164,7 +164,7 @@ mod tests {
         let mut page = Page { recorded: recorded.to_vec(), ..Page::new(number, Instant::now()) };
         for &byte in handles {
             let result = Handle(B256::repeat_byte(byte));
-            page.push(&Computation { result, operation: Operation::Fold(result), tenant: Address::ZERO });
+            page.push(&Computation { result, operation: Operation::Fold(result) });
         }
         page
     }

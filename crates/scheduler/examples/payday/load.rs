@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use veilpay_protocol::{
     Address, B256, Block, Computation, Event, Handle, Input,
     Operation::{self, Add, Mul, Sub},
-    Requested,
+    Program, Requested,
 };
 use veilpay_scenario::{PayTransaction, Scenario};
 
@@ -167,7 +167,11 @@ impl Load {
     fn emit(&mut self, tenant: usize, operation: Operation) -> Handle {
         self.minted += 1;
         let (result, tenant) = (handle(self.minted), Address::left_padding_from(&tenant.to_be_bytes()));
-        self.events.push(Event::Computation(Computation { result, operation, tenant }));
+        self.events.push(Event::Program(Program {
+            sponsor: tenant,
+            computations: vec![Computation { result, operation }],
+            ..Program::default()
+        }));
         result
     }
 }

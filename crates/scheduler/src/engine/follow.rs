@@ -4,7 +4,7 @@ use std::io;
 
 use alloy_primitives::map::HashSet;
 use smallvec::smallvec;
-use veilpay_protocol::{Block, ChainUpdate, Computation, Digest, Handle, Vote};
+use veilpay_protocol::{Address, Block, ChainUpdate, Computation, Digest, Handle, Vote};
 
 use super::Engine;
 use crate::{
@@ -18,6 +18,10 @@ use crate::{
 const MAX_LONG_CHAINS: usize = 256;
 /// Nothing is handed out during a walk, and a contract can have every link of one chain requested.
 const WALKED_LINKS_PER_BLOCK: u64 = 100_000;
+
+fn by_tenant(block: &Block) -> impl Iterator<Item = (Address, &Computation)> {
+    block.programs().flat_map(|program| program.computations.iter().map(|it| (program.sponsor, it)))
+}
 
 impl<A: Archive> Engine<A> {
     pub fn apply(&mut self, update: &ChainUpdate) -> io::Result<()> {
@@ -37,12 +41,10 @@ impl<A: Archive> Engine<A> {
         self.walk_limit = self.counters.walked_links + WALKED_LINKS_PER_BLOCK;
 
         let (mut open, mut listed) = (OpenBlock::new(block.id()), HashSet::<Handle>::default());
-        for computation in block.computations() {
-            self.queue
-                .tenants
-                .charge(computation.tenant, self.capacity.costs.work_us(&computation.operation));
+        for (tenant, computation) in by_tenant(block) {
+            self.queue.tenants.charge(tenant, self.capacity.costs.work_us(&computation.operation));
             if listed.insert(computation.result) {
-                self.admit(computation, &mut open, block.timestamp)?;
+                self.admit(tenant, computation, &mut open, block.timestamp)?;
             }
         }
         if !open.manifest.is_empty() {
@@ -63,7 +65,13 @@ impl<A: Archive> Engine<A> {
         Ok(())
     }
 
-    fn admit(&mut self, computation: &Computation, open: &mut OpenBlock, now_s: u64) -> io::Result<()> {
+    fn admit(
+        &mut self,
+        tenant: Address,
+        computation: &Computation,
+        open: &mut OpenBlock,
+        now_s: u64,
+    ) -> io::Result<()> {
         let (handle, home) = (computation.result, Home::from(open.id));
         if let Some(node) = self.graph.get_mut(handle) {
             node.entries.push((home.number, open.list(handle, None)));
@@ -77,7 +85,7 @@ impl<A: Archive> Engine<A> {
             self.next_position += 1;
             let node = Node {
                 home,
-                tenant: computation.tenant,
+                tenant,
                 rank: Rank { due_s: now_s + self.policy.ageing_s, position: self.next_position },
                 work_us: self.capacity.costs.work_us(&operation),
                 depth: operation
@@ -188,10 +196,8 @@ impl<A: Archive> Engine<A> {
     /// Finished ciphertexts stay for a while: the same transactions usually come back, and then cost nothing.
     fn revert(&mut self, block: &Block) {
         let Some(open) = self.blocks.open.remove(&block.number) else { return };
-        for computation in block.computations() {
-            self.queue
-                .tenants
-                .refund(computation.tenant, self.capacity.costs.work_us(&computation.operation));
+        for (tenant, computation) in by_tenant(block) {
+            self.queue.tenants.refund(tenant, self.capacity.costs.work_us(&computation.operation));
         }
         for entry in &open.manifest {
             let Some(node) = self.graph.get_mut(entry.handle) else { continue };

@@ -3,7 +3,9 @@
 use std::{collections::HashMap, sync::Arc};
 
 use alloy_primitives::keccak256;
-use veilpay_protocol::{Address, B256, Block, ChainUpdate, Computation, Event, Handle, Operation, Requested};
+use veilpay_protocol::{
+    Address, B256, Block, ChainUpdate, Computation, Event, Handle, Operation, Program, Requested,
+};
 use veilpay_scheduler::{Archive, Capacity, Costs, Engine, Job, MemoryArchive, Policy, plain};
 
 const COSTS: Costs = Costs { add_us: 5000, mul_us: 25_000, input_us: 50_000 };
@@ -36,12 +38,12 @@ impl Rig {
 
     /// Puts an operation into the next block.
     pub fn emit(&mut self, tenant: u8, operation: Operation) -> Handle {
-        let result = plain::handle(&operation);
+        let (result, tenant) = (plain::handle(&operation), Address::repeat_byte(tenant));
         self.truth.insert(result, plain::evaluate(&operation, &self.truth));
-        self.events.push(Event::Computation(Computation {
-            result,
-            operation,
-            tenant: Address::repeat_byte(tenant),
+        self.events.push(Event::Program(Program {
+            sponsor: tenant,
+            computations: vec![Computation { result, operation }],
+            ..Program::default()
         }));
         result
     }
