@@ -27,6 +27,10 @@ contract Executor is AccessList {
     /// @notice Well above the size of any valid input. Every operator has to hold what is sent.
     uint256 public constant MAX_INPUT_BYTES = 8192;
 
+    /// @notice No earlier block holds an event of this contract.
+    /// @dev In storage, so that the contract's code is the same in whichever block it is created.
+    uint64 public deployedAt = uint64(block.number);
+
     /// @dev `tenant` is the account that sent the transaction. It is used for fair scheduling only.
     event Computed(bytes32 result, uint8 op, bytes32 lhs, bytes32 rhs, address tenant);
     event InputSubmitted(bytes32 result, address app, address sender, address tenant, bytes input);

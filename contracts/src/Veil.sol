@@ -31,6 +31,11 @@ interface IDecryption {
     function checkSignatures(bytes32 handle, int256 value, bytes calldata signatures) external view;
 }
 
+/// @notice The part of the AppRegistry that the library calls.
+interface IAppRegistry {
+    function originOf(address app) external view returns (address creator, bytes32 codeHash);
+}
+
 /// @title Computing on encrypted integers
 /// @notice Call `Veil.connect` in your constructor, and keep two rules in mind.
 ///
@@ -55,6 +60,12 @@ library Veil {
         Network storage network = _network();
         network.decryption = IDecryption(decryption);
         network.executor = IExecutor(IDecryption(decryption).executor());
+    }
+
+    /// @notice Who is having the app registry create this contract. Call it only in a constructor,
+    /// where `msg.sender` is the registry. It reverts if an account deploys the contract directly.
+    function creator() internal view returns (address account) {
+        (account,) = IAppRegistry(msg.sender).originOf(address(this));
     }
 
     // Making values

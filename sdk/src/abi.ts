@@ -9,6 +9,17 @@ export const decryptionAbi = parseAbi([
   'event Requested(bytes32 indexed id, address reader, bytes32 publicKey, bool isPublic, bytes32[] handles)',
 ])
 
+export const executorAbi = parseAbi([
+  'function canUse(bytes32 handle, address account) view returns (bool)',
+  'function deployedAt() view returns (uint64)',
+])
+
+export const appRegistryAbi = parseAbi([
+  'function create(bytes code, bytes arguments, bytes32 salt) returns (address app)',
+  'function originOf(address app) view returns (address creator, bytes32 codeHash)',
+  'error WrongNetwork()',
+])
+
 export const keyGenerationAbi = parseAbi(['function publicKeys() view returns (bytes)'])
 
 export const checkpointsAbi = parseAbi(['function rootOf(uint64 batch) view returns (bytes32)'])

@@ -1,11 +1,12 @@
 /** What the actions of one client share. */
 
-import { type Client, hexToBytes } from 'viem'
+import { type Client, createClient, custom, hexToBytes } from 'viem'
 import { readContract } from 'viem/actions'
 import { keyGenerationAbi } from './abi.ts'
 import { type Engine, inlineEngine } from './engine.ts'
 import { KeyNotActiveError } from './errors.ts'
 import type { Network } from './network.ts'
+import { verifyNetwork } from './platform.ts'
 
 /** A node that was passed over. A key node is named only for an answer that it signed. */
 export type Fault = { role: 'gateway' | 'keyNode'; index: number; reason: string }
@@ -29,21 +30,40 @@ export type Context = {
   onFault?: (fault: Fault) => void
   /** The gateway that last gave a right answer. */
   preferred: { gateway: number }
+  /** Resolves once the ledger is known to hold the network's genuine contracts. */
+  verified: () => Promise<void>
   publicKeys: () => Promise<Uint8Array>
 }
 
 export function createContext(client: Client, config: VeilConfig): Context {
-  const { network, ledger = client, engine = inlineEngine, onFault } = config
+  const { network, engine = inlineEngine, onFault } = config
+  const ledger = withoutOffchainLookup(config.ledger ?? client)
   const gateway = config.firstGateway ?? Math.floor(Math.random() * network.gateways.length)
-  let keys: Promise<Uint8Array> | undefined
-  const publicKeys = () => {
-    keys ??= readPublicKeys(ledger, network).catch((error: unknown) => {
-      keys = undefined
+  const verified = untilSuccess(() => verifyNetwork(ledger, network))
+  const publicKeys = untilSuccess(() => readPublicKeys(ledger, network))
+  return { client, ledger, network, engine, onFault, preferred: { gateway }, verified, publicKeys }
+}
+
+/** By default viem lets any contract that it reads send it to a web server of that contract's choice. */
+const withoutOffchainLookup = ({ chain, pollingInterval, cacheTime, request }: Client) =>
+  createClient({
+    chain,
+    pollingInterval,
+    cacheTime,
+    ccipRead: false,
+    transport: custom({ request }, { retryCount: 0 }),
+  })
+
+/** Remembers a success, and tries anew after a failure. */
+function untilSuccess<T>(attempt: () => Promise<T>): () => Promise<T> {
+  let outcome: Promise<T> | undefined
+  return () => {
+    outcome ??= attempt().catch((error: unknown) => {
+      outcome = undefined
       throw error
     })
-    return keys
+    return outcome
   }
-  return { client, ledger, network, engine, onFault, preferred: { gateway }, publicKeys }
 }
 
 /** From a final block: a key that a reorganization could replace must never be encrypted to. */

@@ -24,6 +24,36 @@ export class InvalidNetworkError extends VeilError {
   }
 }
 
+export class UnverifiedNetworkError extends VeilError {
+  override name = 'UnverifiedNetworkError'
+  constructor(problem: string) {
+    super(
+      `The network is not what its file promises: ${problem}.`,
+      'The file was altered, or the network was not deployed from this release. Do not use it.',
+    )
+  }
+}
+
+export class UnverifiedAppError extends VeilError {
+  override name = 'UnverifiedAppError'
+  constructor(readonly address: Address) {
+    super(
+      `${address} was not created from the expected code by this network's app registry.`,
+      'Check the address, and encrypt nothing for this contract.',
+    )
+  }
+}
+
+export class ForeignHandleError extends VeilError {
+  override name = 'ForeignHandleError'
+  constructor(app: Address, handle: Hex) {
+    super(
+      `${app} does not hold ${handle}, which belongs to another contract.`,
+      'Send it nothing that depends on this value.',
+    )
+  }
+}
+
 export class InvalidHandleError extends VeilError {
   override name = 'InvalidHandleError'
   constructor(handle: string) {

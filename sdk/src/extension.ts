@@ -1,4 +1,13 @@
 import type { Client } from 'viem'
+import {
+  type App,
+  type DeployAppParameters,
+  deployApp,
+  type VerifyAppParameters,
+  type VerifyHoldingParameters,
+  verifyApp,
+  verifyHolding,
+} from './actions/apps.ts'
 import { type DecryptParameters, decrypt } from './actions/decrypt.ts'
 import {
   type DecryptPublicParameters,
@@ -17,10 +26,18 @@ import {
   proveHandle,
   waitForHandle,
 } from './actions/handles.ts'
-import { createContext, type VeilConfig } from './context.ts'
+import { type Context, createContext, type VeilConfig } from './context.ts'
 import type { HandleStatus } from './gateway/api.ts'
 
 export type VeilActions = {
+  /** Checks the network's contracts on the ledger. Every other action first does this, once. */
+  verifyNetwork: () => Promise<void>
+  /** Checks that a contract was created from known code for this network, without calling it. */
+  verifyApp: (parameters: VerifyAppParameters) => Promise<App>
+  /** Checks that an app may compute on a handle. Do so before sending it anything derived from the value. */
+  verifyHolding: (parameters: VerifyHoldingParameters) => Promise<void>
+  /** Creates a contract that `verifyApp` will accept. Repeating the call gives the same one. */
+  deployApp: (parameters: DeployAppParameters) => Promise<App>
   /** Encrypts a number, with proofs that hold for one contract and one sender. Nothing is sent. */
   encryptInput: (parameters: EncryptInputParameters) => Promise<EncryptedInput>
   /** Reads values that the account may read, in order. It signs once for every 32, and needs no gas. */
@@ -45,13 +62,23 @@ export type VeilActions = {
 export function veilActions(config: VeilConfig) {
   return (client: Client): VeilActions => {
     const context = createContext(client, config)
+    const onceVerified =
+      <P, R>(action: (context: Context, parameters: P) => Promise<R>) =>
+      async (parameters: P) => {
+        await context.verified()
+        return action(context, parameters)
+      }
     return {
-      encryptInput: (parameters) => encryptInput(context, parameters),
-      decrypt: (parameters) => decrypt(context, parameters),
-      decryptPublic: (parameters) => decryptPublic(context, parameters),
-      waitForHandle: (parameters) => waitForHandle(context, parameters),
-      proveHandle: (parameters) => proveHandle(context, parameters),
-      getHandleStatus: (parameters) => getHandleStatus(context, parameters),
+      verifyNetwork: context.verified,
+      verifyApp: onceVerified(verifyApp),
+      verifyHolding: onceVerified(verifyHolding),
+      deployApp: onceVerified(deployApp),
+      encryptInput: onceVerified(encryptInput),
+      decrypt: onceVerified(decrypt),
+      decryptPublic: onceVerified(decryptPublic),
+      waitForHandle: onceVerified(waitForHandle),
+      proveHandle: onceVerified(proveHandle),
+      getHandleStatus: onceVerified(getHandleStatus),
     }
   }
 }

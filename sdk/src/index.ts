@@ -1,4 +1,10 @@
-export { checkpointsAbi, decryptionAbi, keyGenerationAbi } from './abi.ts'
+export * from './abi.ts'
+export type {
+  App,
+  DeployAppParameters,
+  VerifyAppParameters,
+  VerifyHoldingParameters,
+} from './actions/apps.ts'
 export type { DecryptParameters } from './actions/decrypt.ts'
 export type { DecryptPublicParameters, PublicValue } from './actions/decryptPublic.ts'
 export type { EncryptedInput, EncryptInputParameters } from './actions/encryptInput.ts'

@@ -1,9 +1,29 @@
-/** The network file: the only thing that a client takes on trust, beside its ledger endpoint. */
+/** The network file: a client trusts it for who the committees are, and verifies its contracts. */
 
-import { type Address, type Chain, defineChain, getAddress, isAddress } from 'viem'
+import {
+  type Address,
+  type Chain,
+  defineChain,
+  getAddress,
+  type Hex,
+  isAddress,
+  isHash,
+} from 'viem'
 import { InvalidNetworkError } from './errors.ts'
+import { checkAddresses } from './platform.ts'
 
 export type Member = { address: Address; url: string }
+
+/** Each contract, and its key in the file. */
+const CONTRACT_KEYS = {
+  factory: 'factory',
+  committees: 'committees',
+  keyGeneration: 'key_generation',
+  checkpoints: 'checkpoints',
+  executor: 'executor',
+  decryption: 'decryption',
+  appRegistry: 'app_registry',
+}
 
 export type Network = {
   chainId: number
@@ -13,9 +33,9 @@ export type Network = {
   deployedAt: bigint
   operatorQuorum: number
   keyThreshold: number
-  contracts: Record<'keyGeneration' | 'checkpoints' | 'executor' | 'decryption', Address>
+  contracts: Record<keyof typeof CONTRACT_KEYS, Address>
   operators: Member[]
-  keyNodes: Member[]
+  keyNodes: (Member & { sealingKey: Hex })[]
   gateways: Member[]
 }
 
@@ -30,16 +50,21 @@ const isCount = (value: unknown): value is number =>
   Number.isSafeInteger(value) && Number(value) >= 0
 const isTable = (value: unknown): value is object => typeof value === 'object'
 const isList = (value: unknown): value is unknown[] => Array.isArray(value) && value.length > 0
+const isKey = (value: unknown): value is Hex => isText(value) && isHash(value)
 const isAnyAddress = (value: unknown): value is Address =>
   isText(value) && isAddress(value, { strict: false })
 
 const address = (json: unknown, name: string) => getAddress(field(json, name, isAnyAddress))
 
-const members = (json: unknown, name: string): Member[] =>
-  field(json, name, isList).map((member) => ({
-    address: address(member, 'address'),
-    url: field(member, 'url', isText).replace(/\/$/, ''),
-  }))
+const member = (json: unknown): Member => ({
+  address: address(json, 'address'),
+  url: field(json, 'url', isText).replace(/\/$/, ''),
+})
+
+const keyNode = (json: unknown) => ({
+  ...member(json),
+  sealingKey: field(json, 'sealing_key', isKey),
+})
 
 function threshold(json: unknown, name: string, size: number): number {
   const needed = field(json, name, isCount)
@@ -51,23 +76,23 @@ function threshold(json: unknown, name: string, size: number): number {
 /** Checks the network file, given as parsed JSON or TOML. */
 export function parseNetwork(json: unknown): Network {
   const contracts = field(json, 'contracts', isTable)
-  const [operators, keyNodes] = [members(json, 'operators'), members(json, 'key_nodes')]
-  return {
+  const operators = field(json, 'operators', isList).map(member)
+  const keyNodes = field(json, 'key_nodes', isList).map(keyNode)
+  const network = {
     chainId: field(json, 'chain_id', isCount),
     ledger: field(json, 'ledger', isText),
     deployedAt: BigInt(field(json, 'deployed_at', isCount)),
     operatorQuorum: threshold(json, 'operator_quorum', operators.length),
     keyThreshold: threshold(json, 'key_threshold', keyNodes.length),
-    contracts: {
-      keyGeneration: address(contracts, 'key_generation'),
-      checkpoints: address(contracts, 'checkpoints'),
-      executor: address(contracts, 'executor'),
-      decryption: address(contracts, 'decryption'),
-    },
+    contracts: Object.fromEntries(
+      Object.entries(CONTRACT_KEYS).map(([name, key]) => [name, address(contracts, key)]),
+    ) as Network['contracts'],
     operators,
     keyNodes,
-    gateways: members(json, 'gateways'),
+    gateways: field(json, 'gateways', isList).map(member),
   }
+  checkAddresses(network)
+  return network
 }
 
 /** The network's ledger as a viem chain. */

@@ -42,6 +42,10 @@ export function SignIn({ site, title, accounts, children }: Props) {
             </button>
           </div>
         </header>
+        {/* Anyone can create a genuine payroll, and hire anyone. */}
+        <p class="muted">
+          This is the payroll of the employer <code>{session.payroll.creator}</code>.
+        </p>
         {children(session)}
       </>
     )
@@ -92,9 +96,7 @@ export function SignIn({ site, title, accounts, children }: Props) {
                 <button
                   type="button"
                   aria-label={`Continue as ${account.name}`}
-                  onClick={() =>
-                    signIn.start(async () => sampleSession(site, sample.payroll, account))
-                  }
+                  onClick={() => signIn.start(() => sampleSession(site, sample.payroll, account))}
                 >
                   Continue
                 </button>

@@ -11,6 +11,7 @@ import {
   type Transport,
 } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
+import { type GenuinePayroll, verifyPayroll } from './payroll/genuine.ts'
 import type { SampleAccount, Site } from './site.ts'
 
 export type Session = ReturnType<typeof createSession>
@@ -19,25 +20,32 @@ const engine = workerEngine(
   () => new Worker(new URL('./cipher-thread.ts', import.meta.url), { type: 'module' }),
 )
 
-function createSession(site: Site, firm: Address, account: Account, transport: Transport) {
+function createSession(
+  site: Site,
+  payroll: GenuinePayroll,
+  account: Account,
+  transport: Transport,
+) {
   const { network, ledger } = site
   return {
     ...site,
-    /** The firm's Payroll contract. */
-    firm,
+    payroll,
+    /** The address of `payroll`. */
+    firm: payroll.address,
     address: account.address,
-    wallet: createWalletClient({ account, chain: ledger.chain, transport }).extend(
+    wallet: createWalletClient({ account, chain: ledger.chain, transport, ccipRead: false }).extend(
       veilActions({ network, ledger, engine }),
     ),
   }
 }
 
-export const sampleSession = (site: Site, firm: Address, { key }: SampleAccount) =>
-  createSession(site, firm, privateKeyToAccount(key), http())
+export const sampleSession = async (site: Site, firm: Address, { key }: SampleAccount) =>
+  createSession(site, await verifyPayroll(site, firm), privateKeyToAccount(key), http())
 
 export const browserWallet = () => (window as { ethereum?: EIP1193Provider }).ethereum
 
 export async function walletSession(site: Site, firm: Address, provider: EIP1193Provider) {
+  const payroll = await verifyPayroll(site, firm)
   const { chain } = site.ledger
   const transport = custom(provider)
   const wallet = createWalletClient({ transport })
@@ -47,5 +55,5 @@ export async function walletSession(site: Site, firm: Address, provider: EIP1193
     await wallet.addChain({ chain })
     await wallet.switchChain(chain)
   }
-  return createSession(site, firm, { type: 'json-rpc', address }, transport)
+  return createSession(site, payroll, { type: 'json-rpc', address }, transport)
 }

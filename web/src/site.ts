@@ -1,9 +1,10 @@
 /** What the server of these pages says about its network. It is asked once, and told nothing. */
 
-import { ledgerChain, type Network, parseNetwork } from '@veilpay/sdk'
+import { ledgerChain, type Network, parseNetwork, veilActions } from '@veilpay/sdk'
 import { type Address, createPublicClient, type Hex, http, isAddressEqual } from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
 import { shortHex } from './format.ts'
+import { refuseFrames, restrictConnections } from './policy.ts'
 
 export type SampleAccount = { name: string; key: Hex; address: Address }
 
@@ -29,7 +30,9 @@ function createSite(network: Network, sample?: Sample) {
       transport: http(undefined, { batch: { batchSize: 100 } }),
       pollingInterval: POLL_MS / 2,
       cacheTime: 0,
-    }),
+      // Or any contract could have the browser call a web server of its choice.
+      ccipRead: false,
+    }).extend(veilActions({ network })),
     /** The ledger holds no names, so only sample accounts have one. */
     nameOf: (address: Address) =>
       people.find((person) => isAddressEqual(person.address, address))?.name ?? shortHex(address),
@@ -50,7 +53,10 @@ async function loadSample(): Promise<Sample | undefined> {
 }
 
 export async function loadSite(): Promise<Site> {
+  refuseFrames()
   const [response, sample] = await Promise.all([fetch('/network.json'), loadSample()])
   if (!response.ok) throw new Error('This server does not describe a network. Run `veilpay up`.')
-  return createSite(parseNetwork(await response.json()), sample)
+  const network = parseNetwork(await response.json())
+  restrictConnections(network)
+  return createSite(network, sample)
 }

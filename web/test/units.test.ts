@@ -1,6 +1,12 @@
 /** The parts of the pages that need neither a browser nor a network. */
 
-import { checkpointsAbi, decryptionAbi, keyGenerationAbi } from '@veilpay/sdk'
+import {
+  appRegistryAbi,
+  checkpointsAbi,
+  decryptionAbi,
+  executorAbi,
+  keyGenerationAbi,
+} from '@veilpay/sdk'
 import { type Abi, type AbiParameter, encodeAbiParameters, getAddress, type Hex } from 'viem'
 import { describe, expect, test } from 'vitest'
 import { artifact } from '../../sdk/test/support/localnet.ts'
@@ -15,6 +21,8 @@ test.each<[string, Abi]>([
   ['Decryption', decryptionAbi],
   ['KeyGeneration', keyGenerationAbi],
   ['Checkpoints', checkpointsAbi],
+  ['Executor', executorAbi],
+  ['AppRegistry', appRegistryAbi],
 ])('what we use of %s is in the compiled contract', (name, used) => {
   type Parameter = AbiParameter & { indexed?: boolean; components?: readonly Parameter[] }
   const describeAll = (parameters: readonly Parameter[] = []): string =>

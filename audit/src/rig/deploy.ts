@@ -80,10 +80,12 @@ export async function deploy(
   cluster.restore(ledgers)
   await cluster.ready(ledgers)
 
+  const sealingKeys = new Map<string, string>()
   let committee = table({ operator_quorum: QUORUM, key_threshold: THRESHOLD })
   for (const [name, members] of Object.entries(committees))
     for (const { dir, url, role } of members) {
       const { address, sealing_key } = await keygen(dir)
+      sealingKeys.set(dir, sealing_key)
       committee += `[[${name}]]\n${table({ address, url, ...(role === 'keynode' && { sealing_key }) })}`
     }
   writeFileSync(join(root, 'committee.toml'), committee)
@@ -126,7 +128,11 @@ export async function deploy(
     ]
 
   const entries = (members: Member[]) =>
-    members.map(({ dir, url }) => ({ address: lower(accountOf(dir).address), url }))
+    members.map(({ dir, url }) => ({
+      address: lower(accountOf(dir).address),
+      url,
+      sealing_key: sealingKeys.get(dir),
+    }))
   const network = parseNetwork({
     chain_id: CHAIN_ID,
     ledger: producer.url,

@@ -5,8 +5,9 @@ import {eint} from "../Veil.sol";
 import {PayRuns} from "./payroll/PayRuns.sol";
 
 /// @title One firm's confidential payroll
-/// @notice Deployed by the employer, and written only against the Veil library. `Staff` holds the
-/// terms, `Advances` the credit and `PayRuns` the payments. This file adds what outsiders may see.
+/// @notice Created by the employer through the app registry, and written only against the Veil
+/// library. `Staff` holds the terms, `Advances` the credit and `PayRuns` the payments. This file
+/// adds what outsiders may see.
 contract Payroll is PayRuns {
     /// @notice Keeps a revocation within a block's gas, however much was disclosed.
     uint256 public constant MAX_REVOKED_AT_ONCE = 2_000;

@@ -22,7 +22,8 @@ abstract contract Firm is Network {
 
     function setUp() public {
         vm.recordLogs();
-        payroll = new Payroll(address(decryption), PayRuns.Rates(2_200, 500, 620, 400), 2027);
+        bytes memory arguments = abi.encode(decryption, PayRuns.Rates(2_200, 500, 620, 400), 2027);
+        payroll = Payroll(appRegistry.create(type(Payroll).creationCode, arguments, 0));
         _hire(ANN, SALARY, _encrypt(LIMIT));
         _hire(BOB, SALARY, "");
         _evaluate();

@@ -1,6 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
+import {AppRegistry} from "../../src/AppRegistry.sol";
 import {Committees} from "../../src/Committees.sol";
 import {Decryption} from "../../src/Decryption.sol";
 import {Executor} from "../../src/Executor.sol";
@@ -13,6 +14,7 @@ abstract contract Network {
     Committees internal committees;
     Executor internal executor;
     Decryption internal decryption;
+    AppRegistry internal appRegistry;
 
     /// @dev In ascending order of address, as quorum signatures must be.
     uint256[] internal operatorKeys;
@@ -30,6 +32,7 @@ abstract contract Network {
         );
         executor = new Executor();
         decryption = new Decryption(executor, committees);
+        appRegistry = new AppRegistry(address(decryption));
     }
 
     function _encrypt(uint256 value) internal returns (bytes memory) {

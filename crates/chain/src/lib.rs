@@ -5,12 +5,14 @@
 //! - [`follow`] and [`follow_logs`] turn the ledger into one stream of commits, reverts and finalizations.
 //!   The decisions are made by [`Follower`], which does no IO.
 //! - [`Sender`] sees an account's transactions through to finality, whatever happens to the ledger meanwhile.
+//! - [`verify_network`] checks that the ledger holds the contracts that a network file promises.
 
 mod finality;
 mod follow;
 mod receipts;
 mod rpc;
 mod send;
+mod verify;
 
 pub use finality::{Backends, FinalHashes, Link, MAX_FORK_BLOCKS};
 pub use follow::{
@@ -19,3 +21,4 @@ pub use follow::{
 pub use receipts::{RawLog, RawReceipt, Receipts};
 pub use rpc::{Header, Rejection, Revert, Rpc, RpcError, Tag};
 pub use send::{Pending, Receipt, SendError, Sender, Status, Tx, Watcher, deploy};
+pub use verify::{VerifyError, verify_network, wait_until_verified};

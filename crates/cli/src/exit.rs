@@ -6,6 +6,7 @@ use std::{
 };
 
 use serde::Serialize;
+use veilpay_chain::VerifyError;
 
 use crate::output::Output;
 
@@ -46,7 +47,14 @@ impl Exit {
 
     fn of(error: &anyhow::Error) -> Self {
         let stated = error.downcast_ref::<Failure>().map(|failure| failure.exit);
-        stated.or_else(|| error.downcast_ref().map(crate::payroll::exit_of)).unwrap_or(Self::Failed)
+        stated
+            .or_else(|| error.downcast_ref().map(crate::payroll::exit_of))
+            .or_else(|| error.downcast_ref().map(Self::of_unverified))
+            .unwrap_or(Self::Failed)
+    }
+
+    pub fn of_unverified(error: &VerifyError) -> Self {
+        if error.is_mismatch() { Self::BadInput } else { Self::Down }
     }
 }
 

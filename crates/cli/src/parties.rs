@@ -53,7 +53,7 @@ pub struct DeployArgs {
     /// The ledger's JSON-RPC endpoint. It becomes the network's default one
     #[arg(long, value_name = "URL")]
     ledger: String,
-    /// The account that pays for the deployment. It keeps no power over the network
+    /// The account that pays for the deployment. It keeps no power, which every node and client verifies
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
     /// The network file to write

@@ -1,4 +1,4 @@
-//! `veilpay status`: asks every node in a network file how it is.
+//! `veilpay status`: verifies a network file's contracts, and asks every node in it how it is.
 
 use std::{fmt, time::Duration};
 
@@ -6,8 +6,9 @@ use anyhow::Result;
 use futures::future::join_all;
 use serde::Serialize;
 use serde_json::Value;
-use veilpay_chain::{Rpc, Tag};
+use veilpay_chain::{Rpc, RpcError, Tag, VerifyError, verify_network};
 use veilpay_node::{Peer, PeerError};
+use veilpay_protocol::Network;
 
 use crate::{exit::Exit, local::NetworkArg, output::Output};
 
@@ -26,6 +27,8 @@ struct Status {
     ledger_url: String,
     /// Absent if the ledger does not answer.
     ledger: Option<Heights>,
+    /// Whether the ledger holds this release's contracts, with the network file's committees.
+    contracts_verified: bool,
     operators: Group,
     key_nodes: Group,
     gateways: Group,
@@ -62,21 +65,41 @@ enum State {
 
 pub async fn run(args: Args, output: Output) -> Result<()> {
     let network = args.network.read()?;
-    let (ledger, operators, key_nodes, gateways) = tokio::join!(
+    let (ledger, verified, operators, key_nodes, gateways) = tokio::join!(
         heights(&network.ledger),
+        verify(&network),
         Group::ask(network.operator_quorum, network.operators.iter().map(|node| &node.url)),
         Group::ask(network.key_threshold, network.key_nodes.iter().map(|node| &node.url)),
         Group::ask(1, network.gateways.iter().map(|node| &node.url)),
     );
     let groups = [&operators, &key_nodes, &gateways];
-    let working = ledger.is_some() && groups.iter().all(|group| group.ready >= group.needed);
+    let contracts_verified = verified.is_ok();
+    let working =
+        ledger.is_some() && contracts_verified && groups.iter().all(|group| group.ready >= group.needed);
     let running = ledger.is_some() || groups.iter().any(|group| group.ready > 0);
-    output.result(&Status { working, ledger_url: network.ledger, ledger, operators, key_nodes, gateways })?;
+    let (ledger_url, has_ledger) = (network.ledger, ledger.is_some());
+    output.result(&Status {
+        working,
+        ledger_url,
+        ledger,
+        contracts_verified,
+        operators,
+        key_nodes,
+        gateways,
+    })?;
+    if has_ledger {
+        verified?;
+    }
     match (working, running) {
         (true, _) => Ok(()),
         (false, true) => Err(Exit::Down.because("too few nodes are ready; requests wait until more are")),
         (false, false) => Err(Exit::Down.because("the network is not running")),
     }
+}
+
+async fn verify(network: &Network) -> Result<(), VerifyError> {
+    let rpc = Rpc::new(&network.ledger)?;
+    tokio::time::timeout(2 * PATIENCE, verify_network(&rpc, network)).await.map_err(|_| RpcError::TimedOut)?
 }
 
 async fn heights(url: &str) -> Option<Heights> {
@@ -124,6 +147,12 @@ impl fmt::Display for Status {
             None => write!(f, "ledger     down")?,
         }
         writeln!(f, " ({})", self.ledger_url)?;
+        match self.contracts_verified {
+            true => {
+                writeln!(f, "contracts  verified: this release's code, with the network file's committees")?
+            }
+            false => writeln!(f, "contracts  not verified")?,
+        }
         write!(f, "operators  {}key nodes  {}gateways   {}", self.operators, self.key_nodes, self.gateways)
     }
 }

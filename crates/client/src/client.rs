@@ -6,7 +6,7 @@ use alloy_primitives::{Address, Bytes};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
 use tokio::time::Instant;
-use veilpay_chain::{Rpc, Tag};
+use veilpay_chain::{Rpc, Tag, verify_network};
 use veilpay_cipher::{Combiner, InputContext, InputKey, PublicKeys};
 use veilpay_protocol::abi::KeyGeneration;
 use veilpay_protocol::wire::Answer;
@@ -52,7 +52,7 @@ pub struct EncryptedInput {
 }
 
 impl Client {
-    /// Reads the network's key from the ledger that the network file names.
+    /// Verifies the network's contracts, and reads its key, on the ledger that the network file names.
     pub async fn connect(network: impl Into<Arc<Network>>) -> Result<Self, Error> {
         let network = network.into();
         Self::connect_through(Rpc::new(&network.ledger)?, network).await
@@ -61,10 +61,7 @@ impl Client {
     /// Like [`connect`](Self::connect), with a ledger endpoint of one's own.
     pub async fn connect_through(rpc: Rpc, network: impl Into<Arc<Network>>) -> Result<Self, Error> {
         let network: Arc<Network> = network.into();
-        let found = rpc.chain_id().await?;
-        if found != network.chain_id {
-            return Err(Error::WrongChain { expected: network.chain_id, found });
-        }
+        verify_network(&rpc, &network).await?;
         // An input under a key that a reorganization replaced would be lost, so only a final key will do.
         let call = KeyGeneration::publicKeysCall {};
         if rpc.header(Tag::Finalized).await?.number < network.deployed_at {

@@ -1,7 +1,7 @@
 use std::fmt;
 
-use veilpay_chain::RpcError;
-use veilpay_protocol::RequestError;
+use veilpay_chain::{RpcError, VerifyError};
+use veilpay_protocol::{Address, Handle, RequestError};
 
 /// Why a call gave no result. A delay is never a verdict: asking again may succeed.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -29,8 +29,12 @@ pub enum Error {
     NotRecorded,
     #[error("the key nodes have not generated the network's key yet")]
     NoKey,
-    #[error("the network file is for chain {expected}, but its ledger is chain {found}")]
-    WrongChain { expected: u64, found: u64 },
+    #[error(transparent)]
+    UnverifiedNetwork(VerifyError),
+    #[error("{0} was not created from the expected code by this network's app registry")]
+    UnverifiedApp(Address),
+    #[error("{app} does not hold {handle}, which belongs to another contract")]
+    ForeignHandle { app: Address, handle: Handle },
     #[error(transparent)]
     Ledger(#[from] RpcError),
     #[error(transparent)]
@@ -45,7 +49,17 @@ impl Error {
             NotIncluded | NotFinal | Computing | TooFewKeyNodes | RateLimited | NoGateway | NotRecorded
             | NoKey => true,
             Ledger(error) => error.is_transient(),
-            Denied | Expired | Malformed(_) | WrongChain { .. } | Cipher(_) => false,
+            UnverifiedNetwork(error) => !error.is_mismatch(),
+            Denied | Expired | Malformed(_) | UnverifiedApp(_) | ForeignHandle { .. } | Cipher(_) => false,
+        }
+    }
+}
+
+impl From<VerifyError> for Error {
+    fn from(error: VerifyError) -> Self {
+        match error {
+            VerifyError::Ledger(error) => Self::Ledger(error),
+            other => Self::UnverifiedNetwork(other),
         }
     }
 }

@@ -10,9 +10,11 @@
 //! # }
 //! ```
 //!
-//! A client trusts its network file and its ledger endpoint. Whatever a gateway or a key node sends is checked,
-//! and one that stalls or lies is passed over.
+//! A client trusts its ledger endpoint, and its network file for who the committees are. It verifies the network's
+//! contracts when it connects, and an application's in [`Client::verify_app`]. Whatever a gateway or a key node
+//! sends is checked, and one that stalls or lies is passed over.
 
+mod app;
 mod client;
 mod collector;
 mod decrypt;
@@ -23,6 +25,7 @@ mod public;
 mod pursuit;
 mod route;
 
+pub use app::{App, AppCode};
 pub use client::{Client, EncryptedInput};
 pub use decrypt::{Decrypt, Decrypted, Opened};
 pub use error::{Error, Waiting};

@@ -12,7 +12,7 @@ mod settings;
 
 use std::sync::Arc;
 
-use veilpay_chain::Rpc;
+use veilpay_chain::{Rpc, wait_until_verified};
 use veilpay_node::Context;
 
 use gateway::Gateway;
@@ -23,9 +23,13 @@ pub async fn run(ctx: Context) -> anyhow::Result<()> {
     let settings = ctx.settings::<Settings>()?;
     let gateway = Arc::new(Gateway::new(ctx.clone(), Rpc::new(&ctx.ledger_url)?, settings));
     let _key_node_tasks = key_nodes::spawn_all(&gateway);
+    let work = async {
+        wait_until_verified(&gateway.rpc, &ctx.network).await?;
+        Err(ctx.halt(ledger::run(&gateway).await).into())
+    };
     tokio::select! {
         served = ctx.serve(api::router(gateway.clone())) => served,
-        fatal = ledger::run(&gateway) => Err(ctx.halt(fatal).into()),
+        failed = work => failed,
         () = gateway.sweep_forever() => Ok(()),
     }
 }

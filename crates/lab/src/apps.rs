@@ -1,10 +1,10 @@
 //! The contracts that the load runs on: each firm's payroll, and one workbench for all the rest.
 
-use alloy_primitives::{Address, Log, hex};
+use alloy_primitives::{Address, B256, Log, hex};
 use alloy_sol_types::{SolEvent, SolValue};
 use veilpay_chain::Tx;
 use veilpay_payroll::contract::{self, Payroll};
-use veilpay_protocol::Handle;
+use veilpay_protocol::{Contracts, Handle};
 
 use crate::{
     books::{Entry, Payslip},
@@ -27,8 +27,9 @@ pub fn deploy_workbench(decryption: Address) -> Tx {
     Tx::create([code.expect("the artifact is hex"), decryption.abi_encode()].concat())
 }
 
-pub fn deploy_payroll(decryption: Address, [federal, state, social, retirement]: Rates) -> Tx {
-    contract::deploy(decryption, contract::Rates { federal, state, social, retirement }, YEAR)
+pub fn deploy_payroll(on: &Contracts, employer: Address, rates: Rates, salt: B256) -> (Address, Tx) {
+    let [federal, state, social, retirement] = rates;
+    contract::deploy(on, employer, contract::Rates { federal, state, social, retirement }, YEAR, salt)
 }
 
 /// The contract numbers runs from 1, and the schedule from 0.

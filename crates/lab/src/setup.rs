@@ -120,8 +120,14 @@ async fn deploy_apps(stage: &Stage) -> Result<Apps> {
         Ok(by.address().create(stage.sender(by).send(tx).await?.included().await?.nonce))
     };
     let owner = stage.cast.owner();
-    let payroll =
-        async |firm: &Firm| deploy(&firm.employer, apps::deploy_payroll(decryption, firm.rates)).await;
+    // A scenario that is played again on one network needs firms in which nobody is paid yet.
+    let salt = rand::random::<[u8; 32]>().into();
+    let payroll = async |firm: &Firm| -> Result<Address> {
+        let (contracts, employer) = (&stage.network.contracts, firm.employer.address());
+        let (address, tx) = apps::deploy_payroll(contracts, employer, firm.rates, salt);
+        stage.sender(&firm.employer).send(tx).await?.included().await?;
+        Ok(address)
+    };
     let payrolls = stream::iter(&stage.cast.firms).map(payroll).buffered(DEPLOYED_AT_ONCE).try_collect();
     let (workbench, payrolls) =
         tokio::try_join!(deploy(&owner, apps::deploy_workbench(decryption)), payrolls)?;

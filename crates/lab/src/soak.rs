@@ -60,6 +60,7 @@ pub struct SoakArgs {
 /// One firm's whole life, proved ahead.
 struct Payday {
     employer: Arc<Identity>,
+    payroll: Address,
     transactions: Vec<Tx>,
     gross_micros: i128,
 }
@@ -79,7 +80,7 @@ pub async fn run(args: &SoakArgs) -> Result<()> {
     let paydays = tokio::task::block_in_place(prove_all)?;
     net.fund(&paydays.iter().map(|payday| payday.employer.address()).collect::<Vec<_>>()).await?;
     let samples: Vec<_> = [0, args.firms / 2, args.firms - 1]
-        .map(|index| (paydays[index].employer.clone(), paydays[index].gross_micros))
+        .map(|index| (paydays[index].employer.clone(), paydays[index].payroll, paydays[index].gross_micros))
         .into();
 
     let (total, evaluated) =
@@ -94,8 +95,8 @@ pub async fn run(args: &SoakArgs) -> Result<()> {
     let (ledger, operator) =
         (restart(&net, NodeId::LEDGER, operations).await?, restart(&net, OPERATOR, operations).await?);
 
-    for (employer, gross_micros) in samples {
-        let firm = Firm::open(&client, net.watcher(), employer.address().create(0)).await?;
+    for (employer, payroll, gross_micros) in samples {
+        let firm = Firm::open(&client, net.watcher(), payroll).await?;
         let gross = firm.totals(&employer, None).await?.amounts.gross;
         ensure!(gross.0 == gross_micros, "a firm's gross is {} and should be {gross_micros}", gross.0);
     }
@@ -111,14 +112,12 @@ pub async fn run(args: &SoakArgs) -> Result<()> {
 fn prove(client: &Client) -> Result<Payday> {
     let mut rng = rand::thread_rng();
     let employer = Arc::new(Identity::generate(&mut rng));
-    let (sender, payroll) = (employer.address(), employer.address().create(0));
+    let (sender, contracts) = (employer.address(), &client.network().contracts);
+    let rates = Rates { federal: 1800, state: 520, social: 765, retirement: 400 };
+    let (payroll, create) = contract::deploy(contracts, sender, rates, 2027, Default::default());
     let input =
         |cents, limbs| -> Result<Bytes> { Ok(client.encrypt_blocking(cents, limbs, payroll, sender)?.bytes) };
-    let rates = Rates { federal: 1800, state: 520, social: 765, retirement: 400 };
-    let mut transactions = vec![
-        contract::deploy(client.network().contracts.decryption, rates, 2027),
-        contract::fund(payroll, input(1 << 40, FUNDING_LIMBS)?),
-    ];
+    let mut transactions = vec![create, contract::fund(payroll, input(1 << 40, FUNDING_LIMBS)?)];
     let (salary, mut gross_micros) = (input(SALARY_CENTS, AMOUNT_LIMBS)?, 0);
     for _ in 0..WORKERS_PER_FIRM / BATCH {
         let workers: Vec<_> = (0..BATCH).map(|_| Address::new(rng.r#gen())).collect();
@@ -133,7 +132,7 @@ fn prove(client: &Client) -> Result<Payday> {
         }
         transactions.push(contract::pay(payroll, 1, payments));
     }
-    Ok(Payday { employer, transactions, gross_micros })
+    Ok(Payday { employer, payroll, transactions, gross_micros })
 }
 
 async fn offer(net: &Localnet, paydays: Vec<Payday>, evaluated: &AtomicU64) -> Result<()> {

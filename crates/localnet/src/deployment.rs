@@ -1,12 +1,13 @@
 //! Putting a network on a ledger. A local network and `veilpay deploy` do it the same way.
 
 use alloy_primitives::{Address, U256, hex};
-use alloy_sol_types::{SolType, SolValue, sol_data};
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use veilpay_chain::{Pending, Sender, Tx};
-use veilpay_protocol::{Contracts, GatewayInfo, KeyNodeInfo, Network, OperatorInfo};
+use veilpay_chain::{Sender, Tx};
+use veilpay_protocol::{
+    Contracts, GatewayInfo, KeyNodeInfo, Network, OperatorInfo, Platform, abi::Create2Factory,
+};
 
 /// The committee file: every party's public half and URL. It holds no secret.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -53,59 +54,36 @@ impl From<&Network> for Deployment {
     }
 }
 
-macro_rules! bytecode {
-    ($name:literal) => {
-        include_str!(concat!("../../../contracts/artifacts/", $name, ".bin"))
-    };
-}
+// An estimate cannot see the contracts that are still on their way. Code costs 200 gas a byte, and a word of
+// the arguments at most two slots of storage.
+const CREATION_GAS: usize = 1_000_000;
+const GAS_PER_CODE_BYTE: usize = 250;
+const GAS_PER_ARGUMENT_BYTE: usize = 1_500;
 
-type CommitteesArguments = (
-    sol_data::Array<sol_data::Address>,
-    sol_data::Uint<8>,
-    sol_data::Array<sol_data::Address>,
-    sol_data::Array<sol_data::FixedBytes<32>>,
-    sol_data::Uint<8>,
-);
-
-/// Deploys the five contracts, and returns once they are final. The deployer keeps no power over them.
+/// Deploys the contracts, and returns once they are final. Anyone can verify that the deployer kept no power.
 pub async fn deploy(deployer: &Sender, committee: &Committee) -> Result<Deployment> {
-    committee.clone().on("", Deployment::default()).validate()?;
-    let members = CommitteesArguments::abi_encode_params(&(
-        committee.operators.iter().map(|operator| operator.address).collect::<Vec<_>>(),
-        u8::try_from(committee.operator_quorum)?,
-        committee.key_nodes.iter().map(|node| node.address).collect::<Vec<_>>(),
-        committee.key_nodes.iter().map(|node| node.sealing_key).collect::<Vec<_>>(),
-        u8::try_from(committee.key_threshold)?,
-    ));
+    let blank = committee.clone().on("", Deployment::default());
+    blank.validate()?;
+    let send = async |tx| deployer.send(tx).await.context("cannot deploy a contract");
 
-    let (committees, executor) = tokio::try_join!(
-        create(deployer, bytecode!("Committees"), members),
-        create(deployer, bytecode!("Executor"), Vec::new()),
-    )?;
-    let (key_generation, checkpoints, decryption) = tokio::try_join!(
-        create(deployer, bytecode!("KeyGeneration"), committees.0.abi_encode()),
-        create(deployer, bytecode!("Checkpoints"), committees.0.abi_encode()),
-        create(deployer, bytecode!("Decryption"), (executor.0, committees.0).abi_encode_params()),
-    )?;
-    let contracts = Contracts {
-        committees: committees.0,
-        key_generation: key_generation.0,
-        checkpoints: checkpoints.0,
-        executor: executor.0,
-        decryption: decryption.0,
-    };
+    let factory = hex::decode(include_str!("../../../contracts/artifacts/Create2Factory.bin"))?;
+    let factory = send(Tx::create(factory)).await?;
+    let address = deployer.address().create(factory.included().await?.nonce);
+    let Platform { contracts, creations } = Platform::derive(&blank, address);
 
-    let mut deployed_at = u64::MAX;
-    for (_, pending) in [committees, executor, key_generation, checkpoints, decryption] {
-        deployed_at = deployed_at.min(pending.finalized().await?.block.number);
+    let mut sent = Vec::new();
+    for creation in creations {
+        let gas = CREATION_GAS
+            + GAS_PER_CODE_BYTE * creation.code.len()
+            + GAS_PER_ARGUMENT_BYTE * creation.arguments.len();
+        let call = Create2Factory::createCall { initCode: creation.init_code().into() };
+        sent.push((creation.name, send(Tx::call(address, &call).gas(gas as u64)).await?));
     }
+    for (name, pending) in sent {
+        pending.finalized().await.with_context(|| format!("cannot create the `{name}` contract"))?;
+    }
+    let deployed_at = factory.finalized().await?.block.number;
     Ok(Deployment { chain_id: deployer.rpc().chain_id().await?, deployed_at, contracts })
-}
-
-async fn create(deployer: &Sender, bytecode: &str, arguments: Vec<u8>) -> Result<(Address, Pending)> {
-    let code = [hex::decode(bytecode.trim())?, arguments].concat();
-    let pending = deployer.send(Tx::create(code)).await.context("cannot deploy a contract")?;
-    Ok((deployer.address().create(pending.included().await?.nonce), pending))
 }
 
 /// Sends each account `wei`, and returns once all have it in a block.

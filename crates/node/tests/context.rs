@@ -6,7 +6,7 @@ use axum::Router;
 use serde::Deserialize;
 use tempfile::TempDir;
 use veilpay_node::{Context, identity_file, network_file};
-use veilpay_protocol::{Address, Contracts, KeyNodeInfo, Network, OperatorInfo};
+use veilpay_protocol::{Address, Contracts, KeyNodeInfo, Network, OperatorInfo, Platform};
 
 const CONFIG: &str = r#"
     network = "network.toml"
@@ -21,7 +21,7 @@ impl Folder {
     fn new() -> Self {
         let folder = Self(tempfile::tempdir().unwrap());
         let (address, url) = (Address::with_last_byte, String::new);
-        let network = Network {
+        let mut network = Network {
             chain_id: 1,
             ledger: "http://shared".into(),
             deployed_at: 0,
@@ -32,6 +32,7 @@ impl Folder {
             key_nodes: vec![KeyNodeInfo { address: address(2), sealing_key: Default::default(), url: url() }],
             gateways: Vec::new(),
         };
+        network.contracts = Platform::derive(&network, Address::ZERO).contracts;
         network_file::write(&folder.path("network.toml"), &network).unwrap();
         identity_file::read_or_create(&folder.path("identity.key")).unwrap();
         folder

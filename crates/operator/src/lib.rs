@@ -32,7 +32,7 @@ use tokio::{
     signal::unix::{SignalKind, signal},
     sync::mpsc,
 };
-use veilpay_chain::{Rpc, Tag};
+use veilpay_chain::{Rpc, Tag, wait_until_verified};
 use veilpay_node::{Context, Peer};
 use veilpay_protocol::abi::KeyGeneration;
 use veilpay_scheduler::Recording;
@@ -118,6 +118,7 @@ async fn coordinate(
     settings: Settings,
     inbox: mpsc::Receiver<Command>,
 ) -> Result<()> {
+    wait_until_verified(&operator.rpc, &operator.ctx.network).await?;
     let public_keys = await_key(&operator).await;
     let coordinator = Coordinator::new(operator, settings, public_keys, inbox).await?;
     let runtime = tokio::runtime::Handle::current();

@@ -3,10 +3,13 @@
 //! Gas comes from formulas, not from estimates, because an estimate runs the whole batch a second time and
 //! cannot see transactions that are still on their way.
 
-use alloy_primitives::{Address, Bytes, Log, hex};
+use std::sync::LazyLock;
+
+use alloy_primitives::{Address, B256, Bytes, Log, hex};
 use alloy_sol_types::{SolConstructor, SolEvent};
 use veilpay_chain::Tx;
-use veilpay_protocol::Handle;
+use veilpay_client::AppCode;
+use veilpay_protocol::{Contracts, Handle};
 
 #[allow(clippy::too_many_arguments)]
 mod generated {
@@ -31,18 +34,25 @@ pub const FUNDING_LIMBS: u8 = 6;
 pub const MAX_BATCH: usize = 200;
 
 // Measured in journal/contracts.md, and rounded up by at least a tenth.
-const DEPLOY_GAS: u64 = 5_000_000;
+const DEPLOY_GAS: u64 = 1_200_000;
+const GAS_PER_CODE_BYTE: u64 = 245;
 const BATCH_GAS: u64 = 700_000;
 const GAS_PER_HIRE: u64 = 360_000;
 const GAS_PER_PAYMENT: u64 = 1_150_000;
 const SMALL_CALL_GAS: u64 = 500_000;
 
-/// Creates a firm whose employer is the sender.
-pub fn deploy(decryption: Address, rates: Rates, year: u16) -> Tx {
+/// The code of every genuine payroll.
+pub static CODE: LazyLock<AppCode> = LazyLock::new(|| {
     let code = include_str!("../../../contracts/artifacts/Payroll.bin");
-    let mut code = hex::decode(code).expect("the artifact is hex");
-    code.extend(Payroll::constructorCall { decryption, rates_: rates, year_: year }.abi_encode());
-    Tx::create(code).gas(DEPLOY_GAS)
+    AppCode::new(hex::decode(code).expect("the artifact is hex"))
+});
+
+/// A firm's address, and the transaction with which `employer` creates it. Sending that again changes nothing,
+/// so a second firm with the same rates and year needs another `salt`.
+pub fn deploy(on: &Contracts, employer: Address, rates: Rates, year: u16, salt: B256) -> (Address, Tx) {
+    let arguments = Payroll::constructorCall { decryption: on.decryption, rates_: rates, year_: year };
+    let (address, tx) = CODE.create(on, employer, arguments.abi_encode(), salt);
+    (address, tx.gas(DEPLOY_GAS + GAS_PER_CODE_BYTE * CODE.bytes().len() as u64))
 }
 
 pub fn fund(payroll: Address, cents: Bytes) -> Tx {

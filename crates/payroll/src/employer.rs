@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use alloy_primitives::{Address, Bytes, U256};
+use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_sol_types::{SolCall, SolEvent};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::Serialize;
@@ -55,7 +55,7 @@ pub struct Outcome {
 }
 
 impl Employer {
-    /// Creates a firm.
+    /// Creates a firm, or finds the one that this employer created with the same rates and year.
     pub async fn deploy(
         client: &Client,
         watcher: &Watcher,
@@ -63,9 +63,10 @@ impl Employer {
         rates: Rates,
         year: u16,
     ) -> Result<Self, Error> {
-        let tx = contract::deploy(client.network().contracts.decryption, rates, year);
-        let receipt = Sender::new(watcher, identity.clone()).send(tx).await?.finalized().await?;
-        Self::new(Firm::open(client, watcher, identity.address().create(receipt.nonce)).await?, identity)
+        let contracts = &client.network().contracts;
+        let (address, tx) = contract::deploy(contracts, identity.address(), rates, year, B256::ZERO);
+        Sender::new(watcher, identity.clone()).send(tx).await?.finalized().await?;
+        Self::new(Firm::open(client, watcher, address).await?, identity)
     }
 
     pub fn new(firm: Firm, identity: Arc<Identity>) -> Result<Self, Error> {

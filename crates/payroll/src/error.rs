@@ -9,7 +9,10 @@ pub enum Error {
     Sheet(#[from] SheetError),
     #[error(transparent)]
     Amount(#[from] AmountError),
-    #[error("there is no payroll at {0}; give the address on the line `Payroll` of `veilpay payroll create`")]
+    #[error(
+        "{0} is not a genuine payroll of this network; give the address on the line `Payroll` of \
+         `veilpay payroll create`"
+    )]
     NoPayroll(Address),
     #[error("this key is {account}, but the employer is {employer}")]
     NotEmployer { account: Address, employer: Address },

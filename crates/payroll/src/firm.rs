@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use alloy_primitives::{Address, B256, Bytes, Log, U64};
 use alloy_sol_types::{SolCall, SolEvent};
 use serde_json::json;
-use veilpay_chain::{Rpc, RpcError, Sender, Tag, Watcher};
-use veilpay_client::Client;
+use veilpay_chain::{Rpc, Sender, Tag, Watcher};
+use veilpay_client::{App, Client, Error as ClientError};
 use veilpay_protocol::{Handle, Identity};
 
 use crate::{
@@ -16,30 +16,23 @@ use crate::{
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(300);
 
-/// A payroll contract, with the connections to reach it. Clones share them.
+/// A genuine payroll contract, with the connections to reach it. Clones share them.
 #[derive(Clone)]
 pub struct Firm {
     pub(crate) client: Client,
     watcher: Watcher,
-    address: Address,
-    employer: Address,
+    pub(crate) app: App,
     pub(crate) timeout: Duration,
 }
 
 impl Firm {
+    /// Checks that `address` is a genuine payroll of this network, with one call that never reaches it.
     pub async fn open(client: &Client, watcher: &Watcher, address: Address) -> Result<Self, Error> {
-        let employer = match watcher.rpc().call(address, &Payroll::employerCall {}, Tag::Latest).await {
-            // An account without code answers every call with no bytes.
-            Err(RpcError::Reverted(_) | RpcError::Malformed(_)) => return Err(Error::NoPayroll(address)),
-            employer => employer?,
+        let app = match client.verify_app(address, &contract::CODE).await {
+            Err(ClientError::UnverifiedApp(_)) => return Err(Error::NoPayroll(address)),
+            app => app?,
         };
-        Ok(Self {
-            client: client.clone(),
-            watcher: watcher.clone(),
-            address,
-            employer,
-            timeout: DEFAULT_TIMEOUT,
-        })
+        Ok(Self { client: client.clone(), watcher: watcher.clone(), app, timeout: DEFAULT_TIMEOUT })
     }
 
     /// Sets how long each decryption may take.
@@ -48,11 +41,11 @@ impl Firm {
     }
 
     pub fn address(&self) -> Address {
-        self.address
+        self.app.address()
     }
 
     pub fn employer(&self) -> Address {
-        self.employer
+        self.app.creator()
     }
 
     pub async fn summary(&self) -> Result<Summary, Error> {
@@ -60,8 +53,8 @@ impl Firm {
             self.view(Payroll::ratesCall {}).await?;
         let latest_run = self.view(Payroll::latestRunCall {}).await?;
         Ok(Summary {
-            payroll: self.address,
-            employer: self.employer,
+            payroll: self.address(),
+            employer: self.employer(),
             federal: Rate(federal),
             state: Rate(state),
             social: Rate(social),
@@ -112,20 +105,21 @@ impl Firm {
     }
 
     pub(crate) async fn view<C: SolCall>(&self, call: C) -> Result<C::Return, Error> {
-        Ok(self.rpc().call(self.address, &call, Tag::Latest).await?)
+        Ok(self.rpc().call(self.address(), &call, Tag::Latest).await?)
     }
 
     /// The events in these blocks whose second indexed argument is `second`.
     pub(crate) async fn events<E: SolEvent>(&self, blocks: [u64; 2], second: B256) -> Result<Vec<E>, Error> {
         let [from, to] = blocks.map(U64::from);
         let topics = json!([E::SIGNATURE_HASH, null, second]);
-        let filter = json!([{ "address": self.address, "fromBlock": from, "toBlock": to, "topics": topics }]);
+        let filter =
+            json!([{ "address": self.address(), "fromBlock": from, "toBlock": to, "topics": topics }]);
         let logs: Vec<Log> = self.rpc().request("eth_getLogs", filter).await?;
-        Ok(contract::events(self.address, &logs).collect())
+        Ok(contract::events(self.address(), &logs).collect())
     }
 
     pub(crate) async fn encrypt(&self, cents: Cents, limbs: u8, sender: Address) -> Result<Bytes, Error> {
-        Ok(self.client.encrypt(cents.within(limbs)?.0, limbs, self.address, sender).await?.bytes)
+        Ok(self.client.encrypt(cents.within(limbs)?.0, limbs, self.address(), sender).await?.bytes)
     }
 
     pub(crate) async fn decrypt<const N: usize>(

@@ -116,6 +116,8 @@ impl Worker {
         if credit.headroom.is_zero() {
             return Err(Error::NoCredit(self.address()));
         }
+        // An advance hands this value back to the firm, in two parts.
+        self.firm.client.verify_holding(&self.firm.app, Handle(credit.headroom)).await?;
         let [cents] = self.firm.decrypt(&self.identity, [Handle(credit.headroom)]).await?;
         Ok((credit, cents))
     }

@@ -13,6 +13,17 @@ sol! {
         event MadePublic(bytes32 handle);
 
         function canRead(bytes32 handle, address account) external view returns (bool);
+        function canUse(bytes32 handle, address account) external view returns (bool);
+        function deployedAt() external view returns (uint64);
+    }
+
+    interface Create2Factory {
+        function create(bytes initCode) external returns (address created);
+    }
+
+    interface AppRegistry {
+        function create(bytes code, bytes arguments, bytes32 salt) external returns (address app);
+        function originOf(address app) external view returns (address creator, bytes32 codeHash);
     }
 
     interface Decryption {

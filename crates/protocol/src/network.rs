@@ -6,6 +6,8 @@ use alloy_primitives::{Address, B256};
 use alloy_sol_types::{Eip712Domain, SolStruct, eip712_domain};
 use serde::{Deserialize, Serialize};
 
+use crate::Platform;
+
 /// Sets of committee members fit in one machine word.
 pub(crate) const MAX_COMMITTEE: usize = 64;
 
@@ -28,11 +30,14 @@ pub struct Network {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Contracts {
+    /// It created the others, whose addresses follow from its own. See [`Platform`].
+    pub factory: Address,
     pub committees: Address,
     pub key_generation: Address,
     pub checkpoints: Address,
     pub executor: Address,
     pub decryption: Address,
+    pub app_registry: Address,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,7 +62,7 @@ pub struct GatewayInfo {
     pub url: String,
 }
 
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum NetworkError {
     #[error("the network file does not parse: {0}")]
     Syntax(#[from] toml::de::Error),
@@ -67,12 +72,19 @@ pub enum NetworkError {
     Threshold { committee: &'static str, needed: usize, size: usize },
     #[error("{0} is listed twice")]
     Duplicate(Address),
+    #[error(
+        "the `{name}` contract is named as {named}, but this release's code and the file's committees give \
+         {expected}; the file was altered, or the network was not deployed from this release"
+    )]
+    NotGenuine { name: &'static str, named: Address, expected: Address },
 }
 
 impl Network {
+    /// Refuses a file whose committees are unsafe, or whose contracts cannot be the genuine ones.
     pub fn from_toml(text: &str) -> Result<Self, NetworkError> {
         let network: Self = toml::from_str(text)?;
         network.validate()?;
+        Platform::check(&network)?;
         Ok(network)
     }
 

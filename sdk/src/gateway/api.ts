@@ -108,6 +108,7 @@ export class Gateway {
     const timer = setTimeout(() => timeout.abort(new Error('it stalled')), WAIT_MS + GRACE_MS)
     try {
       const response = await fetch(this.url + path, {
+        redirect: 'error',
         signal: AbortSignal.any([this.signal, timeout.signal]),
         ...(body && {
           method: 'POST',

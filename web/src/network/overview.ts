@@ -144,6 +144,7 @@ export function followOverview({ gateways }: Network): () => Promise<Snapshot[]>
     for (let tries = 0; tries < gateways.length; tries++) {
       try {
         const response = await fetch(`${gateways[preferred]?.url}/v1/overview`, {
+          redirect: 'error',
           signal: AbortSignal.timeout(TIMEOUT_MS),
         })
         history = extend(history, await response.json(), Date.now())

@@ -4,7 +4,7 @@ import { decryptionAbi, type Handle } from '@veilpay/sdk'
 import { type Address, type Hex, isAddressEqual } from 'viem'
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
-import { type Amounts, payrollOf } from './contract.ts'
+import { type Amounts, isSet, payrollOf } from './contract.ts'
 import { followLogs } from './logs.ts'
 
 export type Payslip = {
@@ -59,12 +59,18 @@ async function readPayslips(session: Session, latestPaidAt: bigint): Promise<Pay
 export function followWorker(session: Session): () => Promise<WorkerRecord> {
   const { read } = payrollOf(session)
   let payslips: Payslip[] = []
+  let heldHeadroom: Handle | undefined
   return async () => {
     const [employer, worker, [version, headroom]] = await Promise.all([
       read.employer(),
       read.workerOf([session.address]),
       read.creditOf([session.address]),
     ])
+    // An advance hands this value back to the firm, in two parts.
+    if (isSet(headroom) && headroom !== heldHeadroom) {
+      await session.ledger.verifyHolding({ app: session.payroll, handle: headroom })
+      heldHeadroom = headroom
+    }
     // This handle hashes every payment of the year, so it also changes when one is replaced.
     if (payslips[0]?.yearToDate.net !== worker.yearToDate.net)
       payslips = await readPayslips(session, worker.paidAt)

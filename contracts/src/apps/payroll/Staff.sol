@@ -72,7 +72,7 @@ abstract contract Staff {
     }
 
     constructor() {
-        employer = msg.sender;
+        employer = Veil.creator();
     }
 
     /// @notice Hires workers. One who comes back keeps the balance, and the debt, of before.

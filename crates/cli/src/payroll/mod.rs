@@ -75,6 +75,7 @@ pub fn exit_of(error: &Error) -> Exit {
         Error::Client(ClientError::TooFewKeyNodes | ClientError::NoGateway | ClientError::Ledger(_)) => {
             Exit::Down
         }
+        Error::Client(ClientError::UnverifiedNetwork(error)) => Exit::of_unverified(error),
         Error::Client(error) if error.is_delay() => Exit::Delayed,
         Error::Client(_) => Exit::Failed,
     }

@@ -1,9 +1,12 @@
 //! The same payday on another EVM node, with nothing changed but the configuration.
 
+use serde_json::{Value, json};
 use veilpay_chain::Rpc;
 use veilpay_localnet::{Ledger, Options, Ports, ProcessGroup};
+use veilpay_protocol::Network;
 
 use crate::{
+    impostors::assert_everyone_refuses,
     payday,
     support::network::{TestNet, eventually, full_size, tool},
 };
@@ -11,8 +14,7 @@ use crate::{
 /// The first of anvil's well-known accounts.
 const RICH_KEY: &str = "0xac0974bec39a17e36ba4a6b4d238ff944bacb478cbed5efcae784d7bf4f2ff80";
 
-#[tokio::test(flavor = "multi_thread")]
-async fn payday_passes_with_anvil_as_the_ledger() {
+async fn on_anvil(options: Options, test: impl AsyncFnOnce(&TestNet)) {
     let (dir, group, mut ports) =
         (tempfile::tempdir().unwrap(), ProcessGroup::new().unwrap(), Ports::new("anvil"));
     let address = ports.take().unwrap();
@@ -25,6 +27,24 @@ async fn payday_passes_with_anvil_as_the_ledger() {
     eventually("anvil is up", async || Rpc::new(&url).unwrap().chain_id().await.ok()).await;
 
     let ledger = Ledger::External { url, funder: RICH_KEY.parse().unwrap() };
-    let net = TestNet::start(Options { ledger, ..full_size() }).await;
-    payday::play(&net).await;
+    test(&TestNet::start(Options { ledger, ..options }).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn payday_passes_with_anvil_as_the_ledger() {
+    on_anvil(full_size(), async |net| drop(payday::play(net).await)).await;
+}
+
+/// As a genesis file can, too.
+#[tokio::test(flavor = "multi_thread")]
+async fn code_that_a_ledger_put_at_the_right_address_is_refused() {
+    on_anvil(Options::small(), async |net| {
+        let executor = net.network().contracts.executor;
+        let code: String = net.rpc().request("eth_getCode", json!([executor, "latest"])).await.unwrap();
+        let set_code = net.rpc().request_optional::<Value>("anvil_setCode", json!([executor, code + "00"]));
+        set_code.await.unwrap();
+        assert_everyone_refuses(net, Network::clone(net.network()), "does not have this release's code")
+            .await;
+    })
+    .await;
 }

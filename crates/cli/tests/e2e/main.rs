@@ -8,6 +8,7 @@ mod delays;
 mod employer;
 mod gateways;
 mod graphs;
+mod impostors;
 mod local;
 mod malformed;
 mod parties;

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use alloy_primitives::{I256, hex};
+use alloy_primitives::{B256, I256, hex};
 use alloy_sol_types::{SolConstructor, sol};
-use veilpay_chain::{Sender, Tag, Tx, deploy};
-use veilpay_client::{Client, Error};
+use veilpay_chain::{Sender, Tag, Tx};
+use veilpay_client::{AppCode, Client, Error};
 use veilpay_localnet::Options;
 use veilpay_protocol::{Handle, Identity};
 
@@ -21,10 +21,15 @@ async fn a_tally_publishes_its_sum_and_none_of_its_parts() {
     let addresses: Vec<_> = members.iter().map(|member| member.address()).collect();
     net.fund(&addresses).await.unwrap();
 
-    let mut code = hex::decode(include_str!("../../../../contracts/artifacts/Tally.bin")).unwrap();
-    let decryption = net.network().contracts.decryption;
-    code.extend(Tally::constructorCall { decryption, members_: addresses, deadline_: u64::MAX }.abi_encode());
-    let tally = deploy(net.funder(), code).await.unwrap();
+    let code = AppCode::new(hex::decode(include_str!("../../../../contracts/artifacts/Tally.bin")).unwrap());
+    let (contracts, creator) = (&net.network().contracts, net.funder().address());
+    let decryption = contracts.decryption;
+    let arguments = Tally::constructorCall { decryption, members_: addresses, deadline_: u64::MAX };
+    let (tally, create) = code.create(contracts, creator, arguments.abi_encode(), B256::ZERO);
+    assert!(matches!(client.verify_app(tally, &code).await, Err(Error::UnverifiedApp(_))));
+    net.funder().send(create).await.unwrap().included().await.unwrap();
+    let app = client.verify_app(tally, &code).await.unwrap();
+    assert_eq!(app.creator(), creator);
 
     for (member, amount) in members.iter().zip([u32::MAX.into(), 0, 1_234]) {
         let input = client.encrypt(amount, 4, tally, member.address()).await.unwrap();
@@ -36,6 +41,8 @@ async fn a_tally_publishes_its_sum_and_none_of_its_parts() {
     let transact = async |tx| net.funder().send(tx).await.unwrap().included().await.unwrap();
     transact(Tx::call(tally, &Tally::closeCall {})).await;
     let sealed = net.rpc().call(tally, &Tally::sealedTotalCall {}, Tag::Latest).await.unwrap();
+    let foreign = client.encrypt(1, 4, creator, creator).await.unwrap().handle;
+    assert!(matches!(client.verify_holding(&app, foreign).await, Err(Error::ForeignHandle { .. })));
     let mut attested = client.decrypt_public(&[Handle(sealed)]).await.unwrap();
     let total_ = I256::try_from(attested.decrypted.values[0].value).unwrap();
     transact(Tx::call(tally, &Tally::revealCall { total_, signatures: attested.signatures.remove(0) })).await;

@@ -12,12 +12,12 @@ use serde_json::{Value, json};
 use veilpay_cipher::testing::Dealer;
 use veilpay_cipher::{InputContext, InputKey, Subject};
 use veilpay_client::Client;
-use veilpay_protocol::abi::{Checkpoints, Decryption, KeyGeneration};
+use veilpay_protocol::abi::{Checkpoints, Decryption, Executor, KeyGeneration};
 use veilpay_protocol::gateway::{
     AnswerGroup, DECRYPT_PATH, DecryptCall, DecryptReply, Problem, ProblemKind, SealedShares, Stage,
 };
 use veilpay_protocol::wire::Answer;
-use veilpay_protocol::{Contracts, GatewayInfo, Handle, Identity, KeyNodeInfo, Network};
+use veilpay_protocol::{Contracts, GatewayInfo, Handle, Identity, KeyNodeInfo, Network, Platform};
 
 pub const VALUE: u64 = 123_456;
 
@@ -59,17 +59,18 @@ impl World {
             sealing_key: B256::ZERO,
             url: String::new(),
         };
-        let network = Network {
+        let mut network = Network {
             chain_id: 1,
             ledger: String::new(),
             deployed_at: 0,
             operator_quorum: 0,
             key_threshold: 9,
-            contracts: Contracts { decryption: Address::repeat_byte(1), ..Contracts::default() },
+            contracts: Contracts::default(),
             operators: Vec::new(),
             key_nodes: key_nodes.iter().map(info).collect(),
             gateways: Vec::new(),
         };
+        network.contracts = Platform::derive(&network, Address::ZERO).contracts;
         let context = InputContext { chain_id: 1, executor: [0; 20], app: [0; 20], sender: [0; 20] };
         let key = InputKey::new(dealer.public_keys());
         let encrypt = |value| {
@@ -152,9 +153,12 @@ impl Ledger {
             "eth_getBlockByNumber" => json!({
                 "number": "0x9", "hash": zero, "parentHash": zero, "timestamp": "0x1", "receiptsRoot": zero, "transactions": [],
             }),
+            "eth_getCode" => json!("0xc0de"),
+            "eth_call" if call["params"][0]["to"].is_null() => json!("0xc0de"),
             _ => {
                 let data: Bytes = call["params"][0]["data"].as_str().unwrap().parse().unwrap();
                 json!(Bytes::from(match *data.first_chunk().unwrap() {
+                    Executor::deployedAtCall::SELECTOR => U256::ZERO.abi_encode(),
                     KeyGeneration::publicKeysCall::SELECTOR => keys.abi_encode(),
                     Decryption::mayReadCall::SELECTOR => vec![!self.denies].abi_encode(),
                     Decryption::requestedAtCall::SELECTOR => U256::from(self.requested_at).abi_encode(),

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use veilpay_chain::{FollowError, Rpc, RpcError, Tag};
+use veilpay_chain::{FollowError, Rpc, RpcError, Tag, wait_until_verified};
 use veilpay_node::Context;
 use veilpay_protocol::BlockId;
 
@@ -39,6 +39,7 @@ pub async fn run(ctx: Context) -> Result<()> {
     let front = Front::new(ctx.clone(), index, disk.clone(), service.clone());
 
     let work = async {
+        wait_until_verified(&rpc, &ctx.network).await?;
         let (keys, share) = ceremony::obtain_share(&ctx, &rpc, index).await?;
         let sealer = Sealer::new(ctx.network.clone(), ctx.identity.clone(), &keys, share, bounds)?;
         let start = starting_point(&rpc, disk.finalized()).await.map_err(|violation| ctx.halt(violation))?;

@@ -1,0 +1,85 @@
+//! Holds a network file against the ledger.
+
+use std::time::Duration;
+
+use alloy_primitives::Bytes;
+use futures::future::try_join_all;
+use serde_json::json;
+use veilpay_protocol::abi::Executor;
+use veilpay_protocol::{Creation, Network, NetworkError, Platform};
+
+use crate::{Rpc, RpcError, Tag};
+
+const RETRY: Duration = Duration::from_millis(250);
+const RETRIES_PER_WARNING: usize = 40;
+
+/// Why the ledger does not bear out a network file.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum VerifyError {
+    #[error(transparent)]
+    File(#[from] NetworkError),
+    #[error("the network file is for chain {expected}, but its ledger is chain {found}")]
+    WrongChain { expected: u64, found: u64 },
+    #[error("the ledger has no `{0}` contract; it is behind, or is not this network's")]
+    NotDeployed(&'static str),
+    #[error("the `{0}` contract on the ledger does not have this release's code")]
+    WrongCode(&'static str),
+    #[error("`deployed_at` is {named}, which would hide the operations since block {actual}")]
+    LateStart { named: u64, actual: u64 },
+    #[error(transparent)]
+    Ledger(#[from] RpcError),
+}
+
+impl VerifyError {
+    /// Whether the network file is proved wrong, as opposed to not proved right yet.
+    pub fn is_mismatch(&self) -> bool {
+        !matches!(self, Self::NotDeployed(_) | Self::Ledger(_))
+    }
+}
+
+/// Checks that the ledger holds this release's contracts, wired to each other and to the file's committees.
+///
+/// Any block will do, final or not: an address fixes the contract that it can hold on every fork.
+pub async fn verify_network(rpc: &Rpc, network: &Network) -> Result<(), VerifyError> {
+    let platform = Platform::check(network)?;
+    let found = rpc.chain_id().await?;
+    if found != network.chain_id {
+        return Err(VerifyError::WrongChain { expected: network.chain_id, found });
+    }
+    try_join_all(platform.creations.iter().map(|creation| verify_code(rpc, creation))).await?;
+
+    let actual = rpc.call(network.contracts.executor, &Executor::deployedAtCall {}, Tag::Latest).await?;
+    if network.deployed_at > actual {
+        return Err(VerifyError::LateStart { named: network.deployed_at, actual });
+    }
+    Ok(())
+}
+
+/// [`verify_network`] for a node, which outwaits a ledger that is down or behind.
+pub async fn wait_until_verified(rpc: &Rpc, network: &Network) -> Result<(), VerifyError> {
+    let mut retries = 0;
+    loop {
+        match verify_network(rpc, network).await {
+            Err(error) if !error.is_mismatch() => {
+                if retries % RETRIES_PER_WARNING == 0 {
+                    tracing::warn!(%error, "cannot verify the network's contracts yet");
+                }
+            }
+            verdict => return verdict,
+        }
+        retries += 1;
+        tokio::time::sleep(RETRY).await;
+    }
+}
+
+/// The address leaves one way for other code to be there: a ledger that set it without running a constructor.
+async fn verify_code(rpc: &Rpc, creation: &Creation) -> Result<(), VerifyError> {
+    let found: Bytes = rpc.request("eth_getCode", json!([creation.address, Tag::Latest])).await?;
+    if found.is_empty() {
+        return Err(VerifyError::NotDeployed(creation.name));
+    }
+    // A call to nobody runs the constructor, and returns the code with its immutables filled in.
+    let dry_run = json!([{ "data": Bytes::from(creation.init_code()) }, Tag::Latest]);
+    let expected: Bytes = rpc.request("eth_call", dry_run).await?;
+    if found == expected { Ok(()) } else { Err(VerifyError::WrongCode(creation.name)) }
+}

@@ -1,0 +1,78 @@
+//! Knowing what a contract is, before trusting it with an input.
+
+use alloy_primitives::{Address, B256, Bytes, keccak256};
+use alloy_sol_types::SolValue;
+use veilpay_chain::{Tag, Tx};
+use veilpay_protocol::abi::{AppRegistry, Executor};
+use veilpay_protocol::{Contracts, Handle};
+
+use crate::{Client, Error};
+
+/// An application's creation code, without the constructor's arguments.
+#[derive(Clone, Debug)]
+pub struct AppCode {
+    code: Bytes,
+    hash: B256,
+}
+
+/// A contract that this network's registry created from known code. Only [`Client::verify_app`] gives one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct App {
+    address: Address,
+    creator: Address,
+}
+
+impl AppCode {
+    pub fn new(code: impl Into<Bytes>) -> Self {
+        let code = code.into();
+        Self { hash: keccak256(&code), code }
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.code
+    }
+
+    /// The address that the application will have, and the transaction with which `creator` makes it. Sending
+    /// it again changes nothing. The first of the encoded `arguments` must be the Decryption contract.
+    pub fn create(&self, on: &Contracts, creator: Address, arguments: Vec<u8>, salt: B256) -> (Address, Tx) {
+        let own_salt = keccak256((creator, self.hash, salt).abi_encode());
+        let address = on.app_registry.create2_from_code(own_salt, [&self.code[..], &arguments].concat());
+        let call = AppRegistry::createCall { code: self.code.clone(), arguments: arguments.into(), salt };
+        (address, Tx::call(on.app_registry, &call))
+    }
+}
+
+impl App {
+    pub fn address(&self) -> Address {
+        self.address
+    }
+
+    /// Who chose the constructor's arguments. Anyone can create a genuine application.
+    pub fn creator(&self) -> Address {
+        self.creator
+    }
+}
+
+impl Client {
+    /// Checks that `address` was created from `code` for this network, with one call that never reaches it.
+    pub async fn verify_app(&self, address: Address, code: &AppCode) -> Result<App, Error> {
+        // The latest block will do, because the address fixes its record on every fork.
+        let (registry, call) =
+            (self.network().contracts.app_registry, AppRegistry::originOfCall { app: address });
+        let origin = self.rpc().call(registry, &call, Tag::Latest).await?;
+        if origin.codeHash != code.hash {
+            return Err(Error::UnverifiedApp(address));
+        }
+        Ok(App { address, creator: origin.creator })
+    }
+
+    /// Checks that `app` may compute on `handle`. Do so before sending it anything derived from the handle's
+    /// value, or it could learn a secret that belongs to another contract.
+    pub async fn verify_holding(&self, app: &App, handle: Handle) -> Result<(), Error> {
+        let call = Executor::canUseCall { handle: handle.0, account: app.address };
+        match self.rpc().call(self.network().contracts.executor, &call, Tag::Latest).await? {
+            true => Ok(()),
+            false => Err(Error::ForeignHandle { app: app.address, handle }),
+        }
+    }
+}

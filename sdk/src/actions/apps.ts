@@ -1,0 +1,85 @@
+/** Knowing what a contract is, before trusting it with an input. */
+
+import {
+  type Abi,
+  type Address,
+  encodeDeployData,
+  getAddress,
+  type Hex,
+  keccak256,
+  zeroHash,
+} from 'viem'
+import {
+  readContract,
+  simulateContract,
+  waitForTransactionReceipt,
+  writeContract,
+} from 'viem/actions'
+import { appRegistryAbi, executorAbi } from '../abi.ts'
+import type { Context } from '../context.ts'
+import { AccountRequiredError, ForeignHandleError, UnverifiedAppError } from '../errors.ts'
+import type { Handle } from '../handle.ts'
+
+declare const verified: unique symbol
+
+/** A contract that this network's registry created from known code. Only a check gives one. */
+export type App = {
+  readonly address: Address
+  /** Who chose the constructor's arguments. Anyone can create a genuine application. */
+  readonly creator: Address
+  readonly [verified]: true
+}
+
+/** The creation code without the constructor's arguments, or its Keccak-256 hash. */
+export type VerifyAppParameters = { address: Address } & ({ bytecode: Hex } | { codeHash: Hex })
+
+export async function verifyApp(context: Context, parameters: VerifyAppParameters): Promise<App> {
+  const address = getAddress(parameters.address)
+  const expected = 'bytecode' in parameters ? keccak256(parameters.bytecode) : parameters.codeHash
+  // The latest block will do, because the address fixes its record on every fork.
+  const [creator, codeHash] = await readContract(context.ledger, {
+    address: context.network.contracts.appRegistry,
+    abi: appRegistryAbi,
+    functionName: 'originOf',
+    args: [address],
+  })
+  if (codeHash === zeroHash || codeHash !== expected) throw new UnverifiedAppError(address)
+  return { address, creator } as App
+}
+
+export type VerifyHoldingParameters = { app: App; handle: Handle }
+
+export async function verifyHolding(context: Context, { app, handle }: VerifyHoldingParameters) {
+  const holds = await readContract(context.ledger, {
+    address: context.network.contracts.executor,
+    abi: executorAbi,
+    functionName: 'canUse',
+    args: [handle, app.address],
+  })
+  if (!holds) throw new ForeignHandleError(app.address, handle)
+}
+
+export type DeployAppParameters = {
+  abi: Abi
+  bytecode: Hex
+  /** The constructor's. The first must be the network's Decryption contract. */
+  args: readonly unknown[]
+  /** Tells apart applications that are otherwise the same. */
+  salt?: Hex
+}
+
+export async function deployApp(context: Context, parameters: DeployAppParameters): Promise<App> {
+  const { client, ledger, network } = context
+  const { abi, bytecode, args, salt = zeroHash } = parameters
+  if (!client.account) throw new AccountRequiredError()
+  const { request, result: address } = await simulateContract(ledger, {
+    account: client.account,
+    address: network.contracts.appRegistry,
+    abi: appRegistryAbi,
+    functionName: 'create',
+    args: [bytecode, encodeDeployData({ abi, bytecode: '0x', args }), salt],
+  })
+  const hash = await writeContract(client, { ...request, chain: client.chain })
+  await waitForTransactionReceipt(ledger, { hash })
+  return verifyApp(context, { address, bytecode })
+}

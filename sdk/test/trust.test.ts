@@ -1,0 +1,100 @@
+/** The SDK against a deployer, an application and a gateway that are not what they claim. */
+
+import { once } from 'node:events'
+import { createServer } from 'node:http'
+import type { AddressInfo } from 'node:net'
+import { type Address, toHex } from 'viem'
+import { afterAll, beforeAll, expect, onTestFinished, test } from 'vitest'
+import { type Network, parseNetwork, veilActions } from '../src/index.ts'
+import type { Json } from './support/fronts.ts'
+import { create, plantedCopy, startStranger } from './support/impostors.ts'
+import { artifact, type Localnet, startLocalnet } from './support/localnet.ts'
+
+const SOMEONE = `0x${'99'.repeat(20)}` as const
+const HANDLE = `0x${'ab'.repeat(25)}040000000000ff` as const
+
+let net: Localnet
+let file: Json
+
+beforeAll(async () => {
+  net = await startLocalnet()
+  file = await (await fetch(`${net.pages}/network.json`)).json()
+})
+
+afterAll(() => net?.stop())
+
+const clientOf = (network: Network) =>
+  net.walletOf(net.sample.employer.key).extend(veilActions({ network }))
+
+const encryptOn = async (json: Json) =>
+  clientOf(parseNetwork(json)).encryptInput({ app: SOMEONE, value: 1n, limbs: 4 })
+
+function edited(edit: (json: Json) => unknown) {
+  const json = structuredClone(file)
+  edit(json)
+  return json
+}
+
+test('nothing is encrypted on a network whose deployer kept power', async () => {
+  const { executor, committees } = file.contracts
+  const rewired = async (executor: Address) => {
+    const decryption = await create(net, 'Decryption', executor, committees)
+    return edited(({ contracts }) => Object.assign(contracts, { executor, decryption }))
+  }
+  await expect(encryptOn(file)).resolves.toBeDefined()
+  for (const impostor of [
+    await create(net, 'BackdooredExecutor', executor),
+    await plantedCopy(net, executor),
+  ])
+    await expect(encryptOn(await rewired(impostor))).rejects.toThrow('`executor`')
+})
+
+test.each<[string, (json: Json) => unknown, string]>([
+  ['operator', (json) => (json.operators[3].address = SOMEONE), '`committees`'],
+  ['key node', (json) => (json.key_nodes[3].address = SOMEONE), '`committees`'],
+  [
+    'sealing key',
+    (json) => (json.key_nodes[3].sealing_key = toHex(9, { size: 32 })),
+    '`committees`',
+  ],
+  ['first block', (json) => (json.deployed_at += 1000), '`deployed_at`'],
+])('a swapped %s in the network file is noticed', async (_, edit, reason) => {
+  await expect(encryptOn(edited(edit))).rejects.toThrow(reason)
+})
+
+test('a network that was not parsed is checked all the same, before anything is signed', async () => {
+  const client = clientOf({ ...net.network, keyThreshold: 4 })
+  await expect(client.decrypt({ handles: [HANDLE] })).rejects.toThrow('`committees`')
+})
+
+test('an app is verified by how it was created, not by the code that it has', async () => {
+  const client = clientOf(net.network)
+  const members = [1, 2, 3].map((byte) => toHex(byte, { size: 20 }))
+  const { abi, bytecode } = artifact('Tally')
+  const args = [net.network.contracts.decryption, members, 0n]
+
+  const tally = await client.deployApp({ abi, bytecode, args })
+  expect(tally.creator).toBe(client.account.address)
+  expect(await client.verifyApp({ address: tally.address, bytecode })).toEqual(tally)
+  expect(await client.deployApp({ abi, bytecode, args })).toEqual(tally)
+
+  const others = [await plantedCopy(net, tally.address), net.sample.payroll, SOMEONE]
+  for (const address of others)
+    await expect(client.verifyApp({ address, bytecode })).rejects.toMatchObject({
+      name: 'UnverifiedAppError',
+    })
+})
+
+test('a gateway cannot redirect a request to a stranger', async () => {
+  const stranger = await startStranger()
+  const gateway = createServer((_, response) =>
+    response.writeHead(307, { location: stranger.url }).end(),
+  ).listen(0, '127.0.0.1')
+  await once(gateway, 'listening')
+  onTestFinished(() => void gateway.close())
+  const url = `http://127.0.0.1:${(gateway.address() as AddressInfo).port}`
+
+  const client = clientOf({ ...net.network, gateways: [{ address: SOMEONE, url }] })
+  await expect(client.proveHandle({ handle: HANDLE })).rejects.toThrow('No gateway can prove')
+  expect(stranger.visits).toEqual([])
+})
