@@ -9,7 +9,9 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tracing::{debug, warn};
-use veilpay_chain::{FollowError, Pending, RpcError, Scope, Sender, Tag, Tx, Updates, Watcher, follow};
+use veilpay_chain::{
+    FollowError, Pending, RpcError, Scope, SendError, Sender, Tag, Tx, Updates, Watcher, follow,
+};
 use veilpay_protocol::abi::Decryption;
 use veilpay_protocol::{Address, B256, BlockId, ChainUpdate, Request, RequestId, SignedRequest};
 
@@ -153,6 +155,11 @@ async fn await_landing(
         Ok(receipt) => {
             counter!("veilpay_gateway_gas_total").increment(receipt.gas_used);
             let _ = head.wait_for(|&head| head >= receipt.block.number).await;
+        }
+        // Trying again would cost another cancellation, and the client has other gateways.
+        Err(error @ (SendError::Refused(_) | SendError::InsufficientFunds { .. })) => {
+            warn!(%error, "cannot submit requests");
+            return gateway.desk(|desk, _| desk.not_sent(&ids));
         }
         Err(error) => warn!(%error, "a batch of requests failed"),
     }

@@ -6,7 +6,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 /// Why a call to the ledger gave no result.
-#[derive(Clone, Debug, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RpcError {
     #[error("the ledger is unreachable: {0}")]
     Unreachable(String),
@@ -17,7 +17,7 @@ pub enum RpcError {
     Missing,
     #[error("the call reverted: {0}")]
     Reverted(Revert),
-    #[error("the ledger refused: {} (code {})", .0.message, .0.code)]
+    #[error("the ledger answered: {} (code {})", .0.message, .0.code)]
     Rejected(Rejection),
     #[error("the ledger's reply is malformed: {0}")]
     Malformed(String),
@@ -26,7 +26,14 @@ pub enum RpcError {
 impl RpcError {
     /// Whether the same call may succeed later, because the ledger never gave a verdict on it.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Unreachable(_) | Self::TimedOut | Self::Missing | Self::Malformed(_))
+        match self {
+            Self::Unreachable(_) | Self::TimedOut | Self::Missing | Self::Malformed(_) => true,
+            // EIP-1474: internal error, resource unavailable, and limit exceeded.
+            Self::Rejected(rejection) => {
+                matches!(rejection.code, -32603 | -32002 | -32005) || rejection.says(&["is full"])
+            }
+            Self::Reverted(_) => false,
+        }
     }
 
     pub(crate) fn malformed(reason: impl fmt::Display) -> Self {
@@ -48,7 +55,7 @@ impl From<reqwest::Error> for RpcError {
 }
 
 /// A JSON-RPC error object.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Rejection {
     pub code: i64,
     pub message: String,
@@ -65,6 +72,12 @@ impl Rejection {
     fn is_unknown_block(&self) -> bool {
         self.code == -32001
             || ["header not found", "header for hash not found"].contains(&self.message.as_str())
+    }
+
+    /// Each client has its own words, so nothing but speed or a message may depend on this.
+    pub fn says(&self, phrases: &[&str]) -> bool {
+        let message = self.message.to_lowercase();
+        phrases.iter().any(|phrase| message.contains(phrase))
     }
 }
 

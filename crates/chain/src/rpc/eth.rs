@@ -72,7 +72,7 @@ impl Rpc {
         self.read_state("eth_getBalance", json!(account), tag).await
     }
 
-    /// The account's next nonce. At [`Tag::Pending`] this counts the mempool, up to its first gap.
+    /// The account's next nonce. At [`Tag::Pending`] this counts the mempool, on some clients past a gap.
     pub async fn nonce(&self, account: Address, tag: Tag) -> Result<u64, RpcError> {
         Ok(self.read_state::<U64>("eth_getTransactionCount", json!(account), tag).await?.to())
     }

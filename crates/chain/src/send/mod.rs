@@ -1,15 +1,20 @@
 //! Sends transactions and sees them through to finality.
 //!
-//! A transaction is signed once. Whenever the ledger loses it, to a reorganization or a restart, the same
-//! bytes are sent again, so its nonce keeps it from ever landing twice.
+//! Once a transaction has left the process, only final blocks say what became of it. No error does: a reply can be
+//! lost, or be the answer to a proxy's second try. Until then the transaction keeps its nonce, however often it is
+//! sent again and at whatever fees, so it can never land twice.
 
 mod account;
+mod fees;
 mod outbox;
 mod pending;
+mod repair;
+mod stall;
 mod tx;
 mod watcher;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use alloy_primitives::{Address, Bytes, U64};
 use serde_json::json;
@@ -18,10 +23,13 @@ use veilpay_protocol::Identity;
 
 use account::Account;
 pub use pending::{Pending, Receipt, SendError, Status};
+use stall::Stall;
 pub use tx::Tx;
 pub use watcher::Watcher;
 
-use crate::Rpc;
+use crate::{Rpc, Tag};
+
+const FINALITY_POLL: Duration = Duration::from_millis(250);
 
 /// Writes to the ledger as one account, with any number of transactions in flight.
 #[derive(Clone)]
@@ -34,7 +42,9 @@ impl Sender {
     /// Senders of one account on one watcher share their nonces.
     pub fn new(watcher: &Watcher, identity: Arc<Identity>) -> Self {
         let mut accounts = watcher.0.accounts.lock();
-        let account = accounts.entry(identity.address()).or_insert_with(|| Arc::new(Account::new(identity)));
+        let account = accounts
+            .entry(identity.address())
+            .or_insert_with(|| Arc::new(Account::new(identity, watcher.0.chain_id)));
         Self { watcher: watcher.clone(), account: account.clone() }
     }
 
@@ -46,8 +56,8 @@ impl Sender {
         self.watcher.rpc()
     }
 
-    /// Signs and broadcasts. After an error nothing was sent, so it is safe to try again. After `Ok` the
-    /// transaction lands, in the order of these calls, even if the ledger is down just now.
+    /// Signs and broadcasts. After an error nothing was sent, so it is safe to try again. After `Ok` only
+    /// the [`Pending`] can tell, whatever the ledger answered and even if it is down just now.
     pub async fn send(&self, mut tx: Tx) -> Result<Pending, SendError> {
         if tx.gas.is_none() {
             let estimate: U64 =
@@ -58,6 +68,27 @@ impl Sender {
         let (sender, status) = watch::channel(Status::Waiting);
         self.account.submit(&self.watcher.0, &tx, &sender).await?;
         Ok(Pending { status, from: self.address(), tx, watcher: self.watcher.clone() })
+    }
+
+    /// Waits until each transaction that the account has on its way, from whichever process, is final or gone.
+    /// The final state then says what is left to do. Gives the account's next nonce in that state.
+    pub async fn wait_for_earlier(&self) -> Result<u64, SendError> {
+        let nonce = |tag| self.rpc().nonce(self.address(), tag);
+        let (mut sent, mut stall) = (u64::MAX, Stall::default());
+        loop {
+            let (pending, latest, finalized) =
+                tokio::try_join!(nonce(Tag::Pending), nonce(Tag::Latest), nonce(Tag::Finalized))?;
+            sent = sent.min(pending);
+            if finalized >= sent {
+                return Ok(finalized);
+            }
+            let head = self.watcher.0.outbox.lock().head();
+            if stall.observe(latest, head) && latest < sent {
+                // Nobody may be left to see them through. Whatever holds up a transaction of ours gets repaired.
+                self.send(Tx::filler(self.address())).await?.finalized().await?;
+            }
+            tokio::time::sleep(FINALITY_POLL).await;
+        }
     }
 }
 

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use alloy_primitives::{Address, B256};
 use tokio::sync::watch;
 
+use super::fees::Fees;
 use super::tx::SignedTx;
-use super::{Receipt, Status, Tx};
-use crate::FollowError;
+use super::{Receipt, SendError, Status, Tx};
+use crate::{FollowError, RpcError};
 
 /// A place in an account's sequence of transactions.
 pub(super) type Slot = (Address, u64);
@@ -16,8 +17,13 @@ pub(super) type Slot = (Address, u64);
 #[derive(Debug)]
 pub(super) struct Entry {
     pub tx: Tx,
-    pub signed: SignedTx,
+    /// The same call under the same nonce, cheapest first. Any of them may be the one that lands.
+    pub versions: Vec<SignedTx>,
     pub status: watch::Sender<Status>,
+    /// How many times in a row the ledger has answered it with an error.
+    pub rejections: u32,
+    /// Transactions that only use up its nonce, each with the error that it was sent for.
+    cancellations: HashMap<B256, RpcError>,
     /// The head when it was first sent.
     sent_at: u64,
     was_reverted: bool,
@@ -29,8 +35,20 @@ impl Entry {
     }
 
     /// It must not be sent again, though the new branch may yet turn out to hold it.
-    pub fn may_be_dropped(&self) -> bool {
+    fn may_be_dropped(&self) -> bool {
         self.tx.is_once && self.was_reverted && self.is_waiting()
+    }
+
+    pub fn may_be_sent(&self) -> bool {
+        self.is_waiting() && !self.may_be_dropped()
+    }
+
+    pub fn fees(&self) -> Fees {
+        self.versions.last().expect("an entry starts with one version").fees
+    }
+
+    fn hashes(&self) -> impl Iterator<Item = &B256> {
+        self.versions.iter().map(|signed| &signed.hash).chain(self.cancellations.keys())
     }
 }
 
@@ -44,24 +62,60 @@ pub(super) struct Outbox {
 }
 
 impl Outbox {
+    pub fn at(head: u64) -> Self {
+        Self { head, ..Self::default() }
+    }
+
     pub fn insert(
         &mut self,
         slot: Slot,
         tx: Tx,
         signed: SignedTx,
         status: watch::Sender<Status>,
-    ) -> Result<(), FollowError> {
+    ) -> Result<(), SendError> {
         if let Some(error) = &self.halted {
-            return Err(error.clone());
+            return Err(error.clone().into());
+        }
+        if self.entries.contains_key(&slot) {
+            return Err(SendError::Displaced);
         }
         self.slots.insert(signed.hash, slot);
-        self.entries.insert(slot, Entry { tx, signed, status, sent_at: self.head, was_reverted: false });
+        let entry = Entry {
+            tx,
+            versions: vec![signed],
+            status,
+            rejections: 0,
+            cancellations: HashMap::new(),
+            sent_at: self.head,
+            was_reverted: false,
+        };
+        self.entries.insert(slot, entry);
         Ok(())
+    }
+
+    /// Call it before the broadcast, or the block that holds it could be passed over.
+    pub fn add_version(&mut self, slot: Slot, signed: SignedTx) {
+        if let Some(entry) = self.entries.get_mut(&slot) {
+            self.slots.insert(signed.hash, slot);
+            entry.versions.push(signed);
+        }
+    }
+
+    pub fn add_cancellation(&mut self, slot: Slot, transaction: B256, error: RpcError) {
+        if let Some(entry) = self.entries.get_mut(&slot) {
+            self.slots.insert(transaction, slot);
+            // Later errors may be about the cancellation itself.
+            entry.cancellations.entry(transaction).or_insert(error);
+        }
+    }
+
+    pub fn update<T>(&mut self, slot: Slot, change: impl FnOnce(&mut Entry) -> T) -> Option<T> {
+        self.entries.get_mut(&slot).map(change)
     }
 
     pub fn remove(&mut self, slot: Slot) -> Option<Entry> {
         let entry = self.entries.remove(&slot)?;
-        self.slots.remove(&entry.signed.hash);
+        entry.hashes().for_each(|hash| _ = self.slots.remove(hash));
         Some(entry)
     }
 
@@ -71,6 +125,10 @@ impl Outbox {
 
     pub fn nonce_of(&self, transaction: B256) -> Option<u64> {
         self.slots.get(&transaction).map(|&(_, nonce)| nonce)
+    }
+
+    pub fn head(&self) -> u64 {
+        self.head
     }
 
     pub fn finalized(&self) -> u64 {
@@ -101,7 +159,10 @@ impl Outbox {
             if let Some(entry) =
                 self.slots.get(&receipt.transaction).copied().and_then(|slot| self.remove(slot))
             {
-                entry.status.send_replace(Status::Final(receipt.clone()));
+                entry.status.send_replace(match entry.cancellations.get(&receipt.transaction) {
+                    Some(error) => Status::Failed(SendError::Refused(error.clone())),
+                    None => Status::Final(receipt.clone()),
+                });
             }
         }
     }
@@ -109,7 +170,7 @@ impl Outbox {
     /// Gives up what was sent once and is still out of the chain. Call it only when a reorganization is over.
     pub fn abandon_dropped(&mut self) {
         for (_, entry) in self.entries.extract_if(.., |_, entry| entry.may_be_dropped()) {
-            self.slots.remove(&entry.signed.hash);
+            entry.hashes().for_each(|hash| _ = self.slots.remove(hash));
             entry.status.send_replace(Status::Dropped);
         }
     }
@@ -142,7 +203,9 @@ impl Outbox {
         entries.filter(|(_, entry)| entry.is_waiting()).map(|(&(_, nonce), _)| nonce).collect()
     }
 
+    /// The entry that this is a version of. A cancellation means nothing until it is final.
     fn entry(&mut self, transaction: B256) -> Option<&mut Entry> {
-        self.entries.get_mut(self.slots.get(&transaction)?)
+        let entry = self.entries.get_mut(self.slots.get(&transaction)?)?;
+        (!entry.cancellations.contains_key(&transaction)).then_some(entry)
     }
 }

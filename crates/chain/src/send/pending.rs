@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use alloy_primitives::{Address, B256, Bytes, Log};
+use alloy_primitives::{Address, B256, Bytes, Log, U256};
 use serde_json::json;
 use tokio::sync::watch;
 use veilpay_protocol::BlockId;
@@ -28,16 +28,28 @@ pub enum Status {
     Final(Arc<Receipt>),
     /// A reorganization dropped a transaction that was sent [once](Tx::once).
     Dropped,
+    /// A final block gave its nonce to another transaction, so it can never land.
+    Failed(SendError),
     Halted(FollowError),
 }
 
-#[derive(Clone, Debug, thiserror::Error)]
+/// After [`Dropped`](Self::Dropped) and [`Halted`](Self::Halted) the outcome is unknown. Each of the others proves
+/// that the transaction has had no effect and never will.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SendError {
     #[error("the transaction reverted: {0}")]
     Reverted(Revert),
-    /// It was not sent: the ledger refused it, or could not be asked for its gas or nonce.
+    /// It never left this process: the ledger could not be asked for its gas, its nonce or the account's balance.
     #[error(transparent)]
     NotSent(RpcError),
+    #[error("insufficient funds: the transaction may cost {cost_wei} wei, and the account has {balance_wei}")]
+    InsufficientFunds { balance_wei: U256, cost_wei: U256 },
+    /// The ledger kept rejecting it, and its cancellation is final.
+    #[error("the transaction was refused for good; {0}")]
+    Refused(RpcError),
+    /// It was tied to a [nonce](Tx::nonce).
+    #[error("another transaction took this one's nonce")]
+    Displaced,
     #[error("a reorganization dropped the transaction")]
     Dropped,
     #[error(transparent)]
@@ -73,9 +85,15 @@ impl Pending {
         Some(self.status.borrow_and_update().clone())
     }
 
-    /// Waits until the transaction is in a block, and fails if it reverted there.
+    /// Waits until the transaction is in a block. A revert counts only once it is final, since a
+    /// reorganization may turn it into a success.
     pub async fn included(&self) -> Result<Arc<Receipt>, SendError> {
-        self.outcome(|status| !matches!(status, Status::Waiting)).await
+        self.outcome(|status| match status {
+            Status::Waiting => false,
+            Status::Included(receipt) => receipt.succeeded,
+            _ => true,
+        })
+        .await
     }
 
     /// Waits until the transaction is in a final block, and fails if it reverted there.
@@ -90,6 +108,7 @@ impl Pending {
             Ok(Status::Included(receipt) | Status::Final(receipt)) => {
                 Err(SendError::Reverted(self.reason(receipt.block.hash).await))
             }
+            Ok(Status::Failed(error)) => Err(error),
             Ok(Status::Halted(error)) => Err(error.into()),
             Ok(Status::Dropped | Status::Waiting) | Err(_) => Err(SendError::Dropped),
         }

@@ -5,6 +5,8 @@ use alloy_sol_types::SolCall;
 use serde_json::{Value, json};
 use veilpay_protocol::Identity;
 
+use super::fees::Fees;
+
 const TRANSFER_GAS: u64 = 21_000;
 
 /// A transaction before it has a nonce, a fee and a signature.
@@ -14,20 +16,15 @@ pub struct Tx {
     data: Bytes,
     value_wei: U256,
     pub(super) gas: Option<u64>,
+    pub(super) nonce: Option<u64>,
     pub(super) is_once: bool,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Terms {
-    pub chain_id: u64,
-    pub max_fee_wei: u128,
-    pub priority_fee_wei: u128,
 }
 
 #[derive(Clone, Debug)]
 pub(super) struct SignedTx {
     pub hash: B256,
     pub raw: Bytes,
+    pub fees: Fees,
 }
 
 impl Tx {
@@ -61,6 +58,12 @@ impl Tx {
         Self { is_once: true, ..self }
     }
 
+    /// Lands under this nonce or not at all, so only if the account has done nothing else since it was read.
+    /// That makes a step safe to repeat where no contract can, as with a transfer or a creation.
+    pub fn nonce(self, nonce: u64) -> Self {
+        Self { nonce: Some(nonce), ..self }
+    }
+
     /// Does nothing but use up a nonce.
     pub(super) fn filler(account: Address) -> Self {
         Self::transfer(account, U256::ZERO).gas(TRANSFER_GAS)
@@ -76,13 +79,21 @@ impl Tx {
         call
     }
 
-    pub(super) fn sign(&self, identity: &Identity, nonce: u64, terms: Terms) -> SignedTx {
+    pub(super) fn max_cost_wei(&self, fees: Fees) -> U256 {
+        (U256::from(self.gas_limit()) * U256::from(fees.max_wei)).saturating_add(self.value_wei)
+    }
+
+    fn gas_limit(&self) -> u64 {
+        self.gas.expect("the sender sets a gas limit before it signs")
+    }
+
+    pub(super) fn sign(&self, identity: &Identity, chain_id: u64, nonce: u64, fees: Fees) -> SignedTx {
         let tx = TxEip1559 {
-            chain_id: terms.chain_id,
+            chain_id,
             nonce,
-            gas_limit: self.gas.expect("the sender sets a gas limit before it signs"),
-            max_fee_per_gas: terms.max_fee_wei,
-            max_priority_fee_per_gas: terms.priority_fee_wei,
+            gas_limit: self.gas_limit(),
+            max_fee_per_gas: fees.max_wei,
+            max_priority_fee_per_gas: fees.priority_wei,
             to: self.to,
             value: self.value_wei,
             access_list: Default::default(),
@@ -90,6 +101,6 @@ impl Tx {
         };
         let signature = identity.sign(tx.signature_hash()).0;
         let signed = tx.into_signed(Signature::from_bytes_and_parity(&signature[..64], signature[64] == 28));
-        SignedTx { hash: *signed.hash(), raw: signed.encoded_2718().into() }
+        SignedTx { hash: *signed.hash(), raw: signed.encoded_2718().into(), fees }
     }
 }

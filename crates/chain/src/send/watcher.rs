@@ -1,7 +1,6 @@
 //! Watches the chain for this process's transactions.
 
 use std::collections::{HashMap, VecDeque};
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use alloy_primitives::{Address, B256};
@@ -11,13 +10,12 @@ use veilpay_protocol::{BlockId, ChainUpdate};
 
 use super::Receipt;
 use super::account::Account;
+use super::fees::Market;
 use super::outbox::Outbox;
-use super::tx::Terms;
 use crate::follow::follow_with;
 use crate::{Header, Linked, Rpc, RpcError, Start, Updates};
 
-/// A fee is never raised, since the same bytes are sent again. This covers 17 full blocks in a row.
-const BASE_FEE_HEADROOM: u128 = 8;
+const PRIORITY_FEE_REFRESH_BLOCKS: u64 = 64;
 const CONCURRENT_REPAIRS: usize = 16;
 
 /// One view of the chain that any number of [`Sender`](super::Sender)s share. It stops with its last user.
@@ -29,9 +27,8 @@ pub(super) struct Shared {
     pub outbox: Mutex<Outbox>,
     pub accounts: Mutex<HashMap<Address, Arc<Account>>>,
     pub repairs: Semaphore,
-    chain_id: u64,
-    priority_fee_wei: u128,
-    base_fee_wei: AtomicU64,
+    pub chain_id: u64,
+    market: Mutex<Market>,
 }
 
 /// A block with the receipts of our own transactions.
@@ -57,12 +54,11 @@ impl Watcher {
             tokio::try_join!(rpc.chain_id(), rpc.priority_fee_wei(), rpc.tips())?;
         let shared = Arc::new(Shared {
             rpc: rpc.clone(),
-            outbox: Mutex::default(),
+            outbox: Mutex::new(Outbox::at(head.number)),
             accounts: Mutex::default(),
             repairs: Semaphore::new(CONCURRENT_REPAIRS),
             chain_id,
-            priority_fee_wei,
-            base_fee_wei: AtomicU64::new(head.base_fee_per_gas),
+            market: Mutex::new(Market { base_fee_wei: head.base_fee_per_gas.into(), priority_fee_wei }),
         });
         let weak = Arc::downgrade(&shared);
         let updates = follow_with(rpc, Start::After(finalized.id()), move |rpc, header| {
@@ -78,12 +74,14 @@ impl Watcher {
 }
 
 impl Shared {
-    pub fn terms(&self) -> Terms {
-        let base_fee_wei = u128::from(self.base_fee_wei.load(Ordering::Relaxed));
-        Terms {
-            chain_id: self.chain_id,
-            max_fee_wei: (base_fee_wei * BASE_FEE_HEADROOM).saturating_add(self.priority_fee_wei),
-            priority_fee_wei: self.priority_fee_wei,
+    pub fn market(&self) -> Market {
+        *self.market.lock()
+    }
+
+    /// If the ledger does not answer, the last value has to do.
+    pub async fn refresh_priority_fee(&self) {
+        if let Ok(wei) = self.rpc.priority_fee_wei().await {
+            self.market.lock().priority_fee_wei = wei;
         }
     }
 }
@@ -120,7 +118,11 @@ async fn watch(shared: Weak<Shared>, mut updates: Updates<OurBlock>) {
         let mut outbox = shared.outbox.lock();
         match update {
             Ok(ChainUpdate::Commit(block)) => {
-                shared.base_fee_wei.store(block.header.base_fee_per_gas, Ordering::Relaxed);
+                shared.market.lock().base_fee_wei = block.header.base_fee_per_gas.into();
+                if block.header.number % PRIORITY_FEE_REFRESH_BLOCKS == 0 {
+                    let shared = shared.clone();
+                    tokio::spawn(async move { shared.refresh_priority_fee().await });
+                }
                 outbox.commit(block.header.number, &block.receipts);
                 not_final.push_back(block);
             }

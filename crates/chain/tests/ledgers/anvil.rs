@@ -15,7 +15,7 @@ use crate::harness::{GAS, Notes, deploy_echo, eventually, note};
 /// Anvil's finalized block is two epochs behind its head.
 const FINALITY_DEPTH: u64 = 2 * 20;
 
-async fn start() -> (Child, Rpc, Sender) {
+async fn start() -> (Child, Rpc, Sender, Arc<Identity>) {
     let mut anvil = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../.tools/bin/anvil"))
         .args(["--port", "0", "--block-time", "0.1", "--slots-in-an-epoch", "20"])
         .stdout(Stdio::piped())
@@ -34,8 +34,8 @@ async fn start() -> (Child, Rpc, Sender) {
     let rpc = Rpc::new(format!("http://{address}")).unwrap();
     let identity = Arc::new(Identity::generate(&mut rand::thread_rng()));
     control(&rpc, "anvil_setBalance", json!([identity.address(), U256::from(u128::MAX)])).await;
-    let sender = Sender::new(&Watcher::start(rpc.clone()).await.unwrap(), identity);
-    (anvil, rpc, sender)
+    let sender = Sender::new(&Watcher::start(rpc.clone()).await.unwrap(), identity.clone());
+    (anvil, rpc, sender, identity)
 }
 
 async fn control(rpc: &Rpc, method: &str, params: Value) {
@@ -44,7 +44,7 @@ async fn control(rpc: &Rpc, method: &str, params: Value) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn transactions_that_anvil_reorganized_away_land_once_and_are_followed() {
-    let (_anvil, rpc, sender) = start().await;
+    let (_anvil, rpc, sender, _) = start().await;
     let echo = deploy_echo(&sender).await;
     let mut notes = Notes::follow(&rpc, echo);
     notes.final_through(rpc.header(Tag::Latest).await.unwrap().number).await;
@@ -66,7 +66,7 @@ async fn transactions_that_anvil_reorganized_away_land_once_and_are_followed() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn anvil_rewriting_a_finalized_block_halts_followers_and_senders() {
-    let (_anvil, rpc, sender) = start().await;
+    let (_anvil, rpc, sender, _) = start().await;
     let echo = deploy_echo(&sender).await;
     let mut notes = Notes::follow(&rpc, echo);
     let receipt = eventually(sender.send(note(echo, 1)).await.unwrap().finalized()).await.unwrap();
@@ -84,4 +84,28 @@ async fn anvil_rewriting_a_finalized_block_halts_followers_and_senders() {
         }
     };
     assert!(matches!(fatal, FollowError::FinalityViolated { .. }));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fees_follow_a_base_fee_that_rises_and_an_earlier_process_that_paid_too_little_holds_up_nothing() {
+    let (_anvil, rpc, earlier, identity) = start().await;
+    let echo = deploy_echo(&earlier).await;
+    control(&rpc, "evm_setIntervalMining", json!([0])).await;
+    drop((earlier.send(note(echo, 1)).await.unwrap(), earlier));
+    let sender = Sender::new(&Watcher::start(rpc.clone()).await.unwrap(), identity);
+    let sent = sender.send(note(echo, 2)).await.unwrap();
+
+    // Left alone, anvil's base fee would soon fall again.
+    let mine_dearly = async {
+        loop {
+            control(&rpc, "anvil_setNextBlockBaseFeePerGas", json!([U256::from(10u64.pow(13))])).await;
+            control(&rpc, "evm_mine", json!([])).await;
+            tokio::time::sleep(std::time::Duration::from_millis(30)).await;
+        }
+    };
+    let notes = async {
+        let receipt = eventually(sent.finalized()).await.unwrap();
+        Notes::follow(&rpc, echo).final_through(receipt.block.number).await
+    };
+    assert_eq!(tokio::select! { notes = notes => notes, () = mine_dearly => unreachable!() }, [2]);
 }

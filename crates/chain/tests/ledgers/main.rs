@@ -3,4 +3,6 @@
 mod anvil;
 mod following;
 mod harness;
+mod proxy;
+mod recovering;
 mod sending;

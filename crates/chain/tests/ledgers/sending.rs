@@ -11,7 +11,7 @@ use crate::harness::{Bench, GAS, Notes, deploy_echo, eventually, note};
 const NO_MORE_BLOCKS_MS: u64 = 3_600_000;
 
 /// A ledger on which the echo contract is too deep to be reorganized away.
-async fn bench_with_echo() -> (Bench, Sender, Address) {
+pub async fn bench_with_echo() -> (Bench, Sender, Address) {
     let bench = Bench::start().await;
     let sender = bench.sender().await;
     let echo = deploy_echo(&sender).await;
@@ -19,7 +19,11 @@ async fn bench_with_echo() -> (Bench, Sender, Address) {
     (bench, sender, echo)
 }
 
-async fn send_notes(sender: &Sender, echo: Address, numbers: impl IntoIterator<Item = u8>) -> Vec<Pending> {
+pub async fn send_notes(
+    sender: &Sender,
+    echo: Address,
+    numbers: impl IntoIterator<Item = u8>,
+) -> Vec<Pending> {
     let mut sent = Vec::new();
     for number in numbers {
         sent.push(sender.send(note(echo, number)).await.unwrap());
@@ -27,7 +31,7 @@ async fn send_notes(sender: &Sender, echo: Address, numbers: impl IntoIterator<I
     sent
 }
 
-async fn final_notes(bench: &Bench, echo: Address, sent: &[Pending]) -> Vec<u8> {
+pub async fn final_notes(bench: &Bench, echo: Address, sent: &[Pending]) -> Vec<u8> {
     eventually(try_join_all(sent.iter().map(Pending::finalized))).await.unwrap();
     // Through the present head, so that a second landing would show.
     Notes::follow(&bench.rpc, echo).final_through(bench.head().await).await
@@ -117,7 +121,7 @@ async fn a_refused_transaction_uses_no_nonce() {
     let watcher = Watcher::start(bench.rpc.clone()).await.unwrap();
     let pauper = Sender::new(&watcher, Arc::new(Identity::generate(&mut rand::thread_rng())));
     let gift = Tx::transfer(Address::repeat_byte(5), U256::from(1)).gas(GAS);
-    assert!(matches!(pauper.send(gift.clone()).await, Err(SendError::NotSent(_))));
+    assert!(matches!(pauper.send(gift.clone()).await, Err(SendError::InsufficientFunds { .. })));
 
     let funding =
         bench.sender().await.send(Tx::transfer(pauper.address(), U256::from(u64::MAX))).await.unwrap();

@@ -68,7 +68,9 @@ async fn forward(producer: &Peer, call: &Call) -> Answer {
         error: Option<RpcError>,
     }
     let reply = producer.forward(call.to_json().map_err(RpcError::internal)?).await;
-    let reply = reply.map_err(|_| RpcError::internal("the block producer cannot be reached"))?;
+    // It may be the reply that was lost, so this must not read like a refusal.
+    let reply =
+        reply.map_err(|_| RpcError::internal("the block producer did not answer; the outcome is unknown"))?;
     let Forwarded { result, error } = serde_json::from_slice(&reply).map_err(RpcError::internal)?;
     error.map_or_else(|| answer(result), Err)
 }

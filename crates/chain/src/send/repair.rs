@@ -1,0 +1,171 @@
+//! Finds out why an account's transactions are in no block, and puts that right.
+//!
+//! All that is sent for one transaction has one nonce, so at most one of those lands, and a wrong guess here can
+//! cost only time and gas. The nonce changes, or a refusal is reported, only once a final block has used it up.
+
+use std::sync::Arc;
+
+use tracing::{debug, info};
+
+use super::account::{Account, Reply, broadcast};
+use super::fees::Fees;
+use super::stall::Stall;
+use super::watcher::Shared;
+use super::{SendError, Status, Tx};
+use crate::{RpcError, Tag};
+
+/// How many nonces one repair looks at. The rest follow once these have landed.
+const MAX_RESENT: usize = 512;
+/// After this many rejections in a row a transaction is cancelled, so that those behind it can go on.
+const REJECTIONS_BEFORE_CANCELLING: u32 = 3;
+/// The same, where the endpoint blames itself. Some clients give that code for every error.
+const FAILURES_BEFORE_CANCELLING: u32 = 120;
+
+/// What one repair leaves for the next.
+#[derive(Default)]
+pub(super) struct Repair {
+    stall: Stall,
+    spent: Spent,
+}
+
+/// Every nonce below `count` was used in a final block at `height` or below.
+#[derive(Clone, Copy, Default)]
+struct Spent {
+    count: u64,
+    height: u64,
+}
+
+impl Account {
+    pub async fn repair(self: Arc<Self>, shared: Arc<Shared>) {
+        let Ok(mut repair) = self.repair.try_lock() else { return };
+        let _turn = shared.repairs.acquire().await;
+        let resent = self.resend(&shared, &mut repair.stall).await;
+        let renumbered = self.renumber_displaced(&shared, &mut repair.spent).await;
+        if let Err(error) = resent.and(renumbered) {
+            debug!(account = %self.address(), %error, "repair failed; trying again with the next block");
+        }
+    }
+
+    /// Sends what the ledger lacks. The `pending` nonce says where that begins, but some clients count past a gap.
+    /// So while the account stands still, everything is sent from time to time.
+    async fn resend(&self, shared: &Shared, stall: &mut Stall) -> Result<(), RpcError> {
+        let (rpc, account) = (&shared.rpc, self.address());
+        let Some(&last) = shared.outbox.lock().waiting(account).last() else { return Ok(()) };
+        let (first, pending) =
+            tokio::try_join!(rpc.nonce(account, Tag::Latest), rpc.nonce(account, Tag::Pending))?;
+        let is_alert = stall.observe(first, shared.outbox.lock().head());
+        if is_alert {
+            shared.refresh_priority_fee().await;
+        }
+        let market = shared.market();
+        for nonce in (first..=last).take(MAX_RESENT) {
+            let (slot, is_first) = ((account, nonce), nonce == first);
+            let may_be_missing = is_alert || nonce >= pending;
+            // What holds up the account may be another process's transaction that pays too little.
+            let bumps = if is_first { stall.bumps() } else { 0 };
+            let bid = (0..bumps).fold(market.fees(), |fees, _| fees.bumped());
+
+            let found = shared
+                .outbox
+                .lock()
+                .get(slot)
+                .map(|entry| (entry.may_be_sent(), entry.fees(), entry.rejections));
+            match found {
+                // An earlier process's, or given up. It would hold up all later ones for ever.
+                None if may_be_missing => {
+                    if let Reply::Lost(error) =
+                        broadcast(rpc, &self.sign(&Tx::filler(account), nonce, bid)).await
+                    {
+                        return Err(error);
+                    }
+                }
+                Some((true, fees, rejections)) => {
+                    let must_outbid = bumps > 0 && rejections > 0 && fees.max_wei < bid.max_wei;
+                    let must_raise = market.has_outgrown(fees) || must_outbid;
+                    if must_raise {
+                        self.raise(shared, nonce, fees.bumped().at_least(bid));
+                    }
+                    if must_raise || may_be_missing || rejections > 0 {
+                        self.offer(shared, nonce, is_first).await?;
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn raise(&self, shared: &Shared, nonce: u64, fees: Fees) {
+        let slot = (self.address(), nonce);
+        let Some(tx) = shared.outbox.lock().get(slot).map(|entry| entry.tx.clone()) else { return };
+        info!(account = %self.address(), nonce, ?fees, "raising a transaction's fees");
+        let signed = self.sign(&tx, nonce, fees);
+        shared.outbox.lock().add_version(slot, signed);
+    }
+
+    /// Broadcasts the dearest version that the ledger takes, which may be one that the account can still afford.
+    async fn offer(&self, shared: &Shared, nonce: u64, is_first: bool) -> Result<(), RpcError> {
+        let slot = (self.address(), nonce);
+        let versions = shared.outbox.lock().get(slot).map_or_else(Vec::new, |entry| entry.versions.clone());
+        let mut rejected = None;
+        for signed in versions.iter().rev() {
+            match broadcast(&shared.rpc, signed).await {
+                Reply::Accepted => {
+                    shared.outbox.lock().update(slot, |entry| entry.rejections = 0);
+                    return Ok(());
+                }
+                Reply::Rejected(error) => _ = rejected.get_or_insert((error, signed.fees)),
+                Reply::Lost(error) => return Err(error),
+            }
+        }
+        let Some((error, fees)) = rejected else { return Ok(()) };
+        debug!(account = %self.address(), nonce, %error, "not taken again");
+        let rejections = shared.outbox.lock().update(slot, |entry| {
+            entry.rejections = entry.rejections.saturating_add(1);
+            entry.rejections
+        });
+        let limit =
+            if error.is_transient() { FAILURES_BEFORE_CANCELLING } else { REJECTIONS_BEFORE_CANCELLING };
+        if is_first && rejections >= Some(limit) {
+            // At equal fees, a ledger that holds the transaction after all will not replace it.
+            let filler = self.sign(&Tx::filler(self.address()), nonce, fees);
+            shared.outbox.lock().add_cancellation(slot, filler.hash, error);
+            broadcast(&shared.rpc, &filler).await;
+        }
+        Ok(())
+    }
+
+    /// Signs anew a transaction whose nonce went to another. That is safe only when the other one is final, and
+    /// we have seen every block up to it without finding ours.
+    async fn renumber_displaced(&self, shared: &Shared, spent: &mut Spent) -> Result<(), RpcError> {
+        let (waiting, seen_final) = {
+            let outbox = shared.outbox.lock();
+            (outbox.waiting(self.address()), outbox.finalized())
+        };
+        if seen_final < spent.height {
+            return Ok(());
+        }
+        for nonce in waiting.into_iter().take_while(|&nonce| nonce < spent.count) {
+            let slot = (self.address(), nonce);
+            let displaced =
+                shared.outbox.lock().get(slot).map(|entry| (entry.tx.clone(), entry.status.clone()));
+            let Some((tx, status)) = displaced else { continue };
+            info!(account = %self.address(), nonce, "another transaction took this nonce");
+            let renumbered = if tx.nonce.is_some() {
+                Err(SendError::Displaced)
+            } else {
+                self.submit(shared, &tx, &status).await
+            };
+            match renumbered {
+                Ok(()) => {}
+                Err(SendError::NotSent(error)) => return Err(error),
+                Err(error) => _ = status.send_replace(Status::Failed(error)),
+            }
+            shared.outbox.lock().remove(slot);
+        }
+        let finalized = shared.rpc.header(Tag::Finalized).await?;
+        let count = shared.rpc.nonce(self.address(), finalized.tag()).await?;
+        *spent = Spent { count, height: finalized.number };
+        Ok(())
+    }
+}

@@ -1,0 +1,92 @@
+//! A sender believes blocks and nothing else, whatever an endpoint says or leaves unsaid.
+
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
+
+use alloy_primitives::{B256, Bytes, U64, keccak256};
+use serde_json::{Value, json};
+use veilpay_chain::{Sender, Tag, Watcher};
+
+use crate::harness::{Bench, eventually, note};
+use crate::proxy::{self, Handling};
+use crate::sending::{bench_with_echo, final_notes, send_notes};
+
+const SEND: &str = "eth_sendRawTransaction";
+
+async fn sender_behind(
+    bench: &Bench,
+    decide: impl Fn(&str, &Value) -> Handling + Send + Sync + 'static,
+) -> Sender {
+    let rpc = proxy::start(bench.rpc.clone(), decide).await;
+    Sender::new(&Watcher::start(rpc).await.unwrap(), bench.identity.clone())
+}
+
+/// Loses the first `lost` transactions, and counts them as pending all the same, as ethrex does.
+async fn skipping_gaps(bench: &Bench, lost: u64) -> impl Fn(&str, &Value) -> Handling + Clone + use<> {
+    let first = bench.rpc.nonce(bench.identity.address(), Tag::Latest).await.unwrap();
+    let sent = Arc::new(AtomicU64::new(0));
+    move |method, params| match method {
+        SEND if sent.fetch_add(1, SeqCst) < lost => Handling::Answer(json!(B256::ZERO)),
+        "eth_getTransactionCount" if params[1] == "pending" => {
+            Handling::Answer(json!(U64::from(first + sent.load(SeqCst).min(lost + 1))))
+        }
+        _ => Handling::Forward,
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_that_was_taken_lands_once_whatever_error_came_back() {
+    const ERRORS: [(i64, &str); 5] = [
+        (-32603, "the block producer cannot be reached"),
+        // What a load balancer passes on when it has tried again, and its first try had got through.
+        (-32000, "nonce too low"),
+        (-32000, "replacement transaction underpriced"),
+        (-32003, "Insufficient funds for gas * price + value"),
+        (-32602, "words that nobody has seen before"),
+    ];
+    let (bench, _, echo) = bench_with_echo().await;
+    let errors = AtomicUsize::new(0);
+    let sender = sender_behind(&bench, move |method, _| {
+        let error = (method == SEND).then(|| ERRORS[errors.fetch_add(1, SeqCst) % ERRORS.len()]);
+        error.map_or(Handling::Forward, |(code, message)| Handling::ForwardThenFail(code, message))
+    })
+    .await;
+    let sent = send_notes(&sender, echo, 0..5).await;
+    assert_eq!(final_notes(&bench, echo, &sent).await, [0, 1, 2, 3, 4]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pending_nonce_that_skips_gaps_does_not_hide_lost_transactions() {
+    let (bench, _, echo) = bench_with_echo().await;
+    let sender = sender_behind(&bench, skipping_gaps(&bench, 2).await).await;
+    let sent = send_notes(&sender, echo, 0..3).await;
+    assert_eq!(final_notes(&bench, echo, &sent).await, [0, 1, 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_earlier_version_that_lands_after_its_fee_was_raised_counts_once() {
+    let (bench, _, echo) = bench_with_echo().await;
+    let first = Arc::new(OnceLock::<Value>::new());
+    let held = first.clone();
+    let sender = sender_behind(&bench, move |method, params| match method {
+        "eth_maxPriorityFeePerGas" if held.get().is_some() => Handling::Answer(json!("0x100")),
+        SEND if held.get_or_init(|| params.clone()) == params => Handling::Answer(json!(B256::ZERO)),
+        SEND => Handling::ForwardAs(held.get().unwrap().clone()),
+        _ => Handling::Forward,
+    })
+    .await;
+    let sent = send_notes(&sender, echo, [1]).await;
+    assert_eq!(final_notes(&bench, echo, &sent).await, [1]);
+    let first: Bytes = serde_json::from_value(first.get().unwrap()[0].clone()).unwrap();
+    assert_eq!(sent[0].finalized().await.unwrap().transaction, keccak256(first));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_that_no_ledger_would_take_is_refused_and_holds_up_nothing() {
+    let (bench, sender, echo) = bench_with_echo().await;
+    let invalid = sender.send(note(echo, 1).gas(1)).await;
+    let later = send_notes(&sender, echo, [2]).await;
+    let refusal = eventually(async { invalid?.finalized().await }).await.unwrap_err();
+    assert!(refusal.to_string().contains("intrinsic gas too low"), "{refusal}");
+    assert_eq!(final_notes(&bench, echo, &later).await, [2]);
+}
