@@ -59,9 +59,9 @@ contract AdvancesTest is Firm {
 
         vm.startPrank(ANN);
         vm.expectPartialRevert(Advances.StaleHeadroom.selector);
-        payroll.requestAdvance(oldVersion, headroom, "", "");
+        payroll.requestAdvance(_newKey(), oldVersion, headroom, "", "");
         vm.expectPartialRevert(Advances.StaleHeadroom.selector);
-        payroll.requestAdvance(version, oldHeadroom, "", "");
+        payroll.requestAdvance(_newKey(), version, oldHeadroom, "", "");
     }
 
     function test_aNewLimitCountsWhatIsDrawnAndVoidsPendingDraws() public {
@@ -94,7 +94,7 @@ contract AdvancesTest is Firm {
     function test_aWorkerWithoutALimitHasNoCredit() public {
         vm.prank(BOB);
         vm.expectPartialRevert(Advances.NoCredit.selector);
-        payroll.requestAdvance(0, eint.wrap(0), "", "");
+        payroll.requestAdvance(_newKey(), 0, eint.wrap(0), "", "");
     }
 
     function test_advancesBetweenTwoPaysAreCapped() public {
@@ -104,7 +104,7 @@ contract AdvancesTest is Firm {
         (uint64 version, eint headroom) = payroll.creditOf(ANN);
         vm.prank(ANN);
         vm.expectPartialRevert(Advances.TooManyAdvances.selector);
-        payroll.requestAdvance(version, headroom, "", "");
+        payroll.requestAdvance(_newKey(), version, headroom, "", "");
     }
 
     function _assertUnsettled(eint check, bytes4 reason) private {

@@ -56,8 +56,9 @@ contract AttacksTest is Firm {
     function _keepCheck(uint256 draw, uint256 remainder) private {
         (uint64 version, eint headroom) = payroll.creditOf(ANN);
         vm.prank(ANN);
-        eint check =
-            payroll.requestAdvance(version, headroom, abi.encode(draw), abi.encode(remainder));
+        eint check = payroll.requestAdvance(
+            _newKey(), version, headroom, abi.encode(draw), abi.encode(remainder)
+        );
         _checks.push(check);
         _signatures.push(_attest(check));
         _drawOf[check] = draw;

@@ -49,7 +49,7 @@ contract PayrollTest is Firm {
     }
 
     function test_totalsAndTreasuryRunThroughEveryBatch() public {
-        payroll.fund(_encrypt(2_000_000));
+        payroll.fund(_newKey(), _encrypt(2_000_000));
         _pay(1, ANN, 10);
         _pay(2, ANN, 0);
         _pay(1, BOB, 20);
@@ -57,7 +57,7 @@ contract PayrollTest is Firm {
         vm.assertEq(_open(payroll.runOf(2).totals.net, address(this)), 500_000 * NET_RATE);
         vm.assertEq(_open(payroll.treasury(), address(this)), 499_970 * 10_000);
 
-        payroll.restartTreasury(_encrypt(5));
+        payroll.restartTreasury(_newKey(), _encrypt(5));
         _pay(3, BOB, 0);
         vm.assertEq(_open(payroll.treasury(), address(this)), -499_995 * 10_000);
     }
@@ -178,8 +178,8 @@ contract PayrollTest is Firm {
             abi.encodeCall(Staff.setSalary, (ANN, "")),
             abi.encodeCall(Staff.setLimit, (ANN, "")),
             abi.encodeCall(Staff.dismiss, (BOB)),
-            abi.encodeCall(PayRuns.fund, ("")),
-            abi.encodeCall(PayRuns.restartTreasury, ("")),
+            abi.encodeCall(PayRuns.fund, (0, "")),
+            abi.encodeCall(PayRuns.restartTreasury, (0, "")),
             abi.encodeCall(PayRuns.setRates, (PayRuns.Rates(0, 0, 0, 0))),
             abi.encodeCall(PayRuns.startYear, (3000)),
             abi.encodeCall(PayRuns.pay, (1, _only(ANN), new bytes[](1))),

@@ -219,6 +219,35 @@ test('an advance over the limit is refused, and one within it lowers the headroo
   await see(card(page, 'Advance'), formatMicros((LIMIT - DRAW) * 10_000n))
 })
 
+test('an advance whose reply was lost is reported as unknown, and is drawn again only on purpose', async () => {
+  const { page } = await asAnn()
+  // The second transaction is the settlement.
+  await page.evaluate(`{
+    const ask = window.askWallet
+    let sent = 0
+    window.askWallet = async (call) => {
+      const result = await ask(call)
+      if (call.method === 'eth_sendTransaction' && ++sent === 2)
+        throw { code: -32603, message: 'the block producer did not answer' }
+      return result
+    }
+  }`)
+  const headroom = (cents: bigint) =>
+    see(card(page, 'Advance'), formatMicros((LIMIT - DRAW - cents) * 10_000n))
+  await press(page, 'Show headroom')
+  await page.getByLabel('Amount of the advance').fill('1')
+  await press(page, 'Take advance')
+  await see(page, 'It is not known whether this went through')
+
+  await press(page, 'Show headroom')
+  await headroom(100n)
+  await press(page, 'Take advance')
+  await see(page, 'already taken 1 advance of $1.00, so nothing was drawn now')
+  await press(page, 'Take another')
+  await see(page, '$1.00 advanced')
+  await headroom(200n)
+})
+
 test('a worker sees that the employer has read a salary', async () => {
   const [person] = net.sample.workers as [Person]
   const worker = await signIn(await browser.newPage(), '/#/worker', person)

@@ -8,12 +8,14 @@ import {
   keyGenerationAbi,
 } from '@veilpay/sdk'
 import { type Abi, type AbiParameter, encodeAbiParameters, getAddress, type Hex } from 'viem'
+import { privateKeyToAccount } from 'viem/accounts'
 import { describe, expect, test } from 'vitest'
 import { artifact } from '../../sdk/test/support/localnet.ts'
 import { exactDollars, formatMicros, parseCents } from '../src/format.ts'
 import { extend, type Overview } from '../src/network/overview.ts'
 import { payrollAbi } from '../src/payroll/abi.ts'
 import { HIRE_LAYOUT, PAY_LAYOUT, parseCsv } from '../src/payroll/csv.ts'
+import { idempotencyKeys } from '../src/payroll/idempotency.ts'
 import { findLeaks } from './support/leaks.ts'
 
 test.each<[string, Abi]>([
@@ -39,6 +41,18 @@ test.each<[string, Abi]>([
     )
   const compiled = signatures(artifact(name).abi)
   expect(signatures(used).filter((signature) => !compiled.includes(signature))).toEqual([])
+})
+
+test('an idempotency key is the one that the command line derives', async () => {
+  const { signMessage } = privateKeyToAccount(`0x${'01'.repeat(32)}`)
+  const firm: Hex = `0x${'ab'.repeat(20)}`
+  const keyOf = await idempotencyKeys(signMessage, {
+    chainId: 7,
+    firm,
+    action: 'advance',
+    cents: 15_000n,
+  })
+  expect(keyOf('2')).toBe('0x039a300a3276cf13e71de643c2a115a53345f1e3a706a0fbde2595f4e9f8fc30')
 })
 
 describe('amounts', () => {

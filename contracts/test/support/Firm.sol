@@ -19,6 +19,7 @@ abstract contract Firm is Network {
     int256 internal constant NET_RATE = 10_000 - 2_200 - 500 - 620 - 400;
 
     Payroll internal payroll;
+    uint256 private _keysUsed;
 
     function setUp() public {
         vm.recordLogs();
@@ -59,10 +60,18 @@ abstract contract Firm is Network {
         }
     }
 
+    function _newKey() internal returns (bytes32) {
+        return bytes32(++_keysUsed);
+    }
+
     function _requestAdvance(uint256 draw, uint256 remainder) internal returns (eint) {
+        return _requestAdvance(_newKey(), draw, remainder);
+    }
+
+    function _requestAdvance(bytes32 key, uint256 draw, uint256 remainder) internal returns (eint) {
         (uint64 version, eint headroom) = payroll.creditOf(ANN);
         vm.prank(ANN);
-        return payroll.requestAdvance(version, headroom, _encrypt(draw), _encrypt(remainder));
+        return payroll.requestAdvance(key, version, headroom, _encrypt(draw), _encrypt(remainder));
     }
 
     function _advance(uint256 draw, uint256 remainder) internal {

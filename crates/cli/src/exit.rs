@@ -19,7 +19,10 @@ Exit codes:
   4  refused by the network or a contract
   5  no answer yet; try again later
   6  the network is down, or lacks a quorum
-  7  a node halted with an alarm; do not restart it before a person has looked";
+  7  a node halted with an alarm; do not restart it before a person has looked
+  8  outcome unknown: something was sent, and may yet take effect
+
+Any command is safe to run again, from any machine.";
 
 #[derive(Clone, Copy, Debug, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -30,6 +33,7 @@ pub enum Exit {
     Delayed = 5,
     Down = 6,
     Alarm = 7,
+    Unknown = 8,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -64,7 +64,7 @@ enum Task {
     Keygen(parties::KeygenArgs),
     /// Deploy the contracts for a committee file, and write the network file
     Deploy(parties::DeployArgs),
-    /// Send gas money to accounts, or to every node of a network
+    /// Top up the gas money of accounts, or of every node of a network
     Fund(parties::FundArgs),
 }
 

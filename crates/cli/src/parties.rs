@@ -1,6 +1,6 @@
 //! Setting up a network among parties that share no secret.
 
-use std::{fmt, fs, path::PathBuf, sync::Arc};
+use std::{fmt, fs, path::PathBuf, sync::Arc, time::Duration};
 
 use alloy_primitives::{U256, utils::parse_ether};
 use anyhow::{Context, Result};
@@ -97,7 +97,7 @@ pub struct FundArgs {
     /// Who gets gas money. With none given, every node of the network does
     #[arg(value_name = "ADDRESS")]
     accounts: Vec<Address>,
-    /// How much each gets
+    /// How much each is to have. Only what is missing is sent, so it is safe to run this again
     #[arg(long, default_value = "100", value_parser = parse_ether)]
     ether: U256,
     /// The account that pays
@@ -105,6 +105,9 @@ pub struct FundArgs {
     key: PathBuf,
     #[command(flatten)]
     network: crate::local::NetworkArg,
+    /// How long to wait for the transfers to be final
+    #[arg(long, default_value_t = 120, value_name = "SECONDS")]
+    timeout: u64,
 }
 
 #[derive(Serialize)]
@@ -135,7 +138,11 @@ pub async fn fund(args: FundArgs, output: Output) -> Result<()> {
         accounts.extend(network.gateways.iter().map(|node| node.address));
     }
     let funder = connect(&network.ledger, funder).await?;
-    deployment::fund(&funder, &accounts, args.ether).await?;
+    let top_up = deployment::top_up(&funder, &accounts, args.ether);
+    let unknown = |_| {
+        Exit::Unknown.because("the outcome is unknown. Run the same command again; nobody is funded twice")
+    };
+    tokio::time::timeout(Duration::from_secs(args.timeout), top_up).await.map_err(unknown)??;
     output.result(&Funded { accounts, are_nodes })
 }
 

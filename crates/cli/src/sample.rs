@@ -62,7 +62,7 @@ impl Sample {
     pub async fn hire(&self) -> Result<()> {
         let terms = |person: &Person| format!("{},{}", dollars(person.salary), dollars(CREDIT_LIMIT));
         let rows = sheet::hires(&self.write_sheet("hire.csv", "salary,limit", terms)?)?;
-        tokio::try_join!(self.employer.hire(&rows, |_| ()), self.employer.fund(DEPOSIT))?;
+        tokio::try_join!(self.employer.hire(&rows, |_| ()), self.employer.fund(DEPOSIT, ""))?;
         Ok(())
     }
 

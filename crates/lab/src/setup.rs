@@ -161,7 +161,7 @@ async fn staff(stage: &Stage, venue: &Venue, index: usize, finalizing: &Finalizi
     let (employer, funding_cents) = (stage.sender(&firm.employer), firm.funding_cents);
     let to = Destination { app: venue.apps.payrolls[index], sender: employer.address() };
     let funding = venue.prover.run(move |prover| prover.prove(to, funding_cents, FUNDING_LIMBS)).await;
-    finalizing.send(&employer, contract::fund(to.app, funding.bytes)).await?;
+    finalizing.send(&employer, contract::fund(to.app, funding.handle.0, funding.bytes)).await?;
 
     for workers in stage.cast.workers[firm.workers.clone()].chunks(MAX_BATCH) {
         let salaries = venue.prover.amounts(to, workers.iter().map(|worker| worker.salary_cents).collect());

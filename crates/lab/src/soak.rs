@@ -117,7 +117,8 @@ fn prove(client: &Client) -> Result<Payday> {
     let (payroll, create) = contract::deploy(contracts, sender, rates, 2027, Default::default());
     let input =
         |cents, limbs| -> Result<Bytes> { Ok(client.encrypt_blocking(cents, limbs, payroll, sender)?.bytes) };
-    let mut transactions = vec![create, contract::fund(payroll, input(1 << 40, FUNDING_LIMBS)?)];
+    let mut transactions =
+        vec![create, contract::fund(payroll, Default::default(), input(1 << 40, FUNDING_LIMBS)?)];
     let (salary, mut gross_micros) = (input(SALARY_CENTS, AMOUNT_LIMBS)?, 0);
     for _ in 0..WORKERS_PER_FIRM / BATCH {
         let workers: Vec<_> = (0..BATCH).map(|_| Address::new(rng.r#gen())).collect();

@@ -1,10 +1,12 @@
 //! Putting a network on a ledger. A local network and `veilpay deploy` do it the same way.
 
+use std::collections::BTreeSet;
+
 use alloy_primitives::{Address, U256, hex};
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use veilpay_chain::{Sender, Tx};
+use veilpay_chain::{SendError, Sender, Tag, Tx};
 use veilpay_protocol::{
     Contracts, GatewayInfo, KeyNodeInfo, Network, OperatorInfo, Platform, abi::Create2Factory,
 };
@@ -93,4 +95,32 @@ pub async fn fund(funder: &Sender, accounts: &[Address], wei: U256) -> Result<()
         transfer.await.with_context(|| format!("cannot fund {account}"))
     });
     try_join_all(transfers).await.map(drop)
+}
+
+/// Brings each account's balance up to `wei`, and returns once that is final.
+///
+/// Transfers are tied to the nonces that follow the state in which the balances were read. So of two calls that
+/// race, only one sends each.
+pub async fn top_up(funder: &Sender, accounts: &[Address], wei: U256) -> Result<()> {
+    let mut accounts = BTreeSet::from_iter(accounts.iter().copied());
+    while !accounts.is_empty() {
+        let first_nonce = funder.wait_for_earlier().await?;
+        let balances =
+            try_join_all(accounts.iter().map(|&account| funder.rpc().balance(account, Tag::Finalized)))
+                .await?;
+        let short =
+            std::mem::take(&mut accounts).into_iter().zip(balances).filter(|(_, balance)| *balance < wei);
+        let mut sent = Vec::new();
+        for ((account, balance), nonce) in short.zip(first_nonce..) {
+            let pending = funder.send(Tx::transfer(account, wei - balance).nonce(nonce)).await;
+            sent.push((account, pending.with_context(|| format!("cannot fund {account}"))?));
+        }
+        for (account, pending) in sent {
+            match pending.finalized().await {
+                Err(SendError::Displaced) => _ = accounts.insert(account),
+                landed => _ = landed.with_context(|| format!("cannot fund {account}"))?,
+            }
+        }
+    }
+    Ok(())
 }

@@ -55,8 +55,8 @@ pub fn deploy(on: &Contracts, employer: Address, rates: Rates, year: u16, salt: 
     (address, tx.gas(DEPLOY_GAS + GAS_PER_CODE_BYTE * CODE.bytes().len() as u64))
 }
 
-pub fn fund(payroll: Address, cents: Bytes) -> Tx {
-    Tx::call(payroll, &Payroll::fundCall { cents }).gas(SMALL_CALL_GAS)
+pub fn fund(payroll: Address, key: B256, cents: Bytes) -> Tx {
+    Tx::call(payroll, &Payroll::fundCall { idempotencyKey: key, cents }).gas(SMALL_CALL_GAS)
 }
 
 pub fn hire(payroll: Address, hires: Vec<Hire>) -> Tx {
@@ -74,13 +74,17 @@ pub fn pay(payroll: Address, run: u32, payments: impl IntoIterator<Item = (Addre
 /// `credit` is what `creditOf` returned for the headroom that was split into `draw` and `remainder`.
 pub fn request_advance(
     payroll: Address,
+    key: B256,
     credit: &Payroll::creditOfReturn,
     draw: Bytes,
     remainder: Bytes,
 ) -> Tx {
     let Payroll::creditOfReturn { creditVersion, headroom } = *credit;
-    Tx::call(payroll, &Payroll::requestAdvanceCall { creditVersion, headroom, draw, remainder })
-        .gas(SMALL_CALL_GAS)
+    Tx::call(
+        payroll,
+        &Payroll::requestAdvanceCall { idempotencyKey: key, creditVersion, headroom, draw, remainder },
+    )
+    .gas(SMALL_CALL_GAS)
 }
 
 pub fn settle_advance(payroll: Address, check: Handle, signatures: Bytes) -> Tx {

@@ -4,32 +4,31 @@
 //! sending again is harmless. And only what is final counts as done, so nobody is left out on the word of a
 //! block that a reorganization then replaces.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
-    time::Duration,
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
 };
 
 use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_sol_types::{SolCall, SolEvent};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::Serialize;
-use veilpay_chain::{Pending, Sender, Tag, Tx, Watcher};
+use veilpay_chain::{Pending, Receipt, Sender, Tag, Tx, Watcher};
 use veilpay_client::Client;
 use veilpay_protocol::Identity;
 
 use crate::{
-    Cents, Error, Firm, Totals,
+    Cents, Error, Firm, Founding, Totals, When,
     contract::{self, AMOUNT_LIMBS, FUNDING_LIMBS, Hire, MAX_BATCH, Payroll, Rates},
+    firm::DEFAULT_TIMEOUT,
+    idempotency::Intent,
+    outcome::{unless_done, within},
     sheet::{Problem, Row, SheetError, Terms},
 };
 
 /// Enough to prove one batch while others wait for a block, and few enough not to crowd the ledger's pool.
 const BATCHES_IN_FLIGHT: usize = 4;
 const WORKERS_PER_QUERY: usize = 2_000;
-const FINALITY_POLL: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
 pub struct Employer {
@@ -63,10 +62,8 @@ impl Employer {
         rates: Rates,
         year: u16,
     ) -> Result<Self, Error> {
-        let contracts = &client.network().contracts;
-        let (address, tx) = contract::deploy(contracts, identity.address(), rates, year, B256::ZERO);
-        Sender::new(watcher, identity.clone()).send(tx).await?.finalized().await?;
-        Self::new(Firm::open(client, watcher, address).await?, identity)
+        let founding = Founding { rates, year, reference: "" };
+        Ok(founding.ensure(client, watcher, identity, DEFAULT_TIMEOUT).await?.0)
     }
 
     pub fn new(firm: Firm, identity: Arc<Identity>) -> Result<Self, Error> {
@@ -85,8 +82,10 @@ impl Employer {
         &self.firm
     }
 
-    pub async fn fund(&self, deposit: Cents) -> Result<(), Error> {
-        self.transact(Payroll::fundCall { cents: self.encrypt(deposit, FUNDING_LIMBS).await? }).await
+    /// Deposits an amount once for each `reference`, which may be empty.
+    pub async fn fund(&self, deposit: Cents, reference: &str) -> Result<When, Error> {
+        let intent = Intent { action: "deposit", amount: deposit, reference };
+        self.change_treasury(intent, |key, cents| Payroll::fundCall { idempotencyKey: key, cents }).await
     }
 
     /// Hires those who do not work for the firm yet. The terms of the others stay as they are.
@@ -140,7 +139,11 @@ impl Employer {
     }
 
     pub async fn dismiss(&self, account: Address) -> Result<(), Error> {
-        self.transact(Payroll::dismissCall { account }).await
+        let is_done = || async {
+            let worker = self.firm.view_final(Payroll::workerOfCall { account }).await?;
+            Ok(!worker.employed && !worker.salary.is_zero())
+        };
+        self.transact_unless(is_done, Payroll::dismissCall { account }).await.map(drop)
     }
 
     pub async fn set_rates(&self, rates: Rates) -> Result<(), Error> {
@@ -148,12 +151,14 @@ impl Employer {
     }
 
     pub async fn start_year(&self, year: u16) -> Result<(), Error> {
-        self.transact(Payroll::startYearCall { year_: year }).await
+        let is_done = || async { Ok(self.firm.view_final(Payroll::yearCall {}).await? == year) };
+        self.transact_unless(is_done, Payroll::startYearCall { year_: year }).await.map(drop)
     }
 
     /// Replaces the treasury, and with it the bound that it has gathered, by a fresh statement of it.
-    pub async fn restart_treasury(&self, holding: Cents) -> Result<(), Error> {
-        self.transact(Payroll::restartTreasuryCall { cents: self.encrypt(holding, FUNDING_LIMBS).await? })
+    pub async fn restart_treasury(&self, holding: Cents, reference: &str) -> Result<When, Error> {
+        let intent = Intent { action: "restart", amount: holding, reference };
+        self.change_treasury(intent, |key, cents| Payroll::restartTreasuryCall { idempotencyKey: key, cents })
             .await
     }
 
@@ -168,7 +173,7 @@ impl Employer {
         for workers in workers.chunks(self.batch_size) {
             sent.push(self.include(Tx::call(self.firm.address(), &grant(workers))).await?);
         }
-        try_join_all(sent.iter().map(Pending::finalized)).await?;
+        try_join_all(sent.iter().map(|pending| self.finalized(pending))).await?;
         Ok(())
     }
 
@@ -183,18 +188,32 @@ impl Employer {
         Ok(had_access)
     }
 
-    /// An interrupted process may have left transactions on their way, and nobody resends those after a
-    /// reorganization. Once each is final or gone, the finalized state says what is left to do.
+    async fn change_treasury<C: SolCall>(
+        &self,
+        intent: Intent<'_>,
+        call: impl FnOnce(B256, Bytes) -> C,
+    ) -> Result<When, Error> {
+        let cents = self.encrypt(intent.amount, FUNDING_LIMBS).await?;
+        let key = self.firm.idempotency_key(&self.identity, intent);
+        let is_done = || self.firm.is_done(self.identity.address(), key);
+        self.transact_unless(is_done, call(key, cents)).await
+    }
+
+    async fn transact_unless<F: Future<Output = Result<bool, Error>>>(
+        &self,
+        is_done: impl Fn() -> F,
+        call: impl SolCall,
+    ) -> Result<When, Error> {
+        unless_done(&self.sender, self.firm.timeout, is_done, self.transact(call)).await.map(When::of)
+    }
+
+    /// An interrupted process may have left transactions on their way.
     async fn wait_for_earlier_transactions(&self) -> Result<(), Error> {
-        let (rpc, account) = (self.firm.rpc(), self.identity.address());
-        let mut sent = u64::MAX;
-        loop {
-            sent = sent.min(rpc.nonce(account, Tag::Pending).await?);
-            if rpc.nonce(account, Tag::Finalized).await? >= sent {
-                return Ok(());
-            }
-            tokio::time::sleep(FINALITY_POLL).await;
-        }
+        within(self.firm.timeout, self.sender.wait_for_earlier()).await.map(drop)
+    }
+
+    async fn finalized(&self, pending: &Pending) -> Result<Arc<Receipt>, Error> {
+        within(self.firm.timeout, pending.finalized()).await
     }
 
     /// The rows of whose workers the finalized state answers `question` with no.
@@ -249,7 +268,7 @@ impl Employer {
             });
         }
         let finals = stream::iter(sends).buffered(BATCHES_IN_FLIGHT).map_ok(|pending| async move {
-            let receipt = pending.finalized().await?;
+            let receipt = self.finalized(&pending).await?;
             Ok::<_, Error>(contract::events::<E>(self.firm.address(), &receipt.logs).count())
         });
         // Waiting for finality must not slow the sending, so any number of batches may do it at once.
@@ -259,13 +278,13 @@ impl Employer {
 
     async fn include(&self, tx: Tx) -> Result<Pending, Error> {
         let pending = self.sender.send(tx).await?;
-        pending.included().await?;
+        within(self.firm.timeout, pending.included()).await?;
         Ok(pending)
     }
 
     /// The gas is estimated, so a refusal comes before anything is sent.
     async fn transact(&self, call: impl SolCall) -> Result<(), Error> {
-        self.sender.send(Tx::call(self.firm.address(), &call)).await?.finalized().await?;
+        self.finalized(&self.sender.send(Tx::call(self.firm.address(), &call)).await?).await?;
         Ok(())
     }
 

@@ -28,6 +28,9 @@ pub enum Error {
     NoGas,
     #[error("the contract refused: {}", explain(.0))]
     Refused(Revert),
+    /// Something was sent, and may yet take effect.
+    #[error("the outcome is unknown: {0}. Run the same command again; nothing is done twice")]
+    Unknown(String),
     #[error(transparent)]
     Client(#[from] veilpay_client::Error),
     #[error(transparent)]
@@ -40,11 +43,7 @@ impl From<RpcError> for Error {
     fn from(error: RpcError) -> Self {
         match error {
             RpcError::Reverted(revert) => Self::Refused(revert),
-            RpcError::Rejected(rejection)
-                if rejection.message.to_lowercase().contains("insufficient funds") =>
-            {
-                Self::NoGas
-            }
+            RpcError::Rejected(rejection) if rejection.says(&["insufficient funds"]) => Self::NoGas,
             other => Self::Ledger(other),
         }
     }
@@ -55,6 +54,8 @@ impl From<SendError> for Error {
         match error {
             SendError::Reverted(revert) => Self::Refused(revert),
             SendError::NotSent(error) => error.into(),
+            SendError::InsufficientFunds { .. } => Self::NoGas,
+            SendError::Dropped => Self::Unknown(error.to_string()),
             other => Self::Send(other),
         }
     }
@@ -76,6 +77,7 @@ fn explain(revert: &Revert) -> String {
         }
         PayrollErrors::YearNotLater(error) => format!("the year must be after {}", error.current),
         PayrollErrors::BatchOutOfRange(error) => format!("a batch cannot have {} workers", error.size),
+        PayrollErrors::AlreadyDone(error) => format!("that was done in block {}", error.blockNumber),
         PayrollErrors::LengthMismatch(_) => "there must be one bonus for each worker".into(),
         PayrollErrors::RatesAboveWholePay(_) => "the rates add up to more than 100%".into(),
         PayrollErrors::StaleHeadroom(_) => "the headroom changed meanwhile, and nothing was drawn".into(),

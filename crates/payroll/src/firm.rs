@@ -12,9 +12,10 @@ use veilpay_protocol::{Handle, Identity};
 use crate::{
     Cents, Error, Micros, Rate, Split, Summary, Taxes, Totals,
     contract::{self, Payroll},
+    idempotency::Intent,
 };
 
-const DEFAULT_TIMEOUT: Duration = Duration::from_secs(300);
+pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// A genuine payroll contract, with the connections to reach it. Clones share them.
 #[derive(Clone)]
@@ -35,7 +36,7 @@ impl Firm {
         Ok(Self { client: client.clone(), watcher: watcher.clone(), app, timeout: DEFAULT_TIMEOUT })
     }
 
-    /// Sets how long each decryption may take.
+    /// Sets how long each decryption, and each wait for a transaction, may take.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
     }
@@ -106,6 +107,18 @@ impl Firm {
 
     pub(crate) async fn view<C: SolCall>(&self, call: C) -> Result<C::Return, Error> {
         Ok(self.rpc().call(self.address(), &call, Tag::Latest).await?)
+    }
+
+    pub(crate) async fn view_final<C: SolCall>(&self, call: C) -> Result<C::Return, Error> {
+        Ok(self.rpc().call(self.address(), &call, Tag::Finalized).await?)
+    }
+
+    pub(crate) fn idempotency_key(&self, identity: &Identity, intent: Intent) -> B256 {
+        intent.key(identity, self.client.network().chain_id, self.address())
+    }
+
+    pub(crate) async fn is_done(&self, account: Address, key: B256) -> Result<bool, Error> {
+        Ok(self.view_final(Payroll::doneAtCall { account, idempotencyKey: key }).await? != 0)
     }
 
     /// The events in these blocks whose second indexed argument is `second`.

@@ -2,13 +2,16 @@
 //!
 //! [`Employer`] and [`Worker`] each act with one key and keep nothing on disk. The ledger says what is done,
 //! so whatever was interrupted is resumed by asking for it again. A call that changes the firm returns once
-//! the change is final.
+//! the change is final, or with [`Error::Unknown`] if it cannot tell in time.
 
 pub mod contract;
 mod employer;
 mod error;
 mod firm;
+mod founding;
+mod idempotency;
 mod money;
+mod outcome;
 pub mod sheet;
 mod statement;
 mod worker;
@@ -16,6 +19,8 @@ mod worker;
 pub use employer::{Employer, Outcome, Progress};
 pub use error::Error;
 pub use firm::Firm;
+pub use founding::Founding;
+pub use idempotency::When;
 pub use money::{AmountError, Cents, Micros, Rate};
 pub use statement::{Payslip, Split, Summary, Taxes, Totals};
 pub use worker::{Advance, AdvanceStep, Worker};

@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 
-use alloy_primitives::Address;
+use alloy_primitives::{Address, B256};
 use serde::Serialize;
-use veilpay_chain::Tag;
+use veilpay_chain::{SendError, Sender, Tag};
 use veilpay_client::Error as ClientError;
 use veilpay_protocol::{Handle, Identity};
 
 use crate::{
-    Cents, Error, Firm, Micros, Payslip, Split,
+    Cents, Error, Firm, Micros, Payslip, Split, When,
     contract::{self, AMOUNT_LIMBS, Payroll},
+    idempotency::Intent,
+    outcome::{unless_done, within},
 };
 
 #[derive(Clone)]
@@ -23,6 +25,7 @@ pub struct Worker {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Advance {
     pub drawn: Micros,
+    pub when: When,
     /// What can still be drawn before the next pay.
     pub headroom: Micros,
 }
@@ -74,9 +77,36 @@ impl Worker {
         Ok(Micros::from_cents(self.open_credit().await?.1))
     }
 
-    /// Draws an advance, to be repaid from the next pay. Once it is requested, anyone can settle it.
-    pub async fn advance(&self, draw: Cents, report: impl Fn(AdvanceStep)) -> Result<Advance, Error> {
+    /// Draws an advance, to be repaid from the next pay. An amount is drawn once for each `reference`, which may
+    /// be empty.
+    pub async fn advance(
+        &self,
+        draw: Cents,
+        reference: &str,
+        report: impl Fn(AdvanceStep),
+    ) -> Result<Advance, Error> {
         draw.within(AMOUNT_LIMBS)?;
+        let key =
+            self.firm.idempotency_key(&self.identity, Intent { action: "advance", amount: draw, reference });
+        let sender = self.firm.sender(self.identity.clone());
+        let is_done = || self.firm.is_done(self.address(), key);
+        let remainder =
+            unless_done(&sender, self.firm.timeout, is_done, self.draw(&sender, key, draw, report)).await?;
+        let headroom = match remainder {
+            Some(remainder) => remainder.into(),
+            None => self.headroom().await?,
+        };
+        Ok(Advance { drawn: draw.into(), when: When::of(remainder), headroom })
+    }
+
+    /// Gives the headroom that is left.
+    async fn draw(
+        &self,
+        sender: &Sender,
+        key: B256,
+        draw: Cents,
+        report: impl Fn(AdvanceStep),
+    ) -> Result<Cents, Error> {
         report(AdvanceStep::OpeningHeadroom);
         let (credit, headroom_cents) = self.open_credit().await?;
         let remainder = u64::try_from(headroom_cents - i128::from(draw.0))
@@ -84,25 +114,35 @@ impl Worker {
             .map_err(|_| Error::OverLimit { asked: draw, headroom: Micros::from_cents(headroom_cents) })?;
 
         report(AdvanceStep::Checking);
-        let (payroll, sender) = (self.firm.address(), self.firm.sender(self.identity.clone()));
+        let (payroll, timeout) = (self.firm.address(), self.firm.timeout);
         let encrypt = |cents| self.firm.encrypt(cents, AMOUNT_LIMBS, self.address());
         let request =
-            contract::request_advance(payroll, &credit, encrypt(draw).await?, encrypt(remainder).await?);
-        let requested = sender.send(request).await?.included().await?;
+            contract::request_advance(payroll, key, &credit, encrypt(draw).await?, encrypt(remainder).await?);
+        let requested = within(timeout, sender.send(request).await?.included()).await?;
         let check = contract::events::<Payroll::AdvanceRequested>(payroll, &requested.logs).next();
         let check = Handle(check.ok_or(Error::NoPayroll(payroll))?.check);
-        let attested = self.firm.client.decrypt_public(&[check]).timeout(self.firm.timeout).await?;
+        // From here on anyone can settle it, so a failure of ours does not mean that nothing was drawn.
+        let unknown = |error: Error| Error::Unknown(format!("the advance is requested, but {error}"));
+        let attested = self
+            .firm
+            .client
+            .decrypt_public(&[check])
+            .timeout(timeout)
+            .await
+            .map_err(|error| unknown(error.into()))?;
 
         report(AdvanceStep::Settling);
         let signatures = attested.signatures.into_iter().next().unwrap_or_default();
-        let settlement = sender.send(contract::settle_advance(payroll, check, signatures)).await?;
-        // Anyone may settle. If another came first, ours reverts although the money was drawn.
-        if let Err(error) = settlement.finalized().await
-            && !self.is_settled(check).await?
-        {
-            return Err(error.into());
+        let settlement = sender
+            .send(contract::settle_advance(payroll, check, signatures))
+            .await
+            .map_err(|error| unknown(error.into()))?;
+        match within(timeout, settlement.finalized()).await {
+            // If another settled first, ours reverts although the money was drawn.
+            Err(Error::Refused(_)) if self.is_settled(check).await.map_err(unknown)? => Ok(remainder),
+            Err(error @ (Error::NoGas | Error::Send(SendError::Refused(_)))) => Err(unknown(error)),
+            settled => settled.map(|_| remainder),
         }
-        Ok(Advance { drawn: draw.into(), headroom: remainder.into() })
     }
 
     async fn is_settled(&self, check: Handle) -> Result<bool, Error> {

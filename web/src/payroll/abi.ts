@@ -11,13 +11,14 @@ export const payrollAbi = parseAbi([
   'function latestRun() view returns (uint32)',
   'function workerOf(address account) view returns (Worker)',
   'function creditOf(address account) view returns (uint64 creditVersion, bytes32 headroom)',
+  'function doneAt(address account, bytes32 idempotencyKey) view returns (uint64)',
   'function areEmployed(address[] accounts) view returns (bool[] are)',
   'function arePaid(uint32 run, address[] workers) view returns (bool[] are)',
   'function disclosedTo(address reader) view returns (uint256)',
 
   'function hire(Hire[] hires)',
   'function pay(uint32 run, address[] workers, bytes[] bonuses)',
-  'function requestAdvance(uint64 creditVersion, bytes32 headroom, bytes draw, bytes remainder) returns (bytes32 check)',
+  'function requestAdvance(bytes32 idempotencyKey, uint64 creditVersion, bytes32 headroom, bytes draw, bytes remainder) returns (bytes32 check)',
   'function settleAdvance(bytes32 check, bytes signatures)',
   'function grantAuditor(address auditor, uint32 run)',
   'function revokeAccess(address reader)',
@@ -37,6 +38,7 @@ export const payrollAbi = parseAbi([
   'error NotAnOutsider(address reader)',
   'error NoCredit(address worker)',
   'error StaleHeadroom(uint64 currentVersion)',
+  'error AlreadyDone(uint64 blockNumber)',
   'error TooManyAdvances()',
   'error UnknownAdvance(bytes32 check)',
 ])

@@ -4,7 +4,8 @@ import { describeProgress, type Handle } from '@veilpay/sdk'
 import { parseEventLogs } from 'viem'
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
-import { encryptCents, finalized, included, payrollOf } from './contract.ts'
+import { encryptCents, finalized, included, payrollOf, UnknownOutcomeError } from './contract.ts'
+import { idempotencyKeys } from './idempotency.ts'
 import type { Credit } from './worker.ts'
 
 export const ADVANCE_STEPS = [
@@ -20,8 +21,35 @@ type Advance = {
   credit: Credit
   drawCents: bigint
   remainderCents: bigint
+  /** How many advances of this amount the worker knows to have taken. */
+  equalBefore: number
   report: (status: AdvanceStatus) => void
   signal: AbortSignal
+}
+
+/** The worker has drawn this amount more often than they knew, and nothing was sent. */
+export class RepeatedAdvanceError extends Error {
+  readonly drawCents: bigint
+  readonly count: number
+
+  constructor(drawCents: bigint, count: number) {
+    super('This amount was drawn before.')
+    this.drawCents = drawCents
+    this.count = count
+  }
+}
+
+/** Equal advances have the references '', '2', '3' and so on, as `veilpay advance` can give them. */
+async function unusedKey(session: Session, { drawCents, equalBefore }: Advance) {
+  const { address, firm, network, wallet } = session
+  const intent = { chainId: network.chainId, firm, action: 'advance', cents: drawCents } as const
+  const keyOf = await idempotencyKeys(wallet.signMessage, intent)
+  for (let count = 0; ; count++) {
+    const key = keyOf(count === 0 ? '' : String(count + 1))
+    if ((await payrollOf(session).read.doneAt([address, key])) !== 0n) continue
+    if (count > equalBefore) throw new RepeatedAdvanceError(drawCents, count)
+    return key
+  }
 }
 
 /** Returns the handle of the new headroom. Once it is requested, anyone can settle it. */
@@ -30,6 +58,7 @@ export async function takeAdvance(session: Session, advance: Advance): Promise<H
   const { write } = payrollOf(session)
 
   report({ step: 0 })
+  const key = await unusedKey(session, advance)
   const [draw, remainder] = await Promise.all([
     encryptCents(session, advance.drawCents),
     encryptCents(session, advance.remainderCents),
@@ -38,17 +67,21 @@ export async function takeAdvance(session: Session, advance: Advance): Promise<H
   report({ step: 1 })
   const { logs } = await included(
     session,
-    write.requestAdvance([credit.version, credit.headroom, draw.input, remainder.input]),
+    write.requestAdvance([key, credit.version, credit.headroom, draw.input, remainder.input]),
   )
   const [requested] = parseEventLogs({ abi: payrollAbi, eventName: 'AdvanceRequested', logs })
   if (!requested) throw new Error("This address is not a firm's payroll contract.")
 
   const { check } = requested.args
-  const { value, signatures } = await session.wallet.decryptPublic({
-    handle: check,
-    signal,
-    onProgress: (progress) => report({ step: 2, detail: describeProgress(progress) }),
-  })
+  const { value, signatures } = await session.wallet
+    .decryptPublic({
+      handle: check,
+      signal,
+      onProgress: (progress) => report({ step: 2, detail: describeProgress(progress) }),
+    })
+    .catch((cause: unknown) => {
+      throw new UnknownOutcomeError(cause)
+    })
   if (value !== 0n) throw new Error('The advance did not fit your limit. Nothing was drawn.')
 
   report({ step: 3 })

@@ -4,9 +4,11 @@ import type { Handle } from '@veilpay/sdk'
 import {
   BaseError,
   ContractFunctionRevertedError,
+  EstimateGasExecutionError,
   getContract,
   type Hash,
   type TransactionReceipt,
+  UserRejectedRequestError,
   zeroHash,
 } from 'viem'
 import type { Session } from '../session.ts'
@@ -49,24 +51,57 @@ const REFUSALS: Record<string, string> = {
   NotAnOutsider: "An auditor cannot be the firm's employer, or one of its workers.",
   NoCredit: 'Your employer has not given you a credit limit.',
   StaleHeadroom: 'Your headroom changed in the meantime. Open it again, and ask anew.',
+  AlreadyDone: 'This advance was drawn in the meantime, and only once.',
   TooManyAdvances: 'You cannot take another advance before your next pay.',
   UnknownAdvance: 'This advance is already settled, or its block was replaced.',
 }
 
+/** Something was sent, and may yet take effect. */
+export class UnknownOutcomeError extends Error {
+  constructor(cause: unknown) {
+    const why =
+      cause instanceof BaseError ? cause.details || cause.shortMessage : (cause as Error).message
+    super(
+      `It is not known whether this went through (${why}). It is safe to try again: nothing is done twice.`,
+      { cause },
+    )
+  }
+}
+
+const unknown = (cause: unknown): never => {
+  throw new UnknownOutcomeError(cause)
+}
+
+/** Only what stops a transaction before it is sent is a refusal. Any other error may hide a success. */
+function explainUnsent(error: unknown): never {
+  if (!(error instanceof BaseError)) return unknown(error)
+  // viem takes a node's internal error for a revert too, but only a real one has a name.
+  const revert = error.walk((e) => e instanceof ContractFunctionRevertedError)
+  const name = revert instanceof ContractFunctionRevertedError && revert.data?.errorName
+  if (name) throw REFUSALS[name] ? new Error(REFUSALS[name], { cause: error }) : error
+  const isEarly = (e: unknown) =>
+    e instanceof UserRejectedRequestError || e instanceof EstimateGasExecutionError
+  if (error.walk(isEarly)) throw error
+  return unknown(error)
+}
+
 /** Waits until a transaction is in a block, and puts a refusal by the contract into words. */
 export async function included(session: Session, sent: Promise<Hash>): Promise<TransactionReceipt> {
-  const hash = await sent.catch((error: unknown) => {
-    const revert =
-      error instanceof BaseError && error.walk((e) => e instanceof ContractFunctionRevertedError)
-    const name = revert instanceof ContractFunctionRevertedError && revert.data?.errorName
-    throw name && REFUSALS[name] ? new Error(REFUSALS[name], { cause: error }) : error
-  })
-  const receipt = await session.ledger.waitForTransactionReceipt({
-    hash,
-    timeout: INCLUSION_TIMEOUT_MS,
-  })
-  if (receipt.status !== 'success') throw new Error('The ledger refused the transaction.')
-  return receipt
+  const hash = await sent.catch(explainUnsent)
+  let isReplaced = false
+  const receipt = await session.ledger
+    .waitForTransactionReceipt({
+      hash,
+      timeout: INCLUSION_TIMEOUT_MS,
+      // The receipt is then that of whatever the wallet sent instead.
+      onReplaced: ({ reason }) => {
+        isReplaced = reason !== 'repriced'
+      },
+    })
+    .catch(unknown)
+  if (isReplaced) unknown(new Error('another transaction took its place'))
+  // A reorganization may yet turn a revert into a success.
+  return receipt.status === 'success' ? receipt : finalized(session, receipt)
 }
 
 export const nextPoll = () => new Promise((resolve) => setTimeout(resolve, POLL_MS / 2))
@@ -78,17 +113,13 @@ export async function finalized(
 ) {
   for (;;) {
     // In this order: a receipt that is read after its height became final cannot be from a fork.
-    const final = await ledger.getBlock({ blockTag: 'finalized' })
+    const final = await ledger.getBlock({ blockTag: 'finalized' }).catch(unknown)
     const receipt = await ledger
       .waitForTransactionReceipt({ hash, timeout: INCLUSION_TIMEOUT_MS, checkReplacement: false })
-      .catch((cause: unknown) => {
-        throw new Error('The transaction is no longer on the ledger. Check, and try again.', {
-          cause,
-        })
-      })
+      .catch(unknown)
     if (receipt.blockNumber <= final.number) {
-      if (receipt.status === 'success') return
-      throw new Error('The ledger reorganized, and then refused the transaction.')
+      if (receipt.status === 'success') return receipt
+      throw new Error('The contract refused the transaction.')
     }
     await nextPoll()
   }

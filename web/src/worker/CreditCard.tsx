@@ -1,7 +1,12 @@
 import type { Handle } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
-import { formatCents, parseCents } from '../format.ts'
-import { ADVANCE_STEPS, type AdvanceStatus, takeAdvance } from '../payroll/advance.ts'
+import { formatCents, parseCents, plural } from '../format.ts'
+import {
+  ADVANCE_STEPS,
+  type AdvanceStatus,
+  RepeatedAdvanceError,
+  takeAdvance,
+} from '../payroll/advance.ts'
 import { isSet } from '../payroll/contract.ts'
 import type { WorkerRecord } from '../payroll/worker.ts'
 import type { Session } from '../session.ts'
@@ -27,19 +32,28 @@ export function CreditCard({ session, worker: { credit, employed }, vault, onCha
 
   const [headroom, limit] = [vault.get(credit.headroom), vault.get(credit.limit)]
   const isOpen = headroom !== undefined && limit !== undefined
-  const submit = (event: Event) => {
-    event.preventDefault()
+  const repeat = advance.error instanceof RepeatedAdvanceError ? advance.error : undefined
+  const take = (drawCents: bigint | undefined, equalBefore: number) =>
     advance.start(async (report, signal) => {
-      const drawCents = parseCents(text)
       if (!drawCents) throw new Error('Enter an amount in dollars, such as 150 or 99.50.')
       const remainderCents = (headroom ?? 0n) - drawCents
       if (remainderCents < 0n) throw new Error('That is more than you have available.')
-      const left = await takeAdvance(session, { credit, drawCents, remainderCents, report, signal })
+      const left = await takeAdvance(session, {
+        credit,
+        drawCents,
+        remainderCents,
+        equalBefore,
+        report,
+        signal,
+      })
       vault.put([[left, remainderCents]])
       setText('')
       onChange()
       return { drawCents, left }
     })
+  const submit = (event: Event) => {
+    event.preventDefault()
+    take(parseCents(text), 0)
   }
 
   return (
@@ -88,7 +102,22 @@ export function CreditCard({ session, worker: { credit, employed }, vault, onCha
           {formatCents(advance.result.drawCents)} advanced. It will be repaid from your next pay.
         </Notice>
       )}
-      <Failure error={opener.error ?? advance.error} />
+      {repeat && (
+        <Notice tone="info">
+          <p>
+            You have already taken {plural(repeat.count, 'advance')} of{' '}
+            {formatCents(repeat.drawCents)}, so nothing was drawn now.
+          </p>
+          <button
+            type="button"
+            disabled={!isOpen}
+            onClick={() => take(repeat.drawCents, repeat.count)}
+          >
+            Take another
+          </button>
+        </Notice>
+      )}
+      <Failure error={opener.error ?? (repeat ? undefined : advance.error)} />
     </Card>
   )
 }

@@ -56,6 +56,8 @@ export async function installWallet(page: Page, net: Localnet, key: Hex): Promis
     prompts.push(method)
     if (method === 'eth_requestAccounts') return [wallet.account.address]
     if (method === 'eth_signTypedData_v4') return wallet.signTypedData(JSON.parse(params[1]))
+    if (method === 'personal_sign')
+      return wallet.signMessage({ message: { raw: params[0] as unknown as Hex } })
     if (method !== 'eth_sendTransaction') throw new Error(`the wallet cannot ${method}`)
     const { to, data, gas } = params[0]
     return wallet.sendTransaction({ to, data, gas: gas && hexToBigInt(gas) })

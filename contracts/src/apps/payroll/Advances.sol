@@ -2,18 +2,20 @@
 pragma solidity ^0.8.28;
 
 import {Veil, eint} from "../../Veil.sol";
+import {Idempotent} from "./Idempotent.sol";
 import {Staff} from "./Staff.sol";
 
 /// @title Advances against an encrypted credit limit
 /// @notice The cipher cannot compare, but inputs are proved to be unsigned. So a worker splits the
 /// headroom into a `draw` and a `remainder`, and the key nodes publish what is left over. If that
 /// is zero the draw was within the limit, and a zero is all that anyone has learned.
-abstract contract Advances is Staff {
+abstract contract Advances is Staff, Idempotent {
     struct Advance {
         address worker;
         uint64 creditVersion;
         eint draw;
         eint remainder;
+        bytes32 idempotencyKey;
     }
 
     /// @notice Each advance raises the bound of the next net pay, and so of the run's total. This
@@ -31,16 +33,18 @@ abstract contract Advances is Staff {
     error TooManyAdvances();
     error UnknownAdvance(eint check);
 
-    /// @notice Asks for `draw` cents, leaving `remainder`.
+    /// @notice Asks for `draw` cents, leaving `remainder`. The key is used up by settling.
     /// @dev The worker names the headroom that was split. Were it stale, the check would publish
     /// the difference of two secrets. The version alone does not name it: after a reorganization
     /// the same version can stand for another headroom.
     function requestAdvance(
+        bytes32 idempotencyKey,
         uint64 creditVersion,
         eint headroom,
         bytes calldata draw,
         bytes calldata remainder
     ) external returns (eint check) {
+        _checkNotDone(msg.sender, idempotencyKey);
         Worker storage worker = _employed(msg.sender);
         require(worker.limit.isInitialized(), NoCredit(msg.sender));
         require(
@@ -54,7 +58,8 @@ abstract contract Advances is Staff {
             msg.sender,
             creditVersion,
             Veil.fromExternal(draw, AMOUNT_LIMBS).allowThis(),
-            Veil.fromExternal(remainder, AMOUNT_LIMBS).allowThis()
+            Veil.fromExternal(remainder, AMOUNT_LIMBS).allowThis(),
+            idempotencyKey
         );
         // Unfolded, the limbs of an honest zero would show the carries of the split.
         check = headroom.sub(advance.draw).sub(advance.remainder).fold().makePubliclyDecryptable();
@@ -81,6 +86,7 @@ abstract contract Advances is Staff {
         worker.headroom = advance.remainder.allowRead(advance.worker);
         ++worker.advances;
         ++worker.creditVersion;
+        _markDone(advance.worker, advance.idempotencyKey);
         emit AdvanceSettled(advance.worker, check, advance.draw, advance.remainder);
     }
 

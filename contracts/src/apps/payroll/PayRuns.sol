@@ -90,15 +90,17 @@ abstract contract PayRuns is Advances {
         _startYear(year_);
     }
 
-    /// @notice Adds a deposit, in cents, to the treasury.
-    function fund(bytes calldata cents) external onlyEmployer {
+    /// @notice Adds a deposit, in cents, to the treasury, once for each key.
+    function fund(bytes32 idempotencyKey, bytes calldata cents) external onlyEmployer {
+        _markDone(employer, idempotencyKey);
         treasury = _keep(treasury.add(_deposit(cents)), employer);
         emit Funded(treasury);
     }
 
     /// @notice Replaces the treasury with a fresh statement of it, in cents. Its bound lasts 150
     /// million payments, but it opens faster when restarted now and then.
-    function restartTreasury(bytes calldata cents) external onlyEmployer {
+    function restartTreasury(bytes32 idempotencyKey, bytes calldata cents) external onlyEmployer {
+        _markDone(employer, idempotencyKey);
         treasury = _keep(_deposit(cents), employer);
         emit TreasuryRestarted(treasury);
     }

@@ -59,7 +59,7 @@ impl Tx {
     }
 
     /// Lands under this nonce or not at all, so only if the account has done nothing else since it was read.
-    /// That makes a step safe to repeat where no contract can, as with a transfer or a creation.
+    /// That makes a step safe to repeat where no contract can, as with a transfer.
     pub fn nonce(self, nonce: u64) -> Self {
         Self { nonce: Some(nonce), ..self }
     }

@@ -100,7 +100,7 @@ async fn payday(net: &Localnet, workers: usize, stage: &Stage) -> Result<Report>
 
     let first = &firm.people[0];
     let title = format!("{} draws an advance, checked against a limit that stays encrypted", first.name);
-    let advance = stage.step(&title, firm.worker(first).advance(ADVANCE, |_| ())).await?;
+    let advance = stage.step(&title, firm.worker(first).advance(ADVANCE, "", |_| ())).await?;
     ensure!(advance.headroom == Cents(CREDIT_LIMIT.0 - ADVANCE.0).into(), "the headroom is wrong");
     stage.show(format_args!("Drew {}, and can still draw {}.", advance.drawn, advance.headroom));
 

@@ -10,18 +10,20 @@ use veilpay_payroll::{
 };
 use veilpay_protocol::Address;
 
-use super::{AtFirm, Party};
+use super::{AtFirm, Party, ReferenceArg};
 use crate::exit::Exit;
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Create a firm, with you as its employer
+    /// Create a firm, with you as its employer. If it exists, it is shown
     Create {
         /// The tax year to start in
         #[arg(long, value_parser = value_parser!(u16).range(1..))]
         year: u16,
         #[command(flatten)]
         rates: RateArgs,
+        #[command(flatten)]
+        reference: ReferenceArg,
         #[command(flatten)]
         party: Party,
     },
@@ -30,7 +32,7 @@ pub enum Command {
         #[command(flatten)]
         at: AtFirm,
     },
-    /// Add a deposit to the encrypted treasury. Each call adds again
+    /// Add a deposit to the encrypted treasury. If interrupted, run it again: it is added once
     Fund {
         /// Such as 250000.00
         #[arg(value_name = "DOLLARS")]
@@ -38,6 +40,8 @@ pub enum Command {
         /// Make this the whole treasury, instead of adding to it
         #[arg(long)]
         restart: bool,
+        #[command(flatten)]
+        reference: ReferenceArg,
         #[command(flatten)]
         at: AtFirm,
     },

@@ -6,12 +6,12 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use veilpay_client::Error as ClientError;
 use veilpay_payroll::{
-    Employer, Error, Outcome, Progress,
+    Employer, Error, Founding, Outcome, Progress, When,
     sheet::{self, SheetError},
 };
 
 use super::{
-    AtFirm,
+    AtFirm, HOW_TO_REPEAT,
     command::{Change, Command, TermArgs},
 };
 use crate::{exit::Exit, output::Output};
@@ -22,25 +22,38 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         output.progress(format!("{included} of {total} workers are in a block{rest}"));
     };
     match command {
-        Command::Create { year, rates, party } => {
+        Command::Create { year, rates, reference, party } => {
             let rates = rates.check()?;
             let (client, watcher, identity) = party.connect().await?;
             output.progress("Deploying, and waiting for finality");
-            let employer = Employer::deploy(&client, &watcher, identity, rates, year).await?;
+            let founding = Founding { rates, year, reference: &reference.reference };
+            let (employer, when) = founding.ensure(&client, &watcher, identity, party.timeout()).await?;
+            if when == When::Before {
+                output.progress(format!("This firm was created before. {HOW_TO_REPEAT}"));
+            }
             output.result(&employer.firm().summary().await?)?;
             let payroll = employer.firm().address();
             output.progress(format!("\nFor the commands that follow:\n  export VEILPAY_PAYROLL={payroll}"));
             Ok(())
         }
         Command::Show { at } => output.result(&at.open().await?.0.summary().await?),
-        Command::Fund { amount, restart, at } => {
+        Command::Fund { amount, restart, reference, at } => {
             let employer = at.employer().await?;
-            if restart {
-                employer.restart_treasury(amount).await?;
-                return output.result(&Done::new(format!("The treasury is now {amount}.")));
-            }
-            employer.fund(amount).await?;
-            output.result(&Done::new(format!("Deposited {amount}.")))
+            let when = match restart {
+                true => employer.restart_treasury(amount, &reference.reference).await?,
+                false => employer.fund(amount, &reference.reference).await?,
+            };
+            let done = match (restart, when) {
+                (true, When::Now) => format!("The treasury is now {amount}."),
+                (false, When::Now) => format!("Deposited {amount}."),
+                (true, When::Before) => format!(
+                    "The treasury was restarted at {amount} before, and is left as it is. {HOW_TO_REPEAT}"
+                ),
+                (false, When::Before) => {
+                    format!("{amount} was deposited before, and nothing was added now. {HOW_TO_REPEAT}")
+                }
+            };
+            output.result(&Done { done, when: Some(when) })
         }
         Command::Hire { file, batch, at } => {
             let rows = read(&file, sheet::hires)?;
@@ -134,11 +147,13 @@ fn read<T>(path: &Path, parse: fn(&[u8]) -> Result<T, SheetError>) -> Result<T> 
 #[derive(Serialize)]
 struct Done {
     done: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    when: Option<When>,
 }
 
 impl Done {
     fn new(done: String) -> Self {
-        Self { done }
+        Self { done, when: None }
     }
 }
 

@@ -25,7 +25,20 @@ pub struct Party {
     key: PathBuf,
     #[command(flatten)]
     network: NetworkArg,
+    /// How long to wait for each decryption or transaction
+    #[arg(long, default_value_t = 120, value_name = "SECONDS")]
+    timeout: u64,
 }
+
+/// What tells a second equal deposit, advance or firm from a repeat.
+#[derive(Args)]
+pub struct ReferenceArg {
+    /// Any text, such as a date. This is done once for each reference, so give a new one to do it again on purpose
+    #[arg(long, default_value = "", hide_default_value = true, value_name = "TEXT")]
+    reference: String,
+}
+
+const HOW_TO_REPEAT: &str = "To do it once more on purpose, give a new --reference.";
 
 /// Who acts, and at which firm.
 #[derive(Args)]
@@ -36,12 +49,13 @@ pub struct AtFirm {
     payroll: Address,
     #[command(flatten)]
     party: Party,
-    /// How long to wait for each decryption
-    #[arg(long, default_value_t = 120, value_name = "SECONDS")]
-    timeout: u64,
 }
 
 impl Party {
+    fn timeout(&self) -> Duration {
+        Duration::from_secs(self.timeout)
+    }
+
     async fn connect(&self) -> Result<(Client, Watcher, Arc<Identity>)> {
         let identity = identity_file::read(&self.key).map_err(|error| Exit::BadInput.because(error))?;
         let network = self.network.read()?;
@@ -55,7 +69,7 @@ impl AtFirm {
     async fn open(&self) -> Result<(Firm, Arc<Identity>)> {
         let (client, watcher, identity) = self.party.connect().await?;
         let firm = Firm::open(&client, &watcher, self.payroll).await?;
-        Ok((firm.with_timeout(Duration::from_secs(self.timeout)), identity))
+        Ok((firm.with_timeout(self.party.timeout()), identity))
     }
 }
 
@@ -64,13 +78,14 @@ pub fn exit_of(error: &Error) -> Exit {
     match error {
         Error::Sheet(_) | Error::Amount(_) | Error::NoPayroll(_) => Exit::BadInput,
         Error::NoPayslip(_) | Error::EmptyRun => Exit::Refused,
-        Error::Send(SendError::Dropped) => Exit::Delayed,
+        Error::Unknown(_) => Exit::Unknown,
         Error::NotEmployer { .. } | Error::NoCredit(_) | Error::OverLimit { .. } | Error::Refused(_) => {
             Exit::Refused
         }
         Error::Ledger(error) if error.is_transient() => Exit::Down,
         Error::NoGas | Error::Ledger(_) => Exit::Refused,
-        Error::Send(_) => Exit::Alarm,
+        Error::Send(SendError::Halted(_)) => Exit::Alarm,
+        Error::Send(_) => Exit::Refused,
         Error::Client(ClientError::Denied | ClientError::Expired) => Exit::Refused,
         Error::Client(ClientError::TooFewKeyNodes | ClientError::NoGateway | ClientError::Ledger(_)) => {
             Exit::Down

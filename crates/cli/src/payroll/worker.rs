@@ -5,9 +5,9 @@ use std::fmt;
 use anyhow::Result;
 use clap::Args;
 use serde::Serialize;
-use veilpay_payroll::{AdvanceStep, Cents, Micros, Worker};
+use veilpay_payroll::{AdvanceStep, Cents, Micros, When, Worker};
 
-use super::AtFirm;
+use super::{AtFirm, HOW_TO_REPEAT, ReferenceArg};
 use crate::output::Output;
 
 #[derive(Args)]
@@ -25,6 +25,8 @@ pub struct AdvanceArgs {
     #[arg(value_name = "DOLLARS")]
     amount: Option<Cents>,
     #[command(flatten)]
+    reference: ReferenceArg,
+    #[command(flatten)]
     at: AtFirm,
 }
 
@@ -32,13 +34,19 @@ pub struct AdvanceArgs {
 struct Credit {
     #[serde(skip_serializing_if = "Option::is_none")]
     drawn: Option<Micros>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    when: Option<When>,
     headroom: Micros,
 }
 
 impl fmt::Display for Credit {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if let Some(drawn) = self.drawn {
-            writeln!(f, "Drew {drawn}. It will be repaid from your next pay.")?;
+        match self.drawn.zip(self.when) {
+            Some((drawn, When::Now)) => writeln!(f, "Drew {drawn}. It will be repaid from your next pay.")?,
+            Some((drawn, When::Before)) => {
+                writeln!(f, "You drew {drawn} before, and nothing was drawn now. {HOW_TO_REPEAT}")?
+            }
+            None => {}
         }
         write!(f, "You can still draw {}.", self.headroom.max(Micros(0)))
     }
@@ -57,13 +65,17 @@ pub async fn advance(args: AdvanceArgs, output: Output) -> Result<()> {
         output.progress(match step {
             AdvanceStep::OpeningHeadroom => "Opening your headroom",
             AdvanceStep::Checking => "The key nodes are checking that the amount fits, without seeing it",
-            AdvanceStep::Settling => "Settling; from here on it is drawn even if you interrupt",
+            AdvanceStep::Settling => "Settling; if you interrupt, run the same command again",
         });
     };
     let Some(amount) = args.amount else {
         report(AdvanceStep::OpeningHeadroom);
-        return output.result(&Credit { drawn: None, headroom: worker.headroom().await? });
+        return output.result(&Credit { drawn: None, when: None, headroom: worker.headroom().await? });
     };
-    let advance = worker.advance(amount, report).await?;
-    output.result(&Credit { drawn: Some(advance.drawn), headroom: advance.headroom })
+    let advance = worker.advance(amount, &args.reference.reference, report).await?;
+    output.result(&Credit {
+        drawn: Some(advance.drawn),
+        when: Some(advance.when),
+        headroom: advance.headroom,
+    })
 }

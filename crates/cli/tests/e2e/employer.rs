@@ -19,14 +19,14 @@ use crate::support::{
 };
 
 /// A firm that `boss` created, which withholds 37.2% in all.
-struct Office {
-    net: TestNet,
-    dir: TempDir,
-    payroll: String,
+pub struct Office {
+    pub net: TestNet,
+    pub dir: TempDir,
+    pub payroll: String,
 }
 
 impl Office {
-    async fn open() -> Self {
+    pub async fn open() -> Self {
         let ledger = Ledger::Bundled { mirrors: 0, control: true };
         let net = TestNet::start(Options { ledger, ..Options::small() }).await;
         let mut office = Self { net, dir: tempfile::tempdir().unwrap(), payroll: String::new() };
@@ -40,11 +40,11 @@ impl Office {
         office
     }
 
-    fn party(&self, name: &str) -> Address {
+    pub fn party(&self, name: &str) -> Address {
         identity_file::read_or_create(&self.dir.path().join(name)).unwrap().address()
     }
 
-    fn write(&self, name: &str, text: String) {
+    pub fn write(&self, name: &str, text: String) {
         fs::write(self.dir.path().join(name), text).unwrap();
     }
 
@@ -53,12 +53,12 @@ impl Office {
         format!("{arguments} --key {party} --payroll {} --network {}", self.payroll, network.display())
     }
 
-    async fn run(&self, party: &str, arguments: &str) -> Ran {
+    pub async fn run(&self, party: &str, arguments: &str) -> Ran {
         veilpay(self.dir.path(), &self.line(party, &format!("{arguments} --json"))).await
     }
 
     /// Hires workers at $1,000 a run, and writes `all.csv`, which gives each a bonus of $1.
-    async fn hire_many(&self, count: u16) {
+    pub async fn hire_many(&self, count: u16) {
         let workers =
             (1..=count).map(|number| Address::from_word(B256::left_padding_from(&number.to_be_bytes())));
         let rows: String = workers.map(|worker| format!("{worker},1000,100,1\n")).collect();
@@ -97,7 +97,7 @@ async fn each_party_sees_its_own_part_of_a_payday_and_no_more() {
     office.run("ann", "advance 800.01").await.failed(4, "more than the $800.00");
     assert_eq!(
         office.run("ann", "advance 300").await.json(),
-        json!({ "drawn": "300.00", "headroom": "500.00" })
+        json!({ "drawn": "300.00", "when": "now", "headroom": "500.00" })
     );
     office.run("boss", "payroll pay pay.csv --run 2").await.succeeded();
     let second = office.run("ann", "payslip").await.json();

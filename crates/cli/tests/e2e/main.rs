@@ -13,7 +13,11 @@ mod local;
 mod malformed;
 mod parties;
 mod payday;
+#[allow(dead_code)]
+#[path = "../../../chain/tests/ledgers/proxy.rs"]
+mod proxy;
 mod quorums;
+mod repeats;
 mod support;
 mod tally;
 mod workers;

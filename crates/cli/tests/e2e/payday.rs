@@ -70,7 +70,7 @@ async fn only_its_worker_opens_a_payslip(firm: &TestFirm) {
 }
 
 async fn an_advance_within_the_limit_settles(person: &Person) -> Cents {
-    let advance = person.worker.advance(LIMIT, |_| ()).await.unwrap();
+    let advance = person.worker.advance(LIMIT, "", |_| ()).await.unwrap();
     assert_eq!((advance.drawn, advance.headroom), (LIMIT.into(), Cents(0).into()));
     LIMIT
 }
@@ -119,8 +119,13 @@ impl<'a> Cheat<'a> {
         };
         let credit =
             client.rpc().call(payroll, &Payroll::creditOfCall { account }, Tag::Latest).await.unwrap();
-        let request =
-            contract::request_advance(payroll, &credit, encrypt(draw).await, encrypt(remainder).await);
+        let request = contract::request_advance(
+            payroll,
+            rand::random::<[u8; 32]>().into(),
+            &credit,
+            encrypt(draw).await,
+            encrypt(remainder).await,
+        );
         let receipt = self.sender.send(request).await.unwrap().included().await.unwrap();
         let event = contract::events::<Payroll::AdvanceRequested>(payroll, &receipt.logs).next().unwrap();
         let check = Handle(event.check);

@@ -8,7 +8,7 @@ use tokio::{
     sync::Mutex,
     time::{sleep, timeout_at},
 };
-use veilpay_chain::{Pending, Receipt, SendError, Status, Tag};
+use veilpay_chain::{Pending, SendError, Status, Tag};
 use veilpay_payroll::contract::{self, Payroll};
 use veilpay_protocol::{Handle, Identity};
 
@@ -145,14 +145,16 @@ impl Borrower {
             tokio::join!(prover.amount(self.to, cents), prover.amount(self.to, left_cents));
         self.remainders.lock().insert(remainder.handle, left_cents);
         self.venue.chronicle.books.lock().drawing(draw.handle, cents);
-        let tx = contract::request_advance(self.to.app, credit, draw.bytes, remainder.bytes).once();
+        // Every draw is a new one, and so is its handle.
+        let tx =
+            contract::request_advance(self.to.app, draw.handle.0, credit, draw.bytes, remainder.bytes).once();
         let requested = match due_s {
             Some(due_s) => stage.send_due(&self.identity, tx, due_s).await,
             None => stage.send(&self.identity, tx).await,
         };
 
         let attested = async {
-            let receipt = succeeded(&requested).await?;
+            let receipt = requested.included().await?;
             let event = contract::events::<Payroll::AdvanceRequested>(self.to.app, &receipt.logs).next();
             let check = Handle(event.expect("a draw that succeeds names its check").check);
             Ok::<_, SendError>((check, stage.read_public(check).await))
@@ -164,7 +166,7 @@ impl Borrower {
         let (check, signatures) = tokio::select! { done = attested => done, failed = undone => failed }?;
         let settlement =
             stage.send(&self.identity, contract::settle_advance(self.to.app, check, signatures)).await;
-        succeeded(&settlement).await?;
+        settlement.included().await?;
         Ok(settlement)
     }
 
@@ -177,13 +179,5 @@ impl Borrower {
             }
         }
         settlement.finalized().await.map(|_| at_s)
-    }
-}
-
-/// A reorganization may turn a refusal into a success, so only a final refusal counts.
-async fn succeeded(pending: &Pending) -> Result<Arc<Receipt>, SendError> {
-    match pending.included().await {
-        Err(SendError::Reverted(_)) => pending.finalized().await,
-        included => included,
     }
 }

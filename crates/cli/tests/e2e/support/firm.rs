@@ -64,7 +64,7 @@ impl TestFirm {
         let people = workers.into_iter().zip(PAY_CENTS).map(person).collect();
         let firm = Self { client, employer, people, treasury: Micros::from(DEPOSIT).0 };
         let terms = firm.rows(|person| Terms { salary: person.salary, limit: Some(LIMIT) });
-        tokio::try_join!(firm.employer.hire(&terms, |_| ()), firm.employer.fund(DEPOSIT)).unwrap();
+        tokio::try_join!(firm.employer.hire(&terms, |_| ()), firm.employer.fund(DEPOSIT, "")).unwrap();
         firm
     }
 

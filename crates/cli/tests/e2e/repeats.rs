@@ -1,0 +1,133 @@
+//! Every command can be run again, whatever became of its first try.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::SeqCst},
+};
+
+use serde_json::json;
+use veilpay_chain::Tag;
+use veilpay_node::network_file;
+use veilpay_protocol::Network;
+
+use crate::{
+    employer::Office,
+    proxy::{self, Handling},
+    support::command::{Ran, veilpay},
+};
+
+/// Writes `name`, a network file whose ledger is behind `decide`.
+async fn route(
+    office: &Office,
+    name: &str,
+    decide: impl Fn(&str, &serde_json::Value) -> Handling + Send + Sync + 'static,
+) {
+    let ledger = proxy::start(office.net.rpc().clone(), decide).await.url().to_string();
+    let network = Network { ledger, ..Network::clone(office.net.network()) };
+    network_file::write(&office.dir.path().join(name), &network).unwrap();
+}
+
+async fn run_on(office: &Office, network: &str, party: &str, arguments: &str) -> Ran {
+    let line = format!("{arguments} --json --key {party} --payroll {} --network {network}", office.payroll);
+    veilpay(office.dir.path(), &line).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn money_moves_once_however_often_a_command_is_repeated() {
+    let office = Office::open().await;
+    let ann = office.party("ann");
+    office.net.fund(&[ann]).await.unwrap();
+    office.write("staff.csv", format!("address,salary,limit,bonus\n{ann},1000,800,\n"));
+    route(&office, "lossy.toml", |method, _| match method {
+        "eth_sendRawTransaction" => Handling::ForwardThenFail(-32603, "the block producer cannot be reached"),
+        _ => Handling::Forward,
+    })
+    .await;
+    // The transaction gets through, and from then on the ledger seems to make no more blocks.
+    let has_sent = Arc::new(AtomicBool::new(false));
+    route(&office, "failing.toml", move |method, _| match method {
+        "eth_sendRawTransaction" => {
+            has_sent.store(true, SeqCst);
+            Handling::ForwardThenFail(-32603, "the block producer cannot be reached")
+        }
+        _ if has_sent.load(SeqCst) => Handling::ForwardThenFail(-32603, "internal error"),
+        _ => Handling::Forward,
+    })
+    .await;
+
+    let first = run_on(&office, "lossy.toml", "boss", "payroll fund 100000").await;
+    office.run("boss", "payroll fund 100000").await.succeeded();
+    office.run("boss", "payroll hire staff.csv").await.succeeded();
+    office.run("boss", "payroll pay staff.csv --run 1").await.succeeded();
+    assert_eq!(office.run("boss", "payroll totals").await.json()["treasury"], "99000.00");
+    assert_eq!(first.json()["when"], "now");
+
+    let second = "payroll fund 100000 --reference february";
+    run_on(&office, "failing.toml", "boss", &format!("{second} --timeout 2")).await.failed(8, "is unknown");
+    assert_eq!(office.run("boss", second).await.json()["when"], "before");
+
+    let twice = tokio::join!(office.run("ann", "advance 300"), office.run("ann", "advance 300"));
+    for ran in <[Ran; 2]>::from(twice) {
+        assert_eq!(ran.json()["headroom"], "500.00");
+    }
+    assert_eq!(
+        office.run("ann", "advance 300 --reference rent").await.json(),
+        json!({ "drawn": "300.00", "when": "now", "headroom": "200.00" })
+    );
+    assert_eq!(
+        office.run("ann", "advance 300").await.json(),
+        json!({ "drawn": "300.00", "when": "before", "headroom": "200.00" })
+    );
+    office.run("boss", "payroll pay staff.csv --run 2").await.succeeded();
+    assert_eq!(office.run("boss", "payroll totals").await.json()["treasury"], "198000.00");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_command_says_that_it_is_done_and_changes_nothing() {
+    let office = Office::open().await;
+    let network = office.net.network_file().display().to_string();
+    let run = async |arguments: &str| {
+        veilpay(office.dir.path(), &format!("{arguments} --json --key boss --network {network}")).await
+    };
+    let create = "payroll create --year 2027 --federal 22 --state 5 --social 6.2 --retirement 4";
+    assert_eq!(run(create).await.json()["payroll"], office.payroll);
+    let second = format!("{create} --reference second");
+    let (one, other) = tokio::join!(run(&second), run(&second));
+    let (one, other) = (one.json(), other.json());
+    assert!(one["payroll"] != office.payroll && one["payroll"] == other["payroll"], "{one} {other}");
+
+    let ann = office.party("ann");
+    let gas = format!("fund {ann} --ether 1");
+    let (one, other) = tokio::join!(run(&gas), run(&gas));
+    drop((one.succeeded(), other.succeeded(), run(&gas).await.succeeded()));
+    assert_eq!(office.net.rpc().balance(ann, Tag::Latest).await.unwrap(), 10u64.pow(18));
+
+    office.write("staff.csv", format!("address,salary,bonus\n{ann},1000,\n"));
+    office.run("boss", "payroll hire staff.csv").await.succeeded();
+    office.run("boss", "payroll fund 5000 --restart").await.succeeded();
+    office.run("boss", "payroll pay staff.csv --run 1").await.succeeded();
+    office.run("boss", "payroll fund 5000 --restart").await.succeeded();
+    office.run("boss", "payroll pay staff.csv --run 2").await.succeeded();
+    assert_eq!(office.run("boss", "payroll totals").await.json()["treasury"], "3000.00");
+    for change in [format!("payroll dismiss {ann}"), "payroll year 2028".into()] {
+        office.run("boss", &change).await.succeeded();
+        office.run("boss", &change).await.succeeded();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_is_paid_although_the_pending_nonce_counts_transactions_that_were_lost() {
+    let office = Office::open().await;
+    office.hire_many(3).await;
+    let used = office.net.rpc().nonce(office.party("boss"), Tag::Latest).await.unwrap();
+    route(&office, "gaps.toml", move |method, params| match method {
+        "eth_getTransactionCount" if params[1] == "pending" => {
+            Handling::Answer(json!(format!("{:#x}", used + 2)))
+        }
+        _ => Handling::Forward,
+    })
+    .await;
+    let pay = run_on(&office, "gaps.toml", "boss", "payroll pay all.csv --run 1 --batch 1");
+    let paid = tokio::time::timeout(std::time::Duration::from_secs(90), pay).await.expect("it is stuck");
+    assert_eq!(paid.json()["now"], 3);
+}

@@ -1,0 +1,46 @@
+//! Creating a firm, once.
+
+use std::{sync::Arc, time::Duration};
+
+use alloy_primitives::{B256, keccak256};
+use veilpay_chain::{Sender, Watcher};
+use veilpay_client::Client;
+use veilpay_protocol::Identity;
+
+use crate::{
+    Employer, Error, Firm, When,
+    contract::{self, Rates},
+    outcome::within,
+};
+
+/// The firm that an employer wants to have. Its address follows from these and the employer's.
+#[derive(Clone, Debug)]
+pub struct Founding<'a> {
+    pub rates: Rates,
+    pub year: u16,
+    /// Tells it from another firm that began with the same rates and year. It may be empty.
+    pub reference: &'a str,
+}
+
+impl Founding<'_> {
+    /// Creates the firm unless it exists, and returns once it is final.
+    pub async fn ensure(
+        self,
+        client: &Client,
+        watcher: &Watcher,
+        identity: Arc<Identity>,
+        timeout: Duration,
+    ) -> Result<(Employer, When), Error> {
+        let salt = if self.reference.is_empty() { B256::ZERO } else { keccak256(self.reference) };
+        let (address, tx) =
+            contract::deploy(&client.network().contracts, identity.address(), self.rates, self.year, salt);
+        let when = match Firm::open(client, watcher, address).await {
+            Err(Error::NoPayroll(_)) => When::Now,
+            found => found.map(|_| When::Before)?,
+        };
+        // Sent even if the firm was found, because that creation may not be final. A second one does nothing.
+        let pending = Sender::new(watcher, identity.clone()).send(tx).await?;
+        within(timeout, pending.finalized()).await?;
+        Ok((Employer::new(Firm::open(client, watcher, address).await?, identity)?, when))
+    }
+}
