@@ -37,13 +37,16 @@ interface IAppRegistry {
 }
 
 /// @title Computing on encrypted integers
-/// @notice Call `Veil.connect` in your constructor, and keep two rules in mind.
+/// @notice Call `Veil.connect` in your constructor, and keep three rules in mind.
 ///
 /// A result is yours only until the transaction ends. Call `allowThis` on whatever you store.
 ///
 /// Nothing wraps or rounds. Instead every value has a public width (1 to 8 limbs of 8 bits) and a
 /// public bound on each limb, and an operation reverts if it would pass 8 limbs or a bound of 2^42.
 /// Bounds only grow, so restart long-lived sums, and check `bound` of a handle from a stranger.
+///
+/// Whoever opens a sum sees the sum of each limb, which can give away the very numbers that were
+/// added. `fold` or `normalize` it before you show it to anyone who must not know those.
 library Veil {
     /// @custom:storage-location erc7201:veilpay.network
     struct Network {
@@ -53,6 +56,8 @@ library Veil {
 
     bytes32 private constant NETWORK_SLOT =
         keccak256(abi.encode(uint256(keccak256("veilpay.network")) - 1)) & ~bytes32(uint256(0xff));
+
+    error WrongCarryCount(uint256 needed);
 
     /// @notice Joins a network. One address is enough, on any chain.
     /// @param decryption The Decryption contract that the network file names.
@@ -106,11 +111,41 @@ library Veil {
         return eint.wrap(_executor().mul(_operand(a), k));
     }
 
-    /// @notice The same value in one limb. Opening a sum shows the sum of each limb, which is a
-    /// little more than its value; opening its fold shows only the value.
-    /// @dev The bound becomes that of the whole value, which must still be at most 2^42.
+    // Showing a sum without its parts
+
+    /// @notice The same value in one limb, so that opening it shows the value and nothing more.
+    /// @dev The bound becomes that of the whole value, which must still be at most 2^42. That
+    /// allows 1,024 inputs of four limbs. For anything larger there is `normalize`.
     function fold(eint a) internal returns (eint) {
         return eint.wrap(_executor().fold(_operand(a)));
+    }
+
+    /// @notice The same value with a byte in every limb but the last, so that opening it shows
+    /// the value and nothing more. The sender, who must be able to read `a`, supplies its carries.
+    /// @dev No carries can change the value. But those of another handle hide nothing, so have the
+    /// sender name the handle that they were made for.
+    /// @param carries From the SDK's `encryptCarries`: digits in base 255, most significant first.
+    /// Limb i of each belongs to the carry out of limb i of `a`.
+    function normalize(eint a, bytes[] calldata carries) internal returns (eint) {
+        require(carries.length == carryInputs(a), WrongCarryCount(carryInputs(a)));
+        if (carries.length == 0) return a;
+        uint8 limbs = width(a) - 1;
+        // A carry may be negative and an input may not, so the leading digits come raised by 128.
+        eint offset = asEint(uint64(0x8080808080808080 >> (64 - 8 * uint256(limbs))));
+        eint carry = fromExternal(carries[0], limbs).sub(offset);
+        for (uint256 i = 1; i < carries.length; ++i) {
+            carry = carry.mul(255).add(fromExternal(carries[i], limbs));
+        }
+        // 256 times the carries is added one limb up, and taken away in place.
+        return a.add(carry.mul(256)).sub(carry.mul(255)).sub(carry);
+    }
+
+    /// @notice How many inputs `normalize` takes. It follows from the bound, which is public.
+    /// @dev A fifth would overflow the result's bound. Four carry limbs of up to 2^38.
+    function carryInputs(eint a) internal pure returns (uint256 count) {
+        if (width(a) <= 1) return 0;
+        count = 1;
+        while (count < 4 && 127 * 255 ** count < bound(a)) ++count;
     }
 
     // Granting. Each returns its value, so that calls chain: `x.allowThis().allowRead(owner)`.

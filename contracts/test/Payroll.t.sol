@@ -3,6 +3,7 @@ pragma solidity ^0.8.28;
 
 import {eint} from "../src/Veil.sol";
 import {Payroll} from "../src/apps/Payroll.sol";
+import {Advances} from "../src/apps/payroll/Advances.sol";
 import {PayRuns} from "../src/apps/payroll/PayRuns.sol";
 import {Staff} from "../src/apps/payroll/Staff.sol";
 import {Firm} from "./support/Firm.sol";
@@ -140,32 +141,38 @@ contract PayrollTest is Firm {
     function test_anAuditorReadsTotalsUntilRevoked() public {
         (PayRuns.Payslip memory slip,) = _pay(1, ANN, 0);
         PayRuns.Run memory run = payroll.runOf(1);
-        payroll.grantAuditor(OUTSIDER, 1);
-        vm.assertEq(_open(run.totals.net, OUTSIDER), 500_000 * NET_RATE);
-        vm.assertFalse(_canRead(slip.amounts.net, OUTSIDER));
-        vm.assertFalse(executor.canUse(eint.unwrap(run.totals.net), OUTSIDER));
+        eint[7] memory figures = _showRun(1);
+        vm.assertEq(_open(figures[5], OUTSIDER), 500_000 * NET_RATE);
+        vm.assertFalse(_canRead(slip.amounts.net, OUTSIDER) || _canRead(run.totals.net, OUTSIDER));
+        vm.assertFalse(executor.canUse(eint.unwrap(figures[5]), OUTSIDER));
 
         payroll.revokeAccess(OUTSIDER);
-        vm.assertFalse(_canRead(run.totals.net, OUTSIDER) || _canRead(run.treasury, OUTSIDER));
+        vm.assertFalse(_canRead(figures[5], OUTSIDER) || _canRead(figures[6], OUTSIDER));
         vm.assertTrue(_canRead(run.totals.net, address(this)));
     }
 
     function test_aTaxAuthorityReadsTaxesUntilRevoked() public {
         (PayRuns.Payslip memory slip,) = _pay(1, ANN, 0);
-        payroll.grantTaxAuthority(OUTSIDER, _only(ANN));
-        vm.assertEq(_open(slip.yearToDate.federal, OUTSIDER), 500_000 * 2_200);
-        vm.assertFalse(_canRead(slip.yearToDate.net, OUTSIDER) || _canRead(slip.balance, OUTSIDER));
+        eint[4] memory figures = _showTaxes(ANN, 2027);
+        vm.assertEq(_open(figures[1], OUTSIDER), 500_000 * 2_200);
+        eint[14] memory handles = abi.decode(abi.encode(slip), (eint[14]));
+        for (uint256 i; i < handles.length; ++i) {
+            vm.assertFalse(_canRead(handles[i], OUTSIDER));
+        }
+        // What the employer opened on the way holds no advance.
+        vm.assertFalse(_canRead(slip.yearToDate.net, address(this)));
 
         payroll.revokeAccess(OUTSIDER);
-        vm.assertFalse(_canRead(slip.yearToDate.federal, OUTSIDER));
+        vm.assertFalse(_canRead(figures[1], OUTSIDER));
     }
 
     function test_theEmployerCannotRevokeAWorkerOrTheContract() public {
         (PayRuns.Payslip memory slip,) = _pay(1, ANN, 0);
         address[3] memory insiders = [ANN, address(payroll), address(this)];
+        Payroll.Carries[] memory carries = _taxCarries(ANN, 2027);
         for (uint256 i; i < insiders.length; ++i) {
             vm.expectPartialRevert(Payroll.NotAnOutsider.selector);
-            payroll.grantTaxAuthority(insiders[i], _only(ANN));
+            payroll.grantTaxAuthority(insiders[i], 2027, _only(ANN), carries);
             payroll.revokeAccess(insiders[i]);
         }
         vm.assertTrue(_canRead(slip.yearToDate.gross, ANN));
@@ -173,7 +180,8 @@ contract PayrollTest is Firm {
     }
 
     function test_onlyTheEmployerRunsTheFirm() public {
-        bytes[12] memory calls = [
+        Payroll.Carries[] memory none;
+        bytes[14] memory calls = [
             abi.encodeCall(Staff.hire, (new Staff.Hire[](1))),
             abi.encodeCall(Staff.setSalary, (ANN, "")),
             abi.encodeCall(Staff.setLimit, (ANN, "")),
@@ -183,8 +191,10 @@ contract PayrollTest is Firm {
             abi.encodeCall(PayRuns.setRates, (PayRuns.Rates(0, 0, 0, 0))),
             abi.encodeCall(PayRuns.startYear, (3000)),
             abi.encodeCall(PayRuns.pay, (1, _only(ANN), new bytes[](1))),
-            abi.encodeCall(Payroll.grantAuditor, (OUTSIDER, 1)),
-            abi.encodeCall(Payroll.grantTaxAuthority, (OUTSIDER, _only(BOB))),
+            abi.encodeCall(Payroll.grantAuditor, (OUTSIDER, 1, none)),
+            abi.encodeCall(Payroll.prepareTaxes, (2027, _only(BOB))),
+            abi.encodeCall(Advances.closeDebt, (BOB)),
+            abi.encodeCall(Payroll.grantTaxAuthority, (OUTSIDER, 2027, _only(BOB), none)),
             abi.encodeCall(Payroll.revokeAccess, (OUTSIDER))
         ];
         for (uint256 i; i < calls.length; ++i) {

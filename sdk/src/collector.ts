@@ -80,8 +80,8 @@ export class Collector {
     }
   }
 
-  /** The handles' values, or undefined if dropping wrong shares has left too few. */
-  async open(): Promise<bigint[] | undefined> {
+  /** Each handle's limbs, or undefined if dropping wrong shares has left too few. */
+  async open(): Promise<bigint[][] | undefined> {
     while (this.hasEnough()) {
       const chosen = this.#chosen()
       const outcomes = await Promise.all(
@@ -96,8 +96,8 @@ export class Collector {
           }),
         ),
       )
-      if (outcomes.every((outcome) => 'value' in outcome)) return outcomes.map(({ value }) => value)
-      const wrong = outcomes.flatMap((outcome) => ('value' in outcome ? [] : outcome.wrongKeyNodes))
+      if (outcomes.every((outcome) => 'limbs' in outcome)) return outcomes.map(({ limbs }) => limbs)
+      const wrong = outcomes.flatMap((outcome) => ('limbs' in outcome ? [] : outcome.wrongKeyNodes))
       for (const keyNode of new Set(wrong)) this.#blame(keyNode, 'its share is wrong')
     }
     return undefined

@@ -75,6 +75,13 @@ export class ValueOutOfRangeError extends VeilError {
   }
 }
 
+export class CarriesTooLargeError extends VeilError {
+  override name = 'CarriesTooLargeError'
+  constructor(handle: string) {
+    super(`The limbs of ${handle} are too large to normalize.`, 'Start the sum anew.')
+  }
+}
+
 export class AccountRequiredError extends VeilError {
   override name = 'AccountRequiredError'
   constructor() {

@@ -15,6 +15,11 @@ import {
   type PublicValue,
 } from './actions/decryptPublic.ts'
 import {
+  type Carries,
+  type EncryptCarriesParameters,
+  encryptCarries,
+} from './actions/encryptCarries.ts'
+import {
   type EncryptedInput,
   type EncryptInputParameters,
   encryptInput,
@@ -40,6 +45,8 @@ export type VeilActions = {
   deployApp: (parameters: DeployAppParameters) => Promise<App>
   /** Encrypts a number, with proofs that hold for one contract and one sender. Nothing is sent. */
   encryptInput: (parameters: EncryptInputParameters) => Promise<EncryptedInput>
+  /** Reads sums, and encrypts what `Veil.normalize` needs to show them without their parts. */
+  encryptCarries: (parameters: EncryptCarriesParameters) => Promise<Carries[]>
   /** Reads values that the account may read, in order. It signs once for every 32, and needs no gas. */
   decrypt: (parameters: DecryptParameters) => Promise<bigint[]>
   /** Reads a publicly decryptable value, with signatures that a contract can check. */
@@ -74,6 +81,7 @@ export function veilActions(config: VeilConfig) {
       verifyHolding: onceVerified(verifyHolding),
       deployApp: onceVerified(deployApp),
       encryptInput: onceVerified(encryptInput),
+      encryptCarries: onceVerified(encryptCarries),
       decrypt: onceVerified(decrypt),
       decryptPublic: onceVerified(decryptPublic),
       waitForHandle: onceVerified(waitForHandle),

@@ -7,6 +7,7 @@ export type {
 } from './actions/apps.ts'
 export type { DecryptParameters } from './actions/decrypt.ts'
 export type { DecryptPublicParameters, PublicValue } from './actions/decryptPublic.ts'
+export type { Carries, EncryptCarriesParameters } from './actions/encryptCarries.ts'
 export type { EncryptedInput, EncryptInputParameters } from './actions/encryptInput.ts'
 export type { HandleParameters, HandleProof } from './actions/handles.ts'
 export type { Fault, VeilConfig } from './context.ts'

@@ -56,13 +56,13 @@ export async function signRequest(
   return { id: hashTypedData(typedData), signed: { request, signature }, key }
 }
 
-/** Returns once the collector holds a verified value for every handle. */
+/** Returns once the collector holds the verified limbs of every handle. */
 export async function resolveRequest(context: Context, wait: Wait, request: Request) {
   const collector = new Collector(context, request, await context.publicKeys())
   let seen: DecryptReply['stage'] = 'queued'
   wait.report({ stage: seen })
 
-  const values = await wait.until(async (gateway) => {
+  const limbs = await wait.until(async (gateway) => {
     const reply = await gateway
       .decrypt({ ...request.signed, ...collector.wanted(), seen })
       .catch(async (error: unknown) => {
@@ -78,7 +78,7 @@ export async function resolveRequest(context: Context, wait: Wait, request: Requ
     wait.report({ stage: seen, shares: collector.count() })
     return undefined
   })
-  return { values, collector }
+  return { limbs, collector }
 }
 
 /** A gateway's refusal ends a request only if the ledger bears it out. */

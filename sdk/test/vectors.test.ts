@@ -67,7 +67,7 @@ describe('decryption', () => {
 
   test('shares combine to the values, negative ones too', () => {
     for (const [index, { value }] of decryption.handles.entries())
-      expect(openShares(job(index))).toEqual({ value: BigInt(value) })
+      expect(openShares(job(index))).toMatchObject({ value: BigInt(value) })
   })
 
   test('a wrong share is named, and no other', () => {

@@ -1,10 +1,13 @@
 /** One firm's story, told in order through the built pages, in Chromium, on a real network. */
 
 import { readFileSync } from 'node:fs'
+import { veilActions } from '@veilpay/sdk'
 import type { Page } from 'playwright-core'
 import { type Hex, parseEther } from 'viem'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
 import { afterAll, beforeAll, expect, test } from 'vitest'
+import { decryptLimbs } from '../../sdk/src/actions/decrypt.ts'
+import { createContext } from '../../sdk/src/context.ts'
 import {
   artifact,
   type Localnet,
@@ -66,6 +69,20 @@ async function asAnn() {
   await page.goto('/#/worker')
   await press(page, 'Connect wallet')
   return { page, prompts }
+}
+
+async function limbsShownToAuditor() {
+  const [grant] = await ledger().getContractEvents({
+    address: net.sample.payroll,
+    abi: payrollAbi,
+    eventName: 'AuditorGranted',
+    args: { run: 2 },
+    fromBlock: net.network.deployedAt,
+    strict: true,
+  })
+  if (!grant) throw new Error('Run 2 was not granted.')
+  const context = createContext(net.walletOf(net.sample.auditor.key), { network: net.network })
+  return decryptLimbs(context, { handles: grant.args.figures })
 }
 
 const overflow = (page: Page) =>
@@ -177,6 +194,9 @@ test('an auditor reads the totals only between grant and revocation', async () =
   await see(card(employer, 'Auditors'), /May read run .*2/)
   await tryToRead()
   await see(auditor, formatMicros(totals()[0] ?? 0n))
+  // With a byte in every limb but the last, the limbs follow from the value alone.
+  for (const limbs of await limbsShownToAuditor())
+    expect(limbs.slice(0, -1).filter((limb) => limb < 0n || limb > 255n)).toEqual([])
 
   await press(employer, 'Revoke')
   await employer.getByRole('button', { name: 'Revoke' }).waitFor({ state: 'detached' })
@@ -246,6 +266,26 @@ test('an advance whose reply was lost is reported as unknown, and is drawn again
   await press(page, 'Take another')
   await see(page, '$1.00 advanced')
   await headroom(200n)
+})
+
+test("the employer reads a dismissed worker's debt, and closes it", async () => {
+  const owed = (DRAW + 200n) * 10_000n
+  const page = await asEmployer()
+  const firm = { address: net.sample.payroll, abi: artifact('Payroll').abi }
+  const treasury = await ledger().readContract({ ...firm, functionName: 'treasury' })
+  const [before = 0n] = await ledger()
+    .extend(veilActions({ network: net.network }))
+    .decrypt({ handles: [treasury as Hex] })
+  await ledger().writeContract({ ...firm, functionName: 'dismiss', args: [ANN.address] })
+
+  const debts = card(page, 'Owed by former staff')
+  await press(debts, 'Open debts')
+  await see(debts, formatMicros(owed))
+  await see(debts, formatMicros(before - owed))
+
+  page.once('dialog', (dialog) => dialog.accept())
+  await press(debts, 'Close debt')
+  await debts.waitFor({ state: 'detached' })
 })
 
 test('a worker sees that the employer has read a salary', async () => {

@@ -8,22 +8,44 @@ import {PayRuns} from "./payroll/PayRuns.sol";
 /// @notice Created by the employer through the app registry, and written only against the Veil
 /// library. `Staff` holds the terms, `Advances` the credit and `PayRuns` the payments. This file
 /// adds what outsiders may see.
+/// @dev An outsider is never granted one of the firm's sums, whose limbs would give away salaries
+/// and bonuses, but a normalized copy. The employer supplies the carries, and cannot change a value.
 contract Payroll is PayRuns {
+    /// @notice What `Veil.normalize` needs for one sum.
+    struct Carries {
+        /// @dev The handle that the employer opened to find them.
+        eint sum;
+        bytes[] inputs;
+    }
+
     /// @notice Keeps a revocation within a block's gas, however much was disclosed.
     uint256 public constant MAX_REVOKED_AT_ONCE = 2_000;
 
-    /// @dev The employer never names handles. It could otherwise revoke a worker's payslip, or the
-    /// rights that this contract needs to go on paying.
+    /// @notice The block of the latest `AuditorGranted` of a run, or 0.
+    mapping(address auditor => mapping(uint32 run => uint256)) public runDisclosedAt;
+    /// @notice The block of the latest `TaxAuthorityGranted` of a worker's year, or 0.
+    mapping(address authority => mapping(address worker => mapping(uint16 year => uint256))) public
+        taxesDisclosedAt;
+
+    /// @dev The employer never chooses the handles to revoke. It could otherwise revoke a worker's
+    /// payslip, or the rights that this contract needs to go on paying.
     mapping(address reader => eint[]) private _disclosed;
 
-    event AuditorGranted(address indexed auditor, uint32 indexed run);
-    event TaxAuthorityGranted(address indexed authority, address[] workers);
+    /// @param figures The six totals, then the treasury.
+    event AuditorGranted(
+        address indexed auditor, uint32 indexed run, uint32 workersPaid, eint[7] figures
+    );
+    /// @param figures In the order of `taxesOf`.
+    event TaxAuthorityGranted(
+        address indexed authority, address indexed worker, uint16 year, eint[4] figures
+    );
     /// @param remaining How many handles the reader still holds. Call again until it is zero.
     event AccessRevoked(address indexed reader, uint256 remaining);
 
     error NotAnOutsider(address reader);
     error EmptyRun(uint32 run);
-    error NeverPaid(address worker);
+    error NotPaidInYear(address worker, uint16 year);
+    error StaleCarries();
 
     /// @param decryption The network's Decryption contract.
     constructor(address decryption, Rates memory rates_, uint16 year_)
@@ -31,34 +53,57 @@ contract Payroll is PayRuns {
     {}
 
     /// @notice Lets an auditor read a run's six totals and the treasury after it, as they now stand.
-    function grantAuditor(address auditor, uint32 run) external onlyEmployer {
-        _checkOutsider(auditor);
-        require(_runs[run].workersPaid != 0, EmptyRun(run));
-        eint[6] memory totals = _list(_runs[run].totals);
-        for (uint256 i; i < totals.length; ++i) {
-            _disclose(totals[i], auditor);
-        }
-        _disclose(_runs[run].treasury, auditor);
-        emit AuditorGranted(auditor, run);
-    }
-
-    /// @notice Lets a tax authority read these workers' gross pay and three taxes for the year, as
-    /// they now stand.
-    function grantTaxAuthority(address authority, address[] calldata workers)
+    /// @param carries For those seven, in that order.
+    function grantAuditor(address auditor, uint32 run, Carries[] calldata carries)
         external
         onlyEmployer
     {
-        _checkOutsider(authority);
+        _checkOutsider(auditor);
+        Run memory record = _runs[run];
+        require(record.workersPaid != 0, EmptyRun(run));
+        eint[6] memory totals = _list(record.totals);
+        eint[7] memory figures;
+        require(carries.length == figures.length, LengthMismatch());
+        for (uint256 i; i < figures.length; ++i) {
+            figures[i] =
+                _disclose(i < totals.length ? totals[i] : record.treasury, carries[i], auditor);
+        }
+        runDisclosedAt[auditor][run] = block.number;
+        emit AuditorGranted(auditor, run, record.workersPaid, figures);
+    }
+
+    /// @notice Lets the employer read `taxesOf` these workers, to find the carries for a tax
+    /// authority. They are sums of its own salaries and bonuses, and no advance enters them.
+    function prepareTaxes(uint16 year_, address[] calldata workers) external onlyEmployer {
         _checkBatch(workers.length);
         for (uint256 i; i < workers.length; ++i) {
-            Worker storage worker = _workers[workers[i]];
-            require(worker.yearToDate.gross.isInitialized(), NeverPaid(workers[i]));
-            _disclose(worker.yearToDate.gross, authority);
-            _disclose(worker.yearToDate.federal, authority);
-            _disclose(worker.yearToDate.state, authority);
-            _disclose(worker.yearToDate.social, authority);
+            eint[4] memory sums = _paidTaxes(workers[i], year_);
+            for (uint256 j; j < sums.length; ++j) {
+                sums[j].allowRead(employer);
+            }
         }
-        emit TaxAuthorityGranted(authority, workers);
+    }
+
+    /// @notice Lets a tax authority read these workers' gross pay and three taxes for a year, as
+    /// they now stand.
+    /// @param carries Four for each worker, in the order of `taxesOf`.
+    function grantTaxAuthority(
+        address authority,
+        uint16 year_,
+        address[] calldata workers,
+        Carries[] calldata carries
+    ) external onlyEmployer {
+        _checkOutsider(authority);
+        _checkBatch(workers.length);
+        require(carries.length == 4 * workers.length, LengthMismatch());
+        for (uint256 i; i < workers.length; ++i) {
+            eint[4] memory figures = _paidTaxes(workers[i], year_);
+            for (uint256 j; j < figures.length; ++j) {
+                figures[j] = _disclose(figures[j], carries[4 * i + j], authority);
+            }
+            taxesDisclosedAt[authority][workers[i]][year_] = block.number;
+            emit TaxAuthorityGranted(authority, workers[i], year_, figures);
+        }
     }
 
     /// @notice Withdraws what an auditor or a tax authority was granted.
@@ -76,8 +121,19 @@ contract Payroll is PayRuns {
         return _disclosed[reader].length;
     }
 
-    function _disclose(eint value, address reader) private {
-        _disclosed[reader].push(value.allowRead(reader));
+    /// @dev A pay batch or a reorganization may have changed the sum since the employer opened it.
+    function _disclose(eint sum, Carries calldata carries, address reader)
+        private
+        returns (eint figure)
+    {
+        require(eint.unwrap(carries.sum) == eint.unwrap(sum), StaleCarries());
+        figure = sum.normalize(carries.inputs).allowRead(reader);
+        _disclosed[reader].push(figure);
+    }
+
+    function _paidTaxes(address account, uint16 year_) private view returns (eint[4] memory sums) {
+        sums = taxesOf(account, year_);
+        require(sums[0].isInitialized(), NotPaidInYear(account, year_));
     }
 
     /// @dev Insiders hold grants from this contract already, and revoking would take those too.

@@ -79,6 +79,44 @@ abstract contract Firm is Network {
         payroll.settleAdvance(check, _attest(check));
     }
 
+    /// @dev Discloses a run to the outsider, and returns the seven figures that it may open.
+    function _showRun(uint32 run) internal returns (eint[7] memory figures) {
+        payroll.grantAuditor(OUTSIDER, run, _runCarries(run));
+        (, figures) = abi.decode(_lastEvent(), (uint32, eint[7]));
+    }
+
+    /// @dev Discloses a worker's year to the outsider, and returns the four figures.
+    function _showTaxes(address worker, uint16 year) internal returns (eint[4] memory figures) {
+        payroll.grantTaxAuthority(OUTSIDER, year, _only(worker), _taxCarries(worker, year));
+        (, figures) = abi.decode(_lastEvent(), (uint16, eint[4]));
+    }
+
+    function _runCarries(uint32 run) internal returns (Payroll.Carries[] memory carries) {
+        PayRuns.Run memory record = payroll.runOf(run);
+        eint[7] memory sums = abi.decode(abi.encode(record.totals, record.treasury), (eint[7]));
+        carries = new Payroll.Carries[](sums.length);
+        for (uint256 i; i < sums.length; ++i) {
+            carries[i] = Payroll.Carries(sums[i], _carries(sums[i], address(this)));
+        }
+    }
+
+    function _taxCarries(address worker, uint16 year)
+        internal
+        returns (Payroll.Carries[] memory carries)
+    {
+        payroll.prepareTaxes(year, _only(worker));
+        eint[4] memory sums = payroll.taxesOf(worker, year);
+        carries = new Payroll.Carries[](sums.length);
+        for (uint256 i; i < sums.length; ++i) {
+            carries[i] = Payroll.Carries(sums[i], _carries(sums[i], address(this)));
+        }
+    }
+
+    function _lastEvent() internal returns (bytes memory) {
+        (Vm.Log[] memory logs,) = _evaluate();
+        return logs[logs.length - 1].data;
+    }
+
     function _only(address worker) internal pure returns (address[] memory workers) {
         workers = new address[](1);
         workers[0] = worker;

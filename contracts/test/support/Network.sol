@@ -22,6 +22,8 @@ abstract contract Network {
 
     mapping(bytes32 handle => int256) private _values;
     mapping(bytes32 handle => bool) private _minted;
+    /// @dev The data of the event that computed a handle. An input has none.
+    mapping(bytes32 handle => bytes) private _origins;
     uint256 private _inputs;
 
     constructor() {
@@ -50,6 +52,7 @@ abstract contract Network {
                 _values[result] = abi.decode(input, (int256));
             } else if (logs[i].topics[0] == Executor.Computed.selector) {
                 _values[result] = _apply(logs[i].data);
+                _origins[result] = logs[i].data;
             } else {
                 continue;
             }
@@ -63,6 +66,43 @@ abstract contract Network {
         _evaluate();
         vm.assertTrue(_minted[eint.unwrap(value)] && _canRead(value, reader));
         return _values[eint.unwrap(value)];
+    }
+
+    /// @dev All that `reader` sees on decrypting: each limb, and not only the value that they make.
+    function _openLimbs(eint value, address reader) internal returns (int256[8] memory) {
+        _open(value, reader);
+        return _limbsOf(eint.unwrap(value));
+    }
+
+    /// @dev The inputs for `Veil.normalize`, made as a client makes them from what `reader` sees.
+    function _carries(eint value, address reader) internal returns (bytes[] memory inputs) {
+        int256[8] memory limbs = _openLimbs(value, reader);
+        inputs = new bytes[](value.carryInputs());
+        uint256[] memory words = new uint256[](inputs.length);
+        int256 carry;
+        for (uint256 i; i + 1 < value.width(); ++i) {
+            carry = (limbs[i] + carry) >> 8;
+            uint256 rest = uint256(carry + int256(128 * 255 ** (inputs.length - 1)));
+            for (uint256 j = inputs.length; j > 0; --j) {
+                words[j - 1] |= rest % 255 << 8 * i;
+                rest /= 255;
+            }
+        }
+        for (uint256 j; j < inputs.length; ++j) {
+            inputs[j] = _encrypt(words[j]);
+        }
+    }
+
+    function _bytesOf(uint256 value) internal pure returns (int256[8] memory limbs) {
+        for (uint256 i; i < 8; ++i) {
+            limbs[i] = int256(value >> 8 * i & 0xff);
+        }
+    }
+
+    function _times(int256[8] memory a, uint256 k) internal pure returns (int256[8] memory limbs) {
+        for (uint256 i; i < 8; ++i) {
+            limbs[i] = a[i] * int256(k & 0xff) + (i == 0 ? int256(0) : a[i - 1] * int256(k >> 8));
+        }
     }
 
     function _canRead(eint value, address reader) internal view returns (bool) {
@@ -130,6 +170,24 @@ abstract contract Network {
                 keys[j] = keys[j - 1];
             }
             keys[j] = first + i;
+        }
+    }
+
+    function _limbsOf(bytes32 handle) private view returns (int256[8] memory limbs) {
+        if (_origins[handle].length == 0) return _bytesOf(uint256(_values[handle]));
+        (, Executor.Op op, bytes32 lhs, bytes32 rhs) =
+            abi.decode(_origins[handle], (bytes32, Executor.Op, bytes32, bytes32));
+        if (op == Executor.Op.Constant) return _bytesOf(uint256(lhs));
+        if (op == Executor.Op.Mul) return _times(_limbsOf(lhs), uint256(rhs));
+        if (op == Executor.Op.Fold) {
+            limbs[0] = _values[handle];
+            return limbs;
+        }
+        // A negation's `rhs` is zero, which has no origin and no value.
+        (int256[8] memory a, int256[8] memory b) = (_limbsOf(lhs), _limbsOf(rhs));
+        for (uint256 i; i < 8; ++i) {
+            limbs[i] =
+                op == Executor.Op.Add ? a[i] + b[i] : op == Executor.Op.Sub ? a[i] - b[i] : -a[i];
         }
     }
 

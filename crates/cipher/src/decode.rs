@@ -31,10 +31,13 @@ pub struct Plaintext {
 impl Plaintext {
     /// Finds the value, given the handle's bound on each limb's magnitude.
     pub fn decode(&self, bound: u64) -> Result<i128> {
+        Ok(value_of(&self.decode_limbs(bound)?))
+    }
+
+    /// Finds each limb, least significant first. For a sum they say more than its value does.
+    pub fn decode_limbs(&self, bound: u64) -> Result<Vec<i64>> {
         let bound = bound.min(MAX_BOUND) as i64;
-        self.limbs.iter().rev().try_fold(0, |high, limb| {
-            Ok(high * 256 + i128::from(logarithm(limb, bound).ok_or(Error::OutOfBound)?))
-        })
+        self.limbs.iter().map(|limb| logarithm(limb, bound).ok_or(Error::OutOfBound)).collect()
     }
 
     /// Tests a claimed value, with no search. Values are far below the group's order, so only one passes.
@@ -48,6 +51,11 @@ impl fmt::Debug for Plaintext {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("Plaintext(..)")
     }
+}
+
+/// The value that decoded limbs stand for.
+pub fn value_of(limbs: &[i64]) -> i128 {
+    limbs.iter().rev().fold(0, |high, &limb| high * 256 + i128::from(limb))
 }
 
 fn logarithm(point: &RistrettoPoint, bound: i64) -> Option<i64> {

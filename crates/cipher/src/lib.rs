@@ -28,7 +28,7 @@ mod working;
 pub use ceremony::{Ceremony, Dealing};
 pub use ciphertext::{Ciphertext, LIMB_BYTES, MAX_LIMBS};
 pub use combine::Combiner;
-pub use decode::{MAX_BOUND, Plaintext};
+pub use decode::{MAX_BOUND, Plaintext, value_of};
 pub use error::{Error, Result};
 pub use input::{InputContext, InputKey, input_len};
 pub use keys::{KeyShare, PublicKeys};

@@ -4,7 +4,7 @@
 //! key node if it signed it, and otherwise whoever carried it.
 
 use alloy_primitives::Bytes;
-use veilpay_cipher::{Combiner, Error, SealingKey, Share, Subject};
+use veilpay_cipher::{Combiner, Error, SealingKey, Share, Subject, value_of};
 use veilpay_protocol::gateway::{AnswerGroup, OpenedShares, SealedShares};
 use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{Digest, Handle, Network, RequestId};
@@ -147,10 +147,11 @@ impl Collector {
         let mut values = Vec::with_capacity(subjects.len());
         for (index, (&handle, subject)) in self.handles.iter().zip(subjects).enumerate() {
             let shares: Vec<Share> = by_node.iter().map(|shares| shares[index].clone()).collect();
-            let value = combiner.combine(&self.id.0, subject, &shares)?.decode(handle.bound())?;
+            let limbs = combiner.combine(&self.id.0, subject, &shares)?.decode_limbs(handle.bound())?;
             values.push(Opened {
                 handle,
-                value,
+                value: value_of(&limbs),
+                limbs,
                 digest: Digest::of(&ciphertexts[index]),
                 key_nodes: key_nodes.clone(),
             });

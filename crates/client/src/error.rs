@@ -35,6 +35,8 @@ pub enum Error {
     UnverifiedApp(Address),
     #[error("{app} does not hold {handle}, which belongs to another contract")]
     ForeignHandle { app: Address, handle: Handle },
+    #[error("this sum's limbs are too large to normalize; start the sum anew")]
+    CarriesTooLarge,
     #[error(transparent)]
     Ledger(#[from] RpcError),
     #[error(transparent)]
@@ -50,7 +52,13 @@ impl Error {
             | NoKey => true,
             Ledger(error) => error.is_transient(),
             UnverifiedNetwork(error) => !error.is_mismatch(),
-            Denied | Expired | Malformed(_) | UnverifiedApp(_) | ForeignHandle { .. } | Cipher(_) => false,
+            Denied
+            | Expired
+            | Malformed(_)
+            | UnverifiedApp(_)
+            | ForeignHandle { .. }
+            | CarriesTooLarge
+            | Cipher(_) => false,
         }
     }
 }

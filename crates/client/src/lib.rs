@@ -15,6 +15,7 @@
 //! sends is checked, and one that stalls or lies is passed over.
 
 mod app;
+mod carries;
 mod client;
 mod collector;
 mod decrypt;

@@ -37,7 +37,8 @@ pub const MAX_BATCH: usize = 200;
 const DEPLOY_GAS: u64 = 1_200_000;
 const GAS_PER_CODE_BYTE: u64 = 245;
 const BATCH_GAS: u64 = 700_000;
-const GAS_PER_HIRE: u64 = 360_000;
+/// For the dearest case, a worker who comes back with a debt.
+const GAS_PER_HIRE: u64 = 460_000;
 const GAS_PER_PAYMENT: u64 = 1_150_000;
 const SMALL_CALL_GAS: u64 = 500_000;
 

@@ -27,15 +27,15 @@ use crate::{
 };
 
 /// Enough to prove one batch while others wait for a block, and few enough not to crowd the ledger's pool.
-const BATCHES_IN_FLIGHT: usize = 4;
+pub(crate) const BATCHES_IN_FLIGHT: usize = 4;
 const WORKERS_PER_QUERY: usize = 2_000;
 
 #[derive(Clone)]
 pub struct Employer {
     firm: Firm,
-    identity: Arc<Identity>,
+    pub(crate) identity: Arc<Identity>,
     sender: Sender,
-    batch_size: usize,
+    pub(crate) batch_size: usize,
 }
 
 /// Reported each time that a batch enters a block.
@@ -162,21 +162,6 @@ impl Employer {
             .await
     }
 
-    pub async fn grant_auditor(&self, auditor: Address, run: u32) -> Result<(), Error> {
-        self.transact(Payroll::grantAuditorCall { auditor, run }).await
-    }
-
-    pub async fn grant_tax_authority(&self, authority: Address, workers: &[Address]) -> Result<(), Error> {
-        let grant =
-            |workers: &[Address]| Payroll::grantTaxAuthorityCall { authority, workers: workers.to_vec() };
-        let mut sent = Vec::new();
-        for workers in workers.chunks(self.batch_size) {
-            sent.push(self.include(Tx::call(self.firm.address(), &grant(workers))).await?);
-        }
-        try_join_all(sent.iter().map(|pending| self.finalized(pending))).await?;
-        Ok(())
-    }
-
     /// Withdraws all that an auditor or a tax authority was granted, and says whether there was anything.
     pub async fn revoke(&self, reader: Address) -> Result<bool, Error> {
         self.wait_for_earlier_transactions().await?;
@@ -212,7 +197,7 @@ impl Employer {
         within(self.firm.timeout, self.sender.wait_for_earlier()).await.map(drop)
     }
 
-    async fn finalized(&self, pending: &Pending) -> Result<Arc<Receipt>, Error> {
+    pub(crate) async fn finalized(&self, pending: &Pending) -> Result<Arc<Receipt>, Error> {
         within(self.firm.timeout, pending.finalized()).await
     }
 
@@ -276,14 +261,14 @@ impl Employer {
         Ok(counts.into_iter().sum())
     }
 
-    async fn include(&self, tx: Tx) -> Result<Pending, Error> {
+    pub(crate) async fn include(&self, tx: Tx) -> Result<Pending, Error> {
         let pending = self.sender.send(tx).await?;
         within(self.firm.timeout, pending.included()).await?;
         Ok(pending)
     }
 
     /// The gas is estimated, so a refusal comes before anything is sent.
-    async fn transact(&self, call: impl SolCall) -> Result<(), Error> {
+    pub(crate) async fn transact(&self, call: impl SolCall) -> Result<(), Error> {
         self.finalized(&self.sender.send(Tx::call(self.firm.address(), &call)).await?).await?;
         Ok(())
     }

@@ -20,6 +20,10 @@ pub enum Error {
     NoPayslip(Address),
     #[error("nobody was paid in that run")]
     EmptyRun,
+    #[error("nothing of that was disclosed to this key")]
+    NotDisclosed,
+    #[error("{0} is not a dismissed worker who owes an advance")]
+    NoDebt(Address),
     #[error("{0} has no credit with this firm")]
     NoCredit(Address),
     #[error("{asked} is more than the {headroom} that can still be drawn")]
@@ -68,7 +72,10 @@ fn explain(revert: &Revert) -> String {
         PayrollErrors::NotEmployed(error) => format!("{} does not work for this firm", error.account),
         PayrollErrors::AlreadyEmployed(error) => format!("{} already works for this firm", error.account),
         PayrollErrors::NoCredit(error) => format!("{} has no credit with this firm", error.worker),
-        PayrollErrors::NeverPaid(error) => format!("{} was never paid", error.worker),
+        PayrollErrors::NoDebt(error) => Error::NoDebt(error.worker).to_string(),
+        PayrollErrors::NotPaidInYear(error) => format!("{} was not paid in {}", error.worker, error.year),
+        PayrollErrors::StaleCarries(_) => "a payment changed the figures meanwhile; grant them again".into(),
+        PayrollErrors::WrongCarryCount(error) => format!("a figure needs {} inputs of carries", error.needed),
         PayrollErrors::NotAnOutsider(error) => format!("{} belongs to the firm", error.reader),
         PayrollErrors::EmptyRun(error) => format!("nobody was paid in run {}", error.run),
         PayrollErrors::RunOfAnotherFile(error) => format!("run {} was begun with another file", error.run),
@@ -78,7 +85,7 @@ fn explain(revert: &Revert) -> String {
         PayrollErrors::YearNotLater(error) => format!("the year must be after {}", error.current),
         PayrollErrors::BatchOutOfRange(error) => format!("a batch cannot have {} workers", error.size),
         PayrollErrors::AlreadyDone(error) => format!("that was done in block {}", error.blockNumber),
-        PayrollErrors::LengthMismatch(_) => "there must be one bonus for each worker".into(),
+        PayrollErrors::LengthMismatch(_) => "two lists that go together differ in length".into(),
         PayrollErrors::RatesAboveWholePay(_) => "the rates add up to more than 100%".into(),
         PayrollErrors::StaleHeadroom(_) => "the headroom changed meanwhile, and nothing was drawn".into(),
         PayrollErrors::TooManyAdvances(_) => "there can be no more advances before the next pay".into(),

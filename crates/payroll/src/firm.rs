@@ -10,7 +10,7 @@ use veilpay_client::{App, Client, Error as ClientError};
 use veilpay_protocol::{Handle, Identity};
 
 use crate::{
-    Cents, Error, Micros, Rate, Split, Summary, Taxes, Totals,
+    Cents, Error, Micros, Rate, Split, Summary, Totals,
     contract::{self, Payroll},
     idempotency::Intent,
 };
@@ -76,25 +76,13 @@ impl Firm {
         if record.workersPaid == 0 {
             return Err(Error::EmptyRun);
         }
-        let [amounts @ .., treasury] = self.decrypt(reader, record.handles()).await?;
-        Ok(Totals {
-            run,
-            workers_paid: record.workersPaid,
-            amounts: Split::new(amounts),
-            treasury: Micros(treasury),
-        })
-    }
-
-    /// Opens a worker's taxes for the year. A tax authority needs a grant made since the worker's last pay.
-    pub async fn taxes(&self, reader: &Identity, worker: Address) -> Result<Taxes, Error> {
-        let record = self.view(Payroll::workerOfCall { account: worker }).await?;
-        if record.paidAt == 0 {
-            return Err(Error::NoPayslip(worker));
-        }
-        let [gross, federal, state, social, ..] = record.yearToDate.handles();
-        let [gross, federal, state, social] =
-            self.decrypt(reader, [gross, federal, state, social]).await?.map(Micros);
-        Ok(Taxes { worker, year: record.year, gross, federal, state, social })
+        // An auditor may open only the copy that was made for it, and never the firm's own sums.
+        let (workers_paid, handles) = match self.disclosed_run(reader.address(), run).await? {
+            Some(copy) => (copy.workersPaid, copy.figures.map(Handle)),
+            None => (record.workersPaid, record.handles()),
+        };
+        let [amounts @ .., treasury] = self.decrypt(reader, handles).await?;
+        Ok(Totals { run, workers_paid, amounts: Split::new(amounts), treasury: Micros(treasury) })
     }
 
     pub(crate) fn rpc(&self) -> &Rpc {

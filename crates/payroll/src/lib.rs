@@ -5,6 +5,8 @@
 //! the change is final, or with [`Error::Unknown`] if it cannot tell in time.
 
 pub mod contract;
+mod debt;
+mod disclosure;
 mod employer;
 mod error;
 mod firm;
@@ -16,6 +18,7 @@ pub mod sheet;
 mod statement;
 mod worker;
 
+pub use debt::Debt;
 pub use employer::{Employer, Outcome, Progress};
 pub use error::Error;
 pub use firm::Firm;

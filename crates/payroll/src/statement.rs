@@ -55,7 +55,7 @@ pub struct Totals {
     pub treasury: Micros,
 }
 
-/// One worker's year so far, as a tax authority sees it.
+/// One worker's year, as a tax authority sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Taxes {
     pub worker: Address,

@@ -1,5 +1,6 @@
 import type { Account, Address } from 'viem'
 import { parseAccount } from 'viem/utils'
+import { valueOfLimbs } from '../cipher/carries.ts'
 import { at } from '../cipher/group.ts'
 import type { Context } from '../context.ts'
 import { AccountRequiredError } from '../errors.ts'
@@ -14,6 +15,14 @@ export type DecryptParameters = WaitOptions & {
 }
 
 export async function decrypt(context: Context, parameters: DecryptParameters): Promise<bigint[]> {
+  return (await decryptLimbs(context, parameters)).map(valueOfLimbs)
+}
+
+/** What a reader really sees. The limbs of a sum say more than its value does. */
+export async function decryptLimbs(
+  context: Context,
+  parameters: DecryptParameters,
+): Promise<bigint[][]> {
   const { handles, account = context.client.account, ...options } = parameters
   if (!account) throw new AccountRequiredError()
   for (const handle of handles) shapeOf(handle)
@@ -30,6 +39,6 @@ export async function decrypt(context: Context, parameters: DecryptParameters): 
   const resolved = await Wait.run(context, options, (wait) =>
     Promise.all(requests.map((request) => resolveRequest(context, wait, request))),
   )
-  const values = resolved.flatMap(({ values }) => values)
-  return handles.map((handle) => at(values, distinct.indexOf(handle)))
+  const limbs = resolved.flatMap(({ limbs }) => limbs)
+  return handles.map((handle) => at(limbs, distinct.indexOf(handle)))
 }

@@ -2,6 +2,7 @@ import type { Hex } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { readContract } from 'viem/actions'
 import { decryptionAbi } from '../abi.ts'
+import { valueOfLimbs } from '../cipher/carries.ts'
 import { at } from '../cipher/group.ts'
 import type { Context } from '../context.ts'
 import { AccessDeniedError, NotPublicError } from '../errors.ts'
@@ -28,10 +29,10 @@ export async function decryptPublic(
   const request = await signRequest(context, privateKeyToAccount(generatePrivateKey()), [handle])
 
   return Wait.run(context, options, async (wait) => {
-    const { values, collector } = await resolveRequest(context, wait, request).catch((error) => {
+    const { limbs, collector } = await resolveRequest(context, wait, request).catch((error) => {
       throw error instanceof AccessDeniedError ? new NotPublicError(handle) : error
     })
-    const value = at(values, 0)
+    const value = valueOfLimbs(at(limbs, 0))
     const claim = { id: request.id, handles: [handle], values: [`${value}`] }
 
     wait.report({ stage: 'attesting' })

@@ -1,6 +1,7 @@
 /** From key nodes' shares to a value. There is no way to combine shares without verifying them. */
 
 import { sha256 } from '@noble/hashes/sha2.js'
+import { valueOfLimbs } from './carries.ts'
 import { logarithm } from './decode.ts'
 import {
   at,
@@ -30,7 +31,7 @@ export type OpenJob = {
   shares: Share[]
 }
 
-export type Opened = { value: bigint } | { wrongKeyNodes: number[] }
+export type Opened = { value: bigint; limbs: bigint[] } | { wrongKeyNodes: number[] }
 
 /** A partial decryption of each limb, then two commitments and a response. */
 export const shareLength = (limbs: number) => (limbs + 3) * ELEMENT_BYTES
@@ -57,7 +58,7 @@ export function openShares(job: OpenJob): Opened {
     const mask = sum(proofs.map(({ partials }, j) => [at(coefficients, j), at(partials, i)]))
     return logarithm(limb.subtract(mask), job.bound)
   })
-  return { value: digits.reduceRight((high, digit) => high * 256n + digit) }
+  return { value: valueOfLimbs(digits), limbs: digits }
 }
 
 /** Bytes from outside may not decode, which is a verdict and not a failure. */

@@ -1,8 +1,10 @@
+import type { Progress } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
 import { type Address, type Hash, isAddress } from 'viem'
-import { finalized, included, payrollOf } from '../payroll/contract.ts'
+import { AMOUNT_NAMES, finalized, included, payrollOf } from '../payroll/contract.ts'
 import type { Firm } from '../payroll/firm.ts'
 import type { Session } from '../session.ts'
+import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
 import { useTask } from '../ui/hooks.ts'
 import { Avatar, Card, Failure } from '../ui/parts.tsx'
 
@@ -11,7 +13,7 @@ type Props = { session: Session; firm: Firm; onChange: () => void }
 export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Props) {
   const [address, setAddress] = useState<string>(session.sample?.auditor.address ?? '')
   const [chosenRun, setChosenRun] = useState<number>()
-  const change = useTask<void>()
+  const change = useTask<void, Progress | undefined>()
   const { read, write } = payrollOf(session)
   const run = chosenRun ?? runs[0]?.run
 
@@ -22,10 +24,19 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
   }
   const grant = (event: Event) => {
     event.preventDefault()
-    change.start(async () => {
-      if (run === undefined) throw new Error('There is no run to show yet.')
+    change.start(async (onProgress, signal) => {
+      const chosen = runs.find((other) => other.run === run)
+      if (!chosen) throw new Error('There is no run to show yet.')
       if (!isAddress(address)) throw new Error("Enter the auditor's address.")
-      await apply(write.grantAuditor([address, run]))
+      const handles = [...AMOUNT_NAMES.map((name) => chosen.totals[name]), chosen.treasury]
+      const carries = await session.wallet.encryptCarries({
+        app: session.payroll,
+        handles,
+        onProgress,
+        signal,
+      })
+      onProgress(undefined)
+      await apply(write.grantAuditor([address, chosen.run, carries]))
     })
   }
   const revoke = (auditor: Address) =>
@@ -37,7 +48,8 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
   return (
     <Card title="Auditors">
       <p class="muted">
-        An auditor can open the totals of the runs that you choose, and no payslip.
+        An auditor can open the totals of the runs that you choose, and no payslip. Granting opens
+        the totals first, to make copies that do not give away their parts.
       </p>
       <ul class="list">
         {[...auditors].map(([auditor, granted]) => (
@@ -45,7 +57,7 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
             <Avatar name={session.nameOf(auditor)} tone="info" />
             <div class="grow" title={auditor}>
               {session.nameOf(auditor)}
-              <div class="muted">May read run {[...granted].join(', ')}</div>
+              <div class="muted">May read run {[...granted.keys()].join(', ')}</div>
             </div>
             <button type="button" disabled={change.busy} onClick={() => revoke(auditor)}>
               Revoke
@@ -77,7 +89,10 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
           Grant
         </button>
       </form>
-      {change.busy && <p class="muted">Waiting for the change to become final…</p>}
+      {change.status && <DecryptionSteps progress={change.status} />}
+      {change.busy && !change.status && (
+        <p class="muted">Waiting for the change to become final…</p>
+      )}
       <Failure error={change.error} />
     </Card>
   )

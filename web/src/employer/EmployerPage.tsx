@@ -1,5 +1,5 @@
 import { useMemo } from 'preact/hooks'
-import { isAddressEqual } from 'viem'
+import { getAddress, isAddressEqual } from 'viem'
 import { followFirm } from '../payroll/firm.ts'
 import { SignIn } from '../SignIn.tsx'
 import type { Session } from '../session.ts'
@@ -8,6 +8,7 @@ import { usePoll } from '../ui/hooks.ts'
 import { Failure, Notice } from '../ui/parts.tsx'
 import { useVault } from '../ui/vault.ts'
 import { AuditorsCard } from './AuditorsCard.tsx'
+import { DebtsCard } from './DebtsCard.tsx'
 import { PayRunCard } from './PayRunCard.tsx'
 import { StaffCard } from './StaffCard.tsx'
 import { TotalsCard } from './TotalsCard.tsx'
@@ -27,7 +28,10 @@ function Books({ session }: { session: Session }) {
   const vault = useVault()
 
   if (!firm) return error ? <Failure error={error} /> : <p class="muted">Reading the ledger…</p>
-  const totals = <TotalsCard session={session} firm={firm} vault={vault} />
+  // An auditor may open only the copies that were made for it, and never the firm's own sums.
+  const copies = firm.auditors.get(getAddress(session.address))
+  const runs = firm.runs.map((run) => copies?.get(run.run) ?? run)
+  const totals = <TotalsCard session={session} firm={{ ...firm, runs }} vault={vault} />
   if (!isAddressEqual(firm.employer, session.address)) {
     return (
       <>
@@ -49,6 +53,7 @@ function Books({ session }: { session: Session }) {
         </div>
         <div class="stack">
           <StaffCard session={session} firm={firm} vault={vault} />
+          <DebtsCard session={session} firm={firm} vault={vault} />
           <AuditorsCard session={session} firm={firm} onChange={refresh} />
         </div>
       </div>

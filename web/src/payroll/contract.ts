@@ -49,6 +49,8 @@ const REFUSALS: Record<string, string> = {
   NotEmployed: 'That account does not work at this firm.',
   AlreadyEmployed: 'One of these workers was hired in the meantime. Choose the file again.',
   NotAnOutsider: "An auditor cannot be the firm's employer, or one of its workers.",
+  StaleCarries: 'A payment changed the totals in the meantime. Grant them again.',
+  NoDebt: 'This debt is closed already, or its worker is back.',
   NoCredit: 'Your employer has not given you a credit limit.',
   StaleHeadroom: 'Your headroom changed in the meantime. Open it again, and ask anew.',
   AlreadyDone: 'This advance was drawn in the meantime, and only once.',

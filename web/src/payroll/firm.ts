@@ -1,4 +1,4 @@
-/** What the ledger says in public about a firm: who works there, its runs and its auditors. */
+/** What the ledger says in public about a firm: who works there, its runs, debts and auditors. */
 
 import type { Handle } from '@veilpay/sdk'
 import { type Address, getAbiItem } from 'viem'
@@ -14,8 +14,11 @@ export type Firm = {
   salaries: Map<Address, Handle>
   /** Newest first. */
   runs: Run[]
-  /** The runs that each auditor may read. */
-  auditors: Map<Address, Set<number>>
+  /** The copies of runs that each auditor may read, as they stood when they were granted. */
+  auditors: Map<Address, Map<number, Run>>
+  /** What each dismissed worker owes in advances. */
+  debts: Map<Address, Handle>
+  treasury: Handle
 }
 
 const events = [
@@ -23,6 +26,8 @@ const events = [
   getAbiItem({ abi: payrollAbi, name: 'SalaryChanged' }),
   getAbiItem({ abi: payrollAbi, name: 'Dismissed' }),
   getAbiItem({ abi: payrollAbi, name: 'BatchPaid' }),
+  getAbiItem({ abi: payrollAbi, name: 'DebtCharged' }),
+  getAbiItem({ abi: payrollAbi, name: 'DebtClosed' }),
   getAbiItem({ abi: payrollAbi, name: 'AuditorGranted' }),
   getAbiItem({ abi: payrollAbi, name: 'AccessRevoked' }),
 ] as const
@@ -32,19 +37,38 @@ export function followFirm(session: Session): () => Promise<Firm> {
     session.ledger.getLogs({ address: session.firm, events, strict: true, ...range }),
   )
   return async () => {
-    const [employer, logs] = await Promise.all([payrollOf(session).read.employer(), readLogs()])
+    const { read } = payrollOf(session)
+    const [employer, treasury, logs] = await Promise.all([
+      read.employer(),
+      read.treasury(),
+      readLogs(),
+    ])
     const salaries: Firm['salaries'] = new Map()
     const auditors: Firm['auditors'] = new Map()
+    const debts: Firm['debts'] = new Map()
     const runs = new Map<number, Run>()
     for (const { eventName, args } of logs) {
       if (eventName === 'Hired' || eventName === 'SalaryChanged')
         salaries.set(args.worker, args.salary)
       if (eventName === 'Dismissed') salaries.delete(args.worker)
       if (eventName === 'BatchPaid') runs.set(args.run, args)
-      if (eventName === 'AuditorGranted')
-        auditors.set(args.auditor, (auditors.get(args.auditor) ?? new Set<number>()).add(args.run))
+      if (eventName === 'DebtCharged') debts.set(args.worker, args.owed)
+      if (eventName === 'DebtClosed' || eventName === 'Hired') debts.delete(args.worker)
+      if (eventName === 'AuditorGranted') {
+        const [gross, federal, state, social, retirement, net, treasury] = args.figures
+        const totals = { gross, federal, state, social, retirement, net }
+        const copy = { run: args.run, workersPaid: args.workersPaid, totals, treasury }
+        auditors.set(args.auditor, new Map(auditors.get(args.auditor)).set(args.run, copy))
+      }
       if (eventName === 'AccessRevoked' && args.remaining === 0n) auditors.delete(args.reader)
     }
-    return { employer, salaries, auditors, runs: [...runs.values()].sort((a, b) => b.run - a.run) }
+    return {
+      employer,
+      salaries,
+      auditors,
+      debts,
+      treasury,
+      runs: [...runs.values()].sort((a, b) => b.run - a.run),
+    }
   }
 }

@@ -18,8 +18,8 @@ abstract contract Advances is Staff, Idempotent {
         bytes32 idempotencyKey;
     }
 
-    /// @notice Each advance raises the bound of the next net pay, and so of the run's total. This
-    /// cap keeps workers from pushing those over the limit and blocking a pay batch.
+    /// @notice Each advance raises the bound of its worker's balance. This cap keeps a worker from
+    /// pushing that over the limit and blocking a pay batch.
     uint16 public constant MAX_ADVANCES_BETWEEN_PAYS = 256;
 
     mapping(eint check => Advance) private _pending;
@@ -27,8 +27,10 @@ abstract contract Advances is Staff, Idempotent {
     /// @param check Publicly decryptable. Settling needs the key nodes' word that it is zero.
     event AdvanceRequested(address indexed worker, eint indexed check, uint64 creditVersion);
     event AdvanceSettled(address indexed worker, eint indexed check, eint draw, eint headroom);
+    event DebtClosed(address indexed worker);
 
     error NoCredit(address worker);
+    error NoDebt(address worker);
     error StaleHeadroom(uint64 currentVersion);
     error TooManyAdvances();
     error UnknownAdvance(eint check);
@@ -68,7 +70,8 @@ abstract contract Advances is Staff, Idempotent {
     }
 
     /// @notice Pays out a requested advance, once. Anyone may bring the signatures.
-    /// @dev The treasury is charged by the pay that repays the advance, so workers never touch it.
+    /// @dev The treasury is charged by the pay that repays the advance, or by a dismissal. Were it
+    /// charged here, the employer could read each advance from it.
     function settleAdvance(eint check, bytes calldata signatures) external {
         Advance memory advance = _pending[check];
         require(advance.worker != address(0), UnknownAdvance(check));
@@ -79,7 +82,9 @@ abstract contract Advances is Staff, Idempotent {
         delete _pending[check];
 
         eint amount = advance.draw.allowRead(advance.worker).mul(MICROS_PER_CENT);
-        worker.owed = _keep(worker.advances == 0 ? amount : worker.owed.add(amount), advance.worker);
+        // The sum of the draws is the same value, but its limbs would give the draws away.
+        worker.owed =
+            _keep(worker.limit.sub(advance.remainder).mul(MICROS_PER_CENT), advance.worker);
         worker.balance = _keep(
             worker.balance.isInitialized() ? worker.balance.add(amount) : amount, advance.worker
         );
@@ -88,6 +93,15 @@ abstract contract Advances is Staff, Idempotent {
         ++worker.creditVersion;
         _markDone(advance.worker, advance.idempotencyKey);
         emit AdvanceSettled(advance.worker, check, advance.draw, advance.remainder);
+    }
+
+    /// @notice Ends a dismissed worker's debt, so that no later pay repays it. The treasury stays
+    /// charged: money that the worker handed back is a deposit like any other.
+    function closeDebt(address account) external onlyEmployer {
+        Worker storage worker = _workers[account];
+        require(!worker.employed && worker.advances != 0, NoDebt(account));
+        _repay(worker);
+        emit DebtClosed(account);
     }
 
     /// @notice What a worker may still draw, in cents. Unset if the worker has no credit.

@@ -6,7 +6,7 @@ import {Advances} from "./Advances.sol";
 
 /// @title Paying workers, and the firm's totals
 /// @notice A payment is 27 operations. No sum can outgrow its bound in a firm's life: a payment's
-/// net has a bound under 2^22.1 even after the most advances, so a run's totals, which start anew
+/// net has a bound under 2^20, so a run's totals, which start anew
 /// each run, hold a million workers, and a worker's balance holds a million payments.
 abstract contract PayRuns is Advances {
     /// @notice Public, in basis points of gross pay.
@@ -52,11 +52,14 @@ abstract contract PayRuns is Advances {
     uint16 public year;
     /// @notice The highest run that anyone was paid in.
     uint32 public latestRun;
-    /// @notice Deposits less gross pay. It may be negative: the contract cannot see its sign.
+    /// @notice Deposits, less gross pay and what dismissed workers were advanced. It may be
+    /// negative: the contract cannot see its sign.
     eint public treasury;
 
     mapping(uint32 run => Run) internal _runs;
     mapping(address worker => mapping(uint256 word => uint256 bits)) private _paidRuns;
+    /// @dev Written once a year for each worker, by the first payment of a later year.
+    mapping(address worker => mapping(uint16 year => eint[4])) private _pastTaxes;
 
     // Equal operations have equal handles. Starting each kind of sum from its own zero keeps, say,
     // a first balance and a first year to date apart, so a grant of one is no grant of the other.
@@ -71,6 +74,8 @@ abstract contract PayRuns is Advances {
     event BatchPaid(uint32 indexed run, uint32 workersPaid, Amounts totals, eint treasury);
     event Funded(eint treasury);
     event TreasuryRestarted(eint treasury);
+    event DebtCharged(address indexed worker, eint owed, eint treasury);
+    event DebtResumed(address indexed worker, eint treasury);
     event RatesChanged(Rates rates);
     event YearStarted(uint16 year);
 
@@ -179,6 +184,15 @@ abstract contract PayRuns is Advances {
         return _runs[run];
     }
 
+    /// @notice A worker's gross pay and federal, state and social tax in a year, past or present.
+    /// Unset if the worker was not paid in it.
+    function taxesOf(address account, uint16 year_) public view returns (eint[4] memory) {
+        Worker storage worker = _workers[account];
+        if (worker.year != year_) return _pastTaxes[account][year_];
+        Amounts storage sums = worker.yearToDate;
+        return [sums.gross, sums.federal, sums.state, sums.social];
+    }
+
     function arePaid(uint32 run, address[] calldata workers)
         external
         view
@@ -188,6 +202,18 @@ abstract contract PayRuns is Advances {
         for (uint256 i; i < workers.length; ++i) {
             are[i] = _paidRuns[workers[i]][run >> 8] >> (run & 0xff) & 1 == 1;
         }
+    }
+
+    /// @dev An advance is a part of the next gross pay, handed out early. Now there will be none.
+    function _chargeDebt(Worker storage worker, address account) internal override {
+        treasury = _keep(treasury.sub(worker.owed), employer);
+        emit DebtCharged(account, worker.owed.allowRead(employer), treasury);
+    }
+
+    /// @dev The next pay charges its whole gross, the advance included, so the charge is undone.
+    function _resumeDebt(Worker storage worker, address account) internal override {
+        treasury = _keep(treasury.add(worker.owed), employer);
+        emit DebtResumed(account, treasury);
     }
 
     function _markPaid(uint32 run, address account) private returns (bool isFirstTime) {
@@ -207,6 +233,9 @@ abstract contract PayRuns is Advances {
         _showAll(amounts, account);
 
         bool isSameYear = worker.year == year;
+        if (!isSameYear && worker.year != 0) {
+            _pastTaxes[account][worker.year] = taxesOf(account, worker.year);
+        }
         Payslip memory slip;
         slip.amounts = amounts;
         slip.balance = (worker.balance.isInitialized() ? worker.balance : _zero).add(amounts.net);

@@ -33,6 +33,7 @@ abstract contract Staff {
         eint limit;
         /// @dev In cents. Like `owed`, it has a meaning only while `advances` is not zero.
         eint headroom;
+        /// @dev The employer may read it once the worker is dismissed.
         eint owed;
         eint balance;
         Amounts yearToDate;
@@ -83,6 +84,7 @@ abstract contract Staff {
             Worker storage worker = _workers[account];
             require(!worker.employed, AlreadyEmployed(account));
             worker.employed = true;
+            if (worker.advances != 0) _resumeDebt(worker, account);
             worker.salary = _takeTerm(hires[i].salary, account);
             if (hires[i].limit.length != 0 || worker.limit.isInitialized()) {
                 _setLimit(worker, account, hires[i].limit);
@@ -104,12 +106,14 @@ abstract contract Staff {
         emit LimitChanged(account, worker.limit);
     }
 
-    /// @notice Ends pay and credit. The worker can still read every payslip.
+    /// @notice Ends pay and credit. The worker can still read every payslip. Advances that no pay
+    /// has repaid are charged to the treasury, and the employer may read their sum.
     function dismiss(address account) external onlyEmployer {
         Worker storage worker = _employed(account);
         worker.employed = false;
         ++worker.creditVersion;
         emit Dismissed(account);
+        if (worker.advances != 0) _chargeDebt(worker, account);
     }
 
     function workerOf(address account) external view returns (Worker memory) {
@@ -122,6 +126,12 @@ abstract contract Staff {
             are[i] = _workers[accounts[i]].employed;
         }
     }
+
+    /// @dev A worker who owes advances has left.
+    function _chargeDebt(Worker storage worker, address account) internal virtual;
+
+    /// @dev A worker who owes advances is back.
+    function _resumeDebt(Worker storage worker, address account) internal virtual;
 
     function _employed(address account) internal view returns (Worker storage worker) {
         worker = _workers[account];

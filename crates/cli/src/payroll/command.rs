@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, Subcommand, value_parser};
 use veilpay_payroll::{
-    Cents, Rate,
+    Cents, Firm, Rate,
     contract::{MAX_BATCH, Rates},
 };
 use veilpay_protocol::Address;
@@ -74,8 +74,17 @@ pub enum Command {
         #[command(flatten)]
         at: AtFirm,
     },
-    /// Open a worker's taxes for the year, as a tax authority
+    /// Open a worker's taxes for a year, as a tax authority
     Taxes {
+        /// The worker's address
+        worker: Address,
+        #[command(flatten)]
+        year: YearArg,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Open what a dismissed worker owes in advances, and the treasury that it was charged to
+    Debt {
         /// The worker's address
         worker: Address,
         #[command(flatten)]
@@ -92,8 +101,15 @@ pub enum Change {
     Salary(TermArgs),
     /// Change a worker's credit limit
     Limit(TermArgs),
-    /// End a worker's pay and credit
+    /// End a worker's pay and credit. Advances that are still owed are charged to the treasury
     Dismiss {
+        /// The worker's address
+        worker: Address,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// End a dismissed worker's debt, so that no later pay repays it. If it was handed back, `fund` that too
+    CloseDebt {
         /// The worker's address
         worker: Address,
         #[command(flatten)]
@@ -123,12 +139,14 @@ pub enum Change {
         #[command(flatten)]
         at: AtFirm,
     },
-    /// Let a tax authority read workers' gross pay and taxes for the year so far
+    /// Let a tax authority read workers' gross pay and taxes for a year, as they now stand
     GrantTax {
         /// The authority's address
         authority: Address,
         /// A CSV file of the workers, with the column address
         file: PathBuf,
+        #[command(flatten)]
+        year: YearArg,
         #[command(flatten)]
         at: AtFirm,
     },
@@ -150,6 +168,22 @@ pub struct TermArgs {
     pub amount: Cents,
     #[command(flatten)]
     pub at: AtFirm,
+}
+
+#[derive(Args)]
+pub struct YearArg {
+    /// The tax year [default: the firm's current one]
+    #[arg(long)]
+    year: Option<u16>,
+}
+
+impl YearArg {
+    pub async fn at(self, firm: &Firm) -> Result<u16> {
+        match self.year {
+            Some(year) => Ok(year),
+            None => Ok(firm.summary().await?.year),
+        }
+    }
 }
 
 #[derive(Args)]

@@ -72,12 +72,18 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             let advice = "the employer has not granted this run (`veilpay payroll grant-auditor`)";
             output.result(&advise_if_denied(firm.totals(&reader, run).await, advice)?)
         }
-        Command::Taxes { worker, at } => {
+        Command::Taxes { worker, year, at } => {
             let (firm, reader) = at.open().await?;
+            let year = year.at(&firm).await?;
             let advice =
-                "the employer has made no grant since this worker's last pay (`veilpay payroll grant-tax`)";
+                format!("the employer has not granted this worker's {year} (`veilpay payroll grant-tax`)");
             output.progress("Asking the key nodes, who answer once the request is final");
-            output.result(&advise_if_denied(firm.taxes(&reader, worker).await, advice)?)
+            output.result(&advise_if_denied(firm.taxes(&reader, worker, year).await, &advice)?)
+        }
+        Command::Debt { worker, at } => {
+            let employer = at.employer().await?;
+            output.progress("Asking the key nodes, who answer once the request is final");
+            output.result(&employer.debt(worker).await?)
         }
         Command::Change(change) => output.result(&Done::new(apply(change).await?)),
     }
@@ -94,8 +100,19 @@ async fn apply(change: Change) -> Result<String> {
             format!("The credit limit of {worker} is now {amount}.")
         }
         Change::Dismiss { worker, at } => {
-            at.employer().await?.dismiss(worker).await?;
-            format!("Dismissed {worker}.")
+            let employer = at.employer().await?;
+            employer.dismiss(worker).await?;
+            match employer.is_owed_by(worker).await? {
+                true => format!(
+                    "Dismissed {worker}, whose advances are charged to the treasury. \
+                     `veilpay payroll debt {worker}` shows how much is owed."
+                ),
+                false => format!("Dismissed {worker}."),
+            }
+        }
+        Change::CloseDebt { worker, at } => {
+            at.employer().await?.close_debt(worker).await?;
+            format!("{worker} no longer owes anything.")
         }
         Change::Rates { rates, at } => {
             let rates = rates.check()?;
@@ -110,10 +127,12 @@ async fn apply(change: Change) -> Result<String> {
             at.employer().await?.grant_auditor(auditor, run).await?;
             format!("{auditor} may read the totals of run {run}.")
         }
-        Change::GrantTax { authority, file, at } => {
+        Change::GrantTax { authority, file, year, at } => {
             let workers = read(&file, sheet::workers)?;
-            at.employer().await?.grant_tax_authority(authority, &workers).await?;
-            format!("{authority} may read the taxes of {} workers.", workers.len())
+            let employer = at.employer().await?;
+            let year = year.at(employer.firm()).await?;
+            employer.grant_tax_authority(authority, year, &workers).await?;
+            format!("{authority} may read the taxes of {} workers for {year}.", workers.len())
         }
         Change::Revoke { reader, at } => match at.employer().await?.revoke(reader).await? {
             true => format!("{reader} may no longer read."),
@@ -130,9 +149,9 @@ impl AtFirm {
 }
 
 /// The network speaks of handles. An auditor needs to hear whom to ask, and for what.
-fn advise_if_denied<T>(opened: Result<T, Error>, advice: &'static str) -> Result<T> {
+fn advise_if_denied<T>(opened: Result<T, Error>, advice: &str) -> Result<T> {
     match opened {
-        Err(Error::Client(ClientError::Denied)) => opened.context(advice),
+        Err(Error::NotDisclosed | Error::Client(ClientError::Denied)) => opened.context(advice.to_owned()),
         _ => Ok(opened?),
     }
 }

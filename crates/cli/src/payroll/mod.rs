@@ -77,7 +77,7 @@ impl AtFirm {
 pub fn exit_of(error: &Error) -> Exit {
     match error {
         Error::Sheet(_) | Error::Amount(_) | Error::NoPayroll(_) => Exit::BadInput,
-        Error::NoPayslip(_) | Error::EmptyRun => Exit::Refused,
+        Error::NoPayslip(_) | Error::EmptyRun | Error::NotDisclosed | Error::NoDebt(_) => Exit::Refused,
         Error::Unknown(_) => Exit::Unknown,
         Error::NotEmployer { .. } | Error::NoCredit(_) | Error::OverLimit { .. } | Error::Refused(_) => {
             Exit::Refused

@@ -6,12 +6,16 @@ use std::{
     process::Stdio,
 };
 
+use alloy_primitives::Log;
+use alloy_sol_types::SolEvent;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use veilpay_chain::Rpc;
+use veilpay_client::Client;
 use veilpay_localnet::{Ledger, Options};
 use veilpay_node::identity_file;
-use veilpay_protocol::{Address, B256};
+use veilpay_payroll::contract::{self, Payroll};
+use veilpay_protocol::{Address, B256, Handle};
 
 use crate::support::{
     command::{Ran, command, veilpay},
@@ -66,6 +70,22 @@ impl Office {
         assert_eq!(self.run("boss", "payroll hire all.csv").await.json()["now"], count);
     }
 
+    /// Opens the taxes that were disclosed to `party`, limb by limb. With a byte
+    /// in every limb but the last, the limbs follow from the value alone.
+    async fn assert_sees_values_only(&self, party: &str) {
+        let reader = identity_file::read(&self.dir.path().join(party)).unwrap();
+        let client = Client::connect(self.net.network().clone()).await.unwrap();
+        let topics = json!([Payroll::TaxAuthorityGranted::SIGNATURE_HASH, reader.address().into_word()]);
+        let filter = json!([{ "address": self.payroll, "fromBlock": "0x0", "topics": topics }]);
+        let logs: Vec<Log> = client.rpc().request("eth_getLogs", filter).await.unwrap();
+        let grants = contract::events::<Payroll::TaxAuthorityGranted>(self.payroll.parse().unwrap(), &logs);
+        let figures: Vec<Handle> = grants.flat_map(|grant| grant.figures).map(Handle).collect();
+        for opened in client.decrypt(&reader, &figures).await.unwrap().values {
+            let (_, lower) = opened.limbs.split_last().unwrap();
+            assert!(lower.iter().all(|limb| (0..256).contains(limb)), "{opened:?}");
+        }
+    }
+
     /// Replaces all the blocks that are not final.
     async fn reorganize(&self, fate: &str) {
         let control = Rpc::new(self.net.plan().control_url().unwrap()).unwrap();
@@ -113,6 +133,27 @@ async fn each_party_sees_its_own_part_of_a_payday_and_no_more() {
 
     office.run("boss", &format!("payroll grant-tax {taxman} pay.csv")).await.succeeded();
     assert_eq!(office.run("taxman", &format!("payroll taxes {ann}")).await.json()["federal"], "2310.00");
+
+    // Ann leaves with an advance, and comes back in a new year to a pay that is too small to repay it.
+    office.run("ann", "advance 700").await.succeeded();
+    office.run("boss", &format!("payroll debt {ann}")).await.failed(4, "not a dismissed worker");
+    office.run("boss", &format!("payroll dismiss {ann}")).await.succeeded();
+    let debt = office.run("boss", &format!("payroll debt {ann}")).await.json();
+    assert_eq!((&debt["owed"], &debt["treasury"]), (&json!("700.00"), &json!("2799.98")));
+    office.write("back.csv", format!("address,salary,limit,bonus\n{ann},100,800,\n"));
+    office.run("boss", "payroll year 2028").await.succeeded();
+    office.run("boss", "payroll hire back.csv").await.succeeded();
+    office.run("boss", "payroll pay back.csv --run 3").await.succeeded();
+    let third = office.run("boss", "payroll totals").await.json();
+    assert_eq!((&third["amounts"]["net"], &third["treasury"]), (&json!("-637.20"), &json!("3399.98")));
+
+    // Another authority asks for the year that has ended.
+    office.run("boss", &format!("payroll grant-tax {auditor} pay.csv")).await.failed(4, "not paid in 2028");
+    office.run("boss", &format!("payroll grant-tax {auditor} pay.csv --year 2027")).await.succeeded();
+    let taxes = office.run("auditor", &format!("payroll taxes {ann} --year 2027")).await.json();
+    assert_eq!((&taxes["year"], &taxes["federal"]), (&json!(2027), &json!("2310.00")));
+    office.run("auditor", &format!("payroll taxes {ann}")).await.failed(4, "this worker's 2028");
+    office.assert_sees_values_only("auditor").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

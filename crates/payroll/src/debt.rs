@@ -1,0 +1,49 @@
+//! Advances that a dismissed worker still owes.
+
+use std::fmt;
+
+use alloy_primitives::Address;
+use serde::Serialize;
+use veilpay_protocol::Handle;
+
+use crate::{Employer, Error, Micros, contract::Payroll};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Debt {
+    pub worker: Address,
+    pub owed: Micros,
+    /// As it stands now, with the debt charged to it.
+    pub treasury: Micros,
+}
+
+impl Employer {
+    /// Whether the worker is dismissed and has advances that no pay has repaid. That much is public.
+    pub async fn is_owed_by(&self, worker: Address) -> Result<bool, Error> {
+        Ok(self.debt_handle(worker).await?.is_some())
+    }
+
+    /// Opens what a dismissed worker owes.
+    pub async fn debt(&self, worker: Address) -> Result<Debt, Error> {
+        let owed = self.debt_handle(worker).await?.ok_or(Error::NoDebt(worker))?;
+        let treasury = Handle(self.firm().view(Payroll::treasuryCall {}).await?);
+        let [owed, treasury] = self.firm().decrypt(&self.identity, [owed, treasury]).await?.map(Micros);
+        Ok(Debt { worker, owed, treasury })
+    }
+
+    /// Ends a debt that was written off or handed back, so that no later pay repays it.
+    pub async fn close_debt(&self, account: Address) -> Result<(), Error> {
+        self.transact(Payroll::closeDebtCall { account }).await
+    }
+
+    async fn debt_handle(&self, account: Address) -> Result<Option<Handle>, Error> {
+        let record = self.firm().view(Payroll::workerOfCall { account }).await?;
+        Ok((!record.employed && record.advances != 0).then_some(Handle(record.owed)))
+    }
+}
+
+impl fmt::Display for Debt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { worker, owed, treasury } = self;
+        write!(f, "{worker} owes {owed}. With that charged to it, the treasury is {treasury}.")
+    }
+}

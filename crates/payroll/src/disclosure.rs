@@ -1,0 +1,115 @@
+//! Showing the books to auditors and tax authorities.
+//!
+//! A sum's limbs would give away the salaries and bonuses in it. So the employer opens each sum and sends its
+//! carries, and the outsider is granted a copy whose limbs follow from its value alone.
+
+use alloy_primitives::{Address, B256, U256};
+use alloy_sol_types::SolEvent;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use veilpay_chain::{Pending, Tx};
+use veilpay_protocol::{Handle, Identity, MAX_REQUEST_HANDLES};
+
+use crate::{
+    Employer, Error, Firm, Micros, Taxes,
+    contract::{Payroll, Payroll::Carries},
+    employer::BATCHES_IN_FLIGHT,
+};
+
+/// A worker's four figures take eight inputs or more, so this many weigh as much as a full batch of payments.
+const WORKERS_PER_TAX_GRANT: usize = 24;
+
+impl Employer {
+    /// Lets an auditor read a run's totals as they now stand.
+    pub async fn grant_auditor(&self, auditor: Address, run: u32) -> Result<(), Error> {
+        let record = self.firm().view(Payroll::runOfCall { run }).await?;
+        if record.workersPaid == 0 {
+            return Err(Error::EmptyRun);
+        }
+        let carries = self.carries(&record.handles()).await?;
+        self.transact(Payroll::grantAuditorCall { auditor, run, carries }).await
+    }
+
+    /// Lets a tax authority read these workers' taxes for a year, past or present, as they now stand.
+    pub async fn grant_tax_authority(
+        &self,
+        authority: Address,
+        year: u16,
+        workers: &[Address],
+    ) -> Result<(), Error> {
+        // All are prepared first, so that a worker who was not paid in that year stops the whole grant.
+        let mut prepared = Vec::new();
+        for workers in workers.chunks(self.batch_size) {
+            let prepare = Payroll::prepareTaxesCall { year_: year, workers: workers.to_vec() };
+            prepared.push(self.include(Tx::call(self.firm().address(), &prepare)).await?);
+        }
+        try_join_all(prepared.iter().map(|pending| self.finalized(pending))).await?;
+
+        let batches = workers.chunks(self.batch_size.min(WORKERS_PER_TAX_GRANT));
+        let grants: Vec<_> = batches.map(|workers| self.grant_taxes(authority, year, workers)).collect();
+        let sent: Vec<Pending> = stream::iter(grants).buffered(BATCHES_IN_FLIGHT).try_collect().await?;
+        try_join_all(sent.iter().map(|pending| self.finalized(pending))).await?;
+        Ok(())
+    }
+
+    async fn grant_taxes(
+        &self,
+        authority: Address,
+        year: u16,
+        workers: &[Address],
+    ) -> Result<Pending, Error> {
+        let sums =
+            workers.iter().map(|&account| self.firm().view(Payroll::taxesOfCall { account, year_: year }));
+        let sums: Vec<Handle> = try_join_all(sums).await?.into_iter().flatten().map(Handle).collect();
+        let carries = self.carries(&sums).await?;
+        let grant =
+            Payroll::grantTaxAuthorityCall { authority, year_: year, workers: workers.to_vec(), carries };
+        self.include(Tx::call(self.firm().address(), &grant)).await
+    }
+
+    async fn carries(&self, sums: &[Handle]) -> Result<Vec<Carries>, Error> {
+        let (firm, client) = (self.firm(), &self.firm().client);
+        let requests = sums
+            .chunks(MAX_REQUEST_HANDLES)
+            .map(|sums| client.decrypt(&self.identity, sums).timeout(firm.timeout).into_future());
+        let opened = try_join_all(requests).await?.into_iter().flat_map(|decrypted| decrypted.values);
+        try_join_all(opened.map(|opened| async move {
+            let inputs = client.encrypt_carries(&opened, &firm.app, firm.employer()).await?;
+            Ok(Carries {
+                sum: opened.handle.0,
+                inputs: inputs.into_iter().map(|input| input.bytes).collect(),
+            })
+        }))
+        .await
+    }
+}
+
+impl Firm {
+    /// The copy of a run that was last made for this auditor.
+    pub(crate) async fn disclosed_run(
+        &self,
+        auditor: Address,
+        run: u32,
+    ) -> Result<Option<Payroll::AuditorGranted>, Error> {
+        let block = self.view(Payroll::runDisclosedAtCall { auditor, run }).await?;
+        let grants = self.grants::<Payroll::AuditorGranted>(block, U256::from(run).into()).await?;
+        Ok(grants.into_iter().rfind(|grant| grant.auditor == auditor))
+    }
+
+    /// Opens a worker's taxes for a year as they stood when they were last disclosed to this authority.
+    pub async fn taxes(&self, reader: &Identity, worker: Address, year: u16) -> Result<Taxes, Error> {
+        let authority = reader.address();
+        let block = self.view(Payroll::taxesDisclosedAtCall { authority, worker, year }).await?;
+        let grants = self.grants::<Payroll::TaxAuthorityGranted>(block, worker.into_word()).await?;
+        let grant = grants.into_iter().rfind(|grant| grant.authority == authority && grant.year == year);
+        let figures = grant.ok_or(Error::NotDisclosed)?.figures;
+        let [gross, federal, state, social] = self.decrypt(reader, figures.map(Handle)).await?.map(Micros);
+        Ok(Taxes { worker, year, gross, federal, state, social })
+    }
+
+    async fn grants<E: SolEvent>(&self, block: U256, subject: B256) -> Result<Vec<E>, Error> {
+        match block.saturating_to() {
+            0 => Ok(Vec::new()),
+            block => self.events([block, block], subject).await,
+        }
+    }
+}

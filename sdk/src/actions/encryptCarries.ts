@@ -1,0 +1,41 @@
+import type { Hex } from 'viem'
+import { parseAccount } from 'viem/utils'
+import { carryInputs } from '../cipher/carries.ts'
+import { at } from '../cipher/group.ts'
+import type { Context } from '../context.ts'
+import { AccountRequiredError, CarriesTooLargeError } from '../errors.ts'
+import { type Handle, shapeOf } from '../handle.ts'
+import { type App, verifyHolding } from './apps.ts'
+import { type DecryptParameters, decryptLimbs } from './decrypt.ts'
+import { encryptInput } from './encryptInput.ts'
+
+export type EncryptCarriesParameters = DecryptParameters & {
+  /** The contract that will call `Veil.normalize`. The account that reads must also call it. */
+  app: App
+}
+
+/** The inputs hide the parts of this one sum, and of no other. */
+export type Carries = { sum: Handle; inputs: Hex[] }
+
+export async function encryptCarries(
+  context: Context,
+  { app, account = context.client.account, ...reading }: EncryptCarriesParameters,
+): Promise<Carries[]> {
+  if (!account) throw new AccountRequiredError()
+  const sender = parseAccount(account).address
+  // Carries say much about a value, so they go only to an app that holds it already.
+  await Promise.all(reading.handles.map((handle) => verifyHolding(context, { app, handle })))
+  const opened = await decryptLimbs(context, { ...reading, account })
+  const encrypt = async (sum: Handle, i: number) => {
+    const { limbs, bound } = shapeOf(sum)
+    const values = carryInputs(at(opened, i), bound)
+    if (!values) throw new CarriesTooLargeError(sum)
+    const encrypted = await Promise.all(
+      values.map((value) =>
+        encryptInput(context, { app: app.address, sender, value, limbs: limbs - 1 }),
+      ),
+    )
+    return { sum, inputs: encrypted.map(({ input }) => input) }
+  }
+  return Promise.all(reading.handles.map(encrypt))
+}

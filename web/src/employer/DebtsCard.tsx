@@ -1,0 +1,64 @@
+import type { Address } from 'viem'
+import { finalized, included, payrollOf } from '../payroll/contract.ts'
+import type { Firm } from '../payroll/firm.ts'
+import type { Session } from '../session.ts'
+import { Amount } from '../ui/Amount.tsx'
+import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
+import { useTask } from '../ui/hooks.ts'
+import { Card, Failure } from '../ui/parts.tsx'
+import { useOpener, type Vault } from '../ui/vault.ts'
+
+type Props = { session: Session; firm: Firm; vault: Vault }
+
+export function DebtsCard({ session, firm: { debts, treasury }, vault }: Props) {
+  const opener = useOpener(session, vault)
+  const closing = useTask<unknown>()
+  if (debts.size === 0) return null
+
+  const handles = [...debts.values(), treasury]
+  const close = (worker: Address) => {
+    const question = `Close the debt of ${session.nameOf(worker)}? This cannot be undone.`
+    if (!confirm(question)) return
+    closing.start(async () =>
+      finalized(session, await included(session, payrollOf(session).write.closeDebt([worker]))),
+    )
+  }
+  const open = !vault.hasAll(handles) && (
+    <button type="button" disabled={opener.busy} onClick={() => opener.open(handles)}>
+      Open debts
+    </button>
+  )
+
+  return (
+    <Card title="Owed by former staff" aside={open}>
+      <p class="muted">
+        These advances are charged to the treasury. A worker who comes back repays them from the
+        next pay, unless you close the debt.
+      </p>
+      {opener.busy && <DecryptionSteps progress={opener.status} />}
+      <Failure error={opener.error ?? closing.error} />
+      <ul class="list scroll short">
+        {[...debts].map(([worker, owed]) => (
+          <li key={worker}>
+            <span class="grow" title={worker}>
+              {session.nameOf(worker)}
+            </span>
+            <Amount micros={vault.get(owed)} />
+            <button
+              type="button"
+              class="quiet"
+              disabled={closing.busy}
+              onClick={() => close(worker)}
+            >
+              Close debt
+            </button>
+          </li>
+        ))}
+        <li>
+          <span class="grow">Treasury now</span>
+          <Amount micros={vault.get(treasury)} />
+        </li>
+      </ul>
+    </Card>
+  )
+}
