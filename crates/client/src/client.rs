@@ -22,7 +22,8 @@ const LIAR_PASSED_OVER: Duration = Duration::from_secs(60);
 
 type OnLie = dyn Fn(RequestId, u8, &Answer) + Send + Sync;
 
-/// A connection to one network, for any number of identities and requests. Clones share it.
+/// A connection to one network, for any number of identities and requests. Clones share it, and all that it
+/// has learnt about gateways and key nodes.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) shared: Arc<Shared>,
@@ -35,9 +36,9 @@ pub(crate) struct Shared {
     pub network: Arc<Network>,
     pub rpc: Rpc,
     pub gateways: Gateways,
-    pub combiner: Combiner,
-    keys: PublicKeys,
-    input_key: InputKey,
+    pub combiner: Arc<Combiner>,
+    keys: Arc<PublicKeys>,
+    input_key: Arc<InputKey>,
     /// When each key node was last caught.
     liars: Mutex<BTreeMap<u8, Instant>>,
 }
@@ -74,10 +75,10 @@ impl Client {
         let keys = PublicKeys::from_bytes(&keys)?;
         let shared = Shared {
             gateways: Gateways::new(&network.gateways),
-            combiner: Combiner::new(&keys, network.key_threshold)?,
-            input_key: InputKey::new(&keys),
+            combiner: Arc::new(Combiner::new(&keys, network.key_threshold)?),
+            input_key: Arc::new(InputKey::new(&keys)),
             liars: Mutex::default(),
-            keys,
+            keys: Arc::new(keys),
             network,
             rpc,
         };
@@ -87,6 +88,22 @@ impl Client {
             patience: DEFAULT_PATIENCE,
             verifiers: None,
         })
+    }
+
+    /// A client for another person, who knows nothing of which gateways and key nodes have been slow or have
+    /// lied. It is cheap: the two share their sockets and the network's key.
+    pub fn separate(&self) -> Self {
+        let Shared { network, rpc, gateways, combiner, keys, input_key, liars: _ } = &*self.shared;
+        let shared = Shared {
+            network: network.clone(),
+            rpc: rpc.clone(),
+            gateways: gateways.separate(),
+            combiner: combiner.clone(),
+            keys: keys.clone(),
+            input_key: input_key.clone(),
+            liars: Mutex::default(),
+        };
+        Self { shared: Arc::new(shared), ..self.clone() }
     }
 
     /// Hands over the evidence whenever a key node has signed a wrong answer. `keep` must not block.

@@ -16,7 +16,8 @@ use veilpay_protocol::gateway::{Problem, ProblemKind};
 /// One task drives each HTTP/2 connection, so a few of them spread a flood over several cores.
 const CONNECTIONS: usize = 4;
 const MAX_REPLY_BYTES: usize = 4 << 20;
-const FIRST_TURN_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long a gateway first has for a call that is no long poll.
+pub const FIRST_TURN_TIMEOUT: Duration = Duration::from_secs(4);
 const LONGEST_TURN_TIMEOUT: Duration = Duration::from_secs(16);
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
 /// A gateway that answered any call this recently is busy, and its overdue calls get up to this much longer.
@@ -45,26 +46,32 @@ impl Blame {
 
 pub(crate) struct Gateways {
     gateways: Vec<Arc<Gateway>>,
-    connections: Vec<reqwest::Client>,
+    connections: Arc<[reqwest::Client]>,
     picks: AtomicUsize,
 }
 
 struct Gateway {
-    url: String,
+    url: Arc<str>,
     blame: Mutex<Option<(Blame, Instant)>>,
     last_heard: Mutex<Option<Instant>>,
 }
 
 impl Gateways {
     pub fn new(gateways: &[GatewayInfo]) -> Self {
-        let gateway = |info: &GatewayInfo| Gateway {
-            url: info.url.trim_end_matches('/').into(),
-            blame: Mutex::default(),
-            last_heard: Mutex::default(),
-        };
+        let urls = gateways.iter().map(|info| info.url.trim_end_matches('/').into());
+        Self::untried(urls, (0..CONNECTIONS).map(|_| http::multiplexed_client()).collect())
+    }
+
+    /// The same gateways over the same connections, with nothing learnt about them.
+    pub fn separate(&self) -> Self {
+        Self::untried(self.gateways.iter().map(|gateway| gateway.url.clone()), self.connections.clone())
+    }
+
+    fn untried(urls: impl Iterator<Item = Arc<str>>, connections: Arc<[reqwest::Client]>) -> Self {
+        let gateway = |url| Arc::new(Gateway { url, blame: Mutex::default(), last_heard: Mutex::default() });
         Self {
-            gateways: gateways.iter().map(gateway).map(Arc::new).collect(),
-            connections: (0..CONNECTIONS).map(|_| http::multiplexed_client()).collect(),
+            gateways: urls.map(gateway).collect(),
+            connections,
             picks: AtomicUsize::new(rand::random::<u16>().into()),
         }
     }

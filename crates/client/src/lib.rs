@@ -30,6 +30,8 @@ pub use app::{App, AppCode};
 pub use client::{Client, EncryptedInput};
 pub use decrypt::{Decrypt, Decrypted, Opened};
 pub use error::{Error, Waiting};
+pub use gateways::FIRST_TURN_TIMEOUT;
 pub use handles::ProvedCiphertext;
 pub use public::{Attested, DecryptPublic};
+pub use route::FIRST_GRACE;
 pub use veilpay_protocol::gateway::{HandleStage, HandleStatus};

@@ -15,7 +15,8 @@ const IDLE_PAUSE: Duration = Duration::from_millis(50);
 /// After every gateway in turn has failed.
 const ROUND_PAUSE: Duration = Duration::from_millis(250);
 const MAX_PAUSE: Duration = Duration::from_secs(2);
-const FIRST_GRACE: Duration = Duration::from_secs(2);
+/// How much longer than its long poll a gateway first has for a call.
+pub const FIRST_GRACE: Duration = Duration::from_secs(2);
 const MAX_GRACE: Duration = Duration::from_secs(16);
 
 /// What came of one call, short of plaintext.

@@ -55,6 +55,28 @@ async fn lying_key_nodes_are_named_and_passed_over_and_an_unsigned_lie_names_no_
 }
 
 #[tokio::test]
+async fn a_separate_client_has_learnt_nothing_about_gateways_or_key_nodes() {
+    let world = World::new();
+    let calls = Arc::new(AtomicUsize::new(0));
+    let counted = calls.clone();
+    let bad = world.gateway(move |_, _| {
+        counted.fetch_add(1, Ordering::Relaxed);
+        Err(ProblemKind::Forged)
+    });
+    let conduct = |node| if node == 0 { Conduct::WrongShare } else { Conduct::Honest };
+    let good = world.gateway(move |world, call| Ok(world.reply(&call, conduct)));
+    let client = world.client(Ledger::default(), [bad, good]).await;
+    try_join_all([read(&client, &world), read(&client, &world)]).await.unwrap();
+    assert_eq!((calls.load(Ordering::Relaxed), client.lying_key_nodes()), (1, vec![0]));
+
+    // It takes turns, so one of its first two requests goes to the gateway that the other client avoids.
+    let other = client.separate();
+    assert!(other.lying_key_nodes().is_empty());
+    try_join_all([read(&other, &world), read(&other, &world)]).await.unwrap();
+    assert_eq!((calls.load(Ordering::Relaxed), other.lying_key_nodes()), (2, vec![0]));
+}
+
+#[tokio::test]
 async fn eight_good_shares_open_nothing() {
     let world = World::new();
     let conduct = |node| if node < 5 { Conduct::WrongShare } else { Conduct::Honest };
