@@ -22,7 +22,7 @@ LEDGER_PORT, CONTROL_PORT, FILES_PORT = 6545, 6546, 6547
 # Each node has four ports from here on: its public one, its own behind a front, the front's relay, and NATS.
 FIRST_PORT = {"operator": 7000, "keynode": 8000, "gateway": 9000}
 SCENARIO_ROLE = {"operator": "operator", "keynode": "key", "gateway": "gateway"}
-FRONT_FAULTS = ("lie", "equivocate", "withhold", "slow")
+FRONT_FAULTS = ("lie", "equivocate", "withhold", "slow", "stall", "pester")
 SLOWDOWN = 4
 
 
@@ -213,7 +213,10 @@ class Machine:
         request = urllib.request.Request(f"http://127.0.0.1:{CONTROL_PORT}", json.dumps(call).encode())
         request.add_header("Content-Type", "application/json")
         first = json.loads(fetch(request, patience_s=0))["result"]["first"]
-        (self.logs / f"reorg-{first}.txt").write_text(f"{depth} blocks, {fate}, at Unix time {time.time():.1f}\n")
+        folder = self.shared / "history-reorgs"
+        folder.mkdir(exist_ok=True)
+        done = {"type": "reorg", "depth": depth, "fate": fate, "at_unix_s": time.time()}
+        (folder / f"reorg-{first}-{time.time_ns()}.faults.json").write_text(json.dumps([done]))
 
     def share(self, window_s):
         """On an operator's machine: print how much of its workers' cores goes into the pad."""
@@ -240,15 +243,16 @@ class Machine:
             if self.has_front(role, index):
                 self.signal(f"front-{role}-{index}", "TERM")
                 time.sleep(1)
-        folders = [path.name for path in self.shared.glob("history-*" if self.plan["record"] else "history-load")]
-        subprocess.run(["tar", "-cf", "records.tar", "--files-from", os.devnull, *folders], cwd=self.shared, check=True)
+        patterns = ["history-*/*"] if self.plan["record"] else ["history-load/*", "history-*/*.faults.json"]
+        files = {path.relative_to(self.shared) for pattern in patterns for path in self.shared.glob(pattern)}
+        subprocess.run(["tar", "-cf", "records.tar", "--files-from", os.devnull, *files], cwd=self.shared, check=True)
 
     def check(self):
         """On the first load machine: merge all records, check them, and write the report among the logs."""
         merged = self.shared / "merged"
         merged.mkdir()
-        recorded = self.plan["operator"] + self.plan["keynode"] if self.plan["record"] else []
-        for host in dict.fromkeys(self.plan["load"] + recorded):
+        fronted = [host for role in FIRST_PORT for index, host in enumerate(self.plan[role]) if self.has_front(role, index)]
+        for host in dict.fromkeys([*self.plan["load"], *fronted, self.plan["ledger"]]):
             records = fetch(f"http://{host}:{FILES_PORT}/records.tar")
             subprocess.run(["tar", "-x", "--strip-components", "1"], input=records, cwd=merged, check=True)
         sys.exit(subprocess.call([self.folder / "veilpay-lab", "check", merged, "--report", self.logs / "report.json"]))

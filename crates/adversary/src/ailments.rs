@@ -28,6 +28,11 @@ impl Ailments {
     pub fn is_paused(&self) -> bool {
         self.has(FaultKind::Pause) && !self.is_down()
     }
+
+    /// Whether the node's calls reach its peers.
+    pub fn can_call(&self) -> bool {
+        !self.is_down() && !self.is_paused() && !self.has(FaultKind::Cut)
+    }
 }
 
 #[cfg(test)]

@@ -11,6 +11,9 @@ pub struct Conduct {
     pub lie: bool,
     pub equivocate: bool,
     pub withhold: bool,
+    pub stall: bool,
+    /// Only the calls to its peers. A pesterer also has `withhold` set.
+    pub pester: bool,
     pub spam: bool,
     pub slow: bool,
     pub cut: bool,

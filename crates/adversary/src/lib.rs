@@ -19,6 +19,7 @@ mod behaviour;
 mod conduct;
 mod disk;
 mod front;
+mod injection;
 mod relay;
 mod rig;
 mod saboteur;
@@ -27,6 +28,7 @@ mod standalone;
 mod testbed;
 mod witness;
 
+pub use injection::{Injected, Injection, InjectionLog};
 pub use rig::Exposure;
 pub use saboteur::Saboteur;
 pub use standalone::{Behaviour, FrontArgs, run_front};

@@ -1,11 +1,13 @@
 //! Puts fronts and relays around the nodes of a planned network.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 use tokio::runtime::{self, Runtime};
+use tokio::sync::watch;
 use veilpay_chain::Rpc;
 use veilpay_checker::Recorder;
 use veilpay_localnet::{Ledger, Localnet, NodeId, Plan};
@@ -13,13 +15,16 @@ use veilpay_scenario::{FaultKind, Role};
 
 use crate::balancer;
 use crate::behaviour::Signer;
+use crate::behaviour::pester::{self, Calls, Pesterer};
 use crate::conduct::Switch;
 use crate::front::{self, Guard, Notebook};
 use crate::relay::{self, Link};
 
 const MAX_THREADS: usize = 6;
+/// Pesterers call as fast as they are answered, and must not take the machine from the nodes.
+const PESTER_THREADS: usize = 2;
 /// Proxies never restart, so unlike nodes they can take whatever port the kernel gives.
-pub const ANY_PORT: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+pub const ANY_PORT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 
 /// The faults that each node must be made ready for. No other link pays for a relay.
 pub type Exposure = BTreeMap<NodeId, Vec<FaultKind>>;
@@ -31,10 +36,20 @@ pub struct Rig {
     pub stale_link: Switch,
     signers: BTreeMap<NodeId, Arc<OnceLock<Signer>>>,
     _threads: Threads,
+    pesterers: Mutex<Option<Threads>>,
 }
 
 /// Proxies have threads of their own, so that a busy load generator does not slow the network down.
 struct Threads(Option<Runtime>);
+
+impl Threads {
+    fn start(count: usize) -> Result<(Self, runtime::Handle)> {
+        let mut builder = runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(count).thread_name("front").enable_all().build()?;
+        let handle = runtime.handle().clone();
+        Ok((Self(Some(runtime)), handle))
+    }
+}
 
 impl Drop for Threads {
     fn drop(&mut self) {
@@ -48,13 +63,7 @@ impl Rig {
     /// Moves the nodes that need it to new ports, and takes over their old ones.
     pub async fn build(mut plan: Plan, exposure: Exposure, recorder: Recorder) -> Result<(Self, Plan)> {
         let count = std::thread::available_parallelism().map_or(2, usize::from).clamp(2, MAX_THREADS);
-        let runtime = runtime::Builder::new_multi_thread()
-            .worker_threads(count)
-            .thread_name("front")
-            .enable_all()
-            .build()?;
-        let handle = runtime.handle().clone();
-        let threads = Threads(Some(runtime));
+        let (threads, handle) = Threads::start(count)?;
         let build = async move {
             let ids: Vec<_> = plan.nodes().map(|node| node.id).collect();
             let kinds = |id| exposure.get(&id).map_or(&[][..], Vec::as_slice);
@@ -71,6 +80,7 @@ impl Rig {
                 notebook: Notebook::open(recorder, ledger, 0),
                 stale_link: Switch::default(),
                 _threads: threads,
+                pesterers: Mutex::default(),
             };
             let mut ledger_url = plan.ledger_url().to_owned();
             if kinds(NodeId::LEDGER).contains(&FaultKind::Stale) {
@@ -93,6 +103,35 @@ impl Rig {
                 identity: net.identity(id).clone(),
             });
         }
+    }
+
+    /// Starts the nodes' pesterers, which wait for their faults to begin.
+    pub fn start_pesterers(&self, net: &Localnet, exposure: &Exposure) -> Result<()> {
+        let ids: Vec<_> = exposure.iter().filter(|(_, kinds)| kinds.contains(&FaultKind::Pester)).collect();
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let (threads, handle) = Threads::start(PESTER_THREADS)?;
+        let (prepared, calls) = watch::channel(Calls::default());
+        handle.spawn(pester::prepare(net.network().clone(), self.notebook.ledger.clone(), prepared));
+        for ((&id, _), host) in ids.into_iter().zip(2..) {
+            let mut peers = pester::peers(net.network(), id);
+            // Recording these replies would load the fronts, which a real network has not, more than the nodes.
+            for (peer, url) in &mut peers {
+                if !exposure.get(peer).is_some_and(|kinds| loses_packets(kinds) || withholds(kinds)) {
+                    *url = net.plan().node(*peer).direct_url();
+                }
+            }
+            // Nodes tell callers apart by address, and only Linux has many for the loopback without set-up.
+            let source = cfg!(target_os = "linux").then(|| IpAddr::from([127, 0, 0, host]));
+            handle.spawn(Pesterer { switch: self.switches[&id].clone(), peers, source }.run(calls.clone()));
+        }
+        *self.pesterers.lock() = Some(threads);
+        Ok(())
+    }
+
+    pub fn stop_pesterers(&self) {
+        self.pesterers.lock().take();
     }
 
     async fn guard_inward(&self, plan: &Plan, id: NodeId, kinds: &[FaultKind]) -> Result<()> {
@@ -156,7 +195,12 @@ fn has_front(id: NodeId, kinds: &[FaultKind]) -> bool {
 }
 
 fn is_hostile(kinds: &[FaultKind]) -> bool {
-    kinds.iter().any(|kind| matches!(kind, FaultKind::Lie | FaultKind::Equivocate | FaultKind::Withhold))
+    withholds(kinds)
+        || kinds.iter().any(|kind| matches!(kind, FaultKind::Lie | FaultKind::Equivocate | FaultKind::Stall))
+}
+
+fn withholds(kinds: &[FaultKind]) -> bool {
+    kinds.iter().any(|kind| matches!(kind, FaultKind::Withhold | FaultKind::Pester))
 }
 
 fn loses_packets(kinds: &[FaultKind]) -> bool {

@@ -16,6 +16,7 @@ use veilpay_scenario::{Fate, FaultKind, Pad, Role};
 use crate::ailments::Ailments;
 use crate::behaviour::slow;
 use crate::disk;
+use crate::injection::{Injected, InjectionLog};
 use crate::rig::{Exposure, Rig};
 
 /// SIGSTOP takes hold once each thread is out of its current system call.
@@ -31,13 +32,14 @@ pub struct Saboteur {
     /// What operations cost on an operator that is not slow.
     pad: Pad,
     recorder: Recorder,
+    pub(crate) injections: InjectionLog,
     ailments: BTreeMap<NodeId, Mutex<Ailments>>,
 }
 
 impl Saboteur {
     pub(crate) fn new(net: Localnet, rig: Rig, exposure: Exposure, pad: Pad, recorder: Recorder) -> Self {
         let ailments = net.plan().nodes().map(|node| (node.id, Mutex::default())).collect();
-        Self { net, rig, exposure, pad, recorder, ailments }
+        Self { net, rig, exposure, pad, recorder, injections: InjectionLog::default(), ailments }
     }
 
     /// Begins a fault. The network must have been started ready for it.
@@ -47,6 +49,7 @@ impl Saboteur {
         self.recorder.record(Record::Note { text: format!("{node}: {} begins", kind.name()) });
         let mut ailments = self.ailments[&node].lock().await;
         self.change(node, &mut ailments, |ailments| ailments.begin(kind))?;
+        self.injections.begin(Injected::fault(node, kind));
         match kind {
             FaultKind::Wipe => self.net.wipe(node),
             FaultKind::Rewind => disk::mirror(&self.old_copy(node), &self.net.plan().node(node).data_dir())
@@ -59,7 +62,9 @@ impl Saboteur {
     /// Ends a fault. A node that is restarted is not waited for.
     pub async fn heal(&self, node: NodeId, kind: FaultKind) -> Result<()> {
         self.recorder.record(Record::Note { text: format!("{node}: {} ends", kind.name()) });
-        self.change(node, &mut *self.ailments[&node].lock().await, |ailments| ailments.end(kind))
+        self.change(node, &mut *self.ailments[&node].lock().await, |ailments| ailments.end(kind))?;
+        self.injections.heal(Injected::fault(node, kind));
+        Ok(())
     }
 
     /// Has an operator add votes for handles that do not exist to its feed, or stop.
@@ -80,6 +85,7 @@ impl Saboteur {
                     let reply = outcome.with_context(|| format!("the ledger refused a {text}"))?;
                     self.recorder
                         .record(Record::Note { text: format!("{text}: {}", reply.unwrap_or_default()) });
+                    self.injections.begin(Injected::Reorg { depth, fate });
                     return Ok(());
                 }
             }
@@ -121,7 +127,9 @@ impl Saboteur {
         self.rig.switches[&node].change(|conduct| {
             conduct.lie = now.has(FaultKind::Lie);
             conduct.equivocate = now.has(FaultKind::Equivocate);
-            conduct.withhold = now.has(FaultKind::Withhold);
+            conduct.withhold = now.has(FaultKind::Withhold) || now.has(FaultKind::Pester);
+            conduct.stall = now.has(FaultKind::Stall) && !now.is_down() && !now.is_paused();
+            conduct.pester = now.has(FaultKind::Pester) && now.can_call();
             conduct.slow = now.has(FaultKind::Slow);
             conduct.cut = now.has(FaultKind::Cut);
         });

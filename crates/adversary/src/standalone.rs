@@ -5,17 +5,22 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use veilpay_chain::Rpc;
 use veilpay_checker::{Record, Recorder, now_ms};
 use veilpay_localnet::{NodeId, Role};
 use veilpay_node::{CancellationToken, identity_file, network_file};
 use veilpay_protocol::{Address, Network};
+use veilpay_scenario::FaultKind;
 
 use crate::behaviour::Signer;
+use crate::behaviour::pester::{self, Calls, Pesterer};
 use crate::conduct::{Conduct, Switch};
 use crate::front::{self, Guard, Notebook};
+use crate::injection::{Injected, InjectionLog};
 use crate::relay::{self, Link};
 use crate::rig::{ANY_PORT, address_of};
 
@@ -64,9 +69,27 @@ pub enum Behaviour {
     Lie,
     Equivocate,
     Withhold,
+    Stall,
+    Pester,
     Spam,
     Slow,
     Cut,
+}
+
+impl Behaviour {
+    /// Spam is no scenario's fault.
+    fn fault(self) -> Option<FaultKind> {
+        Some(match self {
+            Self::Lie => FaultKind::Lie,
+            Self::Equivocate => FaultKind::Equivocate,
+            Self::Withhold => FaultKind::Withhold,
+            Self::Stall => FaultKind::Stall,
+            Self::Pester => FaultKind::Pester,
+            Self::Slow => FaultKind::Slow,
+            Self::Cut => FaultKind::Cut,
+            Self::Spam => return None,
+        })
+    }
 }
 
 /// Runs until `shutdown`, and then writes out the rest of its record.
@@ -74,8 +97,13 @@ pub async fn run_front(args: FrontArgs, shutdown: CancellationToken) -> Result<(
     let network = Arc::new(network_file::read(&args.network)?);
     let identity = identity_file::read(&args.identity)?;
     let id = find(&network, identity.address()).context("the network has no node with this identity")?;
+    let faults: Vec<_> = args.behave.iter().filter_map(|behaviour| behaviour.fault()).collect();
+    for fault in &faults {
+        ensure!(fault.applies_to(id.role), "`{}` does not apply to {id}", fault.name());
+    }
+    let writer = format!("{id}-{}", now_ms());
     let ledger_url = args.ledger.clone().unwrap_or_else(|| network.ledger.clone());
-    let recorder = Recorder::create(&args.history, &format!("{id}-{}", now_ms()))
+    let recorder = Recorder::create(&args.history, &writer)
         .with_context(|| format!("cannot record in {}", args.history.display()))?;
     let notebook = Notebook::open(recorder.clone(), Rpc::new(&ledger_url)?, args.clock_error_ms);
 
@@ -83,12 +111,21 @@ pub async fn run_front(args: FrontArgs, shutdown: CancellationToken) -> Result<(
     let bad = Conduct {
         lie: has(Behaviour::Lie),
         equivocate: has(Behaviour::Equivocate),
-        withhold: has(Behaviour::Withhold),
+        withhold: has(Behaviour::Withhold) || has(Behaviour::Pester),
+        stall: has(Behaviour::Stall),
+        pester: has(Behaviour::Pester) && !has(Behaviour::Cut),
         spam: has(Behaviour::Spam),
         slow: has(Behaviour::Slow),
         cut: has(Behaviour::Cut),
     };
     let (switch, needs_relay) = (Switch::default(), bad.slow || bad.cut);
+    let mut pestering = JoinSet::new();
+    if bad.pester {
+        let (prepared, calls) = watch::channel(Calls::default());
+        let pesterer = Pesterer { switch: switch.clone(), peers: pester::peers(&network, id), source: None };
+        pestering.spawn(pester::prepare(network.clone(), notebook.ledger.clone(), prepared));
+        pestering.spawn(pesterer.run(calls));
+    }
     let node_url = args.node.trim_end_matches('/').to_owned();
     let guard = Guard::new(id, &node_url, Arc::new(OnceLock::from(Signer { network, identity })), &notebook);
     let listen = if needs_relay { ANY_PORT } else { args.listen };
@@ -106,16 +143,22 @@ pub async fn run_front(args: FrontArgs, shutdown: CancellationToken) -> Result<(
         recorder.record(Record::Note { text: format!("{id}: {conduct:?}") });
         switch.change(|now| *now = conduct);
     };
+    let injections = InjectionLog::default();
     let schedule = async {
         sleep(Duration::from_secs(args.after_s)).await;
         behave(bad);
+        faults.iter().for_each(|&kind| injections.begin(Injected::fault(id, kind)));
+        injections.save(&args.history, &writer)?;
         if let Some(for_s) = args.for_s {
             sleep(Duration::from_secs(for_s)).await;
             behave(Conduct::default());
+            faults.iter().for_each(|&kind| injections.heal(Injected::fault(id, kind)));
+            injections.save(&args.history, &writer)?;
         }
-        std::future::pending::<()>().await
+        std::future::pending::<Result<()>>().await
     };
-    shutdown.run_until_cancelled(schedule).await;
+    shutdown.run_until_cancelled(schedule).await.transpose()?;
+    pestering.shutdown().await;
 
     // Nothing may leave after the record ends.
     switch.change(|conduct| conduct.withhold = true);

@@ -15,7 +15,7 @@ use veilpay_scenario::{Pad, Role, Scenario};
 
 use crate::behaviour::prowl;
 use crate::rig::{Exposure, Rig};
-use crate::{Saboteur, Witness, schedule};
+use crate::{InjectionLog, Saboteur, Witness, schedule};
 
 const MIRRORS: usize = 2;
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(120);
@@ -59,6 +59,7 @@ impl Testbed {
         let (rig, plan) = Rig::build(plan, exposure.clone(), recorder.clone()).await?;
         let net = plan.start().await?;
         rig.arm(&net);
+        rig.start_pesterers(&net, &exposure)?;
         let witness = Witness::start(net.network().clone(), net.rpc().clone(), recorder.clone());
         let saboteur = Arc::new(Saboteur::new(net, rig, exposure, pad, recorder.clone()));
         Ok(Self { saboteur, recorder, witness: Mutex::new(Some(witness)), schedule: Mutex::default() })
@@ -70,6 +71,10 @@ impl Testbed {
 
     pub fn saboteur(&self) -> &Saboteur {
         &self.saboteur
+    }
+
+    pub fn injections(&self) -> &InjectionLog {
+        &self.saboteur.injections
     }
 
     /// Copies the disks that will be rewound. Call it just before the clock starts.
@@ -92,6 +97,8 @@ impl Testbed {
     pub async fn finish(&self) -> Result<Vec<String>> {
         let mut schedule = std::mem::take(&mut *self.schedule.lock());
         schedule.abort_all();
+        // The witness needs the operators' attention.
+        self.saboteur.rig.stop_pesterers();
         let mut mishaps = Vec::new();
         while let Some(task) = schedule.join_next().await {
             mishaps.extend(task.ok().and_then(Result::err).map(|error| format!("{error:#}")));

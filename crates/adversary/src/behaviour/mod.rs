@@ -6,9 +6,11 @@ pub mod lie_gateway;
 pub mod lie_key_node;
 pub mod lie_operator;
 pub mod muzzle;
+pub mod pester;
 pub mod prowl;
 pub mod slow;
 pub mod spam;
+pub mod stall;
 pub mod withhold;
 
 use std::sync::Arc;

@@ -14,6 +14,7 @@ use axum::extract::{ConnectInfo, State};
 use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use tokio::time::Instant;
 use veilpay_chain::Rpc;
 use veilpay_checker::{Record, Recorder, Watched};
 use veilpay_localnet::{NodeId, Role};
@@ -24,14 +25,14 @@ use key_node::KeyNodeFront;
 use operator::OperatorFront;
 use share_log::ShareLog;
 
-use crate::behaviour::{Signer, lie_gateway, withhold};
+use crate::behaviour::{Signer, lie_gateway, stall::Staller, withhold};
 use crate::conduct::Switch;
 
 /// What the front knows about its node's calls.
 pub enum Guard {
     Operator(OperatorFront),
     KeyNode(KeyNodeFront),
-    Gateway,
+    Gateway(Staller),
 }
 
 impl Guard {
@@ -49,7 +50,7 @@ impl Guard {
                 watch(Watched::KeyNode(index));
                 Self::KeyNode(KeyNodeFront::new(index, signer, notebook.clone()))
             }
-            Role::Gateway | Role::Ledger => Self::Gateway,
+            Role::Gateway | Role::Ledger => Self::Gateway(Staller::new(signer, &notebook.ledger)),
         }
     }
 }
@@ -58,7 +59,7 @@ impl Guard {
 #[derive(Clone)]
 pub struct Notebook {
     recorder: Recorder,
-    ledger: Rpc,
+    pub ledger: Rpc,
     pub shares: ShareLog,
     clock_error_ms: u64,
 }
@@ -123,13 +124,23 @@ async fn pass(
     headers: HeaderMap,
     call: Bytes,
 ) -> Response {
-    let path = uri.path();
+    let (path, arrived) = (uri.path(), Instant::now());
+    let stalled = async || match &front.guard {
+        Guard::Gateway(staller) if front.switch.get().stall => staller.answer(path, &call, arrived).await,
+        _ => None,
+    };
     withhold::hold(&front.switch, path).await;
+    if let Some(response) = stalled().await {
+        return response;
+    }
     let Ok((mut reply, headers)) = front.forward(method, &uri, headers, call.clone()).await else {
         return (StatusCode::BAD_GATEWAY, "the node is unreachable").into_response();
     };
     // A long poll may have begun before the fault did.
     withhold::hold(&front.switch, path).await;
+    if let Some(response) = stalled().await {
+        return response;
+    }
 
     let conduct = front.switch.get();
     let lie = conduct.lies_to(caller, path);
@@ -137,8 +148,8 @@ async fn pass(
     match &front.guard {
         Guard::Operator(operator) => operator.inspect(exchange).await,
         Guard::KeyNode(key_node) => key_node.inspect(exchange).await,
-        Guard::Gateway if lie => lie_gateway::tamper(path, &mut reply, &mut rand::thread_rng()),
-        Guard::Gateway => {}
+        Guard::Gateway(_) if lie => lie_gateway::tamper(path, &mut reply, &mut rand::thread_rng()),
+        Guard::Gateway(_) => {}
     }
     (reply.status, headers, reply.body).into_response()
 }

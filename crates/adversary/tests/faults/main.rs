@@ -4,6 +4,7 @@
 
 mod disks;
 mod liars;
+mod nuisances;
 mod outages;
 mod scene;
 mod stale;
