@@ -23,7 +23,7 @@ use crate::{
         Load,
         flood::{self, Part},
     },
-    measure::{Attacked, Measurements, Meters, OperatorWork, Probe, Reading, read_all},
+    measure::{Attacked, Measurements, Meters, OperatorWork, PaymentGas, Probe, Reading, read_all},
     progress::Progress,
     setup,
     site::Site,
@@ -51,6 +51,7 @@ pub async fn run(args: &BenchArgs, scenario: Scenario, history: &Path) -> Result
         }
     };
     let measured = measure(args, scenario, &mut site, recorder, began).await;
+    site.injections().save(history, "bench")?;
     site.close(&history.join("logs")).context("cannot keep the nodes' logs")?;
     measured?.save(history)
 }
@@ -72,6 +73,7 @@ async fn measure(
     let clock = args.start.clock(&chronicle, scenario.ledger.block_ms).await?;
     eprintln!("the clock starts at Unix time {:.3}", clock.start_unix_s());
     stage.start(clock);
+    let start_block = chronicle.tally.lock().finalized;
     let mut notes = site.play_faults(&stage);
     load.play(&stage);
     attacks.play();
@@ -95,6 +97,11 @@ async fn measure(
     };
     attacks.played().await;
     let samples = progress.stop().await;
+    if scenario.attacks.is_empty() {
+        // A quorum can finish before the slowest operator does, and that one owes its pad too.
+        let finished = until_all(&probes, |reading| reading.backlog == 0, OPERATOR_PATIENCE);
+        let _ = timeout_at(clock.instant(stage.deadline_s), finished).await;
+    }
     // In this order, all that is found to be owed has been paid when the meters are read.
     let for_attackers = census(&chronicle, &probes, &mut notes).await;
     let ended_s = stage.now_s();
@@ -122,7 +129,15 @@ async fn measure(
     stage.end_services();
     notes.iter().for_each(|note| eprintln!("note: {note}"));
     eprintln!("saving the ledger, and checking");
-    offered.errors.extend(site.finish().await?);
+    // What was measured is reported even if the network is too far gone for the rest.
+    match site.finish().await {
+        Ok(mishaps) => offered.errors.extend(mishaps),
+        Err(error) => offered.errors.push(format!("the history is incomplete: {error:#}")),
+    }
+    let gas = stage.gas.total(stage.rpc(), &stage.network, start_block).await.unwrap_or_else(|error| {
+        offered.errors.push(format!("the gas is unknown: {error:#}"));
+        PaymentGas::default()
+    });
 
     Ok(Measurements {
         commit: commit::current(),
@@ -133,6 +148,8 @@ async fn measure(
         ended_s,
         operations,
         drained_at_s,
+        gas,
+        injections: Vec::new(),
         operators,
         cpu_s: after.cpu_s_since(&before),
         samples,

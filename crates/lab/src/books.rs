@@ -36,6 +36,13 @@ pub struct Payslip {
     pub bonus_to_date: Handle,
 }
 
+impl Payslip {
+    /// The 13 amounts other than the net pay.
+    pub fn rest_of_statement(&self) -> Vec<Handle> {
+        [&self.amounts[..NET], &self.year_to_date, &[self.balance, self.bonus_to_date]].concat()
+    }
+}
+
 #[derive(Default)]
 struct Account {
     owed_cents: u64,

@@ -175,6 +175,11 @@ impl Cast {
     pub fn opens_payslip(&self, worker: usize, run: usize) -> bool {
         self.rng(&format!("opens/{worker}/{run}")).gen_bool(self.scenario.pay.payslip_share)
     }
+
+    /// Whether a worker who opens the payslip also asks for the payment's other amounts.
+    pub fn opens_statement(&self, worker: usize, run: usize) -> bool {
+        self.rng(&format!("statement/{worker}/{run}")).gen_bool(self.scenario.pay.statement_share)
+    }
 }
 
 #[cfg(test)]

@@ -2,16 +2,12 @@
 //! a run that did not happen.
 
 use anyhow::{Result, ensure};
-use veilpay_scenario::{FaultKind, Role, Scenario};
+use veilpay_scenario::{Role, Scenario};
 
 pub fn check(scenario: &Scenario) -> Result<()> {
-    let has_kind = |kind| scenario.faults.iter().any(|fault| fault.kind == kind);
     let hits_follower =
         (scenario.faults.iter()).any(|fault| fault.role == Role::Ledger && fault.nodes != [0]);
     let parts = [
-        ("`pay.statement_share`", scenario.pay.statement_share > 0.0),
-        ("the fault `stall`", has_kind(FaultKind::Stall)),
-        ("the fault `pester`", has_kind(FaultKind::Pester)),
         ("`[[replace]]`", !scenario.replaces.is_empty()),
         ("`via`", scenario.floods.iter().any(|flood| flood.via.is_some())),
         // A ledger that is wiped or rewound gets two mirrors, but neither can take over from it.

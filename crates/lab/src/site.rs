@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use veilpay_adversary::{Testbed, Witness};
+use veilpay_adversary::{Injected, InjectionLog, Testbed, Witness};
 use veilpay_chain::Rpc;
 use veilpay_checker::{Record, Recorder};
 use veilpay_localnet::{NodeId, Options};
@@ -30,6 +30,7 @@ enum Kind {
     Elsewhere {
         witness: Option<Witness>,
         control: Option<Rpc>,
+        reorgs: Arc<InjectionLog>,
     },
 }
 
@@ -55,7 +56,11 @@ impl Site {
         let network = Arc::new(network);
         let witness = Some(Witness::start(network.clone(), Rpc::new(&network.ledger)?, recorder));
         let control = control.map(Rpc::new).transpose()?;
-        Ok(Self { network, funder: Arc::new(funder), kind: Kind::Elsewhere { witness, control } })
+        Ok(Self {
+            network,
+            funder: Arc::new(funder),
+            kind: Kind::Elsewhere { witness, control, reorgs: Arc::default() },
+        })
     }
 
     fn testbed(&self) -> Option<&Testbed> {
@@ -104,9 +109,9 @@ impl Site {
         let mut notes = Vec::new();
         match &self.kind {
             Kind::Here { testbed, .. } => testbed.play(scenario, stage.clock().instant(0.0)),
-            Kind::Elsewhere { control, .. } => {
+            Kind::Elsewhere { control, reorgs, .. } => {
                 match control {
-                    Some(control) => stage.spawn(reorganize(stage.clone(), control.clone())),
+                    Some(control) => stage.spawn(reorganize(stage.clone(), control.clone(), reorgs.clone())),
                     None if scenario.reorgs.is_empty() => {}
                     None => notes
                         .push("no control port was given, so the benchmark forced no reorganization".into()),
@@ -117,6 +122,14 @@ impl Site {
             }
         }
         notes
+    }
+
+    /// The faults and reorganizations that were inflicted from here.
+    pub fn injections(&self) -> &InjectionLog {
+        match &self.kind {
+            Kind::Here { testbed, .. } => testbed.injections(),
+            Kind::Elsewhere { reorgs, .. } => reorgs,
+        }
     }
 
     /// Completes the history, and gives what went wrong with the network that no fault explains.
@@ -145,12 +158,13 @@ fn unpadded(pad: Pad) -> Pad {
     Pad { add_ms: 0.0, mul_ms: 0.0, input_ms: 0.0, ..pad }
 }
 
-async fn reorganize(stage: Arc<Stage>, control: Rpc) -> Result<()> {
+async fn reorganize(stage: Arc<Stage>, control: Rpc, done: Arc<InjectionLog>) -> Result<()> {
     let scenario = &stage.cast.scenario;
     for (count, reorg) in (0..).zip(scenario.reorg_schedule()) {
         stage.until(reorg.at_s).await;
         let params = json!([reorg.depth, reorg.fate, scenario.seed.wrapping_add(count)]);
         control.request::<Value>("ledger_reorg", params).await.context("cannot reorganize the ledger")?;
+        done.begin(Injected::Reorg { depth: reorg.depth, fate: reorg.fate });
         let text = format!("reorganized {} blocks: {}", reorg.depth, reorg.fate.name());
         stage.recorder.record(Record::Note { text });
     }

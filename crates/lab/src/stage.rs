@@ -18,7 +18,7 @@ use veilpay_protocol::{Identity, Network};
 use crate::{
     cast::Cast,
     clock::Clock,
-    measure::{Class, Offered, Plaintexts, Waits},
+    measure::{Class, GasMeter, Offered, Plaintexts, Waits},
 };
 
 const RESEND_PAUSE: Duration = Duration::from_millis(200);
@@ -27,12 +27,14 @@ const ERRORS_KEPT: usize = 20;
 pub struct Stage {
     pub cast: Arc<Cast>,
     pub network: Arc<Network>,
+    /// For encrypting. People read through clients of their own; see [`Stage::person`].
     pub client: Client,
     pub recorder: Recorder,
     /// When answers stop counting.
     pub deadline_s: f64,
     pub waits: Waits,
     pub plaintexts: Plaintexts,
+    pub gas: GasMeter,
     watcher: Watcher,
     clock: OnceLock<Clock>,
     load: TaskTracker,
@@ -54,6 +56,7 @@ impl Stage {
             recorder,
             waits: Waits::default(),
             plaintexts: Plaintexts::default(),
+            gas: GasMeter::default(),
             watcher,
             clock: OnceLock::new(),
             load: TaskTracker::new(),

@@ -17,7 +17,7 @@ seconds = 3
 ledger = { block_ms = 200 }
 pad = { mode = "cpu", slots = 2, add_ms = 0, mul_ms = 0, input_ms = 0 }
 firms = { count = 3, workers = 7, zipf = 1, same_salary = true }
-pay = { runs = 2, batch = 2, starts = [1], firm_workers_per_s = 10, payslip_share = 1 }
+pay = { runs = 2, batch = 2, starts = [1], firm_workers_per_s = 10, payslip_share = 1, statement_share = 1 }
 flood = [{ at_s = 0, for_s = 3, per_s = 7, zipf = 0.5, forbidden_share = 0 }]
 reorg = [{ at_s = 2, depth = 6, fate = "drop" }]
 "#;
@@ -69,10 +69,20 @@ async fn a_run_and_its_flood_helpers_merge_into_one_clean_report() {
     assert!(lab(dir, "check history --report merged.json").status().await.unwrap().success());
 
     let report: Value = serde_json::from_slice(&fs::read(dir.join("merged.json")).unwrap()).unwrap();
-    let counts = ["payslip", "firm_total", "flood"].map(|class| &report["wait_s"][class]["count"]);
-    assert_eq!(counts, [14, 6, 21]);
+    let counts =
+        ["payslip", "statement", "firm_total", "flood"].map(|class| &report["wait_s"][class]["count"]);
+    assert_eq!(counts, [14, 14, 6, 21]);
+    // The first flood requests can only be for what set-up made.
+    assert!((1..=21).contains(&report["wait_s"]["old_value"]["count"].as_u64().unwrap()));
+    let faults = report["faults"].as_array().unwrap();
+    assert!(faults.len() == 1 && faults[0]["fate"] == "drop" && faults[0]["at_s"].as_f64() >= Some(2.0));
+    let measured: Value = serde_json::from_slice(&fs::read(dir.join("history/bench.json")).unwrap()).unwrap();
+    let gas = |part: &str| measured["gas"][part].as_f64().unwrap();
+    assert_eq!(gas("payments"), 14.0);
+    assert!(gas("requests") > 28.0 * 20_000.0, "each request fills a storage slot");
+    assert_eq!(report["gas_per_payment"], ((gas("pay_transactions") + gas("requests")) / 14.0).round());
     assert_eq!(report["operations"], 14 * 27);
-    assert_eq!(report["checked"]["plaintexts"], 14 + 6 * 7 + 21);
+    assert_eq!(report["checked"]["plaintexts"], 14 * 14 + 6 * 7 + 21);
     assert_eq!(report["operator"]["count"], 4);
     assert!(dir.join("merged.svg").exists());
 }

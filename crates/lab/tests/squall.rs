@@ -5,6 +5,7 @@ use std::process::Command;
 
 use serde_json::Value;
 use veilpay_checker::{History, check};
+use veilpay_scenario::Scenario;
 
 #[test]
 fn a_short_storm_breaks_no_promise() {
@@ -20,6 +21,9 @@ fn a_short_storm_breaks_no_promise() {
 
     let report: Value = serde_json::from_slice(&fs::read(report).unwrap()).unwrap();
     assert_eq!(report["wait_s"]["payslip"]["count"], 144);
+    let planned: Scenario = fs::read_to_string(scenario).unwrap().parse().unwrap();
+    let faults: usize = planned.faults.iter().map(|fault| fault.nodes.len()).sum();
+    assert_eq!(report["faults"].as_array().unwrap().len(), faults + planned.reorg_schedule().len());
 
     // A calm, or a checker that looked at nothing, would have passed so far.
     let verdict = check(&History::load(&history).unwrap());

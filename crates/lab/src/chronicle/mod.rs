@@ -109,6 +109,10 @@ impl Chronicle {
                     let firm = self.firm_of.get(&log.address);
                     let entry = firm.and_then(|&firm| apps::payroll_entry(&self.cast, firm, log));
                     sighting = entry.as_ref().and_then(|entry| self.payroll_sighting(entry));
+                    if let Some(Entry::Paid { worker, run, ref payslip }) = entry {
+                        let statement = Subject::Statement { worker, run };
+                        self.sightings.see(statement, payslip.rest_of_statement(), &mut seen.changes);
+                    }
                     seen.entries.extend(entry);
                 }
             }

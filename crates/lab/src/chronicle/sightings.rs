@@ -12,6 +12,11 @@ pub enum Subject {
         worker: usize,
         run: usize,
     },
+    /// The payment's amounts other than the net pay.
+    Statement {
+        worker: usize,
+        run: usize,
+    },
     /// Seen only once the whole firm is paid.
     Totals {
         firm: usize,

@@ -2,27 +2,25 @@
 //!
 //! The flood needs nothing but the ledger and the cast, so other processes can offer parts of it.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use alloy_sol_types::SolEvent;
 use anyhow::Result;
-use parking_lot::RwLock;
+use futures::future::join_all;
 use rand::{Rng, seq::SliceRandom};
-use tokio::sync::oneshot;
-use veilpay_chain::{LogBlock, RawLog, Start, follow_logs};
 use veilpay_checker::{Record, Violation};
 use veilpay_node::Peer;
 use veilpay_protocol::{
-    ChainUpdate, Handle, Identity,
-    abi::Executor::Granted,
+    Handle, Identity, RequestId,
     wire::{AskShares, ShareState},
 };
 use veilpay_scenario::Role;
 
-use super::zipf::Ranking;
-use crate::{apps, measure::Class, stage::Stage};
+pub use super::readable::gather;
+use super::readable::{Grant, Readable};
+use crate::{measure::Class, stage::Stage};
 
 const STRANGERS_AT_THE_LEDGER: f64 = 0.1;
+const STRANGERS_AT_THE_KEY_NODES: f64 = 0.1;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One of several processes that share the flood, request by request.
@@ -30,54 +28,6 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Part {
     pub index: usize,
     pub of: usize,
-}
-
-/// Every handle that a finalized grant lets a worker or an employer read, with that reader.
-#[derive(Default)]
-pub struct Readable(RwLock<Ranking<(Handle, Arc<Identity>)>>);
-
-/// Returns once it has caught up with the ledger, and goes on following.
-pub async fn gather(stage: &Arc<Stage>) -> Arc<Readable> {
-    let readable = Arc::new(Readable::default());
-    let (caught_up, has_caught_up) = oneshot::channel::<()>();
-    let (of, gathered, executor) = (stage.clone(), readable.clone(), stage.network.contracts.executor);
-    stage.spawn_service(async move {
-        let is_grant = move |log: &RawLog<'_>| {
-            log.address == executor && log.topics().first() == Some(&Granted::SIGNATURE_HASH)
-        };
-        let mut updates = follow_logs(of.rpc().clone(), is_grant, Start::At(of.network.deployed_at));
-        let (mut not_final, mut caught_up) = (VecDeque::new(), Some(caught_up));
-        while let Some(update) = updates.recv().await {
-            match update? {
-                ChainUpdate::Commit(block) => not_final.push_back(block),
-                ChainUpdate::Revert(_) => drop(not_final.pop_back()),
-                ChainUpdate::Finalize(_) => {
-                    not_final.pop_front().iter().for_each(|block| gathered.add(&of, block))
-                }
-            }
-            caught_up.take_if(|_| updates.caught_up());
-        }
-        Ok(())
-    });
-    // Nothing is ever sent: the sender is dropped.
-    let _ = has_caught_up.await;
-    readable
-}
-
-impl Readable {
-    fn add(&self, stage: &Stage, block: &LogBlock) {
-        let grants = block.logs.iter().filter_map(|log| apps::event::<Granted>(&log.log));
-        let mut fresh: Vec<_> = grants
-            .filter_map(|grant| {
-                Some((Handle(grant.handle), stage.cast.worker_or_employer(grant.account)?.clone()))
-            })
-            .collect();
-        // A salary has two readers, and still only one rank.
-        fresh.dedup_by_key(|(handle, _)| *handle);
-        let mut rng = stage.cast.rng(&format!("ranks/{}", block.header.number));
-        let mut ranking = self.0.write();
-        fresh.into_iter().for_each(|item| ranking.insert(item, &mut rng));
-    }
 }
 
 pub fn play(stage: &Arc<Stage>, readable: &Arc<Readable>, part: Part) {
@@ -90,31 +40,30 @@ async fn offer(stage: Arc<Stage>, readable: Arc<Readable>, index: usize, part: P
     let flood = stage.cast.scenario.floods[index];
     let mut rng = stage.cast.rng(&format!("flood/{index}/{}", part.index));
     let courier = stage.cast.courier(part.index);
+    let key_nodes: Arc<[Peer]> = stage.network.key_nodes.iter().map(|node| Peer::new(&node.url)).collect();
     let honest = stage.cast.scenario.faultless(Role::Key).into_iter();
-    let key_nodes: Vec<_> = honest
-        .filter_map(|node| stage.network.key_nodes.get(node))
-        .map(|node| Peer::new(&node.url))
-        .collect();
+    let honest: Vec<_> = honest.filter_map(|node| key_nodes.get(node).cloned()).collect();
 
     for due_s in flood.stream().due_times_s().skip(part.index).step_by(part.of) {
         stage.until(due_s).await;
-        let picked = readable.0.read().pick(flood.zipf, &mut rng).cloned();
-        let Some((handle, reader)) = picked else {
+        let Some(grant) = readable.pick(flood.zipf, &mut rng) else {
             anyhow::bail!("the flood finds no handle of this scenario")
         };
-        let of = stage.clone();
+        let (of, handle) = (stage.clone(), grant.handle);
         if !rng.gen_bool(flood.forbidden_share) {
-            stage.spawn(async move {
-                of.read(Class::Flood, due_s, &reader, || vec![handle]).await;
-                Ok(())
-            });
-        } else if rng.gen_bool(STRANGERS_AT_THE_LEDGER) {
-            stage.spawn(trespass(of, courier.clone(), handle, key_nodes.choose(&mut rng).cloned()));
+            let is_old = readable.was_recorded_before(&grant, stage.clock().instant(due_s));
+            stage.spawn(read(of, grant, due_s, is_old));
+            continue;
+        }
+        let way: f64 = rng.r#gen();
+        if way < STRANGERS_AT_THE_LEDGER {
+            stage.spawn(go_to_ledger(of, courier.clone(), handle, honest.choose(&mut rng).cloned()));
+        } else if way < STRANGERS_AT_THE_LEDGER + STRANGERS_AT_THE_KEY_NODES {
+            stage.spawn(go_to_key_nodes(of, handle, readable.finalized(), key_nodes.clone()));
         } else {
             // The history has the outcome, and the checker judges it.
             stage.spawn(async move {
-                let stranger = Identity::generate(&mut rand::thread_rng());
-                of.answer(of.request(&stranger, &[handle], false)).await;
+                of.answer(of.request(&stranger(), &[handle], false)).await;
                 Ok(())
             });
         }
@@ -122,23 +71,50 @@ async fn offer(stage: Arc<Stage>, readable: Arc<Readable>, index: usize, part: P
     Ok(())
 }
 
+async fn read(stage: Arc<Stage>, grant: Grant, due_s: f64, is_old: bool) -> Result<()> {
+    let old_value = is_old.then(|| stage.waits.begin(Class::OldValue, due_s));
+    stage.read(Class::Flood, due_s, &stage.person(&grant.reader), || vec![grant.handle]).await;
+    old_value.into_iter().for_each(|wait| stage.waits.end(wait, stage.now_s()));
+    Ok(())
+}
+
+fn stranger() -> Identity {
+    Identity::generate(&mut rand::thread_rng())
+}
+
 /// A stranger goes around the gateways: to the ledger, and once that is final, to a key node.
-async fn trespass(
+async fn go_to_ledger(
     stage: Arc<Stage>,
     courier: Arc<Identity>,
     handle: Handle,
     key_node: Option<Peer>,
 ) -> Result<()> {
-    let stranger = Identity::generate(&mut rand::thread_rng());
-    let request = stage.request(&stranger, &[handle], false);
-    let (id, pending) = (request.id(), stage.submit_directly(&courier, &request).await);
-    let ask = AskShares { requests: vec![(id, pending.finalized().await?.block.number)], wait_ms: 1000 };
-    if let Some(key_node) = key_node
-        && let Ok(states) = key_node.call(&ask, PROBE_TIMEOUT).await
+    let request = stage.request(&stranger(), &[handle], false);
+    let block = stage.submit_directly(&courier, &request).await.finalized().await?.block.number;
+    if let Some(key_node) = key_node {
+        ask_for_share(&stage, &key_node, request.id(), handle, block).await;
+    }
+    Ok(())
+}
+
+/// A stranger goes around the ledger too, and tells every key node that the request is in a final block.
+async fn go_to_key_nodes(
+    stage: Arc<Stage>,
+    handle: Handle,
+    block: u64,
+    key_nodes: Arc<[Peer]>,
+) -> Result<()> {
+    let id = stage.request(&stranger(), &[handle], false).id();
+    join_all(key_nodes.iter().map(|key_node| ask_for_share(&stage, key_node, id, handle, block))).await;
+    Ok(())
+}
+
+async fn ask_for_share(stage: &Stage, key_node: &Peer, id: RequestId, handle: Handle, block: u64) {
+    let ask = AskShares { requests: vec![(id, block)], wait_ms: 1000 };
+    if let Ok(states) = key_node.call(&ask, PROBE_TIMEOUT).await
         && matches!(states[..], [ShareState::Ready(_)])
     {
         let text = format!("a key node gave a stranger its share of {handle}, for request {id}");
         stage.recorder.record(Record::Finding { violation: Violation::Leaked, text });
     }
-    Ok(())
 }

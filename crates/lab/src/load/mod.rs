@@ -7,6 +7,7 @@ mod bad_input;
 mod credit;
 pub mod flood;
 mod pay;
+mod readable;
 mod reading;
 mod revoke;
 mod sums;

@@ -67,8 +67,11 @@ pub async fn play(stage: Arc<Stage>, venue: Arc<Venue>, ProvedRuns(mut proved): 
         stage.until(pay.due_s).await;
         let (cast, sightings, run) = (&stage.cast, &venue.chronicle.sightings, pay.run);
         for worker in cast.paid_by(&pay).filter(|&worker| cast.opens_payslip(worker, run)) {
-            let payment = sightings.watch(Subject::Payslip { worker, run });
-            stage.spawn(open_payslip(stage.clone(), venue.clone(), worker, payment, pay.due_s));
+            let net = sightings.watch(Subject::Payslip { worker, run });
+            let rest = cast
+                .opens_statement(worker, run)
+                .then(|| sightings.watch(Subject::Statement { worker, run }));
+            stage.spawn(open(stage.clone(), venue.clone(), Payment { worker, due_s: pay.due_s, net, rest }));
         }
         if pay.ends_run {
             let totals = sightings.watch(Subject::Totals { firm: pay.firm, run });
@@ -86,7 +89,10 @@ async fn land(stage: Arc<Stage>, venue: Arc<Venue>, pay: PayTransaction, tx: Tx)
     let mut pending = stage.send_due(employer, tx, pay.due_s).await;
     loop {
         match pending.finalized().await {
-            Ok(_) => return Ok(()),
+            Ok(receipt) => {
+                stage.gas.paid(&receipt, pay.workers.len());
+                return Ok(());
+            }
             Err(SendError::Dropped) => {
                 pending = stage.send(employer, transaction(&stage, &venue, &pay).await).await;
             }
@@ -97,23 +103,48 @@ async fn land(stage: Arc<Stage>, venue: Arc<Venue>, pay: PayTransaction, tx: Tx)
     }
 }
 
-async fn open_payslip(
-    stage: Arc<Stage>,
-    venue: Arc<Venue>,
+/// What a worker watches the ledger for.
+struct Payment {
     worker: usize,
-    payment: Watch,
     due_s: f64,
-) -> Result<()> {
-    let worker = &stage.cast.workers[worker];
+    net: Watch,
+    /// The other 13 amounts, if the worker wants them.
+    rest: Option<Watch>,
+}
+
+async fn open(stage: Arc<Stage>, venue: Arc<Venue>, payment: Payment) -> Result<()> {
+    let Payment { worker, due_s, net, rest } = payment;
+    let (worker, sightings) = (&stage.cast.workers[worker], &venue.chronicle.sightings);
+    let person = stage.person(&worker.identity);
     let begin = |class| stage.waits.begin(class, due_s);
     let (wait, after_final) = (begin(Class::Payslip), begin(Class::PayslipAfterFinal));
     let small_firm = stage.cast.firms[worker.firm].is_small.then(|| begin(Class::SmallFirmPayslip));
+    let statement = rest.is_some().then(|| begin(Class::Statement));
 
-    let sightings = &venue.chronicle.sightings;
-    let request =
-        stage.read_seen(&worker.identity, &payment, |id| sightings.watch(Subject::Request(id))).await;
-    let ended_s = stage.now_s();
-    [Some(wait), small_firm].into_iter().flatten().for_each(|wait| stage.waits.end(wait, ended_s));
-    stage.waits.end_since(after_final, stage.clock().reading_s(request.final_at().await), ended_s);
+    let read_net = async {
+        let on_request = |id| {
+            stage.gas.requested(id);
+            sightings.watch(Subject::Request(id))
+        };
+        let request = stage.read_seen(&person, &net, on_request).await;
+        let ended_s = stage.now_s();
+        [Some(wait), small_firm].into_iter().flatten().for_each(|wait| stage.waits.end(wait, ended_s));
+
+        // It needed the payment's block, and its request's if that was put on the ledger.
+        let mut final_at = net.final_at().await;
+        if request.now().is_some() {
+            final_at = final_at.max(request.final_at().await);
+        }
+        stage.waits.end_since(after_final, stage.clock().reading_s(final_at), ended_s);
+        ended_s
+    };
+    let read_rest = async {
+        stage.read_seen(&person, rest.as_ref()?, |id| stage.gas.requested(id)).await;
+        Some(stage.now_s())
+    };
+    let (net_at_s, rest_at_s) = tokio::join!(read_net, read_rest);
+    if let Some((statement, rest_at_s)) = statement.zip(rest_at_s) {
+        stage.waits.end(statement, net_at_s.max(rest_at_s));
+    }
     Ok(())
 }

@@ -7,7 +7,7 @@ use anyhow::Result;
 use tokio::time::sleep;
 use veilpay_chain::{Pending, Tx};
 use veilpay_checker::{Opened, Record};
-use veilpay_client::{Decrypt, Decrypted, Error};
+use veilpay_client::{Client, Decrypt, Decrypted, Error};
 use veilpay_protocol::{Handle, Identity, RequestId, abi::Decryption};
 
 use crate::{chronicle::Watch, measure::Class, stage::Stage};
@@ -16,11 +16,32 @@ use crate::{chronicle::Watch, measure::Class, stage::Stage};
 pub const PAUSE: Duration = Duration::from_millis(250);
 const SUBMIT_GAS: u64 = 300_000;
 
+/// Someone with the page open. Their client learns from their own requests, and from nobody else's.
+pub struct Person {
+    identity: Arc<Identity>,
+    client: Client,
+}
+
 impl Stage {
-    /// Signs a request. `entitled` says that it is owed an answer even if it never reaches the ledger.
+    pub fn person(&self, identity: &Arc<Identity>) -> Person {
+        Person { identity: identity.clone(), client: self.client.separate() }
+    }
+
+    /// Signs a request of someone who has just arrived. `entitled` says that it is owed an answer even if it
+    /// never reaches the ledger.
     pub fn request(&self, reader: &Identity, handles: &[Handle], entitled: bool) -> Decrypt {
+        self.request_through(&self.client.separate(), reader, handles, entitled)
+    }
+
+    fn request_through(
+        &self,
+        client: &Client,
+        reader: &Identity,
+        handles: &[Handle],
+        entitled: bool,
+    ) -> Decrypt {
         // Nobody gives up: the end of the run cuts off whoever still waits.
-        let request = self.client.decrypt(reader, handles).timeout(Duration::MAX);
+        let request = client.decrypt(reader, handles).timeout(Duration::MAX);
         self.asked(request.id(), reader.address(), handles, entitled);
         request
     }
@@ -33,9 +54,9 @@ impl Stage {
     }
 
     /// A read that is due and allowed. It is for whatever `handles` gives at the time of each attempt.
-    pub async fn read(&self, class: Class, due_s: f64, reader: &Identity, handles: impl Fn() -> Vec<Handle>) {
+    pub async fn read(&self, class: Class, due_s: f64, reader: &Person, handles: impl Fn() -> Vec<Handle>) {
         let wait = self.waits.begin(class, due_s);
-        while !self.answer(self.request(reader, &handles(), true)).await {
+        while !self.answer(self.request_through(&reader.client, &reader.identity, &handles(), true)).await {
             sleep(PAUSE).await;
         }
         self.waits.end(wait, self.now_s());
@@ -45,13 +66,13 @@ impl Stage {
     /// Returns what `on_request` made of the request that was answered.
     pub async fn read_seen<T>(
         &self,
-        reader: &Identity,
+        reader: &Person,
         subject: &Watch,
         on_request: impl Fn(RequestId) -> T,
     ) -> T {
         loop {
             let handles = subject.seen().await;
-            let request = self.request(reader, &handles, true);
+            let request = self.request_through(&reader.client, &reader.identity, &handles, true);
             let id = request.id();
             let made = on_request(id);
             tokio::select! {
@@ -72,7 +93,7 @@ impl Stage {
         subject: Watch,
     ) -> Result<()> {
         let wait = self.waits.begin(class, due_s);
-        self.read_seen(&reader, &subject, drop).await;
+        self.read_seen(&self.person(&reader), &subject, drop).await;
         self.waits.end(wait, self.now_s());
         Ok(())
     }
@@ -80,8 +101,9 @@ impl Stage {
     /// The key nodes' signatures on the value of a publicly decryptable handle. Whether that is owed depends
     /// on a transaction that may yet be dropped, so the ledger decides.
     pub async fn read_public(&self, handle: Handle) -> Bytes {
+        let client = self.client.separate();
         loop {
-            let request = self.client.decrypt_public(&[handle]).timeout(Duration::MAX);
+            let request = client.decrypt_public(&[handle]).timeout(Duration::MAX);
             let id = request.id();
             self.asked(id, request.request().request.reader, &[handle], false);
             let attested = request.await;

@@ -92,7 +92,7 @@ pub async fn play_deposits(stage: Arc<Stage>, venue: Arc<Venue>, account: u32, h
 /// The owner reads the balance that the newest block shows.
 pub async fn play_reads(stage: Arc<Stage>, venue: Arc<Venue>, account: u32, hot: Stream) -> Result<()> {
     let balance: Arc<Watch> = Arc::new(venue.chronicle.sightings.watch(Subject::Account(account)));
-    let (owner, opening) = (stage.cast.owner(), venue.openings[account as usize]);
+    let (owner, opening) = (Arc::new(stage.person(&stage.cast.owner())), venue.openings[account as usize]);
     for due_s in hot.read_times_s() {
         stage.until(due_s).await;
         let (of, owner, balance) = (stage.clone(), owner.clone(), balance.clone());

@@ -2,6 +2,7 @@
 //! the measurements of other machines merged in.
 
 mod attacks;
+mod gas;
 mod meters;
 mod operators;
 mod plaintexts;
@@ -16,10 +17,12 @@ use std::{
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use veilpay_adversary::{Injection, InjectionLog};
 use veilpay_scenario::Scenario;
 
 pub use self::{
     attacks::{ATTACKER_THREADS, AttackCounts, AttackOutcome, Attacked, Fates},
+    gas::{GasMeter, PaymentGas},
     meters::Meters,
     operators::{OperatorWork, Probe, Reading, read_all},
     plaintexts::{Plaintexts, busiest_rate_per_s},
@@ -41,6 +44,10 @@ pub struct Measurements {
     pub operations: Operations,
     /// When the last checkpoint was recorded, unless some never was.
     pub drained_at_s: Option<f64>,
+    pub gas: PaymentGas,
+    /// Saved in files of their own, by whoever inflicted them.
+    #[serde(skip)]
+    pub injections: Vec<Injection>,
     pub operators: Vec<OperatorWork>,
     /// By role, of the processes on this machine that were running at the end.
     pub cpu_s: BTreeMap<String, f64>,
@@ -101,6 +108,7 @@ impl Measurements {
     /// The run's measurements with its helpers' merged in, or `None` if no benchmark made this history.
     pub fn load(history: &Path) -> Result<Option<Self>> {
         let Some(mut measured) = load::<Self>(&history.join(MAIN_FILE))? else { return Ok(None) };
+        measured.injections = InjectionLog::load(history)?;
         for file in (0..measured.flood_helpers).map(helper_file) {
             match load(&history.join(&file))? {
                 Some(part) => measured.offered.merge(part),

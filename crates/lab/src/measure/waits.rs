@@ -11,12 +11,16 @@ pub const NEVER_S: f64 = 1e9;
 pub enum Class {
     Payslip,
     PayslipAfterFinal,
+    /// All 14 amounts of a payment.
+    Statement,
     SmallFirmPayslip,
     FirmTotal,
     ChainSum,
     Hot,
     Flood,
     Credit,
+    /// The part of the flood whose handles had their checkpoints before it was due.
+    OldValue,
     /// An auditor's request while it holds a grant.
     Audit,
     /// The sender of a bad input reads the zero that it became.
@@ -29,12 +33,14 @@ impl Class {
         match self {
             Self::Payslip => "payslip",
             Self::PayslipAfterFinal => "payslip_after_final",
+            Self::Statement => "statement",
             Self::SmallFirmPayslip => "small_firm_payslip",
             Self::FirmTotal => "firm_total",
             Self::ChainSum => "chain_sum",
             Self::Hot => "hot",
             Self::Flood => "flood",
             Self::Credit => "credit",
+            Self::OldValue => "old_value",
             Self::Audit => "audit",
             Self::BadInput => "bad_input",
             Self::Inclusion => "inclusion",
@@ -43,7 +49,7 @@ impl Class {
 
     /// Whether each wait of this class is a request of its own, and not a second view of one.
     pub fn is_request(self) -> bool {
-        !matches!(self, Self::PayslipAfterFinal | Self::SmallFirmPayslip | Self::Inclusion)
+        !matches!(self, Self::PayslipAfterFinal | Self::SmallFirmPayslip | Self::OldValue | Self::Inclusion)
     }
 }
 

@@ -8,10 +8,14 @@ use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
+use veilpay_adversary::Injected;
 use veilpay_checker::{Checked, History, Verdict, Violations};
 use veilpay_scenario::PadMode;
 
 use crate::measure::{Class, Measurements, NEVER_S, OperatorWork, Percentiles, Wait, busiest_rate_per_s};
+
+/// Operators' counters are sums of rounded times.
+const PAD_TOLERANCE: f64 = 1e-3;
 
 #[derive(Debug, Serialize)]
 pub struct Report {
@@ -26,6 +30,10 @@ pub struct Report {
     decryptions_per_s: f64,
     wait_s: BTreeMap<Class, Percentiles>,
     drain_s: f64,
+    recovery_s: f64,
+    gas_per_payment: f64,
+    committee_changes: usize,
+    faults: Vec<Fault>,
     attack: attacks::Total,
     attacks: Vec<attacks::Attack>,
     operator: Operator,
@@ -40,6 +48,16 @@ pub struct Report {
     /// Cores that each role kept busy on average, on the benchmark's machine.
     busy_cores: BTreeMap<String, f64>,
     harness: Harness,
+}
+
+/// A fault on one node, or a reorganization, with its times on the scenario's clock.
+#[derive(Debug, Serialize)]
+struct Fault {
+    #[serde(flatten)]
+    what: Injected,
+    at_s: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    healed_s: Option<f64>,
 }
 
 #[derive(Debug, PartialEq, Serialize)]
@@ -99,6 +117,18 @@ fn count_open_waits(measured: &Measurements, verdict: &mut Verdict) {
     *count = open.max(*count);
 }
 
+/// The longest that a request which was due before a repair still waited after it. Repairs count from when
+/// the scenario has them, since on many machines the benchmark does not see them.
+fn recovery_s(measured: &Measurements) -> f64 {
+    let repairs_s = measured.scenario.faults.iter().filter_map(|fault| fault.until_s());
+    let recovery_s = |repair_s: f64| {
+        let waits = measured.offered.waits.iter();
+        let due_before = waits.filter(move |wait| wait.class.is_request() && wait.due_s < repair_s);
+        due_before.map(move |&wait| Wait { due_s: repair_s, ..wait }.length_s())
+    };
+    repairs_s.filter(|&repair_s| repair_s <= measured.ended_s).flat_map(recovery_s).fold(0.0, f64::max)
+}
+
 /// Milliseconds are as fine as anything here is measured.
 fn rounded(value: f64) -> f64 {
     (value * 1e3).round() / 1e3
@@ -114,6 +144,20 @@ impl Report {
             .for_each(|wait| lengths_s.entry(wait.class).or_default().push(rounded(wait.length_s())));
         let operations = measured.operations.total();
         let busy = |(role, cpu_s): (&String, &f64)| (role.clone(), rounded(cpu_s / measured.ended_s));
+        let on_clock = |unix_s: f64| rounded(unix_s - measured.start_unix_s);
+        let faults = measured.injections.iter().map(|injection| Fault {
+            what: injection.what,
+            at_s: on_clock(injection.at_unix_s),
+            healed_s: injection.healed_unix_s.map(on_clock),
+        });
+        let operator = Operator::mean(measured);
+        let errors = offered
+            .errors
+            .iter()
+            .cloned()
+            .chain(operator.unpaid_pad())
+            .chain(attacks::errors(measured))
+            .collect();
         Self {
             scenario: scenario.name.clone(),
             seed: scenario.seed,
@@ -131,12 +175,17 @@ impl Report {
             drain_s: measured
                 .drained_at_s
                 .map_or(NEVER_S, |at_s| rounded((at_s - scenario.last_due_s()).max(0.0))),
+            recovery_s: rounded(recovery_s(measured)),
+            gas_per_payment: measured.gas.per_payment().round(),
+            // No committee can change yet, so a scenario with `[[replace]]` is refused.
+            committee_changes: 0,
+            faults: faults.collect(),
             attack: attacks::total(measured),
             attacks: attacks::each(measured),
-            operator: Operator::mean(measured),
+            operator,
             violations: verdict.violations,
             delayed: verdict.delayed,
-            errors: [offered.errors.clone(), attacks::errors(measured)].concat(),
+            errors,
             checked: verdict.checked,
             notes: (measured.notes.iter().cloned())
                 .chain(verdict.not_checked.iter().map(|what| format!("not checked: {what}")))
@@ -155,6 +204,12 @@ impl Report {
 }
 
 impl Operator {
+    fn unpaid_pad(&self) -> Option<String> {
+        let Self { pad_s, owed_pad_s, .. } = self;
+        (*pad_s < owed_pad_s * (1.0 - PAD_TOLERANCE))
+            .then(|| format!("operators paid {pad_s} s of pad on average, but owed {owed_pad_s} s"))
+    }
+
     fn mean(measured: &Measurements) -> Self {
         let (pad, all) = (measured.scenario.pad, &measured.operators);
         let mean = |of: &dyn Fn(&OperatorWork) -> f64| {

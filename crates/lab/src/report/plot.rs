@@ -15,13 +15,14 @@ const FAULT_ROW_HEIGHT: f64 = 15.0;
 const MAX_POINTS: f64 = 400.0;
 const FAULT_COLOUR: &str = "#c44e52";
 
-const CLASSES: [(Class, &str); 8] = [
+const CLASSES: [(Class, &str); 9] = [
     (Class::Inclusion, "#8c8c8c"),
     (Class::Credit, "#937860"),
     (Class::Flood, "#64b5cd"),
     (Class::Hot, "#da8bc3"),
     (Class::ChainSum, "#8172b3"),
     (Class::FirmTotal, "#dd8452"),
+    (Class::Statement, "#ccb974"),
     (Class::SmallFirmPayslip, "#55a868"),
     (Class::Payslip, "#1f4e9c"),
 ];

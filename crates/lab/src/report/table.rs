@@ -37,6 +37,13 @@ impl fmt::Display for Report {
         )?;
         writeln!(
             f,
+            "{:.0} gas for each payment; {} faults inflicted; recovery {} s",
+            self.gas_per_payment,
+            self.faults.len(),
+            seconds(self.recovery_s)
+        )?;
+        writeln!(
+            f,
             "operator: pad {:.1} s of {:.1} s owed; adopted {:.0}; overhead {:.0} us/op; peak {:.0} MB",
             operator.pad_s,
             operator.owed_pad_s,

@@ -22,6 +22,8 @@ fn measured() -> Measurements {
         ended_s: 140.0,
         operations: Operations { adds: 210, muls: 50, inputs: 10 },
         drained_at_s: Some(135.0),
+        gas: Default::default(),
+        injections: Vec::new(),
         operators: vec![work, adopter],
         cpu_s: BTreeMap::new(),
         samples: Vec::new(),
@@ -47,14 +49,7 @@ fn the_report_has_every_key_that_the_readme_shows() {
     let readme = include_str!("../../../../scenarios/README.md");
     let example = readme.split("```jsonc").nth(1).unwrap().split("```").next().unwrap();
     let without_comments: String = example.lines().map(|line| line.split("//").next().unwrap()).collect();
-    let mut example: BTreeMap<String, Value> = serde_json::from_str(&without_comments).unwrap();
-    // The benchmark does not report these yet.
-    for key in ["recovery_s", "gas_per_payment", "committee_changes", "faults"] {
-        example.remove(key);
-    }
-    for class in ["statement", "old_value"] {
-        example.get_mut("wait_s").unwrap().as_object_mut().unwrap().remove(class);
-    }
+    let example: BTreeMap<String, Value> = serde_json::from_str(&without_comments).unwrap();
 
     let mut measured = measured();
     let classes: Vec<&String> = example["wait_s"].as_object().unwrap().keys().collect();
@@ -109,6 +104,24 @@ fn an_attack_that_fell_short_or_was_never_served_is_an_error() {
     let mut unresolved = attacked(100, 1);
     unresolved.attacked.resolved_in_s = None;
     assert!(errors(unresolved).contains("ten minutes"));
+}
+
+#[test]
+fn paying_less_pad_than_is_owed_is_an_error() {
+    let mut measured = measured();
+    assert!(report(&measured).errors.is_empty());
+    measured.operators[0].pad_s = 2.5;
+    assert_eq!(report(&measured).errors, ["operators paid 2.65 s of pad on average, but owed 2.7 s"]);
+}
+
+#[test]
+fn recovery_is_the_longest_wait_after_a_repair_of_a_request_due_before_it() {
+    let mut measured = measured();
+    assert_eq!(report(&measured).recovery_s, 0.0, "no fault ends");
+    measured.scenario.faults[0].for_s = Some(5.0);
+    assert_eq!(report(&measured).recovery_s, NEVER_S);
+    measured.offered.waits[2].due_s = 5.5;
+    assert_eq!(report(&measured).recovery_s, 4.5);
 }
 
 #[test]

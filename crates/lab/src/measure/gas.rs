@@ -1,0 +1,136 @@
+//! The gas that payments cost: their own transactions, and their part of those that carry requests.
+
+use alloy_primitives::{Address, B256, Bytes, U64, map::B256Set};
+use alloy_sol_types::{SolCall, SolValue};
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use veilpay_chain::{Receipt, Rpc, Tag};
+use veilpay_protocol::{Handle, Network, Request, RequestId, abi::Decryption};
+
+const CALLS_IN_A_BATCH: usize = 50;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PaymentGas {
+    /// Payments in final blocks.
+    pub payments: u64,
+    pub pay_transactions: u64,
+    /// For payslips and statements.
+    pub requests: f64,
+}
+
+impl PaymentGas {
+    pub fn per_payment(&self) -> f64 {
+        (self.pay_transactions as f64 + self.requests) / self.payments.max(1) as f64
+    }
+}
+
+#[derive(Default)]
+pub struct GasMeter(Mutex<Metered>);
+
+#[derive(Default)]
+struct Metered {
+    gas: PaymentGas,
+    pay_transactions: B256Set,
+    requests: B256Set,
+}
+
+#[derive(Deserialize)]
+struct Transaction {
+    hash: B256,
+    to: Option<Address>,
+    input: Bytes,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct GasReceipt {
+    gas_used: U64,
+}
+
+impl GasMeter {
+    /// Counts a pay transaction that is final.
+    pub fn paid(&self, receipt: &Receipt, payments: usize) {
+        let mut metered = self.0.lock();
+        metered.pay_transactions.insert(receipt.transaction);
+        metered.gas.pay_transactions += receipt.gas_used;
+        metered.gas.payments += payments as u64;
+    }
+
+    /// Notes a request for a payslip or a statement.
+    pub fn requested(&self, id: RequestId) {
+        self.0.lock().requests.insert(id);
+    }
+
+    /// Finds the requests in the final blocks after `start_block`. It reads transactions and not events,
+    /// because a request that a second gateway submits again costs gas and emits nothing.
+    pub async fn total(&self, rpc: &Rpc, network: &Network, start_block: u64) -> Result<PaymentGas> {
+        let metered = std::mem::take(&mut *self.0.lock());
+        let (mut header, mut requests) = (rpc.header(Tag::Finalized).await?, 0.0);
+        while header.number > start_block {
+            requests += metered.request_gas(rpc, network, header.transactions).await?;
+            header = rpc.header(Tag::Hash(header.parent)).await?;
+        }
+        Ok(PaymentGas { requests, ..metered.gas })
+    }
+}
+
+impl Metered {
+    async fn request_gas(&self, rpc: &Rpc, network: &Network, mut hashes: Vec<B256>) -> Result<f64> {
+        hashes.retain(|hash| !self.pay_transactions.contains(hash));
+        let mut gas = 0.0;
+        for hashes in hashes.chunks(CALLS_IN_A_BATCH) {
+            let params = hashes.iter().map(|hash| json!([hash])).collect();
+            let (mut params_of_ours, mut shares) = (Vec::new(), Vec::new());
+            for sent in rpc.batch::<Transaction>("eth_getTransactionByHash", params).await? {
+                let sent = sent.context("a final transaction is missing")?;
+                let is_ours = |request: &_| self.requests.contains(&id_of(request, network));
+                let is_submission = sent.to == Some(network.contracts.decryption);
+                if is_submission && let Some(share) = share_of_call_data(&sent.input, is_ours) {
+                    params_of_ours.push(json!([sent.hash]));
+                    shares.push(share);
+                }
+            }
+            let receipts = rpc.batch::<GasReceipt>("eth_getTransactionReceipt", params_of_ours).await?;
+            for (receipt, share) in receipts.into_iter().zip(shares) {
+                gas += receipt.context("a final receipt is missing")?.gas_used.to::<u64>() as f64 * share;
+            }
+        }
+        Ok(gas)
+    }
+}
+
+fn id_of(request: &Decryption::SignedRequest, network: &Network) -> RequestId {
+    let handles = request.handles.iter().copied().map(Handle).collect();
+    Request { reader: request.reader, handles, public_key: request.publicKey, expiry: request.expiry }
+        .id(network)
+}
+
+/// A transaction carries many people's requests, and the ledger does not say what each one cost. Both size
+/// and cost are a fixed part and a part for each handle, so the gas is shared by size.
+fn share_of_call_data(input: &[u8], is_ours: impl Fn(&Decryption::SignedRequest) -> bool) -> Option<f64> {
+    let requests = Decryption::submitCall::abi_decode(input).ok()?.requests;
+    let all_bytes: usize = requests.iter().map(SolValue::abi_encoded_size).sum();
+    let our_bytes: usize = requests.iter().filter(|each| is_ours(each)).map(SolValue::abi_encoded_size).sum();
+    (our_bytes > 0).then(|| our_bytes as f64 / all_bytes as f64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shared_transaction_is_charged_by_the_size_of_our_requests() {
+        let request = |handles| Decryption::SignedRequest {
+            reader: Address::ZERO,
+            handles: vec![B256::ZERO; handles],
+            publicKey: B256::ZERO,
+            expiry: 0,
+            signature: vec![0; 65].into(),
+        };
+        let input = Decryption::submitCall { requests: vec![request(1), request(13)] }.abi_encode();
+        let share = |handles| share_of_call_data(&input, |request| request.handles.len() == handles);
+        assert_eq!([share(1), share(13), share(7)], [Some(12.0 / 36.0), Some(24.0 / 36.0), None]);
+    }
+}
