@@ -56,14 +56,16 @@ impl App {
 impl Client {
     /// Checks that `address` was created from `code` for this network, with one call that never reaches it.
     pub async fn verify_app(&self, address: Address, code: &AppCode) -> Result<App, Error> {
-        // The latest block will do, because the address fixes its record on every fork.
-        let (registry, call) =
-            (self.network().contracts.app_registry, AppRegistry::originOfCall { app: address });
-        let origin = self.rpc().call(registry, &call, Tag::Latest).await?;
-        if origin.codeHash != code.hash {
-            return Err(Error::UnverifiedApp(address));
+        let registry = self.network().contracts.app_registry;
+        // Any block will do, because the address fixes its record on every fork. A stale backend may not have
+        // the record at its head, and so a refusal is confirmed by a final block.
+        for tag in [Tag::Latest, Tag::Finalized] {
+            let origin = self.rpc().call(registry, &AppRegistry::originOfCall { app: address }, tag).await?;
+            if origin.codeHash == code.hash {
+                return Ok(App { address, creator: origin.creator });
+            }
         }
-        Ok(App { address, creator: origin.creator })
+        Err(Error::UnverifiedApp(address))
     }
 
     /// Checks that `app` may compute on `handle`. Do so before sending it anything derived from the handle's

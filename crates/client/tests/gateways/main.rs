@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use alloy_primitives::B256;
+use alloy_primitives::{Address, B256, keccak256};
 use axum::routing::{any, get, post};
 use axum::{Json, Router};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use veilpay_client::{Client, Error, HandleStage, HandleStatus, Opened, Waiting};
+use veilpay_client::{AppCode, Client, Error, HandleStage, HandleStatus, Opened, Waiting};
 use veilpay_protocol::checkpoint::{BatchId, InclusionProof};
 use veilpay_protocol::gateway::{CLAIMS_PATH, ClaimReply, ProblemKind, Stage};
 use veilpay_protocol::{Digest, Signature, plaintext_hash};
@@ -270,4 +270,14 @@ async fn a_gateway_that_answers_all_requests_but_one_cannot_keep_that_one() {
         first = try_join_all([read(&client, &world), read(&client, &world)]) => drop(first.unwrap()),
         () = others => {}
     }
+}
+
+#[tokio::test]
+async fn a_stale_head_does_not_disown_an_app_that_a_final_block_records() {
+    let world = World::new();
+    let ledger = Ledger { app_code_hash: keccak256("genuine"), ..Ledger::default() };
+    let client = world.client(ledger, [world.honest_gateway()]).await;
+    let verify = async |code: &'static str| client.verify_app(Address::ZERO, &AppCode::new(code)).await;
+    assert!(verify("genuine").await.is_ok());
+    assert!(matches!(verify("other").await, Err(Error::UnverifiedApp(_))));
 }

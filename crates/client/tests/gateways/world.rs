@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use veilpay_cipher::testing::Dealer;
 use veilpay_cipher::{InputContext, InputKey, Subject};
 use veilpay_client::Client;
-use veilpay_protocol::abi::{Checkpoints, Decryption, Executor, KeyGeneration};
+use veilpay_protocol::abi::{AppRegistry, Checkpoints, Decryption, Executor, KeyGeneration};
 use veilpay_protocol::gateway::{
     AnswerGroup, DECRYPT_PATH, DecryptCall, DecryptReply, Problem, ProblemKind, SealedShares, Stage,
 };
@@ -39,6 +39,8 @@ pub struct Ledger {
     pub denies: bool,
     pub requested_at: u64,
     pub root: B256,
+    /// The code of every app, as final blocks record it. The head is a stale backend's, and records none.
+    pub app_code_hash: B256,
 }
 
 pub struct World {
@@ -158,6 +160,10 @@ impl Ledger {
             _ => {
                 let data: Bytes = call["params"][0]["data"].as_str().unwrap().parse().unwrap();
                 json!(Bytes::from(match *data.first_chunk().unwrap() {
+                    AppRegistry::originOfCall::SELECTOR => {
+                        let code_hash = if call["params"][1] == "latest" { zero } else { self.app_code_hash };
+                        (Address::ZERO, code_hash).abi_encode()
+                    }
                     Executor::deployedAtCall::SELECTOR => U256::ZERO.abi_encode(),
                     KeyGeneration::publicKeysCall::SELECTOR => keys.abi_encode(),
                     Decryption::mayReadCall::SELECTOR => vec![!self.denies].abi_encode(),
