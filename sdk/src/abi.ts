@@ -10,6 +10,7 @@ export const decryptionAbi = parseAbi([
 ])
 
 export const executorAbi = parseAbi([
+  'event InputSubmitted(bytes32 result, address app, address sender, address tenant, bytes input)',
   'function canUse(bytes32 handle, address account) view returns (bool)',
   'function deployedAt() view returns (uint64)',
 ])

@@ -1,10 +1,10 @@
 /** Where the heavy cryptography runs: on the caller's thread, or on Web Workers. */
 
-import { encryptInput } from './cipher/input.ts'
+import { encryptInput, verifyInput } from './cipher/input.ts'
 import { openShares } from './cipher/share.ts'
 
 /** Pure functions whose arguments and results can be copied between threads. */
-const JOBS = { encryptInput, openShares }
+const JOBS = { encryptInput, verifyInput, openShares }
 
 type Jobs = typeof JOBS
 

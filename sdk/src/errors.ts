@@ -89,6 +89,43 @@ export class AccountRequiredError extends VeilError {
   }
 }
 
+export class WrongChainError extends VeilError {
+  override name = 'WrongChainError'
+  constructor(expected: number, found: number) {
+    super(
+      `The network is on chain ${expected}, but the wallet or its endpoint is on chain ${found}.`,
+      'Switch to that chain, and try again.',
+    )
+  }
+}
+
+export class AccountChangedError extends VeilError {
+  override name = 'AccountChangedError'
+  constructor(readonly account: Address) {
+    super(
+      `The wallet no longer offers ${account}. From any other account these amounts would count as zero.`,
+      'Switch back to it, and try again.',
+    )
+  }
+}
+
+export class NoContractError extends VeilError {
+  override name = 'NoContractError'
+  constructor(readonly app: Address) {
+    super(`There is no contract at ${app}.`, "Check the address, and that it is this network's.")
+  }
+}
+
+export class BadInputError extends VeilError {
+  override name = 'BadInputError'
+  constructor(readonly index: number) {
+    super(
+      `The network would reject input ${index}, and count it as zero.`,
+      'It was made for another sender, contract, width or network key. Start afresh, and encrypt it again.',
+    )
+  }
+}
+
 export class KeyNotActiveError extends VeilError {
   override name = 'KeyNotActiveError'
   constructor() {

@@ -31,6 +31,13 @@ import {
   proveHandle,
   waitForHandle,
 } from './actions/handles.ts'
+import {
+  type CheckInputsParameters,
+  checkInputs,
+  type InputVerdict,
+  type JudgeInputsParameters,
+  judgeInputs,
+} from './actions/inputs.ts'
 import { type Context, createContext, type VeilConfig } from './context.ts'
 import type { HandleStatus } from './gateway/api.ts'
 
@@ -47,6 +54,10 @@ export type VeilActions = {
   encryptInput: (parameters: EncryptInputParameters) => Promise<EncryptedInput>
   /** Reads sums, and encrypts what `Veil.normalize` needs to show them without their parts. */
   encryptCarries: (parameters: EncryptCarriesParameters) => Promise<Carries[]>
+  /** Throws if any input would count as zero, or reach the wrong place. Call it just before sending. */
+  checkInputs: (parameters: CheckInputsParameters) => Promise<void>
+  /** The operators' verdict on each input in a receipt, in the order in which the contract took them. */
+  judgeInputs: (parameters: JudgeInputsParameters) => Promise<InputVerdict[]>
   /** Reads values that the account may read, in order. It signs once for every 32, and needs no gas. */
   decrypt: (parameters: DecryptParameters) => Promise<bigint[]>
   /** Reads a publicly decryptable value, with signatures that a contract can check. */
@@ -82,6 +93,8 @@ export function veilActions(config: VeilConfig) {
       deployApp: onceVerified(deployApp),
       encryptInput: onceVerified(encryptInput),
       encryptCarries: onceVerified(encryptCarries),
+      checkInputs: onceVerified(checkInputs),
+      judgeInputs: onceVerified(judgeInputs),
       decrypt: onceVerified(decrypt),
       decryptPublic: onceVerified(decryptPublic),
       waitForHandle: onceVerified(waitForHandle),

@@ -10,6 +10,11 @@ export type { DecryptPublicParameters, PublicValue } from './actions/decryptPubl
 export type { Carries, EncryptCarriesParameters } from './actions/encryptCarries.ts'
 export type { EncryptedInput, EncryptInputParameters } from './actions/encryptInput.ts'
 export type { HandleParameters, HandleProof } from './actions/handles.ts'
+export type {
+  CheckInputsParameters,
+  InputVerdict,
+  JudgeInputsParameters,
+} from './actions/inputs.ts'
 export type { Fault, VeilConfig } from './context.ts'
 export { type Engine, serveEngine, workerEngine } from './engine.ts'
 export * from './errors.ts'

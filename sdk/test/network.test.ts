@@ -1,19 +1,32 @@
 /** The SDK against real nodes, through honest gateways and through bad ones. */
 
-import { type Address, concat, type Hex, parseEventLogs, sha256, zeroHash } from 'viem'
+import {
+  type Address,
+  concat,
+  createClient,
+  custom,
+  type Hex,
+  parseEventLogs,
+  sha256,
+  zeroHash,
+} from 'viem'
 import { generatePrivateKey } from 'viem/accounts'
 import { afterAll, beforeAll, describe, expect, test, vi } from 'vitest'
 import {
   AccessDeniedError,
+  BadInputError,
   type Fault,
   type Handle,
   InvalidHandleError,
+  NoContractError,
   NotPublicError,
   NotRecordedError,
   type Stage,
   ValueOutOfRangeError,
+  type VeilActions,
   veilActions,
   WaitTimeoutError,
+  WrongChainError,
 } from '../src/index.ts'
 import { decryptionDomain } from '../src/network.ts'
 import {
@@ -153,6 +166,37 @@ describe('with honest gateways', () => {
     const [handle = zeroHash] = await calculate([{ op: OP.input, number: 4, input }])
     expect(await owner().waitForHandle({ handle })).toMatchObject({ rejected: true })
     expect(await owner().decrypt({ handles: [handle] })).toEqual([0n])
+  })
+
+  test('an input that would count as zero is refused before sending, and found in the receipt', async () => {
+    const client = owner()
+    const meant = { app: calculator, value: SECRET, limbs: 4 }
+    const mistakes = [{}, { sender: tally }, { app: tally }, { limbs: 8 }]
+    const made = await Promise.all(
+      mistakes.map((mistake) => client.encryptInput({ ...meant, ...mistake })),
+    )
+    const [good, ...wrong] = made.map(({ input }) => input) as [Hex, ...Hex[]]
+    const check = (inputs: Hex[], by: VeilActions = client, app = calculator) =>
+      by.checkInputs({ app, limbs: 4, inputs })
+    await check([good])
+    for (const input of wrong)
+      await expect(check([good, input])).rejects.toEqual(new BadInputError(1))
+    await expect(check([good], client, client.account.address)).rejects.toThrow(NoContractError)
+    const chain = { ...client.chain, id: 5 }
+    const transport = custom({ request: async () => '0x5' })
+    const elsewhere = createClient({ account: client.account, chain, transport }).extend(
+      veilActions({ network: net.network, ledger: client }),
+    )
+    await expect(elsewhere.encryptInput(meant)).rejects.toThrow(WrongChainError)
+    await expect(check([good], elsewhere)).rejects.toThrow(WrongChainError)
+
+    const steps = [good, ...wrong].map((input) => ({ op: OP.input, a: 0, b: 0, number: 4, input }))
+    const call = { address: calculator, abi: artifact('Calculator').abi, functionName: 'run' }
+    const hash = await client.writeContract({ ...call, args: [steps] })
+    const verdicts = await client.judgeInputs(await client.waitForTransactionReceipt({ hash }))
+    expect(verdicts.map(({ rejected }) => rejected)).toEqual([false, true, true, true])
+    for (const verdict of verdicts)
+      expect((await client.waitForHandle(verdict)).rejected).toBe(verdict.rejected)
   })
 
   test('each mistake has an error of its own', async () => {

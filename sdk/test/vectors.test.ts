@@ -4,8 +4,9 @@ import { readFileSync } from 'node:fs'
 import { type Address, bytesToHex, type Hex, hexToBytes } from 'viem'
 import { describe, expect, test } from 'vitest'
 import { logarithm } from '../src/cipher/decode.ts'
-import { Fn, G } from '../src/cipher/group.ts'
-import { encryptInput } from '../src/cipher/input.ts'
+import { commit, Fn, G } from '../src/cipher/group.ts'
+import { encryptInput, verifyInput } from '../src/cipher/input.ts'
+import { proveRange, verifyRange } from '../src/cipher/range-proof.ts'
 import { unsealAnswer } from '../src/cipher/seal.ts'
 import { type OpenJob, openShares } from '../src/cipher/share.ts'
 import { Transcript } from '../src/cipher/transcript.ts'
@@ -122,6 +123,41 @@ test('inputs have the sizes of those that Rust makes, and are never the same twi
     expect(first.length).toBe(hexToBytes(input).length)
     expect(first.subarray(0, 64)).not.toEqual(encrypt().subarray(0, 64))
   }
+})
+
+test('an input that Rust made is accepted, but not elsewhere, nor with any element changed', () => {
+  const context = { ...cipher.context, chainId: cipher.context.chain_id }
+  for (const { limbs, ...vector } of cipher.inputs) {
+    const job = { publicKeys, context, limbs, input: hexToBytes(vector.input) }
+    expect(verifyInput(job)).toBe(true)
+    const changes = [
+      { limbs: (limbs % 8) + 1 },
+      { publicKeys: publicKeys.subarray(32) },
+      { input: job.input.subarray(32) },
+      { input: new Uint8Array() },
+      { context: { ...context, chainId: context.chainId + 1 } },
+      { context: { ...context, executor: context.app } },
+      { context: { ...context, app: context.sender } },
+      { context: { ...context, sender: context.app } },
+    ]
+    for (let at = 1; at < job.input.length; at += 32)
+      changes.push({ input: job.input.map((byte, i) => (i === at ? byte ^ 1 : byte)) })
+    expect(changes.filter((change) => verifyInput({ ...job, ...change }))).toEqual([])
+  }
+})
+
+test('a range proof holds for a byte, and for nothing larger', () => {
+  const base = G.multiply(77n)
+  const holds = (digit: bigint) => {
+    const commitment = commit(digit, 5n, base)
+    const proof = proveRange(new Transcript('test'), base, [{ digit, blinding: 5n, commitment }])
+    const verify = (bytes: Uint8Array) =>
+      verifyRange(new Transcript('test'), base, [commitment], bytes)
+    // The last scalar is in the inner product alone.
+    expect(verify(proof.map((byte, i) => (i === proof.length - 32 ? byte ^ 1 : byte)))).toBe(false)
+    return verify(proof)
+  }
+  expect([0n, 255n, 256n].map(holds)).toEqual([true, true, false])
 })
 
 test("transcripts match Merlin's own test vector", () => {

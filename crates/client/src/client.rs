@@ -38,7 +38,7 @@ pub(crate) struct Shared {
     pub gateways: Gateways,
     pub combiner: Arc<Combiner>,
     keys: Arc<PublicKeys>,
-    input_key: Arc<InputKey>,
+    pub input_key: Arc<InputKey>,
     /// When each key node was last caught.
     liars: Mutex<BTreeMap<u8, Instant>>,
 }

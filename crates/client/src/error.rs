@@ -37,6 +37,10 @@ pub enum Error {
     ForeignHandle { app: Address, handle: Handle },
     #[error("this sum's limbs are too large to normalize; start the sum anew")]
     CarriesTooLarge,
+    #[error("the ledger now has another network key, so inputs made with this client would count as zero")]
+    KeyChanged,
+    #[error("input {index} would count as zero: it was made for another sender, contract, width or network")]
+    BadInput { index: usize },
     #[error(transparent)]
     Ledger(#[from] RpcError),
     #[error(transparent)]
@@ -59,6 +63,7 @@ impl Error {
             | ForeignHandle { .. }
             | CarriesTooLarge
             | Cipher(_) => false,
+            KeyChanged | BadInput { .. } => false,
         }
     }
 }

@@ -1,6 +1,6 @@
 import { type Address, bytesToHex, type Hex } from 'viem'
 import type { Context } from '../context.ts'
-import { AccountRequiredError, ValueOutOfRangeError } from '../errors.ts'
+import { AccountRequiredError, ValueOutOfRangeError, WrongChainError } from '../errors.ts'
 import { type Handle, inputHandle, MAX_LIMBS } from '../handle.ts'
 
 export type EncryptInputParameters = {
@@ -26,6 +26,8 @@ export async function encryptInput(
   { app, value, limbs, sender = client.account?.address }: EncryptInputParameters,
 ): Promise<EncryptedInput> {
   if (!sender) throw new AccountRequiredError()
+  if (client.chain && client.chain.id !== network.chainId)
+    throw new WrongChainError(network.chainId, client.chain.id)
   const isWidth = Number.isInteger(limbs) && limbs >= 1 && limbs <= MAX_LIMBS
   if (!isWidth || typeof value !== 'bigint' || value >> BigInt(8 * limbs) !== 0n)
     throw new ValueOutOfRangeError(limbs)

@@ -1,10 +1,26 @@
 /** Encrypted inputs: the ciphertext, its range proof, and a proof of knowing its randomness. */
 
 import { concatBytes, hexToBytes } from '@noble/hashes/utils.js'
-import type { InputContext } from '../handle.ts'
-import { at, commit, dot, Fn, G, Point, randomScalar, scalarToBytes, times } from './group.ts'
+import { type InputContext, MAX_LIMBS } from '../handle.ts'
+import {
+  at,
+  chunks,
+  commit,
+  dot,
+  ELEMENT_BYTES,
+  Fn,
+  G,
+  Point,
+  pointsFromBytes,
+  randomScalar,
+  scalarFromBytes,
+  scalarToBytes,
+  sum,
+  type Term,
+  times,
+} from './group.ts'
 import { networkKey } from './keys.ts'
-import { type Opening, proveRange } from './range-proof.ts'
+import { type Opening, proveRange, verifyRange } from './range-proof.ts'
 import { Transcript } from './transcript.ts'
 
 export type InputJob = {
@@ -16,6 +32,11 @@ export type InputJob = {
 
 /** Bulletproofs aggregate a power of two of values; the rest are this. */
 const PADDING: Opening = { digit: 0n, blinding: 0n, commitment: Point.ZERO }
+
+const paddedWidth = (limbs: number) => 2 ** Math.ceil(Math.log2(limbs))
+
+/** Two commitments and two responses. */
+const KNOWLEDGE_PROOF_BYTES = 4 * ELEMENT_BYTES
 
 /** The caller has checked that `value` fits in `limbs` bytes. */
 export function encryptInput({ publicKeys, context, value, limbs }: InputJob): Uint8Array {
@@ -29,12 +50,46 @@ export function encryptInput({ publicKeys, context, value, limbs }: InputJob): U
   )
   const statement = () => bind(key.bytes, context, ciphertext)
 
-  const padded = times(2 ** Math.ceil(Math.log2(limbs)), (i) => openings[i] ?? PADDING)
+  const padded = times(paddedWidth(limbs), (i) => openings[i] ?? PADDING)
   const rangeProof = proveRange(statement(), key.point, padded)
 
   const transcript = statement()
   transcript.append('range-proof', rangeProof)
   return concatBytes(ciphertext, rangeProof, proveKnowledge(transcript, key.point, openings))
+}
+
+export type VerifyJob = Omit<InputJob, 'value'> & { input: Uint8Array }
+
+/** The operators' verdict on an input: false means that it counts as zero. */
+export function verifyInput({ publicKeys, context, limbs, input }: VerifyJob): boolean {
+  const key = networkKey(publicKeys)
+  const ciphertext = input.subarray(0, 2 * ELEMENT_BYTES * limbs)
+  const rangeProof = input.subarray(ciphertext.length, -KNOWLEDGE_PROOF_BYTES)
+  // All zeros is how a rejected input is shown, so no valid one may look the same.
+  if (limbs > MAX_LIMBS || ciphertext.every((byte) => byte === 0)) return false
+  const statement = () => bind(key.bytes, context, ciphertext)
+  try {
+    const points = pointsFromBytes(ciphertext)
+    const [hints, masked] = [
+      times(limbs, (i) => at(points, 2 * i)),
+      times(limbs, (i) => at(points, 2 * i + 1)),
+    ]
+    const transcript = statement()
+    transcript.append('range-proof', rangeProof)
+    const commitments = times(paddedWidth(limbs), (i) => masked[i] ?? PADDING.commitment)
+    return (
+      verifyKnowledge(
+        transcript,
+        key.point,
+        hints,
+        masked,
+        input.subarray(-KNOWLEDGE_PROOF_BYTES),
+      ) && verifyRange(statement(), key.point, commitments, rangeProof)
+    )
+  } catch {
+    // It has the wrong length, or bytes that are no point or no scalar.
+    return false
+  }
 }
 
 const encodeLimb = (blinding: bigint, commitment: Point) =>
@@ -66,5 +121,33 @@ function proveKnowledge(transcript: Transcript, key: Point, openings: Opening[])
     commitment,
     scalarToBytes(Fn.create(blindingNonce + challenge * weighted('blinding'))),
     scalarToBytes(Fn.create(digitNonce + challenge * weighted('digit'))),
+  )
+}
+
+function verifyKnowledge(
+  transcript: Transcript,
+  key: Point,
+  hints: Point[],
+  masked: Point[],
+  proof: Uint8Array,
+): boolean {
+  const weights = hints.map(() => transcript.weight())
+  const commitment = proof.subarray(0, 2 * ELEMENT_BYTES)
+  transcript.append('commitment', commitment)
+  const challenge = transcript.challenge('challenge')
+  const nonces = pointsFromBytes(commitment)
+  const responses = chunks(proof.subarray(commitment.length), ELEMENT_BYTES).map(scalarFromBytes)
+  const [blinding, digit] = [at(responses, 0), at(responses, 1)]
+  const opens = (nonce: Point, points: Point[], opening: Term[]) =>
+    sum([
+      ...opening,
+      ...points.map((point, i): Term => [-challenge * at(weights, i), point]),
+    ]).equals(nonce)
+  return (
+    opens(at(nonces, 0), hints, [[blinding, G]]) &&
+    opens(at(nonces, 1), masked, [
+      [digit, G],
+      [blinding, key],
+    ])
   )
 }

@@ -1,7 +1,6 @@
 /**
  * Proves that commitments hold 8-bit digits: an aggregated Bulletproof (Bünz et al. 2018, sections
  * 4.2 and 4.3, whose names these are), in the encoding of the Rust `bulletproofs` crate.
- * Only operators verify, so there is only a prover here.
  */
 
 import { interleavedMSMUnsafe } from '@noble/curves/abstract/curve.js'
@@ -14,11 +13,15 @@ import {
   chunks,
   commit,
   dot,
+  ELEMENT_BYTES,
   Fn,
   G,
   Point,
   randomScalar,
+  scalarFromBytes,
   scalarToBytes,
+  sum,
+  type Term,
   times,
 } from './group.ts'
 import type { Transcript } from './transcript.ts'
@@ -71,6 +74,13 @@ function powers(base: bigint, length: number): bigint[] {
   return result
 }
 
+function begin(transcript: Transcript, commitments: Point[]) {
+  transcript.separate('rangeproof v1')
+  transcript.appendU64('n', BITS)
+  transcript.appendU64('m', commitments.length)
+  for (const commitment of commitments) transcript.appendElement('V', commitment)
+}
+
 /** The number of openings must be a power of two. */
 export function proveRange(transcript: Transcript, base: Point, openings: Opening[]): Uint8Array {
   const { g, h, combine } = generatorsFor(openings.length)
@@ -79,10 +89,10 @@ export function proveRange(transcript: Transcript, base: Point, openings: Openin
   const send = (label: string, element: Point | bigint) =>
     proof.push(transcript.appendElement(label, element))
 
-  transcript.separate('rangeproof v1')
-  transcript.appendU64('n', BITS)
-  transcript.appendU64('m', openings.length)
-  for (const { commitment } of openings) transcript.appendElement('V', commitment)
+  begin(
+    transcript,
+    openings.map(({ commitment }) => commitment),
+  )
 
   const bits = openings.flatMap(({ digit }) => times(BITS, (i) => (digit >> BigInt(i)) & 1n))
   const [alpha, rho] = [randomScalar(), randomScalar()]
@@ -91,7 +101,7 @@ export function proveRange(transcript: Transcript, base: Point, openings: Openin
   const bitTerms = bits.map((bit, i) => at([at(h, i).negate(), at(g, i)], Number(bit)))
   send(
     'A',
-    bitTerms.reduce((sum, term) => sum.add(term), base.multiply(alpha)),
+    bitTerms.reduce((total, term) => total.add(term), base.multiply(alpha)),
   )
   send('S', combine(sL, sR, 0n).add(base.multiply(rho)))
   const y = transcript.challenge('y')
@@ -166,4 +176,66 @@ function proveInnerProduct(
     hWeights = hWeights.map((weight, i) => Fn.mul(weight, isHigh(i) ? uInverse : u))
   }
   return concatBytes(...proof, scalarToBytes(at(a, 0)), scalarToBytes(at(b, 0)))
+}
+
+/** Throws if the proof does not decode. */
+export function verifyRange(
+  transcript: Transcript,
+  base: Point,
+  commitments: Point[],
+  proof: Uint8Array,
+): boolean {
+  const { g, combine } = generatorsFor(commitments.length)
+  const size = g.length
+  const elements = chunks(proof, ELEMENT_BYTES)
+  const next = (label?: string) => {
+    const bytes = at(elements.splice(0, 1), 0)
+    if (label) transcript.append(label, bytes)
+    return bytes
+  }
+  const point = (label: string) => {
+    const received = Point.fromBytes(next(label))
+    if (received.is0()) throw new Error(`${label} is the identity`)
+    return received
+  }
+  const scalar = (label?: string) => scalarFromBytes(next(label))
+
+  begin(transcript, commitments)
+  const [A, S] = [point('A'), point('S')]
+  const [y, z] = [transcript.challenge('y'), transcript.challenge('z')]
+  const [T1, T2] = [point('T_1'), point('T_2')]
+  const x = transcript.challenge('x')
+  const [t, tBlinding, eBlinding] = [scalar('t_x'), scalar('t_x_blinding'), scalar('e_blinding')]
+  const w = transcript.challenge('w')
+
+  transcript.separate('ipp v1')
+  transcript.appendU64('n', size)
+  const rounds: Term[] = []
+  // The weight of each original generator in the one that the rounds leave.
+  let s = [1n]
+  while (s.length < size) {
+    const [L, R, u] = [point('L'), point('R'), transcript.challenge('u')]
+    const uInverse = Fn.inv(u)
+    rounds.push([u * u, L], [uInverse * uInverse, R])
+    s = s.flatMap((weight) => [Fn.mul(weight, uInverse), Fn.mul(weight, u)])
+  }
+  const [a, b] = [scalar(), scalar()]
+
+  const zs = powers(z, commitments.length + 2).slice(2)
+  const total = (values: Vector) => values.reduce((all, value) => all + value)
+  const delta = (z - z * z) * total(powers(y, size)) - z * total(zs) * BigInt(2 ** BITS - 1)
+  const polynomial = sum([
+    ...commitments.map((commitment, j): Term => [at(zs, j), commitment]),
+    [delta - t, G],
+    [-tBlinding, base],
+    [x, T1],
+    [x * x, T2],
+  ])
+  const weight = (i: number) => at(zs, Math.floor(i / BITS)) << BigInt(i % BITS)
+  const innerProduct = combine(
+    s.map((si) => -z - a * si),
+    powers(Fn.inv(y), size).map((yi, i) => z + yi * (weight(i) - b * at(s, size - 1 - i))),
+    w * (t - a * b),
+  ).add(sum([[1n, A], [x, S], [-eBlinding, base], ...rounds]))
+  return elements.length === 0 && polynomial.is0() && innerProduct.is0()
 }

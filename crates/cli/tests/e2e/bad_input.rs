@@ -51,6 +51,15 @@ async fn an_input_with_a_bad_or_copied_proof_is_zero_and_shown_as_rejected() {
         thief.input(4, out_of_range_input(&key, 4, &context, &mut rand::thread_rng()).unwrap()),
         thief.input(4, Vec::new()),
     ];
+    let as_input = |operation: &Operation<usize>| match operation {
+        Operation::Input(input) => (**input).clone(),
+        _ => panic!("not an input"),
+    };
+    thief.client.check_inputs([as_input(&honest)]).await.unwrap();
+    for input in &bad {
+        let checked = thief.client.check_inputs([&honest, input].map(as_input)).await;
+        assert!(matches!(checked, Err(veilpay_client::Error::BadInput { index: 1 })), "{checked:?}");
+    }
     let (_, bad) = thief.run(&bad).await.unwrap();
     let (_, good) = thief.run(&[honest, Operation::Add(0, bad.len())]).await.unwrap();
 
