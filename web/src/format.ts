@@ -11,20 +11,20 @@ export function parseCents(text: string): bigint | undefined {
   return BigInt(match[1].replaceAll(',', '') + (match[2] ?? '').padEnd(2, '0'))
 }
 
-/** Micro-dollars for display, rounded to the nearest cent. */
-export function formatMicros(micros: bigint): string {
-  const cents = ((micros < 0n ? -micros : micros) + MICROS_PER_CENT / 2n) / MICROS_PER_CENT
-  const sign = micros < 0n && cents > 0n ? '−' : ''
-  return `${sign}$${grouped.format(cents / 100n)}.${String(cents % 100n).padStart(2, '0')}`
+/** Dollars with every digit that is not zero, and at least two decimals. For exports. */
+export function exactDollars(micros: bigint): string {
+  const digits = String(micros < 0n ? -micros : micros).padStart(7, '0')
+  const fraction = digits.slice(-6).replace(/0{1,4}$/, '')
+  return `${micros < 0n ? '-' : ''}${digits.slice(0, -6)}.${fraction}`
 }
+
+/** The same digits for people, exactly as the command line shows them. */
+export const formatMicros = (micros: bigint) =>
+  exactDollars(micros).replace(/\d+/, (dollars) => `$${grouped.format(BigInt(dollars))}`)
 
 export const formatCents = (cents: bigint) => formatMicros(cents * MICROS_PER_CENT)
 
-/** Micro-dollars for export, with every digit kept. */
-export function exactDollars(micros: bigint): string {
-  const digits = String(micros < 0n ? -micros : micros).padStart(7, '0')
-  return `${micros < 0n ? '-' : ''}${digits.slice(0, -6)}.${digits.slice(-6)}`
-}
+export const hasFractionOfCent = (micros: bigint) => micros % MICROS_PER_CENT !== 0n
 
 export const formatCount = (count: number) => grouped.format(Math.round(count))
 

@@ -23,6 +23,7 @@ import {
   launch,
   PHONE,
   press,
+  type Quirks,
   see,
   tableOf,
   upload,
@@ -38,7 +39,7 @@ const STAFF = Array.from({ length: 45 }, (_, i) => {
 const [ANN] = STAFF as [(typeof STAFF)[number]]
 const [LIMIT, DRAW] = [2_950_077n, 1_234_519n]
 
-const dollars = (cents: bigint) => exactDollars(cents * 10_000n).slice(0, -4)
+const dollars = (cents: bigint) => exactDollars(cents * 10_000n)
 const csv = (header: string, line: (worker: typeof ANN) => string) =>
   [header, ...STAFF.map((worker) => `${worker.address},${line(worker)}`)].join('\n')
 const PAY_FILE = csv('address,bonus', ({ bonus }) => dollars(bonus))
@@ -53,6 +54,9 @@ function split(cents: bigint): bigint[] {
   return [cents * 10_000n, ...withheld, withheld.reduce((net, part) => net - part, cents * 10_000n)]
 }
 const totals = () => split(STAFF.reduce((sum, { salary, bonus }) => sum + salary + bonus, 0n))
+
+const asShown = (amounts: bigint[]) =>
+  amounts.map((amount, i) => formatMicros(i % 5 === 0 ? amount : -amount))
 
 const ledger = () => net.walletOf(net.sample.employer.key)
 
@@ -83,6 +87,29 @@ async function limbsShownToAuditor() {
   if (!grant) throw new Error('Run 2 was not granted.')
   const context = createContext(net.walletOf(net.sample.auditor.key), { network: net.network })
   return decryptLimbs(context, { handles: grant.args.figures })
+}
+
+async function withWallet(path: string, key: Hex, quirks: Quirks) {
+  const page = await browser.newPage()
+  await installWallet(page, net, key, quirks)
+  await page.goto(path)
+  await press(page, 'Connect wallet')
+  return page
+}
+
+/** Changes one digit of the last proof in a call. */
+const spoilLastInput = (data: Hex) =>
+  `${data.slice(0, -104)}${data.at(-104) === '0' ? 1 : 0}${data.slice(-103)}` as Hex
+
+async function runsPaid(worker: Hex) {
+  const payments = await ledger().getContractEvents({
+    address: net.sample.payroll,
+    abi: payrollAbi,
+    eventName: 'Paid',
+    args: { worker },
+    fromBlock: net.network.deployedAt,
+  })
+  return payments.map(({ args }) => args.run)
 }
 
 const overflow = (page: Page) =>
@@ -173,10 +200,14 @@ test('the totals equal a plaintext run, on the page and in the export', async ()
   await press(page, 'Export CSV')
 
   const shown = Object.values(await tableOf(card(page, 'Totals'))).flat()
-  expect(shown.slice(0, 6)).toEqual(totals().map(formatMicros))
+  expect(shown.slice(0, 6)).toEqual(asShown(totals()))
   const [header, row] = readFileSync(await (await download).path(), 'utf8').split('\n')
-  expect(header).toBe('run,workers,gross,federal,state,social,retirement,net,treasury')
-  expect(row?.split(',').slice(0, 8)).toEqual(['2', '45', ...totals().map(exactDollars)])
+  expect(header).toBe('run,workers,gross,federal,state,social,retirement,repaid,net,treasury')
+  expect(row?.split(',').slice(0, 9)).toEqual([
+    '2',
+    '45',
+    ...totals().toSpliced(5, 0, 0n).map(exactDollars),
+  ])
 })
 
 test('an auditor reads the totals only between grant and revocation', async () => {
@@ -211,9 +242,7 @@ test('a worker opens a payslip on a phone, with one signature from a wallet', as
   await press(page, 'Open payslip')
   await see(page, 'Verified and decrypted on this device')
 
-  const lines = split(ANN.salary + ANN.bonus).map((amount, i) =>
-    formatMicros(i % 5 === 0 ? amount : -amount),
-  )
+  const lines = asShown(split(ANN.salary + ANN.bonus))
   const shown = Object.values(await tableOf(card(page, 'Payslip')))
   expect(shown).toEqual(lines.map((line) => [line, line]))
   expect(prompts).toEqual(['eth_requestAccounts', 'eth_signTypedData_v4'])
@@ -327,6 +356,94 @@ test('with too few key nodes, the pages say so, and the payslip opens when they 
     for (const wake of wakers) wake()
   }
   await see(worker, 'Verified and decrypted on this device')
+})
+
+test("next month's file starts a new run after a hire, and no browser pays it again unasked", async () => {
+  const newcomer = privateKeyToAddress(generatePrivateKey())
+  const page = await asEmployer()
+  await upload(card(page, 'Staff'), 'new.csv', `address,salary\n${newcomer},100`)
+  await press(page, 'Encrypt and hire')
+  await see(page, 'Hired 1 worker.')
+
+  const february = `address,bonus\n${ANN.address},\n${newcomer},`
+  await upload(card(page, 'Pay run'), 'february.csv', february)
+  await press(page, /Encrypt and pay/)
+  await see(page, /Run \d is final/)
+  expect([await runsPaid(ANN.address), await runsPaid(newcomer)]).toEqual([[2, 3], [3]])
+
+  const other = await asEmployer()
+  await upload(card(other, 'Pay run'), 'february.csv', february)
+  await see(other, 'has already paid this very file')
+  await card(other, 'Pay run').locator('button.primary').click()
+  await see(other, 'Run 3 is final')
+  expect(await runsPaid(newcomer)).toEqual([3])
+})
+
+test('totals that repay an advance add up as shown', async () => {
+  const page = await asEmployer()
+  await press(page, 'Open totals')
+  await see(page, 'Export CSV')
+  const shown = await tableOf(card(page, 'Totals'))
+  const lines = Object.values(shown).map(([text = '']) => {
+    const [whole = '', fraction = ''] = text.replace('−', '-').replace(/[$,]/g, '').split('.')
+    return BigInt(whole + fraction.padEnd(6, '0'))
+  })
+  expect(lines.slice(0, -2).reduce((sum, line) => sum + line)).toBe(lines.at(-2))
+  expect(shown['Advances repaid']).toEqual([formatMicros(-DRAW * 10_000n)])
+})
+
+test('a rejected bonus stops the run and is named, and only the same file goes on with it', async () => {
+  const quirks: Quirks = { selected: ANN.address }
+  const page = await withWallet('/#/employer', net.sample.employer.key, quirks)
+  const march = PAY_FILE.split('\n').slice(0, 17).join('\n')
+  const [fifteenth, sixteenth] = STAFF.slice(14) as [typeof ANN, typeof ANN]
+  const pay = async () => {
+    await upload(card(page, 'Pay run'), 'march.csv', march)
+    await press(page, 'Encrypt and pay 16 workers')
+  }
+  await pay()
+  await see(page, 'The wallet no longer offers')
+  expect(await runsPaid(fifteenth.address)).toEqual([2])
+
+  Object.assign(quirks, { selected: undefined, alter: spoilLastInput })
+  await pay()
+  await see(page, `The bonus of ${fifteenth.address}: run 4 paid the salary alone`)
+  expect(await runsPaid(sixteenth.address)).toEqual([2])
+
+  const other = card(await asEmployer(), 'Pay run')
+  await see(other, 'Run 4 was interrupted')
+  await upload(other, 'changed.csv', march.replace(dollars(ANN.bonus), '1'))
+  await see(other, 'paid 15 workers of this file (lines 2–16). It is unfinished')
+  expect(await other.locator('button.primary').isDisabled()).toBe(true)
+  await press(other, 'Cancel')
+  await upload(other, 'march.csv', march)
+  await press(other, 'Encrypt and pay 1 worker')
+  await see(other, new RegExp(`The bonus of ${fifteenth.address}.*All else in run 4 is paid`, 's'))
+  expect([await runsPaid(fifteenth.address), await runsPaid(sixteenth.address)]).toEqual([
+    [2, 4],
+    [2, 4],
+  ])
+})
+
+test('a rejected salary is named, when hiring and when the file is chosen again', async () => {
+  const newcomer = privateKeyToAddress(generatePrivateKey())
+  const page = await withWallet('/#/employer', net.sample.employer.key, { alter: spoilLastInput })
+  const choose = () => upload(card(page, 'Staff'), 'new.csv', `address,salary\n${newcomer},100`)
+  await choose()
+  await press(page, 'Encrypt and hire')
+  const outcome = card(page, 'Staff').locator('.notice')
+  expect(await outcome.innerText()).toContain(`The salary of ${newcomer}`)
+  await choose()
+  await press(page, 'Compare with their present terms')
+  await see(page, `${newcomer} has a salary of $0.00, and the file says $100.00`)
+})
+
+test('a rejected advance is not blamed on the limit', async () => {
+  const page = await withWallet('/#/worker', ANN.key, { alter: spoilLastInput })
+  await press(page, 'Show headroom')
+  await page.getByLabel('Amount of the advance').fill('1')
+  await press(page, 'Take advance')
+  expect(await page.getByRole('alert').innerText()).toContain(`The advance of ${ANN.address}`)
 })
 
 test('in all of that, no amount and no key left the browser or was stored', () => {

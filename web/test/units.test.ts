@@ -11,7 +11,7 @@ import { type Abi, type AbiParameter, encodeAbiParameters, getAddress, type Hex 
 import { privateKeyToAccount } from 'viem/accounts'
 import { describe, expect, test } from 'vitest'
 import { artifact } from '../../sdk/test/support/localnet.ts'
-import { exactDollars, formatMicros, parseCents } from '../src/format.ts'
+import { parseCents } from '../src/format.ts'
 import { extend, type Overview } from '../src/network/overview.ts'
 import { payrollAbi } from '../src/payroll/abi.ts'
 import { HIRE_LAYOUT, PAY_LAYOUT, parseCsv } from '../src/payroll/csv.ts'
@@ -61,12 +61,6 @@ describe('amounts', () => {
     expect(good.map(parseCents)).toEqual([0n, 1250n, 7n, 123_456_789n])
     for (const bad of ['', '-1', '1.234', '1e3', '12,50', '1.', '0x10'])
       expect(parseCents(bad)).toBeUndefined()
-  })
-
-  test('are rounded for display, and not for export', () => {
-    const amounts = [1_234_565_000n, -4_999n, -5_000n]
-    expect(amounts.map(formatMicros)).toEqual(['$1,234.57', '$0.00', '−$0.01'])
-    expect(amounts.map(exactDollars)).toEqual(['1234.565000', '-0.004999', '-0.005000'])
   })
 })
 

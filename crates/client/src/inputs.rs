@@ -64,6 +64,6 @@ impl Client {
         let context =
             InputContext { chain_id, executor: executor.into(), app: app.into(), sender: sender.into() };
         let shared = self.shared.clone();
-        off_thread(move || shared.input_key.verify(&bytes, limbs, &context).is_ok()).await
+        off_thread(None, move || shared.input_key.verify(&bytes, limbs, &context).is_ok()).await
     }
 }

@@ -21,9 +21,9 @@ mod generated {
 }
 
 pub use generated::{
-    PayRuns::{Payslip, Rates, Run},
+    PayRuns::{PayFile, Payslip, Rates, Run},
     Payroll,
-    Staff::{Amounts, Hire},
+    Staff::{Amounts, Hire, Worker as WorkerRecord},
 };
 
 /// The width of salaries, bonuses, limits and draws.
@@ -68,8 +68,24 @@ pub fn hire(payroll: Address, hires: Vec<Hire>) -> Tx {
 /// Pays each worker its salary and this encrypted bonus.
 pub fn pay(payroll: Address, run: u32, payments: impl IntoIterator<Item = (Address, Bytes)>) -> Tx {
     let (workers, bonuses): (Vec<_>, Vec<_>) = payments.into_iter().unzip();
-    let gas = BATCH_GAS + GAS_PER_PAYMENT * workers.len() as u64;
+    let gas = pay_gas(workers.len());
     Tx::call(payroll, &Payroll::payCall { run, workers, bonuses }).gas(gas)
+}
+
+/// Like [`pay`], in a run that only batches of `file` can go on with.
+pub fn pay_from_file(
+    payroll: Address,
+    run: u32,
+    file: PayFile,
+    payments: impl IntoIterator<Item = (Address, Bytes)>,
+) -> Tx {
+    let (workers, bonuses): (Vec<_>, Vec<_>) = payments.into_iter().unzip();
+    let gas = pay_gas(workers.len());
+    Tx::call(payroll, &Payroll::payFromFileCall { run, file, workers, bonuses }).gas(gas)
+}
+
+fn pay_gas(workers: usize) -> u64 {
+    BATCH_GAS + GAS_PER_PAYMENT * workers as u64
 }
 
 /// `credit` is what `creditOf` returned for the headroom that was split into `draw` and `remainder`.

@@ -1,8 +1,11 @@
 //! Running a firm.
 //!
-//! Two things make each payment land exactly once. The contract skips whoever was already paid in a run, so
-//! sending again is harmless. And only what is final counts as done, so nobody is left out on the word of a
-//! block that a reorganization then replaces.
+//! Two things make each payment land exactly once. The contract ties a run to its file and skips whoever was
+//! already paid in it, so sending again is harmless. And only what is final counts as done, so nobody is left
+//! out on the word of a block that a reorganization then replaces.
+
+mod runs;
+mod terms;
 
 use std::sync::{
     Arc,
@@ -18,12 +21,13 @@ use veilpay_client::Client;
 use veilpay_protocol::Identity;
 
 use crate::{
-    Cents, Error, Firm, Founding, Totals, When,
-    contract::{self, AMOUNT_LIMBS, FUNDING_LIMBS, Hire, MAX_BATCH, Payroll, Rates},
+    Cents, Error, Firm, Founding, Rejection, Totals, When,
+    contract::{self, AMOUNT_LIMBS, FUNDING_LIMBS, Hire, MAX_BATCH, PayFile, Payroll, Rates},
     firm::DEFAULT_TIMEOUT,
     idempotency::Intent,
     outcome::{unless_done, within},
-    sheet::{Problem, Row, SheetError, Terms},
+    rejection::refuse_any,
+    sheet::{Row, SheetError, Terms},
 };
 
 /// Enough to prove one batch while others wait for a block, and few enough not to crowd the ledger's pool.
@@ -88,20 +92,23 @@ impl Employer {
         self.change_treasury(intent, |key, cents| Payroll::fundCall { idempotencyKey: key, cents }).await
     }
 
-    /// Hires those who do not work for the firm yet. The terms of the others stay as they are.
+    /// Hires those who do not work for the firm yet. The others must have the terms that their rows give.
     pub async fn hire(
         &self,
         rows: &[Row<Terms>],
         report: impl Fn(Progress) + Sync,
     ) -> Result<Outcome, Error> {
         self.wait_for_earlier_transactions().await?;
-        let new = self.rows_where_not(rows, |accounts| Payroll::areEmployedCall { accounts }).await?;
+        let (employed, new) = self.partition(rows, |accounts| Payroll::areEmployedCall { accounts }).await?;
+        self.refuse_other_terms(&employed).await?;
         let batches = new.chunks(self.batch_size).map(|rows| (rows.len(), self.hire_tx(rows))).collect();
-        let now = self.send_batches::<Payroll::Hired>(batches, report).await?;
+        let (now, rejections) = self.send_batches::<Payroll::Hired>(batches, report).await?;
+        refuse_any(rejections)?;
         Ok(Outcome { now, before: rows.len() - now })
     }
 
-    /// Pays those who were not paid in this run yet their salary and bonus.
+    /// Pays those who were not paid in this run yet their salary and bonus. A run that has begun goes on only
+    /// with the rows that began it.
     pub async fn pay(
         &self,
         run: u32,
@@ -109,17 +116,16 @@ impl Employer {
         report: impl Fn(Progress) + Sync,
     ) -> Result<Outcome, Error> {
         self.wait_for_earlier_transactions().await?;
-        let due = self.rows_where_not(rows, |workers| Payroll::arePaidCall { run, workers }).await?;
-        let strangers = self.rows_where_not(&due, |accounts| Payroll::areEmployedCall { accounts }).await?;
-        if !strangers.is_empty() {
-            let problem = |row: Row<_>| Problem {
-                line: row.line,
-                reason: format!("{} does not work for this firm", row.worker),
-            };
-            return Err(SheetError(strangers.into_iter().map(problem).collect()).into());
-        }
-        let batches = due.chunks(self.batch_size).map(|rows| (rows.len(), self.pay_tx(run, rows))).collect();
-        let now = self.send_batches::<Payroll::Paid>(batches, report).await?;
+        let file = self.fingerprint_key().pay_file(run, rows);
+        let record = self.run_to_pay(run, &file).await?;
+        let (_, due) = self.partition(rows, |workers| Payroll::arePaidCall { run, workers }).await?;
+        let (_, strangers) = self.partition(&due, |accounts| Payroll::areEmployedCall { accounts }).await?;
+        SheetError::of_all(&strangers, |row| format!("{} does not work for this firm", row.worker))?;
+        let earlier = self.rejections_so_far(run, &record).await?;
+
+        let batches = due.chunks(self.batch_size).map(|rows| (rows.len(), self.pay_tx(run, &file, rows)));
+        let (now, rejections) = self.send_batches::<Payroll::Paid>(batches.collect(), report).await?;
+        refuse_any([earlier, rejections].concat())?;
         Ok(Outcome { now, before: rows.len() - now })
     }
 
@@ -201,44 +207,50 @@ impl Employer {
         within(self.firm.timeout, pending.finalized()).await
     }
 
-    /// The rows of whose workers the finalized state answers `question` with no.
-    async fn rows_where_not<T: Clone, C: SolCall<Return = Vec<bool>>>(
+    /// The rows of whose workers the finalized state answers `question` with yes, and those with no.
+    async fn partition<T: Clone, C: SolCall<Return = Vec<bool>>>(
         &self,
         rows: &[Row<T>],
         question: impl Fn(Vec<Address>) -> C,
-    ) -> Result<Vec<Row<T>>, Error> {
-        let mut found = Vec::new();
+    ) -> Result<(Vec<Row<T>>, Vec<Row<T>>), Error> {
+        let (mut yes, mut no) = (Vec::new(), Vec::new());
         for rows in rows.chunks(WORKERS_PER_QUERY) {
             let call = question(rows.iter().map(|row| row.worker).collect());
             let answers = self.firm.rpc().call(self.firm.address(), &call, Tag::Finalized).await?;
-            found.extend(rows.iter().zip(answers).filter(|(_, yes)| !yes).map(|(row, _)| row.clone()));
+            for (row, is_yes) in rows.iter().zip(answers) {
+                if is_yes { &mut yes } else { &mut no }.push(row.clone());
+            }
         }
-        Ok(found)
+        Ok((yes, no))
     }
 
     async fn hire_tx(&self, rows: &[Row<Terms>]) -> Result<Tx, Error> {
-        let hires = try_join_all(rows.iter().map(|&Row { worker, value: terms, .. }| async move {
-            let salary = self.encrypt(terms.salary, AMOUNT_LIMBS).await?;
-            let limit = match terms.limit {
-                Some(limit) => self.encrypt(limit, AMOUNT_LIMBS).await?,
-                None => Bytes::new(),
-            };
-            Ok::<_, Error>(Hire { worker, salary, limit })
-        }));
-        Ok(contract::hire(self.firm.address(), hires.await?))
+        let amounts: Vec<_> =
+            rows.iter().flat_map(|row| [Some(row.value.salary), row.value.limit]).flatten().collect();
+        let mut inputs =
+            self.firm.encrypt(&amounts, AMOUNT_LIMBS, self.identity.address()).await?.into_iter();
+        let mut next = || inputs.next().expect("there is one input for each amount");
+        let hires = rows.iter().map(|row| Hire {
+            worker: row.worker,
+            salary: next(),
+            limit: row.value.limit.map(|_| next()).unwrap_or_default(),
+        });
+        Ok(contract::hire(self.firm.address(), hires.collect()))
     }
 
-    async fn pay_tx(&self, run: u32, rows: &[Row<Cents>]) -> Result<Tx, Error> {
-        let bonuses = try_join_all(rows.iter().map(|row| self.encrypt(row.value, AMOUNT_LIMBS))).await?;
-        Ok(contract::pay(self.firm.address(), run, rows.iter().map(|row| row.worker).zip(bonuses)))
+    async fn pay_tx(&self, run: u32, file: &PayFile, rows: &[Row<Cents>]) -> Result<Tx, Error> {
+        let (workers, amounts): (Vec<_>, Vec<_>) = rows.iter().map(|row| (row.worker, row.value)).unzip();
+        let bonuses = self.firm.encrypt(&amounts, AMOUNT_LIMBS, self.identity.address()).await?;
+        Ok(contract::pay_from_file(self.firm.address(), run, file.clone(), workers.into_iter().zip(bonuses)))
     }
 
-    /// Sends each batch, given with its number of workers, and counts the events `E` once all are final.
+    /// Sends each batch, given with its number of workers, and once all are final counts the events `E`
+    /// and lists what the network rejected.
     async fn send_batches<E: SolEvent>(
         &self,
         batches: Vec<(usize, impl Future<Output = Result<Tx, Error>>)>,
         report: impl Fn(Progress) + Sync,
-    ) -> Result<usize, Error> {
+    ) -> Result<(usize, Vec<Rejection>), Error> {
         let total = batches.iter().map(|(workers, _)| workers).sum();
         let (included, report) = (&AtomicUsize::new(0), &report);
         let mut sends = Vec::new();
@@ -254,11 +266,13 @@ impl Employer {
         }
         let finals = stream::iter(sends).buffered(BATCHES_IN_FLIGHT).map_ok(|pending| async move {
             let receipt = self.finalized(&pending).await?;
-            Ok::<_, Error>(contract::events::<E>(self.firm.address(), &receipt.logs).count())
+            let count = contract::events::<E>(self.firm.address(), &receipt.logs).count();
+            Ok::<_, Error>((count, self.firm.rejections(&receipt.logs).await))
         });
         // Waiting for finality must not slow the sending, so any number of batches may do it at once.
-        let counts: Vec<usize> = finals.try_buffer_unordered(usize::MAX).try_collect().await?;
-        Ok(counts.into_iter().sum())
+        let (counts, rejections): (Vec<usize>, Vec<_>) =
+            finals.try_buffer_unordered(usize::MAX).try_collect().await?;
+        Ok((counts.into_iter().sum(), rejections.concat()))
     }
 
     pub(crate) async fn include(&self, tx: Tx) -> Result<Pending, Error> {
@@ -269,11 +283,11 @@ impl Employer {
 
     /// The gas is estimated, so a refusal comes before anything is sent.
     pub(crate) async fn transact(&self, call: impl SolCall) -> Result<(), Error> {
-        self.finalized(&self.sender.send(Tx::call(self.firm.address(), &call)).await?).await?;
-        Ok(())
+        let receipt = self.finalized(&self.sender.send(Tx::call(self.firm.address(), &call)).await?).await?;
+        refuse_any(self.firm.rejections(&receipt.logs).await)
     }
 
     async fn encrypt(&self, cents: Cents, limbs: u8) -> Result<Bytes, Error> {
-        self.firm.encrypt(cents, limbs, self.identity.address()).await
+        Ok(self.firm.encrypt(&[cents], limbs, self.identity.address()).await?.remove(0))
     }
 }

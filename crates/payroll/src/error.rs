@@ -1,7 +1,7 @@
 use alloy_primitives::Address;
 use veilpay_chain::{Revert, RpcError, SendError};
 
-use crate::{AmountError, Cents, Micros, contract::Payroll::PayrollErrors, sheet::SheetError};
+use crate::{AmountError, Cents, Micros, Rejection, contract::Payroll::PayrollErrors, sheet::SheetError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -16,6 +16,28 @@ pub enum Error {
     NoPayroll(Address),
     #[error("this key is {account}, but the employer is {employer}")]
     NotEmployer { account: Address, employer: Address },
+    #[error(
+        "nothing was sent: run {0} was begun with another file, and whoever it paid cannot be paid otherwise in it. \
+         Finish it with that file, or put what is still owed into a new run"
+    )]
+    RunOfAnotherFile(u32),
+    #[error("nothing was sent: run {latest} has begun, so run {run} can pay nobody more")]
+    RunSuperseded { run: u32, latest: u32 },
+    #[error(
+        "nothing was sent: run {run} has paid {paid} of the {size} workers of this very file. \
+         `--run {run}` finishes or confirms that run, and `--again` pays them all once more"
+    )]
+    FileOfRun { run: u32, paid: u32, size: u32 },
+    #[error("{0}\nRemove these lines to pay only the others, or give `--again` to pay these once more")]
+    PaidBefore(SheetError),
+    #[error(
+        "{0}\nHiring changes nobody's terms: use `payroll salary` or `payroll limit`, or remove these lines"
+    )]
+    OtherTerms(SheetError),
+    #[error("{0}\nRemove these lines, or give `--rehire` to take them back")]
+    Dismissed(SheetError),
+    #[error("the network rejected these amounts, and counts each as $0.00{}", lines(.0))]
+    Rejected(Vec<Rejection>),
     #[error("there is no such payslip: {0} was not paid in that run, or not yet at all")]
     NoPayslip(Address),
     #[error("nobody was paid in that run")]
@@ -63,6 +85,11 @@ impl From<SendError> for Error {
             other => Self::Send(other),
         }
     }
+}
+
+/// All of them, since each is somebody's money.
+fn lines(rejections: &[Rejection]) -> String {
+    rejections.iter().map(|rejection| format!("\n  {rejection}")).collect()
 }
 
 fn explain(revert: &Revert) -> String {

@@ -4,10 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use alloy_primitives::{Address, B256, Bytes, Log, U64};
 use alloy_sol_types::{SolCall, SolEvent};
+use futures::future::try_join_all;
 use serde_json::json;
 use veilpay_chain::{Rpc, Sender, Tag, Watcher};
 use veilpay_client::{App, Client, Error as ClientError};
-use veilpay_protocol::{Handle, Identity};
+use veilpay_protocol::{Handle, Identity, Input};
 
 use crate::{
     Cents, Error, Micros, Rate, Split, Summary, Totals,
@@ -119,8 +120,25 @@ impl Firm {
         Ok(contract::events(self.address(), &logs).collect())
     }
 
-    pub(crate) async fn encrypt(&self, cents: Cents, limbs: u8, sender: Address) -> Result<Bytes, Error> {
-        Ok(self.client.encrypt(cents.within(limbs)?.0, limbs, self.address(), sender).await?.bytes)
+    /// The inputs of one transaction, in order, checked as the operators will check them.
+    pub(crate) async fn encrypt(
+        &self,
+        amounts: &[Cents],
+        limbs: u8,
+        sender: Address,
+    ) -> Result<Vec<Bytes>, Error> {
+        let encrypt = async |cents: Cents| {
+            Ok::<_, Error>(
+                self.client.encrypt(cents.within(limbs)?.0, limbs, self.address(), sender).await?.bytes,
+            )
+        };
+        let inputs = try_join_all(amounts.iter().copied().map(encrypt)).await?;
+        let as_used = |bytes: &Bytes| Input { app: self.address(), sender, limbs, bytes: bytes.0.clone() };
+        match self.client.check_inputs(inputs.iter().map(as_used).collect::<Vec<_>>()).await {
+            // The sender rides out an outage, and halts if what comes back is another ledger.
+            Err(error) if !error.is_delay() => Err(error.into()),
+            _ => Ok(inputs),
+        }
     }
 
     pub(crate) async fn decrypt<const N: usize>(

@@ -37,6 +37,15 @@ pub struct Problem {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub struct SheetError(pub Vec<Problem>);
 
+impl SheetError {
+    /// Fails unless there are no `rows`, and gives each of them as a problem.
+    pub(crate) fn of_all<T>(rows: &[Row<T>], reason: impl Fn(&Row<T>) -> String) -> Result<(), Self> {
+        let problems: Vec<_> =
+            rows.iter().map(|row| Problem { line: row.line, reason: reason(row) }).collect();
+        if problems.is_empty() { Ok(()) } else { Err(Self(problems)) }
+    }
+}
+
 impl fmt::Display for SheetError {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("nothing was sent, because of these lines")?;

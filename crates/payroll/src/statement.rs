@@ -1,16 +1,19 @@
 //! What readers are shown, as text or as JSON.
+//!
+//! Nothing is rounded. A worker sees one payslip and the employer only totals, so no rule of rounding could
+//! make both add up. The pages show the same digits, and `vectors/payroll.json` holds both to that.
 
 use std::fmt;
 
 use alloy_primitives::Address;
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 
 use crate::{Micros, Rate};
 
 const LABELS: [&str; 6] = ["Gross", "Federal tax", "State tax", "Social security", "Retirement", "Net"];
 
 /// How one payment, or a sum of payments, divides.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Split {
     pub gross: Micros,
     pub federal: Micros,
@@ -33,6 +36,21 @@ impl Split {
 
     fn column(&self) -> [Micros; 6] {
         [self.gross, self.federal, self.state, self.social, self.retirement, self.net]
+    }
+}
+
+/// With the advances repaid, or the lines would not add up to the net.
+impl Serialize for Split {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map([
+            ("gross", self.gross),
+            ("federal", self.federal),
+            ("state", self.state),
+            ("social", self.social),
+            ("retirement", self.retirement),
+            ("repaid", self.repaid()),
+            ("net", self.net),
+        ])
     }
 }
 

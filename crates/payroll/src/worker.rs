@@ -13,6 +13,7 @@ use crate::{
     contract::{self, AMOUNT_LIMBS, Payroll},
     idempotency::Intent,
     outcome::{unless_done, within},
+    rejection::refuse_any,
 };
 
 #[derive(Clone)]
@@ -115,10 +116,10 @@ impl Worker {
 
         report(AdvanceStep::Checking);
         let (payroll, timeout) = (self.firm.address(), self.firm.timeout);
-        let encrypt = |cents| self.firm.encrypt(cents, AMOUNT_LIMBS, self.address());
-        let request =
-            contract::request_advance(payroll, key, &credit, encrypt(draw).await?, encrypt(remainder).await?);
+        let inputs = self.firm.encrypt(&[draw, remainder], AMOUNT_LIMBS, self.address()).await?;
+        let request = contract::request_advance(payroll, key, &credit, inputs[0].clone(), inputs[1].clone());
         let requested = within(timeout, sender.send(request).await?.included()).await?;
+        refuse_any(self.firm.rejections(&requested.logs).await)?;
         let check = contract::events::<Payroll::AdvanceRequested>(payroll, &requested.logs).next();
         let check = Handle(check.ok_or(Error::NoPayroll(payroll))?.check);
         // From here on anyone can settle it, so a failure of ours does not mean that nothing was drawn.

@@ -1,18 +1,19 @@
 import { useState } from 'preact/hooks'
 import { formatCents, plural } from '../format.ts'
-import { complete, paying, type Tally } from '../payroll/batches.ts'
+import { completeRun, type Tally } from '../payroll/batches.ts'
 import { downloadCsv } from '../payroll/csv.ts'
 import type { Firm } from '../payroll/firm.ts'
-import { type Choice, type PayPlan, planPay, unfinishedRun } from '../payroll/plan.ts'
+import { type Choice, type PayPlan, planPay, recentRuns } from '../payroll/plan.ts'
 import type { Session } from '../session.ts'
-import { useTask } from '../ui/hooks.ts'
+import { POLL_MS } from '../site.ts'
+import { usePoll, useTask } from '../ui/hooks.ts'
 import { Card, Failure, Notice } from '../ui/parts.tsx'
 import { BatchProgress, FilePicker, Problems } from './batch.tsx'
 
 export function PayRunCard({ session, firm }: { session: Session; firm: Firm }) {
   const review = useTask<PayPlan & { fileName: string }>()
   const payment = useTask<string, Tally>()
-  const unfinished = unfinishedRun(session)
+  const [latest] = usePoll(() => recentRuns(session, 1), POLL_MS, [session]).data ?? []
   const plan = review.result
 
   const pick = (file: File) => {
@@ -22,13 +23,11 @@ export function PayRunCard({ session, firm }: { session: Session; firm: Firm }) 
       fileName: file.name,
     }))
   }
-  const pay = ({ rows }: PayPlan, run: number) => {
+  const pay = ({ rows }: PayPlan, choice: Choice) => {
     review.reset()
     payment.start(async (report, signal) => {
-      unfinished.set(run)
-      await complete(session, paying(session, run), rows, report, signal)
-      unfinished.clear()
-      return `Run ${run} is final. The file's ${plural(rows.length, 'worker')} can open a payslip.`
+      await completeRun(session, choice, rows, report, signal)
+      return `Run ${choice.run} is final. The file's ${plural(rows.length, 'worker')} can open a payslip.`
     })
   }
   const downloadTemplate = () =>
@@ -53,15 +52,15 @@ export function PayRunCard({ session, firm }: { session: Session; firm: Firm }) 
     <Card title="Pay run" aside={template}>
       <Failure error={review.error ?? payment.error} />
       {payment.result && <Notice tone="good">{payment.result}</Notice>}
-      {unfinished.get() && !plan && (
+      {latest && latest.workersPaid < latest.size && !plan && !payment.result && (
         <Notice tone="warn">
-          Run {unfinished.get()} was interrupted. Choose its file again to finish it. Nobody will be
-          paid twice.
+          Run {latest.run} was interrupted, or is still being sent: {latest.workersPaid} of{' '}
+          {latest.size} are paid. Choose its file again to finish it. Nobody will be paid twice.
         </Notice>
       )}
       {plan && plan.problems.length > 0 && <Problems {...plan} />}
       {plan && plan.problems.length === 0 ? (
-        <Review plan={plan} onPay={(run) => pay(plan, run)} onCancel={review.reset} />
+        <Review plan={plan} onPay={(choice) => pay(plan, choice)} onCancel={review.reset} />
       ) : (
         <FilePicker label="Choose or drop a pay file" columns="address,bonus" onPick={pick} />
       )}
@@ -69,32 +68,30 @@ export function PayRunCard({ session, firm }: { session: Session; firm: Firm }) 
   )
 }
 
-function describe({ isNew, unpaid }: Choice, total: number): string {
-  if (isNew) return `Pays ${plural(total, 'worker')} a salary and a bonus.`
-  return `${total - unpaid} of ${total} are already paid in it, and will be skipped.`
+function describe({ kind, unpaid }: Choice, total: number): string {
+  if (kind === 'start') return `Pays ${plural(total, 'worker')} a salary and a bonus.`
+  if (kind === 'repeat') return 'Pays everyone in the file, even those who were paid before.'
+  return `${total - unpaid.length} of ${total} are already paid in it, and will be skipped.`
 }
 
 type ReviewProps = {
   plan: PayPlan & { fileName: string }
-  onPay: (run: number) => void
+  onPay: (choice: Choice) => void
   onCancel: () => void
 }
 
-function Review({ plan: { fileName, rows, choices }, onPay, onCancel }: ReviewProps) {
-  const [chosen, setChosen] = useState(choices[0])
+function Review({ plan: { fileName, rows, choices, note }, onPay, onCancel }: ReviewProps) {
+  const [chosen, setChosen] = useState(choices.find(({ kind }) => kind !== 'repeat'))
   const bonuses = rows.reduce((sum, { cents }) => sum + (cents.bonus ?? 0n), 0n)
-  if (!chosen) return null
+  const mayRepeat = choices.some(({ kind }) => kind === 'repeat')
+  const unpaid = (chosen?.unpaid ?? rows).length
   return (
     <>
       <p>
         <strong>{fileName}</strong> has {plural(rows.length, 'worker')}, and {formatCents(bonuses)}{' '}
         in bonuses.
       </p>
-      {choices.length === 1 && chosen.run > 1 && (
-        <p class="muted">
-          All of them were paid in run {chosen.run - 1}. A new run pays them again.
-        </p>
-      )}
+      {note && <Notice tone={mayRepeat ? 'warn' : 'info'}>{note}</Notice>}
       {choices.map((choice) => (
         <label key={choice.run} class="choice">
           <input
@@ -105,17 +102,20 @@ function Review({ plan: { fileName, rows, choices }, onPay, onCancel }: ReviewPr
           />
           <span>
             <strong>
-              {choice.isNew ? 'Start' : 'Finish'} run {choice.run}
+              {choice.kind === 'resume' ? 'Finish' : 'Start'} run {choice.run}
             </strong>
             <span class="muted"> {describe(choice, rows.length)}</span>
           </span>
         </label>
       ))}
       <div class="row">
-        <button type="button" class="primary" onClick={() => onPay(chosen.run)}>
-          {chosen.unpaid > 0
-            ? `Encrypt and pay ${plural(chosen.unpaid, 'worker')}`
-            : 'Confirm that it is final'}
+        <button
+          type="button"
+          class="primary"
+          disabled={!chosen}
+          onClick={() => chosen && onPay(chosen)}
+        >
+          {unpaid > 0 ? `Encrypt and pay ${plural(unpaid, 'worker')}` : 'Confirm that it is final'}
         </button>
         <button type="button" onClick={onCancel}>
           Cancel

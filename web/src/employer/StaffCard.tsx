@@ -1,7 +1,9 @@
+import type { Progress } from '@veilpay/sdk'
 import { plural, shortHex } from '../format.ts'
-import { complete, hiring, remaining, type Tally } from '../payroll/batches.ts'
+import { complete, hiring, type Tally } from '../payroll/batches.ts'
 import { HIRE_LAYOUT, type Problem, parseCsv, type Row } from '../payroll/csv.ts'
 import type { Firm } from '../payroll/firm.ts'
+import { differences, type Roster, sortWorkers } from '../payroll/terms.ts'
 import type { Session } from '../session.ts'
 import { Amount } from '../ui/Amount.tsx'
 import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
@@ -51,7 +53,7 @@ export function StaffCard({ session, firm, vault }: Props) {
   )
 }
 
-type HirePlan = { fileName: string; rows: Row[]; problems: Problem[]; newcomers: number }
+type HirePlan = { fileName: string; rows: Row[]; problems: Problem[] } & Roster
 
 function Hiring({ session }: { session: Session }) {
   const review = useTask<HirePlan>()
@@ -62,32 +64,38 @@ function Hiring({ session }: { session: Session }) {
     hire.reset()
     review.start(async () => {
       const { rows, problems } = parseCsv(await file.text(), HIRE_LAYOUT)
-      const newcomers = (await remaining(hiring(session), rows, 'latest')).length
-      return { fileName: file.name, rows, problems, newcomers }
+      return { fileName: file.name, rows, problems, ...(await sortWorkers(session, rows)) }
     })
   }
-  const start = ({ rows, newcomers }: HirePlan) => {
+  const start = ({ rows, newcomers, employed }: HirePlan) => {
     review.reset()
     hire.start(async (report, signal) => {
       await complete(session, hiring(session), rows, report, signal)
-      return `Hired ${plural(newcomers, 'worker')}.`
+      const rest =
+        employed.length > 0 ? ` The terms of the other ${employed.length} did not change.` : ''
+      return `Hired ${plural(newcomers.length, 'worker')}.${rest}`
     })
   }
 
   if (hire.busy) return <BatchProgress tally={hire.status} onStop={hire.reset} />
   if (plan?.problems.length === 0) {
-    const known = plan.rows.length - plan.newcomers
     return (
       <>
         <p>
-          <strong>{plan.fileName}</strong> has {plural(plan.newcomers, 'new worker')}.
-          {known > 0 && ` Those who already work here (${known}) keep their present terms.`}
+          <strong>{plan.fileName}</strong> has {plural(plan.newcomers.length, 'new worker')}.
         </p>
+        {plan.dismissed.length > 0 && (
+          <Notice tone="warn">
+            This takes back workers who were dismissed:{' '}
+            {plan.dismissed.map(({ line, worker }) => `${worker} (line ${line})`).join(', ')}.
+          </Notice>
+        )}
+        {plan.employed.length > 0 && <PresentTerms session={session} {...plan} />}
         <div class="row">
           <button
             type="button"
             class="primary"
-            disabled={!plan.newcomers}
+            disabled={plan.newcomers.length === 0}
             onClick={() => start(plan)}
           >
             Encrypt and hire
@@ -105,6 +113,32 @@ function Hiring({ session }: { session: Session }) {
       {hire.result && <Notice tone="good">{hire.result}</Notice>}
       {plan && <Problems {...plan} />}
       <FilePicker label="Hire from a file" columns="address,salary,limit" onPick={pick} />
+    </>
+  )
+}
+
+/** Comparing takes a signature for every 32 amounts, so it waits to be asked. */
+function PresentTerms({ session, fileName, employed }: HirePlan & { session: Session }) {
+  const comparison = useTask<Problem[], Progress>()
+  const compare = () =>
+    comparison.start((onProgress, signal) => differences(session, employed, { onProgress, signal }))
+  if (comparison.result?.length === 0)
+    return <Notice tone="good">Those who already work here have the terms of this file.</Notice>
+  return (
+    <>
+      <Notice tone="warn">
+        The file's salaries and limits will not be applied to those who already work here (
+        {employed.length}). To change theirs, use <code>veilpay payroll salary</code> or{' '}
+        <code>limit</code>.
+      </Notice>
+      {comparison.result && <Problems fileName={fileName} problems={comparison.result} />}
+      {comparison.busy && <DecryptionSteps progress={comparison.status} />}
+      <Failure error={comparison.error} />
+      {!comparison.busy && !comparison.result && (
+        <button type="button" onClick={compare}>
+          Compare with their present terms
+        </button>
+      )}
     </>
   )
 }

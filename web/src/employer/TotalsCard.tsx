@@ -1,12 +1,12 @@
 import { useState } from 'preact/hooks'
 import { exactDollars, plural } from '../format.ts'
-import { AMOUNT_LABELS, AMOUNT_NAMES } from '../payroll/contract.ts'
 import { downloadCsv } from '../payroll/csv.ts'
 import type { Firm } from '../payroll/firm.ts'
+import { linesOf } from '../payroll/statement.ts'
 import type { Session } from '../session.ts'
-import { Amount } from '../ui/Amount.tsx'
 import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
 import { Card, Failure } from '../ui/parts.tsx'
+import { Statement } from '../ui/Statement.tsx'
 import { useOpener, type Vault } from '../ui/vault.ts'
 
 type Props = { session: Session; firm: Firm; vault: Vault }
@@ -23,15 +23,16 @@ export function TotalsCard({ session, firm: { runs }, vault }: Props) {
     )
   }
 
+  const treasury = { name: 'treasury', label: 'Treasury after this run', isDeduction: false }
   const lines = [
-    ...AMOUNT_NAMES.map((name) => ({ name, label: AMOUNT_LABELS[name], handle: run.totals[name] })),
-    { name: 'treasury', label: 'Treasury after this run', handle: run.treasury },
+    ...linesOf(run.totals, vault.get),
+    { ...treasury, micros: vault.get(run.treasury) },
   ]
-  const handles = lines.map(({ handle }) => handle)
+  const handles = [...Object.values(run.totals), run.treasury]
   const exportTotals = () =>
     downloadCsv(`totals-run-${run.run}.csv`, [
       ['run', 'workers', ...lines.map(({ name }) => name)],
-      [run.run, run.workersPaid, ...handles.map((handle) => exactDollars(vault.get(handle) ?? 0n))],
+      [run.run, run.workersPaid, ...lines.map(({ micros = 0n }) => exactDollars(micros))],
     ])
   const controls = (
     <div class="row">
@@ -67,18 +68,7 @@ export function TotalsCard({ session, firm: { runs }, vault }: Props) {
     <Card title="Totals" aside={controls}>
       {opener.busy && <DecryptionSteps progress={opener.status} />}
       <Failure error={opener.error} />
-      <table>
-        <tbody>
-          {lines.map(({ name, label, handle }) => (
-            <tr key={name} class={name === 'net' ? 'total' : undefined}>
-              <th scope="row">{label}</th>
-              <td>
-                <Amount micros={vault.get(handle)} />
-              </td>
-            </tr>
-          ))}
-        </tbody>
-      </table>
+      <Statement columns={[lines]} />
     </Card>
   )
 }

@@ -4,8 +4,16 @@ import { describeProgress, type Handle } from '@veilpay/sdk'
 import { parseEventLogs } from 'viem'
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
-import { encryptCents, finalized, included, payrollOf, UnknownOutcomeError } from './contract.ts'
+import {
+  checkAmounts,
+  encryptCents,
+  finalized,
+  included,
+  payrollOf,
+  UnknownOutcomeError,
+} from './contract.ts'
 import { idempotencyKeys } from './idempotency.ts'
+import { refuseAny, rejectionsOf } from './rejections.ts'
 import type { Credit } from './worker.ts'
 
 export const ADVANCE_STEPS = [
@@ -65,10 +73,13 @@ export async function takeAdvance(session: Session, advance: Advance): Promise<H
   ])
 
   report({ step: 1 })
-  const { logs } = await included(
+  await checkAmounts(session, [draw.input, remainder.input])
+  const receipt = await included(
     session,
     write.requestAdvance([key, credit.version, credit.headroom, draw.input, remainder.input]),
   )
+  refuseAny(await rejectionsOf(session, receipt))
+  const { logs } = receipt
   const [requested] = parseEventLogs({ abi: payrollAbi, eventName: 'AdvanceRequested', logs })
   if (!requested) throw new Error("This address is not a firm's payroll contract.")
 

@@ -5,8 +5,12 @@
 
 import type { Address, Hash } from 'viem'
 import type { Session } from '../session.ts'
-import { encryptCents, included, nextPoll, payrollOf } from './contract.ts'
+import { payrollAbi } from './abi.ts'
+import { checkAmounts, encryptCents, included, nextPoll, payrollOf } from './contract.ts'
 import type { Row } from './csv.ts'
+import type { PayFile } from './fingerprint.ts'
+import { followLogs } from './logs.ts'
+import { refuseAny, rejectionsOf } from './rejections.ts'
 
 /** A payment takes up to a million gas, and many chains cap a transaction at 16.7 million. */
 const BATCH_SIZE = 15
@@ -40,13 +44,18 @@ export function hiring(session: Session): Job {
     areDone: (workers, blockTag) => read.areEmployed([workers], { blockTag }),
     prepare: async (rows) => {
       const hires = await Promise.all(rows.map(terms))
+      const inputs = hires.flatMap(({ salary, limit }) => [salary, limit])
+      await checkAmounts(
+        session,
+        inputs.filter((input) => input !== '0x'),
+      )
       return () => write.hire([hires])
     },
   }
 }
 
 /** The contract skips whoever was paid in this run, so even two tabs at once pay nobody twice. */
-export function paying(session: Session, run: number): Job {
+function paying(session: Session, run: number, file: PayFile): Job {
   const { read, write } = payrollOf(session)
   // No bonus is an encrypted zero, so that the ledger does not show who got one.
   const bonus = async ({ cents }: Row) => (await encryptCents(session, cents.bonus ?? 0n)).input
@@ -54,13 +63,18 @@ export function paying(session: Session, run: number): Job {
     areDone: (workers, blockTag) => read.arePaid([run, workers], { blockTag }),
     prepare: async (rows) => {
       const bonuses = await Promise.all(rows.map(bonus))
-      return () => write.pay([run, rows.map(({ worker }) => worker), bonuses])
+      await checkAmounts(session, bonuses)
+      return () => write.payFromFile([run, file, rows.map(({ worker }) => worker), bonuses])
     },
   }
 }
 
 /** The rows that the ledger does not show as done. */
-export async function remaining(job: Job, rows: Row[], blockTag: BlockTag): Promise<Row[]> {
+export async function remaining(
+  job: Pick<Job, 'areDone'>,
+  rows: Row[],
+  blockTag: BlockTag,
+): Promise<Row[]> {
   const calls = []
   for (let start = 0; start < rows.length; start += ACCOUNTS_PER_CALL) {
     const workers = rows.slice(start, start + ACCOUNTS_PER_CALL).map(({ worker }) => worker)
@@ -70,7 +84,10 @@ export async function remaining(job: Job, rows: Row[], blockTag: BlockTag): Prom
   return rows.filter((_, i) => !done[i])
 }
 
-/** Returns when every row is final. A batch that a reorganization drops is sent again. */
+/**
+ * Returns when every row is final, with the transactions whose amounts were seen to be accepted.
+ * A batch that a reorganization drops is sent again.
+ */
 export async function complete(
   session: Session,
   job: Job,
@@ -79,6 +96,7 @@ export async function complete(
   signal: AbortSignal,
 ) {
   const total = rows.length
+  const accepted = new Set<Hash>()
   for (let unsettled = rows; unsettled.length > 0; ) {
     signal.throwIfAborted()
     const unsent = await remaining(job, unsettled, 'latest')
@@ -88,11 +106,42 @@ export async function complete(
       const send = await job.prepare(unsent.slice(0, BATCH_SIZE))
       signal.throwIfAborted()
       report({ doing: 'sending', ...counts })
-      await included(session, send())
+      const receipt = await included(session, send())
+      // Whatever spoiled this batch would spoil the next.
+      refuseAny(await rejectionsOf(session, receipt), 'Nothing more was sent.')
+      accepted.add(receipt.transactionHash)
     } else {
       report({ doing: 'finalizing', ...counts })
       await nextPoll()
     }
     unsettled = await remaining(job, unsettled, 'finalized')
   }
+  return accepted
+}
+
+/** Returns only if every row was paid for good, in this run, with the bonus that it gives. */
+export async function completeRun(
+  session: Session,
+  { run, file }: { run: number; file: PayFile },
+  rows: Row[],
+  report: (tally: Tally) => void,
+  signal: AbortSignal,
+) {
+  const accepted = await complete(session, paying(session, run, file), rows, report, signal)
+  const { ledger, firm } = session
+  const record = await payrollOf(session).read.runOf([run], { blockTag: 'finalized' })
+  if (record.fingerprint !== file.fingerprint)
+    throw new Error(`Run ${run} was paid from another file, and not from this one.`)
+
+  // Whoever sent the other batches may not have stayed to see what became of their bonuses.
+  const query = { address: firm, abi: payrollAbi, eventName: 'BatchPaid', args: { run } } as const
+  const batches = await followLogs(session, record.startedAt, (range) =>
+    ledger.getContractEvents({ ...query, ...range }),
+  )()
+  const rejections: string[] = []
+  for (const { transactionHash: hash } of batches) {
+    if (accepted.has(hash)) continue
+    rejections.push(...(await rejectionsOf(session, await ledger.getTransactionReceipt({ hash }))))
+  }
+  refuseAny(rejections, `All else in run ${run} is paid and final.`)
 }

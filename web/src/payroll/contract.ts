@@ -7,6 +7,7 @@ import {
   EstimateGasExecutionError,
   getContract,
   type Hash,
+  type Hex,
   type TransactionReceipt,
   UserRejectedRequestError,
   zeroHash,
@@ -28,7 +29,6 @@ export const AMOUNT_LABELS = {
   net: 'Net pay',
 }
 export type AmountName = keyof typeof AMOUNT_LABELS
-export const AMOUNT_NAMES = Object.keys(AMOUNT_LABELS) as AmountName[]
 export const WITHHOLDINGS = ['federal', 'state', 'social', 'retirement'] as const
 
 /** A payment, or a sum of payments. Each handle holds micro-dollars. */
@@ -42,6 +42,10 @@ export const payrollOf = ({ firm, ledger, wallet }: Session) =>
 export const encryptCents = ({ wallet, firm }: Session, value: bigint) =>
   wallet.encryptInput({ app: firm, value, limbs: AMOUNT_LIMBS })
 
+/** For the moment before sending: encrypting takes long enough for a wallet to be switched. */
+export const checkAmounts = ({ wallet, firm }: Session, inputs: Hex[]) =>
+  wallet.checkInputs({ app: firm, limbs: AMOUNT_LIMBS, inputs })
+
 const INCLUSION_TIMEOUT_MS = 60_000
 
 const REFUSALS: Record<string, string> = {
@@ -51,6 +55,8 @@ const REFUSALS: Record<string, string> = {
   NotAnOutsider: "An auditor cannot be the firm's employer, or one of its workers.",
   StaleCarries: 'A payment changed the totals in the meantime. Grant them again.',
   NoDebt: 'This debt is closed already, or its worker is back.',
+  RunOfAnotherFile: 'Another file has begun this run in the meantime. Choose your file again.',
+  RunSuperseded: 'A later run has begun in the meantime. Choose your file again.',
   NoCredit: 'Your employer has not given you a credit limit.',
   StaleHeadroom: 'Your headroom changed in the meantime. Open it again, and ask anew.',
   AlreadyDone: 'This advance was drawn in the meantime, and only once.',

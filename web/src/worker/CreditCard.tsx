@@ -61,7 +61,7 @@ export function CreditCard({ session, worker: { credit, employed }, vault, onCha
       <div class="row apart">
         <div>
           <div class="figure">
-            <Amount cents={headroom} />
+            <Amount cents={headroom && headroom < 0n ? 0n : headroom} />
           </div>
           <div class="muted">
             available, of a limit of <Amount cents={limit} />

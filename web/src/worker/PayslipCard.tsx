@@ -1,11 +1,13 @@
 import { useState } from 'preact/hooks'
 import { lookUpLink } from '../network/HandleCard.tsx'
-import { AMOUNT_LABELS, type Amounts, isSet, WITHHOLDINGS } from '../payroll/contract.ts'
+import { isSet } from '../payroll/contract.ts'
+import { linesOf } from '../payroll/statement.ts'
 import type { Payslip, WorkerRecord } from '../payroll/worker.ts'
 import type { Session } from '../session.ts'
 import { Amount } from '../ui/Amount.tsx'
 import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
 import { Card, Failure } from '../ui/parts.tsx'
+import { Statement } from '../ui/Statement.tsx'
 import { useOpener, type Vault } from '../ui/vault.ts'
 
 type Props = { session: Session; worker: WorkerRecord; vault: Vault }
@@ -66,7 +68,10 @@ export function PayslipCard({ session, worker: { payslips, credit }, vault }: Pr
       </div>
       {opener.busy && <DecryptionSteps progress={opener.status} />}
       <Failure error={opener.error} />
-      <Breakdown payslip={payslip} vault={vault} />
+      <Statement
+        headings={['This run', 'Year to date']}
+        columns={[payslip.amounts, payslip.yearToDate].map((column) => linesOf(column, vault.get))}
+      />
       <p class="muted">
         The ledger knows this net pay only as{' '}
         <a href={lookUpLink(payslip.amounts.net)} target="_blank" rel="noreferrer">
@@ -74,49 +79,5 @@ export function PayslipCard({ session, worker: { payslips, credit }, vault }: Pr
         </a>
       </p>
     </Card>
-  )
-}
-
-function Breakdown({ payslip, vault }: { payslip: Payslip; vault: Vault }) {
-  const line = (label: string, pick: (column: Amounts) => bigint | undefined, style?: string) => (
-    <tr key={label} class={style}>
-      <th scope="row">{label}</th>
-      <td>
-        <Amount micros={pick(payslip.amounts)} />
-      </td>
-      <td>
-        <Amount micros={pick(payslip.yearToDate)} />
-      </td>
-    </tr>
-  )
-  const negated = (value?: bigint) => (value === undefined ? undefined : -value)
-  // No handle holds this: it is whatever the withholdings leave unexplained.
-  const repaid = (column: Amounts) =>
-    vault.hasAll(Object.values(column))
-      ? [column.net, ...WITHHOLDINGS.map((name) => column[name])].reduce(
-          (rest, handle) => rest - (vault.get(handle) ?? 0n),
-          vault.get(column.gross) ?? 0n,
-        )
-      : undefined
-
-  return (
-    <table>
-      <thead>
-        <tr>
-          <td />
-          <th>This run</th>
-          <th>Year to date</th>
-        </tr>
-      </thead>
-      <tbody>
-        {line(AMOUNT_LABELS.gross, ({ gross }) => vault.get(gross))}
-        {WITHHOLDINGS.map((name) =>
-          line(AMOUNT_LABELS[name], (column) => negated(vault.get(column[name]))),
-        )}
-        {Boolean(repaid(payslip.yearToDate)) &&
-          line('Advances repaid', (column) => negated(repaid(column)))}
-        {line(AMOUNT_LABELS.net, ({ net }) => vault.get(net), 'total')}
-      </tbody>
-    </table>
   )
 }

@@ -46,13 +46,22 @@ export async function launch(net: Localnet) {
   return { newPage, traffic, close: () => browser.close() }
 }
 
+/** What a wallet can do behind a page's back. They may be changed while the page is open. */
+export type Quirks = { selected?: Hex; alter?: (data: Hex) => Hex }
+
 /** Gives the page a wallet whose key stays in this process. Returns the prompts that it showed. */
-export async function installWallet(page: Page, net: Localnet, key: Hex): Promise<string[]> {
+export async function installWallet(
+  page: Page,
+  net: Localnet,
+  key: Hex,
+  quirks: Quirks = {},
+): Promise<string[]> {
   const wallet = net.walletOf(key)
   const prompts: string[] = []
   type Call = { method: string; params: [{ to: Hex; data: Hex; gas?: Hex }, string] }
   await page.exposeFunction('askWallet', async ({ method, params }: Call) => {
     if (method === 'eth_chainId') return numberToHex(net.network.chainId)
+    if (method === 'eth_accounts') return [quirks.selected ?? wallet.account.address]
     prompts.push(method)
     if (method === 'eth_requestAccounts') return [wallet.account.address]
     if (method === 'eth_signTypedData_v4') return wallet.signTypedData(JSON.parse(params[1]))
@@ -60,7 +69,11 @@ export async function installWallet(page: Page, net: Localnet, key: Hex): Promis
       return wallet.signMessage({ message: { raw: params[0] as unknown as Hex } })
     if (method !== 'eth_sendTransaction') throw new Error(`the wallet cannot ${method}`)
     const { to, data, gas } = params[0]
-    return wallet.sendTransaction({ to, data, gas: gas && hexToBigInt(gas) })
+    return wallet.sendTransaction({
+      to,
+      data: quirks.alter?.(data) ?? data,
+      gas: gas && hexToBigInt(gas),
+    })
   })
   await page.addInitScript('window.ethereum = { request: (call) => window.askWallet(call) }')
   return prompts

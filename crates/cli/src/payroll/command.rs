@@ -49,6 +49,9 @@ pub enum Command {
     Hire {
         /// With the columns address, salary and optionally limit, in dollars for each run
         file: PathBuf,
+        /// Take back workers of the file who were dismissed
+        #[arg(long)]
+        rehire: bool,
         #[command(flatten)]
         batch: BatchArg,
         #[command(flatten)]
@@ -58,9 +61,12 @@ pub enum Command {
     Pay {
         /// With the columns address and bonus, in dollars. An empty bonus is zero
         file: PathBuf,
-        /// The number of this pay run. The same number resumes it, and a new one pays everyone again
+        /// The number of this pay run. The same number and file resume it
         #[arg(long)]
         run: u32,
+        /// Begin this run although an earlier one paid the same file, or was left unfinished
+        #[arg(long)]
+        again: bool,
         #[command(flatten)]
         batch: BatchArg,
         #[command(flatten)]

@@ -55,15 +55,20 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             };
             output.result(&Done { done, when: Some(when) })
         }
-        Command::Hire { file, batch, at } => {
+        Command::Hire { file, rehire, batch, at } => {
             let rows = read(&file, sheet::hires)?;
-            let outcome =
-                at.employer().await?.with_batch_size(batch.batch.into()).hire(&rows, report).await?;
-            output.result(&Counted { verb: "Hired", outcome })
+            let employer = at.employer().await?.with_batch_size(batch.batch.into());
+            if !rehire {
+                employer.refuse_rehire(&rows).await?;
+            }
+            output.result(&Counted { verb: "Hired", outcome: employer.hire(&rows, report).await? })
         }
-        Command::Pay { file, run, batch, at } => {
+        Command::Pay { file, run, again, batch, at } => {
             let rows = read(&file, sheet::bonuses)?;
             let employer = at.employer().await?.with_batch_size(batch.batch.into());
+            if !again {
+                employer.refuse_repeat(run, &rows).await?;
+            }
             output.result(&Counted { verb: "Paid", outcome: employer.pay(run, &rows, report).await? })
         }
         Command::Totals { run, at } => {
@@ -195,7 +200,7 @@ impl fmt::Display for Counted {
         let Outcome { now, before } = self.outcome;
         write!(f, "{} {now} of the file's {} workers.", self.verb, now + before)?;
         if before > 0 {
-            write!(f, " The other {before} were done before, and are left as they are.")?;
+            write!(f, " The other {before} were done before, as the file says.")?;
         }
         Ok(())
     }

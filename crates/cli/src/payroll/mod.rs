@@ -78,6 +78,9 @@ pub fn exit_of(error: &Error) -> Exit {
     match error {
         Error::Sheet(_) | Error::Amount(_) | Error::NoPayroll(_) => Exit::BadInput,
         Error::NoPayslip(_) | Error::EmptyRun | Error::NotDisclosed | Error::NoDebt(_) => Exit::Refused,
+        Error::RunOfAnotherFile(_) | Error::RunSuperseded { .. } | Error::FileOfRun { .. } => Exit::BadInput,
+        Error::PaidBefore(_) | Error::OtherTerms(_) | Error::Dismissed(_) => Exit::BadInput,
+        Error::Rejected(_) => Exit::Refused,
         Error::Unknown(_) => Exit::Unknown,
         Error::NotEmployer { .. } | Error::NoCredit(_) | Error::OverLimit { .. } | Error::Refused(_) => {
             Exit::Refused

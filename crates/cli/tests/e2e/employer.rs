@@ -119,7 +119,7 @@ async fn each_party_sees_its_own_part_of_a_payday_and_no_more() {
         office.run("ann", "advance 300").await.json(),
         json!({ "drawn": "300.00", "when": "now", "headroom": "500.00" })
     );
-    office.run("boss", "payroll pay pay.csv --run 2").await.succeeded();
+    office.run("boss", "payroll pay pay.csv --run 2 --again").await.succeeded();
     let second = office.run("ann", "payslip").await.json();
     assert_eq!((&second["amounts"]["net"], &second["balance"]), (&json!("2997.00"), &json!("6594.00")));
     assert_eq!(office.run("ann", "payslip --run 1").await.json()["amounts"]["net"], "3297.00");

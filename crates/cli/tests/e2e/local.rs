@@ -63,7 +63,7 @@ async fn a_network_keeps_its_data_across_down_and_up() {
     let second = veilpay(dir, "up --json --block-ms 200 --pad-scale 0").await.json();
     assert_eq!(second["payroll"], payroll);
     assert_eq!(veilpay(dir, &format!("payslip {}", as_sample("ada"))).await.json(), payslip);
-    let pay = format!("payroll pay .veilpay/sample/pay.csv --run 2 {}", as_sample("employer"));
+    let pay = format!("payroll pay .veilpay/sample/pay.csv --run 2 --again {}", as_sample("employer"));
     veilpay(dir, &pay).await.succeeded();
     let next = veilpay(dir, &format!("payslip {}", as_sample("ada"))).await.json();
     assert_eq!(

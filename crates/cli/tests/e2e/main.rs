@@ -6,6 +6,7 @@ mod anvil;
 mod bad_input;
 mod delays;
 mod employer;
+mod files;
 mod gateways;
 mod graphs;
 mod impostors;

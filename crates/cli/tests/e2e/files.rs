@@ -1,0 +1,97 @@
+//! What the command line does with a file that changed, was paid before, or had amounts rejected.
+
+use std::sync::Arc;
+
+use serde_json::json;
+use veilpay_chain::{Sender, Tx};
+use veilpay_client::Client;
+use veilpay_node::identity_file;
+use veilpay_payroll::{
+    FingerprintKey, Firm, Rejection,
+    contract::{self, AMOUNT_LIMBS, Hire, Payroll},
+    sheet,
+};
+use veilpay_protocol::Address;
+
+use crate::employer::Office;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_changed_file_resumes_nothing_and_the_same_file_is_not_paid_twice() {
+    let office = Office::open().await;
+    let [ann, bob] = ["ann", "bob"].map(|name| office.party(name));
+    let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
+    office.write("staff.csv", format!("address,salary,limit\n{ann},5000,800\n{bob},3000,\n"));
+    office.write("january.csv", format!("address,bonus\n{ann},250\n"));
+    boss("hire staff.csv").await.succeeded();
+    boss("pay january.csv --run 1").await.succeeded();
+
+    office.write("corrected.csv", format!("address,bonus\n{ann},520\n"));
+    boss("pay corrected.csv --run 1").await.failed(3, "run 1 was begun with another file");
+    office.write("february.csv", format!("address,bonus\n{ann},250\n{bob},\n"));
+    boss("pay february.csv --run 1").await.failed(3, "run 1 was begun with another file");
+    assert_eq!(boss("pay february.csv --run 3").await.json(), json!({ "now": 2, "before": 0 }));
+    boss("pay corrected.csv --run 2").await.failed(3, "run 3 has begun");
+    boss("pay january.csv --run 4").await.failed(3, "run 1 has paid 1 of the 1 workers of this very file");
+    assert_eq!(boss("pay january.csv --run 1").await.json(), json!({ "now": 0, "before": 1 }));
+
+    office.write("raise.csv", format!("address,salary,limit\n{bob},3000,\n{ann},5100,800\n"));
+    let difference = format!("line 3: {ann} has a salary of $5,000.00, and the file says $5,100.00");
+    boss("hire raise.csv").await.failed(3, &difference);
+    boss(&format!("dismiss {bob}")).await.succeeded();
+    boss("hire staff.csv").await.failed(3, &format!("line 3: {bob} was dismissed"));
+    assert_eq!(boss("hire staff.csv --rehire").await.json(), json!({ "now": 1, "before": 1 }));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_rejected_amount_is_named_with_its_worker() {
+    let office = Office::open().await;
+    let [ann, bob, cy] = ["ann", "bob", "cy"].map(|name| office.party(name));
+    office.net.fund(&[bob]).await.unwrap();
+    let (payroll, employer): (Address, _) = (office.payroll.parse().unwrap(), office.party("boss"));
+    let client = Client::connect(office.net.network().clone()).await.unwrap();
+    let firm = Firm::open(&client, office.net.watcher(), payroll).await.unwrap();
+    let key = |name: &str| Arc::new(identity_file::read(&office.dir.path().join(name)).unwrap());
+    // Another program, which checks nothing.
+    let send = async |name: &str, tx: Tx| {
+        let pending = Sender::new(office.net.watcher(), key(name)).send(tx).await.unwrap();
+        firm.rejections(&pending.included().await.unwrap().logs).await
+    };
+    let good = client.encrypt(100_000, AMOUNT_LIMBS, payroll, employer).await.unwrap().bytes;
+    let bad = client.encrypt(100_000, AMOUNT_LIMBS, payroll, ann).await.unwrap().bytes;
+
+    let hire = |worker, salary, limit| Hire { worker, salary, limit };
+    let hires = vec![
+        hire(ann, bad.clone(), Default::default()),
+        hire(bob, good.clone(), bad.clone()),
+        hire(cy, good.clone(), good.clone()),
+    ];
+    assert_eq!(
+        send("boss", contract::hire(payroll, hires)).await,
+        [Rejection::Salary(ann), Rejection::Limit(bob)]
+    );
+    office.write("staff.csv", format!("address,salary\n{ann},1000\n"));
+    office.run("boss", "payroll hire staff.csv").await.failed(3, &format!("{ann} has a salary of $0.00"));
+
+    let raise = Payroll::setSalaryCall { account: cy, salary: bad.clone() };
+    assert_eq!(send("boss", Tx::call(payroll, &raise)).await, [Rejection::Salary(cy)]);
+    let limit = Payroll::setLimitCall { account: cy, limit: bad.clone() };
+    assert_eq!(send("boss", Tx::call(payroll, &limit)).await, [Rejection::Limit(cy)]);
+    assert_eq!(send("boss", contract::fund(payroll, good.clone())).await, [Rejection::Deposit]);
+    let credit = Payroll::creditOfCall { account: bob };
+    let credit = client.rpc().call(payroll, &credit, veilpay_chain::Tag::Latest).await.unwrap();
+    let advance = contract::request_advance(payroll, &credit, bad.clone(), bad.clone());
+    assert_eq!(send("bob", advance).await, [Rejection::Draw(bob)]);
+
+    // It sends the first batch of a run, and dies.
+    let text = format!("address,bonus\n{ann},1000\n{bob},1000\n{cy},1000\n");
+    let fingerprints = FingerprintKey::new(&key("boss"), client.network().chain_id, payroll);
+    let file = fingerprints.pay_file(1, &sheet::bonuses(text.as_bytes()).unwrap());
+    send("boss", contract::pay_from_file(payroll, 1, file, [(ann, good), (bob, bad)])).await;
+    office.write("changed.csv", format!("address,bonus\n{cy},5\n{bob},1000\n"));
+    let unfinished = format!("line 3: {bob} was paid in run 1, which is unfinished");
+    office.run("boss", "payroll pay changed.csv --run 2").await.failed(3, &unfinished);
+    office.write("pay.csv", text);
+    let named = format!("each as $0.00\\n  the bonus of {bob}: run 1 paid the salary alone");
+    office.run("boss", "payroll pay pay.csv --run 1").await.failed(4, &named);
+    assert_eq!(office.run("boss", "payroll show").await.json()["paid_in_latest_run"], 3);
+}

@@ -1,0 +1,110 @@
+//! Holding a pay file against the runs that the ledger already has.
+
+use alloy_primitives::{B256, Log, U64, U256};
+use alloy_sol_types::SolEvent;
+use serde::Deserialize;
+use serde_json::json;
+use veilpay_chain::Tag;
+
+use super::Employer;
+use crate::{
+    Cents, Error, FingerprintKey, Rejection,
+    contract::{self, PayFile, Payroll, Run},
+    sheet::{Row, SheetError},
+};
+
+/// How many run numbers, down from the latest, are searched for a file. Two years of weekly pay.
+const RUNS_SEARCHED: u32 = 104;
+const BLOCKS_PER_QUERY: usize = 2_000;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct BatchLog {
+    transaction_hash: B256,
+    #[serde(flatten)]
+    log: Log,
+}
+
+#[derive(Deserialize)]
+struct Receipt {
+    logs: Vec<Log>,
+}
+
+impl Employer {
+    /// Fails if beginning `run` would pay again what an earlier run paid from this file, or may have.
+    ///
+    /// A firm without bonuses has the same file every month, so whether that is meant is for a person to say.
+    pub async fn refuse_repeat(&self, run: u32, rows: &[Row<Cents>]) -> Result<(), Error> {
+        self.wait_for_earlier_transactions().await?;
+        let (key, latest) = (self.fingerprint_key(), self.latest_run().await?);
+        if run <= latest {
+            return Ok(());
+        }
+        let numbers: Vec<u32> = (latest.saturating_sub(RUNS_SEARCHED - 1)..=latest).rev().collect();
+        let calls: Vec<_> = numbers.iter().map(|&run| Payroll::runOfCall { run }).collect();
+        let records = self.firm.rpc().call_each(self.firm.address(), &calls, Tag::Finalized).await?;
+        for (&earlier, record) in numbers.iter().zip(&records).filter(|(_, record)| record.workersPaid != 0) {
+            if record.fingerprint == key.pay_file(earlier, rows).fingerprint {
+                return Err(Error::FileOfRun { run: earlier, paid: record.workersPaid, size: record.size });
+            }
+        }
+
+        let last = &records[0];
+        let doubt = if last.workersPaid < last.size {
+            "which is unfinished and was begun with another file"
+        } else if !key.made(latest, last.fingerprint) {
+            "whose file this key cannot recognize"
+        } else {
+            return Ok(());
+        };
+        let (paid, _) = self.partition(rows, |workers| Payroll::arePaidCall { run: latest, workers }).await?;
+        SheetError::of_all(&paid, |row| format!("{} was paid in run {latest}, {doubt}", row.worker))
+            .map_err(Error::PaidBefore)
+    }
+
+    /// The run as it stands, unless `file` may not go on with it. The contract checks the same for each batch.
+    pub(super) async fn run_to_pay(&self, run: u32, file: &PayFile) -> Result<Run, Error> {
+        let record =
+            self.firm.rpc().call(self.firm.address(), &Payroll::runOfCall { run }, Tag::Finalized).await?;
+        if record.workersPaid != 0 && record.fingerprint != file.fingerprint {
+            return Err(Error::RunOfAnotherFile(run));
+        }
+        let latest = self.latest_run().await?;
+        if run < latest && record.workersPaid < file.size {
+            return Err(Error::RunSuperseded { run, latest });
+        }
+        Ok(record)
+    }
+
+    /// Whoever sent a run's earlier batches may not have lived to see what became of their bonuses.
+    pub(super) async fn rejections_so_far(&self, run: u32, record: &Run) -> Result<Vec<Rejection>, Error> {
+        let (rpc, payroll, mut found) = (self.firm.rpc(), self.firm.address(), Vec::new());
+        if record.workersPaid == 0 {
+            return Ok(found);
+        }
+        let last = rpc.header(Tag::Finalized).await?.number;
+        for first in (record.startedAt..=last).step_by(BLOCKS_PER_QUERY) {
+            let [from, to] = [first, last.min(first + BLOCKS_PER_QUERY as u64 - 1)].map(U64::from);
+            let topics = [Payroll::BatchPaid::SIGNATURE_HASH, U256::from(run).into()];
+            let filter = json!([{ "address": payroll, "fromBlock": from, "toBlock": to, "topics": topics }]);
+            for batch in rpc.request::<Vec<BatchLog>>("eth_getLogs", filter).await? {
+                let receipt: Receipt =
+                    rpc.request("eth_getTransactionReceipt", json!([batch.transaction_hash])).await?;
+                found.extend(self.firm.rejections(&receipt.logs).await);
+                let mut totals = contract::events::<Payroll::BatchPaid>(payroll, [&batch.log]);
+                if totals.any(|totals| totals.workersPaid >= record.workersPaid) {
+                    return Ok(found);
+                }
+            }
+        }
+        Err(Error::Ledger(veilpay_chain::RpcError::Missing))
+    }
+
+    pub(super) fn fingerprint_key(&self) -> FingerprintKey {
+        FingerprintKey::new(&self.identity, self.firm.client.network().chain_id, self.firm.address())
+    }
+
+    async fn latest_run(&self) -> Result<u32, Error> {
+        Ok(self.firm.rpc().call(self.firm.address(), &Payroll::latestRunCall {}, Tag::Finalized).await?)
+    }
+}

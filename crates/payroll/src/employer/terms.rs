@@ -1,0 +1,73 @@
+//! Holding a file of workers against the terms that the firm already has for them.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use veilpay_chain::Tag;
+use veilpay_protocol::{Handle, MAX_REQUEST_HANDLES};
+
+use super::Employer;
+use crate::{
+    Error, Micros,
+    contract::{Payroll, WorkerRecord},
+    sheet::{Problem, Row, SheetError, Terms},
+};
+
+/// A salary and a limit for each.
+const WORKERS_PER_REQUEST: usize = MAX_REQUEST_HANDLES / 2;
+const REQUESTS_IN_FLIGHT: usize = 32;
+
+impl Employer {
+    /// Fails if a file would take back a worker who was dismissed, as an old file does by accident.
+    pub async fn refuse_rehire(&self, rows: &[Row<Terms>]) -> Result<(), Error> {
+        self.wait_for_earlier_transactions().await?;
+        let mut dismissed = Vec::new();
+        for rows in rows.chunks(WORKERS_PER_REQUEST * 4) {
+            let records = rows.iter().zip(self.records(rows).await?);
+            let former = records.filter(|(_, record)| !record.employed && !record.salary.is_zero());
+            dismissed.extend(former.map(|(row, _)| row.clone()));
+        }
+        SheetError::of_all(&dismissed, |row| format!("{} was dismissed", row.worker))
+            .map_err(Error::Dismissed)
+    }
+
+    /// Hiring skips those who work here, which is right only if they have the terms that the file gives them.
+    pub(super) async fn refuse_other_terms(&self, employed: &[Row<Terms>]) -> Result<(), Error> {
+        let checks: Vec<_> =
+            employed.chunks(WORKERS_PER_REQUEST).map(|rows| self.differences(rows)).collect();
+        let problems: Vec<Problem> = stream::iter(checks).buffered(REQUESTS_IN_FLIGHT).try_concat().await?;
+        if problems.is_empty() { Ok(()) } else { Err(Error::OtherTerms(SheetError(problems))) }
+    }
+
+    async fn differences(&self, rows: &[Row<Terms>]) -> Result<Vec<Problem>, Error> {
+        let records = self.records(rows).await?;
+        let terms = records.iter().flat_map(|record| [record.salary, record.limit]);
+        let mut handles: Vec<Handle> = terms.filter(|handle| !handle.is_zero()).map(Handle).collect();
+        handles.sort_unstable();
+        handles.dedup();
+        let opened = self.firm.client.decrypt(&self.identity, &handles).timeout(self.firm.timeout).await?;
+        let value_of = |handle| {
+            let cents = handles.binary_search(&Handle(handle)).map_or(0, |index| opened.values[index].value);
+            Micros::from_cents(cents)
+        };
+
+        let mut problems = Vec::new();
+        for (Row { line, worker, value: terms }, record) in rows.iter().zip(records) {
+            let pairs = [
+                ("salary", record.salary, terms.salary),
+                ("limit", record.limit, terms.limit.unwrap_or_default()),
+            ];
+            for (name, handle, given) in pairs {
+                let present = value_of(handle);
+                if present != given.into() {
+                    let reason = format!("{worker} has a {name} of {present}, and the file says {given}");
+                    problems.push(Problem { line: *line, reason });
+                }
+            }
+        }
+        Ok(problems)
+    }
+
+    async fn records(&self, rows: &[Row<Terms>]) -> Result<Vec<WorkerRecord>, Error> {
+        let calls: Vec<_> = rows.iter().map(|row| Payroll::workerOfCall { account: row.worker }).collect();
+        Ok(self.firm.rpc().call_each(self.firm.address(), &calls, Tag::Finalized).await?)
+    }
+}
