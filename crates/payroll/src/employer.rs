@@ -187,7 +187,11 @@ impl Employer {
         let cents = self.encrypt(intent.amount, FUNDING_LIMBS).await?;
         let key = self.firm.idempotency_key(&self.identity, intent);
         let is_done = || self.firm.is_done(self.identity.address(), key);
-        self.transact_unless(is_done, call(key, cents)).await
+        let when = self.transact_unless(is_done, call(key, cents)).await?;
+        if when == When::Before {
+            refuse_any(self.firm.rejections_of_deposit(key).await?)?;
+        }
+        Ok(when)
     }
 
     async fn transact_unless<F: Future<Output = Result<bool, Error>>>(

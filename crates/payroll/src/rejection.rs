@@ -2,11 +2,17 @@
 
 use std::fmt;
 
-use alloy_primitives::{Address, Log};
-use alloy_sol_types::SolEventInterface;
+use alloy_primitives::{Address, B256, Bytes, Log, U64};
+use alloy_sol_types::{SolEvent, SolEventInterface};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use veilpay_chain::Tag;
 use veilpay_client::InputVerdict;
 
-use crate::{Error, Firm, contract::Payroll::PayrollEvents};
+use crate::{
+    Error, Firm,
+    contract::Payroll::{self, PayrollEvents},
+};
 
 /// An amount whose proof failed, and which the firm's books therefore hold as zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,10 +32,28 @@ impl fmt::Display for Rejection {
             Self::Bonus { worker, run } => {
                 write!(f, "the bonus of {worker}: run {run} paid the salary alone, so add it to the next run")
             }
-            Self::Deposit => write!(f, "the deposit: make it again"),
+            Self::Deposit => write!(f, "the deposit: make it again, with a new reference"),
             Self::Draw(worker) => write!(f, "the advance of {worker}: nothing was drawn, so ask again"),
         }
     }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(crate) struct Located {
+    pub transaction_hash: B256,
+    #[serde(flatten)]
+    pub log: Log,
+}
+
+#[derive(Deserialize)]
+struct Receipt {
+    logs: Vec<Log>,
+}
+
+#[derive(Deserialize)]
+struct Transaction {
+    input: Bytes,
 }
 
 impl Firm {
@@ -40,6 +64,35 @@ impl Firm {
             .filter(|log| log.address == self.address())
             .filter_map(|log| PayrollEvents::decode_raw_log(log.topics(), &log.data.data).ok());
         attribute(self.client.judge_inputs(logs).await, events)
+    }
+
+    /// Whoever sent an earlier transaction may not have stayed to see what became of its amounts.
+    pub(crate) async fn rejections_of(&self, transaction: B256) -> Result<Vec<Rejection>, Error> {
+        let receipt: Receipt = self.rpc().request("eth_getTransactionReceipt", json!([transaction])).await?;
+        Ok(self.rejections(&receipt.logs).await)
+    }
+
+    /// Those of the deposit that used up this idempotency key, as a rejected one does too.
+    pub(crate) async fn rejections_of_deposit(&self, key: B256) -> Result<Vec<Rejection>, Error> {
+        let call = Payroll::doneAtCall { account: self.employer(), idempotencyKey: key };
+        let block = self.rpc().call(self.address(), &call, Tag::Finalized).await?;
+        let kinds = [Payroll::Funded::SIGNATURE_HASH, Payroll::TreasuryRestarted::SIGNATURE_HASH];
+        for Located { transaction_hash, .. } in self.locate([block, block], json!([kinds])).await? {
+            let sent: Transaction =
+                self.rpc().request("eth_getTransactionByHash", json!([transaction_hash])).await?;
+            if sent.input.windows(key.len()).any(|word| word == key.as_slice()) {
+                return self.rejections_of(transaction_hash).await;
+            }
+        }
+        Err(Error::Ledger(veilpay_chain::RpcError::Missing))
+    }
+
+    /// This firm's logs with these topics, between two blocks.
+    pub(crate) async fn locate(&self, blocks: [u64; 2], topics: Value) -> Result<Vec<Located>, Error> {
+        let [from, to] = blocks.map(U64::from);
+        let filter =
+            json!([{ "address": self.address(), "fromBlock": from, "toBlock": to, "topics": topics }]);
+        Ok(self.rpc().request("eth_getLogs", filter).await?)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use alloy_primitives::{eip191_hash_message, keccak256};
 use serde_json::json;
 use veilpay_chain::{Sender, Tx};
 use veilpay_client::Client;
@@ -76,10 +77,17 @@ async fn every_rejected_amount_is_named_with_its_worker() {
     assert_eq!(send("boss", Tx::call(payroll, &raise)).await, [Rejection::Salary(cy)]);
     let limit = Payroll::setLimitCall { account: cy, limit: bad.clone() };
     assert_eq!(send("boss", Tx::call(payroll, &limit)).await, [Rejection::Limit(cy)]);
-    assert_eq!(send("boss", contract::fund(payroll, good.clone())).await, [Rejection::Deposit]);
+    // The key that `payroll fund 1000` derives.
+    let intent = format!(
+        "Veilpay idempotency key, version 1\ndeposit of 100000 cents\nat {payroll} on chain {}",
+        client.network().chain_id
+    );
+    let once = keccak256(&key("boss").sign(eip191_hash_message(intent)).0[..64]);
+    assert_eq!(send("boss", contract::fund(payroll, once, good.clone())).await, [Rejection::Deposit]);
+    office.run("boss", "payroll fund 1000").await.failed(4, "the deposit: make it again");
     let credit = Payroll::creditOfCall { account: bob };
     let credit = client.rpc().call(payroll, &credit, veilpay_chain::Tag::Latest).await.unwrap();
-    let advance = contract::request_advance(payroll, &credit, bad.clone(), bad.clone());
+    let advance = contract::request_advance(payroll, once, &credit, bad.clone(), bad.clone());
     assert_eq!(send("bob", advance).await, [Rejection::Draw(bob)]);
 
     // It sends the first batch of a run, and dies.

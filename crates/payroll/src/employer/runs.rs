@@ -1,8 +1,7 @@
 //! Holding a pay file against the runs that the ledger already has.
 
-use alloy_primitives::{B256, Log, U64, U256};
+use alloy_primitives::U256;
 use alloy_sol_types::SolEvent;
-use serde::Deserialize;
 use serde_json::json;
 use veilpay_chain::Tag;
 
@@ -16,19 +15,6 @@ use crate::{
 /// How many run numbers, down from the latest, are searched for a file. Two years of weekly pay.
 const RUNS_SEARCHED: u32 = 104;
 const BLOCKS_PER_QUERY: usize = 2_000;
-
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct BatchLog {
-    transaction_hash: B256,
-    #[serde(flatten)]
-    log: Log,
-}
-
-#[derive(Deserialize)]
-struct Receipt {
-    logs: Vec<Log>,
-}
 
 impl Employer {
     /// Fails if beginning `run` would pay again what an earlier run paid from this file, or may have.
@@ -76,7 +62,7 @@ impl Employer {
         Ok(record)
     }
 
-    /// Whoever sent a run's earlier batches may not have lived to see what became of their bonuses.
+    /// Those of the batches that the run already has.
     pub(super) async fn rejections_so_far(&self, run: u32, record: &Run) -> Result<Vec<Rejection>, Error> {
         let (rpc, payroll, mut found) = (self.firm.rpc(), self.firm.address(), Vec::new());
         if record.workersPaid == 0 {
@@ -84,13 +70,10 @@ impl Employer {
         }
         let last = rpc.header(Tag::Finalized).await?.number;
         for first in (record.startedAt..=last).step_by(BLOCKS_PER_QUERY) {
-            let [from, to] = [first, last.min(first + BLOCKS_PER_QUERY as u64 - 1)].map(U64::from);
+            let blocks = [first, last.min(first + BLOCKS_PER_QUERY as u64 - 1)];
             let topics = [Payroll::BatchPaid::SIGNATURE_HASH, U256::from(run).into()];
-            let filter = json!([{ "address": payroll, "fromBlock": from, "toBlock": to, "topics": topics }]);
-            for batch in rpc.request::<Vec<BatchLog>>("eth_getLogs", filter).await? {
-                let receipt: Receipt =
-                    rpc.request("eth_getTransactionReceipt", json!([batch.transaction_hash])).await?;
-                found.extend(self.firm.rejections(&receipt.logs).await);
+            for batch in self.firm.locate(blocks, json!(topics)).await? {
+                found.extend(self.firm.rejections_of(batch.transaction_hash).await?);
                 let mut totals = contract::events::<Payroll::BatchPaid>(payroll, [&batch.log]);
                 if totals.any(|totals| totals.workersPaid >= record.workersPaid) {
                     return Ok(found);
