@@ -36,7 +36,7 @@ const STAFF = Array.from({ length: 45 }, (_, i) => {
   const [salary, bonus] = [3_412_357n + 7919n * BigInt(i), 1_170_131n + 613n * BigInt(i)]
   return { key, address: privateKeyToAddress(key), salary, bonus }
 })
-const [ANN] = STAFF as [(typeof STAFF)[number]]
+const [ANN, BEN] = STAFF as [(typeof STAFF)[number], (typeof STAFF)[number]]
 const [LIMIT, DRAW] = [2_950_077n, 1_234_519n]
 
 const dollars = (cents: bigint) => exactDollars(cents * 10_000n)
@@ -120,8 +120,10 @@ beforeAll(async () => {
   browser = await launch(net)
   const firm = { address: net.sample.payroll, abi: artifact('Payroll').abi }
   rates = (await ledger().readContract({ ...firm, functionName: 'rates' })) as number[]
-  const hash = await ledger().sendTransaction({ to: ANN.address, value: parseEther('0.01') })
-  await ledger().waitForTransactionReceipt({ hash })
+  for (const { address } of [ANN, BEN]) {
+    const hash = await ledger().sendTransaction({ to: address, value: parseEther('0.01') })
+    await ledger().waitForTransactionReceipt({ hash })
+  }
 })
 
 afterAll(async () => {
@@ -145,7 +147,7 @@ test('a bad file is refused by line number, and nothing is sent', async () => {
 
 test('an employer hires from a file, encrypting on other threads', async () => {
   const page = await asEmployer()
-  const limitOf = (worker: typeof ANN) => (worker === ANN ? dollars(LIMIT) : '')
+  const limitOf = (worker: typeof ANN) => ([ANN, BEN].includes(worker) ? dollars(LIMIT) : '')
   const file = csv(
     'address,salary,limit',
     (worker) => `${dollars(worker.salary)},${limitOf(worker)}`,
@@ -358,6 +360,18 @@ test('with too few key nodes, the pages say so, and the payslip opens when they 
   await see(worker, 'Verified and decrypted on this device')
 })
 
+test('a rejected advance is not blamed on the limit, and can be asked for again', async () => {
+  const quirks: Quirks = { alter: spoilLastInput }
+  const page = await withWallet('/#/worker', BEN.key, quirks)
+  await press(page, 'Show headroom')
+  await page.getByLabel('Amount of the advance').fill(dollars(DRAW))
+  await press(page, 'Take advance')
+  expect(await page.getByRole('alert').innerText()).toContain(`The advance of ${BEN.address}`)
+  quirks.alter = undefined
+  await press(page, 'Take advance')
+  await see(page, '$12,345.19 advanced')
+})
+
 test("next month's file starts a new run after a hire, and no browser pays it again unasked", async () => {
   const newcomer = privateKeyToAddress(generatePrivateKey())
   const page = await asEmployer()
@@ -365,11 +379,11 @@ test("next month's file starts a new run after a hire, and no browser pays it ag
   await press(page, 'Encrypt and hire')
   await see(page, 'Hired 1 worker.')
 
-  const february = `address,bonus\n${ANN.address},\n${newcomer},`
+  const february = `address,bonus\n${BEN.address},\n${newcomer},`
   await upload(card(page, 'Pay run'), 'february.csv', february)
   await press(page, /Encrypt and pay/)
   await see(page, /Run \d is final/)
-  expect([await runsPaid(ANN.address), await runsPaid(newcomer)]).toEqual([[2, 3], [3]])
+  expect([await runsPaid(BEN.address), await runsPaid(newcomer)]).toEqual([[2, 3], [3]])
 
   const other = await asEmployer()
   await upload(card(other, 'Pay run'), 'february.csv', february)
@@ -393,10 +407,10 @@ test('totals that repay an advance add up as shown', async () => {
 })
 
 test('a rejected bonus stops the run and is named, and only the same file goes on with it', async () => {
-  const quirks: Quirks = { selected: ANN.address }
+  const quirks: Quirks = { selected: BEN.address }
   const page = await withWallet('/#/employer', net.sample.employer.key, quirks)
-  const march = PAY_FILE.split('\n').slice(0, 17).join('\n')
-  const [fifteenth, sixteenth] = STAFF.slice(14) as [typeof ANN, typeof ANN]
+  const march = PAY_FILE.split('\n').toSpliced(1, 1).slice(0, 17).join('\n')
+  const [fifteenth, sixteenth] = STAFF.slice(15) as [typeof ANN, typeof ANN]
   const pay = async () => {
     await upload(card(page, 'Pay run'), 'march.csv', march)
     await press(page, 'Encrypt and pay 16 workers')
@@ -412,7 +426,7 @@ test('a rejected bonus stops the run and is named, and only the same file goes o
 
   const other = card(await asEmployer(), 'Pay run')
   await see(other, 'Run 4 was interrupted')
-  await upload(other, 'changed.csv', march.replace(dollars(ANN.bonus), '1'))
+  await upload(other, 'changed.csv', march.replace(dollars(BEN.bonus), '1'))
   await see(other, 'paid 15 workers of this file (lines 2–16). It is unfinished')
   expect(await other.locator('button.primary').isDisabled()).toBe(true)
   await press(other, 'Cancel')
@@ -436,14 +450,6 @@ test('a rejected salary is named, when hiring and when the file is chosen again'
   await choose()
   await press(page, 'Compare with their present terms')
   await see(page, `${newcomer} has a salary of $0.00, and the file says $100.00`)
-})
-
-test('a rejected advance is not blamed on the limit', async () => {
-  const page = await withWallet('/#/worker', ANN.key, { alter: spoilLastInput })
-  await press(page, 'Show headroom')
-  await page.getByLabel('Amount of the advance').fill('1')
-  await press(page, 'Take advance')
-  expect(await page.getByRole('alert').innerText()).toContain(`The advance of ${ANN.address}`)
 })
 
 test('in all of that, no amount and no key left the browser or was stored', () => {

@@ -14,7 +14,7 @@ use std::sync::{
 
 use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_sol_types::{SolCall, SolEvent};
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use veilpay_chain::{Pending, Receipt, Sender, Tag, Tx, Watcher};
 use veilpay_client::Client;

@@ -29,6 +29,7 @@ export const AMOUNT_LABELS = {
   net: 'Net pay',
 }
 export type AmountName = keyof typeof AMOUNT_LABELS
+export const AMOUNT_NAMES = Object.keys(AMOUNT_LABELS) as AmountName[]
 export const WITHHOLDINGS = ['federal', 'state', 'social', 'retirement'] as const
 
 /** A payment, or a sum of payments. Each handle holds micro-dollars. */

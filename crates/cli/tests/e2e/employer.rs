@@ -142,7 +142,7 @@ async fn each_party_sees_its_own_part_of_a_payday_and_no_more() {
     assert_eq!((&debt["owed"], &debt["treasury"]), (&json!("700.00"), &json!("2799.98")));
     office.write("back.csv", format!("address,salary,limit,bonus\n{ann},100,800,\n"));
     office.run("boss", "payroll year 2028").await.succeeded();
-    office.run("boss", "payroll hire back.csv").await.succeeded();
+    office.run("boss", "payroll hire back.csv --rehire").await.succeeded();
     office.run("boss", "payroll pay back.csv --run 3").await.succeeded();
     let third = office.run("boss", "payroll totals").await.json();
     assert_eq!((&third["amounts"]["net"], &third["treasury"]), (&json!("-637.20"), &json!("3399.98")));

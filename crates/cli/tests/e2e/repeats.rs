@@ -78,7 +78,7 @@ async fn money_moves_once_however_often_a_command_is_repeated() {
         office.run("ann", "advance 300").await.json(),
         json!({ "drawn": "300.00", "when": "before", "headroom": "200.00" })
     );
-    office.run("boss", "payroll pay staff.csv --run 2").await.succeeded();
+    office.run("boss", "payroll pay staff.csv --run 2 --again").await.succeeded();
     assert_eq!(office.run("boss", "payroll totals").await.json()["treasury"], "198000.00");
 }
 
@@ -107,7 +107,7 @@ async fn a_repeated_command_says_that_it_is_done_and_changes_nothing() {
     office.run("boss", "payroll fund 5000 --restart").await.succeeded();
     office.run("boss", "payroll pay staff.csv --run 1").await.succeeded();
     office.run("boss", "payroll fund 5000 --restart").await.succeeded();
-    office.run("boss", "payroll pay staff.csv --run 2").await.succeeded();
+    office.run("boss", "payroll pay staff.csv --run 2 --again").await.succeeded();
     assert_eq!(office.run("boss", "payroll totals").await.json()["treasury"], "3000.00");
     for change in [format!("payroll dismiss {ann}"), "payroll year 2028".into()] {
         office.run("boss", &change).await.succeeded();
