@@ -7,6 +7,9 @@ A second independent review broke promises that the first audit had passed. Each
 | 2 | Any contract could pose as a payroll, be handed an employer's file, and learn a worker's salary at another firm by naming it as the headroom. | `933f67a` | `nothing_is_encrypted_or_decrypted_for_a_contract_that_poses_as_a_payroll`, and in the browser `a link to a contract that poses as a payroll opens no page, for worker or employer` |
 | 3 | Nothing verified the network's contracts, so a deployer could read everything, and a swapped member in the network file went unnoticed. | `933f67a` | `nodes_and_clients_refuse_a_network_whose_deployer_kept_power`, and in TypeScript `nothing is encrypted on a network whose deployer kept power` |
 | 5 | A linked contract could make the pages send the worker's address to any server, and the pages had no content security policy. | `933f67a` | `a linked contract cannot send the browser to a stranger`, `pages served as static files can reach the network and nobody else` |
+| 8 | The pay page guessed a file's run from who was unpaid, so it resumed a finished run, and said that people were paid who were not. | `cfe8ef5`, `b45fd8c` | `next month's file starts a new run after a hire, and no browser pays it again unasked`, and on the command line `a_changed_file_resumes_nothing_and_the_same_file_is_not_paid_twice` |
+| 9 | An input whose proof failed counted as zero, and no client checked for that, before sending or after. | `81291be`, `b45fd8c` | `a rejected salary is named, when hiring and when the file is chosen again`, `a rejected advance is not blamed on the limit`, `every_rejected_amount_is_named_with_its_worker` |
+| 11 | The pages rounded each line by itself, so lines missed their net. Totals and exports had no line for repaid advances. | `b45fd8c` | `totals that repay an advance add up as shown` |
 
 ## 2, 3 and 5: addresses that were taken on faith
 
@@ -29,3 +32,78 @@ can plant storage and leave the right code behind. [Verifying the contracts](ver
 **Why the first audit missed them.** It always deployed the network and the application itself, honestly, and then attacked them from outside.
 The threat model called the network file trusted and the deployer powerless, and nobody asked who writes that file. Its adversaries attacked
 contracts and nodes, and none of them chose the address that an honest client was given.
+
+## 8: a run that was guessed
+
+**The cause.** The ledger knew who was paid in a run, but not from which file, nor how many the run was meant to pay. A finished run and one
+newcomer looked exactly like an interrupted run.
+
+**The fix.** A run's first batch records the file's size and fingerprint, in the slot that already held the run's counter, and the contract takes no
+batch of another file. The fingerprint is a MAC of the workers and bonuses, keyed by a signature of the employer. [The pages' guide](../docs/pages.md#an-interrupted-run)
+has the rules that both clients follow.
+
+| Option | Why it lost |
+|---|---|
+| Remember the run in the browser, as before | Another browser, and the command line, know nothing of it. |
+| A plain hash of the file | The workers are public, and most bonuses are zero or round, so guesses would succeed. |
+| A salt that is kept encrypted on the ledger | It works with every wallet, but paying would wait for a decryption, and stop with the key nodes. |
+| Let the employer read each bonus back | That is a grant for each payment, and it cannot show that a run is finished. |
+| Check in the clients only | Two tabs with different files could both begin the same run. |
+
+A firm without bonuses has the same file every month, and no evidence can tell February from a slip of the hand. So a person must say it: `--again`, or
+a choice that the page never makes by itself. Pay periods would remove that question.
+
+**Others of the same kind.**
+
+- `payroll pay` skipped a changed bonus of somebody who was paid, and called it done before.
+- `payroll hire` did the same with a changed salary or limit. It now opens the present terms and names each difference. The page compares on request.
+- An old file hired a dismissed worker again. That now takes `--rehire`, and the page names such workers first.
+- Finishing an old run after a later one had paid the rest would have paid them twice. The contract now refuses it.
+
+**Why the first audit missed it.** It promised that nobody is paid twice in one run, which was true, and its programs always knew their run's number.
+The one test of resuming used the same file in the same browser.
+
+## 9: inputs that counted as zero
+
+**The cause.** A proof holds for one chain, key, contract, sender and width, and the ledger checks none of them. An author's client can name the wrong
+width or contract. A wallet can switch its account, or relay the call. A page can outlive its network, and keep a key that is gone. The only sign was a
+flag on a handle's checkpoint, which no application read.
+
+**The fix.** The verdict is a pure function of the bytes, their use and the key, so both SDKs now compute it: before sending for the use that is meant,
+and from the receipt for the use that happened. That needed a verifier in TypeScript, which takes 33 ms for an amount that takes 109 ms to prove (one run, on a
+busy machine). The payroll clients name each rejected amount with its worker. They also check the batches and the deposit that an earlier process sent.
+A payment has no new operation, grant or storage write.
+
+Asking the gateways lost: each look-up calls every operator, and is proved only by a checkpoint, which a backlog delays. Comparing the expected handle with the
+receipt is free, but misses a wrong key, and needs the process that encrypted. A public tag of the context in each input would let the ledger revert the honest
+mistakes, and so save even the batch that a wallet relays. It changes the executor and the format of inputs, and was not tried.
+
+**Others of the same kind.** The page blamed a rejected advance on the worker's limit. A rejected deposit uses up its idempotency key, and would have been
+reported as made before.
+
+**What is left.** A bonus that is spoiled after the check still uses up its worker's place in that run. Paying does not look again at a salary that was
+rejected earlier. The payroll clients do not check the carries of a disclosure, whose rejection changes no value but leaves limb sums visible.
+
+**Why the first audit missed it.** It sent bad inputs as an attacker, and saw the zero that the design promised. It never asked what their sender was told.
+
+## 11: lines that did not add up
+
+**The cause.** The books are exact, in micro-dollars, and the pages rounded each line to the cent by itself. The command line did not round, so the two also disagreed.
+
+**The fix.** Nothing is rounded. A worker sees one payslip and the employer only the sum, so a rule that lets payslips add up to totals must satisfy
+f(a) + f(b) = f(a + b). If it also leaves whole cents alone, it changes nothing at all. Each line is therefore its handle's value, and a net pay that is shown
+alone cannot change later. The pages set the digits below a cent in small type. `vectors/payroll.json` holds Rust and TypeScript to the same text, and a property test in
+each reads the shown figures back and adds them.
+
+| Rule | What it breaks |
+|---|---|
+| Net is gross less the rounded lines | The net needs the other lines, and neither years nor runs add up. |
+| Round the net, and push the difference into a tax | Neither years nor runs add up, and a tax is misstated. |
+| Show the change in the rounded year to date | Years add up, but the net needs another value, and runs still do not. |
+| Add a line for rounding | Each statement adds up, but the net pays still miss their total. |
+| Round in the contract | The cipher cannot divide. |
+
+**Others of the same kind.** The totals, their export and the command line's JSON left out repaid advances, so they missed the net by whole dollars. The page showed
+a negative headroom where the command line showed none.
+
+**Why the first audit missed it.** It compared decrypted integers, which were right. The pages' test built its expectations with the pages' own rounding, and never added a column.
