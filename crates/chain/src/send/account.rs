@@ -51,7 +51,7 @@ impl Account {
         tx.sign(&self.identity, self.chain_id, nonce, fees)
     }
 
-    /// After `Ok`, `tx` is in the outbox. After `Err`, it never left this process.
+    /// After `Ok`, `tx` is in the outbox. After `Err`, it never left this process, unless it is a probe.
     pub async fn submit(
         &self,
         shared: &Shared,
@@ -76,6 +76,11 @@ impl Account {
         next.nonce = Some(free.max(nonce + 1));
 
         if let Reply::Rejected(error) = broadcast(rpc, &signed).await {
+            if tx.is_probe {
+                shared.outbox.lock().remove(slot);
+                *next = Next { nonce: Some(free), funds_wei: None };
+                return Err(SendError::Abandoned(error));
+            }
             debug!(account = %self.address(), nonce, %error, "rejected; the blocks will tell if that is true");
             shared.outbox.lock().update(slot, |entry| entry.rejections += 1);
             // Another process may have used this nonce and spent this money. Spare the next transaction that.

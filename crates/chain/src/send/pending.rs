@@ -33,8 +33,8 @@ pub enum Status {
     Halted(FollowError),
 }
 
-/// After [`Dropped`](Self::Dropped) and [`Halted`](Self::Halted) the outcome is unknown. Each of the others proves
-/// that the transaction has had no effect and never will.
+/// After `Dropped`, `Abandoned` and `Halted` the outcome is unknown. Each of the others proves that
+/// the transaction has had no effect and never will.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SendError {
     #[error("the transaction reverted: {0}")]
@@ -47,6 +47,9 @@ pub enum SendError {
     /// The ledger kept rejecting it, and its cancellation is final.
     #[error("the transaction was refused for good; {0}")]
     Refused(RpcError),
+    /// It was a [probe](Tx::probe).
+    #[error("the transaction was given up; {0}")]
+    Abandoned(RpcError),
     /// It was tied to a [nonce](Tx::nonce).
     #[error("another transaction took this one's nonce")]
     Displaced,

@@ -18,6 +18,7 @@ pub struct Tx {
     pub(super) gas: Option<u64>,
     pub(super) nonce: Option<u64>,
     pub(super) is_once: bool,
+    pub(super) is_probe: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -56,6 +57,12 @@ impl Tx {
     /// guards against doing it twice.
     pub fn once(self) -> Self {
         Self { is_once: true, ..self }
+    }
+
+    /// Gives the transaction up at once if its broadcast is answered with an error. It may land all the same, so
+    /// this is for finding a ledger's limits with transactions that do nothing.
+    pub fn probe(self) -> Self {
+        Self { is_probe: true, ..self }
     }
 
     /// Lands under this nonce or not at all, so only if the account has done nothing else since it was read.

@@ -7,7 +7,7 @@ use anyhow::Result;
 use futures::{FutureExt, future::BoxFuture};
 use serde::Deserialize;
 use serde_json::json;
-use veilpay_chain::{RpcError, SendError, Tag, Tx};
+use veilpay_chain::{SendError, Tag, Tx};
 
 use super::{Attacker, Form, Hostile};
 
@@ -32,9 +32,9 @@ impl Stuffing {
         let mut last_taken = None;
         while refused - allowed > 1 {
             let gas = allowed.midpoint(refused);
-            match sender.send(Tx::transfer(sender.address(), U256::ZERO).gas(gas)).await {
+            match sender.send(Tx::transfer(sender.address(), U256::ZERO).gas(gas).probe()).await {
                 Ok(pending) => (allowed, last_taken) = (gas, Some(pending)),
-                Err(SendError::NotSent(RpcError::Rejected(_))) => refused = gas,
+                Err(SendError::Abandoned(_) | SendError::InsufficientFunds { .. }) => refused = gas,
                 Err(error) => return Err(error.into()),
             }
         }
