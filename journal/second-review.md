@@ -9,7 +9,7 @@ A second independent review broke promises that the first audit had passed. Each
 | 5 | A linked contract could make the pages send the worker's address to any server, and the pages had no content security policy. | `933f67a` | `a linked contract cannot send the browser to a stranger`, `pages served as static files can reach the network and nobody else` |
 | 8 | The pay page guessed a file's run from who was unpaid, so it resumed a finished run, and said that people were paid who were not. | `cfe8ef5`, `b45fd8c` | `next month's file starts a new run after a hire, and no browser pays it again unasked`, and on the command line `a_changed_file_resumes_nothing_and_the_same_file_is_not_paid_twice` |
 | 9 | An input whose proof failed counted as zero, and no client checked for that, before sending or after. | `81291be`, `b45fd8c` | `a rejected salary is named, when hiring and when the file is chosen again`, `a rejected advance is not blamed on the limit`, `every_rejected_amount_is_named_with_its_worker` |
-| 11 | The pages rounded each line by itself, so lines missed their net. Totals and exports had no line for repaid advances. | `b45fd8c` | `totals that repay an advance add up as shown` |
+| 11 | The pages rounded each line by itself, so lines missed their net. Totals and exports had no line for repaid advances. | `b45fd8c` | `lines add up to the net, and payslips to the year and the run`, `totals that repay an advance add up as shown` |
 
 ## 2, 3 and 5: addresses that were taken on faith
 
