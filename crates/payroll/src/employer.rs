@@ -16,7 +16,7 @@ use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_sol_types::{SolCall, SolEvent};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use veilpay_chain::{Pending, Receipt, Sender, Tag, Tx, Watcher};
+use veilpay_chain::{Pending, Receipt, SendError, Sender, Tag, Tx, Watcher};
 use veilpay_client::Client;
 use veilpay_protocol::Identity;
 
@@ -255,6 +255,7 @@ impl Employer {
         batches: Vec<(usize, impl Future<Output = Result<Tx, Error>>)>,
         report: impl Fn(Progress) + Sync,
     ) -> Result<(usize, Vec<Rejection>), Error> {
+        let has_several = batches.len() > 1;
         let total = batches.iter().map(|(workers, _)| workers).sum();
         let (included, report) = (&AtomicUsize::new(0), &report);
         let mut sends = Vec::new();
@@ -275,8 +276,22 @@ impl Employer {
         });
         // Waiting for finality must not slow the sending, so any number of batches may do it at once.
         let (counts, rejections): (Vec<usize>, Vec<_>) =
-            finals.try_buffer_unordered(usize::MAX).try_collect().await?;
+            match finals.try_buffer_unordered(usize::MAX).try_collect().await {
+                Err(error) if has_several => return Err(self.stop(error).await),
+                all => all?,
+            };
         Ok((counts.into_iter().sum(), rejections.concat()))
+    }
+
+    /// One batch has failed, and others may be on their way. Nothing may land after a refusal was reported.
+    async fn stop(&self, error: Error) -> Error {
+        if matches!(error, Error::Unknown(_) | Error::Send(SendError::Halted(_))) {
+            return error;
+        }
+        match self.wait_for_earlier_transactions().await {
+            Ok(()) => Error::Stopped(Box::new(error)),
+            Err(_) => Error::Unknown(format!("{error}, and other batches are still on their way")),
+        }
     }
 
     pub(crate) async fn include(&self, tx: Tx) -> Result<Pending, Error> {

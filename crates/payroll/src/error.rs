@@ -54,6 +54,8 @@ pub enum Error {
     NoGas,
     #[error("the contract refused: {}", explain(.0))]
     Refused(Revert),
+    #[error("{0}; some workers may be done, and the same command does the rest")]
+    Stopped(Box<Error>),
     /// Something was sent, and may yet take effect.
     #[error("the outcome is unknown: {0}. Run the same command again; nothing is done twice")]
     Unknown(String),

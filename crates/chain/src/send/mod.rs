@@ -74,11 +74,13 @@ impl Sender {
     /// The final state then says what is left to do. Gives the account's next nonce in that state.
     pub async fn wait_for_earlier(&self) -> Result<u64, SendError> {
         let nonce = |tag| self.rpc().nonce(self.address(), tag);
+        // The ledger may not have heard of ours yet.
+        let ours = self.watcher.0.outbox.lock().waiting(self.address()).last().map_or(0, |last| last + 1);
         let (mut sent, mut stall) = (u64::MAX, Stall::default());
         loop {
             let (pending, latest, finalized) =
                 tokio::try_join!(nonce(Tag::Pending), nonce(Tag::Latest), nonce(Tag::Finalized))?;
-            sent = sent.min(pending);
+            sent = sent.min(pending).max(ours);
             if finalized >= sent {
                 return Ok(finalized);
             }

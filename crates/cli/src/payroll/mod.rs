@@ -81,6 +81,7 @@ pub fn exit_of(error: &Error) -> Exit {
         Error::RunOfAnotherFile(_) | Error::RunSuperseded { .. } | Error::FileOfRun { .. } => Exit::BadInput,
         Error::PaidBefore(_) | Error::OtherTerms(_) | Error::Dismissed(_) => Exit::BadInput,
         Error::Rejected(_) => Exit::Refused,
+        Error::Stopped(error) => exit_of(error),
         Error::Unknown(_) => Exit::Unknown,
         Error::NotEmployer { .. } | Error::NoCredit(_) | Error::OverLimit { .. } | Error::Refused(_) => {
             Exit::Refused

@@ -131,3 +131,26 @@ async fn a_run_is_paid_although_the_pending_nonce_counts_transactions_that_were_
     let paid = tokio::time::timeout(std::time::Duration::from_secs(90), pay).await.expect("it is stuck");
     assert_eq!(paid.json()["now"], 3);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_fails_half_way_waits_for_what_it_has_sent_and_says_that_some_are_paid() {
+    let office = Office::open().await;
+    office.hire_many(3).await;
+    // The first batch gets through, and seems to have used up the money for gas.
+    let has_sent = AtomicBool::new(false);
+    route(&office, "poor.toml", move |method, _| match method {
+        "eth_sendRawTransaction" => {
+            has_sent.store(true, SeqCst);
+            Handling::ForwardThenFail(-32603, "internal error")
+        }
+        "eth_getBalance" if has_sent.load(SeqCst) => Handling::Answer(json!("0x0")),
+        _ => Handling::Forward,
+    })
+    .await;
+    let pay = "payroll pay all.csv --run 1 --batch 1";
+    let stopped = run_on(&office, "poor.toml", "boss", pay).await;
+    let nonce = |tag| office.net.rpc().nonce(office.party("boss"), tag);
+    assert_eq!(nonce(Tag::Finalized).await.unwrap(), nonce(Tag::Pending).await.unwrap());
+    stopped.failed(4, "some workers may be done");
+    assert_eq!(office.run("boss", pay).await.json(), json!({ "now": 2, "before": 1 }));
+}
