@@ -7,6 +7,8 @@ A second independent review broke promises that the first audit had passed. Each
 | 2 | Any contract could pose as a payroll, be handed an employer's file, and learn a worker's salary at another firm by naming it as the headroom. | `933f67a` | `nothing_is_encrypted_or_decrypted_for_a_contract_that_poses_as_a_payroll`, and in the browser `a link to a contract that poses as a payroll opens no page, for worker or employer` |
 | 3 | Nothing verified the network's contracts, so a deployer could read everything, and a swapped member in the network file went unnoticed. | `933f67a` | `nodes_and_clients_refuse_a_network_whose_deployer_kept_power`, and in TypeScript `nothing is encrypted on a network whose deployer kept power` |
 | 5 | A linked contract could make the pages send the worker's address to any server, and the pages had no content security policy. | `933f67a` | `a linked contract cannot send the browser to a stranger`, `pages served as static files can reach the network and nobody else` |
+| 6 | An error in reply to a transaction was taken as a refusal, although the transaction landed. Repeating `payroll fund` then deposited twice. | `ee96b3a`, `17c7c9b`, `e0be9e8` | `money_moves_once_however_often_a_command_is_repeated`, `a_transaction_that_was_taken_lands_once_whatever_error_came_back`, `a_repeated_command_says_that_it_is_done_and_changes_nothing`, `a_run_that_fails_half_way_waits_for_what_it_has_sent_and_says_that_some_are_paid` |
+| 7 | A sender believed a `pending` nonce that skips gaps, and never sent the lost transactions again. It never raised a fee either. | `ee96b3a`, `17c7c9b` | `a_pending_nonce_that_skips_gaps_does_not_hide_lost_transactions`, `a_run_is_paid_although_the_pending_nonce_counts_transactions_that_were_lost`, `fees_follow_a_base_fee_that_rises_and_an_earlier_process_that_paid_too_little_holds_up_nothing` |
 | 8 | The pay page guessed a file's run from who was unpaid, so it resumed a finished run, and said that people were paid who were not. | `cfe8ef5`, `b45fd8c` | `next month's file starts a new run after a hire, and no browser pays it again unasked`, and on the command line `a_changed_file_resumes_nothing_and_the_same_file_is_not_paid_twice` |
 | 9 | An input whose proof failed counted as zero, and no client checked for that, before sending or after. | `81291be`, `b45fd8c` | `a rejected salary is named, when hiring and when the file is chosen again`, `a rejected advance is not blamed on the limit`, `every_rejected_amount_is_named_with_its_worker` |
 | 11 | The pages rounded each line by itself, so lines missed their net. Totals and exports had no line for repaid advances. | `b45fd8c` | `lines add up to the net, and payslips to the year and the run`, `totals that repay an advance add up as shown` |
@@ -32,6 +34,28 @@ can plant storage and leave the right code behind. [Verifying the contracts](ver
 **Why the first audit missed them.** It always deployed the network and the application itself, honestly, and then attacked them from outside.
 The threat model called the network file trusted and the deployer powerless, and nobody asked who writes that file. Its adversaries attacked
 contracts and nodes, and none of them chose the address that an honest client was given.
+
+## 6 and 7: an endpoint's word for what became of a transaction
+
+**The cause.** The sender believed the endpoint: an error meant "not taken", and a high `pending` nonce meant "not lost". Commands in turn
+assumed that a failure had done nothing.
+
+**The fix.** Only final blocks decide. A transaction keeps its nonce through every error, resend and raised fee, and a refusal is reported only
+before the broadcast or after a final cancellation. What is not confirmed in time is reported as unknown, with exit code 8. The contract takes each
+deposit and advance once for each idempotency key. A longer list of known errors lost, because no wording proves that an earlier try failed.
+[Sending transactions](sending.md) has the other options.
+
+**Others of the same kind.**
+
+- "Nonce too low" made the sender sign again at once, although a proxy's second try gets that answer for our own transaction.
+- A revert was reported before it was final, and a run reported one batch's refusal while others were still landing.
+- `advance`, `payroll fund --restart`, `payroll create` and `fund` acted twice when repeated. `dismiss` and `year` called their own success a refusal.
+- The pages showed a node's internal error as a revert, and took the receipt of a transaction that the wallet had cancelled as a success.
+- `hire` and `pay` waited for ever for a `pending` nonce past a gap. A rising fee, or a dead process's cheap transaction, also stopped an account for good.
+
+**Why the first audit missed them.** Its users went through the TypeScript SDK with a contract of its own, so it never ran a payroll command and
+never repeated one. It checked that no signed transaction landed twice, and a repeated command is another transaction. The bundled ledger
+has a fixed base fee and an exact `pending` nonce, so no fault could show the rest.
 
 ## 8: a run that was guessed
 
