@@ -6,7 +6,7 @@ use alloy_consensus::{EMPTY_ROOT_HASH, Header, ReceiptEnvelope};
 use alloy_eips::Decodable2718;
 use alloy_eips::eip7685::EMPTY_REQUESTS_HASH;
 use alloy_primitives::map::B256Map;
-use alloy_primitives::{Address, B256, Bloom, Bytes};
+use alloy_primitives::{Address, B256, Bloom, Bytes, keccak256};
 use alloy_rlp::Decodable;
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,18 @@ impl Stamp {
             parent_beacon_block_root: Some(B256::ZERO),
             requests_hash: Some(EMPTY_REQUESTS_HASH),
             ..Header::default()
+        }
+    }
+
+    /// The header of an empty block after `parent`, with all that its transactions can read.
+    pub fn child_header(self, parent: &Block, timestamp_s: u64) -> Header {
+        let number = parent.number() + 1;
+        Header {
+            parent_hash: parent.hash,
+            number,
+            timestamp: timestamp_s.max(parent.header.timestamp),
+            mix_hash: keccak256(number.to_be_bytes()),
+            ..self.blank_header()
         }
     }
 

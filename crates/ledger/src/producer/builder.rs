@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use alloy_consensus::proofs::ordered_trie_root_encoded;
 use alloy_consensus::{Header, Receipt, ReceiptEnvelope};
 use alloy_eips::Encodable2718;
-use alloy_primitives::{Address, Bytes, keccak256};
+use alloy_primitives::{Address, Bytes};
 use revm::context::result::InvalidTransaction;
 
 use crate::block::{Block, Executed, Stamp};
@@ -30,16 +30,8 @@ pub struct OpenBlock {
 
 impl OpenBlock {
     pub fn new(parent: &Block, stamp: Stamp, timestamp_s: u64) -> Self {
-        let number = parent.number() + 1;
-        let header = Header {
-            parent_hash: parent.hash,
-            number,
-            timestamp: timestamp_s.max(parent.header.timestamp),
-            mix_hash: keccak256(number.to_be_bytes()),
-            ..stamp.blank_header()
-        };
         Self {
-            header,
+            header: stamp.child_header(parent, timestamp_s),
             body: Vec::new(),
             state: StateDiff::default(),
             log_count: 0,

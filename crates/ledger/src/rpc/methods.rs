@@ -100,7 +100,10 @@ fn read(node: &Node, call: &Call) -> Answer {
         }
         "eth_call" => answer(Simulation::new(view, call.param(0)?, call.param(1)?)?.output()?),
         "eth_estimateGas" => {
-            answer(U64::from(Simulation::new(view, call.param(0)?, call.param(1)?)?.estimate_gas()?))
+            // The head is sealed, so the earliest block in which the transaction can run is the next.
+            let at =
+                call.param::<Option<BlockId>>(1)?.filter(|at| !at.is_latest()).unwrap_or(BlockId::pending());
+            answer(U64::from(Simulation::new(view, call.param(0)?, Some(at))?.estimate_gas()?))
         }
 
         "eth_getBlockByNumber" | "eth_getBlockByHash" => {

@@ -1,6 +1,8 @@
 //! `eth_call` and `eth_estimateGas`. They run on a view, beside the producer and never in its way.
 
-use alloy_consensus::TxType;
+use std::time::SystemTime;
+
+use alloy_consensus::{Header, TxType};
 use alloy_eips::BlockId;
 use alloy_primitives::{Bytes, TxKind};
 use alloy_rpc_types_eth::TransactionRequest;
@@ -9,7 +11,6 @@ use revm::context::result::ExecutionResult;
 
 use super::error::RpcError;
 use super::tags;
-use crate::block::Block;
 use crate::evm::{self, MAX_TRANSACTION_GAS, Mode};
 use crate::state::State;
 use crate::view::View;
@@ -18,14 +19,22 @@ use crate::view::View;
 const CALL_STIPEND: u64 = 2_300;
 
 pub struct Simulation<'a> {
-    block: &'a Block,
+    header: Header,
     state: State<'a>,
     tx: TxEnv,
 }
 
 impl<'a> Simulation<'a> {
+    /// Runs at the end of the block `at`. The `pending` block is an empty one after the head.
     pub fn new(view: &'a View, request: TransactionRequest, at: Option<BlockId>) -> Result<Self, RpcError> {
         let (block, state) = tags::state(view, at)?;
+        let header = if at.is_some_and(|at| at.is_pending()) {
+            let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+            // Always later, since storing a new time costs more than storing the same again.
+            block.stamp.child_header(block, now_s.max(block.header.timestamp + 1))
+        } else {
+            block.header.clone()
+        };
         let tx = TxEnv {
             tx_type: TxType::Eip2930.into(),
             caller: request.from.unwrap_or_default(),
@@ -38,7 +47,7 @@ impl<'a> Simulation<'a> {
             access_list: request.access_list.unwrap_or_default(),
             ..TxEnv::default()
         };
-        Ok(Self { block, state, tx })
+        Ok(Self { header, state, tx })
     }
 
     pub fn output(&self) -> Result<Bytes, RpcError> {
@@ -79,7 +88,7 @@ impl<'a> Simulation<'a> {
 
     fn run(&self, gas_limit: u64) -> Result<ExecutionResult, RpcError> {
         let tx = TxEnv { gas_limit, ..self.tx.clone() };
-        let outcome = evm::execute(self.state, &self.block.header, tx, Mode::Simulation)?;
+        let outcome = evm::execute(self.state, &self.header, tx, Mode::Simulation)?;
         Ok(outcome.map_err(RpcError::refused)?.result)
     }
 }

@@ -156,3 +156,20 @@ async fn a_compressed_batch_says_the_same_as_a_plain_one() {
     let text = zstd::decode_all(&response.bytes().await.unwrap()[..]).unwrap();
     assert_eq!(serde_json::from_slice::<Value>(&text).unwrap(), client.post(&batch).await.unwrap());
 }
+
+#[tokio::test]
+async fn gas_is_estimated_for_the_next_block_so_a_write_of_its_number_does_not_run_out() {
+    let site = Site::new();
+    let (_ledger, client) = site.start(200).await;
+    // Creates a contract that stores the block's number, which is nearly free if that is there already.
+    let input = bytes!("63435f55005f526004601cf3");
+    let created = client.send(Wallet(0).sign(TxEip1559 { to: TxKind::Create, input, ..count(0) })).await;
+    let to = client.included(created).await.contract_address.unwrap();
+
+    for nonce in 1..=6 {
+        let call = json!([{"from": Wallet(0).address(), "to": to}]);
+        let gas_limit = client.call::<U64>("eth_estimateGas", call).await.to();
+        let sent = client.send(Wallet(0).sign(TxEip1559 { to: to.into(), gas_limit, ..count(nonce) })).await;
+        assert!(client.included(sent).await.status(), "call {nonce} ran out of its {gas_limit} gas");
+    }
+}
