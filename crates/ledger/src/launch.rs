@@ -73,7 +73,7 @@ pub async fn start(args: Args) -> anyhow::Result<Ledger> {
         tasks.spawn(serve(control, rpc::control_routes(), node.clone()));
     }
     match &node.role {
-        Role::Mirror { producer } => tasks.spawn(mirror::follow(chain, producer.clone(), node.stage.clone())),
+        Role::Mirror { producer } => tasks.spawn(mirror::follow(node.clone(), producer.clone())),
         Role::Producer(inbox) => {
             tasks.spawn(lead(node.clone(), inbox.clone(), mirrors, Duration::from_millis(args.block_ms)))
         }

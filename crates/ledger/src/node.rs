@@ -1,7 +1,9 @@
 //! What the tasks of a running node share.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinError;
 use tokio_util::sync::CancellationToken;
@@ -14,6 +16,8 @@ use crate::producer::Inbox;
 const MAX_REQUEST_BYTES_IN_FLIGHT: usize = 1 << 30;
 const MAX_REPLY_BYTES_IN_THE_MAKING: usize = 1 << 30;
 const MAX_WEBSOCKETS: usize = 4_096;
+/// A mirror in good health hears from its producer at least every two seconds.
+const STALE_AFTER: Duration = Duration::from_secs(5);
 
 pub enum Role {
     Producer(Arc<Inbox>),
@@ -33,6 +37,8 @@ pub struct Node {
     pub chain: Chain,
     pub role: Role,
     pub stage: watch::Sender<Stage>,
+    /// When a mirror last knew that it had all that the producer had.
+    pub level_at: Mutex<Instant>,
     pub metrics: Metrics,
     pub lanes: Lanes,
     pub request_bytes: Semaphore,
@@ -51,6 +57,7 @@ impl Node {
             chain,
             role,
             stage: watch::Sender::new(stage),
+            level_at: Mutex::new(Instant::now()),
             metrics: Metrics::default(),
             lanes: Lanes::new(),
             request_bytes: Semaphore::new(MAX_REQUEST_BYTES_IN_FLIGHT),
@@ -62,6 +69,11 @@ impl Node {
 
     pub fn stage(&self) -> Stage {
         *self.stage.borrow()
+    }
+
+    /// Whether the chain may have moved on, or to another fork, without this node.
+    pub fn is_stale(&self) -> bool {
+        self.inbox().is_none() && self.level_at.lock().elapsed() > STALE_AFTER
     }
 
     pub fn inbox(&self) -> Option<&Arc<Inbox>> {

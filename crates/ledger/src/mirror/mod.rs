@@ -8,20 +8,19 @@ mod peer;
 mod serve;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
 
 pub use peer::Peer;
 pub use serve::routes;
 
 use crate::block::Block;
 use crate::chain::Chain;
-use crate::node::Stage;
+use crate::node::{Node, Stage};
 use crate::view::View;
 
 const TIP_PATH: &str = "/mirror/tip";
@@ -65,14 +64,18 @@ struct BlocksReply {
 ///
 /// Having all that the producer has written is not enough. During a reorganization that ends at the fork's
 /// ancestor, where this mirror would call fewer blocks final than it did before it restarted.
-pub async fn follow(chain: Chain, producer: Peer, stage: watch::Sender<Stage>) -> anyhow::Result<()> {
+pub async fn follow(node: Arc<Node>, producer: Peer) -> anyhow::Result<()> {
+    let Node { chain, stage, level_at, .. } = &*node;
     let mut first_seen_sequence = None;
     loop {
-        let tip = pull(&chain, &producer).await?;
+        let tip = pull(chain, &producer).await?;
         let head = chain.view().head().clone();
         let has_caught_up = tip.ready
             && *first_seen_sequence.get_or_insert(tip.head_sequence) <= head.stamp.sequence
             && head.hash == tip.hash;
+        if has_caught_up {
+            *level_at.lock() = Instant::now();
+        }
         if has_caught_up && *stage.borrow() != Stage::Ready {
             chain.when(|view| view.unwritten().next().is_none()).await;
             stage.send_replace(Stage::Ready);

@@ -111,6 +111,9 @@ async fn readiness(State(node): State<Arc<Node>>) -> (StatusCode, &'static str) 
         Stage::Restoring => (StatusCode::SERVICE_UNAVAILABLE, "waiting to hear from every mirror\n"),
         Stage::CatchingUp => (StatusCode::SERVICE_UNAVAILABLE, "catching up\n"),
         Stage::Ready if stalled => (StatusCode::SERVICE_UNAVAILABLE, "waiting for the disk or a mirror\n"),
+        Stage::Ready if node.is_stale() => {
+            (StatusCode::SERVICE_UNAVAILABLE, "out of touch with the producer\n")
+        }
         Stage::Ready => (StatusCode::OK, "ready\n"),
     }
 }

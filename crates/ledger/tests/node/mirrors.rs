@@ -188,3 +188,16 @@ async fn a_mirror_halts_rather_than_follow_a_producer_that_lost_final_blocks() {
     assert!(mirror.ready().await.is_err());
     assert!(mirror.stop().await.unwrap_err().to_string().contains("finalized block"));
 }
+
+#[tokio::test]
+async fn a_mirror_that_has_lost_its_producer_says_that_it_is_not_ready_until_it_is_level_again() {
+    let mut network = Network::new().await;
+    let mirror = network.clients[1].clone();
+    network.kill(PRODUCER);
+    eventually("the mirror to say so", async || (!mirror.is_ready().await).then_some(())).await;
+    // What it holds final is still true, and it goes on serving it.
+    mirror.block("finalized").await;
+
+    network.start(PRODUCER);
+    mirror.ready().await;
+}
