@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use bytes::Bytes;
 use rand::Rng;
+use veilpay_chain::Want;
 use veilpay_keynode::{Action, Bounds, CheckedVotes, KeyNode};
 use veilpay_protocol::{
     BatchId, Digest, Handle, Network, RequestId, Signature, Tier, Vote,
@@ -130,7 +131,7 @@ impl World {
                 });
             }
             Action::Reload { block } => {
-                let block = self.ledger.final_blocks()[block as usize].clone();
+                let Some(block) = self.ledger_calls().download(Want::Final(block)) else { return };
                 self.send(node, move |world| world.key_nodes[index].machine.on_reloaded(&block));
             }
             Action::Prepare(job) => {

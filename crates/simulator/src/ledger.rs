@@ -8,13 +8,13 @@ use std::{
 use alloy_primitives::keccak256;
 use bytes::Bytes;
 use rand::{Rng, seq::SliceRandom};
-use veilpay_chain::{Tips, Want};
+use veilpay_chain::Tips;
 use veilpay_protocol::{B256, Block, Digest, Event, Handle, Vote};
 use veilpay_scheduler::plain;
 
 use crate::world::{Counted, World};
 
-const FINALITY_BLOCKS: usize = 6;
+pub const FINALITY_BLOCKS: usize = 6;
 
 /// A transaction is the events that it emits, if it does not revert.
 pub type Transaction = Vec<Event>;
@@ -38,8 +38,9 @@ impl Ledger {
     pub fn new() -> Self {
         let genesis =
             Block { number: 0, hash: B256::ZERO, parent: B256::ZERO, timestamp: 0, events: Vec::new() };
-        let (mempool, truth, handles, records, by_hash) = Default::default();
+        let (mempool, truth, handles, records) = Default::default();
         let (chain, transactions) = (vec![Arc::new(genesis)], vec![Vec::new()]);
+        let by_hash = HashMap::from([(B256::ZERO, chain[0].clone())]);
         Self {
             chain,
             finalized: 0,
@@ -57,11 +58,9 @@ impl Ledger {
         Tips { head: self.chain[self.chain.len() - 1].id(), finalized: self.chain[self.finalized].id() }
     }
 
-    pub fn download(&self, want: Want) -> Option<Arc<Block>> {
-        match want {
-            Want::Hash(hash) => self.by_hash.get(&hash).cloned(),
-            Want::Final(height) => self.final_blocks().get(height as usize).cloned(),
-        }
+    /// Of any fork.
+    pub fn block(&self, hash: B256) -> Option<Arc<Block>> {
+        self.by_hash.get(&hash).cloned()
     }
 
     pub fn final_blocks(&self) -> &[Arc<Block>] {
@@ -145,6 +144,7 @@ impl World {
     /// Replays, shuffles, drops, or drops and sends again later.
     fn reorganize(&mut self) {
         self.counts.add(Counted::Reorganizations, 1);
+        self.endpoint.maybe_cut_off(&self.ledger);
         let mut blocks = self.ledger.unwind(self.rng.gen_range(1..=FINALITY_BLOCKS));
         let fate = self.rng.gen_range(0..4);
         if fate > 0 {

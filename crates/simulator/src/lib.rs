@@ -7,6 +7,7 @@
 //! Ciphertexts are plain integers and answers are not sealed: the cipher has tests of its own.
 
 mod adopter;
+mod endpoint;
 mod invariants;
 mod key_node;
 mod ledger;

@@ -36,13 +36,13 @@ impl World {
     }
 
     pub fn poll_ledger(&mut self, node: Node) {
-        let tips = self.ledger.tips();
+        let tips = self.ledger_calls().tips();
         self.send(node, move |world| {
             let updates = world.view(node).follower.on_tips(tips);
             world.hand_on(node, updates);
         });
         for want in self.view(node).follower.wanted() {
-            let Some(block) = self.ledger.download(want) else { continue };
+            let Some(block) = self.ledger_calls().download(want) else { continue };
             self.send(node, move |world| {
                 let updates = world.view(node).follower.on_block(want, block);
                 world.hand_on(node, updates);

@@ -6,7 +6,12 @@ use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use veilpay_protocol::{Contracts, Identity, Network, OperatorInfo};
 
-use crate::{key_node::SimKeyNode, ledger::Ledger, operator::SimOperator};
+use crate::{
+    endpoint::{Calls, Endpoint},
+    key_node::SimKeyNode,
+    ledger::Ledger,
+    operator::SimOperator,
+};
 
 const BLOCK_MS: u64 = 1000;
 const TICK_MS: u64 = 250;
@@ -26,6 +31,7 @@ pub enum Counted {
     ExtraAdds,
     Answers,
     LiesCaught,
+    StaleCalls,
 }
 
 /// What happened, to show that runs reach what they are meant to test.
@@ -69,6 +75,7 @@ pub struct World {
     pub now_ms: u64,
     pub network: Rc<Network>,
     pub ledger: Ledger,
+    pub endpoint: Endpoint,
     pub operators: Vec<SimOperator>,
     pub key_nodes: Vec<SimKeyNode>,
     pub counts: Counts,
@@ -95,6 +102,7 @@ pub fn run(seed: u64) -> Counts {
     assert_eq!(world.unfinished(), None, "the calm did not settle everything");
     world.check_stores();
     (0..world.operators.len()).for_each(|index| world.count_work(index));
+    world.counts.add(Counted::StaleCalls, world.endpoint.stale_calls.get());
     world.counts
 }
 
@@ -142,6 +150,7 @@ impl World {
                 .collect(),
             loss: [0.0, 0.05, 0.3][rng.gen_range(0..3)],
             counts: Counts::default(),
+            endpoint: Endpoint::new(seed),
             agenda: BTreeMap::new(),
             now_ms: 0,
             scheduled: 0,
@@ -149,6 +158,10 @@ impl World {
             ledger,
             rng,
         }
+    }
+
+    pub fn ledger_calls(&self) -> Calls<'_> {
+        Calls(&self.endpoint, &self.ledger)
     }
 
     pub fn is_stormy(&self) -> bool {

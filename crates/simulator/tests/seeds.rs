@@ -13,6 +13,7 @@ fn three_hundred_seeds_keep_every_invariant_and_reach_every_hazard() {
         Counted::ForgeriesOffered,
         Counted::ExtraAdds,
         Counted::LiesCaught,
+        Counted::StaleCalls,
     ] {
         assert!(counts.0[&hazard] > 300, "too few of {hazard:?}: {counts:?}");
     }
