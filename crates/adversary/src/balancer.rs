@@ -13,12 +13,14 @@ use axum::extract::{DefaultBodyLimit, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::post;
+use axum::serve::ListenerExt;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use serde_json::Value;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::conduct::Switch;
+use crate::rig::{ANY_PORT, address_of};
 
 struct Balancer {
     http: reqwest::Client,
@@ -28,27 +30,53 @@ struct Balancer {
     switch: Switch,
 }
 
-/// Serves for as long as the current runtime lives. There is no WebSocket, so followers poll.
+/// Serves for as long as the current runtime lives.
 pub async fn spawn(listen: SocketAddr, healthy: String, stale: String, switch: Switch) -> Result<SocketAddr> {
+    let (public, inner) = (TcpListener::bind(listen).await?, TcpListener::bind(ANY_PORT).await?);
+    let (address, calls, websockets) = (public.local_addr()?, inner.local_addr()?, address_of(&healthy)?);
     let balancer = Arc::new(Balancer { http: veilpay_node::http::client(), healthy, stale, switch });
     let routes =
         Router::new().route("/", post(serve)).layer(DefaultBodyLimit::disable()).with_state(balancer);
-    let listener = TcpListener::bind(listen).await?;
-    let address = listener.local_addr()?;
-    tokio::spawn(axum::serve(listener, routes).into_future());
+    tokio::spawn(axum::serve(inner.tap_io(|stream| _ = stream.set_nodelay(true)), routes).into_future());
+    tokio::spawn(async move {
+        while let Ok((caller, _)) = public.accept().await {
+            tokio::spawn(connect(caller, calls, websockets));
+        }
+    });
     Ok(address)
 }
 
-async fn serve(State(balancer): State<Arc<Balancer>>, body: Bytes) -> Result<(HeaderMap, Bytes), StatusCode> {
-    let reply = balancer.answer(body).await.map_err(|_| StatusCode::BAD_GATEWAY)?;
-    Ok((HeaderMap::from_iter([(CONTENT_TYPE, "application/json".try_into().expect("it is ASCII"))]), reply))
+/// A WebSocket begins with `GET`. It only tells a follower when to poll, so it always gets the healthy backend.
+async fn connect(mut caller: TcpStream, calls: SocketAddr, websockets: SocketAddr) -> std::io::Result<()> {
+    let mut first = [0];
+    caller.peek(&mut first).await?;
+    let mut callee = TcpStream::connect(if first == *b"G" { websockets } else { calls }).await?;
+    caller.set_nodelay(true)?;
+    callee.set_nodelay(true)?;
+    tokio::io::copy_bidirectional(&mut caller, &mut callee).await.map(drop)
+}
+
+async fn serve(
+    State(balancer): State<Arc<Balancer>>,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Result<(HeaderMap, Bytes), StatusCode> {
+    let reply = if balancer.switch.get().cut {
+        balancer.mix(body).await.map(|reply| (HeaderMap::new(), reply))
+    } else {
+        balancer.pass_on(headers, body).await
+    };
+    reply.map_err(|_| StatusCode::BAD_GATEWAY)
 }
 
 impl Balancer {
-    async fn answer(&self, body: Bytes) -> Result<Bytes> {
-        if !self.switch.get().cut {
-            return self.forward(&self.healthy, body).await;
-        }
+    async fn pass_on(&self, headers: HeaderMap, body: Bytes) -> Result<(HeaderMap, Bytes)> {
+        let reply =
+            self.http.post(&self.healthy).headers(headers).body(body).send().await?.error_for_status()?;
+        Ok((reply.headers().clone(), reply.bytes().await?))
+    }
+
+    async fn mix(&self, body: Bytes) -> Result<Bytes> {
         match serde_json::from_slice(&body)? {
             Value::Array(calls) => {
                 let replies = try_join_all(calls.iter().map(|call| self.route(call))).await?;
