@@ -15,6 +15,13 @@ export type {
   InputVerdict,
   JudgeInputsParameters,
 } from './actions/inputs.ts'
+export {
+  type BlockId,
+  getAncestorHash,
+  getFinalHash,
+  MAX_FORK_BLOCKS,
+  untilFound,
+} from './blocks.ts'
 export type { Fault, VeilConfig } from './context.ts'
 export { type Engine, serveEngine, workerEngine } from './engine.ts'
 export * from './errors.ts'

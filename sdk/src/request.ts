@@ -10,6 +10,7 @@ import {
 } from 'viem'
 import { getBlock, readContract, signTypedData } from 'viem/actions'
 import { decryptionAbi } from './abi.ts'
+import { untilFound } from './blocks.ts'
 import { generateSealingKey, type SealingKey } from './cipher/seal.ts'
 import { Collector } from './collector.ts'
 import type { Context } from './context.ts'
@@ -90,15 +91,19 @@ async function confirmRefusal(
   const problem = error instanceof GatewayError && error.problem
   if (problem !== 'denied' && problem !== 'expired') return undefined
 
-  const { number: blockNumber, timestamp } = await getBlock(ledger)
-  const contract = { address: network.contracts.decryption, abi: decryptionAbi, blockNumber }
+  const { hash: blockHash, timestamp } = await getBlock(ledger)
+  const contract = { address: network.contracts.decryption, abi: decryptionAbi, blockHash }
   const [allowedAt, [mayRead]] = await Promise.all([
-    readContract(ledger, { ...contract, functionName: 'requestedAt', args: [id] }),
-    readContract(ledger, {
-      ...contract,
-      functionName: 'mayRead',
-      args: [[request.reader], [request.handles]],
-    }),
+    untilFound(() =>
+      readContract(ledger, { ...contract, functionName: 'requestedAt', args: [id] }),
+    ),
+    untilFound(() =>
+      readContract(ledger, {
+        ...contract,
+        functionName: 'mayRead',
+        args: [[request.reader], [request.handles]],
+      }),
+    ),
   ])
   if (allowedAt !== 0n) return undefined
   if (!mayRead) return new AccessDeniedError(request.reader)

@@ -1,6 +1,6 @@
 /** Calling a firm's Payroll contract. */
 
-import type { Handle } from '@veilpay/sdk'
+import { getFinalHash, type Handle } from '@veilpay/sdk'
 import {
   BaseError,
   ContractFunctionRevertedError,
@@ -121,12 +121,11 @@ export async function finalized(
   { transactionHash: hash }: TransactionReceipt,
 ) {
   for (;;) {
-    // In this order: a receipt that is read after its height became final cannot be from a fork.
-    const final = await ledger.getBlock({ blockTag: 'finalized' }).catch(unknown)
     const receipt = await ledger
       .waitForTransactionReceipt({ hash, timeout: INCLUSION_TIMEOUT_MS, checkReplacement: false })
       .catch(unknown)
-    if (receipt.blockNumber <= final.number) {
+    // A stale backend may give the receipt of an abandoned fork, at a height that is final.
+    if (receipt.blockHash === (await getFinalHash(ledger, receipt.blockNumber).catch(unknown))) {
       if (receipt.status === 'success') return receipt
       throw new Error('The contract refused the transaction.')
     }

@@ -33,8 +33,11 @@ const events = [
 ] as const
 
 export function followFirm(session: Session): () => Promise<Firm> {
-  const readLogs = followLogs(session, session.network.deployedAt, (range) =>
-    session.ledger.getLogs({ address: session.firm, events, strict: true, ...range }),
+  const readLogs = followLogs(
+    session,
+    session.network.deployedAt,
+    (range) => session.ledger.getLogs({ address: session.firm, events, strict: true, ...range }),
+    (logs) => logs,
   )
   return async () => {
     const { read } = payrollOf(session)

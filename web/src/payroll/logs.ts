@@ -1,24 +1,25 @@
+import { MAX_FORK_BLOCKS } from '@veilpay/sdk'
 import type { Site } from '../site.ts'
 
 const BLOCKS_PER_QUERY = 2000n
 
-type Query<Entry> = (range: { fromBlock: bigint; toBlock: bigint }) => Promise<Entry[]>
+type Range = { fromBlock: bigint; toBlock: bigint | 'finalized' | 'latest' }
 
 /**
- * Returns a function that lists all that `query` finds from block `start` on. Final blocks are
- * read once; the rest are read on every call, so that a reorganization leaves nothing behind.
+ * Returns a function that lists what `sift` makes of the logs that `query` finds from block `start`
+ * on. Logs of final blocks are kept; the rest are read on every call, so that a reorganization
+ * leaves nothing behind.
+ *
+ * Any query may reach a backend that is stale, and on an abandoned fork. So a log is kept only if
+ * the very answer that held it shows it to be final.
  */
-export function followLogs<Entry>({ ledger }: Site, start: bigint, query: Query<Entry>) {
+export function followLogs<Log extends { blockNumber: bigint }, Entry>(
+  { ledger }: Pick<Site, 'ledger'>,
+  start: bigint,
+  query: (range: Range) => Promise<Log[]>,
+  sift: (logs: Log[]) => Entry[] | Promise<Entry[]>,
+) {
   let settled = { entries: [] as Entry[], next: start }
-
-  async function scan(from: bigint, to: bigint): Promise<Entry[]> {
-    let entries: Entry[] = []
-    for (let fromBlock = from; fromBlock <= to; fromBlock += BLOCKS_PER_QUERY) {
-      const last = fromBlock + BLOCKS_PER_QUERY - 1n
-      entries = entries.concat(await query({ fromBlock, toBlock: last < to ? last : to }))
-    }
-    return entries
-  }
 
   return async () => {
     const [finalized, head] = await Promise.all([
@@ -27,11 +28,22 @@ export function followLogs<Entry>({ ledger }: Site, start: bigint, query: Query<
     ])
     // Calls may overlap, so each works from one snapshot.
     let { entries, next } = settled
-    if (finalized.number >= next) {
-      entries = entries.concat(await scan(next, finalized.number))
-      next = finalized.number + 1n
+    async function settle(logs: Log[], end: bigint) {
+      entries = entries.concat(await sift(logs.filter(({ blockNumber }) => blockNumber < end)))
+      next = end
       settled = { entries, next }
     }
-    return entries.concat(await scan(next, head))
+    // A backend that can answer for the whole range is on no fork as deep as the part that is kept.
+    while (next + BLOCKS_PER_QUERY <= finalized.number) {
+      const toBlock = next + BLOCKS_PER_QUERY - 1n
+      await settle(await query({ fromBlock: next, toBlock }), toBlock + 1n - MAX_FORK_BLOCKS)
+    }
+    if (next <= finalized.number) {
+      // The answer does not say how far its backend has finalized, except by its last log.
+      const logs = await query({ fromBlock: next, toBlock: 'finalized' })
+      await settle(logs, (logs.at(-1)?.blockNumber ?? next - 1n) + 1n)
+    }
+    if (next > head) return entries
+    return entries.concat(await sift(await query({ fromBlock: next, toBlock: 'latest' })))
   }
 }

@@ -1,7 +1,7 @@
 /** A worker's handles on the ledger, and the requests that named them. */
 
-import { decryptionAbi, type Handle } from '@veilpay/sdk'
-import { type Address, type Hex, isAddressEqual } from 'viem'
+import { type BlockId, decryptionAbi, getAncestorHash, type Handle, untilFound } from '@veilpay/sdk'
+import { type Address, type Hash, type Hex, isAddressEqual } from 'viem'
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
 import { type Amounts, isSet, payrollOf } from './contract.ts'
@@ -30,24 +30,30 @@ export type WorkerRecord = {
 /** Two years of weekly pay. */
 const MAX_PAYSLIPS = 104
 
-const timeOf = async ({ ledger }: Session, blockNumber: bigint) =>
-  new Date(Number((await ledger.getBlock({ blockNumber })).timestamp) * 1000)
+const timeOf = async ({ ledger }: Session, blockHash: Hash) =>
+  new Date(Number((await untilFound(() => ledger.getBlock({ blockHash }))).timestamp) * 1000)
 
 /** Each payslip names the block of the one before, so none is searched for. */
-async function readPayslips(session: Session, latestPaidAt: bigint): Promise<Payslip[]> {
+async function readPayslips(
+  session: Session,
+  head: BlockId,
+  latestPaidAt: bigint,
+): Promise<Payslip[]> {
   const payslips: Payslip[] = []
   for (let block = latestPaidAt; block > 0n && payslips.length < MAX_PAYSLIPS; ) {
+    const blockHash = await getAncestorHash(session.ledger, head, block)
     const [paidAt, logs] = await Promise.all([
-      timeOf(session, block),
-      session.ledger.getContractEvents({
-        address: session.firm,
-        abi: payrollAbi,
-        eventName: 'Paid',
-        args: { worker: session.address },
-        fromBlock: block,
-        toBlock: block,
-        strict: true,
-      }),
+      timeOf(session, blockHash),
+      untilFound(() =>
+        session.ledger.getContractEvents({
+          address: session.firm,
+          abi: payrollAbi,
+          eventName: 'Paid',
+          args: { worker: session.address },
+          blockHash,
+          strict: true,
+        }),
+      ),
     ])
     for (const { args } of logs.toReversed())
       payslips.push({ ...args.payslip, run: args.run, paidAt })
@@ -61,10 +67,12 @@ export function followWorker(session: Session): () => Promise<WorkerRecord> {
   let payslips: Payslip[] = []
   let heldHeadroom: Handle | undefined
   return async () => {
+    const head = await session.ledger.getBlock()
+    const at = { blockHash: head.hash }
     const [employer, worker, [version, headroom]] = await Promise.all([
       read.employer(),
-      read.workerOf([session.address]),
-      read.creditOf([session.address]),
+      untilFound(() => read.workerOf([session.address], at)),
+      untilFound(() => read.creditOf([session.address], at)),
     ])
     // An advance hands this value back to the firm, in two parts.
     if (isSet(headroom) && headroom !== heldHeadroom) {
@@ -73,7 +81,7 @@ export function followWorker(session: Session): () => Promise<WorkerRecord> {
     }
     // This handle hashes every payment of the year, so it also changes when one is replaced.
     if (payslips[0]?.yearToDate.net !== worker.yearToDate.net)
-      payslips = await readPayslips(session, worker.paidAt)
+      payslips = await readPayslips(session, head, worker.paidAt)
     const { employed, salary, limit } = worker
     return { employer, employed, salary, payslips, credit: { version, headroom, limit } }
   }
@@ -103,26 +111,31 @@ function describeHandles({ salary, credit, payslips }: WorkerRecord): Map<Handle
  */
 export function followReadings(session: Session, worker: WorkerRecord, start: bigint) {
   const mine = describeHandles(worker)
-  const read = followLogs(session, start, async (range) => {
-    const logs = await session.ledger.getContractEvents({
-      address: session.network.contracts.decryption,
-      abi: decryptionAbi,
-      eventName: 'Requested',
-      strict: true,
-      ...range,
-    })
-    const readings = logs
-      .filter(({ args }) => args.handles.some((handle) => mine.has(handle)))
-      .map(
-        async ({ args: { id, reader, handles }, blockNumber }): Promise<Reading> => ({
-          id,
-          reader,
-          isMine: isAddressEqual(reader, session.address),
-          at: await timeOf(session, blockNumber),
-          what: [...new Set(handles.flatMap((handle) => mine.get(handle) ?? []))],
-        }),
-      )
-    return Promise.all(readings)
-  })
+  const read = followLogs(
+    session,
+    start,
+    (range) =>
+      session.ledger.getContractEvents({
+        address: session.network.contracts.decryption,
+        abi: decryptionAbi,
+        eventName: 'Requested',
+        strict: true,
+        ...range,
+      }),
+    (logs) => {
+      const readings = logs
+        .filter(({ args }) => args.handles.some((handle) => mine.has(handle)))
+        .map(
+          async ({ args: { id, reader, handles }, blockHash }): Promise<Reading> => ({
+            id,
+            reader,
+            isMine: isAddressEqual(reader, session.address),
+            at: await timeOf(session, blockHash),
+            what: [...new Set(handles.flatMap((handle) => mine.get(handle) ?? []))],
+          }),
+        )
+      return Promise.all(readings)
+    },
+  )
   return async () => (await read()).toReversed()
 }

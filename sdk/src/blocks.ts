@@ -1,0 +1,73 @@
+/**
+ * From a height to a block. Behind a load balancer any call may reach a backend that stopped on an
+ * abandoned fork, so a height from one call must never be combined with data from another.
+ * This is `FinalHashes` of `crates/chain`, and `docs/chain.md` gives the reasoning.
+ */
+
+import { BlockNotFoundError, type Client, type Hash, numberToHex, RpcError } from 'viem'
+import { getBlock } from 'viem/actions'
+
+/** The longest fork that a ledger is assumed ever to abandon. */
+export const MAX_FORK_BLOCKS = 256n
+const RETRIES = 12
+const RETRY_PAUSE_STEP_MS = 2
+const BLOCK_NOT_FOUND_CODE = -32001
+
+export type BlockId = { number: bigint; hash: Hash }
+
+/** Repeats a read that names a block, since the next backend may have what this one lacks. */
+export async function untilFound<T>(read: () => Promise<T>): Promise<T> {
+  for (let retry = 0; ; retry++) {
+    try {
+      return await read()
+    } catch (error) {
+      if (retry === RETRIES || !isMissing(error)) throw error
+      await new Promise((resolve) => setTimeout(resolve, retry * RETRY_PAUSE_STEP_MS))
+    }
+  }
+}
+
+function isMissing(error: unknown): boolean {
+  if (!(error instanceof Error)) return false
+  return (
+    error instanceof BlockNotFoundError ||
+    ('code' in error && error.code === BLOCK_NOT_FOUND_CODE) ||
+    /header (for hash )?not found/.test(error.message) ||
+    isMissing(error.cause)
+  )
+}
+
+/** The hash of the final block at this height, or `undefined` if none is known yet. */
+export async function getFinalHash(ledger: Client, number: bigint): Promise<Hash | undefined> {
+  try {
+    const call = { method: 'ledger_getFinalizedHash', params: [numberToHex(number)] }
+    return (await ledger.request<{ ReturnType: Hash | null }>(call)) ?? undefined
+  } catch (error) {
+    // Any other ledger refuses the method.
+    if (!(error instanceof RpcError)) throw error
+  }
+  const finalized = await getBlock(ledger, { blockTag: 'finalized' })
+  if (number > finalized.number) return undefined
+  const blockNumber = number + MAX_FORK_BLOCKS
+  if (blockNumber >= finalized.number) return walkDown(ledger, finalized, number)
+  return walkDown(ledger, await untilFound(() => getBlock(ledger, { blockNumber })), number)
+}
+
+/** The hash at this height in the chain that ends with `tip`, which must be recent. */
+export async function getAncestorHash(ledger: Client, tip: BlockId, number: bigint): Promise<Hash> {
+  return untilFound(async () => {
+    if (number > tip.number) throw new BlockNotFoundError({ blockNumber: number })
+    const hash = await getFinalHash(ledger, number)
+    if (hash) return hash
+    // A stale backend has made an old block seem recent. Asking again is cheaper than walking.
+    if (tip.number - number > MAX_FORK_BLOCKS) throw new BlockNotFoundError({ blockNumber: number })
+    return walkDown(ledger, tip, number)
+  })
+}
+
+async function walkDown(ledger: Client, from: BlockId, number: bigint): Promise<Hash> {
+  let blockHash = from.hash
+  for (let at = from.number; at > number; at--)
+    blockHash = (await untilFound(() => getBlock(ledger, { blockHash }))).parentHash
+  return blockHash
+}

@@ -1,0 +1,95 @@
+/** The pages behind a load balancer, one of whose backends stopped on an abandoned fork. */
+
+import { getAncestorHash, getFinalHash } from '@veilpay/sdk'
+import { createPublicClient, custom, type Hash, type Hex, numberToHex } from 'viem'
+import { expect, test } from 'vitest'
+import { finalized } from '../src/payroll/contract.ts'
+import { followLogs } from '../src/payroll/logs.ts'
+import type { Session } from '../src/session.ts'
+
+const DEPTH = 6n
+const FORK = 1n << 64n
+type Backend = { finalized: bigint; isForked: boolean }
+type Call = { method: string; params: [string] }
+
+const hashAt = (backend: Backend, number: bigint) =>
+  numberToHex(backend.isForked && number > backend.finalized ? FORK + number : number, { size: 32 })
+
+function heightOf({ finalized }: Backend, block: string | bigint) {
+  if (block === 'finalized') return finalized
+  return block === 'latest' ? finalized + DEPTH : BigInt(block) % FORK
+}
+
+function answer(backend: Backend, { method, params }: Call, hasFinalHashes: boolean) {
+  if (method === 'eth_blockNumber') return numberToHex(heightOf(backend, 'latest'))
+  const number = heightOf(backend, params[0])
+  const hash = hashAt(backend, number)
+  if (method === 'ledger_getFinalizedHash') {
+    if (!hasFinalHashes) throw { code: -32601, message: 'no such method' }
+    return number <= backend.finalized ? hash : null
+  }
+  if (number > heightOf(backend, 'latest') || (method.endsWith('Hash') && hash !== params[0]))
+    return null
+  return { number: numberToHex(number), hash, parentHash: hashAt(backend, number && number - 1n) }
+}
+
+const ledgerOf = (request: (call: Call) => unknown) =>
+  createPublicClient({ transport: custom({ request: async (call) => request(call) }) })
+
+const healthy = { finalized: 5000n, isForked: false }
+
+test.each([true, false])(
+  'only the final block is found at a height (the ledger vouches for it: %s)',
+  async (hasFinalHashes) => {
+    for (const staleAt of [100n, 4990n]) {
+      let calls = 0
+      const stale = { finalized: staleAt, isForked: true }
+      const ledger = ledgerOf((call) => answer(calls++ % 7 ? healthy : stale, call, hasFinalHashes))
+      const tip = { number: 5006n, hash: hashAt(healthy, 5006n) }
+      for (let round = 0; round < 7; round++) {
+        const number = staleAt + 3n
+        expect([hashAt(healthy, number), undefined]).toContain(await getFinalHash(ledger, number))
+        expect(await getAncestorHash(ledger, tip, number)).toBe(hashAt(healthy, number))
+        expect(await getFinalHash(ledger, 5001n)).toBeUndefined()
+      }
+    }
+  },
+)
+
+test('a transaction is not called final on the receipt of an abandoned fork', async () => {
+  const stale = { finalized: 100n, isForked: true }
+  const receipt = (backend: Backend, status: Hex) => ({
+    blockNumber: numberToHex(103n),
+    blockHash: hashAt(backend, 103n),
+    status,
+  })
+  const receipts = [receipt(stale, '0x1')]
+  const ledger = ledgerOf((call) =>
+    call.method === 'eth_getTransactionReceipt'
+      ? (receipts.pop() ?? receipt(healthy, '0x0'))
+      : answer(healthy, call, true),
+  )
+  const sent = { transactionHash: hashAt(healthy, 0n) } as Parameters<typeof finalized>[1]
+  await expect(finalized({ ledger } as unknown as Session, sent)).rejects.toThrow('refused')
+})
+
+test.each([1996n, 4996n])(
+  'no log of a fork after block %s is kept, and no final one is lost',
+  async (staleAt) => {
+    let backend = { finalized: staleAt, isForked: true }
+    const ledger = ledgerOf((call) => answer(healthy, call, true))
+    type Log = { blockNumber: bigint; blockHash: Hash }
+    async function query(range: { fromBlock: bigint; toBlock: bigint | string }): Promise<Log[]> {
+      const last = heightOf(backend, range.toBlock)
+      if (last > heightOf(backend, 'latest')) throw new Error('beyond the head')
+      const logs = []
+      for (let blockNumber = range.fromBlock; blockNumber <= last; blockNumber++)
+        logs.push({ blockNumber, blockHash: hashAt(backend, blockNumber) })
+      return logs
+    }
+    const read = followLogs({ ledger } as unknown as Session, 0n, query, (logs) => logs)
+    await read().catch(() => undefined)
+    backend = healthy
+    expect(await read()).toEqual(await query({ fromBlock: 0n, toBlock: 'latest' }))
+  },
+)
