@@ -4,9 +4,9 @@
 //! carries, and the outsider is granted a copy whose limbs follow from its value alone.
 
 use alloy_primitives::{Address, B256, U256};
-use alloy_sol_types::SolEvent;
+use alloy_sol_types::{SolCall, SolEvent};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use veilpay_chain::{Pending, Tx};
+use veilpay_chain::{Pending, Tag, Tx};
 use veilpay_protocol::{Handle, Identity, MAX_REQUEST_HANDLES};
 
 use crate::{
@@ -90,26 +90,32 @@ impl Firm {
         auditor: Address,
         run: u32,
     ) -> Result<Option<Payroll::AuditorGranted>, Error> {
-        let block = self.view(Payroll::runDisclosedAtCall { auditor, run }).await?;
-        let grants = self.grants::<Payroll::AuditorGranted>(block, U256::from(run).into()).await?;
+        let when = Payroll::runDisclosedAtCall { auditor, run };
+        let grants = self.grants::<Payroll::AuditorGranted>(when, U256::from(run).into()).await?;
         Ok(grants.into_iter().rfind(|grant| grant.auditor == auditor))
     }
 
     /// Opens a worker's taxes for a year as they stood when they were last disclosed to this authority.
     pub async fn taxes(&self, reader: &Identity, worker: Address, year: u16) -> Result<Taxes, Error> {
         let authority = reader.address();
-        let block = self.view(Payroll::taxesDisclosedAtCall { authority, worker, year }).await?;
-        let grants = self.grants::<Payroll::TaxAuthorityGranted>(block, worker.into_word()).await?;
+        let when = Payroll::taxesDisclosedAtCall { authority, worker, year };
+        let grants = self.grants::<Payroll::TaxAuthorityGranted>(when, worker.into_word()).await?;
         let grant = grants.into_iter().rfind(|grant| grant.authority == authority && grant.year == year);
         let figures = grant.ok_or(Error::NotDisclosed)?.figures;
         let [gross, federal, state, social] = self.decrypt(reader, figures.map(Handle)).await?.map(Micros);
         Ok(Taxes { worker, year, gross, federal, state, social })
     }
 
-    async fn grants<E: SolEvent>(&self, block: U256, subject: B256) -> Result<Vec<E>, Error> {
-        match block.saturating_to() {
+    /// The grants in the block whose height the contract gives in answer to `when`.
+    async fn grants<E: SolEvent>(
+        &self,
+        when: impl SolCall<Return = U256>,
+        subject: B256,
+    ) -> Result<Vec<E>, Error> {
+        let head = self.rpc().header(Tag::Latest).await?;
+        match self.rpc().call(self.address(), &when, head.tag()).await?.saturating_to() {
             0 => Ok(Vec::new()),
-            block => self.events([block, block], subject).await,
+            block => self.events(&self.rpc().ancestor(&head, block).await?, subject).await,
         }
     }
 }

@@ -2,11 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use alloy_primitives::{Address, B256, Bytes, Log, U64};
+use alloy_primitives::{Address, B256, Bytes};
 use alloy_sol_types::{SolCall, SolEvent};
 use futures::future::try_join_all;
-use serde_json::json;
-use veilpay_chain::{Rpc, Sender, Tag, Watcher};
+use veilpay_chain::{Header, Rpc, Sender, Tag, Watcher};
 use veilpay_client::{App, Client, Error as ClientError};
 use veilpay_protocol::{Handle, Identity, Input};
 
@@ -110,13 +109,10 @@ impl Firm {
         Ok(self.view_final(Payroll::doneAtCall { account, idempotencyKey: key }).await? != 0)
     }
 
-    /// The events in these blocks whose second indexed argument is `second`.
-    pub(crate) async fn events<E: SolEvent>(&self, blocks: [u64; 2], second: B256) -> Result<Vec<E>, Error> {
-        let [from, to] = blocks.map(U64::from);
-        let topics = json!([E::SIGNATURE_HASH, null, second]);
-        let filter =
-            json!([{ "address": self.address(), "fromBlock": from, "toBlock": to, "topics": topics }]);
-        let logs: Vec<Log> = self.rpc().request("eth_getLogs", filter).await?;
+    /// The events in this block whose second indexed argument is `second`.
+    pub(crate) async fn events<E: SolEvent>(&self, block: &Header, second: B256) -> Result<Vec<E>, Error> {
+        let logs =
+            self.rpc().logs(block, self.address(), &[Some(E::SIGNATURE_HASH), None, Some(second)]).await?;
         Ok(contract::events(self.address(), &logs).collect())
     }
 

@@ -6,7 +6,7 @@ use alloy_primitives::{Address, B256, Bytes, Log, U64};
 use alloy_sol_types::{SolEvent, SolEventInterface};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use veilpay_chain::Tag;
+use veilpay_chain::{RpcError, Tag};
 use veilpay_client::InputVerdict;
 
 use crate::{
@@ -41,13 +41,17 @@ impl fmt::Display for Rejection {
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub(crate) struct Located {
-    pub transaction_hash: B256,
+    transaction_hash: B256,
+    block_hash: B256,
+    block_number: U64,
     #[serde(flatten)]
     pub log: Log,
 }
 
 #[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 struct Receipt {
+    block_hash: B256,
     logs: Vec<Log>,
 }
 
@@ -67,8 +71,12 @@ impl Firm {
     }
 
     /// Whoever sent an earlier transaction may not have stayed to see what became of its amounts.
-    pub(crate) async fn rejections_of(&self, transaction: B256) -> Result<Vec<Rejection>, Error> {
-        let receipt: Receipt = self.rpc().request("eth_getTransactionReceipt", json!([transaction])).await?;
+    pub(crate) async fn rejections_of(&self, found: &Located) -> Result<Vec<Rejection>, Error> {
+        let receipt: Receipt =
+            self.rpc().request("eth_getTransactionReceipt", json!([found.transaction_hash])).await?;
+        if receipt.block_hash != found.block_hash {
+            return Err(RpcError::Missing.into());
+        }
         Ok(self.rejections(&receipt.logs).await)
     }
 
@@ -77,22 +85,29 @@ impl Firm {
         let call = Payroll::doneAtCall { account: self.employer(), idempotencyKey: key };
         let block = self.rpc().call(self.address(), &call, Tag::Finalized).await?;
         let kinds = [Payroll::Funded::SIGNATURE_HASH, Payroll::TreasuryRestarted::SIGNATURE_HASH];
-        for Located { transaction_hash, .. } in self.locate([block, block], json!([kinds])).await? {
+        for found in self.locate([block, block], json!([kinds])).await? {
             let sent: Transaction =
-                self.rpc().request("eth_getTransactionByHash", json!([transaction_hash])).await?;
+                self.rpc().request("eth_getTransactionByHash", json!([found.transaction_hash])).await?;
             if sent.input.windows(key.len()).any(|word| word == key.as_slice()) {
-                return self.rejections_of(transaction_hash).await;
+                return self.rejections_of(&found).await;
             }
         }
-        Err(Error::Ledger(veilpay_chain::RpcError::Missing))
+        Err(RpcError::Missing.into())
     }
 
-    /// This firm's logs with these topics, between two blocks.
+    /// This firm's logs with these topics, between two final blocks. A stale backend cannot add one, but may leave
+    /// some out, so the caller must know what it is looking for.
     pub(crate) async fn locate(&self, blocks: [u64; 2], topics: Value) -> Result<Vec<Located>, Error> {
         let [from, to] = blocks.map(U64::from);
         let filter =
             json!([{ "address": self.address(), "fromBlock": from, "toBlock": to, "topics": topics }]);
-        Ok(self.rpc().request("eth_getLogs", filter).await?)
+        let logs: Vec<Located> = self.rpc().request("eth_getLogs", filter).await?;
+        for in_block in logs.chunk_by(|a, b| a.block_hash == b.block_hash) {
+            if self.rpc().final_header(in_block[0].block_number.to()).await?.hash != in_block[0].block_hash {
+                return Err(RpcError::Missing.into());
+            }
+        }
+        Ok(logs)
     }
 }
 

@@ -140,16 +140,22 @@ impl Worker {
             .map_err(|error| unknown(error.into()))?;
         match within(timeout, settlement.finalized()).await {
             // If another settled first, ours reverts although the money was drawn.
-            Err(Error::Refused(_)) if self.is_settled(check).await.map_err(unknown)? => Ok(remainder),
+            Err(Error::Refused(_)) if self.is_settled(key, check).await.map_err(unknown)? => Ok(remainder),
             Err(error @ (Error::NoGas | Error::Send(SendError::Refused(_)))) => Err(unknown(error)),
             settled => settled.map(|_| remainder),
         }
     }
 
-    async fn is_settled(&self, check: Handle) -> Result<bool, Error> {
-        let blocks =
-            [self.firm.client.network().deployed_at, self.firm.rpc().header(Tag::Finalized).await?.number];
-        Ok(!self.firm.events::<Payroll::AdvanceSettled>(blocks, check.0).await?.is_empty())
+    async fn is_settled(&self, key: B256, check: Handle) -> Result<bool, Error> {
+        let done_at = self
+            .firm
+            .view_final(Payroll::doneAtCall { account: self.address(), idempotencyKey: key })
+            .await?;
+        if done_at == 0 {
+            return Ok(false);
+        }
+        let block = self.firm.rpc().final_header(done_at).await?;
+        Ok(!self.firm.events::<Payroll::AdvanceSettled>(&block, check.0).await?.is_empty())
     }
 
     async fn open_credit(&self) -> Result<(Payroll::creditOfReturn, i128), Error> {
@@ -165,10 +171,12 @@ impl Worker {
 
     /// Follows the worker's payslips back from the latest. Each names the block of the one before.
     async fn find_payment(&self, run: Option<u32>) -> Result<Payroll::Paid, Error> {
-        let mut block = self.firm.view(Payroll::workerOfCall { account: self.address() }).await?.paidAt;
+        let (rpc, call) = (self.firm.rpc(), Payroll::workerOfCall { account: self.address() });
+        let head = rpc.header(Tag::Latest).await?;
+        let mut block = rpc.call(self.firm.address(), &call, head.tag()).await?.paidAt;
         while block != 0 {
-            let payments =
-                self.firm.events::<Payroll::Paid>([block, block], self.address().into_word()).await?;
+            let header = rpc.ancestor(&head, block).await?;
+            let payments = self.firm.events::<Payroll::Paid>(&header, self.address().into_word()).await?;
             let earlier = payments.first().map(|paid| paid.previousPaidAt).filter(|&earlier| earlier < block);
             if let Some(paid) = payments.into_iter().rfind(|paid| run.is_none_or(|run| run == paid.run)) {
                 return Ok(paid);

@@ -135,8 +135,11 @@ export async function completeRun(
 
   // Whoever sent the other batches may not have stayed to see what became of their bonuses.
   const query = { address: firm, abi: payrollAbi, eventName: 'BatchPaid', args: { run } } as const
-  const batches = await followLogs(session, record.startedAt, (range) =>
-    ledger.getContractEvents({ ...query, ...range }),
+  const batches = await followLogs(
+    session,
+    record.startedAt,
+    (range) => ledger.getContractEvents({ ...query, ...range }),
+    (logs) => logs,
   )()
   const rejections: string[] = []
   for (const { transactionHash: hash } of batches) {

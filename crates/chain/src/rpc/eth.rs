@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 
 use alloy_consensus::ReceiptEnvelope;
 use alloy_eips::Encodable2718;
-use alloy_primitives::{Address, B256, Bytes, U64, U128, U256};
+use alloy_primitives::{Address, B256, Bytes, Log, U64, U128, U256};
 use alloy_sol_types::SolCall;
 use futures::future::try_join_all;
 use serde::de::DeserializeOwned;
@@ -92,6 +92,17 @@ impl Rpc {
     /// A stale backend would take `finalized` for an older block than the caller knows of.
     async fn pin(&self, tag: Tag) -> Result<Tag, RpcError> {
         Ok(if tag == Tag::Finalized { self.header(tag).await?.tag() } else { tag })
+    }
+
+    /// One contract's logs in one block, with these topics. `None` matches any.
+    pub async fn logs(
+        &self,
+        block: &Header,
+        address: Address,
+        topics: &[Option<B256>],
+    ) -> Result<Vec<Log>, RpcError> {
+        let filter = json!([{ "blockHash": block.hash, "address": address, "topics": topics }]);
+        until_found(|| self.request("eth_getLogs", filter.clone())).await
     }
 
     /// All receipts of a block, checked against its `receiptsRoot`, so that a missing log is an error.

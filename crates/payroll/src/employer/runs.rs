@@ -73,7 +73,7 @@ impl Employer {
             let blocks = [first, last.min(first + BLOCKS_PER_QUERY as u64 - 1)];
             let topics = [Payroll::BatchPaid::SIGNATURE_HASH, U256::from(run).into()];
             for batch in self.firm.locate(blocks, json!(topics)).await? {
-                found.extend(self.firm.rejections_of(batch.transaction_hash).await?);
+                found.extend(self.firm.rejections_of(&batch).await?);
                 let mut totals = contract::events::<Payroll::BatchPaid>(payroll, [&batch.log]);
                 if totals.any(|totals| totals.workersPaid >= record.workersPaid) {
                     return Ok(found);
