@@ -32,7 +32,11 @@ impl Employer {
 
     /// Ends a debt that was written off or handed back, so that no later pay repays it.
     pub async fn close_debt(&self, account: Address) -> Result<(), Error> {
-        self.transact(Payroll::closeDebtCall { account }).await
+        let is_done = || async {
+            let record = self.firm().view_final(Payroll::workerOfCall { account }).await?;
+            Ok(!record.employed && !record.salary.is_zero() && record.advances == 0)
+        };
+        self.transact_unless(is_done, Payroll::closeDebtCall { account }).await.map(drop)
     }
 
     async fn debt_handle(&self, account: Address) -> Result<Option<Handle>, Error> {

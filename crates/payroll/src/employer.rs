@@ -194,7 +194,7 @@ impl Employer {
         Ok(when)
     }
 
-    async fn transact_unless<F: Future<Output = Result<bool, Error>>>(
+    pub(crate) async fn transact_unless<F: Future<Output = Result<bool, Error>>>(
         &self,
         is_done: impl Fn() -> F,
         call: impl SolCall,

@@ -80,6 +80,12 @@ async fn money_moves_once_however_often_a_command_is_repeated() {
     );
     office.run("boss", "payroll pay staff.csv --run 2 --again").await.succeeded();
     assert_eq!(office.run("boss", "payroll totals").await.json()["treasury"], "198000.00");
+
+    office.run("ann", "advance 50").await.succeeded();
+    office.run("boss", &format!("payroll dismiss {ann}")).await.succeeded();
+    for _ in 0..2 {
+        office.run("boss", &format!("payroll close-debt {ann}")).await.succeeded();
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
