@@ -4,6 +4,7 @@ A second independent review broke promises that the first audit had passed. Each
 
 | # | What was wrong | Fixed in | Test that failed before |
 |---|---|---|---|
+| 1 | A key node asked whether a height was final in one call, and read that block in another. A load balancer could hand it an abandoned fork, and it released shares for a request there. | `ed7dcfd`, `7ec1cc5`, `0e8c80a`, `f99b099` | `a_stale_backend_gets_no_shares_released_for_an_abandoned_request_and_halts_no_key_node`, `a_mirror_that_has_lost_its_producer_says_that_it_is_not_ready_until_it_is_level_again`, and in the pages `a transaction is not called final on the receipt of an abandoned fork` |
 | 2 | Any contract could pose as a payroll, be handed an employer's file, and learn a worker's salary at another firm by naming it as the headroom. | `933f67a` | `nothing_is_encrypted_or_decrypted_for_a_contract_that_poses_as_a_payroll`, and in the browser `a link to a contract that poses as a payroll opens no page, for worker or employer` |
 | 3 | Nothing verified the network's contracts, so a deployer could read everything, and a swapped member in the network file went unnoticed. | `933f67a` | `nodes_and_clients_refuse_a_network_whose_deployer_kept_power`, and in TypeScript `nothing is encrypted on a network whose deployer kept power` |
 | 5 | A linked contract could make the pages send the worker's address to any server, and the pages had no content security policy. | `933f67a` | `a linked contract cannot send the browser to a stranger`, `pages served as static files can reach the network and nobody else` |
@@ -12,6 +13,44 @@ A second independent review broke promises that the first audit had passed. Each
 | 8 | The pay page guessed a file's run from who was unpaid, so it resumed a finished run, and said that people were paid who were not. | `cfe8ef5`, `b45fd8c` | `next month's file starts a new run after a hire, and no browser pays it again unasked`, and on the command line `a_changed_file_resumes_nothing_and_the_same_file_is_not_paid_twice` |
 | 9 | An input whose proof failed counted as zero, and no client checked for that, before sending or after. | `81291be`, `b45fd8c` | `a rejected salary is named, when hiring and when the file is chosen again`, `a rejected advance is not blamed on the limit`, `every_rejected_amount_is_named_with_its_worker` |
 | 11 | The pages rounded each line by itself, so lines missed their net. Totals and exports had no line for repaid advances. | `b45fd8c` | `lines add up to the net, and payslips to the year and the run`, `totals that repay an advance add up as shown` |
+| 13 | A record of the block log was valid wherever it lay, so records in calldata made a torn write look like damage, and the ledger would not start. | `890ea17` | `records_inside_a_torn_record_are_not_taken_for_later_ones` |
+| 14 | Gas was estimated in the head block, where storing the block's number a second time is nearly free. | `5296b6d` | `gas_is_estimated_for_the_next_block_so_a_write_of_its_number_does_not_run_out` |
+
+## 1: a height from one call, and a block from another
+
+**The cause.** The code took an endpoint for one node. The follower knew better, and sent both questions in one batch, but a load balancer may split a batch too.
+
+**How it was shown.** The test puts four key nodes behind a balancer, leaves a request on a replica's abandoned fork, and flushes their caches. With batches kept whole, as in
+the review, all four old nodes released their shares. With batches split they never got that far: most of the network halted with a false alarm about broken finality.
+
+**The fix.** `Rpc` no longer names a block by its height. `FinalHashes` is the one way from a height to a hash, and state is read by hash. What an `Rpc` has seen finalized never
+moves back. [The guide](../docs/chain.md#stale-backends) has the rules. A mirror that has not been level with its producer for five seconds says that it is not ready. That only
+shortens the exposure, so the tests' balancer ignores it.
+
+| Option | Calls for an old block | Verdict |
+|---|---|---|
+| Both questions in one batch | 2 | Wrong if batches are split. |
+| `requireCanonical` | 2 | Canonical is only that backend's opinion. |
+| Parent hashes from the finalized block | One for each block of age | Exact, but each start of a key node reads the oldest blocks of all. |
+| `BLOCKHASH` or EIP-2935 in a call at `finalized` | 1 | Reaches only 256 or 8,191 blocks back. |
+| Every final hash on the node's own disk | 0 | A wiped node must read them all again. |
+| One backend checks finality and gives the hash | 1 | **Chosen** for the bundled ledger. It is exact, but not standard. |
+| Parent hashes from 512 blocks higher | 513, mostly in batches | **Chosen** elsewhere. It assumes that no abandoned fork is longer than 256 blocks. |
+
+The simulator now runs `FinalHashes` against a stale backend. With the old two calls planted in it, 41 of 100 seeds fail. Both storms have the fault `stale`.
+
+**Others of the same kind.**
+
+- A key node's start-up and its rebuilding of the share could halt on a stale answer, and key generation read dealings by height.
+- The sender read the final nonce by height, and one refusal by a stale backend turned off raw receipts for good.
+- The gateway and both SDKs judged a refusal from several states. They now read one block's.
+- The payroll clients read payslips, settlements and disclosures from whichever block was at a height.
+- The pages called a transaction final on a fork's receipt, and kept a fork's logs for good.
+
+**What is left.** A single read at `latest` can be stale, and so can one at `finalized` in TypeScript. It is then true of an earlier moment or of an abandoned fork, and no share
+is released on it. A process whose every backend is stale cannot tell. The Rust payroll client's reads by hash have no test behind the balancer.
+
+**Why the first audit missed it.** Each node had one ledger node to itself, which was up, down or late, but always agreed with itself. The simulator answered a reload from the true chain.
 
 ## 2, 3 and 5: addresses that were taken on faith
 
@@ -131,3 +170,14 @@ each reads the shown figures back and adds them.
 a negative headroom where the command line showed none.
 
 **Why the first audit missed it.** It compared decrypted integers, which were right. The pages' test built its expectations with the pages' own rounding, and never added a column.
+
+## 13 and 14: the bundled ledger
+
+**13.** To tell a torn last record from damage, the ledger searches it for later records. Compression leaves random-looking calldata as it is, so a stranger could put records there.
+A header's checksum now covers its offset and a random salt at the start of the file, which also gained a version. The offset alone lost, because a sender can work it out, or try
+thousands in one transaction. A salted CRC lost, because it has only 32 bits. The test embeds both a copy of the log's own record and one forged for the very offset.
+The first audit tore the log only with a few of its own first bytes, and never with bytes that an attacker had sent.
+
+**14.** `eth_estimateGas` now runs in an empty block after the head, with the next number and a later time, and so does `eth_call` at `pending`. A margin in the clients lost: the Rust
+sender adds a quarter, but wallets need not, and no margin fits every contract. Some other ledgers also estimate at the head, and there a margin is the only help. The first audit's clients
+set their own gas, and never asked for an estimate.
