@@ -3,7 +3,7 @@
 import { readFileSync } from 'node:fs'
 import { veilActions } from '@veilpay/sdk'
 import type { Page } from 'playwright-core'
-import { type Hex, parseEther } from 'viem'
+import { type Hex, parseEther, parseEventLogs } from 'viem'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
 import { afterAll, beforeAll, expect, test } from 'vitest'
 import { decryptLimbs } from '../../sdk/src/actions/decrypt.ts'
@@ -325,6 +325,44 @@ test('a worker sees that the employer has read a salary', async () => {
   await press(await asEmployer(), `Show the salary of ${person.name}`)
   const readers = card(worker, 'Who has asked to read my data').getByRole('listitem')
   await see(readers.filter({ hasText: net.sample.employer.name }), 'salary')
+})
+
+test('a worker sees that a tax authority has read a copy of the taxes', async () => {
+  const [person] = net.sample.workers as [Person]
+  const address = privateKeyToAddress(person.key)
+  const firm = { address: net.sample.payroll, abi: artifact('Payroll').abi }
+  const [employer, authority] = [net.sample.employer, net.sample.auditor].map(({ key }) =>
+    net.walletOf(key).extend(veilActions({ network: net.network })),
+  )
+  if (!employer || !authority) throw new Error('The sample has no such accounts.')
+  const send = async (functionName: string, args: unknown[]) =>
+    employer.waitForTransactionReceipt({
+      hash: await employer.writeContract({ ...firm, functionName, args }),
+    })
+  const year = await employer.readContract({ ...firm, functionName: 'year' })
+  await send('prepareTaxes', [year, [address]])
+  const sums = await employer.readContract({
+    ...firm,
+    functionName: 'taxesOf',
+    args: [address, year],
+  })
+  const app = await employer.verifyApp({
+    address: firm.address,
+    bytecode: artifact('Payroll').bytecode,
+  })
+  const carries = await employer.encryptCarries({ app, handles: sums as Hex[] })
+  const { logs } = await send('grantTaxAuthority', [
+    authority.account.address,
+    year,
+    [address],
+    carries,
+  ])
+  const [grant] = parseEventLogs({ abi: payrollAbi, eventName: 'TaxAuthorityGranted', logs })
+  await authority.decrypt({ handles: grant?.args.figures ?? [] })
+
+  const worker = await signIn(await browser.newPage(), '/#/worker', person)
+  const readers = card(worker, 'Who has asked to read my data').getByRole('listitem')
+  await see(readers.filter({ hasText: net.sample.auditor.name }), `taxes of ${year}`)
 })
 
 test('the dashboard shows the committees, and follows a handle to its checkpoint', async () => {

@@ -38,6 +38,7 @@ export const payrollAbi = parseAbi([
   'event DebtCharged(address indexed worker, bytes32 owed, bytes32 treasury)',
   'event DebtClosed(address indexed worker)',
   'event AuditorGranted(address indexed auditor, uint32 indexed run, uint32 workersPaid, bytes32[7] figures)',
+  'event TaxAuthorityGranted(address indexed authority, address indexed worker, uint16 year, bytes32[4] figures)',
   'event AccessRevoked(address indexed reader, uint256 remaining)',
 
   'error NotEmployer(address account)',

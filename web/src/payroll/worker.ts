@@ -23,6 +23,8 @@ export type WorkerRecord = {
   employed: boolean
   salary: Handle
   credit: Credit
+  /** In advances. The employer may read it once the worker is dismissed. */
+  owed: Handle
   /** Newest first. */
   payslips: Payslip[]
 }
@@ -82,14 +84,14 @@ export function followWorker(session: Session): () => Promise<WorkerRecord> {
     // This handle hashes every payment of the year, so it also changes when one is replaced.
     if (payslips[0]?.yearToDate.net !== worker.yearToDate.net)
       payslips = await readPayslips(session, head, worker.paidAt)
-    const { employed, salary, limit } = worker
-    return { employer, employed, salary, payslips, credit: { version, headroom, limit } }
+    const { employed, salary, limit, owed } = worker
+    return { employer, employed, salary, payslips, owed, credit: { version, headroom, limit } }
   }
 }
 
 export type Reading = { id: Hex; reader: Address; isMine: boolean; at: Date; what: string[] }
 
-function describeHandles({ salary, credit, payslips }: WorkerRecord): Map<Handle, string> {
+function describeHandles({ salary, credit, owed, payslips }: WorkerRecord): Map<Handle, string> {
   const entries = payslips.flatMap(({ run, amounts, yearToDate, balance, bonusToDate }) => [
     ...Object.values(amounts).map((handle) => [handle, `payslip ${run}`] as const),
     [balance, 'balance'] as const,
@@ -102,15 +104,36 @@ function describeHandles({ salary, credit, payslips }: WorkerRecord): Map<Handle
     [salary, 'salary'],
     [credit.limit, 'credit'],
     [credit.headroom, 'credit'],
+    [owed, 'advances owed'],
   ])
 }
+
+/** A tax authority opens copies, which are other handles than the worker's own. */
+const followTaxCopies = (session: Session) =>
+  followLogs(
+    session,
+    session.network.deployedAt,
+    (range) =>
+      session.ledger.getContractEvents({
+        address: session.firm,
+        abi: payrollAbi,
+        eventName: 'TaxAuthorityGranted',
+        args: { worker: session.address },
+        strict: true,
+        ...range,
+      }),
+    (grants) =>
+      grants.flatMap(({ args: { year, figures } }) =>
+        figures.map((handle) => [handle, `taxes of ${year}`] as const),
+      ),
+  )
 
 /**
  * The allowed requests since block `start` that named this worker's data, newest first.
  * They are sifted here, so the ledger does not learn whose handles are being looked for.
  */
 export function followReadings(session: Session, worker: WorkerRecord, start: bigint) {
-  const mine = describeHandles(worker)
+  const [own, readCopies] = [describeHandles(worker), followTaxCopies(session)]
   const read = followLogs(
     session,
     start,
@@ -122,7 +145,9 @@ export function followReadings(session: Session, worker: WorkerRecord, start: bi
         strict: true,
         ...range,
       }),
-    (logs) => {
+    async (logs) => {
+      // After the requests, so that every copy which they name is known.
+      const mine = new Map([...own, ...(await readCopies())])
       const readings = logs
         .filter(({ args }) => args.handles.some((handle) => mine.has(handle)))
         .map(
