@@ -3,11 +3,11 @@
 //! A sum's limbs would give away the salaries and bonuses in it. So the employer opens each sum and sends its
 //! carries, and the outsider is granted a copy whose limbs follow from its value alone.
 
-use alloy_primitives::{Address, B256, U256};
+use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_sol_types::{SolCall, SolEvent};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use veilpay_chain::{Pending, Tag, Tx};
-use veilpay_protocol::{Handle, Identity, MAX_REQUEST_HANDLES};
+use veilpay_protocol::{Handle, Identity, Input, MAX_REQUEST_HANDLES};
 
 use crate::{
     Employer, Error, Firm, Micros, Taxes,
@@ -72,12 +72,15 @@ impl Employer {
             .chunks(MAX_REQUEST_HANDLES)
             .map(|sums| client.decrypt(&self.identity, sums).timeout(firm.timeout).into_future());
         let opened = try_join_all(requests).await?.into_iter().flat_map(|decrypted| decrypted.values);
+        let (app, sender) = (firm.address(), firm.employer());
         try_join_all(opened.map(|opened| async move {
-            let inputs = client.encrypt_carries(&opened, &firm.app, firm.employer()).await?;
-            Ok(Carries {
-                sum: opened.handle.0,
-                inputs: inputs.into_iter().map(|input| input.bytes).collect(),
-            })
+            let inputs = client.encrypt_carries(&opened, &firm.app, sender).await?;
+            let inputs: Vec<Bytes> = inputs.into_iter().map(|input| input.bytes).collect();
+            // A rejected input would leave the limb sums in the copy, and what was read cannot be taken back.
+            let limbs = opened.handle.limbs() - 1;
+            let as_used = |bytes: &Bytes| Input { app, sender, limbs, bytes: bytes.0.clone() };
+            client.check_inputs(inputs.iter().map(as_used).collect::<Vec<_>>()).await?;
+            Ok(Carries { sum: opened.handle.0, inputs })
         }))
         .await
     }

@@ -1,4 +1,4 @@
-import type { Progress } from '@veilpay/sdk'
+import { type Progress, shapeOf } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
 import { type Address, type Hash, isAddress } from 'viem'
 import { AMOUNT_NAMES, finalized, included, payrollOf } from '../payroll/contract.ts'
@@ -35,6 +35,13 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
         onProgress,
         signal,
       })
+      // A rejected input would leave the limb sums in the copy.
+      for (const { sum, inputs } of carries)
+        await session.wallet.checkInputs({
+          app: session.firm,
+          limbs: shapeOf(sum).limbs - 1,
+          inputs,
+        })
       onProgress(undefined)
       await apply(write.grantAuditor([address, chosen.run, carries]))
     })

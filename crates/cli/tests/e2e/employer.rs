@@ -154,6 +154,14 @@ async fn each_party_sees_its_own_part_of_a_payday_and_no_more() {
     assert_eq!((&taxes["year"], &taxes["federal"]), (&json!(2027), &json!("2310.00")));
     office.run("auditor", &format!("payroll taxes {ann}")).await.failed(4, "this worker's 2028");
     office.assert_sees_values_only("auditor").await;
+
+    office.run("ann", "advance 50").await.succeeded();
+    office.run("boss", &format!("payroll close-debt {ann}")).await.failed(4, "not a dismissed worker");
+    office.run("boss", &format!("payroll dismiss {ann}")).await.succeeded();
+    for _ in 0..2 {
+        office.run("boss", &format!("payroll close-debt {ann}")).await.succeeded();
+    }
+    office.run("boss", &format!("payroll debt {ann}")).await.failed(4, "not a dismissed worker");
 }
 
 #[tokio::test(flavor = "multi_thread")]
