@@ -16,6 +16,10 @@ Inputs were 1,184 bytes of filler; a real one of four limbs has 992.
 | Request an advance / settle it on 9 signatures | 268,000 / 307,000 | |
 | Grant an auditor a run / revoke that | 436,000 / 113,000 | |
 
+[Normalized disclosures](limb-sums.md) and [debts](second-review.md) have since changed some of these. With inputs of 992 bytes, granting an auditor
+a run takes 1.35 M and settling an advance up to 382,000. A worker's first pay of a new year takes 80,000 more than a later one.
+Dismissing a worker with a debt takes 135,000, and hiring one again 437,000.
+
 The design expected 704,000 for a payment. Ours is a quarter more. A payment makes 22 lasting grants, each a new storage slot at
 22,100 gas, which is 486,000 before any operation: 14 so that the worker can read the whole payslip and year to date, and 8 so that
 the contract can go on adding to those sums. Run totals are granted once for each batch, since sums inside a transaction need only
@@ -65,6 +69,7 @@ the handle as well. The handle alone is not enough either, since a pay brings ba
 Each advance adds 14,025 to the bound of the worker's next net pay, and that flows into the run's total. Unchecked, that is a way for a
 worker to block a batch. With at most 256 advances between two pays the worst net has a bound of 4.2 million, and a run holds a million such.
 For the same reason an advance does not touch the treasury; the pay that repays it does.
+The debt has since become the limit less the remainder, whose bound does not grow, so the cap now guards only the worker's balance.
 
 ## What went wrong
 

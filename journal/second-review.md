@@ -7,12 +7,15 @@ A second independent review broke promises that the first audit had passed. Each
 | 1 | A key node asked whether a height was final in one call, and read that block in another. A load balancer could hand it an abandoned fork, and it released shares for a request there. | `ed7dcfd`, `7ec1cc5`, `0e8c80a`, `f99b099` | `a_stale_backend_gets_no_shares_released_for_an_abandoned_request_and_halts_no_key_node`, `a_mirror_that_has_lost_its_producer_says_that_it_is_not_ready_until_it_is_level_again`, and in the pages `a transaction is not called final on the receipt of an abandoned fork` |
 | 2 | Any contract could pose as a payroll, be handed an employer's file, and learn a worker's salary at another firm by naming it as the headroom. | `933f67a` | `nothing_is_encrypted_or_decrypted_for_a_contract_that_poses_as_a_payroll`, and in the browser `a link to a contract that poses as a payroll opens no page, for worker or employer` |
 | 3 | Nothing verified the network's contracts, so a deployer could read everything, and a swapped member in the network file went unnoticed. | `933f67a` | `nodes_and_clients_refuse_a_network_whose_deployer_kept_power`, and in TypeScript `nothing is encrypted on a network whose deployer kept power` |
+| 4 | Auditors and tax authorities opened limb sums, which gave away a worker's exact salary and bonus. | `a95fd94` | `test_aTaxAuthorityCannotTellTheSalaryFromTheBonus`, `testFuzz_anAuditorSeesLimbsThatFollowFromTheValuesAlone` |
 | 5 | A linked contract could make the pages send the worker's address to any server, and the pages had no content security policy. | `933f67a` | `a linked contract cannot send the browser to a stranger`, `pages served as static files can reach the network and nobody else` |
 | 6 | An error in reply to a transaction was taken as a refusal, although the transaction landed. Repeating `payroll fund` then deposited twice. | `ee96b3a`, `17c7c9b`, `e0be9e8` | `money_moves_once_however_often_a_command_is_repeated`, `a_transaction_that_was_taken_lands_once_whatever_error_came_back`, `a_repeated_command_says_that_it_is_done_and_changes_nothing`, `a_run_that_fails_half_way_waits_for_what_it_has_sent_and_says_that_some_are_paid` |
 | 7 | A sender believed a `pending` nonce that skips gaps, and never sent the lost transactions again. It never raised a fee either. | `ee96b3a`, `17c7c9b` | `a_pending_nonce_that_skips_gaps_does_not_hide_lost_transactions`, `a_run_is_paid_although_the_pending_nonce_counts_transactions_that_were_lost`, `fees_follow_a_base_fee_that_rises_and_an_earlier_process_that_paid_too_little_holds_up_nothing` |
 | 8 | The pay page guessed a file's run from who was unpaid, so it resumed a finished run, and said that people were paid who were not. | `cfe8ef5`, `b45fd8c` | `next month's file starts a new run after a hire, and no browser pays it again unasked`, and on the command line `a_changed_file_resumes_nothing_and_the_same_file_is_not_paid_twice` |
 | 9 | An input whose proof failed counted as zero, and no client checked for that, before sending or after. | `81291be`, `b45fd8c` | `a rejected salary is named, when hiring and when the file is chosen again`, `a rejected advance is not blamed on the limit`, `every_rejected_amount_is_named_with_its_worker` |
+| 10 | Only the pay that repaid an advance charged it to the treasury, so a dismissal lost it, and the employer could not read the debt. | `a95fd94` | `testFuzz_everyAdvanceLeavesTheTreasuryExactlyOnce`, `test_theEmployerReadsWhatIsOwedOnlyOnceTheWorkerHasLeft` |
 | 11 | The pages rounded each line by itself, so lines missed their net. Totals and exports had no line for repaid advances. | `b45fd8c` | `lines add up to the net, and payslips to the year and the run`, `totals that repay an advance add up as shown` |
+| 12 | A new year's first pay overwrote the only record of a worker's taxes for the last. | `a95fd94` | `test_anyEarlierYearsTaxesCanBeDisclosed` |
 | 13 | A record of the block log was valid wherever it lay, so records in calldata made a torn write look like damage, and the ledger would not start. | `890ea17` | `records_inside_a_torn_record_are_not_taken_for_later_ones` |
 | 14 | Gas was estimated in the head block, where storing the block's number a second time is nearly free. | `5296b6d` | `gas_is_estimated_for_the_next_block_so_a_write_of_its_number_does_not_run_out` |
 
@@ -73,6 +76,19 @@ can plant storage and leave the right code behind. [Verifying the contracts](ver
 **Why the first audit missed them.** It always deployed the network and the application itself, honestly, and then attacked them from outside.
 The threat model called the network file trusted and the deployer powerless, and nobody asked who writes that file. Its adversaries attacked
 contracts and nodes, and none of them chose the address that an honest client was given.
+
+## 4: limbs that gave away their parts
+
+**The cause.** Outsiders were granted the firm's own sums, whose limbs never carry.
+
+**The fix.** They get a copy that `Veil.normalize` has carried into bytes, so its limbs follow from its value. The employer supplies the carries, and no
+carries can change the value. A zero check lost because it publishes the sum when it fails, and random blinding because it still leaks for a large firm.
+[Showing a sum without its parts](limb-sums.md) has the numbers.
+
+**Others of the same kind.** A worker's debt showed the advances within it (`test_aDebtDoesNotShowTheAdvancesThatMadeIt`). The guide told authors to `fold`, which reverts for most sums.
+
+**Why the first audit missed it.** It checked who may open each handle, and that the value was right. The threat model admitted that limb sums say
+"a little", and nobody measured how much. Neither the contracts' tests nor the SDKs exposed limbs.
 
 ## 6 and 7: an endpoint's word for what became of a transaction
 
@@ -145,9 +161,25 @@ mistakes, and so save even the batch that a wallet relays. It changes the execut
 reported as made before.
 
 **What is left.** A bonus that is spoiled after the check still uses up its worker's place in that run. Paying does not look again at a salary that was
-rejected earlier. The payroll clients do not check the carries of a disclosure, whose rejection changes no value but leaves limb sums visible.
+rejected earlier.
 
 **Why the first audit missed it.** It sent bad inputs as an attacker, and saw the zero that the design promised. It never asked what their sender was told.
+
+## 10: an advance that no pay repaid
+
+**The cause.** An advance is a part of the next gross pay, and the treasury was charged by that pay. After a dismissal there is none.
+
+**The fix.** A dismissal charges the debt to the treasury, and lets the employer read it: `veilpay payroll debt`, or on the employer's page. Hiring the
+worker again undoes the charge, because the next pay makes it. `close-debt` ends a debt that was written off or handed back, so that it is not collected twice.
+A fuzz test holds, after every step, that what left the treasury is with the worker or was withheld.
+
+Charging each advance as it settles lost: the employer could read each one from the treasury, and the payment would need a 28th operation.
+
+**What is left.** The contract cannot compare, so a pay that is smaller than the debt repays all of it. The net is negative and comes off the worker's
+balance, so the books add up, but the shortfall is not carried forward as a debt.
+
+**Why the first audit missed it.** It compared each handle with the operations that a contract asked for, and never asked whether Payroll asks for the right ones. The benchmark's
+own books never dismiss anyone. The one test of a dismissal with a debt hired the worker again at once.
 
 ## 11: lines that did not add up
 
@@ -170,6 +202,19 @@ each reads the shown figures back and adds them.
 a negative headroom where the command line showed none.
 
 **Why the first audit missed it.** It compared decrypted integers, which were right. The pages' test built its expectations with the pages' own rounding, and never added a column.
+
+## 12: a year that was overwritten
+
+**The cause.** A worker had one year to date, and a disclosure could name no other.
+
+**The fix.** The first pay of a later year sets the four tax sums aside, and `--year` chooses among them. That costs 80,000 gas once a year for each worker,
+and no other payment writes anything new. Keeping every sum by year lost, because January's pay would fill seven new slots instead of four. Having the employer
+name the old handles lost, because it could name a smaller year to date. Closing a year by hand lost, because one forgotten step would lose it for good.
+
+**Others of the same kind.** An authority also lost sight of its grant at the worker's next pay, and an auditor at the run's next batch, because their clients
+looked up the newest handles. Both now open what was disclosed to them.
+
+**Why the first audit missed it.** Its runs did not use Payroll, and the tests of a new year and of a tax authority were separate.
 
 ## 13 and 14: the bundled ledger
 
