@@ -10,8 +10,9 @@ use alloy_primitives::{Address, B256, Bloom, Bytes, keccak256};
 use alloy_rlp::Decodable;
 use serde::{Deserialize, Serialize};
 
-use crate::evm::{BASE_FEE_WEI, BLOCK_GAS};
+use crate::evm::BASE_FEE_WEI;
 use crate::json::Json;
+use crate::limits::BLOCK_GAS;
 use crate::state::StateDiff;
 use crate::store::{Location, StoreError};
 use crate::transaction::Transaction;

@@ -17,6 +17,7 @@ mod finality;
 mod genesis;
 mod json;
 mod launch;
+mod limits;
 mod metrics;
 mod mirror;
 mod node;
@@ -29,6 +30,7 @@ mod transaction;
 mod view;
 
 pub use args::Args;
-pub use evm::{BASE_FEE_WEI, BLOCK_GAS, MAX_TRANSACTION_GAS};
+pub use evm::BASE_FEE_WEI;
 pub use launch::{Ledger, run, start};
+pub use limits::{BLOCK_GAS, MAX_TRANSACTION_GAS};
 pub use producer::{Fate, Reorg};

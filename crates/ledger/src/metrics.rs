@@ -11,6 +11,7 @@ pub struct Metrics {
     blocks: AtomicU64,
     transactions: AtomicU64,
     gas: AtomicU64,
+    overruns: AtomicU64,
     reorgs: AtomicU64,
     execution_us: AtomicU64,
     seal_delay_us: AtomicU64,
@@ -19,7 +20,8 @@ pub struct Metrics {
 }
 
 impl Metrics {
-    pub fn executed(&self, took: Duration) {
+    pub fn executed(&self, took: Duration, overran: bool) {
+        self.overruns.fetch_add(overran.into(), Relaxed);
         self.execution_us.fetch_add(took.as_micros() as u64, Relaxed);
     }
 
@@ -57,6 +59,7 @@ impl Metrics {
             ("gas_total", "Gas used in those blocks", count(&self.gas)),
             ("seal_delay_seconds_total", "Time from tick to announcement", count(&self.seal_delay_us) / 1e6),
             ("execution_seconds_total", "Time spent running transactions", count(&self.execution_us) / 1e6),
+            ("overruns_total", "Runs of a transaction that were stopped for time", count(&self.overruns)),
             ("reorgs_total", "Reorganizations made on request", count(&self.reorgs)),
             ("rpc_calls_total", "JSON-RPC calls", count(&self.calls)),
             ("rpc_sent_bytes_total", "Bytes of HTTP replies, after compression", count(&self.sent_bytes)),

@@ -33,6 +33,10 @@ pub struct StateDiff {
 }
 
 impl StateDiff {
+    pub fn nonces(&self) -> impl Iterator<Item = (Address, u64)> {
+        self.accounts.iter().map(|(address, account)| (*address, account.nonce))
+    }
+
     pub fn absorb(&mut self, changes: EvmState) {
         for (address, account) in changes.into_iter().filter(|(_, account)| account.is_touched()) {
             // Since Cancun only a contract made in the same transaction can be destroyed: it has no

@@ -7,7 +7,8 @@ use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use revm::context::TxEnv;
 use revm::interpreter::gas::calculate_initial_tx_gas_for_tx;
 
-use crate::evm::{BASE_FEE_WEI, MAX_TRANSACTION_GAS, SPEC};
+use crate::evm::{BASE_FEE_WEI, MAX_PRECOMPILE_GAS, SPEC};
+use crate::limits::{MAX_LOG_BYTES, MAX_RUN_TIME, MAX_TRANSACTION_GAS};
 
 const MAX_TRANSACTION_BYTES: usize = 4 << 20;
 
@@ -20,7 +21,7 @@ pub struct Transaction {
 }
 
 /// Why a transaction was turned away. Client libraries match on geth's wording, so it is kept.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
     #[error("oversized data")]
     Oversized,
@@ -48,6 +49,12 @@ pub enum Rejection {
     Underpriced,
     #[error("txpool is full")]
     PoolFull,
+    #[error(
+        "exceeds the time limit: {MAX_RUN_TIME:?} in all, and {MAX_PRECOMPILE_GAS} gas in one precompile"
+    )]
+    TooSlow,
+    #[error("exceeds the limit of {MAX_LOG_BYTES} bytes of logs")]
+    TooManyLogs,
 }
 
 impl Transaction {
@@ -95,6 +102,10 @@ impl Transaction {
         self.envelope.nonce()
     }
 
+    pub fn gas_limit(&self) -> u64 {
+        self.envelope.gas_limit()
+    }
+
     pub fn max_cost_wei(&self) -> U256 {
         let gas = U256::from(self.envelope.gas_limit()) * U256::from(self.envelope.max_fee_per_gas());
         gas.saturating_add(self.envelope.value())
@@ -117,6 +128,18 @@ impl Transaction {
             ..TxEnv::default()
         }
     }
+}
+
+/// A transaction from the account that `sender` names, whose signature only makes its hash unique.
+#[cfg(test)]
+pub fn unsigned(sender: u8, nonce: u64, gas_limit: u64, max_fee_per_gas: u128) -> Transaction {
+    use alloy_consensus::{SignableTransaction, TxEip1559};
+    use alloy_eips::Encodable2718;
+
+    let tx = TxEip1559 { nonce, gas_limit, max_fee_per_gas, ..TxEip1559::default() };
+    let signature = alloy_primitives::Signature::new(U256::from(sender), U256::ONE, false);
+    let raw = TxEnvelope::from(tx.into_signed(signature)).encoded_2718();
+    Transaction::trusted(raw.into(), Address::with_last_byte(sender)).unwrap()
 }
 
 #[cfg(test)]

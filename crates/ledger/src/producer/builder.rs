@@ -1,6 +1,7 @@
 //! The open block: transactions run as they arrive, so that sealing is only hashing.
 
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use alloy_consensus::proofs::ordered_trie_root_encoded;
 use alloy_consensus::{Header, Receipt, ReceiptEnvelope};
@@ -9,14 +10,11 @@ use alloy_primitives::{Address, Bytes};
 use revm::context::result::InvalidTransaction;
 
 use crate::block::{Block, Executed, Stamp};
-use crate::evm::{self, Mode};
+use crate::evm::{self, Failure, Mode};
 use crate::state::{State, StateDiff};
 use crate::store::StoreError;
 use crate::transaction::Transaction;
 use crate::view::View;
-
-/// Gas alone would allow blocks of hundreds of megabytes. The last transaction may overshoot this.
-const FULL_BLOCK_BYTES: usize = 32 << 20;
 
 /// Every method that takes a view needs one whose head is the parent.
 pub struct OpenBlock {
@@ -24,7 +22,6 @@ pub struct OpenBlock {
     body: Vec<Executed>,
     state: StateDiff,
     log_count: u64,
-    size_bytes: usize,
     read_a_hash: AtomicBool,
 }
 
@@ -35,13 +32,8 @@ impl OpenBlock {
             body: Vec::new(),
             state: StateDiff::default(),
             log_count: 0,
-            size_bytes: 0,
             read_a_hash: false.into(),
         }
-    }
-
-    pub fn gas_left(&self) -> u64 {
-        if self.size_bytes < FULL_BLOCK_BYTES { self.header.gas_limit - self.header.gas_used } else { 0 }
     }
 
     fn state<'a>(&'a self, view: &'a View) -> State<'a> {
@@ -52,19 +44,21 @@ impl OpenBlock {
         Ok(self.state(view).account(sender)?.nonce)
     }
 
-    /// Runs `tx` and includes it, even if it reverts. An invalid one changes nothing.
+    /// Runs `tx` and includes it, even if it reverts. One that fails otherwise changes nothing.
     pub fn push(
         &mut self,
         view: &View,
         tx: &Transaction,
-    ) -> Result<Result<(), InvalidTransaction>, StoreError> {
+        time_limit: Duration,
+    ) -> Result<Result<&Executed, Failure>, StoreError> {
         let env = tx.env();
-        if env.gas_limit > self.gas_left() {
-            return Ok(Err(InvalidTransaction::CallerGasLimitMoreThanBlock));
+        if env.gas_limit > self.header.gas_limit - self.header.gas_used {
+            return Ok(Err(Failure::Invalid(InvalidTransaction::CallerGasLimitMoreThanBlock)));
         }
-        let outcome = match evm::execute(self.state(view), &self.header, env, Mode::Transaction)? {
+        let outcome = match evm::execute(self.state(view), &self.header, env, Mode::Transaction, time_limit)?
+        {
             Ok(outcome) => outcome,
-            Err(invalid) => return Ok(Err(invalid)),
+            Err(failure) => return Ok(Err(failure)),
         };
         self.state.absorb(outcome.state);
 
@@ -86,9 +80,7 @@ impl OpenBlock {
             gas_used,
             first_log_index,
         };
-        self.size_bytes += executed.size_bytes();
-        self.body.push(executed);
-        Ok(Ok(()))
+        Ok(Ok(self.body.push_mut(executed)))
     }
 
     pub fn seal(mut self) -> Block {

@@ -3,6 +3,7 @@
 mod builder;
 mod inbox;
 mod reorg;
+mod room;
 mod ticks;
 
 use std::sync::Arc;
@@ -12,19 +13,23 @@ pub use inbox::Inbox;
 pub use reorg::{Fate, Reorg};
 
 use crate::block::Stamp;
+use crate::evm::{Failure, Stopwatch};
+use crate::limits::Cost;
 use crate::metrics::Metrics;
+use crate::pool::{Attempt, Outcome};
 use crate::state::State;
 use crate::transaction::Transaction;
 use crate::view::View;
 use builder::OpenBlock;
 use inbox::ReorgOrder;
+use room::Room;
 use ticks::Ticks;
 
 /// How often a producer that waits for the disks looks again.
 const STALL_POLL: Duration = Duration::from_millis(2);
 
 enum Work {
-    Execute(Arc<Transaction>),
+    Execute(Attempt),
     Seal,
     Reorg(ReorgOrder),
     Stop,
@@ -35,16 +40,17 @@ struct Producer<'a> {
     metrics: &'a Metrics,
     ticks: Ticks,
     open: OpenBlock,
+    room: Room,
 }
 
 /// Seals a block at once, and then one each `interval`, until the inbox is closed.
 pub fn produce(inbox: &Inbox, metrics: &Metrics, interval: Duration) -> anyhow::Result<()> {
     let ticks = Ticks::new(interval, Instant::now());
     let open = open_block(&inbox.chain.view(), &ticks);
-    let mut producer = Producer { inbox, metrics, ticks, open };
+    let mut producer = Producer { inbox, metrics, ticks, open, room: Room::default() };
     loop {
         match producer.wait_for_work()? {
-            Work::Execute(tx) => producer.execute(&tx)?,
+            Work::Execute(attempt) => producer.execute(&attempt)?,
             Work::Seal => producer = producer.seal()?,
             Work::Reorg(ReorgOrder { depth, fate, seed, reply }) => {
                 reply.send(producer.reorg(depth, fate, seed)).ok();
@@ -79,8 +85,13 @@ impl Producer<'_> {
             if can_seal && now >= self.ticks.grace_ends() {
                 return Ok(Work::Seal);
             }
-            match mail.pool.take(self.open.gas_left(), |sender| self.open.nonce_of(&view, sender))? {
-                Some(tx) => return Ok(Work::Execute(tx)),
+            let fits =
+                |tx: &Transaction| self.room.admits(tx, self.ticks.due().saturating_duration_since(now));
+            match mail
+                .pool
+                .take(self.ticks.is_early(now), fits, |sender| self.open.nonce_of(&view, sender))?
+            {
+                Some(attempt) => return Ok(Work::Execute(attempt)),
                 None if can_seal => return Ok(Work::Seal),
                 None => {
                     drop(view);
@@ -92,13 +103,21 @@ impl Producer<'_> {
         }
     }
 
-    fn execute(&mut self, tx: &Transaction) -> anyhow::Result<()> {
-        let started = Instant::now();
-        if let Err(reason) = self.open.push(&self.inbox.chain.view(), tx)? {
-            tracing::warn!(hash = %tx.hash, %reason, "discarded a transaction that is no longer valid");
-            self.inbox.mail.lock().pool.remove(tx.sender, tx.nonce());
-        }
-        self.metrics.executed(started.elapsed());
+    fn execute(&mut self, attempt: &Attempt) -> anyhow::Result<()> {
+        let (tx, started, stopwatch) = (&attempt.tx, Instant::now(), Stopwatch::start());
+        let (outcome, gas, bytes) = match self.open.push(&self.inbox.chain.view(), tx, attempt.time_limit)? {
+            Ok(executed) => (Outcome::Included, executed.gas_used, executed.size_bytes()),
+            Err(Failure::OutOfTime) => (Outcome::OutOfTime, 0, 0),
+            Err(Failure::TooManyLogs) => (Outcome::TooManyLogs, 0, 0),
+            Err(Failure::Invalid(reason)) => {
+                tracing::warn!(hash = %tx.hash, %reason, "discarded a transaction that is no longer valid");
+                (Outcome::Invalid, 0, 0)
+            }
+        };
+        let cost = Cost { gas, bytes, time: stopwatch.elapsed() };
+        self.metrics.executed(started.elapsed(), matches!(outcome, Outcome::OutOfTime));
+        self.room.charge(tx.sender, cost);
+        self.inbox.mail.lock().pool.settle(attempt, outcome, cost);
         Ok(())
     }
 
@@ -107,12 +126,12 @@ impl Producer<'_> {
         let mut mail = self.inbox.mail.lock();
         self.inbox.chain.try_update(|view| view.extend(vec![block.clone()]))?;
         self.metrics.sealed(&block, self.ticks.due().elapsed());
-        mail.pool.sealed(block.number());
+        mail.pool.sealed(block.number(), block.state.nonces());
         drop(mail);
 
         self.ticks.advance(Instant::now());
         let open = open_block(&self.inbox.chain.view(), &self.ticks);
-        Ok(Self { open, ..self })
+        Ok(Self { open, room: Room::default(), ..self })
     }
 
     fn reorg(&mut self, depth: u64, fate: Fate, seed: u64) -> anyhow::Result<Reorg> {
@@ -127,7 +146,7 @@ impl Producer<'_> {
         let pool = &mut self.inbox.mail.lock().pool;
         self.inbox.chain.try_update(|view| view.extend(fork.blocks))?;
         let view = self.inbox.chain.view();
-        self.open = open_block(&view, &self.ticks);
+        (self.open, self.room) = (open_block(&view, &self.ticks), Room::default());
         pool.reopen();
         for tx in fork.left_out {
             let (hash, sender) = (tx.hash, tx.sender);

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::builder::OpenBlock;
 use crate::block::{Block, Stamp};
+use crate::limits::MAX_RUN_TIME;
 use crate::transaction::Transaction;
 use crate::view::View;
 
@@ -85,7 +86,7 @@ pub fn build_fork(view: &View, depth: u64, fate: Fate, seed: u64) -> anyhow::Res
         sequence += 1;
         let mut open = OpenBlock::new(fork.head(), Stamp { sequence, floor }, old.header.timestamp);
         for tx in to_run.by_ref().take(old.body.len()) {
-            if open.push(&fork, &tx)?.is_err() {
+            if open.push(&fork, &tx, MAX_RUN_TIME)?.is_err() {
                 left_out.push(tx);
             }
         }

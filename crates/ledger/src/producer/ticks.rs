@@ -23,6 +23,12 @@ impl Ticks {
         self.due + self.interval / 10
     }
 
+    /// Whether more than six tenths of the interval are left. At one block a second, a transaction that
+    /// starts then and runs as long as any may still leaves time for those that arrived meanwhile.
+    pub fn is_early(&self, now: Instant) -> bool {
+        now + self.interval * 6 / 10 < self.due
+    }
+
     /// Moves to the next point on the grid. Points that were missed are skipped, never made up for.
     pub fn advance(&mut self, now: Instant) {
         let into_interval = now.saturating_duration_since(self.due).as_nanos() % self.interval.as_nanos();

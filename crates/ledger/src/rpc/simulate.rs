@@ -11,7 +11,8 @@ use revm::context::result::ExecutionResult;
 
 use super::error::RpcError;
 use super::tags;
-use crate::evm::{self, MAX_TRANSACTION_GAS, Mode};
+use crate::evm::{self, Mode};
+use crate::limits::{MAX_RUN_TIME, MAX_TRANSACTION_GAS};
 use crate::state::State;
 use crate::view::View;
 
@@ -88,7 +89,7 @@ impl<'a> Simulation<'a> {
 
     fn run(&self, gas_limit: u64) -> Result<ExecutionResult, RpcError> {
         let tx = TxEnv { gas_limit, ..self.tx.clone() };
-        let outcome = evm::execute(self.state, &self.header, tx, Mode::Simulation)?;
+        let outcome = evm::execute(self.state, &self.header, tx, Mode::Simulation, MAX_RUN_TIME)?;
         Ok(outcome.map_err(RpcError::refused)?.result)
     }
 }

@@ -6,5 +6,6 @@ mod malformed;
 mod mirrors;
 mod reorgs;
 mod rpc;
+mod stuffing;
 mod tools;
 mod witness;

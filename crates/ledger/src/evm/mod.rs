@@ -1,0 +1,86 @@
+//! The rules of execution: Ethereum's Osaka, with far more gas and a base fee that never moves.
+
+mod meter;
+
+use std::time::Duration;
+
+use alloy_consensus::Header;
+use alloy_primitives::{Log, U256};
+use revm::context::result::{EVMError, InvalidTransaction, ResultAndState};
+use revm::context::{BlockEnv, CfgEnv, TxEnv};
+use revm::database_interface::WrapDatabaseRef;
+use revm::handler::Handler;
+use revm::primitives::hardfork::SpecId;
+use revm::{Context, ExecuteEvm, MainBuilder, MainContext};
+
+pub use meter::{MAX_PRECOMPILE_GAS, Stopwatch};
+
+use crate::limits::{MAX_LOG_BYTES, MAX_TRANSACTION_GAS};
+use crate::state::State;
+use crate::store::StoreError;
+use crate::transaction::Rejection;
+use meter::Meter;
+
+pub const SPEC: SpecId = SpecId::OSAKA;
+pub const BASE_FEE_WEI: u64 = 1_000;
+/// What a receipt needs for a log besides its topics and data.
+const LOG_OVERHEAD_BYTES: usize = 32;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Mode {
+    Transaction,
+    /// `eth_call`: anyone may pose as any account, with any nonce, and pay nothing.
+    Simulation,
+}
+
+/// Why a transaction cannot be in a block here. A revert is a result, and not one of these.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error(transparent)]
+    Invalid(InvalidTransaction),
+    #[error("{}", Rejection::TooSlow)]
+    OutOfTime,
+    #[error("{}", Rejection::TooManyLogs)]
+    TooManyLogs,
+}
+
+pub fn execute(
+    state: State<'_>,
+    header: &Header,
+    tx: TxEnv,
+    mode: Mode,
+    time_limit: Duration,
+) -> Result<Result<ResultAndState, Failure>, StoreError> {
+    let simulated = mode == Mode::Simulation;
+    let mut cfg = CfgEnv::new_with_spec(SPEC).with_chain_id(state.chain_id());
+    cfg.tx_gas_limit_cap = Some(MAX_TRANSACTION_GAS);
+    cfg.disable_nonce_check = simulated;
+    cfg.disable_eip3607 = simulated;
+    cfg.disable_base_fee = simulated;
+
+    let block = BlockEnv {
+        number: U256::from(header.number),
+        beneficiary: header.beneficiary,
+        timestamp: U256::from(header.timestamp),
+        gas_limit: header.gas_limit,
+        basefee: if simulated && tx.gas_price == 0 { 0 } else { BASE_FEE_WEI },
+        prevrandao: Some(header.mix_hash),
+        ..BlockEnv::default()
+    };
+    let context = Context::mainnet().with_db(WrapDatabaseRef(state)).with_cfg(cfg).with_block(block);
+    let (mut evm, mut meter) = (context.with_tx(tx).build_mainnet(), Meter::new(time_limit));
+    Ok(match meter.run(&mut evm) {
+        Ok(result) if result.is_success() && size_bytes(result.logs()) > MAX_LOG_BYTES => {
+            Err(Failure::TooManyLogs)
+        }
+        Ok(result) => Ok(ResultAndState::new(result, evm.finalize())),
+        Err(_) if meter.overran() => Err(Failure::OutOfTime),
+        Err(EVMError::Transaction(invalid)) => Err(Failure::Invalid(invalid)),
+        Err(EVMError::Database(error)) => return Err(error),
+        Err(other) => Err(Failure::Invalid(InvalidTransaction::Str(other.to_string().into()))),
+    })
+}
+
+fn size_bytes(logs: &[Log]) -> usize {
+    logs.iter().map(|log| LOG_OVERHEAD_BYTES + 32 * log.topics().len() + log.data.data.len()).sum()
+}

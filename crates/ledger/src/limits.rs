@@ -1,0 +1,46 @@
+//! What a block holds and what one transaction may take of it: gas, bytes and processor time.
+
+use std::ops::AddAssign;
+use std::time::Duration;
+
+pub const BLOCK_GAS: u64 = 2_000_000_000;
+/// Gas alone would allow blocks of hundreds of megabytes. The last transaction may overshoot this.
+pub const BLOCK_BYTES: usize = 32 << 20;
+
+pub const MAX_TRANSACTION_GAS: u64 = 1_000_000_000;
+pub const MAX_LOG_BYTES: usize = 8 << 20;
+/// The longest that any transaction or call may run.
+pub const MAX_RUN_TIME: Duration = Duration::from_millis(500);
+
+const FIRST_TRY_BASE: Duration = Duration::from_millis(5);
+/// 200 million gas a second, which a payment beats several times over.
+const FIRST_TRY_NS_PER_GAS: u64 = 5;
+const MAX_FIRST_TRY: Duration = Duration::from_millis(150);
+
+/// How long a transaction may run while others wait. One that needs more is tried again when nobody does.
+pub fn first_try_time(gas_limit: u64) -> Duration {
+    (FIRST_TRY_BASE + Duration::from_nanos(gas_limit.saturating_mul(FIRST_TRY_NS_PER_GAS))).min(MAX_FIRST_TRY)
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cost {
+    pub gas: u64,
+    pub bytes: usize,
+    pub time: Duration,
+}
+
+impl Cost {
+    /// The largest of the three, counting a whole block's gas or bytes as one second.
+    pub fn dominant(self) -> Duration {
+        let share = (self.gas as f64 / BLOCK_GAS as f64).max(self.bytes as f64 / BLOCK_BYTES as f64);
+        self.time.max(Duration::from_secs_f64(share))
+    }
+}
+
+impl AddAssign for Cost {
+    fn add_assign(&mut self, other: Self) {
+        self.gas += other.gas;
+        self.bytes += other.bytes;
+        self.time += other.time;
+    }
+}

@@ -1,0 +1,278 @@
+//! Transactions that are in no sealed block yet. No clock and no IO.
+//!
+//! Senders get equal shares, and fees buy no priority. The pool does not track account nonces. It asks for
+//! them when it needs one, so a reorganization cannot leave it with a stale belief.
+
+#[cfg(test)]
+mod tests;
+mod turns;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_consensus::Transaction as _;
+use alloy_primitives::map::{AddressMap, B256Map};
+use alloy_primitives::{Address, B256};
+use lru::LruCache;
+
+use crate::limits::{Cost, MAX_RUN_TIME, first_try_time};
+use crate::transaction::{Rejection, Transaction};
+use turns::Turns;
+
+/// Each transaction is charged this much on top of its size, so that one limit bounds the count too.
+const OVERHEAD_BYTES: usize = 1 << 10;
+/// A transaction is forgotten if it has not run within this many blocks, give or take a sweep.
+const LIFETIME_BLOCKS: u64 = 1_200;
+const SWEEP_EVERY_BLOCKS: u64 = 100;
+const SENDER_SHARE: usize = 4;
+/// Bounds the search for a sender's first gap.
+const MAX_PER_SENDER: usize = 16_384;
+const REMEMBERED_REFUSALS: NonZeroUsize = NonZeroUsize::new(4_096).unwrap();
+
+struct Entry {
+    tx: Arc<Transaction>,
+    arrived_at_block: u64,
+    /// Executed in the open block, so too late to replace.
+    taken: bool,
+}
+
+#[derive(Default)]
+struct Queue {
+    by_nonce: BTreeMap<u64, Entry>,
+    rank: Rank,
+}
+
+/// When the pool is full, the sender that ranks highest loses its last transaction.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    is_slow: bool,
+    bytes: usize,
+}
+
+/// A transaction to run, which must be followed by [`Pool::settle`].
+pub struct Attempt {
+    pub tx: Arc<Transaction>,
+    pub time_limit: Duration,
+}
+
+pub enum Outcome {
+    Included,
+    Invalid,
+    OutOfTime,
+    TooManyLogs,
+}
+
+pub struct Pool {
+    capacity_bytes: usize,
+    bytes: usize,
+    head: u64,
+    queues: AddressMap<Queue>,
+    ranking: BTreeSet<(Rank, Address)>,
+    by_hash: B256Map<Arc<Transaction>>,
+    turns: Turns,
+    /// So that a sender who sends one again learns why it will never be in a block.
+    refused: LruCache<B256, Rejection>,
+}
+
+fn weight(tx: &Transaction) -> usize {
+    tx.raw.len() + OVERHEAD_BYTES
+}
+
+impl Pool {
+    pub fn new(capacity_bytes: usize, head: u64) -> Self {
+        let (queues, ranking, by_hash, turns) = Default::default();
+        let refused = LruCache::new(REMEMBERED_REFUSALS);
+        Self { capacity_bytes, bytes: 0, head, queues, ranking, by_hash, turns, refused }
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_hash.len()
+    }
+
+    pub fn get(&self, hash: B256) -> Option<&Arc<Transaction>> {
+        self.by_hash.get(&hash)
+    }
+
+    /// The first nonce, from the account's own on, that has no transaction here.
+    pub fn next_nonce(&self, sender: Address, account_nonce: u64) -> u64 {
+        let Some(queue) = self.queues.get(&sender) else { return account_nonce };
+        let nonces = queue.by_nonce.range(account_nonce..).zip(account_nonce..);
+        account_nonce + nonces.take_while(|((nonce, _), expected)| *nonce == expected).count() as u64
+    }
+
+    pub fn insert(&mut self, tx: Arc<Transaction>, account_nonce: u64) -> Result<(), Rejection> {
+        if self.by_hash.contains_key(&tx.hash) {
+            return Ok(());
+        }
+        if tx.nonce() < account_nonce {
+            return Err(Rejection::NonceTooLow(account_nonce));
+        }
+        if let Some(reason) = self.refused.get(&tx.hash) {
+            return Err(*reason);
+        }
+        let (sender, queue) = (tx.sender, self.queues.get(&tx.sender));
+        if let Some(old) = queue.and_then(|queue| queue.by_nonce.get(&tx.nonce())) {
+            let old_fee = old.tx.envelope.max_fee_per_gas();
+            if old.taken || tx.envelope.max_fee_per_gas() < old_fee.saturating_add(old_fee / 10) {
+                return Err(Rejection::Underpriced);
+            }
+        }
+        // Transactions behind a gap cost their sender nothing, so they must never be what keeps out one
+        // that can run: they get half of the pool, and the one that fills a gap is exempt from the share.
+        let (count, bytes) = queue.map_or((0, 0), |queue| (queue.by_nonce.len(), queue.rank.bytes));
+        let rank = Rank { is_slow: self.turns.is_slow(sender), bytes: bytes + weight(&tx) };
+        let has_its_share = rank.bytes > self.capacity_bytes / SENDER_SHARE || count >= MAX_PER_SENDER;
+        let behind_gap = || tx.nonce() > self.next_nonce(sender, account_nonce);
+        if (has_its_share && tx.nonce() > account_nonce)
+            || (self.bytes + weight(&tx) > self.capacity_bytes / 2 && behind_gap())
+        {
+            return Err(Rejection::PoolFull);
+        }
+        while self.bytes + weight(&tx) > self.capacity_bytes {
+            self.evict_above(rank).ok_or(Rejection::PoolFull)?;
+        }
+
+        self.remove(sender, tx.nonce());
+        let (nonce, bytes) = (tx.nonce(), weight(&tx));
+        self.bytes += bytes;
+        self.by_hash.insert(tx.hash, tx.clone());
+        let entry = Entry { tx, arrived_at_block: self.head, taken: false };
+        self.change_queue(sender, |queue| {
+            queue.rank.bytes += bytes;
+            queue.by_nonce.insert(nonce, entry);
+        });
+        self.turns.join(sender);
+        Ok(())
+    }
+
+    fn evict_above(&mut self, newcomer: Rank) -> Option<()> {
+        let above = self.ranking.iter().rev().take_while(|(rank, _)| *rank > newcomer);
+        let mut lasts =
+            above.filter_map(|(_, sender)| self.queues.get(sender)?.by_nonce.values().next_back());
+        let victim = lasts.find(|entry| !entry.taken)?.tx.clone();
+        self.remove(victim.sender, victim.nonce());
+        Some(())
+    }
+
+    /// Every change to a queue comes through here, to keep the ranking true.
+    fn change_queue(&mut self, sender: Address, change: impl FnOnce(&mut Queue)) {
+        let queue = self.queues.entry(sender).or_default();
+        self.ranking.remove(&(queue.rank, sender));
+        change(queue);
+        queue.rank.is_slow = self.turns.is_slow(sender);
+        if queue.by_nonce.is_empty() {
+            self.queues.remove(&sender);
+        } else {
+            self.ranking.insert((queue.rank, sender));
+        }
+    }
+
+    /// The next transaction that can run and that `fits` the open block. A sender whose transaction does
+    /// not fit waits for the next block, and holds up nobody. What is taken stays in the pool until it is
+    /// removed, so that it is still known while its block is open.
+    pub fn take<E>(
+        &mut self,
+        slow_may_run: bool,
+        fits: impl Fn(&Transaction) -> bool,
+        nonce_of: impl Fn(Address) -> Result<u64, E>,
+    ) -> Result<Option<Attempt>, E> {
+        while let Some(turn) = self.turns.next(slow_may_run) {
+            let (sender, nonce) = (turn.sender, nonce_of(turn.sender)?);
+            let Some(entry) = self.queues.get_mut(&sender).and_then(|queue| queue.by_nonce.get_mut(&nonce))
+            else {
+                self.turns.pass(turn);
+                continue;
+            };
+            let tx = &entry.tx;
+            let expected = Cost { gas: tx.gas_limit(), bytes: tx.raw.len(), time: Duration::ZERO };
+            if !fits(tx) {
+                self.turns.postpone(turn);
+            } else if self.turns.claim(turn, expected.dominant()) {
+                entry.taken = true;
+                let is_slow = self.turns.is_slow(sender);
+                let time_limit = if is_slow { MAX_RUN_TIME } else { first_try_time(tx.gas_limit()) };
+                return Ok(Some(Attempt { tx: tx.clone(), time_limit }));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn settle(&mut self, Attempt { tx, time_limit }: &Attempt, outcome: Outcome, cost: Cost) {
+        let (sender, nonce) = (tx.sender, tx.nonce());
+        let was_last_try = *time_limit == MAX_RUN_TIME;
+        self.turns.charge(sender, cost.dominant());
+        self.turns.set_slow(
+            sender,
+            match outcome {
+                Outcome::Included | Outcome::Invalid => {
+                    was_last_try && cost.time > first_try_time(tx.gas_limit())
+                }
+                Outcome::OutOfTime | Outcome::TooManyLogs => true,
+            },
+        );
+        match outcome {
+            Outcome::Included => self.change_queue(sender, |_| {}),
+            Outcome::Invalid => self.remove(sender, nonce),
+            Outcome::OutOfTime if was_last_try => self.refuse(tx, Rejection::TooSlow),
+            Outcome::OutOfTime => self.change_queue(sender, |queue| {
+                queue.by_nonce.entry(nonce).and_modify(|entry| entry.taken = false);
+            }),
+            Outcome::TooManyLogs => self.refuse(tx, Rejection::TooManyLogs),
+        }
+        self.turns.rejoin(sender);
+    }
+
+    fn refuse(&mut self, tx: &Transaction, reason: Rejection) {
+        self.refused.put(tx.hash, reason);
+        self.remove(tx.sender, tx.nonce());
+    }
+
+    fn remove(&mut self, sender: Address, nonce: u64) {
+        let mut removed = None;
+        self.change_queue(sender, |queue| {
+            removed = queue.by_nonce.remove(&nonce).map(|entry| entry.tx);
+            queue.rank.bytes -= removed.as_deref().map_or(0, weight);
+        });
+        if let Some(tx) = removed {
+            self.bytes -= weight(&tx);
+            self.by_hash.remove(&tx.hash);
+        }
+    }
+
+    fn remove_all(&mut self, transactions: Vec<Arc<Transaction>>) -> Vec<B256> {
+        transactions.iter().for_each(|tx| self.remove(tx.sender, tx.nonce()));
+        transactions.iter().map(|tx| tx.hash).collect()
+    }
+
+    /// Removes all of a sender's transactions, and returns their hashes.
+    pub fn remove_sender(&mut self, sender: Address) -> Vec<B256> {
+        let entries = self.queues.get(&sender).into_iter().flat_map(|queue| queue.by_nonce.values());
+        self.remove_all(entries.map(|entry| entry.tx.clone()).collect())
+    }
+
+    /// Block `number` was sealed, and left these accounts with these nonces.
+    pub fn sealed(&mut self, number: u64, nonces: impl IntoIterator<Item = (Address, u64)>) {
+        self.head = number;
+        for (sender, nonce) in nonces {
+            let Some(queue) = self.queues.get(&sender) else { continue };
+            self.remove_all(queue.by_nonce.range(..nonce).map(|(_, entry)| entry.tx.clone()).collect());
+        }
+        if number.is_multiple_of(SWEEP_EVERY_BLOCKS) {
+            let entries = self.queues.values().flat_map(|queue| queue.by_nonce.values());
+            let expired = entries.filter(|entry| entry.arrived_at_block + LIFETIME_BLOCKS < number);
+            self.remove_all(expired.map(|entry| entry.tx.clone()).collect());
+        }
+        self.turns.next_block();
+    }
+
+    /// The open block was thrown away, and account nonces may have changed: everyone gets another turn.
+    pub fn reopen(&mut self) {
+        self.turns.next_block();
+        for (sender, queue) in &mut self.queues {
+            queue.by_nonce.values_mut().for_each(|entry| entry.taken = false);
+            self.turns.join(*sender);
+        }
+    }
+}

@@ -1,0 +1,164 @@
+use std::convert::Infallible;
+
+use super::*;
+use crate::limits::MAX_TRANSACTION_GAS;
+use crate::transaction::unsigned;
+
+const GAS: u64 = 1_000_000;
+const QUICK: Duration = Duration::from_micros(100);
+
+fn tx(sender: u8, nonce: u64, max_fee_per_gas: u128) -> Arc<Transaction> {
+    Arc::new(unsigned(sender, nonce, GAS, max_fee_per_gas))
+}
+
+/// A pool, and the nonces of accounts that are named by one byte.
+struct Rig {
+    pool: Pool,
+    nonces: [u64; 256],
+}
+
+impl Rig {
+    fn new(transactions: usize) -> Self {
+        Self { pool: Pool::new(transactions * weight(&tx(1, 1, 100)), 0), nonces: [0; 256] }
+    }
+
+    fn add(&mut self, tx: Arc<Transaction>) -> Result<(), Rejection> {
+        let nonce = self.nonces[usize::from(tx.sender[19])];
+        self.pool.insert(tx, nonce)
+    }
+
+    /// Tries the next transaction, which needs the time that `needs` gives for its sender. Returns the sender.
+    fn step(&mut self, slow_may_run: bool, needs: impl Fn(u8) -> Duration) -> Option<u8> {
+        let nonce_of = |sender: Address| Ok::<_, Infallible>(self.nonces[usize::from(sender[19])]);
+        let attempt = self.pool.take(slow_may_run, |_| true, nonce_of).unwrap()?;
+        let sender = attempt.tx.sender[19];
+        let ends = needs(sender) <= attempt.time_limit;
+        self.nonces[usize::from(sender)] += u64::from(ends);
+        let cost = Cost { time: needs(sender).min(attempt.time_limit), ..Cost::default() };
+        self.pool.settle(&attempt, if ends { Outcome::Included } else { Outcome::OutOfTime }, cost);
+        Some(sender)
+    }
+
+    fn drain(&mut self) -> Vec<u8> {
+        std::iter::from_fn(|| self.step(true, |_| QUICK)).collect()
+    }
+
+    fn seal(&mut self, number: u64) {
+        self.pool.sealed(number, (0..=255).map(Address::with_last_byte).zip(self.nonces));
+    }
+}
+
+#[test]
+fn senders_take_turns_and_a_gap_holds_up_only_its_sender() {
+    let mut rig = Rig::new(100);
+    for (sender, nonce) in [(3, 1), (1, 1), (1, 0), (1, 2), (2, 0)] {
+        rig.add(tx(sender, nonce, 100)).unwrap();
+    }
+    assert_eq!(rig.drain(), [1, 2, 1, 1]);
+}
+
+#[test]
+fn senders_get_equal_time_and_not_equal_turns_whatever_they_pay() {
+    let mut rig = Rig::new(1_000);
+    for nonce in 0..200 {
+        rig.add(tx(1, nonce, u128::MAX)).unwrap();
+        rig.add(tx(2, nonce, 100)).unwrap();
+    }
+    let needs = |sender| if sender == 1 { 50 * QUICK } else { QUICK };
+    assert_eq!((0..130).filter(|_| rig.step(true, needs) == Some(1)).count(), 3);
+}
+
+#[test]
+fn a_crowd_of_huge_transactions_stays_behind_a_steady_sender() {
+    let mut rig = Rig::new(1_000);
+    (1..=255).for_each(|sender| rig.add(Arc::new(unsigned(sender, 0, MAX_TRANSACTION_GAS, 100))).unwrap());
+    let needs = |sender| if sender == 0 { Duration::from_millis(80) } else { Duration::MAX };
+    for block in 0..40 {
+        rig.add(Arc::new(unsigned(0, block, 231_000_000, 100))).unwrap();
+        let tried: Vec<_> = (0..6).map(|_| rig.step(false, needs).unwrap()).collect();
+        assert_eq!(tried[0], 0, "in block {block}");
+        rig.seal(block + 1);
+    }
+}
+
+#[test]
+fn a_slow_sender_gets_only_idle_time_until_it_sends_something_quick() {
+    let mut rig = Rig::new(100);
+    let needs = |sender| if sender == 1 { MAX_RUN_TIME } else { QUICK };
+    (0..4).for_each(|nonce| rig.add(tx(1, nonce, 100)).unwrap());
+    assert_eq!([rig.step(false, needs), rig.step(false, needs)], [Some(1), None]);
+    (0..2).for_each(|nonce| rig.add(tx(2, nonce, 100)).unwrap());
+    assert_eq!([(); 3].map(|()| rig.step(true, needs)), [Some(2), Some(2), Some(1)]);
+    assert_eq!((rig.nonces[1], rig.step(false, needs)), (1, None));
+    assert_eq!([rig.step(true, |_| QUICK), rig.step(false, |_| QUICK)], [Some(1), Some(1)]);
+}
+
+#[test]
+fn a_transaction_that_overruns_twice_is_refused_with_the_reason_and_frees_its_nonce() {
+    let mut rig = Rig::new(100);
+    rig.add(tx(1, 0, 100)).unwrap();
+    assert_eq!(std::iter::from_fn(|| rig.step(true, |_| Duration::MAX)).count(), 2);
+    assert_eq!(rig.add(tx(1, 0, 100)), Err(Rejection::TooSlow));
+    rig.add(tx(1, 0, 99)).unwrap();
+    assert_eq!(rig.drain(), [1]);
+}
+
+#[test]
+fn a_replacement_must_pay_a_tenth_more_and_come_before_execution() {
+    let mut rig = Rig::new(100);
+    rig.add(tx(1, 0, 100)).unwrap();
+    assert_eq!(rig.add(tx(1, 0, 109)), Err(Rejection::Underpriced));
+    rig.add(tx(1, 0, 110)).unwrap();
+    assert!(rig.pool.get(tx(1, 0, 100).hash).is_none());
+    rig.drain();
+    assert_eq!(rig.pool.insert(tx(1, 0, 999), 0), Err(Rejection::Underpriced));
+}
+
+#[test]
+fn transactions_behind_gaps_cannot_fill_the_pool_and_expire() {
+    let mut rig = Rig::new(8);
+    assert_eq!((1..=8).filter(|sender| rig.add(tx(*sender, 5, 100)).is_ok()).count(), 4);
+    assert_eq!((11..=18).filter(|sender| rig.add(tx(*sender, 0, 100)).is_ok()).count(), 4);
+    rig.drain();
+    rig.seal(1);
+    assert_eq!(rig.pool.len(), 4);
+    rig.seal(LIFETIME_BLOCKS + SWEEP_EVERY_BLOCKS);
+    let Pool { bytes, queues, ranking, by_hash, .. } = rig.pool;
+    assert_eq!((by_hash.len(), bytes, queues.len(), ranking.len()), (0, 0, 0, 0));
+}
+
+#[test]
+fn one_sender_gets_only_a_share_but_can_always_fill_its_gap() {
+    let mut rig = Rig::new(8);
+    assert_eq!((1..=8).filter(|nonce| rig.add(tx(1, *nonce, 100)).is_ok()).count(), 2);
+    rig.add(tx(1, 0, 100)).unwrap();
+    assert_eq!(rig.pool.next_nonce(Address::with_last_byte(1), 0), 3);
+}
+
+#[test]
+fn a_full_pool_makes_room_at_the_expense_of_slow_senders_and_then_of_long_queues() {
+    let mut rig = Rig::new(8);
+    rig.add(tx(1, 0, 100)).unwrap();
+    rig.step(false, |_| Duration::MAX);
+    for (sender, nonce) in [(2, 0), (2, 1), (3, 0), (4, 0), (5, 0), (6, 0), (7, 0)] {
+        rig.add(tx(sender, nonce, 100)).unwrap();
+    }
+    for (newcomer, victim) in [(8, tx(1, 0, 100)), (9, tx(2, 1, 100))] {
+        assert!(rig.pool.get(victim.hash).is_some());
+        rig.add(tx(newcomer, 0, 100)).unwrap();
+        assert!(rig.pool.get(victim.hash).is_none());
+    }
+    assert_eq!(rig.add(tx(10, 0, 100)), Err(Rejection::PoolFull));
+}
+
+#[test]
+fn a_transaction_too_large_for_this_block_holds_up_nobody_and_is_first_in_the_next() {
+    let mut rig = Rig::new(100);
+    (1..=3).for_each(|sender| rig.add(tx(sender, 0, 100)).unwrap());
+    let taken = rig.pool.take(false, |tx| tx.sender[19] != 1, |_| Ok::<_, Infallible>(0)).unwrap();
+    assert_eq!(taken.unwrap().tx.sender[19], 2);
+    rig.step(false, |_| QUICK);
+    rig.seal(1);
+    rig.add(tx(4, 0, 100)).unwrap();
+    assert_eq!(rig.drain(), [1, 4]);
+}

@@ -1,0 +1,84 @@
+//! Transactions that are made to take as much of the producer as they can.
+
+use alloy_consensus::TxEip1559;
+use alloy_primitives::{Address, Bytes, TxKind, U64, bytes};
+use serde_json::{Value, json};
+use veilpay_ledger::MAX_TRANSACTION_GAS;
+
+use crate::harness::*;
+
+/// Each is the code of a creation, and would take from two seconds to a minute with all the gas that is allowed.
+const BURNERS: [Bytes; 5] = [
+    // A loop of MULMOD on the largest numbers.
+    bytes!("5b60011960021960031909505f56"),
+    // Hashes a megabyte, over and over.
+    bytes!("5b621000005f20505f56"),
+    // Multiplies a curve point by a large number, over and over.
+    bytes!("60015f5260026020525f196040525b5f5f60605f60075afa50600e56"),
+    // One call of BLAKE2F, with 900 million rounds.
+    bytes!("6335a4e90060e01b5f525f5f60d55f60095afa"),
+    // Logs 64 MiB.
+    bytes!("5b620100005fa0631bbc00005a115f57"),
+];
+
+fn create(input: Bytes, nonce: u64) -> TxEip1559 {
+    TxEip1559 { to: TxKind::Create, input, gas_limit: MAX_TRANSACTION_GAS, ..count(nonce) }
+}
+
+#[tokio::test]
+async fn a_transaction_that_takes_too_long_or_logs_too_much_is_in_no_block_and_its_sender_is_told() {
+    let site = Site::new();
+    let (_ledger, client) = site.start(50).await;
+    for burner in BURNERS {
+        let estimate = client.error("eth_estimateGas", json!([{"data": burner}])).await;
+        assert!(estimate["message"].as_str().unwrap().contains("exceeds"), "{estimate}");
+        let raw = Wallet(0).sign(create(burner, 0));
+        client.send(raw.clone()).await;
+        let resend = async || client.try_call::<Value>("eth_sendRawTransaction", json!([raw])).await.err();
+        assert!(eventually("a refusal", resend).await["message"].as_str().unwrap().contains("exceeds"));
+    }
+    client.included(client.send(Wallet(0).count(0)).await).await;
+}
+
+#[tokio::test]
+async fn a_queue_of_transactions_that_each_burn_half_a_block_costs_others_no_block() {
+    let site = Site::new();
+    let (_ledger, client) = site.start(300).await;
+    for nonce in 0..40 {
+        for wallet in [Wallet(1), Wallet(2)] {
+            client.send(wallet.sign(create(bytes!("fe"), nonce))).await;
+        }
+    }
+    for nonce in 0..5 {
+        let hash = client.send(Wallet(0).sign(TxEip1559 { gas_limit: 231_000_000, ..count(nonce) })).await;
+        let head = client.height("latest").await;
+        assert!(client.included(hash).await.block_number.unwrap() <= head + 1 + u64::from(nonce == 0));
+    }
+    assert!(client.nonce(Wallet(1), "latest").await + client.nonce(Wallet(2), "latest").await > 0);
+}
+
+#[tokio::test]
+async fn a_transaction_that_is_slow_for_its_gas_still_runs() {
+    let site = Site::new();
+    let (_ledger, client) = site.start(50).await;
+    // The curve's loop again, with gas for 500 rounds.
+    let tx = TxEip1559 { gas_limit: 3_000_000, ..create(BURNERS[2].clone(), 0) };
+    assert_eq!(client.included(client.send(Wallet(0).sign(tx)).await).await.gas_used, 3_000_000);
+}
+
+#[tokio::test]
+async fn a_precompile_that_is_given_more_gas_than_it_may_use_costs_what_it_does_on_ethereum() {
+    let site = Site::new();
+    let (_ledger, client) = site.start(20).await;
+    let call = |precompile, nonce| {
+        let to = Address::with_last_byte(precompile).into();
+        Wallet(0).sign(TxEip1559 { to, gas_limit: 50_000_000, ..count(nonce) })
+    };
+    assert_eq!(client.included(client.send(call(1, 0)).await).await.gas_used, 21_000 + 3_000);
+    // BLAKE2F fails on empty input, and a failure takes all the gas.
+    assert_eq!(client.included(client.send(call(9, 1)).await).await.gas_used, 50_000_000);
+    // Returns the gas that a call of ECRECOVER with all the gas took, and the instructions around it.
+    let data = bytes!("5a5f5f5f5f60015afa505a90035f5260205ff3");
+    let spent: Bytes = client.call("eth_call", json!([{"data": data}])).await;
+    assert_eq!(U64::from_be_slice(&spent[24..]).to::<u64>(), 3_000 + 100 + 17);
+}
