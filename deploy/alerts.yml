@@ -49,12 +49,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is {{ $value }} blocks behind its peers. Check its ledger endpoint."
       - alert: OperatorBacklog
-        # At about 10 ms an operation, 3,000 for each slot are half a minute of work.
-        expr: veilpay_operator_backlog > 3000 * veilpay_operator_slots
+        # Only work that people wait for counts. Anyone can build a best-effort backlog, and it holds up nobody.
+        expr: veilpay_operator_awaited_backlog_seconds > 30
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} has {{ $value }} operations waiting. It needs more workers."
+          summary: "{{ $labels.instance }} has {{ $value }} seconds of awaited work. It needs more workers."
       - alert: CheckpointsLagging
         expr: max(veilpay_operator_finalized) - max(veilpay_operator_recorded_through) > 120
         for: 5m

@@ -1,4 +1,4 @@
-//! Catches up by copying. Once a block's checkpoint is on the ledger, its ciphertexts are accepted, and any
+//! Catches up by copying. Once a batch's checkpoint is on the ledger, its ciphertexts are accepted, and any
 //! peer's bytes will do if they hash to it.
 
 use std::{
@@ -11,10 +11,7 @@ use anyhow::{Context as _, Result, ensure};
 use futures::future::join_all;
 use tokio::{sync::oneshot, time::sleep};
 use veilpay_node::Peer;
-use veilpay_protocol::{
-    BatchId, Tier,
-    wire::{AskCiphertexts, AskManifest, MAX_ASK},
-};
+use veilpay_protocol::wire::{AskCiphertexts, AskManifest, MAX_ASK};
 use veilpay_scheduler::{Accepted, Gap, Round, Sources};
 
 use crate::{Operator, coordinator::Command};
@@ -40,7 +37,7 @@ pub async fn run(operator: &Operator) -> Infallible {
         let (adopted, failed) = (outcomes.iter().flatten().sum(), failure.is_some());
         sources.note(Round { adopted, failed, took: start.elapsed() });
 
-        // Until then nothing is computed.
+        // Until then it neither votes nor answers.
         if had_read_all && sources.are_exhausted() {
             operator.ctx.set_ready(true);
         }
@@ -57,11 +54,9 @@ async fn gaps(operator: &Operator) -> Option<Vec<Gap>> {
 }
 
 /// Returns how many handles it adopted.
-async fn adopt(operator: &Operator, peer: &Peer, Gap { block, root, missing }: Gap) -> Result<usize> {
-    let manifest = peer
-        .call(&AskManifest(BatchId::new(block, Tier::Covered)), CALL_TIMEOUT)
-        .await?
-        .context("it has not sealed the block")?;
+async fn adopt(operator: &Operator, peer: &Peer, Gap { batch, root, missing }: Gap) -> Result<usize> {
+    let manifest =
+        peer.call(&AskManifest(batch), CALL_TIMEOUT).await?.context("it has not completed the batch")?;
     let accepted = Accepted::check(&manifest, root).context("its manifest is not the recorded one")?;
 
     for handles in missing.chunks(MAX_ASK) {

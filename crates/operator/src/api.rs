@@ -12,7 +12,7 @@ use veilpay_protocol::{
         AskCiphertexts, AskEndorsements, AskFeed, AskHandle, AskManifest, AskProofs, AskVotes, Call, MAX_ASK,
     },
 };
-use veilpay_scheduler::Archive;
+use veilpay_scheduler::{Archive, MANIFESTS, ROOTS};
 
 use crate::{Operator, Status, coordinator::Command};
 
@@ -32,7 +32,7 @@ pub fn router(operator: Arc<Operator>) -> Router {
         .merge(api.reading(|ask: &AskCiphertexts| ask.0.len(), ciphertexts))
         .merge(api.reading(|ask: &AskProofs| ask.0.len(), proofs))
         .merge(api.reading(|ask: &AskEndorsements| ask.0.len(), endorsements))
-        .merge(api.reading(|_| 1, |operator, AskManifest(batch)| operator.store.manifest(batch.block())))
+        .merge(api.reading(|_| 1, |operator, AskManifest(batch)| MANIFESTS.get(&operator.store, batch)))
         .answer(move |AskHandle(handle)| {
             let (api, (reply, state)) = (handles.clone(), oneshot::channel());
             async move {
@@ -124,13 +124,17 @@ fn proofs(operator: &Operator, AskProofs(handles): AskProofs) -> io::Result<Vec<
     }
     let mut found: HashMap<Handle, Option<InclusionProof>> =
         handles.iter().map(|&handle| (handle, None)).collect();
-    for block in blocks {
-        let manifest = operator.store.manifest(block)?.unwrap_or_default();
+    let batches = |block| [Tier::Covered, Tier::BestEffort].map(|tier| BatchId::new(block, tier));
+    for batch in blocks.into_iter().flat_map(batches) {
+        if batch.tier() == Tier::BestEffort && found.values().all(Option::is_some) {
+            continue;
+        }
+        let manifest = MANIFESTS.get(&operator.store, batch)?.unwrap_or_default();
         let tree = Tree::new(&manifest);
         for (index, entry) in manifest.iter().enumerate() {
             if let Some(proof) = found.get_mut(&entry.handle) {
                 proof.get_or_insert_with(|| InclusionProof {
-                    batch: BatchId::new(block, Tier::Covered),
+                    batch,
                     digest: entry.digest,
                     path: tree.path(index),
                 });
@@ -144,19 +148,10 @@ fn endorsements(
     operator: &Operator,
     AskEndorsements(batches): AskEndorsements,
 ) -> io::Result<Vec<Endorsement>> {
-    let seals = batches.into_iter().filter_map(|batch| operator.store.seal(batch.block()).transpose());
-    let ctx = &operator.ctx;
-    seals
-        .take(MAX_ENDORSEMENTS)
-        .map(|seal| {
-            seal.map(|seal| {
-                Endorsement::sign(
-                    &ctx.network,
-                    &ctx.identity,
-                    BatchId::new(seal.block.number, Tier::Covered),
-                    seal.root,
-                )
-            })
-        })
-        .collect()
+    let Operator { ctx, store, .. } = operator;
+    let endorse = |batch| {
+        let root = ROOTS.get(store, batch).transpose()?;
+        Some(root.map(|root| Endorsement::sign(&ctx.network, &ctx.identity, batch, root)))
+    };
+    batches.into_iter().filter_map(endorse).take(MAX_ENDORSEMENTS).collect()
 }

@@ -9,8 +9,8 @@ use anyhow::Result;
 use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot};
 use veilpay_chain::{Scope, Updates, follow};
-use veilpay_protocol::{ChainUpdate, Handle, wire::HandleState};
-use veilpay_scheduler::{Computed, Engine, Gap, Policy};
+use veilpay_protocol::{ChainUpdate, Handle, Tier, wire::HandleState};
+use veilpay_scheduler::{Computed, Engine, Gap, Policy, SETTLED};
 
 use crate::{
     Operator, Settings,
@@ -26,6 +26,9 @@ pub enum Command {
     Gaps(oneshot::Sender<Vec<Gap>>),
     /// These match a recorded checkpoint.
     Adopt(Vec<Computed>),
+    /// People wait for these handles.
+    #[expect(dead_code)]
+    Demand(Vec<Handle>),
     Locate(Handle, oneshot::Sender<HandleState>),
 }
 
@@ -57,7 +60,12 @@ impl Coordinator {
                 executor: network.contracts.executor,
                 public_keys,
             },
-            engine: Engine::new(operator.store.clone(), settings.capacity(settings.slots), Policy::default()),
+            engine: Engine::new(
+                operator.store.clone(),
+                settled.map_or(0, |block| block.number),
+                settings.capacity(settings.slots),
+                Policy::default(),
+            )?,
             updates: follow(operator.rpc.clone(), network, Scope::All, settled),
             workers: Workers::start(&settings).await?,
             crew: Crew::default(),
@@ -75,7 +83,7 @@ impl Coordinator {
         loop {
             tokio::select! {
                 () = ctx.shutdown.cancelled() => return Ok(()),
-                Some(update) = self.updates.recv(), if !self.engine.is_full() => {
+                Some(update) = self.updates.recv(), if self.has_room() => {
                     self.on_update(&update.map_err(|fatal| ctx.halt(fatal))?)?;
                 }
                 event = self.workers.next_event() => self.on_worker(event?),
@@ -84,10 +92,14 @@ impl Coordinator {
             }
             self.dispatch()?;
             self.operator.feed.push(self.engine.take_votes());
-            for seal in self.engine.take_seals() {
-                self.operator.recording.lock().sealed(seal);
+            for batch in self.engine.take_complete()? {
+                self.operator.recording.lock().completed(batch);
             }
         }
+    }
+
+    fn has_room(&self) -> bool {
+        !self.engine.is_full() && !self.operator.store.is_congested()
     }
 
     fn on_update(&mut self, update: &ChainUpdate) -> Result<()> {
@@ -135,21 +147,26 @@ impl Coordinator {
                 self.settings = settings;
             }
             Command::Gaps(reply) => {
-                _ = reply.send(self.engine.gaps(self.operator.recording.lock().adoptable()))
+                let gaps = self.engine.gaps(self.operator.recording.lock().adoptable());
+                // Best-effort work can be any amount, so being ready does not wait for it.
+                let is_done = gaps.is_empty() && self.operator.ctx.is_ready();
+                _ = reply.send(if is_done { self.engine.best_effort_gaps()? } else { gaps });
             }
+            Command::Demand(handles) => self.engine.demand(&handles),
             Command::Adopt(accepted) => self.engine.adopt(accepted),
             Command::Locate(handle, reply) => _ = reply.send(self.engine.state(handle)?),
         }
         Ok(())
     }
 
-    /// While it catches up, an operator computes nothing: most of what it reads is about to turn out recorded,
-    /// and is adopted for a fraction of the cost.
+    /// Until it has read the ledger, an operator computes nothing: most of what it reads is about to turn out
+    /// recorded, and is adopted for a fraction of the cost. It starts on the rest at once, but votes only when ready.
     fn dispatch(&mut self) -> Result<()> {
         let ctx = &self.operator.ctx;
         let has_read_all = self.updates.caught_up() || self.engine.is_full();
         self.operator.has_read_all.store(has_read_all, Ordering::Relaxed);
-        while ctx.is_ready()
+        self.engine.set_catching_up(!ctx.is_ready());
+        while (has_read_all || ctx.is_ready())
             && self.engine.running_jobs() < self.crew.room
             && !self.operator.store.is_congested()
             && let Some(job) = self.engine.next_job()?
@@ -164,16 +181,18 @@ impl Coordinator {
             let recording = self.operator.recording.lock();
             (recording.settled(), recording.outvoted())
         };
-        if let Some(block) = outvoted {
-            let reason = format!("the checkpoint of block {block} differs from this operator's results");
+        if let Some(batch) = outvoted {
+            let reason = format!("the checkpoint of {batch} differs from this operator's results");
             return Err(self.operator.ctx.halt(reason).into());
         }
         let (counters, mut status) = (self.engine.counters(), self.operator.status.lock());
         if let Some(settled) = settled.filter(|settled| settled.number > status.recorded_through) {
-            self.operator.store.put_settled(settled);
+            SETTLED.put(&mut self.operator.store.clone(), (), &settled);
             status.recorded_through = settled.number;
         }
-        status.backlog = self.engine.backlog();
+        status.best_effort_backlog = self.engine.backlog(Tier::BestEffort);
+        status.backlog = self.engine.backlog(Tier::Covered) + status.best_effort_backlog;
+        status.awaited_backlog_s = self.engine.awaited_backlog().as_secs_f64();
         status.running_jobs = self.engine.running_jobs();
         (status.slots, status.workers, status.cpu_s) =
             (self.crew.slots, self.crew.workers, self.crew.cpu.as_secs_f64());

@@ -35,7 +35,7 @@ use tokio::{
 use veilpay_chain::{Rpc, Tag, wait_until_verified};
 use veilpay_node::{Context, Peer};
 use veilpay_protocol::abi::KeyGeneration;
-use veilpay_scheduler::Recording;
+use veilpay_scheduler::{Recording, SETTLED};
 
 use crate::{
     coordinator::{Command, Coordinator},
@@ -81,7 +81,7 @@ pub async fn run(ctx: Context) -> Result<()> {
         rpc: Rpc::new(&ctx.ledger_url)?,
         peers: ctx.network.operators.iter().map(|peer| Peer::new(&peer.url)).collect(),
         feed: VoteFeed::new(),
-        recording: Mutex::new(Recording::new(&ctx.network, index, store.settled()?)),
+        recording: Mutex::new(Recording::new(&ctx.network, index, SETTLED.get(&store, ())?)),
         status: Mutex::new(Status::new(index, &settings)),
         has_read_all: AtomicBool::new(false),
         store,

@@ -13,7 +13,7 @@ const POLL: Duration = Duration::from_millis(100);
 /// After a call to a peer that had nothing useful to give.
 const BACK_OFF: Duration = Duration::from_millis(200);
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
-const BLOCKS_PER_ASK: usize = 256;
+const BATCHES_PER_ASK: usize = 256;
 const CHECKPOINTS_PER_TRANSACTION: usize = 32;
 const GAS_PER_CHECKPOINT: u64 = 60_000;
 const GAS_PER_SIGNATURE: u64 = 20_000;
@@ -27,14 +27,14 @@ pub async fn run(operator: &Operator) -> Infallible {
 async fn gather(operator: &Operator, peer: usize) -> Infallible {
     loop {
         sleep(POLL).await;
-        let blocks: Vec<_> = operator.recording.lock().wanted_from(peer).take(BLOCKS_PER_ASK).collect();
-        if blocks.is_empty() {
+        let batches: Vec<_> = operator.recording.lock().wanted_from(peer).take(BATCHES_PER_ASK).collect();
+        if batches.is_empty() {
             continue;
         }
         let given =
-            operator.peers[peer].call(&AskEndorsements(blocks), CALL_TIMEOUT).await.unwrap_or_default();
+            operator.peers[peer].call(&AskEndorsements(batches), CALL_TIMEOUT).await.unwrap_or_default();
         let is_signed = |endorsement: &Endorsement| endorsement.endorser(&operator.ctx.network) == Some(peer);
-        let signed = given.into_iter().take(BLOCKS_PER_ASK).take_while(is_signed);
+        let signed = given.into_iter().take(BATCHES_PER_ASK).take_while(is_signed);
         let useful = signed.filter(|&endorsement| operator.recording.lock().endorsed(peer, endorsement));
         if useful.count() == 0 {
             sleep(BACK_OFF).await;

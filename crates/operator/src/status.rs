@@ -16,10 +16,15 @@ pub struct Status {
     pub ready: bool,
     pub head: u64,
     pub finalized: u64,
-    /// Up to this block everything is computed, and its checkpoint is final on the ledger.
+    /// Up to this block all covered work is computed, and its checkpoint is final on the ledger.
     pub recorded_through: u64,
     /// Operations that are not computed yet.
     pub backlog: usize,
+    /// Those of them that no quota covers. They wait on disk, and hold up nothing.
+    pub best_effort_backlog: usize,
+    /// How long all slots would take over the work that people wait for. Add workers when this nears the time to
+    /// finality, which hides anything shorter.
+    pub awaited_backlog_s: f64,
     pub reorganizations: u64,
     pub last_reorganization_depth: u64,
 
@@ -74,6 +79,8 @@ impl Status {
         gauge!("veilpay_operator_finalized").set(self.finalized as f64);
         gauge!("veilpay_operator_recorded_through").set(self.recorded_through as f64);
         gauge!("veilpay_operator_backlog").set(self.backlog as f64);
+        gauge!("veilpay_operator_best_effort_backlog").set(self.best_effort_backlog as f64);
+        gauge!("veilpay_operator_awaited_backlog_seconds").set(self.awaited_backlog_s);
         gauge!("veilpay_operator_slots").set(self.slots as f64);
         gauge!("veilpay_operator_pad_seconds").set(self.pad_s);
         counter!("veilpay_operator_evaluated_total").absolute(self.evaluated);

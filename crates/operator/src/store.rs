@@ -1,4 +1,4 @@
-//! Ciphertexts and sealed blocks, in `fjall`.
+//! The scheduler's archive, in `fjall`.
 //!
 //! A batch can stall for half a second, so writes gather in memory, where reads find them, and a thread of
 //! its own commits them. Everything here can be rebuilt, so a crash need only leave a consistent past.
@@ -11,25 +11,29 @@ use std::{
 };
 
 use alloy_primitives::map::HashMap;
+use anyhow::ensure;
+use bytes::Bytes;
 use fjall::{
     CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode,
     config::{CompressionPolicy, PartitioningPolicy},
 };
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
-use veilpay_protocol::{BlockId, Handle, Vote, wire};
-use veilpay_scheduler::{Archive, Home, Row, Seal};
+use veilpay_protocol::{Handle, wire};
+use veilpay_scheduler::{Archive, Row};
 
 const COMMIT_EVERY: Duration = Duration::from_millis(100);
 /// Bounds the work that a power cut can undo.
 const SYNC_EVERY: Duration = Duration::from_secs(5);
-/// Beyond this the disk is not keeping up, and no more work should start.
-const MAX_UNWRITTEN_ROWS: usize = 200_000;
+/// Beyond this the disk is not keeping up, and nothing more should be taken in.
+const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
+/// What an entry takes in memory beside its value.
+const ENTRY_BYTES: usize = 128;
 const CACHE_BYTES: u64 = 128 << 20;
 const MEMTABLE_BYTES: u64 = 16 << 20;
-const SETTLED_KEY: &[u8] = b"settled";
-/// Drafts share the manifests' keyspace, since each keyspace has a write buffer of its own.
-const DRAFT_PREFIX: &[u8] = b"draft";
+/// Raise it with any change to what a row or a table holds.
+const FORMAT: u8 = 2;
+/// No table has this prefix.
+const FORMAT_KEY: [u8; 1] = [u8::MAX];
 
 #[derive(Clone)]
 pub struct Store(Arc<Inner>);
@@ -37,9 +41,7 @@ pub struct Store(Arc<Inner>);
 struct Inner {
     database: Database,
     rows: Keyspace,
-    seals: Keyspace,
-    manifests: Keyspace,
-    drafts_at_start: Vec<Home>,
+    tables: Keyspace,
     unwritten: Mutex<Unwritten>,
 }
 
@@ -50,14 +52,12 @@ struct Unwritten {
     closed: bool,
 }
 
+/// `None` removes a row or an entry.
 #[derive(Default)]
 struct Batch {
-    /// `None` removes the row.
     rows: HashMap<Handle, Option<Row>>,
-    seals: HashMap<u64, (Seal, Vec<Vote>)>,
-    /// `None` removes the draft.
-    drafts: HashMap<Home, Option<Vec<Handle>>>,
-    settled: Option<BlockId>,
+    entries: HashMap<Vec<u8>, Option<Bytes>>,
+    bytes: usize,
 }
 
 impl Store {
@@ -84,38 +84,19 @@ impl Store {
                 .filter_block_partitioning_policy(PartitioningPolicy::all(true))
                 .index_block_partitioning_policy(PartitioningPolicy::all(true))
         };
-        let manifests = database.keyspace("manifests", options)?;
-        let drafts = manifests
-            .prefix(DRAFT_PREFIX)
-            .map(|draft| Ok(wire::decode(&draft.key()?[DRAFT_PREFIX.len()..])?));
-        Ok(Self(Arc::new(Inner {
-            drafts_at_start: drafts.collect::<anyhow::Result<_>>()?,
-            rows: database.keyspace("rows", options)?,
-            manifests,
-            seals: database.keyspace("seals", options)?,
-            unwritten: Mutex::default(),
-            database,
-        })))
-    }
-
-    pub fn manifest(&self, block: u64) -> io::Result<Option<Vec<Vote>>> {
-        match self.unwritten(|batch| batch.seals.get(&block).map(|(_, manifest)| manifest.clone())) {
-            Some(manifest) => Ok(Some(manifest)),
-            None => read(&self.0.manifests, &block.to_be_bytes()),
+        let (rows, tables) = (database.keyspace("rows", options)?, database.keyspace("tables", options)?);
+        match tables.get(FORMAT_KEY)? {
+            None if rows.is_empty()? => tables.insert(FORMAT_KEY, [FORMAT])?,
+            format => ensure!(
+                format.as_deref() == Some(&[FORMAT]),
+                "it was written by another version; start on an empty data folder, and it is rebuilt from peers"
+            ),
         }
-    }
-
-    /// The block that a restart resumes after.
-    pub fn settled(&self) -> io::Result<Option<BlockId>> {
-        read(&self.0.seals, SETTLED_KEY)
-    }
-
-    pub fn put_settled(&self, block: BlockId) {
-        self.0.unwritten.lock().gathering.settled = Some(block);
+        Ok(Self(Arc::new(Inner { database, rows, tables, unwritten: Mutex::default() })))
     }
 
     pub fn is_congested(&self) -> bool {
-        self.0.unwritten.lock().gathering.rows.len() > MAX_UNWRITTEN_ROWS
+        self.0.unwritten.lock().gathering.bytes > MAX_UNWRITTEN_BYTES
     }
 
     /// Commits what gathers, until [`Self::close`] or the first error. It blocks.
@@ -145,7 +126,7 @@ impl Store {
     }
 
     fn commit(&self, batch: &Batch) -> fjall::Result<()> {
-        let Inner { database, rows, seals, manifests, .. } = &*self.0;
+        let Inner { database, rows, tables, .. } = &*self.0;
         let mut writes = database.batch();
         for (handle, row) in &batch.rows {
             match row {
@@ -153,18 +134,11 @@ impl Store {
                 None => writes.remove(rows, handle.0.as_slice()),
             }
         }
-        for (block, (seal, manifest)) in &batch.seals {
-            writes.insert(seals, block.to_be_bytes(), wire::encode(seal));
-            writes.insert(manifests, block.to_be_bytes(), wire::encode(manifest));
-        }
-        for (&block, handles) in &batch.drafts {
-            match handles {
-                Some(handles) => writes.insert(manifests, draft_key(block), wire::encode(handles)),
-                None => writes.remove(manifests, draft_key(block)),
+        for (key, value) in &batch.entries {
+            match value {
+                Some(value) => writes.insert(tables, &key[..], &value[..]),
+                None => writes.remove(tables, &key[..]),
             }
-        }
-        if let Some(settled) = &batch.settled {
-            writes.insert(seals, SETTLED_KEY, wire::encode(settled));
         }
         writes.commit()
     }
@@ -177,59 +151,48 @@ impl Store {
 
 impl Archive for Store {
     fn row(&self, handle: Handle) -> io::Result<Option<Row>> {
-        self.unwritten(|batch| batch.rows.get(&handle).cloned())
-            .map_or_else(|| read(&self.0.rows, handle.0.as_slice()), Ok)
-    }
-
-    fn seal(&self, block: u64) -> io::Result<Option<Seal>> {
-        match self.unwritten(|batch| batch.seals.get(&block).map(|(seal, _)| *seal)) {
-            Some(seal) => Ok(Some(seal)),
-            None => read(&self.0.seals, &block.to_be_bytes()),
+        if let Some(row) = self.unwritten(|batch| batch.rows.get(&handle).cloned()) {
+            return Ok(row);
         }
+        let value = self.0.rows.get(handle.0).map_err(io::Error::other)?;
+        value.map(|bytes| wire::decode(&bytes).map_err(io::Error::other)).transpose()
     }
 
     fn put_row(&mut self, handle: Handle, row: Row) {
-        self.0.unwritten.lock().gathering.rows.insert(handle, Some(row));
+        let batch = &mut self.0.unwritten.lock().gathering;
+        batch.bytes += ENTRY_BYTES + row.ciphertext.len();
+        batch.rows.insert(handle, Some(row));
     }
 
     fn remove_row(&mut self, handle: Handle) {
         self.0.unwritten.lock().gathering.rows.insert(handle, None);
     }
 
-    fn put_seal(&mut self, seal: Seal, manifest: Vec<Vote>) {
-        self.0.unwritten.lock().gathering.seals.insert(seal.block.number, (seal, manifest));
+    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        match self.unwritten(|batch| batch.entries.get(key).cloned()) {
+            Some(value) => Ok(value),
+            None => Ok(self.0.tables.get(key).map_err(io::Error::other)?.map(Bytes::from_owner)),
+        }
     }
 
-    fn put_draft(&mut self, block: Home, handles: Vec<Handle>) {
-        self.0.unwritten.lock().gathering.drafts.insert(block, Some(handles));
+    fn set(&mut self, key: Vec<u8>, value: Option<Bytes>) {
+        let batch = &mut self.0.unwritten.lock().gathering;
+        batch.bytes += ENTRY_BYTES + value.as_ref().map_or(0, Bytes::len);
+        batch.entries.insert(key, value);
     }
 
-    fn draft(&self, block: Home) -> io::Result<Option<Vec<Handle>>> {
-        self.unwritten(|batch| batch.drafts.get(&block).cloned())
-            .map_or_else(|| read(&self.0.manifests, &draft_key(block)), Ok)
+    fn keys(&self, prefix: &[u8]) -> io::Result<Vec<Vec<u8>>> {
+        self.0
+            .tables
+            .prefix(prefix)
+            .map(|entry| Ok(entry.key().map_err(io::Error::other)?.to_vec()))
+            .collect()
     }
-
-    fn remove_draft(&mut self, block: Home) {
-        self.0.unwritten.lock().gathering.drafts.insert(block, None);
-    }
-
-    fn drafts(&self) -> Vec<Home> {
-        self.0.drafts_at_start.clone()
-    }
-}
-
-fn draft_key(block: Home) -> Vec<u8> {
-    [DRAFT_PREFIX, &wire::encode(&block)].concat()
-}
-
-fn read<T: DeserializeOwned>(keyspace: &Keyspace, key: &[u8]) -> io::Result<Option<T>> {
-    let value = keyspace.get(key).map_err(io::Error::other)?;
-    value.map(|bytes| wire::decode(&bytes).map_err(io::Error::other)).transpose()
 }
 
 #[cfg(test)]
 mod tests {
-    use veilpay_protocol::B256;
+    use veilpay_protocol::{B256, BlockId};
 
     use super::*;
 
@@ -269,33 +232,38 @@ mod tests {
         let block = BlockId { number: 7, hash: B256::repeat_byte(7) };
         let row = Row { home: block.into(), rejected: false, ciphertext: vec![1; 320].into() };
         let (kept, removed) = (Handle(B256::repeat_byte(1)), Handle(B256::repeat_byte(2)));
-        let rival = Home::from(BlockId { number: 7, hash: B256::ZERO });
+        let value = Bytes::from(vec![2; 1000]);
         let holds_the_writes = |store: &Store| {
             assert_eq!(store.row(kept).unwrap().as_ref(), Some(&row));
             assert_eq!(store.row(removed).unwrap(), None);
-            assert_eq!(store.seal(7).unwrap().unwrap().block, block);
-            assert_eq!(store.draft(rival).unwrap(), Some(vec![removed]));
-            assert_eq!(store.draft(block.into()).unwrap(), None);
+            assert_eq!(store.get(b"a kept").unwrap().as_ref(), Some(&value));
+            assert_eq!(store.get(b"a removed").unwrap(), None);
         };
 
         let mut store = Store::open(folder.path()).unwrap();
         store.close();
         store.put_row(removed, row.clone());
-        store.put_draft(block.into(), vec![kept]);
+        store.set(b"a removed".into(), Some(value.clone()));
         store.write_behind().unwrap();
         store.put_row(kept, row.clone());
         store.remove_row(removed);
-        store.remove_draft(block.into());
-        store.put_draft(rival, vec![removed]);
-        store.put_seal(Seal { block, root: B256::ZERO }, Vec::new());
-        store.put_settled(block);
+        store.set(b"a removed".into(), None);
+        store.set(b"a kept".into(), Some(value.clone()));
+        store.set(b"b".into(), Some(value.clone()));
         holds_the_writes(&store);
 
         store.write_behind().unwrap();
         drop(store);
         let store = Store::open(folder.path()).unwrap();
         holds_the_writes(&store);
-        assert_eq!(store.settled().unwrap(), Some(block));
-        assert_eq!(store.drafts(), [rival]);
+        assert_eq!(store.keys(b"a").unwrap(), [b"a kept"]);
+    }
+
+    #[test]
+    fn a_store_of_another_version_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        Store::open(folder.path()).unwrap().0.tables.insert(FORMAT_KEY, [FORMAT + 1]).unwrap();
+        let error = Store::open(folder.path()).err().unwrap();
+        assert!(error.to_string().contains("empty data folder"), "{error}");
     }
 }

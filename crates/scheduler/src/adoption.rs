@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use alloy_primitives::map::HashMap;
 use bytes::Bytes;
-use veilpay_protocol::{B256, Digest, Handle, Vote, checkpoint::Tree};
+use veilpay_protocol::{B256, BatchId, Digest, Handle, Vote, checkpoint::Tree};
 
 use crate::Computed;
 
@@ -13,15 +13,15 @@ use crate::Computed;
 const PER_ROUND: Duration = Duration::from_secs(1);
 const PER_HANDLE: Duration = Duration::from_micros(50);
 
-/// What an operator lacks of a block whose checkpoint is on the ledger.
+/// What an operator lacks of a batch whose checkpoint is on the ledger.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Gap {
-    pub block: u64,
+    pub batch: BatchId,
     pub root: B256,
     pub missing: Vec<Handle>,
 }
 
-/// The digests of a block whose checkpoint is on the ledger.
+/// The digests of a batch whose checkpoint is on the ledger.
 pub struct Accepted(HashMap<Handle, Digest>);
 
 impl Accepted {
@@ -39,10 +39,10 @@ impl Accepted {
     }
 }
 
-/// What came of asking one peer for a few blocks.
+/// What came of asking one peer for a few batches.
 #[derive(Clone, Copy)]
 pub struct Round {
-    /// Handles of the blocks that it gave in full.
+    /// Handles of the batches that it gave in full.
     pub adopted: usize,
     pub failed: bool,
     pub took: Duration,

@@ -1,11 +1,28 @@
-//! Where finished work goes.
+//! What an operator keeps on disk: finished ciphertexts, and the tables of everything else.
 
-use std::{collections::BTreeMap, io};
+use std::{collections::BTreeMap, io, marker::PhantomData};
 
 use alloy_primitives::map::HashMap;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use veilpay_protocol::{B256, BlockId, Handle, Vote};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use veilpay_protocol::{B256, BatchId, BlockId, Handle, Program, ProgramId, Vote, wire};
+
+use crate::backlog::StoredBatch;
+
+/// The root of each finalized batch whose every handle is computed.
+pub const ROOTS: Table<BatchId, B256> = Table::new(0);
+/// The leaves under each of those roots.
+pub const MANIFESTS: Table<BatchId, Vec<Vote>> = Table::new(1);
+/// The block that a restart resumes after.
+pub const SETTLED: Table<(), BlockId> = Table::new(2);
+/// The handles of each block that is not known to be final. Should the block be abandoned, perhaps while the
+/// operator is down, nothing else can say which rows it left.
+pub(crate) const DRAFTS: Table<Home, Vec<Handle>> = Table::new(3);
+/// By block, the best-effort batches that are unfinished or not yet recorded for good.
+pub(crate) const BACKLOG: Table<u64, StoredBatch> = Table::new(4);
+/// The programs of the unfinished ones, and the results of those programs that are done.
+pub(crate) const PROGRAMS: Table<ProgramId, Program> = Table::new(5);
+pub(crate) const RESULTS: Table<ProgramId, Vec<Vote>> = Table::new(6);
 
 /// The first block that emits a handle. If that block is abandoned, so is the handle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -29,45 +46,84 @@ pub struct Row {
     pub ciphertext: Bytes,
 }
 
-/// A finalized block whose every handle is computed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seal {
-    pub block: BlockId,
-    pub root: B256,
-}
-
 /// Reads see all earlier writes. A crash may lose the newest writes, but never one without all after it.
 pub trait Archive {
     fn row(&self, handle: Handle) -> io::Result<Option<Row>>;
-    fn seal(&self, block: u64) -> io::Result<Option<Seal>>;
     fn put_row(&mut self, handle: Handle, row: Row);
     fn remove_row(&mut self, handle: Handle);
-    fn put_seal(&mut self, seal: Seal, manifest: Vec<Vote>);
 
-    /// A draft lists the handles of a block that is not known to be final. Should the block be abandoned,
-    /// perhaps while the operator is down, nothing else can say which rows it left.
-    fn put_draft(&mut self, block: Home, handles: Vec<Handle>);
-    fn draft(&self, block: Home) -> io::Result<Option<Vec<Handle>>>;
-    fn remove_draft(&mut self, block: Home);
-    /// The blocks that had a draft when this archive was opened.
-    fn drafts(&self) -> Vec<Home>;
+    /// The entries of all the [`Table`]s.
+    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>>;
+    /// `None` removes the entry.
+    fn set(&mut self, key: Vec<u8>, value: Option<Bytes>);
+    /// Called only before the first write.
+    fn keys(&self, prefix: &[u8]) -> io::Result<Vec<Vec<u8>>>;
+}
+
+/// A typed map inside an [`Archive`].
+pub struct Table<K, V> {
+    prefix: u8,
+    types: PhantomData<fn(K) -> V>,
+}
+
+impl<K: Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Table<K, V> {
+    const fn new(prefix: u8) -> Self {
+        Self { prefix, types: PhantomData }
+    }
+
+    pub fn get(&self, archive: &impl Archive, key: K) -> io::Result<Option<V>> {
+        archive.get(&self.key(key))?.map(|bytes| wire::decode(&bytes).map_err(io::Error::other)).transpose()
+    }
+
+    /// Whether this key of an [`Archive`] is one of the table's.
+    pub fn owns(&self, key: &[u8]) -> bool {
+        key.first() == Some(&self.prefix)
+    }
+
+    /// For an entry that other entries say is there.
+    pub(crate) fn require(&self, archive: &impl Archive, key: K) -> io::Result<V> {
+        self.get(archive, key)?.ok_or_else(|| lost(std::any::type_name::<V>()))
+    }
+
+    pub fn put(&self, archive: &mut impl Archive, key: K, value: &V) {
+        archive.set(self.key(key), Some(wire::encode(value).into()));
+    }
+
+    pub(crate) fn remove(&self, archive: &mut impl Archive, key: K) {
+        archive.set(self.key(key), None);
+    }
+
+    pub(crate) fn keys(&self, archive: &impl Archive) -> io::Result<Vec<K>> {
+        let keys = archive.keys(&[self.prefix])?;
+        keys.iter().map(|key| wire::decode(&key[1..]).map_err(io::Error::other)).collect()
+    }
+
+    fn key(&self, key: K) -> Vec<u8> {
+        wire::encode(&(self.prefix, key))
+    }
+}
+
+pub(crate) fn lost(what: impl std::fmt::Display) -> io::Error {
+    io::Error::other(format!("the store has lost {what}; start on an empty data folder"))
 }
 
 /// An archive for tests and simulations.
 #[derive(Clone, Debug, Default)]
 pub struct MemoryArchive {
     pub rows: HashMap<Handle, Row>,
-    pub seals: BTreeMap<u64, (Seal, Vec<Vote>)>,
-    pub drafts: BTreeMap<Home, Vec<Handle>>,
+    entries: BTreeMap<Vec<u8>, Bytes>,
+}
+
+impl MemoryArchive {
+    /// Entries that are kept only while a block is undecided or work is undone.
+    pub fn temporary_entries(&self) -> usize {
+        self.entries.range(vec![DRAFTS.prefix]..).count()
+    }
 }
 
 impl Archive for MemoryArchive {
     fn row(&self, handle: Handle) -> io::Result<Option<Row>> {
         Ok(self.rows.get(&handle).cloned())
-    }
-
-    fn seal(&self, block: u64) -> io::Result<Option<Seal>> {
-        Ok(self.seals.get(&block).map(|(seal, _)| *seal))
     }
 
     fn put_row(&mut self, handle: Handle, row: Row) {
@@ -78,23 +134,18 @@ impl Archive for MemoryArchive {
         self.rows.remove(&handle);
     }
 
-    fn put_seal(&mut self, seal: Seal, manifest: Vec<Vote>) {
-        self.seals.insert(seal.block.number, (seal, manifest));
+    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        Ok(self.entries.get(key).cloned())
     }
 
-    fn put_draft(&mut self, block: Home, handles: Vec<Handle>) {
-        self.drafts.insert(block, handles);
+    fn set(&mut self, key: Vec<u8>, value: Option<Bytes>) {
+        match value {
+            Some(value) => self.entries.insert(key, value),
+            None => self.entries.remove(&key),
+        };
     }
 
-    fn draft(&self, block: Home) -> io::Result<Option<Vec<Handle>>> {
-        Ok(self.drafts.get(&block).cloned())
-    }
-
-    fn remove_draft(&mut self, block: Home) {
-        self.drafts.remove(&block);
-    }
-
-    fn drafts(&self) -> Vec<Home> {
-        self.drafts.keys().copied().collect()
+    fn keys(&self, prefix: &[u8]) -> io::Result<Vec<Vec<u8>>> {
+        Ok(self.entries.keys().filter(|key| key.starts_with(prefix)).cloned().collect())
     }
 }

@@ -1,4 +1,4 @@
-//! The operations that are still to be done.
+//! The operations that are in memory and still to be done.
 //!
 //! A node leaves the graph when its ciphertext exists. So an operand that is not here is finished, and an
 //! operation is ready when none of its operands is here. There are no counters to keep right when a block is
@@ -6,73 +6,107 @@
 
 use alloy_primitives::map::{HashMap, HashSet};
 use smallvec::SmallVec;
-use veilpay_protocol::{Address, Handle, Operation};
+use veilpay_protocol::{Address, Handle, Operation, ProgramId};
 
-use crate::Home;
+use crate::{Home, policy::CostClass};
+
+/// Why an operation is wanted, from the least urgent reason to the most. It only ever rises, and what an
+/// operation needs has at least its priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    BestEffort,
+    /// A quota paid for it, and nobody waits.
+    Covered,
+    /// Its contract says that someone will wait for it.
+    Marked,
+    Requested,
+    /// Both marked and requested: a payslip that a worker is waiting for.
+    Awaited,
+}
 
 /// A place in line: earlier is more urgent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank {
     /// In the ledger's time.
     pub due_s: u64,
-    /// In ledger order.
+    /// In order of admission, which for covered work is the ledger's.
     pub position: u64,
+}
+
+/// A place in a manifest that waits for a node's digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Entry {
+    Covered { block: u64, index: u32 },
+    BestEffort { program: ProgramId, index: u32 },
 }
 
 pub struct Node {
     pub operation: Operation,
     pub home: Home,
-    pub tenant: Address,
+    pub sponsor: Address,
+    pub priority: Priority,
     pub rank: Rank,
+    /// The time of the block that covered it.
+    pub covered_at_s: u64,
     pub work_us: u64,
     /// The longest path of unfinished operations that led here when the node was added.
     pub depth: u32,
-    /// A request names this handle, so key nodes wait for the vote.
+    /// Its contract marked this very handle.
+    pub marked: bool,
+    /// A request names this very handle, so key nodes wait for the vote.
     pub requested: bool,
-    /// A request names this handle or one that needs it.
-    pub demanded: bool,
-    /// That request has waited long enough for the lane.
+    /// A request that needs it has waited long enough for the lane.
     pub overdue: bool,
-    /// The manifest entries that wait for the digest, as block and index.
-    pub entries: SmallVec<[(u64, usize); 1]>,
+    pub entries: SmallVec<[Entry; 1]>,
     /// May still name nodes that are gone, or no longer depend on this one.
     pub dependents: SmallVec<[Handle; 1]>,
 }
 
 impl Node {
-    /// Roughly, with its entries in the queue and the manifest. An input also holds its proof.
-    fn bytes(&self) -> u64 {
-        450 + if let Operation::Input(input) = &self.operation { input.bytes.len() as u64 } else { 0 }
+    pub fn is_listed_in(&self, covered_block: u64) -> bool {
+        self.entries
+            .iter()
+            .any(|entry| matches!(entry, Entry::Covered { block, .. } if *block == covered_block))
     }
+}
+
+/// Roughly what a node takes, with its entries in the queue and the manifest. An input also holds its proof.
+pub fn node_bytes(operation: &Operation) -> u64 {
+    450 + if let Operation::Input(input) = operation { input.bytes.len() as u64 } else { 0 }
+}
+
+/// A handle that the committee has recorded and this operator lacks. It is to be copied from a peer, since
+/// computing it could take any amount of work that nobody paid for.
+pub struct Expected {
+    pub home: Home,
+    pub cost: CostClass,
+    pub dependents: Vec<Handle>,
 }
 
 #[derive(Default)]
 pub struct Graph {
     nodes: HashMap<Handle, Box<Node>>,
+    expected: HashMap<Handle, Expected>,
     /// Kept apart from the nodes, because a job outlives a reorganization that removes and restores them.
     running: HashSet<Handle>,
     bytes: u64,
-    work_us: u64,
-    demanded_us: u64,
+    /// By priority.
+    work_us: [u64; Priority::Awaited as usize + 1],
+    best_effort_nodes: usize,
 }
 
 impl Graph {
-    pub fn len(&self) -> usize {
-        self.nodes.len()
+    pub fn covered_len(&self) -> usize {
+        self.nodes.len() - self.best_effort_nodes
     }
 
     pub fn bytes(&self) -> u64 {
         self.bytes
     }
 
-    /// All the work that is left.
-    pub fn work_us(&self) -> u64 {
-        self.work_us
-    }
-
-    /// The work that requests are waiting for.
-    pub fn demanded_us(&self) -> u64 {
-        self.demanded_us
+    /// The work that is left at this priority and above.
+    pub fn work_us(&self, least: Priority) -> u64 {
+        self.work_us[least as usize..].iter().sum()
     }
 
     pub fn get(&self, handle: Handle) -> Option<&Node> {
@@ -85,6 +119,10 @@ impl Graph {
 
     pub fn depth(&self, handle: Handle) -> u32 {
         self.get(handle).map_or(0, |node| node.depth)
+    }
+
+    pub fn is_pending(&self, handle: Handle) -> bool {
+        self.nodes.contains_key(&handle) || self.expected.contains_key(&handle)
     }
 
     pub fn is_running(&self, handle: Handle) -> bool {
@@ -107,17 +145,15 @@ impl Graph {
     /// The node, if a job could go on to it after the steps that it already `has`.
     pub fn ready_after(&self, handle: Handle, has: impl Fn(Handle) -> bool) -> Option<&Node> {
         let node = self.get(handle)?;
-        let at_hand = |operand| !self.nodes.contains_key(&operand) || has(operand);
+        let at_hand = |operand| !self.is_pending(operand) || has(operand);
         (node.operation.operands().all(at_hand) && !self.is_running(handle)).then_some(node)
     }
 
     pub fn insert(&mut self, handle: Handle, node: Node) {
         self.link(handle, &node.operation);
-        self.bytes += node.bytes();
-        self.work_us += node.work_us;
-        if node.demanded {
-            self.demanded_us += node.work_us;
-        }
+        self.bytes += node_bytes(&node.operation);
+        self.work_us[node.priority as usize] += node.work_us;
+        self.best_effort_nodes += usize::from(node.priority == Priority::BestEffort);
         let previous = self.nodes.insert(handle, Box::new(node));
         debug_assert!(previous.is_none(), "{handle} was added twice");
     }
@@ -132,53 +168,52 @@ impl Graph {
 
     pub fn remove(&mut self, handle: Handle) -> Option<Box<Node>> {
         let node = self.nodes.remove(&handle)?;
-        self.bytes -= node.bytes();
-        self.work_us -= node.work_us;
-        if node.demanded {
-            self.demanded_us -= node.work_us;
-        }
+        self.bytes -= node_bytes(&node.operation);
+        self.work_us[node.priority as usize] -= node.work_us;
+        self.best_effort_nodes -= usize::from(node.priority == Priority::BestEffort);
         Some(node)
     }
 
-    /// Marks `handles` and all that they need as demanded, and returns the nodes that were not before.
-    pub fn demand(&mut self, handles: &[Handle]) -> Vec<Handle> {
-        let mut added_us = 0;
-        let added = self.spread(handles, |node| {
-            let is_new = !std::mem::replace(&mut node.demanded, true);
-            added_us += if is_new { node.work_us } else { 0 };
-            is_new
-        });
-        self.demanded_us += added_us;
-        added
+    pub fn expect(&mut self, handle: Handle, home: Home, cost: CostClass) {
+        self.expected.entry(handle).or_insert(Expected { home, cost, dependents: Vec::new() });
     }
 
-    /// Makes `handles` and all that they need due by `due_s`, and returns the nodes that were due later.
-    pub fn hasten(&mut self, handles: &[Handle], due_s: u64) -> Vec<Handle> {
-        self.spread(handles, |node| {
-            let was_later = node.rank.due_s > due_s;
-            node.rank.due_s = node.rank.due_s.min(due_s);
-            was_later
-        })
+    pub fn take_expected(&mut self, handle: Handle) -> Option<Expected> {
+        self.expected.remove(&handle)
     }
 
-    /// Goes from nodes to their operands for as long as `change` changes something.
-    fn spread(&mut self, from: &[Handle], mut change: impl FnMut(&mut Node) -> bool) -> Vec<Handle> {
-        let (mut changed, mut stack) = (Vec::new(), from.to_vec());
+    /// Gives one node a higher priority.
+    pub fn raise(&mut self, handle: Handle, priority: Priority) -> Option<&mut Node> {
+        let node = self.nodes.get_mut(&handle).filter(|node| node.priority < priority)?;
+        self.best_effort_nodes -= usize::from(node.priority == Priority::BestEffort);
+        self.work_us[node.priority as usize] -= node.work_us;
+        self.work_us[priority as usize] += node.work_us;
+        node.priority = priority;
+        Some(node)
+    }
+
+    /// Raises a covered node and all that it needs, and returns those that were lower. A walk ends where an
+    /// earlier one of this priority began, so however often a chain is requested, each link is walked once.
+    pub fn raise_with_operands(&mut self, handle: Handle, priority: Priority) -> Vec<Handle> {
+        let (mut raised, mut stack) = (Vec::new(), vec![handle]);
         while let Some(handle) = stack.pop() {
-            if let Some(node) = self.get_mut(handle)
-                && change(node)
+            if self.get(handle).is_some_and(|node| node.priority > Priority::BestEffort)
+                && let Some(node) = self.raise(handle, priority)
             {
                 stack.extend(node.operation.operands());
-                changed.push(handle);
+                raised.push(handle);
             }
         }
-        changed
+        raised
     }
 
     fn link(&mut self, handle: Handle, operation: &Operation) {
         for operand in operation.operands() {
             if let Some(node) = self.get_mut(operand) {
                 node.dependents.push(handle);
+            }
+            if let Some(expected) = self.expected.get_mut(&operand) {
+                expected.dependents.push(handle);
             }
         }
     }

@@ -10,14 +10,34 @@ pub struct Costs {
     pub input_us: u64,
 }
 
+/// Which of the [`Costs`] an operation has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CostClass {
+    Add,
+    Mul,
+    Input,
+}
+
+impl CostClass {
+    pub fn of<T>(operation: &Operation<T>) -> Self {
+        match operation {
+            Operation::Input(_) => Self::Input,
+            Operation::Mul(..) | Operation::Fold(_) => Self::Mul,
+            Operation::Constant(_) | Operation::Add(..) | Operation::Sub(..) | Operation::Neg(_) => Self::Add,
+        }
+    }
+}
+
 impl Costs {
     pub fn pad_us<T>(&self, operation: &Operation<T>) -> u64 {
-        match operation {
-            Operation::Input(_) => self.input_us,
-            Operation::Mul(..) | Operation::Fold(_) => self.mul_us,
-            Operation::Constant(_) | Operation::Add(..) | Operation::Sub(..) | Operation::Neg(_) => {
-                self.add_us
-            }
+        self.of_class_us(CostClass::of(operation))
+    }
+
+    pub(crate) fn of_class_us(&self, class: CostClass) -> u64 {
+        match class {
+            CostClass::Add => self.add_us,
+            CostClass::Mul => self.mul_us,
+            CostClass::Input => self.input_us,
         }
     }
 
@@ -36,20 +56,32 @@ pub struct Capacity {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Policy {
-    /// Work that nobody asked for ranks as if it had been requested this long after it was emitted.
+    /// Covered work that nobody asked for ranks as a payslip would that came this much later.
     pub ageing_s: u64,
-    /// A request is put back by this many times as long as it would keep all slots busy.
+    /// So does a requested handle that its contract did not mark.
+    pub request_delay_s: u64,
+    /// Whether a marked handle goes first even if nobody has asked for it.
+    pub marks_are_requests: bool,
+    /// An unmarked request is put back further, by this many times as long as it would keep all slots busy.
     pub patience: u64,
     /// A shortcut must promise to be this many times as fast.
     pub least_speedup: u64,
-    /// A tenant is small while its recent operations would keep all slots busy for less than this.
-    pub small_tenant_ms: u64,
-    /// So are the smallest tenants that together sent this much of the recent work.
-    pub small_tenants_percent: u64,
-    /// The most of the slots' time that small tenants may take ahead of their turn.
+    /// A sponsor is small while its recent operations would keep all slots busy for less than this.
+    pub small_sponsor_ms: u64,
+    /// So are the smallest sponsors that together sent this much of the recent work.
+    pub small_sponsors_percent: u64,
+    /// The most of the slots' time that small sponsors may take ahead of their turn.
     pub lane_percent: u64,
     /// A request gets into the lane only after this many blocks. Until then finality hides its wait.
     pub lane_after_blocks: u64,
+    /// A requested sum that has waited this many blocks is taken like a payslip.
+    pub escalate_after_blocks: u64,
+    /// That is, if it would keep all slots busy for no longer than this.
+    pub escalate_up_to_ms: u64,
+    /// The share of the slots' time that best-effort work gets while covered work is waiting.
+    pub best_effort_percent: u64,
+    /// The memory for best-effort programs that are being computed. The rest wait on disk.
+    pub best_effort_window_bytes: u64,
     /// Once the undone operations take this much memory, further blocks are left on the ledger.
     pub max_backlog_bytes: u64,
     /// An awaited chain that would take longer than this is worth summing in parallel.
@@ -60,12 +92,18 @@ impl Default for Policy {
     fn default() -> Self {
         Self {
             ageing_s: 1800,
-            patience: 40,
+            request_delay_s: 600,
+            marks_are_requests: false,
+            patience: 2000,
             least_speedup: 2,
-            small_tenant_ms: 1000,
-            small_tenants_percent: 25,
+            small_sponsor_ms: 100,
+            small_sponsors_percent: 25,
             lane_percent: 50,
             lane_after_blocks: 3,
+            escalate_after_blocks: 85,
+            escalate_up_to_ms: 50,
+            best_effort_percent: 2,
+            best_effort_window_bytes: 32 << 20,
             max_backlog_bytes: 3_600_000_000,
             long_chain_ms: 3000,
         }

@@ -1,8 +1,9 @@
 //! Which ready operation goes next.
 //!
-//! Every operation stands in the main line, by rank. Those that a small tenant's request has waited on for a
-//! few blocks also stand in the lane, smallest tenant first. The lane goes first for as long as it has credit,
-//! which it earns as a share of all work that is handed out; so however it is abused, the main line keeps the rest.
+//! Every covered operation stands in the main line, by rank. Those that a small sponsor's request has waited on for
+//! a few blocks also stand in the lane, smallest sponsor first. The lane passes work of its own priority for as long
+//! as it has credit, which it earns as a share of all work that is handed out; so however it is abused, the main line
+//! keeps the rest. Best-effort operations have a line of their own, which gets the idle slots and a small share.
 //!
 //! An entry that no longer holds is skipped when it comes up, or pruned with all others once the lines have doubled.
 
@@ -12,45 +13,56 @@ use veilpay_protocol::Handle;
 
 use crate::{
     Capacity, Policy,
-    graph::{Graph, Node, Rank},
-    tenants::Tenants,
+    graph::{Graph, Node, Priority, Rank},
+    sponsors::Sponsors,
 };
 
-/// The lane can save up this much time of all slots, to absorb a few small tenants arriving at once.
+/// The lane can save up this much time of all slots, to absorb a few small sponsors arriving at once.
 const LANE_BURST_US: u64 = 2_000_000;
+/// Best effort saves up next to nothing, or it would take its savings at the start of a rush.
+const BEST_EFFORT_BURST_US: i64 = 100_000;
 const LEAST_ENTRIES_TO_PRUNE: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Line {
     Lane,
     Main,
+    BestEffort,
 }
 
+/// Goes by priority, and then by the sponsor's load.
+type LaneEntry = (Priority, Reverse<(u64, Rank, Handle)>);
+type ByRank = BinaryHeap<Reverse<(Rank, Handle)>>;
+
 pub struct Queue {
-    main: BinaryHeap<Reverse<(Rank, Handle)>>,
-    lane: BinaryHeap<Reverse<(u64, Rank, Handle)>>,
+    main: ByRank,
+    lane: BinaryHeap<LaneEntry>,
+    best_effort: ByRank,
     /// The number of entries at which those that no longer hold are removed.
     prune_at: usize,
     lane_credit_us: i64,
+    best_effort_credit_us: i64,
     policy: Policy,
     slots: u64,
     /// The largest load that counts as small.
     small_us: u64,
-    pub tenants: Tenants,
+    pub sponsors: Sponsors,
 }
 
 impl Queue {
     pub fn new(policy: Policy, capacity: Capacity) -> Self {
-        let (main, lane, tenants) = Default::default();
+        let (main, lane, best_effort, sponsors) = Default::default();
         Self {
             main,
             lane,
+            best_effort,
             prune_at: LEAST_ENTRIES_TO_PRUNE,
             lane_credit_us: 0,
+            best_effort_credit_us: 0,
             policy,
             slots: capacity.slots,
             small_us: 0,
-            tenants,
+            sponsors,
         }
     }
 
@@ -60,69 +72,101 @@ impl Queue {
 
     /// Decides anew who is small, once a block's operations are charged.
     pub fn reassess(&mut self) {
-        let always_us = self.slots * self.policy.small_tenant_ms * 1000;
-        self.small_us = self.tenants.smallest_us(self.policy.small_tenants_percent).max(always_us);
+        let always_us = self.slots * self.policy.small_sponsor_ms * 1000;
+        self.small_us = self.sponsors.smallest_us(self.policy.small_sponsors_percent).max(always_us);
     }
 
     /// Puts the node in line if it is ready.
     pub fn offer(&mut self, graph: &Graph, handle: Handle) {
         if let Some(node) = graph.ready(handle) {
-            self.main.push(Reverse((node.rank, handle)));
+            let line =
+                if node.priority == Priority::BestEffort { &mut self.best_effort } else { &mut self.main };
+            line.push(Reverse((node.rank, handle)));
             self.offer_to_lane(node, handle);
         }
-        if self.main.len() + self.lane.len() >= self.prune_at {
+        if self.entries() >= self.prune_at {
             self.prune(graph);
         }
     }
 
     pub fn offer_to_lane(&mut self, node: &Node, handle: Handle) {
-        self.lane.extend(self.lane_load_us(node).map(|load_us| Reverse((load_us, node.rank, handle))));
+        let load_us = self.lane_load_us(node);
+        self.lane.extend(load_us.map(|load_us| (node.priority, Reverse((load_us, node.rank, handle)))));
     }
 
-    /// The line that the next job should come from.
-    pub fn turn(&mut self, graph: &Graph) -> Line {
-        if self.lane_head(graph).is_some() && self.lane_credit_us >= 0 { Line::Lane } else { Line::Main }
+    /// The lines that the next job should come from, in order of preference.
+    pub fn turns(&mut self, graph: &Graph) -> [Line; 2] {
+        let main = head(&mut self.main, graph).and_then(|handle| graph.get(handle)).map(|node| node.priority);
+        let lane = self.lane_head(graph).map(|(priority, _)| priority);
+        let covered =
+            if lane.is_some() && lane >= main && self.lane_credit_us >= 0 { Line::Lane } else { Line::Main };
+        if self.best_effort_credit_us > 0 { [Line::BestEffort, covered] } else { [covered, Line::BestEffort] }
+    }
+
+    pub fn has_best_effort(&mut self, graph: &Graph) -> bool {
+        head(&mut self.best_effort, graph).is_some()
     }
 
     pub fn pop(&mut self, graph: &Graph, line: Line) -> Option<Handle> {
         match line {
-            Line::Lane => self.lane_head(graph).inspect(|_| _ = self.lane.pop()),
-            Line::Main => std::iter::from_fn(|| self.main.pop())
-                .find(|Reverse((rank, handle))| holds(graph, *rank, *handle))
-                .map(|Reverse((_, handle))| handle),
+            Line::Lane => self.lane_head(graph).map(|(_, handle)| handle).inspect(|_| _ = self.lane.pop()),
+            Line::Main => head(&mut self.main, graph).inspect(|_| _ = self.main.pop()),
+            Line::BestEffort => head(&mut self.best_effort, graph).inspect(|_| _ = self.best_effort.pop()),
         }
     }
 
     /// Accounts for a job that was handed out.
     pub fn spend(&mut self, line: Line, work_us: u64) {
-        let earned = work_us * self.policy.lane_percent / 100;
-        let spent = if line == Line::Lane { work_us } else { 0 };
-        let most = self.slots * LANE_BURST_US;
-        self.lane_credit_us = (self.lane_credit_us + earned as i64 - spent as i64).min(most as i64);
+        let share = |percent: u64| (work_us * percent / 100) as i64;
+        if line == Line::BestEffort {
+            // A slot that was idle anyway costs nothing.
+            self.best_effort_credit_us -= if self.best_effort_credit_us > 0 { share(100) } else { 0 };
+            return;
+        }
+        let earned = share(self.policy.best_effort_percent);
+        self.best_effort_credit_us = (self.best_effort_credit_us + earned).min(BEST_EFFORT_BURST_US);
+        let earned = share(self.policy.lane_percent) - if line == Line::Lane { share(100) } else { 0 };
+        self.lane_credit_us = (self.lane_credit_us + earned).min((self.slots * LANE_BURST_US) as i64);
+    }
+
+    fn entries(&self) -> usize {
+        self.main.len() + self.lane.len() + self.best_effort.len()
     }
 
     /// An operator that is catching up, or has no workers, only adopts. Then no entry ever comes up.
     fn prune(&mut self, graph: &Graph) {
-        self.main.retain(|&Reverse((rank, handle))| holds(graph, rank, handle));
-        self.lane.retain(|&Reverse((_, _, handle))| graph.ready(handle).is_some());
-        self.prune_at = (2 * (self.main.len() + self.lane.len())).max(LEAST_ENTRIES_TO_PRUNE);
+        for line in [&mut self.main, &mut self.best_effort] {
+            line.retain(|&Reverse((rank, handle))| holds(graph, rank, handle));
+        }
+        self.lane.retain(|&(_, Reverse((_, _, handle)))| graph.ready(handle).is_some());
+        self.prune_at = (2 * self.entries()).max(LEAST_ENTRIES_TO_PRUNE);
     }
 
-    /// A large tenant looks small in its first block, so an entry goes by its tenant's load now.
-    fn lane_head(&mut self, graph: &Graph) -> Option<Handle> {
+    /// A large sponsor looks small in its first block, so an entry goes by its sponsor's load now.
+    fn lane_head(&mut self, graph: &Graph) -> Option<(Priority, Handle)> {
         loop {
-            let &Reverse((queued_us, rank, handle)) = self.lane.peek()?;
+            let &(priority, Reverse((queued_us, rank, handle))) = self.lane.peek()?;
             let load_us = graph.ready(handle).and_then(|node| self.lane_load_us(node));
             if load_us.is_some_and(|load_us| load_us <= queued_us) {
-                return Some(handle);
+                return Some((priority, handle));
             }
             self.lane.pop();
-            self.lane.extend(load_us.map(|load_us| Reverse((load_us, rank, handle))));
+            self.lane.extend(load_us.map(|load_us| (priority, Reverse((load_us, rank, handle)))));
         }
     }
 
     fn lane_load_us(&self, node: &Node) -> Option<u64> {
-        node.overdue.then(|| self.tenants.load_us(node.tenant)).filter(|&load_us| load_us <= self.small_us)
+        node.overdue.then(|| self.sponsors.load_us(node.sponsor)).filter(|&load_us| load_us <= self.small_us)
+    }
+}
+
+fn head(line: &mut ByRank, graph: &Graph) -> Option<Handle> {
+    loop {
+        let &Reverse((rank, handle)) = line.peek()?;
+        if holds(graph, rank, handle) {
+            return Some(handle);
+        }
+        line.pop();
     }
 }
 
@@ -145,12 +189,14 @@ mod tests {
         let node = Node {
             operation: Operation::Constant(position),
             home: BlockId { number: 1, hash: B256::ZERO }.into(),
-            tenant: Address::ZERO,
+            sponsor: Address::ZERO,
+            priority: Priority::Requested,
+            covered_at_s: 0,
             rank: Rank { due_s: 0, position },
             work_us: 1,
             depth: 1,
             requested: true,
-            demanded: true,
+            marked: false,
             overdue: true,
             entries: SmallVec::new(),
             dependents: SmallVec::new(),
@@ -169,7 +215,7 @@ mod tests {
             let adopted = add(&mut queue, &mut graph, position);
             graph.remove(adopted);
         }
-        let entries = queue.main.len() + queue.lane.len();
+        let entries = queue.entries();
         assert!(entries < 10_000, "{entries} entries for one operation");
         assert_eq!(queue.pop(&graph, Line::Lane), Some(undone));
         assert_eq!(queue.pop(&graph, Line::Main), Some(undone));

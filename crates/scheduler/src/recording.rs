@@ -1,4 +1,4 @@
-//! Gets each sealed block's checkpoint onto the ledger, with no leader.
+//! Gets each complete batch's checkpoint onto the ledger, with no leader.
 //!
 //! Operators take turns by block number. The first in turn gathers endorsements and submits at once, and with
 //! each further block in which the record does not appear, one more operator does the same.
@@ -10,12 +10,13 @@ use veilpay_protocol::{
     checkpoint::Endorsement,
 };
 
-use crate::Seal;
+use crate::{CompleteBatch, Record};
 
 /// A submission that has not appeared after this many blocks is made again.
 const RESUBMIT_BLOCKS: u64 = 12;
 
-/// A block with operations, until it is sealed here and its record is final.
+/// A batch, until it is complete here and its record is final. A best-effort batch may wait for days, and has no
+/// duty until it is complete.
 #[derive(Default)]
 struct Duty {
     root: Option<B256>,
@@ -26,8 +27,7 @@ struct Duty {
     /// Each operator's first endorsement of another root, which the record may prove wrong. Its signer is
     /// still asked, since it may be repaired, and the quorum may need it then.
     dissent: BTreeMap<usize, Endorsement>,
-    /// The block that holds the record, and the recorded root.
-    record: Option<(u64, B256)>,
+    record: Option<Record>,
 }
 
 pub struct Recording {
@@ -35,7 +35,7 @@ pub struct Recording {
     operators: u64,
     quorum: usize,
     head: u64,
-    duties: BTreeMap<u64, Duty>,
+    duties: BTreeMap<BatchId, Duty>,
     /// Finalized blocks after `settled`.
     finalized: VecDeque<BlockId>,
     settled: Option<BlockId>,
@@ -56,7 +56,7 @@ impl Recording {
         }
     }
 
-    /// Up to here every block is sealed and its record is final, so a restart need not look back further.
+    /// Up to here every covered batch is complete and its record is final, so a restart need not look back further.
     pub fn settled(&self) -> Option<BlockId> {
         self.settled
     }
@@ -65,14 +65,14 @@ impl Recording {
         match update {
             ChainUpdate::Commit(block) => {
                 self.head = block.number;
-                if block.computations().next().is_some() {
-                    self.duties.insert(block.number, Duty::default());
+                if block.batch(Tier::Covered).next().is_some() {
+                    self.duties.insert(BatchId::new(block.number, Tier::Covered), Duty::default());
                 }
                 for event in &block.events {
                     if let Event::Recorded { batch, root } = *event
-                        && let Some(duty) = self.duties.get_mut(&batch.block())
+                        && let Some(duty) = self.duties.get_mut(&batch)
                     {
-                        duty.record = Some((block.number, root));
+                        duty.record = Some(Record { holder: block.number, root });
                         let wrong = duty.dissent.extract_if(.., |_, endorsement| endorsement.root != root);
                         self.evidence.extend(wrong);
                     }
@@ -80,9 +80,9 @@ impl Recording {
             }
             ChainUpdate::Revert(block) => {
                 self.head = block.number.saturating_sub(1);
-                self.duties.remove(&block.number);
+                self.duties.remove(&BatchId::new(block.number, Tier::Covered));
                 for duty in self.duties.values_mut() {
-                    duty.record.take_if(|(holder, _)| *holder == block.number);
+                    duty.record.take_if(|record| record.holder == block.number);
                 }
             }
             ChainUpdate::Finalize(block) => {
@@ -92,40 +92,38 @@ impl Recording {
         }
     }
 
-    pub fn sealed(&mut self, seal: Seal) {
-        if let Some(duty) = self.duties.get_mut(&seal.block.number) {
-            let turn = (self.index + seal.block.number) % self.operators;
-            duty.root = Some(seal.root);
-            duty.turn_at = self.head + turn;
-        }
+    pub fn completed(&mut self, batch: CompleteBatch) {
+        let duty = self.duties.entry(batch.id()).or_default();
+        let turn = (self.index + batch.block.number) % self.operators;
+        (duty.root, duty.record) = (Some(batch.root), duty.record.or(batch.record));
+        duty.turn_at = self.head + turn;
     }
 
-    /// Blocks that the committee has recorded and this operator has not finished, with their roots.
-    pub fn adoptable(&self) -> impl Iterator<Item = (u64, B256)> {
-        let unsealed = self.duties.iter().filter(|(_, duty)| duty.root.is_none());
-        unsealed.filter_map(|(&block, duty)| Some((block, duty.record?.1)))
+    /// Covered batches that the committee has recorded and this operator has not finished, with their roots.
+    pub fn adoptable(&self) -> impl Iterator<Item = (BatchId, B256)> {
+        let incomplete = self.duties.iter().filter(|(_, duty)| duty.root.is_none());
+        incomplete.filter_map(|(&batch, duty)| Some((batch, duty.record?.root)))
     }
 
-    /// A block whose recorded root is not this operator's, which means that its own results are wrong.
-    pub fn outvoted(&self) -> Option<u64> {
+    /// A batch whose recorded root is not this operator's, which means that its own results are wrong.
+    pub fn outvoted(&self) -> Option<BatchId> {
         let differs =
-            |duty: &Duty| duty.root.zip(duty.record).is_some_and(|(own, (_, recorded))| own != recorded);
-        self.duties.iter().find(|(_, duty)| differs(duty)).map(|(&block, _)| block)
+            |duty: &Duty| duty.root.zip(duty.record).is_some_and(|(own, record)| own != record.root);
+        self.duties.iter().find(|(_, duty)| differs(duty)).map(|(&batch, _)| batch)
     }
 
-    /// The blocks for which this operator now needs `operator`'s endorsement.
+    /// The batches for which this operator now needs `operator`'s endorsement, covered ones first.
     pub fn wanted_from(&self, operator: usize) -> impl Iterator<Item = BatchId> {
         let wanted = move |duty: &Duty| duty.is_due(self.head) && !duty.endorsements.contains_key(&operator);
-        self.duties
-            .iter()
-            .filter(move |(_, duty)| wanted(duty))
-            .map(|(&block, _)| BatchId::new(block, Tier::Covered))
+        let batches = self.duties.iter().filter(move |(_, duty)| wanted(duty)).map(|(&batch, _)| batch);
+        let of_tier = move |tier| batches.clone().filter(move |batch| batch.tier() == tier);
+        [Tier::Covered, Tier::BestEffort].into_iter().flat_map(of_tier)
     }
 
     /// Returns whether it brings a quorum closer. The caller has checked that `operator` signed it.
     pub fn endorsed(&mut self, operator: usize, endorsement: Endorsement) -> bool {
-        let Some(duty) = self.duties.get_mut(&endorsement.batch.block()) else { return false };
-        if duty.root == Some(endorsement.root) && endorsement.batch.tier() == Tier::Covered {
+        let Some(duty) = self.duties.get_mut(&endorsement.batch) else { return false };
+        if duty.root == Some(endorsement.root) {
             duty.endorsements.insert(operator, endorsement.signature).is_none()
         } else {
             duty.dissent.entry(operator).or_insert(endorsement);
@@ -137,7 +135,7 @@ impl Recording {
     pub fn take_submissions(&mut self, network: &Network, most: usize) -> Vec<SignedCheckpoint> {
         let (head, quorum) = (self.head, self.quorum);
         let due = self.duties.iter_mut().filter(|(_, duty)| duty.is_due(head));
-        let submissions = due.filter_map(|(&block, duty)| {
+        let submissions = due.filter_map(|(&batch, duty)| {
             let root = duty.root?;
             let signed: Vec<_> = duty
                 .endorsements
@@ -147,11 +145,7 @@ impl Recording {
                 .collect();
             (signed.len() == quorum).then(|| {
                 duty.turn_at = head + RESUBMIT_BLOCKS;
-                SignedCheckpoint {
-                    batch: BatchId::new(block, Tier::Covered).0,
-                    root,
-                    signatures: Signature::concatenate(signed),
-                }
+                SignedCheckpoint { batch: batch.0, root, signatures: Signature::concatenate(signed) }
             })
         });
         submissions.take(most).collect()
@@ -164,9 +158,10 @@ impl Recording {
 
     fn settle(&mut self, finalized: u64) {
         self.duties.retain(|_, duty| {
-            !duty.record.is_some_and(|(holder, recorded)| holder <= finalized && duty.root == Some(recorded))
+            !duty.record.is_some_and(|record| record.holder <= finalized && duty.root == Some(record.root))
         });
-        let first_open = self.duties.keys().next().copied().unwrap_or(u64::MAX);
+        let first_open =
+            self.duties.keys().find(|it| it.tier() == Tier::Covered).map_or(u64::MAX, |it| it.block());
         while let Some(block) = self.finalized.pop_front_if(|block| block.number < first_open) {
             self.settled = Some(block);
         }

@@ -18,6 +18,8 @@ use veilpay_protocol::{Handle, Operation};
 use crate::graph::{Graph, Node};
 
 const SHORTEST_STRETCH: usize = 16;
+/// Nothing is handed out during a walk, so only this much of a chain's end is looked at.
+pub const MAX_CHAIN_LINKS: usize = 100_000;
 
 /// The longest path of unfinished operations that leads to a handle, from first to last.
 pub struct Chain {
@@ -43,7 +45,9 @@ impl Chain {
     pub fn to(graph: &Graph, last: Handle) -> Self {
         let deeper = |node: &Node| node.operation.operands().max_by_key(|&operand| graph.depth(operand));
         let (mut links, mut serial_us, mut next) = (Vec::new(), 0, Some(last));
-        while let Some((handle, node)) = next.and_then(|handle| Some((handle, graph.get(handle)?))) {
+        // Partial sums belong to the covered batch of the link that they lead to.
+        let link = |handle| Some((handle, graph.get(handle).filter(|it| it.is_listed_in(it.home.number))?));
+        while let Some((handle, node)) = next.and_then(link).filter(|_| links.len() < MAX_CHAIN_LINKS) {
             links.push(handle);
             serial_us += node.work_us;
             next = deeper(node);
@@ -87,7 +91,9 @@ impl Link {
 
 fn bypass(graph: &mut Graph, stretch: &[Link], changed: &mut Vec<Handle>) {
     let [first, .., last] = stretch else { return };
-    let Some(&Node { home, tenant, rank, demanded, overdue, work_us, .. }) = graph.get(last.result) else {
+    let Some(&Node { home, sponsor, priority, rank, covered_at_s, overdue, work_us, .. }) =
+        graph.get(last.result)
+    else {
         return;
     };
     let combine = |a, b, subtracts| if subtracts { Operation::Sub(a, b) } else { Operation::Add(a, b) };
@@ -101,12 +107,14 @@ fn bypass(graph: &mut Graph, stretch: &[Link], changed: &mut Vec<Handle>) {
         let node = Node {
             operation,
             home,
-            tenant,
+            sponsor,
+            priority,
             rank,
+            covered_at_s,
             work_us,
             depth: 0,
+            marked: false,
             requested: false,
-            demanded,
             overdue,
             entries,
             dependents,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use veilpay_protocol::{B256, Digest, Handle, Network, Vote};
-use veilpay_scheduler::{Accepted, Gap, Round, Sources};
+use veilpay_scheduler::{Accepted, Gap, MANIFESTS, Round, Sources};
 
 use crate::{
     operator::FORGERY,
@@ -15,7 +15,7 @@ use crate::{
 const TIMEOUT_MS: u64 = 3000;
 
 pub struct Adopter {
-    /// It has once had all that its peers could give. Until then the operator computes nothing.
+    /// It has once had all that its peers could give. Until then the operator computes nothing that is recorded.
     pub is_done: bool,
     sources: Sources,
     /// When the round that is under way began.
@@ -23,7 +23,7 @@ pub struct Adopter {
     had_read_all: bool,
 }
 
-/// What was asked about one block, and what the peer gave.
+/// What was asked about one batch, and what the peer gave.
 #[derive(Clone)]
 struct Exchange {
     root: B256,
@@ -56,7 +56,11 @@ impl World {
         }
         operator.adopter.began_ms = Some(now_ms);
         operator.adopter.had_read_all = operator.view.follower.is_at_head();
-        let gaps = operator.engine.gaps(operator.recording.adoptable());
+        let mut gaps = operator.engine.gaps(operator.recording.adoptable());
+        if gaps.is_empty() && operator.adopter.is_done {
+            gaps = operator.engine.best_effort_gaps().unwrap();
+            self.counts.add(Counted::BestEffortAdopted, gaps.len() as u64);
+        }
         if gaps.is_empty() {
             return operator.adopter.end_round(0, false, now_ms);
         }
@@ -71,9 +75,8 @@ impl World {
     }
 
     /// A liar forges some of the bytes, and gives either the true manifest or one that fits them.
-    fn offer(&mut self, peer: usize, lies: bool, Gap { block, root, missing }: Gap) -> Exchange {
-        let sealed = self.operators[peer].engine.archive().seals.get(&block);
-        let mut manifest = sealed.map(|(_, manifest)| manifest.clone());
+    fn offer(&mut self, peer: usize, lies: bool, Gap { batch, root, missing }: Gap) -> Exchange {
+        let mut manifest = MANIFESTS.get(self.operators[peer].engine.archive(), batch).unwrap();
         let mut given: Vec<_> = missing.iter().map(|&handle| self.stored(peer, handle)).collect();
         if let Some(manifest) = manifest.as_mut().filter(|_| lies) {
             self.counts.add(Counted::ForgeriesOffered, 1);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use veilpay_protocol::{
-    B256, BatchId, BlockId, Digest, Handle, RequestId, Signature,
+    B256, BatchId, BlockId, Digest, Handle, RequestId, Signature, Tier,
     abi::Checkpoints::SignedCheckpoint,
     checkpoint::{Endorsement, Tree},
     wire::Answer,
@@ -13,6 +13,7 @@ use crate::world::{Conduct, Counted, World};
 
 /// By then operators have cleared away what was abandoned before the last operation or reorganization.
 const QUIET_BLOCKS: u64 = 16;
+pub const TIERS: [Tier; 2] = [Tier::Covered, Tier::BestEffort];
 
 impl World {
     pub fn check_final(&self, block: BlockId) {
@@ -24,8 +25,8 @@ impl World {
         assert_eq!(digest, Digest::of(&self.ledger.ciphertext(handle)), "{handle} has a wrong ciphertext");
     }
 
-    pub fn check_root(&self, block: u64, root: B256) {
-        assert_eq!(root, Tree::new(&self.ledger.manifest(block)).root(), "block {block} has a wrong root");
+    pub fn check_root(&self, batch: BatchId, root: B256) {
+        assert_eq!(root, Tree::new(&self.ledger.manifest(batch)).root(), "{batch} has a wrong root");
     }
 
     pub fn check_quorum(&self, checkpoint: &SignedCheckpoint) {
@@ -36,7 +37,7 @@ impl World {
             .filter_map(|signature| Endorsement { batch, root, signature }.endorser(&self.network))
             .collect();
         assert!(signers.len() >= self.network.operator_quorum, "{batch} was submitted without a quorum");
-        self.check_root(batch.block(), root);
+        self.check_root(batch, root);
     }
 
     pub fn check_release(&self, id: RequestId, answer: &Answer) {
@@ -57,14 +58,16 @@ impl World {
         let chain = &self.ledger.chain;
         let last_busy =
             chain.iter().rposition(|block| block.computations().next().is_some()).unwrap_or(0) as u64;
-        let mut busy = chain.iter().filter(|block| block.computations().next().is_some());
-        if let Some(block) = busy.find(|block| !self.ledger.records.contains_key(&block.number)) {
-            return Some(format!("block {} is not recorded", block.number));
+        let batches = (1..=last_busy).flat_map(|block| TIERS.map(|tier| BatchId::new(block, tier)));
+        let mut busy = batches.filter(|it| chain[it.block() as usize].batch(it.tier()).next().is_some());
+        if let Some(batch) = busy.find(|batch| !self.ledger.records.contains_key(batch)) {
+            return Some(format!("{batch} is not recorded"));
         }
-        let settled_by = last_busy.max(self.ledger.last_reorganized) + QUIET_BLOCKS;
+        let last_record = self.ledger.records.values().map(|&(_, holder)| holder).max().unwrap_or(0);
+        let settled_by = (last_busy.max(self.ledger.last_reorganized) + QUIET_BLOCKS).max(last_record);
         for (index, operator) in self.operators.iter().enumerate() {
             let settled = operator.recording.settled().map_or(0, |block| block.number);
-            if settled < settled_by || operator.engine.backlog() > 0 {
+            if settled < settled_by || TIERS.iter().any(|&tier| operator.engine.backlog(tier) > 0) {
                 return Some(format!("operator {index} has settled only through block {settled}"));
             }
         }
@@ -85,7 +88,11 @@ impl World {
             }
             let rows = operator.engine.archive().rows.len();
             assert_eq!(rows, self.ledger.handles.len(), "operator {index} keeps abandoned rows");
-            assert!(operator.engine.archive().drafts.is_empty(), "operator {index} keeps drafts");
+            assert_eq!(
+                operator.engine.archive().temporary_entries(),
+                0,
+                "operator {index} keeps drafts or programs"
+            );
         }
     }
 }

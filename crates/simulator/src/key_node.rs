@@ -7,12 +7,15 @@ use rand::Rng;
 use veilpay_chain::Want;
 use veilpay_keynode::{Action, Bounds, CheckedVotes, KeyNode};
 use veilpay_protocol::{
-    BatchId, Digest, Handle, Network, RequestId, Signature, Tier, Vote,
+    BatchId, Digest, Handle, Network, RequestId, Signature, Vote,
     checkpoint::{InclusionProof, Tree},
     wire::{Answer, ShareState},
 };
 
+use veilpay_scheduler::MANIFESTS;
+
 use crate::{
+    invariants::TIERS,
     ledger::Ledger,
     operator::FORGERY,
     view::View,
@@ -112,12 +115,7 @@ impl World {
                 let Some(lies) = self.lies_now(operator) else { return };
                 let proofs: Vec<_> =
                     handles.into_iter().filter_map(|handle| self.proof(operator, handle, lies)).collect();
-                let roots = self
-                    .ledger
-                    .records
-                    .iter()
-                    .map(|(&block, &(root, _))| (BatchId::new(block, Tier::Covered), root))
-                    .collect();
+                let roots = self.ledger.records.iter().map(|(&batch, &(root, _))| (batch, root)).collect();
                 self.send(node, move |world| {
                     world.key_nodes[index].machine.on_proofs(operator, &proofs, &roots, world.now_ms)
                 });
@@ -152,16 +150,12 @@ impl World {
     pub fn proof(&self, operator: usize, handle: Handle, lies: bool) -> Option<(Handle, InclusionProof)> {
         let archive = self.operators[operator].engine.archive();
         let block = archive.rows.get(&handle)?.home.number;
-        let (_, manifest) = archive.seals.get(&block)?;
-        let index = manifest.iter().position(|entry| entry.handle == handle)?;
-        let digest = if lies { Digest::of(&FORGERY) } else { manifest[index].digest };
-        Some((
-            handle,
-            InclusionProof {
-                batch: BatchId::new(block, Tier::Covered),
-                digest,
-                path: Tree::new(manifest).path(index),
-            },
-        ))
+        TIERS.into_iter().find_map(|tier| {
+            let batch = BatchId::new(block, tier);
+            let manifest = MANIFESTS.get(archive, batch).unwrap()?;
+            let index = manifest.iter().position(|entry| entry.handle == handle)?;
+            let digest = if lies { Digest::of(&FORGERY) } else { manifest[index].digest };
+            Some((handle, InclusionProof { batch, digest, path: Tree::new(&manifest).path(index) }))
+        })
     }
 }

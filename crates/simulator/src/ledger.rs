@@ -9,10 +9,13 @@ use alloy_primitives::keccak256;
 use bytes::Bytes;
 use rand::{Rng, seq::SliceRandom};
 use veilpay_chain::Tips;
-use veilpay_protocol::{B256, Block, Digest, Event, Handle, Vote};
+use veilpay_protocol::{B256, BatchId, Block, Digest, Event, Handle, Vote};
 use veilpay_scheduler::plain;
 
-use crate::world::{Counted, World};
+use crate::{
+    quotas::Quotas,
+    world::{Counted, World},
+};
 
 pub const FINALITY_BLOCKS: usize = 6;
 
@@ -28,14 +31,15 @@ pub struct Ledger {
     pub truth: HashMap<Handle, i64>,
     /// Of the canonical chain, in order of first emission.
     pub handles: Vec<Handle>,
-    /// By block: the recorded root, and the block that holds the record.
-    pub records: BTreeMap<u64, (B256, u64)>,
+    /// The recorded root, and the block that holds the record.
+    pub records: BTreeMap<BatchId, (B256, u64)>,
     transactions: Vec<Vec<Transaction>>,
     by_hash: HashMap<B256, Arc<Block>>,
+    quotas: Quotas,
 }
 
 impl Ledger {
-    pub fn new() -> Self {
+    pub fn new(seed: u64) -> Self {
         let genesis =
             Block { number: 0, hash: B256::ZERO, parent: B256::ZERO, timestamp: 0, events: Vec::new() };
         let (mempool, truth, handles, records) = Default::default();
@@ -51,6 +55,7 @@ impl Ledger {
             records,
             transactions,
             by_hash,
+            quotas: Quotas::new(seed),
         }
     }
 
@@ -71,10 +76,10 @@ impl Ledger {
         plain::ciphertext(self.truth[&handle])
     }
 
-    pub fn manifest(&self, block: u64) -> Vec<Vote> {
+    pub fn manifest(&self, batch: BatchId) -> Vec<Vote> {
         let mut seen = HashSet::new();
-        let handles = self.chain[block as usize]
-            .computations()
+        let handles = self.chain[batch.block() as usize]
+            .batch(batch.tier())
             .map(|it| it.result)
             .filter(|&handle| seen.insert(handle));
         handles.map(|handle| Vote { handle, digest: Digest::of(&self.ciphertext(handle)) }).collect()
@@ -96,7 +101,7 @@ impl Ledger {
                 }),
                 Event::Requested(request) => request.handles.iter().all(|handle| exist.contains(handle)),
                 Event::Recorded { batch, root } => {
-                    self.records.entry(batch.block()).or_insert((*root, number)).1 == number
+                    self.records.entry(*batch).or_insert((*root, number)).1 == number
                 }
                 _ => true,
             });
@@ -104,8 +109,10 @@ impl Ledger {
             succeeds
         });
         let (parent, hash) = (self.tips().head.hash, keccak256(self.by_hash.len().to_be_bytes()));
-        let block =
-            Arc::new(Block { number, hash, parent, timestamp: now_ms / 1000, events: transactions.concat() });
+        let mut block =
+            Block { number, hash, parent, timestamp: now_ms / 1000, events: transactions.concat() };
+        self.quotas.assign(self.chain.iter().map(Arc::as_ref), &mut block);
+        let block = Arc::new(block);
         self.by_hash.insert(hash, block.clone());
         self.chain.push(block);
         self.transactions.push(transactions);

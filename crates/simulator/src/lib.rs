@@ -13,6 +13,7 @@ mod key_node;
 mod ledger;
 mod load;
 mod operator;
+mod quotas;
 mod view;
 mod world;
 

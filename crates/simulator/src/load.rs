@@ -22,9 +22,9 @@ impl World {
 
     /// Constants come from a small set, so that the same handle is often emitted again.
     fn random_graph(&mut self) -> Transaction {
-        let tenant = Address::repeat_byte(self.rng.gen_range(0..4));
+        let app = Address::repeat_byte(self.rng.gen_range(0..4));
         let is_chain = self.rng.gen_bool(0.08);
-        let (mut events, mut last) = (Vec::new(), self.some_handle());
+        let (mut computations, mut last) = (Vec::new(), self.some_handle());
         for _ in 0..self.rng.gen_range(if is_chain { 40..120 } else { 1..8 }) {
             let kind = self.rng.gen_range(if is_chain { 0..3 } else { 0..8 });
             let operation = match (kind, last, self.some_handle()) {
@@ -38,22 +38,29 @@ impl World {
             };
             let result = plain::handle(&operation);
             self.ledger.truth.insert(result, plain::evaluate(&operation, &self.ledger.truth));
-            events.push(Event::Program(Program {
-                sponsor: tenant,
-                computations: vec![Computation { result, operation }],
-                ..Program::default()
-            }));
+            computations.push(Computation { result, operation });
             last = Some(result);
         }
         if let Some(end) = last.filter(|_| is_chain) {
             let transaction = request(self.rng.r#gen(), vec![end]);
             self.after(0, move |world| world.ledger.mempool.push(transaction));
         }
-        events
+        let size = self.rng.gen_range(1..=computations.len());
+        let program = |part: &[Computation]| {
+            let awaited = part.iter().map(|it| it.result).filter(|_| self.rng.gen_bool(0.1)).collect();
+            Event::Program(Program {
+                app,
+                sponsor: app,
+                computations: part.into(),
+                awaited,
+                ..Program::default()
+            })
+        };
+        computations.chunks(size).map(program).collect()
     }
 
     /// Half of the time a recent one, which may be unfinished or about to be reverted.
-    fn some_handle(&mut self) -> Option<Handle> {
+    pub fn some_handle(&mut self) -> Option<Handle> {
         let handles = &self.ledger.handles;
         let from = if self.rng.gen_bool(0.5) { handles.len().saturating_sub(10) } else { 0 };
         handles[from..].choose(&mut self.rng).copied()

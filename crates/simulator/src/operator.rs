@@ -3,10 +3,10 @@
 use bytes::Bytes;
 use rand::Rng;
 use veilpay_protocol::{
-    B256, BatchId, BlockId, ChainUpdate, Digest, Event, Handle, Identity, Network, SignedVotes, Tier, Vote,
+    B256, BatchId, BlockId, ChainUpdate, Digest, Event, Handle, Identity, Network, SignedVotes, Vote,
     checkpoint::Endorsement,
 };
-use veilpay_scheduler::{Capacity, Costs, Engine, MemoryArchive, Policy, Recording, plain};
+use veilpay_scheduler::{Capacity, Costs, Engine, MemoryArchive, Policy, ROOTS, Recording, plain};
 
 use crate::{
     adopter::Adopter,
@@ -54,9 +54,24 @@ impl SimOperator {
 }
 
 fn boot(network: &Network, index: usize, slots: u64, disk: Disk) -> (Engine<MemoryArchive>, Recording) {
-    let policy = Policy { long_chain_ms: 500, ageing_s: 10, ..Policy::default() };
+    // Half of the operators have room for only a few best-effort programs.
+    let best_effort_window_bytes = if slots.is_multiple_of(2) { 4000 } else { 1 << 20 };
+    let policy = Policy {
+        long_chain_ms: 500,
+        ageing_s: 10,
+        request_delay_s: 3,
+        escalate_after_blocks: 5,
+        best_effort_window_bytes,
+        ..Policy::default()
+    };
     (
-        Engine::new(disk.archive, Capacity { slots, costs: COSTS }, policy),
+        Engine::new(
+            disk.archive,
+            disk.settled.unwrap_or(GENESIS).number,
+            Capacity { slots, costs: COSTS },
+            policy,
+        )
+        .unwrap(),
         Recording::new(network, index, disk.settled),
     )
 }
@@ -78,6 +93,11 @@ impl World {
             disks.push(Disk { archive: engine.archive().clone(), settled: recording.settled() });
         }
         self.poll_ledger(node);
+        if self.strikes(0.2)
+            && let Some(handle) = self.some_handle()
+        {
+            self.operators[index].engine.demand(&[handle]);
+        }
         self.dispatch(index);
         self.record(index);
         self.adopt(index);
@@ -93,6 +113,7 @@ impl World {
         let counters = self.operators[index].engine.counters();
         self.counts.add(Counted::Evaluated, counters.evaluated);
         self.counts.add(Counted::Adopted, counters.adopted);
+        self.counts.add(Counted::Promoted, counters.promoted);
         self.counts.add(Counted::ExtraAdds, counters.extra_adds);
     }
 
@@ -138,7 +159,10 @@ impl World {
     }
 
     fn dispatch(&mut self, index: usize) {
-        while self.operators[index].adopter.is_done
+        let SimOperator { engine, adopter, view, .. } = &mut self.operators[index];
+        engine.set_catching_up(!adopter.is_done);
+        let may_compute = adopter.is_done || view.follower.is_at_head();
+        while may_compute
             && self.operators[index].engine.running_jobs() < self.operators[index].slots as usize
             && let Some(job) = self.operators[index].engine.next_job().unwrap()
         {
@@ -158,10 +182,10 @@ impl World {
     }
 
     fn publish(&mut self, index: usize) {
-        for seal in self.operators[index].engine.take_seals() {
-            self.check_final(seal.block);
-            self.check_root(seal.block.number, seal.root);
-            self.operators[index].recording.sealed(seal);
+        for batch in self.operators[index].engine.take_complete().unwrap() {
+            self.check_final(batch.block);
+            self.check_root(batch.id(), batch.root);
+            self.operators[index].recording.completed(batch);
         }
         let votes = self.operators[index].engine.take_votes();
         if !votes.is_empty() {
@@ -177,22 +201,13 @@ impl World {
             let Some(lies) = self.lies_now(peer) else { continue };
             let lies = lies && self.operators[peer].conduct != Conduct::Besieges;
             let other = &self.operators[peer];
-            let seals = self.operators[index]
-                .recording
-                .wanted_from(peer)
-                .filter_map(|batch| other.engine.archive().seals.get(&batch.block()));
-            let roots = seals
-                .map(|(seal, _)| (seal.block.number, if lies { B256::repeat_byte(1) } else { seal.root }));
-            let given: Vec<_> = roots
-                .map(|(block, root)| {
-                    Endorsement::sign(
-                        &self.network,
-                        &other.identity,
-                        BatchId::new(block, Tier::Covered),
-                        root,
-                    )
-                })
-                .collect();
+            let endorse = |batch| {
+                let root = ROOTS.get(other.engine.archive(), batch).unwrap()?;
+                let root = if lies { B256::repeat_byte(1) } else { root };
+                Some(Endorsement::sign(&self.network, &other.identity, batch, root))
+            };
+            let given: Vec<_> =
+                self.operators[index].recording.wanted_from(peer).filter_map(endorse).collect();
             if !given.is_empty() {
                 self.send(Node::Operator(index), move |world| {
                     given.into_iter().for_each(|endorsement| {

@@ -29,6 +29,8 @@ pub enum Counted {
     Adopted,
     ForgeriesOffered,
     ExtraAdds,
+    BestEffortAdopted,
+    Promoted,
     Answers,
     LiesCaught,
     StaleCalls,
@@ -137,7 +139,7 @@ impl World {
         conducts.resize(size, Conduct::Honest);
         conducts.shuffle(&mut rng);
 
-        let ledger = Ledger::new();
+        let ledger = Ledger::new(seed);
         let operators = identities.into_iter().zip(conducts).enumerate();
         Self {
             operators: operators

@@ -12,6 +12,8 @@ fn three_hundred_seeds_keep_every_invariant_and_reach_every_hazard() {
         Counted::Adopted,
         Counted::ForgeriesOffered,
         Counted::ExtraAdds,
+        Counted::BestEffortAdopted,
+        Counted::Promoted,
         Counted::LiesCaught,
         Counted::StaleCalls,
     ] {

@@ -8,9 +8,9 @@ use rand_chacha::ChaCha8Rng;
 use veilpay_protocol::{
     Address, B256, Block, Computation, Event, Handle, Input,
     Operation::{self, Add, Mul, Sub},
-    Program, Requested,
+    Program, ProgramId,
 };
-use veilpay_scenario::{PayTransaction, Scenario};
+use veilpay_scenario::{AttackKind, PayTransaction, Scenario};
 
 /// Stands for every amount that was stored before the clock started.
 const STORED: Handle = handle(0);
@@ -24,21 +24,38 @@ pub struct Read {
 
 enum Action {
     Pay(PayTransaction),
-    Chain { tenant: usize, depth: usize },
-    HotAdd { account: usize, tenant: usize },
-    HotRead { account: usize },
+    Chain {
+        firm: usize,
+        depth: usize,
+    },
+    HotAdd {
+        account: usize,
+        firm: usize,
+    },
+    HotRead {
+        account: usize,
+    },
+    /// An operation that no quota covers, on top of the account's last one if it is a link.
+    Junk {
+        account: usize,
+        is_link: bool,
+    },
 }
 
 pub struct Load {
     actions: Peekable<vec::IntoIter<(f64, Action)>>,
     is_small: Vec<bool>,
     payslip_share: f64,
+    statement_share: f64,
     rng: ChaCha8Rng,
     minted: usize,
     totals: HashMap<(usize, usize), [Handle; 7]>,
     hot_accounts: HashMap<usize, Handle>,
+    junk_chains: HashMap<usize, (Handle, ProgramId)>,
+    /// Of the block that is being made.
+    next_best_effort: ProgramId,
     events: Vec<Event>,
-    /// Readers ask when they see the block, so their requests are in the next.
+    computations: Vec<Computation>,
     reads: Vec<Read>,
 }
 
@@ -60,15 +77,25 @@ impl Load {
         let mut actions: Vec<_> =
             scenario.pay_transactions().into_iter().map(|pay| (pay.due_s, Action::Pay(pay))).collect();
         for chain in &scenario.chains {
-            let one = |_| (chain.at_s, Action::Chain { tenant: rng.gen_range(0..firms), depth: chain.depth });
+            let one = |_| (chain.at_s, Action::Chain { firm: rng.gen_range(0..firms), depth: chain.depth });
             actions.extend((0..chain.count).map(one));
         }
         for (account, hot) in scenario.hots.iter().enumerate() {
             actions.extend(
                 hot.due_times_s()
-                    .map(|due_s| (due_s, Action::HotAdd { account, tenant: rng.gen_range(0..firms) })),
+                    .map(|due_s| (due_s, Action::HotAdd { account, firm: rng.gen_range(0..firms) })),
             );
             actions.extend(hot.read_times_s().map(|due_s| (due_s, Action::HotRead { account })));
+        }
+        for attack in &scenario.attacks {
+            assert!(attack.quota_s == 0.0, "insiders are not modelled");
+            let (is_link, times) = (attack.kind == AttackKind::Chain, attack.stream().due_times_s());
+            let accounts = (firms..firms + attack.accounts).cycle();
+            if is_link || attack.kind == AttackKind::Junk {
+                actions.extend(
+                    times.zip(accounts).map(|(due_s, account)| (due_s, Action::Junk { account, is_link })),
+                );
+            }
         }
         actions.sort_by(|a, b| a.0.total_cmp(&b.0));
         let median = scenario.median_firm_size();
@@ -76,55 +103,60 @@ impl Load {
             actions: actions.into_iter().peekable(),
             is_small: scenario.firm_sizes().into_iter().map(|size| size <= median).collect(),
             payslip_share: scenario.pay.payslip_share,
+            statement_share: scenario.pay.statement_share,
             rng,
             minted: 0,
             totals: HashMap::new(),
             hot_accounts: HashMap::new(),
+            junk_chains: HashMap::new(),
+            next_best_effort: ProgramId { block: 0, index: 0 },
             events: Vec::new(),
+            computations: Vec::new(),
             reads: Vec::new(),
         }
     }
 
     pub fn is_spent(&mut self) -> bool {
-        self.actions.peek().is_none() && self.reads.is_empty()
+        self.actions.peek().is_none()
     }
 
-    /// The block that is sealed at `now_us`, and the reads whose requests it holds.
+    /// The block that is made at `now_us`, and what people ask for when they see it.
     pub fn block(&mut self, number: u64, now_us: u64) -> (Block, Vec<Read>) {
-        let reads = std::mem::take(&mut self.reads);
-        self.events.extend(reads.iter().map(|read| {
-            let (id, reader, public_key) = Default::default();
-            Event::Requested(Requested {
-                id,
-                reader,
-                public_key,
-                is_public: false,
-                handles: read.handles.clone(),
-            })
-        }));
+        self.next_best_effort = ProgramId { block: number, index: 0 };
         while let Some((due_s, action)) = self.actions.next_if(|(due_s, _)| due_s * 1e6 < now_us as f64) {
             self.act(due_s, action);
         }
         let (timestamp, events) = (now_us / 1_000_000, std::mem::take(&mut self.events));
-        (Block { number, hash: B256::ZERO, parent: B256::ZERO, timestamp, events }, reads)
+        let block = Block { number, hash: B256::ZERO, parent: B256::ZERO, timestamp, events };
+        (block, std::mem::take(&mut self.reads))
     }
 
     fn act(&mut self, due_s: f64, action: Action) {
         match action {
             Action::Pay(pay) => self.pay(&pay),
-            Action::Chain { tenant, depth } => {
-                let first = self.input(tenant);
-                let sum = (0..depth).fold(first, |sum, _| self.emit(tenant, Add(sum, STORED)));
+            Action::Chain { firm, depth } => {
+                let first = self.input();
+                let sum = (0..depth).fold(first, |sum, _| self.emit(Add(sum, STORED)));
+                self.end_program(firm, Program::default());
                 self.reads.push(Read { classes: &["chain_sum"], due_s, handles: vec![sum] });
             }
-            Action::HotAdd { account, tenant } => {
-                let balance =
-                    self.emit(tenant, Add(*self.hot_accounts.get(&account).unwrap_or(&STORED), STORED));
+            Action::HotAdd { account, firm } => {
+                let balance = self.emit(Add(*self.hot_accounts.get(&account).unwrap_or(&STORED), STORED));
+                self.end_program(firm, Program::default());
                 self.hot_accounts.insert(account, balance);
             }
             Action::HotRead { account } => {
                 let handles = vec![*self.hot_accounts.get(&account).unwrap_or(&STORED)];
                 self.reads.push(Read { classes: &["hot"], due_s, handles });
+            }
+            Action::Junk { account, is_link } => {
+                let (id, last) =
+                    (self.next_best_effort, self.junk_chains.get(&account).copied().filter(|_| is_link));
+                self.next_best_effort.index += 1;
+                let result = if let Some((link, _)) = last { self.emit(Mul(link, 1)) } else { self.input() };
+                self.junk_chains.insert(account, (result, id));
+                let builds_on = last.map(|(_, parent)| parent).into_iter().collect();
+                self.end_program(account, Program { id: Some(id), builds_on, ..Program::default() });
             }
         }
     }
@@ -132,24 +164,29 @@ impl Load {
     fn pay(&mut self, &PayTransaction { due_s, firm, run, ref workers, ends_run }: &PayTransaction) {
         let mut totals = self.totals.remove(&(firm, run)).unwrap_or([STORED; 7]);
         for _ in workers.clone() {
-            let bonus = self.input(firm);
-            let mut emit = |operation| self.emit(firm, operation);
+            let bonus = self.input();
+            let mut emit = |operation| self.emit(operation);
             let pay = emit(Add(STORED, bonus));
             let [gross, federal, state, social, retirement] = [(); 5].map(|()| emit(Mul(pay, 1)));
             let tax = [state, social].into_iter().fold(federal, |tax, part| emit(Add(tax, part)));
             let net = [tax, retirement, STORED].into_iter().fold(gross, |net, part| emit(Sub(net, part)));
-            for amount in [net, gross, federal, state, social, retirement, net, bonus] {
-                emit(Add(STORED, amount));
-            }
+            let to_date =
+                [net, gross, federal, state, social, retirement, net, bonus].map(|it| emit(Add(STORED, it)));
             for (total, amount) in
                 totals.iter_mut().zip([gross, federal, state, social, retirement, net, gross])
             {
                 *total = emit(Add(*total, amount));
             }
-            if self.rng.gen_bool(self.payslip_share) {
-                let classes: &[_] =
-                    if self.is_small[firm] { &["payslip", "small_firm_payslip"] } else { &["payslip"] };
-                self.reads.push(Read { classes, due_s, handles: vec![net] });
+            self.end_program(firm, Program { awaited: vec![net], ..Program::default() });
+            if !self.rng.gen_bool(self.payslip_share) {
+                continue;
+            }
+            let classes: &[_] =
+                if self.is_small[firm] { &["payslip", "small_firm_payslip"] } else { &["payslip"] };
+            self.reads.push(Read { classes, due_s, handles: vec![net] });
+            if self.rng.gen_bool(self.statement_share) {
+                let handles = [&[gross, federal, state, social, retirement][..], &to_date].concat();
+                self.reads.push(Read { classes: &["statement"], due_s, handles });
             }
         }
         if ends_run {
@@ -159,19 +196,20 @@ impl Load {
         }
     }
 
-    fn input(&mut self, tenant: usize) -> Handle {
+    fn input(&mut self) -> Handle {
         let input = Input { app: Address::ZERO, sender: Address::ZERO, limbs: 4, bytes: Bytes::new() };
-        self.emit(tenant, Operation::Input(Box::new(input)))
+        self.emit(Operation::Input(Box::new(input)))
     }
 
-    fn emit(&mut self, tenant: usize, operation: Operation) -> Handle {
+    fn emit(&mut self, operation: Operation) -> Handle {
         self.minted += 1;
-        let (result, tenant) = (handle(self.minted), Address::left_padding_from(&tenant.to_be_bytes()));
-        self.events.push(Event::Program(Program {
-            sponsor: tenant,
-            computations: vec![Computation { result, operation }],
-            ..Program::default()
-        }));
-        result
+        self.computations.push(Computation { result: handle(self.minted), operation });
+        handle(self.minted)
+    }
+
+    fn end_program(&mut self, sponsor: usize, rest: Program) {
+        let sponsor = Address::left_padding_from(&sponsor.to_be_bytes());
+        let computations = std::mem::take(&mut self.computations);
+        self.events.push(Event::Program(Program { app: sponsor, sponsor, computations, ..rest }));
     }
 }

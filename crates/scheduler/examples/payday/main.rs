@@ -1,7 +1,7 @@
 //! Plays a scenario against the real scheduler on a virtual clock, and prints the waits as one line of JSON.
 //!
-//! It models one honest operator with no overhead: pay runs, chains and hot accounts, but no faults, floods or
-//! advances. Small runs hide long backlogs, and this plays the whole two-hour payday in a minute or two.
+//! It models one honest operator with no overhead: pay runs, statements, chains, hot accounts and junk, but no
+//! faults, floods or advances. Small runs hide long backlogs, and this plays the whole two-hour payday in a minute or two.
 //!
 //! `cargo run --release -p veilpay-scheduler --example payday -- scenarios/payday.toml --slots 72`
 
@@ -19,11 +19,16 @@ use anyhow::Result;
 use bytes::Bytes;
 use clap::Parser;
 use serde_json::json;
-use veilpay_protocol::{B256, BlockId, ChainUpdate, Handle, Vote};
+use veilpay_protocol::{B256, BlockId, ChainUpdate, Handle, Tier};
 use veilpay_scenario::{FINALITY_BLOCKS, Scenario};
-use veilpay_scheduler::{Archive, Capacity, Computed, Costs, Engine, Home, JobId, Policy, Row, Seal};
+use veilpay_scheduler::{
+    Archive, Capacity, Computed, Costs, Engine, JobId, MANIFESTS, MemoryArchive, Policy, Row,
+};
 
 use crate::load::{Load, Read, serial};
+
+/// From a block until operators hear that people ask for what it holds, by way of a gateway and the key nodes.
+const DEMAND_DELAY_US: u64 = 300_000;
 
 #[derive(Parser)]
 struct Args {
@@ -34,12 +39,27 @@ struct Args {
     /// Instead of the scenario's
     #[arg(long)]
     seed: Option<i64>,
+    /// Instead of the scenario's
+    #[arg(long)]
+    payslip_share: Option<f64>,
+    #[arg(long)]
+    marks_are_requests: bool,
+    #[arg(long, default_value_t = Policy::default().escalate_up_to_ms)]
+    escalate_up_to_ms: u64,
+    #[arg(long, default_value_t = Policy::default().escalate_after_blocks)]
+    escalate_after_blocks: u64,
+    #[arg(long, default_value_t = Policy::default().small_sponsors_percent)]
+    small_sponsors_percent: u64,
+    #[arg(long, default_value_t = Policy::default().request_delay_s)]
+    request_delay_s: u64,
+    #[arg(long, default_value_t = Policy::default().best_effort_percent)]
+    best_effort_percent: u64,
     #[arg(long, default_value_t = Policy::default().ageing_s)]
     ageing_s: u64,
     #[arg(long, default_value_t = Policy::default().patience)]
     patience: u64,
-    #[arg(long, default_value_t = Policy::default().small_tenant_ms)]
-    small_tenant_ms: u64,
+    #[arg(long, default_value_t = Policy::default().small_sponsor_ms)]
+    small_sponsor_ms: u64,
     #[arg(long, default_value_t = Policy::default().lane_percent)]
     lane_percent: u64,
 }
@@ -49,8 +69,20 @@ fn main() -> Result<()> {
     let mut scenario: Scenario = std::fs::read_to_string(&args.scenario)?.parse()?;
     scenario.pad.slots = args.slots.unwrap_or(scenario.pad.slots);
     scenario.seed = args.seed.unwrap_or(scenario.seed);
-    let Args { ageing_s, patience, small_tenant_ms, lane_percent, .. } = args;
-    let policy = Policy { ageing_s, patience, small_tenant_ms, lane_percent, ..Policy::default() };
+    scenario.pay.payslip_share = args.payslip_share.unwrap_or(scenario.pay.payslip_share);
+    let policy = Policy {
+        marks_are_requests: args.marks_are_requests,
+        request_delay_s: args.request_delay_s,
+        best_effort_percent: args.best_effort_percent,
+        escalate_up_to_ms: args.escalate_up_to_ms,
+        escalate_after_blocks: args.escalate_after_blocks,
+        small_sponsors_percent: args.small_sponsors_percent,
+        ageing_s: args.ageing_s,
+        patience: args.patience,
+        small_sponsor_ms: args.small_sponsor_ms,
+        lane_percent: args.lane_percent,
+        ..Policy::default()
+    };
     println!("{}", play(&scenario, policy)?);
     Ok(())
 }
@@ -59,37 +91,41 @@ fn play(scenario: &Scenario, policy: Policy) -> Result<serde_json::Value> {
     let (pad, block_us) = (&scenario.pad, scenario.ledger.block_ms * 1000);
     let us = |ms: f64| (ms * 1000.0) as u64;
     let costs = Costs { add_us: us(pad.add_ms), mul_us: us(pad.mul_ms), input_us: us(pad.input_ms) };
-    let mut engine = Engine::new(Finished::default(), Capacity { slots: pad.slots as u64, costs }, policy);
+    let mut engine =
+        Engine::new(Finished::default(), 0, Capacity { slots: pad.slots as u64, costs }, policy)?;
     let (mut load, mut waits) = (Load::new(scenario), Waits::default());
     let mut running = BinaryHeap::<Reverse<(u64, JobId, Vec<Handle>)>>::new();
-    let mut unread = VecDeque::new();
+    let (mut unread, mut demand) = (VecDeque::new(), None);
     let (mut head, mut idle_at_us, mut peak_backlog) = (0, 0, 0);
 
-    while !load.is_spent() || engine.backlog() > 0 || !unread.is_empty() {
-        let next_block_us = (head + 1) * block_us;
-        let now_us;
-        if running.peek().is_some_and(|Reverse((end_us, ..))| *end_us < next_block_us)
+    while !load.is_spent() || engine.backlog(Tier::Covered) > 0 || !unread.is_empty() {
+        let next_us =
+            head * block_us + if demand.is_some() { DEMAND_DELAY_US.min(block_us) } else { block_us };
+        let mut now_us = next_us;
+        if running.peek().is_some_and(|Reverse((end_us, ..))| *end_us < next_us)
             && let Some(Reverse((end_us, job, handles))) = running.pop()
         {
             (now_us, idle_at_us) = (end_us, end_us);
+            handles.iter().for_each(|&handle| waits.computed(handle, now_us));
             engine.finish(
                 job,
                 handles.into_iter().map(|handle| Computed { handle, ciphertext: Bytes::new() }).collect(),
             );
+        } else if let Some(handles) = demand.take() {
+            engine.demand(Vec::as_slice(&handles));
         } else {
-            (head, now_us) = (head + 1, next_block_us);
+            head += 1;
             let (block, reads) = load.block(head, now_us);
-            waits.open(reads, now_us + FINALITY_BLOCKS * block_us);
-            if !block.events.is_empty() || !load.is_spent() {
-                unread.push_back(ChainUpdate::Commit(Arc::new(block)));
-            }
+            demand = Some(reads.iter().flat_map(|read| &read.handles).copied().collect());
+            waits.open(reads, now_us + FINALITY_BLOCKS * block_us, engine.archive());
+            unread.push_back(ChainUpdate::Commit(Arc::new(block)));
             let number = head.saturating_sub(FINALITY_BLOCKS);
             unread.push_back(ChainUpdate::Finalize(BlockId { number, hash: B256::ZERO }));
         }
         while let Some(update) = unread.pop_front_if(|_| !engine.is_full()) {
             engine.apply(&update)?;
         }
-        peak_backlog = peak_backlog.max(engine.backlog());
+        peak_backlog = peak_backlog.max(engine.backlog(Tier::Covered));
         while engine.running_jobs() < pad.slots
             && let Some(job) = engine.next_job()?
         {
@@ -99,8 +135,8 @@ fn play(scenario: &Scenario, policy: Policy) -> Result<serde_json::Value> {
                 job.steps.iter().map(|step| step.result).collect(),
             )));
         }
-        engine.take_votes().into_iter().for_each(|vote| waits.voted(vote.handle, now_us));
-        engine.take_seals();
+        engine.take_votes();
+        engine.take_complete()?;
     }
 
     let counters = engine.counters();
@@ -112,76 +148,80 @@ fn play(scenario: &Scenario, policy: Policy) -> Result<serde_json::Value> {
     }))
 }
 
-/// Remembers only which handles are finished, one bit each.
+/// Remembers one bit for each handle, and no manifests.
 #[derive(Default)]
-struct Finished(Vec<u64>);
+struct Finished {
+    handles: Vec<u64>,
+    tables: MemoryArchive,
+}
+
+impl Finished {
+    fn has(&self, handle: Handle) -> bool {
+        let serial = serial(handle);
+        serial == 0 || self.handles.get(serial / 64).is_some_and(|word| word >> (serial % 64) & 1 == 1)
+    }
+}
 
 impl Archive for Finished {
     fn row(&self, handle: Handle) -> io::Result<Option<Row>> {
-        let serial = serial(handle);
-        let finished =
-            serial == 0 || self.0.get(serial / 64).is_some_and(|word| word >> (serial % 64) & 1 == 1);
         let home = BlockId { number: 0, hash: B256::ZERO }.into();
-        Ok(finished.then(|| Row { home, rejected: false, ciphertext: Bytes::new() }))
+        Ok(self.has(handle).then(|| Row { home, rejected: false, ciphertext: Bytes::new() }))
     }
 
     fn put_row(&mut self, handle: Handle, _: Row) {
         let serial = serial(handle);
-        self.0.resize(self.0.len().max(serial / 64 + 1), 0);
-        self.0[serial / 64] |= 1 << (serial % 64);
-    }
-
-    fn seal(&self, _: u64) -> io::Result<Option<Seal>> {
-        Ok(None)
+        self.handles.resize(self.handles.len().max(serial / 64 + 1), 0);
+        self.handles[serial / 64] |= 1 << (serial % 64);
     }
 
     fn remove_row(&mut self, _: Handle) {}
 
-    fn put_seal(&mut self, _: Seal, _: Vec<Vote>) {}
-
-    fn put_draft(&mut self, _: Home, _: Vec<Handle>) {}
-
-    fn draft(&self, _: Home) -> io::Result<Option<Vec<Handle>>> {
-        Ok(None)
+    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        self.tables.get(key)
     }
 
-    fn remove_draft(&mut self, _: Home) {}
+    fn set(&mut self, key: Vec<u8>, value: Option<Bytes>) {
+        if !MANIFESTS.owns(&key) {
+            self.tables.set(key, value);
+        }
+    }
 
-    fn drafts(&self) -> Vec<Home> {
-        Vec::new()
+    fn keys(&self, prefix: &[u8]) -> io::Result<Vec<Vec<u8>>> {
+        self.tables.keys(prefix)
     }
 }
 
-/// A read ends when its request is final and its last handle has been voted on.
+/// A read ends when its block is final and its last handle is computed.
 #[derive(Default)]
 struct Waits {
-    reads: Vec<(Read, u64)>,
+    /// Each one's classes, due time and end.
+    reads: Vec<(&'static [&'static str], f64, u64)>,
     by_handle: HashMap<Handle, Vec<usize>>,
 }
 
 impl Waits {
-    fn open(&mut self, reads: Vec<Read>, final_us: u64) {
-        for read in reads {
-            read.handles
-                .iter()
-                .for_each(|&handle| self.by_handle.entry(handle).or_default().push(self.reads.len()));
-            self.reads.push((read, final_us));
+    fn open(&mut self, reads: Vec<Read>, final_us: u64, finished: &Finished) {
+        for Read { classes, due_s, handles } in reads {
+            for handle in handles.into_iter().filter(|&handle| !finished.has(handle)) {
+                self.by_handle.entry(handle).or_default().push(self.reads.len());
+            }
+            self.reads.push((classes, due_s, final_us));
         }
     }
 
-    fn voted(&mut self, handle: Handle, now_us: u64) {
+    fn computed(&mut self, handle: Handle, now_us: u64) {
         for index in self.by_handle.remove(&handle).unwrap_or_default() {
-            self.reads[index].1 = self.reads[index].1.max(now_us);
+            self.reads[index].2 = self.reads[index].2.max(now_us);
         }
     }
 
     fn summary(self) -> BTreeMap<&'static str, serde_json::Value> {
         assert!(self.by_handle.is_empty(), "some requests were never answered");
         let mut classes = BTreeMap::<_, Vec<f64>>::new();
-        for (read, end_us) in self.reads {
-            read.classes
+        for (of_read, due_s, end_us) in self.reads {
+            of_read
                 .iter()
-                .for_each(|&class| classes.entry(class).or_default().push(end_us as f64 / 1e6 - read.due_s));
+                .for_each(|&class| classes.entry(class).or_default().push(end_us as f64 / 1e6 - due_s));
         }
         let describe = |mut waits: Vec<f64>| {
             waits.sort_by(f64::total_cmp);

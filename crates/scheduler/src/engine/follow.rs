@@ -1,26 +1,25 @@
 //! Takes in the chain. This is the only place where an operator handles a reorganization.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use alloy_primitives::map::HashSet;
-use smallvec::smallvec;
-use veilpay_protocol::{Address, Block, ChainUpdate, Computation, Digest, Handle, Vote};
+use smallvec::SmallVec;
+use veilpay_protocol::{Address, Block, ChainUpdate, Computation, Digest, Event, Handle, Program, Tier};
 
 use super::Engine;
 use crate::{
-    Archive, Home, Row,
-    blocks::OpenBlock,
-    graph::{Node, Rank},
-    shortcut::{Chain, is_partial_sum},
+    Archive, Home, Record, Row,
+    blocks::OpenBatch,
+    graph::{Entry, Node, Priority, Rank},
+    manifest::PartialManifest,
 };
 
-/// Beyond this many, further long chains are left serial.
-const MAX_LONG_CHAINS: usize = 256;
-/// Nothing is handed out during a walk, and a contract can have every link of one chain requested.
-const WALKED_LINKS_PER_BLOCK: u64 = 100_000;
-
-fn by_tenant(block: &Block) -> impl Iterator<Item = (Address, &Computation)> {
-    block.programs().flat_map(|program| program.computations.iter().map(|it| (program.sponsor, it)))
+/// Where an operation comes from, and whether it is paid for.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    pub home: Home,
+    pub sponsor: Address,
+    pub tier: Tier,
 }
 
 impl<A: Archive> Engine<A> {
@@ -35,186 +34,143 @@ impl<A: Archive> Engine<A> {
         }
     }
 
-    fn commit(&mut self, block: &Block) -> io::Result<()> {
-        self.blocks.draft(&mut self.archive, block);
-        self.queue.tenants.advance(block.timestamp);
-        self.walk_limit = self.counters.walked_links + WALKED_LINKS_PER_BLOCK;
+    /// Best-effort programs cost nothing here. They stay in their block until it is final.
+    fn commit(&mut self, block: &Arc<Block>) -> io::Result<()> {
+        (self.head, self.now_s) = (block.number, block.timestamp);
+        self.blocks.commit(&mut self.archive, block);
+        self.queue.sponsors.advance(block.timestamp);
+        records(block, Tier::BestEffort)
+            .for_each(|(recorded, record)| self.backlog.on_record(recorded, record));
+        for (recorded, _) in records(block, Tier::Covered) {
+            self.blocks.open.entry(recorded).and_modify(|open| open.was_recorded = true);
+        }
 
-        let (mut open, mut listed) = (OpenBlock::new(block.id()), HashSet::<Handle>::default());
-        for (tenant, computation) in by_tenant(block) {
-            self.queue.tenants.charge(tenant, self.capacity.costs.work_us(&computation.operation));
-            if listed.insert(computation.result) {
-                self.admit(tenant, computation, &mut open, block.timestamp)?;
+        let (mut manifest, mut listed) = (PartialManifest::default(), HashSet::<Handle>::default());
+        for program in covered(block) {
+            self.queue.sponsors.charge(program.sponsor, self.work_us(program));
+            self.promote(&program.builds_on, program.sponsor)?;
+            let origin = Origin { home: block.id().into(), sponsor: program.sponsor, tier: Tier::Covered };
+            for computation in program.computations.iter().filter(|it| listed.insert(it.result)) {
+                let entry = Entry::Covered { block: block.number, index: manifest.next_index() };
+                manifest.push(computation.result, self.admit(computation, origin, Some(entry))?);
             }
         }
-        if !open.manifest.is_empty() {
+        if !listed.is_empty() {
+            let open =
+                OpenBatch { block: block.id(), manifest, partial_sums: Vec::new(), was_recorded: false };
             self.blocks.open.insert(block.number, open);
             self.queue.reassess();
         }
-
-        self.reconsider_shortcuts();
-        // Shallow ones first, or a sum that came early in the block would be put back for its terms' work too.
-        let mut requests: Vec<_> = block.requests().collect();
-        requests.sort_by_cached_key(|it| it.handles.iter().map(|&handle| self.graph.depth(handle)).max());
-        let mut demanded = Vec::new();
-        for request in requests {
-            demanded.extend(self.request(&request.handles, block.timestamp)?);
-        }
-        self.demands.push_back((block.number + self.policy.lane_after_blocks, demanded));
-        self.open_lane(block.number);
-        Ok(())
+        self.take_demand(block, covered(block).flat_map(|program| &program.awaited).copied())
     }
 
-    fn admit(
+    /// Puts an operation into the graph, or returns its digest if it was computed before.
+    pub(super) fn admit(
         &mut self,
-        tenant: Address,
-        computation: &Computation,
-        open: &mut OpenBlock,
-        now_s: u64,
-    ) -> io::Result<()> {
-        let (handle, home) = (computation.result, Home::from(open.id));
+        Computation { result: handle, operation }: &Computation,
+        Origin { home, sponsor, tier }: Origin,
+        entry: Option<Entry>,
+    ) -> io::Result<Option<Digest>> {
+        let (handle, mut may_be_ready) = (*handle, true);
         if let Some(node) = self.graph.get_mut(handle) {
-            node.entries.push((home.number, open.list(handle, None)));
-        } else if let Some(row) = self.archive.row(handle)? {
-            open.list(handle, Some(Digest::of(&row.ciphertext)));
-            if row.home != home && !self.blocks.is_canonical(&self.archive, row.home)? {
-                self.archive.put_row(handle, Row { home, ..row });
+            node.entries.extend(entry);
+            may_be_ready = home.number < node.home.number;
+            if may_be_ready {
+                // The node now outlives the block that brought it, and so any shortcut made for that block.
+                node.home = home;
+                self.graph.rewrite(handle, operation.clone());
             }
+        } else if let Some(digest) = self.claim_row(handle, home)? {
+            return Ok(Some(digest));
         } else {
-            let operation = computation.operation.clone();
             self.next_position += 1;
+            let deepest = operation.operands().map(|operand| self.graph.depth(operand)).max();
             let node = Node {
+                operation: operation.clone(),
                 home,
-                tenant,
-                rank: Rank { due_s: now_s + self.policy.ageing_s, position: self.next_position },
-                work_us: self.capacity.costs.work_us(&operation),
-                depth: operation
-                    .operands()
-                    .map(|operand| self.graph.depth(operand))
-                    .max()
-                    .unwrap_or(0)
-                    .saturating_add(1),
+                sponsor,
+                priority: Priority::BestEffort,
+                rank: Rank { due_s: u64::MAX, position: self.next_position },
+                covered_at_s: 0,
+                work_us: self.capacity.costs.work_us(operation),
+                depth: deepest.unwrap_or(0).saturating_add(1),
+                marked: false,
                 requested: false,
-                demanded: false,
                 overdue: false,
-                entries: smallvec![(home.number, open.list(handle, None))],
-                dependents: smallvec![],
-                operation,
+                entries: entry.into_iter().collect(),
+                dependents: SmallVec::new(),
             };
             self.graph.insert(handle, node);
+        }
+        if tier == Tier::Covered
+            && let Some(node) = self.graph.raise(handle, Priority::Covered)
+        {
+            (node.sponsor, node.covered_at_s) = (sponsor, self.now_s);
+            node.rank.due_s = self.now_s + self.policy.ageing_s;
+            may_be_ready = true;
+        }
+        if may_be_ready {
             self.queue.offer(&self.graph, handle);
         }
-        Ok(())
+        Ok(None)
     }
 
-    /// Requests are served in order of time, but a costly one yields to cheap ones that come a little later.
-    /// Returns the nodes that no earlier request had demanded.
-    fn request(&mut self, handles: &[Handle], now_s: u64) -> io::Result<Vec<Handle>> {
-        let mut awaited = Vec::new();
-        for &handle in handles {
-            let Some(node) = self.graph.get_mut(handle) else {
-                let row = self.archive.row(handle)?;
-                self.votes.extend(row.map(|row| Vote { handle, digest: Digest::of(&row.ciphertext) }));
-                continue;
-            };
-            if !std::mem::replace(&mut node.requested, true) {
-                // Shortcuts come first, so that the links which they skip are not demanded.
-                self.consider_shortcut(handle);
-                awaited.push(handle);
-            }
+    /// Returns a computed handle's digest, and sees to it that its row lives at least as long as `home`.
+    pub(super) fn claim_row(&mut self, handle: Handle, home: Home) -> io::Result<Option<Digest>> {
+        let Some(row) = self.archive.row(handle)? else { return Ok(None) };
+        let digest = Digest::of(&row.ciphertext);
+        if row.home != home && (home.number < row.home.number || !self.blocks.is_canonical(row.home)) {
+            self.archive.put_row(handle, Row { home, ..row });
         }
-        let before_us = self.graph.demanded_us();
-        let demanded = self.graph.demand(&awaited);
-        let cost_us = (self.graph.demanded_us() - before_us) / self.capacity.slots.max(1);
-        let due_s = now_s + self.policy.patience * cost_us / 1_000_000;
-        for handle in self.graph.hasten(&awaited, due_s) {
-            self.queue.offer(&self.graph, handle);
-        }
-        Ok(demanded)
-    }
-
-    fn open_lane(&mut self, head: u64) {
-        while let Some((_, overdue)) = self.demands.pop_front_if(|(from, _)| *from <= head) {
-            for handle in overdue {
-                let Some(node) = self.graph.get_mut(handle) else { continue };
-                node.overdue = true;
-                if let Some(node) = self.graph.ready(handle) {
-                    self.queue.offer_to_lane(node, handle);
-                }
-            }
-        }
-    }
-
-    fn reconsider_shortcuts(&mut self) {
-        self.long_chains.retain(|&(handle, _)| self.graph.get(handle).is_some());
-        for (handle, serial_us) in std::mem::take(&mut self.long_chains) {
-            // Chains only get shorter, so the old length says whether another walk can be worth it.
-            if self.shortcut_pays(serial_us) {
-                self.consider_shortcut(handle);
-            } else {
-                self.long_chains.push((handle, serial_us));
-            }
-        }
-    }
-
-    /// A shortcut doubles a chain's work, so it pays only when the chain's length is what holds it back, and
-    /// not a lack of slots.
-    fn shortcut_pays(&self, serial_us: u64) -> bool {
-        let parallel_us = (self.graph.work_us() + serial_us) / self.capacity.slots.max(1);
-        parallel_us * self.policy.least_speedup < serial_us
-    }
-
-    fn consider_shortcut(&mut self, handle: Handle) {
-        let Some(node) = self.graph.get(handle) else { return };
-        let long_us = self.policy.long_chain_ms * 1000;
-        let estimate_us = u64::from(node.depth) * node.work_us;
-        if estimate_us < long_us || self.long_chains.len() >= MAX_LONG_CHAINS {
-            return;
-        }
-        if self.counters.walked_links >= self.walk_limit {
-            return self.long_chains.push((handle, estimate_us));
-        }
-        let chain = Chain::to(&self.graph, handle);
-        self.counters.walked_links += chain.links.len() as u64;
-        if chain.serial_us < long_us {
-            return;
-        }
-        if !self.shortcut_pays(chain.serial_us) {
-            return self.long_chains.push((handle, chain.serial_us));
-        }
-        for changed in chain.shorten(&mut self.graph) {
-            if let Some(node) = self.graph.get(changed).filter(|_| is_partial_sum(changed)) {
-                let open =
-                    self.blocks.open.get_mut(&node.home.number).expect("an unfinished link's block is open");
-                open.partial_sums.push(changed);
-            }
-            self.queue.offer(&self.graph, changed);
-        }
+        Ok(Some(digest))
     }
 
     /// Whatever depends on a block's handles is in that block or a newer one, so nothing is left dangling.
     /// Finished ciphertexts stay for a while: the same transactions usually come back, and then cost nothing.
     fn revert(&mut self, block: &Block) {
-        let Some(open) = self.blocks.open.remove(&block.number) else { return };
-        for (tenant, computation) in by_tenant(block) {
-            self.queue.tenants.refund(tenant, self.capacity.costs.work_us(&computation.operation));
+        records(block, Tier::BestEffort)
+            .for_each(|(recorded, _)| self.backlog.on_record_reverted(recorded, block.number));
+        for program in covered(block) {
+            self.queue.sponsors.refund(program.sponsor, self.work_us(program));
         }
-        for entry in &open.manifest {
-            let Some(node) = self.graph.get_mut(entry.handle) else { continue };
-            node.entries.retain(|(number, _)| *number != block.number);
-            if node.entries.is_empty() {
-                self.graph.remove(entry.handle);
+        for computation in block.computations() {
+            let Some(node) = self.graph.get_mut(computation.result) else { continue };
+            node.entries
+                .retain(|entry| !matches!(entry, Entry::Covered { block: of, .. } if *of == block.number));
+            if node.home.number == block.number {
+                self.graph.remove(computation.result);
             }
         }
-        self.discard(&open.partial_sums);
+        self.forget_promoted(block.number);
+        if let Some(open) = self.blocks.revert(block.number) {
+            self.discard(&open.partial_sums);
+        }
     }
 
     fn finalize(&mut self, number: u64) -> io::Result<()> {
-        let before = std::mem::replace(&mut self.blocks.finalized, number);
-        let open = self.blocks.open.range(before..).map(|(&block, _)| block);
-        for block in open.take_while(|&block| block <= number).collect::<Vec<_>>() {
-            self.seal_if_done(block);
+        for block in self.blocks.finalize(number) {
+            self.blocks.drop_draft(&mut self.archive, block.id().into());
+            self.backlog.defer(&mut self.archive, &block);
+            self.complete_if_done(block.number);
         }
+        self.backlog.advance(&mut self.archive, self.blocks.finalized)?;
         self.blocks.reclaim(&mut self.archive)
     }
+
+    fn work_us(&self, program: &Program) -> u64 {
+        program.computations.iter().map(|it| self.capacity.costs.work_us(&it.operation)).sum()
+    }
+}
+
+fn covered(block: &Block) -> impl Iterator<Item = &Program> {
+    block.programs().filter(|program| program.tier() == Tier::Covered)
+}
+
+fn records(block: &Block, tier: Tier) -> impl Iterator<Item = (u64, Record)> {
+    block.events.iter().filter_map(move |event| match *event {
+        Event::Recorded { batch, root } if batch.tier() == tier => {
+            Some((batch.block(), Record { holder: block.number, root }))
+        }
+        _ => None,
+    })
 }

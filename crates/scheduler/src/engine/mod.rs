@@ -1,15 +1,28 @@
-//! Joins the graph, the queue and the open blocks. [`follow`] takes in the chain, and [`work`] hands out jobs.
+//! Joins the graph, the queue, the open blocks and the backlog. [`follow`] takes in the chain, [`demand`] decides
+//! what is urgent, [`best_effort`] brings deferred work into memory, and [`work`] hands out jobs.
 
+mod best_effort;
+mod demand;
 mod follow;
 mod work;
 
-use std::{collections::VecDeque, io};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    io,
+    time::Duration,
+};
 
 use alloy_primitives::map::HashMap;
 use bytes::Bytes;
-use veilpay_protocol::{B256, Digest, Handle, Vote, wire::HandleState};
+use veilpay_protocol::{B256, BatchId, Digest, Handle, ProgramId, Tier, Vote, wire::HandleState};
 
-use crate::{Archive, Capacity, Gap, JobId, Policy, Seal, blocks::Blocks, graph::Graph, queue::Queue};
+use crate::{
+    Archive, Capacity, CompleteBatch, Gap, JobId, Policy,
+    backlog::Backlog,
+    blocks::Blocks,
+    graph::{Graph, Priority},
+    queue::Queue,
+};
 
 const GAPS_AT_ONCE: usize = 8;
 
@@ -26,6 +39,10 @@ pub struct Counters {
     pub owed_pad_us: u64,
     /// The pad that adopting saved.
     pub adopted_pad_us: u64,
+    /// Best-effort programs that covered ones paid for, and that went ahead with them.
+    pub promoted: u64,
+    /// How often a mark or a request raised an operation's priority.
+    pub raised: u64,
     /// Links that were looked at in search of shortcuts.
     pub walked_links: u64,
 }
@@ -37,42 +54,57 @@ pub struct Engine<A> {
     graph: Graph,
     queue: Queue,
     blocks: Blocks,
+    backlog: Backlog,
+    /// Best-effort programs that covered work builds on, and whose handles are therefore in the graph or done.
+    promoted: BTreeSet<ProgramId>,
     jobs: HashMap<JobId, Vec<Handle>>,
     partial_sums: HashMap<Handle, Bytes>,
     /// Requested handles at the end of long chains, which wait for slots to spare, and their serial time.
     long_chains: Vec<(Handle, u64)>,
-    /// What each of the newest blocks' requests demanded.
+    /// What recent requests raised, and the block from which it may use the lane.
     demands: VecDeque<(u64, Vec<Handle>)>,
-    /// No walk starts in this block once `walked_links` has reached this.
+    /// Requested sums, and the block from which each is taken like a payslip.
+    escalations: VecDeque<(u64, Handle)>,
+    /// No search for a shortcut starts in this block once `walked_links` has reached this.
     walk_limit: u64,
+    is_catching_up: bool,
+    head: u64,
+    /// The head's time.
+    now_s: u64,
     next_position: u64,
     next_job: JobId,
     votes: Vec<Vote>,
-    seals: Vec<Seal>,
+    complete: Vec<CompleteBatch>,
     counters: Counters,
 }
 
 impl<A: Archive> Engine<A> {
-    /// Feed it the chain from any finalized block up to which `archive` has sealed everything.
-    pub fn new(archive: A, capacity: Capacity, policy: Policy) -> Self {
-        Self {
-            blocks: Blocks::new(&archive),
+    /// Feed it the chain from after `settled`, a finalized block up to which `archive` has completed every covered batch.
+    pub fn new(archive: A, settled: u64, capacity: Capacity, policy: Policy) -> io::Result<Self> {
+        Ok(Self {
+            blocks: Blocks::new(&archive, settled)?,
+            backlog: Backlog::new(&archive, settled, policy.best_effort_window_bytes)?,
             archive,
             policy,
             capacity,
             graph: Graph::default(),
             queue: Queue::new(policy, capacity),
+            promoted: BTreeSet::new(),
             jobs: HashMap::default(),
             partial_sums: HashMap::default(),
             long_chains: Vec::new(),
             demands: VecDeque::new(),
+            escalations: VecDeque::new(),
             walk_limit: 0,
+            is_catching_up: false,
+            head: 0,
+            now_s: 0,
             next_position: 0,
             next_job: 0,
             votes: Vec::new(),
-            seals: Vec::new(),
+            complete: Vec::new(),
             counters: Counters::default(),
-        }
+        })
     }
 
     pub fn resize(&mut self, capacity: Capacity) {
@@ -80,14 +112,28 @@ impl<A: Archive> Engine<A> {
         self.queue.resize(capacity);
     }
 
-    /// Votes on requested handles, since the last call.
+    /// While an operator catches up, its slots work only on what no peer can give it.
+    pub fn set_catching_up(&mut self, is_catching_up: bool) {
+        if std::mem::replace(&mut self.is_catching_up, is_catching_up) && !is_catching_up {
+            let recorded = self.blocks.open.values().filter(|open| open.was_recorded);
+            recorded
+                .flat_map(|open| open.manifest.handles())
+                .for_each(|it| self.queue.offer(&self.graph, it));
+        }
+    }
+
+    /// Votes on marked and requested handles, since the last call.
     pub fn take_votes(&mut self) -> Vec<Vote> {
         std::mem::take(&mut self.votes)
     }
 
-    /// Blocks that were sealed since the last call.
-    pub fn take_seals(&mut self) -> Vec<Seal> {
-        std::mem::take(&mut self.seals)
+    /// The covered batches that were completed since the last call, and at most one best-effort batch.
+    pub fn take_complete(&mut self) -> io::Result<Vec<CompleteBatch>> {
+        if let Some(batch) = self.backlog.take_complete(&mut self.archive)? {
+            self.forget_promoted(batch.block.number);
+            self.complete.push(batch);
+        }
+        Ok(std::mem::take(&mut self.complete))
     }
 
     pub fn archive(&self) -> &A {
@@ -98,12 +144,25 @@ impl<A: Archive> Engine<A> {
         self.counters
     }
 
-    /// Operations that are not computed yet.
-    pub fn backlog(&self) -> usize {
-        self.graph.len()
+    /// Operations of this tier that are not computed yet. Best-effort ones count once their block is final.
+    pub fn backlog(&self, tier: Tier) -> usize {
+        match tier {
+            Tier::Covered => self.graph.covered_len(),
+            Tier::BestEffort => self.backlog.operations() as usize,
+        }
     }
 
-    /// While this holds, further blocks should be left on the ledger.
+    /// How long all slots would take over the work that people wait for.
+    pub fn awaited_backlog(&self) -> Duration {
+        Duration::from_micros(self.graph.work_us(Priority::Marked) / self.capacity.slots.max(1))
+    }
+
+    /// Roughly what the undone operations take in memory.
+    pub fn graph_bytes(&self) -> u64 {
+        self.graph.bytes()
+    }
+
+    /// While this holds, further blocks should be left on the ledger. Only covered work can bring it about.
     pub fn is_full(&self) -> bool {
         self.graph.bytes() >= self.policy.max_backlog_bytes
     }
@@ -112,17 +171,18 @@ impl<A: Archive> Engine<A> {
         self.jobs.len()
     }
 
-    /// The oldest of these recorded blocks that lack something. It is empty only if none of them does.
-    pub fn gaps(&self, recorded: impl Iterator<Item = (u64, B256)>) -> Vec<Gap> {
-        let gaps = recorded.map(|(block, root)| Gap { block, root, missing: self.missing(block) });
+    /// The oldest of these recorded covered batches that lack something. It is empty only if none of them does.
+    pub fn gaps(&self, recorded: impl Iterator<Item = (BatchId, B256)>) -> Vec<Gap> {
+        let gaps = recorded.map(|(batch, root)| Gap { batch, root, missing: self.missing(batch.block()) });
         gaps.filter(|gap| !gap.missing.is_empty()).take(GAPS_AT_ONCE).collect()
     }
 
     fn missing(&self, block: u64) -> Vec<Handle> {
-        let manifest = self.blocks.open.get(&block).into_iter().flat_map(|open| &open.manifest);
-        manifest.map(|entry| entry.handle).filter(|&handle| self.graph.get(handle).is_some()).collect()
+        let handles = self.blocks.open.get(&block).into_iter().flat_map(|open| open.manifest.handles());
+        handles.filter(|&handle| self.graph.get(handle).is_some()).collect()
     }
 
+    /// A best-effort handle is unknown for as long as it waits on disk, where nothing lists it by name.
     pub fn state(&self, handle: Handle) -> io::Result<HandleState> {
         if let Some(node) = self.graph.get(handle) {
             let block = node.home.number;
@@ -133,7 +193,7 @@ impl<A: Archive> Engine<A> {
             });
         }
         Ok(match self.archive.row(handle)? {
-            Some(row) if self.blocks.is_canonical(&self.archive, row.home)? => HandleState::Computed {
+            Some(row) if self.blocks.is_canonical(row.home) => HandleState::Computed {
                 block: row.home.number,
                 digest: Digest::of(&row.ciphertext),
                 rejected: row.rejected,
@@ -142,12 +202,12 @@ impl<A: Archive> Engine<A> {
         })
     }
 
-    fn seal_if_done(&mut self, block: u64) {
+    fn complete_if_done(&mut self, block: u64) {
         if let Some(open) = self.blocks.close(block) {
-            let seal = open.seal();
             self.discard(&open.partial_sums);
-            self.archive.put_seal(seal, open.manifest);
-            self.seals.push(seal);
+            let batch =
+                CompleteBatch::save(&mut self.archive, open.block, Tier::Covered, open.manifest.votes);
+            self.complete.push(batch);
         }
     }
 
@@ -156,5 +216,10 @@ impl<A: Archive> Engine<A> {
             self.graph.remove(sum);
             self.partial_sums.remove(&sum);
         }
+    }
+
+    fn forget_promoted(&mut self, block: u64) {
+        let of_block = ProgramId { block, index: 0 }..=ProgramId { block, index: u32::MAX };
+        self.promoted.extract_if(of_block, |_| true).for_each(drop);
     }
 }

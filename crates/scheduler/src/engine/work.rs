@@ -4,15 +4,24 @@ use std::{cmp::Reverse, collections::BinaryHeap, io};
 
 use alloy_primitives::map::HashSet;
 use bytes::Bytes;
-use veilpay_protocol::{Digest, Handle, Operation, Vote};
+use veilpay_protocol::{Digest, Handle, Vote};
 
 use super::Engine;
-use crate::{Archive, Computed, Job, JobId, Row, Step, shortcut::is_partial_sum};
+use crate::{
+    Archive, Computed, Job, JobId, Row, Step,
+    archive::lost,
+    graph::{Entry, Node},
+    policy::CostClass,
+    queue::Line,
+    shortcut::is_partial_sum,
+};
 
 /// Unrelated operations are packed together up to this much, so that a round trip to a worker is worth it.
 const SMALL_JOB_US: u64 = 40_000;
 /// A job is never interrupted, so this is also the longest that urgent work waits for a slot.
 const LARGE_JOB_US: u64 = 300_000;
+/// Best effort takes every idle slot, and must soon give it back.
+const LARGE_BEST_EFFORT_JOB_US: u64 = 100_000;
 const MAX_STEPS: usize = 256;
 
 #[derive(Default)]
@@ -31,17 +40,17 @@ impl Draft {
 impl<A: Archive> Engine<A> {
     /// The most urgent work, for a slot that is free. Every job must end in [`Self::finish`].
     pub fn next_job(&mut self) -> io::Result<Option<Job>> {
-        let line = self.queue.turn(&self.graph);
         let mut draft = Draft::default();
-        while draft.has_room(SMALL_JOB_US)
-            && let Some(first) = self.queue.pop(&self.graph, line)
-        {
-            self.extend(&mut draft, first);
+        for line in self.queue.turns(&self.graph) {
+            self.draw(&mut draft, line)?;
+            if !draft.steps.is_empty() {
+                self.queue.spend(line, draft.work_us);
+                break;
+            }
         }
         if draft.steps.is_empty() {
             return Ok(None);
         }
-        self.queue.spend(line, draft.work_us);
 
         let Draft { steps, results: mut at_hand, .. } = draft;
         let used = steps.iter().flat_map(|step| step.operation.operands());
@@ -53,17 +62,33 @@ impl<A: Archive> Engine<A> {
         Ok(Some(Job { id: self.next_job, operands, steps }))
     }
 
+    fn draw(&mut self, draft: &mut Draft, line: Line) -> io::Result<()> {
+        let limit_us = if line == Line::BestEffort { LARGE_BEST_EFFORT_JOB_US } else { LARGE_JOB_US };
+        if line == Line::BestEffort {
+            self.fill_window()?;
+        }
+        while draft.has_room(SMALL_JOB_US)
+            && let Some(first) = self.queue.pop(&self.graph, line)
+        {
+            self.extend(draft, first, limit_us);
+        }
+        Ok(())
+    }
+
     /// Adds `first`, and then what it makes possible and is at least as urgent, in ledger order.
-    fn extend(&mut self, draft: &mut Draft, first: Handle) {
+    fn extend(&mut self, draft: &mut Draft, first: Handle, limit_us: u64) {
         let Some(rank) = self.graph.get(first).map(|node| node.rank) else { return };
         let mut candidates = BinaryHeap::from([Reverse((rank.position, first))]);
-        while draft.has_room(LARGE_JOB_US)
+        while draft.has_room(limit_us)
             && let Some(Reverse((_, handle))) = candidates.pop()
         {
             let Some(node) = self.graph.ready_after(handle, |operand| draft.results.contains(&operand))
             else {
                 continue;
             };
+            if self.is_catching_up && self.is_recorded(node) {
+                continue;
+            }
             for &dependent in &node.dependents {
                 let urgent = self.graph.get(dependent).filter(|next| next.rank.due_s <= rank.due_s);
                 candidates.extend(urgent.map(|next| Reverse((next.rank.position, dependent))));
@@ -76,14 +101,17 @@ impl<A: Archive> Engine<A> {
         }
     }
 
+    fn is_recorded(&self, node: &Node) -> bool {
+        let block = node.home.number;
+        node.is_listed_in(block) && self.blocks.open.get(&block).is_some_and(|open| open.was_recorded)
+    }
+
     fn ciphertext(&self, operand: Handle) -> io::Result<Bytes> {
         let found = match self.partial_sums.get(&operand) {
             Some(sum) => Some(sum.clone()),
             None => self.archive.row(operand)?.map(|row| row.ciphertext),
         };
-        found.ok_or_else(|| {
-            io::Error::other(format!("the store has lost {operand}; start on an empty data folder"))
-        })
+        found.ok_or_else(|| lost(operand))
     }
 
     /// Ends a job. Steps that have no result are queued again, so a failed job ends with none.
@@ -119,25 +147,39 @@ impl<A: Archive> Engine<A> {
 
     /// Returns the operation's pad, or `None` if the handle is abandoned or already resolved.
     fn resolve(&mut self, Computed { handle, ciphertext }: Computed) -> Option<u64> {
-        let node = self.graph.remove(handle)?;
+        let (node, expected) = (self.graph.remove(handle), self.graph.take_expected(handle));
+        let of_node = node.as_ref().map(|node| (node.home, CostClass::of(&node.operation)));
+        let of_expected = expected.as_ref().map(|expected| (expected.home, expected.cost));
+        let (home, cost) = of_node.into_iter().chain(of_expected).min_by_key(|&(home, _)| home)?;
         if is_partial_sum(handle) {
             self.partial_sums.insert(handle, ciphertext);
         } else {
             let digest = Digest::of(&ciphertext);
-            let rejected =
-                matches!(node.operation, Operation::Input(_)) && ciphertext.iter().all(|&byte| byte == 0);
-            self.archive.put_row(handle, Row { home: node.home, rejected, ciphertext });
-            if node.requested {
-                self.votes.push(Vote { handle, digest });
-            }
-            for &(block, index) in &node.entries {
-                self.blocks.fill(block, index, digest);
-                self.seal_if_done(block);
+            let rejected = cost == CostClass::Input && ciphertext.iter().all(|&byte| byte == 0);
+            self.archive.put_row(handle, Row { home, rejected, ciphertext });
+            if let Some(node) = &node {
+                self.votes.extend((node.requested || node.marked).then_some(Vote { handle, digest }));
+                node.entries.iter().for_each(|&entry| self.fill(entry, digest));
             }
         }
-        for &dependent in &node.dependents {
+        let dependents = node.iter().flat_map(|node| &node.dependents);
+        for &dependent in dependents.chain(expected.iter().flat_map(|expected| &expected.dependents)) {
             self.queue.offer(&self.graph, dependent);
         }
-        Some(self.capacity.costs.pad_us(&node.operation))
+        Some(self.capacity.costs.of_class_us(cost))
+    }
+
+    fn fill(&mut self, entry: Entry, digest: Digest) {
+        match entry {
+            Entry::Covered { block, index } => {
+                let open =
+                    self.blocks.open.get_mut(&block).expect("a batch is open while an entry is missing");
+                open.manifest.fill(index, digest);
+                self.complete_if_done(block);
+            }
+            Entry::BestEffort { program, index } => {
+                self.backlog.fill(&mut self.archive, program, index, digest)
+            }
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! The engine's behaviour. Times are those of a virtual clock.
 
 mod adoption;
+mod best_effort;
 mod order;
 mod reorganizations;
 mod rig;

@@ -17,7 +17,7 @@ fn abandoned_work_is_cancelled_and_its_storage_reclaimed() {
     rig.commit_empty(20);
     rig.finalize();
     assert!(rig.engine.archive().rows.is_empty());
-    assert!(rig.engine.take_seals().is_empty());
+    assert!(rig.take_complete().is_empty());
 }
 
 #[test]
@@ -51,7 +51,7 @@ fn a_replayed_operation_is_neither_computed_again_nor_reclaimed() {
     rig.finalize();
     assert!(rig.has(handle));
     assert_eq!(rig.engine.counters().evaluated, 1);
-    assert_eq!(rig.engine.take_seals()[0].block.number, 2);
+    assert_eq!(rig.take_complete()[0].block.number, 2);
 }
 
 #[test]
@@ -100,11 +100,11 @@ fn a_block_is_sealed_only_when_it_is_both_final_and_complete() {
     rig.fresh(1);
     rig.commit();
     rig.drain();
-    assert!(rig.engine.take_seals().is_empty());
+    assert!(rig.take_complete().is_empty());
     rig.fresh(1);
     rig.commit();
     rig.finalize();
-    assert_eq!(rig.engine.take_seals().len(), 1);
+    assert_eq!(rig.take_complete().len(), 1);
     rig.drain();
-    assert_eq!(rig.engine.take_seals().len(), 1);
+    assert_eq!(rig.take_complete().len(), 1);
 }

@@ -1,21 +1,31 @@
 //! An engine on a toy ledger, with plain integers for ciphertexts.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
 
 use alloy_primitives::keccak256;
 use veilpay_protocol::{
-    Address, B256, Block, ChainUpdate, Computation, Event, Handle, Operation, Program, Requested,
+    Address, B256, BatchId, Block, ChainUpdate, Computation, Event, Handle, Operation, Program, ProgramId,
+    Requested, Tier,
 };
-use veilpay_scheduler::{Archive, Capacity, Costs, Engine, Job, MemoryArchive, Policy, plain};
+use veilpay_scheduler::{Archive, Capacity, CompleteBatch, Costs, Engine, Job, MemoryArchive, Policy, plain};
 
 const COSTS: Costs = Costs { add_us: 5000, mul_us: 25_000, input_us: 50_000 };
 
 pub struct Rig {
     pub engine: Engine<MemoryArchive>,
     pub chain: Vec<Arc<Block>>,
+    /// Of the operations that are emitted from now on.
+    pub tier: Tier,
     slots: u64,
+    policy: Policy,
     finalized: usize,
     events: Vec<Event>,
+    next_best_effort: u32,
+    /// The best-effort program that last emitted each handle.
+    origins: HashMap<Handle, ProgramId>,
     /// What each handle should hold.
     truth: HashMap<Handle, i64>,
     nonce: u64,
@@ -23,35 +33,84 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(slots: u64) -> Self {
-        let engine =
-            Engine::new(MemoryArchive::default(), Capacity { slots, costs: COSTS }, Policy::default());
+        Self::with_policy(slots, Policy::default())
+    }
+
+    pub fn with_policy(slots: u64, policy: Policy) -> Self {
         Self {
-            engine,
+            engine: Engine::new(MemoryArchive::default(), 0, Capacity { slots, costs: COSTS }, policy)
+                .unwrap(),
             chain: Vec::new(),
+            tier: Tier::Covered,
             slots,
+            policy,
             finalized: 0,
             events: Vec::new(),
+            next_best_effort: 0,
+            origins: HashMap::new(),
             truth: HashMap::new(),
             nonce: 0,
         }
     }
 
-    /// Puts an operation into the next block.
-    pub fn emit(&mut self, tenant: u8, operation: Operation) -> Handle {
-        let (result, tenant) = (plain::handle(&operation), Address::repeat_byte(tenant));
+    /// Puts a program of one operation into the next block.
+    pub fn emit(&mut self, sponsor: u8, operation: Operation) -> Handle {
+        let (result, sponsor) = (plain::handle(&operation), Address::repeat_byte(sponsor));
         self.truth.insert(result, plain::evaluate(&operation, &self.truth));
+        let builds_on: BTreeSet<_> =
+            operation.operands().filter_map(|it| self.origins.get(&it).copied()).collect();
+        let id = (self.tier == Tier::BestEffort).then(|| {
+            let id = ProgramId { block: self.chain.len() as u64 + 1, index: self.next_best_effort };
+            self.next_best_effort += 1;
+            self.origins.insert(result, id);
+            id
+        });
         self.events.push(Event::Program(Program {
-            sponsor: tenant,
+            app: sponsor,
+            sponsor,
+            id,
+            builds_on: builds_on.into_iter().collect(),
             computations: vec![Computation { result, operation }],
-            ..Program::default()
+            awaited: Vec::new(),
         }));
         result
     }
 
     /// A handle that nothing has emitted before.
-    pub fn fresh(&mut self, tenant: u8) -> Handle {
+    pub fn fresh(&mut self, sponsor: u8) -> Handle {
         self.nonce += 1;
-        self.emit(tenant, Operation::Constant(self.nonce))
+        self.emit(sponsor, Operation::Constant(self.nonce))
+    }
+
+    /// Emits operations of 30 ms in all for each of `count` results.
+    pub fn products(&mut self, sponsor: u8, count: usize) -> Vec<Handle> {
+        let product = |_| {
+            let amount = self.fresh(sponsor);
+            self.emit(sponsor, Operation::Mul(amount, 3))
+        };
+        (0..count).map(product).collect()
+    }
+
+    pub fn mark(&mut self, handle: Handle) {
+        self.events.push(Event::Program(Program { awaited: vec![handle], ..Program::default() }));
+    }
+
+    pub fn record(&mut self, batch: BatchId, root: B256) {
+        self.events.push(Event::Recorded { batch, root });
+    }
+
+    pub fn ciphertext(&self, handle: Handle) -> bytes::Bytes {
+        plain::ciphertext(self.truth[&handle])
+    }
+
+    pub fn take_complete(&mut self) -> Vec<CompleteBatch> {
+        let rounds =
+            std::iter::from_fn(|| Some(self.engine.take_complete().unwrap()).filter(|it| !it.is_empty()));
+        rounds.flatten().collect()
+    }
+
+    pub fn backlog(&self) -> usize {
+        self.engine.backlog(Tier::Covered) + self.engine.backlog(Tier::BestEffort)
     }
 
     pub fn request(&mut self, handle: Handle) {
@@ -69,6 +128,7 @@ impl Rig {
         self.nonce += 1;
         let (number, hash) = (self.chain.len() as u64 + 1, keccak256(self.nonce.to_be_bytes()));
         let events = std::mem::take(&mut self.events);
+        self.next_best_effort = 0;
         self.chain.push(Arc::new(Block { number, hash, parent: B256::ZERO, timestamp: number, events }));
         self.apply(ChainUpdate::Commit(self.chain[self.chain.len() - 1].clone()));
     }
@@ -92,7 +152,8 @@ impl Rig {
     /// A new engine on the same archive, which has seen only the finalized blocks.
     pub fn restart(&mut self) {
         let capacity = Capacity { slots: self.slots, costs: COSTS };
-        self.engine = Engine::new(self.engine.archive().clone(), capacity, Policy::default());
+        self.engine =
+            Engine::new(self.engine.archive().clone(), self.finalized as u64, capacity, self.policy).unwrap();
         self.chain.truncate(self.finalized);
     }
 
@@ -106,23 +167,26 @@ impl Rig {
 
     /// Fills the slots and empties them again until `done`, and returns how long that would take in seconds.
     pub fn work_until(&mut self, done: impl Fn(&Self) -> bool) -> f64 {
-        let mut elapsed_us = 0;
+        let (mut elapsed_us, mut idle_rounds) = (0, 0);
         while !done(self) {
             let jobs: Vec<_> = (0..self.slots).map_while(|_| self.next_job()).collect();
-            elapsed_us += jobs.iter().map(Job::pad_us).max().expect("the engine is stuck");
+            // Each call reads only so much of the backlog, and after a restart all that it read may be done.
+            idle_rounds = if jobs.is_empty() { idle_rounds + 1 } else { 0 };
+            assert!(idle_rounds < 10, "the engine is stuck");
+            elapsed_us += jobs.iter().map(Job::pad_us).max().unwrap_or(0);
             jobs.into_iter().for_each(|job| self.finish(job));
         }
         elapsed_us as f64 / 1e6
     }
 
     pub fn drain(&mut self) {
-        self.work_until(|rig| rig.engine.backlog() == 0);
+        self.work_until(|rig| rig.backlog() == 0);
     }
 
     /// Whether the archive holds the handle. It must then hold the right value.
     pub fn has(&self, handle: Handle) -> bool {
         let row = self.engine.archive().row(handle).unwrap();
-        row.inspect(|row| assert_eq!(row.ciphertext, plain::ciphertext(self.truth[&handle]))).is_some()
+        row.inspect(|row| assert_eq!(row.ciphertext, self.ciphertext(handle))).is_some()
     }
 
     fn apply(&mut self, update: ChainUpdate) {

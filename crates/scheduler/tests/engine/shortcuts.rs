@@ -35,7 +35,7 @@ fn an_awaited_chain_is_summed_in_parallel_and_every_link_still_resolves() {
     rig.drain();
     assert!(links.iter().all(|&link| rig.has(link)));
     assert_eq!(rig.engine.archive().rows.len(), 5021, "partial sums are not stored");
-    assert_eq!(rig.engine.take_seals().len(), 1);
+    assert_eq!(rig.take_complete().len(), 1);
 }
 
 #[test]
@@ -71,7 +71,7 @@ fn reverting_a_shortened_chain_cancels_its_partial_sums() {
     let mut rig = Rig::new(32);
     awaited_chain(&mut rig);
     rig.revert();
-    assert_eq!(rig.engine.backlog(), 0);
+    assert_eq!(rig.backlog(), 0);
 }
 
 #[test]

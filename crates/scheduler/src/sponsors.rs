@@ -1,6 +1,6 @@
-//! How much work each tenant has sent lately.
+//! How much work each sponsor has sent lately.
 //!
-//! Only operations count. A tenant cannot look smaller or more urgent by sending requests.
+//! Only operations count. A sponsor cannot look smaller or more urgent by sending requests.
 
 use alloy_primitives::map::HashMap;
 use veilpay_protocol::Address;
@@ -9,28 +9,28 @@ use veilpay_protocol::Address;
 const HALF_LIFE_S: u64 = 120;
 
 #[derive(Default)]
-pub struct Tenants {
+pub struct Sponsors {
     load_us: HashMap<Address, u64>,
     era: u64,
 }
 
-impl Tenants {
-    pub fn load_us(&self, tenant: Address) -> u64 {
-        self.load_us.get(&tenant).copied().unwrap_or(0)
+impl Sponsors {
+    pub fn load_us(&self, sponsor: Address) -> u64 {
+        self.load_us.get(&sponsor).copied().unwrap_or(0)
     }
 
-    pub fn charge(&mut self, tenant: Address, work_us: u64) {
-        *self.load_us.entry(tenant).or_default() += work_us;
+    pub fn charge(&mut self, sponsor: Address, work_us: u64) {
+        *self.load_us.entry(sponsor).or_default() += work_us;
     }
 
     /// A reverted transaction is usually sent again, and must not count twice.
-    pub fn refund(&mut self, tenant: Address, work_us: u64) {
-        if let Some(load_us) = self.load_us.get_mut(&tenant) {
+    pub fn refund(&mut self, sponsor: Address, work_us: u64) {
+        if let Some(load_us) = self.load_us.get_mut(&sponsor) {
             *load_us = load_us.saturating_sub(work_us);
         }
     }
 
-    /// The load up to which the smallest tenants together have sent `percent` of all recent work.
+    /// The load up to which the smallest sponsors together have sent `percent` of all recent work.
     pub fn smallest_us(&self, percent: u64) -> u64 {
         let mut loads: Vec<u64> = self.load_us.values().copied().collect();
         loads.sort_unstable();

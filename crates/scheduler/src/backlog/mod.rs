@@ -1,0 +1,308 @@
+//! Best-effort programs, which wait on disk from when their block is final until their batch is complete.
+//!
+//! Memory holds one bit for each program, and a window of programs that are being computed. The window is filled
+//! from two sources in turn. The oldest program can always start, so every handle resolves in the end. The
+//! [`Rotation`] gives each contract a turn, so that one contract's long chain does not hold up all the others.
+
+mod batch;
+mod rotation;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
+
+use alloy_primitives::map::HashMap;
+use veilpay_protocol::{Address, B256, Block, Digest, Handle, Program, ProgramId, Tier};
+
+pub use self::batch::StoredBatch;
+use self::{batch::Batch, rotation::Rotation};
+use crate::{
+    Archive, CompleteBatch, Home, Record,
+    archive::{BACKLOG, PROGRAMS, RESULTS},
+    graph::node_bytes,
+    manifest::PartialManifest,
+};
+
+/// After a restart the rotation is rebuilt from disk, this much with each block.
+const RESCAN_BYTES_PER_BLOCK: u64 = 16 << 20;
+
+/// A program whose operations are in the graph.
+struct Running {
+    app: Address,
+    bytes: u64,
+    results: PartialManifest,
+}
+
+/// What a covered program finds when it builds on a best-effort one.
+pub enum Standing {
+    Finished,
+    /// The committee has recorded it, so it costs no quota, and its ciphertexts are to be copied.
+    Recorded(Home),
+    Unfinished(Home),
+}
+
+pub struct Backlog {
+    batches: BTreeMap<u64, Batch>,
+    finalized: u64,
+    /// Every program before this one has been started.
+    oldest: ProgramId,
+    rotation: Rotation,
+    rescan: Option<ProgramId>,
+    oldest_goes_next: bool,
+    running: HashMap<ProgramId, Running>,
+    running_bytes: u64,
+    window_bytes: u64,
+    /// Batches whose last program has finished, and which have not been handed over yet.
+    complete: BTreeSet<u64>,
+    /// Batches whose record may yet be reverted, or which are incomplete in spite of it.
+    recorded: BTreeSet<u64>,
+    /// Records of blocks that are not final here yet, since a ledger endpoint may be late to say so.
+    early_records: BTreeMap<u64, Record>,
+    operations: u64,
+}
+
+impl Backlog {
+    /// Programs that were finished before a restart are simply started again, and find their results there.
+    /// Batches after `finalized` are left out, and overwritten when their blocks are read again.
+    pub fn new(archive: &impl Archive, finalized: u64, window_bytes: u64) -> io::Result<Self> {
+        let mut batches = BTreeMap::new();
+        for block in BACKLOG.keys(archive)?.into_iter().filter(|&block| block <= finalized) {
+            batches.insert(block, Batch::new(BACKLOG.require(archive, block)?));
+        }
+        let first = ProgramId { block: 0, index: 0 };
+        let those =
+            |test: fn(&Batch) -> bool| batches.iter().filter(move |(_, it)| test(it)).map(|(&n, _)| n);
+        Ok(Self {
+            complete: those(Batch::is_complete).collect(),
+            recorded: those(|batch| batch.record.is_some()).collect(),
+            operations: batches.values().map(|batch| batch.stored.operations).sum(),
+            early_records: BTreeMap::new(),
+            rescan: Some(first),
+            oldest: first,
+            batches,
+            finalized,
+            rotation: Rotation::default(),
+            oldest_goes_next: true,
+            running: HashMap::default(),
+            running_bytes: 0,
+            window_bytes,
+        })
+    }
+
+    /// Operations of programs that are not finished.
+    pub fn operations(&self) -> u64 {
+        self.operations
+    }
+
+    /// Writes a final block's best-effort programs to disk.
+    pub fn defer(&mut self, archive: &mut impl Archive, block: &Block) {
+        let operations = block.batch(Tier::BestEffort).count() as u64;
+        if operations == 0 {
+            return;
+        }
+        let mut stored = StoredBatch { block: block.id(), programs: 0, operations, recorded_root: None };
+        for program in block.programs().filter(|program| program.tier() == Tier::BestEffort) {
+            let id = ProgramId { block: block.number, index: stored.programs };
+            PROGRAMS.put(archive, id, program);
+            self.rotation.push(program.app, id);
+            stored.programs += 1;
+        }
+        BACKLOG.put(archive, block.number, &stored);
+        self.batches.insert(block.number, Batch::new(stored));
+        self.operations += operations;
+    }
+
+    /// Call it with each block, once all batches up to `finalized` have been deferred.
+    pub fn advance(&mut self, archive: &mut impl Archive, finalized: u64) -> io::Result<()> {
+        self.finalized = finalized;
+        self.rotation.unpark();
+        for (block, record) in std::mem::take(&mut self.early_records) {
+            self.on_record(block, record);
+        }
+        for block in self.recorded.clone() {
+            self.keep_final_record(archive, block);
+        }
+        let mut read_bytes = 0;
+        while read_bytes < RESCAN_BYTES_PER_BLOCK
+            && let Some(from) = self.rescan
+        {
+            self.rescan = self.waiting_from(from);
+            if let Some(id) = &mut self.rescan {
+                let program = PROGRAMS.require(archive, *id)?;
+                read_bytes += program_bytes(&program);
+                self.rotation.push(program.app, *id);
+                id.index += 1;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn on_record(&mut self, block: u64, record: Record) {
+        if let Some(batch) = self.batches.get_mut(&block) {
+            batch.record.get_or_insert(record);
+            self.recorded.insert(block);
+        } else if block > self.finalized {
+            self.early_records.entry(block).or_insert(record);
+        }
+    }
+
+    pub fn on_record_reverted(&mut self, block: u64, holder: u64) {
+        self.early_records.retain(|_, record| record.holder != holder);
+        if self.batches.get_mut(&block).and_then(|it| it.record.take_if(|it| it.holder == holder)).is_some() {
+            self.recorded.remove(&block);
+        }
+    }
+
+    /// Notes that covered work waits for this program, which is of a final block.
+    pub fn need(&mut self, id: ProgramId) -> Standing {
+        let is_running = self.running.contains_key(&id);
+        match self.batches.get_mut(&id.block).filter(|batch| is_running || !batch.is_started(id.index)) {
+            None => Standing::Finished,
+            Some(batch) => {
+                batch.is_needed = true;
+                if batch.record.is_some() {
+                    Standing::Recorded(batch.home())
+                } else {
+                    Standing::Unfinished(batch.home())
+                }
+            }
+        }
+    }
+
+    /// A program for the window, whose operands are all computed or in the graph.
+    pub fn next(&mut self, archive: &impl Archive) -> io::Result<Option<(ProgramId, Program)>> {
+        for _ in 0..2 {
+            self.oldest_goes_next ^= true;
+            let next =
+                if self.oldest_goes_next { self.next_in_turn(archive)? } else { self.next_oldest(archive)? };
+            if next.is_some() {
+                return Ok(next);
+            }
+        }
+        Ok(None)
+    }
+
+    fn next_oldest(&mut self, archive: &impl Archive) -> io::Result<Option<(ProgramId, Program)>> {
+        if self.running_bytes >= self.window_bytes / 2 {
+            return Ok(None);
+        }
+        let id = self.waiting_from(self.oldest);
+        self.oldest = id.unwrap_or(ProgramId { block: self.finalized + 1, index: 0 });
+        id.map(|id| Ok((id, PROGRAMS.require(archive, id)?))).transpose()
+    }
+
+    fn next_in_turn(&mut self, archive: &impl Archive) -> io::Result<Option<(ProgramId, Program)>> {
+        let is_waiting =
+            |id: ProgramId| self.batches.get(&id.block).is_some_and(|it| !it.is_started(id.index));
+        while self.running_bytes < self.window_bytes
+            && let Some(id) = self.rotation.next(is_waiting)
+        {
+            let program = PROGRAMS.require(archive, id)?;
+            if !program.builds_on.iter().copied().any(is_waiting) {
+                return Ok(Some((id, program)));
+            }
+            self.rotation.park_last();
+        }
+        Ok(None)
+    }
+
+    pub fn home(&self, id: ProgramId) -> Home {
+        self.batches[&id.block].home()
+    }
+
+    /// Takes a program into the window. `results` lists its handles, with the digests that were at hand.
+    pub fn start(
+        &mut self,
+        archive: &mut impl Archive,
+        id: ProgramId,
+        program: &Program,
+        results: PartialManifest,
+    ) {
+        let bytes = program_bytes(program);
+        self.batch_mut(id).start(id.index);
+        self.running_bytes += bytes;
+        self.rotation.on_started(program.app, bytes);
+        self.running.insert(id, Running { app: program.app, bytes, results });
+        self.finish_if_done(archive, id);
+    }
+
+    pub fn fill(&mut self, archive: &mut impl Archive, id: ProgramId, index: u32, digest: Digest) {
+        self.running
+            .get_mut(&id)
+            .expect("a program runs while a result is missing")
+            .results
+            .fill(index, digest);
+        self.finish_if_done(archive, id);
+    }
+
+    /// A batch that is complete. Each is handed over once in each process, until its record is final.
+    pub fn take_complete(&mut self, archive: &mut impl Archive) -> io::Result<Option<CompleteBatch>> {
+        let Some(block) = self.complete.pop_first() else { return Ok(None) };
+        let batch = self.batches.get_mut(&block).expect("a batch stays until it is handed over");
+        let complete = batch.hand_over(archive)?;
+        self.keep_final_record(archive, block);
+        Ok(Some(complete))
+    }
+
+    /// The batches that the committee has recorded and this operator has not finished, with their roots. Those
+    /// that covered work waits for come first.
+    pub fn adoptable(&self) -> Vec<(u64, B256)> {
+        let mut batches: Vec<_> = self.recorded.iter().map(|block| &self.batches[block]).collect();
+        batches.retain(|batch| !batch.is_complete());
+        batches.sort_by_key(|batch| !batch.is_needed);
+        batches.iter().filter_map(|batch| Some((batch.stored.block.number, batch.record?.root))).collect()
+    }
+
+    /// The programs of this block that are not finished, and the handles of those that are in the window.
+    pub fn unfinished(&self, block: u64) -> Vec<(ProgramId, Option<Vec<Handle>>)> {
+        let batch = &self.batches[&block];
+        let ids = (0..batch.stored.programs).map(|index| ProgramId { block, index });
+        let with_handles = ids.map(|id| (id, self.running.get(&id).map(|it| it.results.handles().collect())));
+        with_handles.filter(|(id, handles)| Option::is_some(handles) || !batch.is_started(id.index)).collect()
+    }
+
+    fn finish_if_done(&mut self, archive: &mut impl Archive, id: ProgramId) {
+        if !self.running[&id].results.is_complete() {
+            return;
+        }
+        let Some(Running { app, bytes, results }) = self.running.remove(&id) else { return };
+        RESULTS.put(archive, id, &results.votes);
+        self.running_bytes -= bytes;
+        self.operations -= results.votes.len() as u64;
+        self.rotation.on_finished(app, bytes);
+        if self.batch_mut(id).finish_one() {
+            self.complete.insert(id.block);
+        }
+    }
+
+    /// A restart does not see a final record again, so it is written down, until the batch needs nothing more.
+    fn keep_final_record(&mut self, archive: &mut impl Archive, block: u64) {
+        let Some(batch) = self.batches.get_mut(&block) else { return };
+        let Some(record) = batch.record.filter(|record| record.holder <= self.finalized) else { return };
+        if batch.is_complete() && !self.complete.contains(&block) {
+            BACKLOG.remove(archive, block);
+            self.batches.remove(&block);
+            self.recorded.remove(&block);
+        } else if batch.stored.recorded_root.replace(record.root).is_none() {
+            BACKLOG.put(archive, block, &batch.stored);
+        }
+    }
+
+    fn waiting_from(&self, from: ProgramId) -> Option<ProgramId> {
+        self.batches.range(from.block..).find_map(|(&block, batch)| {
+            let first = if block == from.block { from.index } else { 0 };
+            (first..batch.stored.programs)
+                .find(|&index| !batch.is_started(index))
+                .map(|index| ProgramId { block, index })
+        })
+    }
+
+    fn batch_mut(&mut self, id: ProgramId) -> &mut Batch {
+        self.batches.get_mut(&id.block).expect("a batch stays until its programs are finished")
+    }
+}
+
+fn program_bytes(program: &Program) -> u64 {
+    450 + program.computations.iter().map(|computation| node_bytes(&computation.operation)).sum::<u64>()
+}

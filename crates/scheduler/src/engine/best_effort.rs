@@ -1,0 +1,119 @@
+//! The three ways out of the backlog: a program's turn comes, covered work pays for it, or peers have it done.
+
+use std::{collections::BTreeMap, io};
+
+use veilpay_protocol::{Address, BatchId, Handle, Program, ProgramId, Tier};
+
+use super::{Engine, GAPS_AT_ONCE, follow::Origin};
+use crate::{
+    Archive, Gap, Home, archive::PROGRAMS, backlog::Standing, graph::Entry, manifest::PartialManifest,
+    policy::CostClass,
+};
+
+/// Nothing is handed out while programs are read, so each call reads at most about this many operations.
+const OPERATIONS_PER_FILL: usize = 2048;
+const OPERATIONS_PER_GAP_SEARCH: usize = 16_384;
+
+impl<A: Archive> Engine<A> {
+    /// Brings programs into the graph until a best-effort operation can start.
+    pub(super) fn fill_window(&mut self) -> io::Result<()> {
+        let mut read = 0;
+        while read < OPERATIONS_PER_FILL
+            && !self.queue.has_best_effort(&self.graph)
+            && let Some((id, program)) = self.backlog.next(&self.archive)?
+        {
+            read += 1 + program.computations.len();
+            self.start(id, &program)?;
+        }
+        Ok(())
+    }
+
+    fn start(&mut self, id: ProgramId, program: &Program) -> io::Result<()> {
+        let origin = Origin { home: self.backlog.home(id), sponsor: program.sponsor, tier: Tier::BestEffort };
+        let mut results = PartialManifest::default();
+        for computation in &program.computations {
+            let entry = Entry::BestEffort { program: id, index: results.next_index() };
+            results.push(computation.result, self.admit(computation, origin, Some(entry))?);
+        }
+        self.backlog.start(&mut self.archive, id, program, results);
+        Ok(())
+    }
+
+    /// Makes these programs, and all unfinished ones beneath them, covered work. The ledger has charged `sponsor`
+    /// for every one that is not recorded, so its quota bounds what is read here.
+    pub(super) fn promote(&mut self, builds_on: &[ProgramId], sponsor: Address) -> io::Result<()> {
+        let (mut stack, mut paid_for) = (builds_on.to_vec(), BTreeMap::new());
+        while let Some(id) = stack.pop() {
+            if self.promoted.contains(&id) {
+                continue;
+            }
+            let (home, program) = match self.blocks.promote(&mut self.archive, id) {
+                Some(not_final) => not_final,
+                None => match self.backlog.need(id) {
+                    Standing::Finished => continue,
+                    Standing::Unfinished(home) => (home, PROGRAMS.require(&self.archive, id)?),
+                    Standing::Recorded(home) => {
+                        self.promoted.insert(id);
+                        self.expect(home, &PROGRAMS.require(&self.archive, id)?)?;
+                        continue;
+                    }
+                },
+            };
+            self.promoted.insert(id);
+            stack.extend(&program.builds_on);
+            paid_for.insert(id, (home, program));
+        }
+        // In ledger order, so that each operation comes after its operands.
+        for (home, program) in paid_for.into_values() {
+            self.counters.promoted += 1;
+            for computation in &program.computations {
+                self.admit(computation, Origin { home, sponsor, tier: Tier::Covered }, None)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// What this operator lacks of the best-effort batches that the committee has recorded. Call it again once
+    /// those handles are adopted, which finishes their programs.
+    pub fn best_effort_gaps(&mut self) -> io::Result<Vec<Gap>> {
+        let (mut gaps, mut read) = (Vec::new(), 0);
+        for (block, root) in self.backlog.adoptable() {
+            let mut missing = Vec::new();
+            for (id, running) in self.backlog.unfinished(block) {
+                if read >= OPERATIONS_PER_GAP_SEARCH {
+                    break;
+                }
+                if let Some(handles) = running {
+                    missing.extend(handles.into_iter().filter(|&handle| self.graph.is_pending(handle)));
+                    continue;
+                }
+                let program = PROGRAMS.require(&self.archive, id)?;
+                read += 1 + program.computations.len();
+                match self.expect(self.backlog.home(id), &program)? {
+                    lacking if lacking.is_empty() => self.start(id, &program)?,
+                    lacking => missing.extend(lacking),
+                }
+            }
+            if !missing.is_empty() {
+                gaps.push(Gap { batch: BatchId::new(block, Tier::BestEffort), root, missing });
+            }
+            if gaps.len() == GAPS_AT_ONCE || read >= OPERATIONS_PER_GAP_SEARCH {
+                break;
+            }
+        }
+        Ok(gaps)
+    }
+
+    /// Makes whatever uses this program's results wait for them, and returns those that are missing.
+    fn expect(&mut self, home: Home, program: &Program) -> io::Result<Vec<Handle>> {
+        let mut missing = Vec::new();
+        for computation in &program.computations {
+            let handle = computation.result;
+            if self.graph.is_pending(handle) || self.claim_row(handle, home)?.is_none() {
+                self.graph.expect(handle, home, CostClass::of(&computation.operation));
+                missing.push(handle);
+            }
+        }
+        Ok(missing)
+    }
+}

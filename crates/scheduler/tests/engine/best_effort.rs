@@ -1,0 +1,162 @@
+use veilpay_protocol::{B256, BatchId, Handle, Operation::Mul, Tier};
+use veilpay_scheduler::{Computed, Policy};
+
+use crate::rig::Rig;
+
+/// Best-effort multiplications, each on the one before.
+fn junk_chain(rig: &mut Rig, sponsor: u8, links: usize) -> Vec<Handle> {
+    rig.tier = Tier::BestEffort;
+    let mut chain = vec![rig.fresh(sponsor)];
+    (0..links).for_each(|last| chain.push(rig.emit(sponsor, Mul(chain[last], 1))));
+    rig.tier = Tier::Covered;
+    chain
+}
+
+fn junk(rig: &mut Rig, sponsor: u8, count: usize) -> Vec<Handle> {
+    rig.tier = Tier::BestEffort;
+    let handles = rig.products(sponsor, count);
+    rig.tier = Tier::Covered;
+    handles
+}
+
+fn commit_final(rig: &mut Rig) {
+    rig.commit();
+    rig.finalize();
+}
+
+#[test]
+fn neither_marks_nor_requests_nor_age_put_junk_ahead_of_covered_work() {
+    let mut rig = Rig::new(1);
+    let junk = junk(&mut rig, 1, 1000);
+    commit_final(&mut rig);
+    rig.work_until(|rig| rig.has(junk[0]));
+    for &handle in &junk {
+        rig.mark(handle);
+        rig.request(handle);
+    }
+    rig.commit_empty(2 * Policy::default().ageing_s as usize);
+    let covered = rig.products(2, 100);
+    rig.commit();
+    assert!(rig.work_until(|rig| covered.iter().all(|&handle| rig.has(handle))) < 3.0 * 1.05);
+}
+
+#[test]
+fn best_effort_keeps_a_small_share_while_covered_work_never_ends() {
+    let mut rig = Rig::new(1);
+    let junk = junk(&mut rig, 1, 10);
+    rig.products(2, 2000);
+    commit_final(&mut rig);
+    let took_s = rig.work_until(|rig| junk.iter().all(|&handle| rig.has(handle)));
+    assert!((10.0..20.0).contains(&took_s), "0.3 s of work took {took_s} s");
+}
+
+#[test]
+fn a_blocks_covered_checkpoint_does_not_wait_for_its_junk() {
+    let mut rig = Rig::new(1);
+    let chain = junk_chain(&mut rig, 1, 1000);
+    let covered = rig.fresh(2);
+    commit_final(&mut rig);
+    rig.work_until(|rig| rig.has(covered));
+    assert_eq!(rig.take_complete().iter().map(|it| it.tier).collect::<Vec<_>>(), [Tier::Covered]);
+
+    rig.drain();
+    assert!(chain.iter().all(|&link| rig.has(link)));
+    assert_eq!(rig.take_complete().iter().map(|it| it.tier).collect::<Vec<_>>(), [Tier::BestEffort]);
+}
+
+#[test]
+fn junk_waits_on_disk_and_resolves_after_a_restart() {
+    let window_bytes = 100_000;
+    let mut rig = Rig::with_policy(8, Policy { best_effort_window_bytes: window_bytes, ..Policy::default() });
+    let mut junk = Vec::new();
+    for sponsor in 0..10 {
+        junk.extend(junk_chain(&mut rig, sponsor % 2, 2000));
+        commit_final(&mut rig);
+        rig.work_until(|rig| {
+            assert!(rig.engine.graph_bytes() <= window_bytes);
+            rig.has(junk[100 * usize::from(sponsor)])
+        });
+    }
+    rig.restart();
+    commit_final(&mut rig);
+    rig.drain();
+    assert!(junk.iter().all(|&link| rig.has(link)));
+    assert_eq!(rig.take_complete().len(), 10);
+}
+
+#[test]
+fn one_contracts_long_chain_does_not_hold_up_anothers_best_effort_work() {
+    for restarts in [false, true] {
+        let policy = Policy { best_effort_window_bytes: 2 << 20, ..Policy::default() };
+        let mut rig = Rig::with_policy(4, policy);
+        junk_chain(&mut rig, 1, 10_000);
+        let modest = junk(&mut rig, 2, 10);
+        commit_final(&mut rig);
+        if restarts {
+            rig.restart();
+            commit_final(&mut rig);
+        }
+        assert!(rig.work_until(|rig| modest.iter().all(|&handle| rig.has(handle))) < 2.0);
+    }
+}
+
+#[test]
+fn covered_work_takes_along_the_best_effort_work_that_it_paid_for_and_no_other() {
+    for is_final in [false, true] {
+        let mut rig = Rig::new(1);
+        junk(&mut rig, 1, 1000);
+        let chain = junk_chain(&mut rig, 1, 1000);
+        rig.commit();
+        if is_final {
+            rig.finalize();
+        }
+        rig.products(2, 1000);
+        let payslip = rig.emit(1, Mul(chain[20], 2));
+        rig.request(payslip);
+        rig.commit();
+        assert!(rig.work_until(|rig| rig.has(payslip)) < 0.7);
+        assert!(!rig.has(chain[100]));
+    }
+}
+
+#[test]
+fn promoted_work_of_an_abandoned_block_is_cancelled_and_reclaimed() {
+    let mut rig = Rig::new(1);
+    let chain = junk_chain(&mut rig, 1, 100);
+    rig.commit();
+    rig.emit(1, Mul(chain[100], 2));
+    rig.commit();
+    rig.work_until(|rig| rig.has(chain[10]));
+    rig.revert();
+    rig.revert();
+    assert!(rig.next_job().is_none());
+    rig.commit_empty(20);
+    rig.finalize();
+    assert!(rig.engine.archive().rows.is_empty());
+    assert_eq!(rig.engine.archive().temporary_entries(), 0);
+}
+
+#[test]
+fn recorded_junk_that_covered_work_builds_on_is_copied_and_not_computed() {
+    let mut rig = Rig::new(1);
+    junk(&mut rig, 1, 10);
+    commit_final(&mut rig);
+    let chain = junk_chain(&mut rig, 1, 1000);
+    commit_final(&mut rig);
+    let batches = [1, 2].map(|block| BatchId::new(block, Tier::BestEffort));
+    batches.iter().for_each(|&batch| rig.record(batch, B256::ZERO));
+    let payslip = rig.emit(1, Mul(chain[1000], 2));
+    commit_final(&mut rig);
+    assert_eq!(rig.engine.backlog(Tier::Covered), 1, "nobody paid for the chain");
+
+    let gaps = rig.engine.best_effort_gaps().unwrap();
+    assert_eq!(gaps[0].batch, batches[1], "what covered work needs comes first");
+    let copies = gaps.iter().flat_map(|gap| &gap.missing);
+    rig.engine.adopt(copies.map(|&handle| Computed { handle, ciphertext: rig.ciphertext(handle) }).collect());
+    assert!(rig.engine.best_effort_gaps().unwrap().is_empty());
+    rig.drain();
+    assert!(rig.has(payslip));
+    assert_eq!(rig.engine.counters().evaluated, 1);
+    assert_eq!(rig.take_complete().len(), 3);
+    assert_eq!(rig.engine.archive().temporary_entries(), 0);
+}
