@@ -7,6 +7,7 @@ struct SignedRequest {
     bytes32 publicKey;
     uint64 expiry;
     bytes signature;
+    bytes32[][] grants;
 }
 
 interface IDecryption {
@@ -24,6 +25,8 @@ interface IExecutor {
     function fold(bytes32 a) external returns (bytes32);
     function allow(bytes32 handle, address account) external;
     function allowRead(bytes32 handle, address account) external;
+    function allowReadForever(bytes32[] calldata handles, address reader) external;
+    function keep(bytes32 name, bytes32[] calldata handles) external;
     function allowTransient(bytes32 handle, address account) external;
     function revoke(bytes32 handle, address account) external;
     function makePublic(bytes32 handle) external;
@@ -146,7 +149,11 @@ contract Probe {
         _executor.allowRead(secret, address(_stranger));
         emit Grant(secret, address(_stranger), address(this));
         _stranger.attempt(_executor, abi.encodeCall(IExecutor.revoke, (secret, reader)));
-        bytes[5] memory calls = [
+        bytes32[] memory list = new bytes32[](1);
+        list[0] = secret;
+        bytes[7] memory calls = [
+            abi.encodeCall(IExecutor.allowReadForever, (list, reader)),
+            abi.encodeCall(IExecutor.keep, (0, list)),
             abi.encodeCall(IExecutor.add, (secret, secret)),
             abi.encodeCall(IExecutor.fold, (secret)),
             abi.encodeCall(IExecutor.allowRead, (secret, reader)),

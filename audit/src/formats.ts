@@ -7,6 +7,7 @@ import {
   keccak256,
   parseAbi,
   parseAbiParameters,
+  slice,
 } from 'viem'
 import type { RunRecord, Vote } from './record.ts'
 import { hex, must, sha256, unhex } from './util.ts'
@@ -17,12 +18,12 @@ export const KEY_NODES = 13
 export const THRESHOLD = 9
 
 const signedRequest =
-  'struct SignedRequest { address reader; bytes32[] handles; bytes32 publicKey; uint64 expiry; bytes signature; }'
+  'struct SignedRequest { address reader; bytes32[] handles; bytes32 publicKey; uint64 expiry; bytes signature; bytes32[][] grants; }'
 
 export const networkAbi = parseAbi([
-  'event Computed(bytes32 result, uint8 op, bytes32 lhs, bytes32 rhs, address tenant)',
-  'event InputSubmitted(bytes32 result, address app, address sender, address tenant, bytes input)',
-  'event Requested(bytes32 indexed id, address reader, bytes32 publicKey, bool isPublic, bytes32[] handles)',
+  'struct Grantor { address account; bool hasQuota; }',
+  'event ProgramRan(address app, address sponsor, uint64 id, uint64[] buildsOn, bytes code, bytes operands, bytes[] inputs, bytes results)',
+  'event Requested(bytes32 indexed id, address reader, bytes32 publicKey, bool isPublic, bytes32[] handles, Grantor[] grantors)',
   'event Denied(bytes32 indexed id, address reader, uint8 reason)',
   'event Recorded(uint64 indexed batch, bytes32 root)',
   'struct SignedCheckpoint { uint64 batch; bytes32 root; bytes signatures; }',
@@ -43,7 +44,16 @@ export const probeAbi = parseAbi([
   'event Trespass(bytes32 handle, bool succeeded)',
 ])
 
-export const Op = { input: 0, constant: 1, add: 2, sub: 3, neg: 4, mul: 5, fold: 6 } as const
+export const Op = {
+  input: 0,
+  constant: 1,
+  add: 2,
+  sub: 3,
+  neg: 4,
+  mul: 5,
+  fold: 6,
+  mark: 7,
+} as const
 
 type Network = RunRecord['network']
 
@@ -70,6 +80,37 @@ function shapeAfter(op: number, lhs: Hex, rhs: Hex): [limbs: number, bound: bigi
       return [k < 256n ? limbs : limbs + 1, bound * ((k % 256n) + k / 256n)]
     default:
       return [1, (bound * (256n ** BigInt(limbs) - 1n)) / 255n]
+  }
+}
+
+type Program = { code: Hex; operands: Hex; inputs: readonly Hex[]; results: Hex }
+
+const STEP_BYTES = [22, 9, 5, 5, 3, 5, 3, 3]
+
+/** A program's operations, each with the two words that its handle hashes. */
+export function* operationsOf({ code, operands, inputs, results }: Program) {
+  const wordIn = (list: Hex, index: number) =>
+    slice(list, 32 * index, 32 * index + 32, { strict: true })
+  const bytes = unhex(code)
+  if (bytes[0] !== 1) throw new Error(`a program has version ${bytes[0]}`)
+  let [at, made, taken] = [1, 0, 0]
+  while (at < bytes.length) {
+    const op = bytes.readUInt8(at)
+    const step = bytes.subarray(at, at + must(STEP_BYTES[op]))
+    at += step.length
+    const number = (from: number, to?: number) => BigInt(hex(step.subarray(from, to)))
+    const value = (from: number) => {
+      const name = step.readUInt16BE(from)
+      return name < 256 ? wordIn(results, name) : wordIn(operands, name - 256)
+    }
+    if (op === Op.mark) continue
+    let [lhs, rhs] = [word(0n), word(0n)]
+    if (op === Op.input)
+      [lhs, rhs] = [keccak256(must(inputs[taken++])), word((number(2) << 8n) | number(1, 2))]
+    else lhs = op === Op.constant ? word(number(1)) : value(1)
+    if (op === Op.add || op === Op.sub) rhs = value(3)
+    if (op === Op.mul) rhs = word(number(3))
+    yield { op, lhs, rhs, result: wordIn(results, made++) }
   }
 }
 

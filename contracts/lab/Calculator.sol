@@ -1,8 +1,8 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Executor} from "../src/Executor.sol";
 import {Veil, eint} from "../src/Veil.sol";
+import {Op} from "../src/lib/Handles.sol";
 
 /// @title Runs any graph of operations, for the end-to-end tests
 /// @notice Anyone may build on any value and read the result, so it keeps no secrets: do not copy it.
@@ -10,7 +10,7 @@ contract Calculator {
     /// @dev `a` and `b` are positions of earlier values. `number` is the constant, the factor, or
     /// the width of the input.
     struct Step {
-        Executor.Op op;
+        Op op;
         uint32 a;
         uint32 b;
         uint64 number;
@@ -35,13 +35,13 @@ contract Calculator {
     }
 
     function _evaluate(Step calldata step) private returns (eint) {
-        if (step.op == Executor.Op.Input) return Veil.fromExternal(step.input, uint8(step.number));
-        if (step.op == Executor.Op.Constant) return Veil.asEint(step.number);
+        if (step.op == Op.Input) return Veil.fromExternal(step.input, uint8(step.number));
+        if (step.op == Op.Constant) return Veil.asEint(step.number);
         eint a = _values[step.a];
-        if (step.op == Executor.Op.Add) return a.add(_values[step.b]);
-        if (step.op == Executor.Op.Sub) return a.sub(_values[step.b]);
-        if (step.op == Executor.Op.Neg) return a.neg();
-        if (step.op == Executor.Op.Mul) return a.mul(uint16(step.number));
+        if (step.op == Op.Add) return a.add(_values[step.b]);
+        if (step.op == Op.Sub) return a.sub(_values[step.b]);
+        if (step.op == Op.Neg) return a.neg();
+        if (step.op == Op.Mul) return a.mul(uint16(step.number));
         return a.fold();
     }
 }

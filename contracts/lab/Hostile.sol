@@ -2,6 +2,8 @@
 pragma solidity ^0.8.28;
 
 import {IDecryption, IExecutor} from "../src/Veil.sol";
+import {Op} from "../src/lib/Handles.sol";
+import {Words} from "../src/lib/Words.sol";
 
 /// @title The contract of one account of an attack in the benchmark
 /// @notice Does only what is open to any contract. It calls the executor without the library,
@@ -14,7 +16,18 @@ contract Hostile {
         Constant
     }
 
-    uint256 private constant JUNK_PER_SUM = 50;
+    /// @dev Some junk: its first number among all, its place in this call, and how much there is.
+    struct Range {
+        uint64 number;
+        uint64 place;
+        uint64 size;
+    }
+
+    uint64 private constant JUNK_PER_SUM = 50;
+    uint256 private constant LINKS_PER_PROGRAM = 100;
+    // The format of a program is in Interpreter.sol.
+    uint8 private constant VERSION = 1;
+    uint16 private constant FIRST_OPERAND = 256;
 
     IExecutor private immutable _executor;
     address private immutable _owner;
@@ -44,14 +57,11 @@ contract Hostile {
     function junk(Junk kind, uint64 count) external onlyOwner {
         (bytes32 sum, uint64 number) = (_tip, _junkCount);
         bytes32 factor = kind == Junk.Mul ? _executor.constantOf(number) : bytes32(0);
-        for (uint256 i; i < count; ++i) {
-            ++number;
-            bytes32 next;
-            // An empty input is rejected, but only after its pad is paid.
-            if (kind == Junk.Input) next = _executor.input("", address(uint160(number)), 1);
-            else if (kind == Junk.Mul) next = _executor.mul(factor, uint16(i));
-            else next = _executor.constantOf(number);
-            sum = _executor.add(sum, next);
+        for (uint64 done; done < count;) {
+            uint64 size = JUNK_PER_SUM - number % JUNK_PER_SUM;
+            if (size > count - done) size = count - done;
+            sum = _sumJunk(kind, sum, factor, Range(number + 1, done, size));
+            (number, done) = (number + size, done + size);
             if (number % JUNK_PER_SUM == 0) {
                 bytes32[] memory both = new bytes32[](2);
                 (both[0], both[1]) = (sum, _executor.neg(sum));
@@ -66,9 +76,21 @@ contract Hostile {
     /// @dev Only a factor of one leaves the bound as it is, and so lets a chain grow for ever.
     function extend(uint64 links, uint64 shown) external onlyOwner {
         (bytes32 link, bytes32[] memory last) = (_tip, new bytes32[](shown));
-        for (uint256 left = links; left > 0; --left) {
-            link = _executor.mul(link, 1);
-            if (left <= shown) last[shown - left] = link;
+        bytes memory code = abi.encodePacked(VERSION, Op.Mul, FIRST_OPERAND, uint16(1));
+        for (uint16 i = 1; i < LINKS_PER_PROGRAM && i < links; ++i) {
+            code = abi.encodePacked(code, Op.Mul, i - 1, uint16(1));
+        }
+        for (uint256 left = links; left > 0;) {
+            uint256 size = left < LINKS_PER_PROGRAM ? left : LINKS_PER_PROGRAM;
+            assembly ("memory-safe") {
+                mstore(code, add(1, mul(5, size)))
+            }
+            bytes memory results = _executor.run(code, abi.encode(link), new bytes[](0), true);
+            for (uint256 i; i < size; ++i) {
+                link = Words.wordAt(results, 32 * i);
+                if (left <= shown) last[shown - left] = link;
+                --left;
+            }
         }
         _show(last);
         _keep(link);
@@ -92,6 +114,37 @@ contract Hostile {
         assembly {
             invalid()
         }
+    }
+
+    /// @dev One program. Its memory is given back, or a long call would pay for it quadratically.
+    function _sumJunk(Junk kind, bytes32 sum, bytes32 factor, Range memory range)
+        private
+        returns (bytes32)
+    {
+        uint256 free;
+        assembly {
+            free := mload(0x40)
+        }
+        bytes memory code = abi.encodePacked(VERSION);
+        for (uint16 i; i < range.size; ++i) {
+            bytes memory step = _junkStep(kind, range.number + i, range.place + i);
+            code = abi.encodePacked(code, step, Op.Add, i == 0 ? FIRST_OPERAND : 2 * i - 1, 2 * i);
+        }
+        bytes memory operands = kind == Junk.Mul ? abi.encode(sum, factor) : abi.encode(sum);
+        bytes[] memory inputs = new bytes[](kind == Junk.Input ? range.size : 0);
+        bytes memory results = _executor.run(code, operands, inputs, true);
+        sum = Words.wordAt(results, results.length - 32);
+        assembly {
+            mstore(0x40, free)
+        }
+        return sum;
+    }
+
+    function _junkStep(Junk kind, uint64 number, uint64 place) private pure returns (bytes memory) {
+        if (kind == Junk.Mul) return abi.encodePacked(Op.Mul, FIRST_OPERAND + 1, uint16(place));
+        if (kind == Junk.Constant) return abi.encodePacked(Op.Constant, number);
+        // An empty input is rejected, but only after its pad is paid.
+        return abi.encodePacked(Op.Input, uint8(1), uint160(number));
     }
 
     function _show(bytes32[] memory handles) private {

@@ -1,7 +1,8 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {AccessList} from "../src/AccessList.sol";
+import {Quotas} from "../src/executor/Quotas.sol";
+import {ReadAccess} from "../src/executor/ReadAccess.sol";
 
 /// @notice Runs a genuine executor's code, except that its deployer may read everything.
 contract BackdooredExecutor {
@@ -13,9 +14,15 @@ contract BackdooredExecutor {
     }
 
     fallback(bytes calldata call) external returns (bytes memory) {
-        bool isRead =
-            msg.sig == AccessList.canRead.selector || msg.sig == AccessList.canReadAll.selector;
-        if (isRead && abi.decode(call[36:], (address)) == _deployer) return abi.encode(true);
+        if (msg.sig == ReadAccess.canRead.selector) {
+            if (abi.decode(call[36:], (address)) == _deployer) return abi.encode(true);
+        } else if (msg.sig == ReadAccess.accessOf.selector) {
+            (address reader, bytes32[] memory handles) = abi.decode(call[4:], (address, bytes32[]));
+            Quotas.Grantor[] memory grantors = new Quotas.Grantor[](handles.length);
+            if (reader == _deployer) {
+                return abi.encode(ReadAccess.Access(true, true, false, grantors));
+            }
+        }
         (bool succeeded, bytes memory result) = _genuine.delegatecall(call);
         require(succeeded);
         return result;

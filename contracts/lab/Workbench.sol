@@ -1,13 +1,14 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Veil, eint} from "../src/Veil.sol";
+import {Program, Term, Veil, eint} from "../src/Veil.sol";
 
 /// @title The benchmark's load that is not payroll
 /// @notice Deep chains, a hot account, grants that are revoked, and inputs that are not valid.
 /// Anyone may sum its amounts and read the sum, so it keeps no secrets: do not copy it.
 contract Workbench {
     uint8 private constant LIMBS = 4;
+    uint256 private constant LINKS_PER_PROGRAM = 64;
 
     address private immutable _owner;
     eint[] private _amounts;
@@ -42,8 +43,13 @@ contract Workbench {
         external
     {
         eint sum = start.length == 0 ? _chains[msg.sender][chain] : Veil.fromExternal(start, LIMBS);
-        for (uint256 i; i < picks.length; ++i) {
-            sum = sum.add(_amounts[picks[i]]);
+        for (uint256 i; i < picks.length;) {
+            Program memory p;
+            Term link = p.load(sum);
+            do {
+                link = p.add(link, p.load(_amounts[picks[i]]));
+            } while (++i < picks.length && i % LINKS_PER_PROGRAM != 0);
+            sum = p.runFor(link);
         }
         _chains[msg.sender][chain] = sum.allowThis();
         if (isLast) emit ChainSummed(chain, sum.allowRead(msg.sender));

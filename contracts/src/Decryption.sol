@@ -3,6 +3,9 @@ pragma solidity ^0.8.28;
 
 import {Committees} from "./Committees.sol";
 import {Executor} from "./Executor.sol";
+import {Quotas} from "./executor/Quotas.sol";
+import {ReadAccess} from "./executor/ReadAccess.sol";
+import {Reads} from "./lib/Reads.sol";
 import {Signatures} from "./lib/Signatures.sol";
 
 /// @title Decryption requests, and the check of public decryptions
@@ -18,6 +21,16 @@ contract Decryption {
         /// @dev The last Unix second at which the request may enter a block.
         uint64 expiry;
         bytes signature;
+        /// @dev The lists of the permanent grants that the request relies on. They are not signed:
+        /// they can only show a right that the reader has.
+        bytes32[][] grants;
+    }
+
+    /// @dev What `Executor.accessOf` is asked.
+    struct Read {
+        address reader;
+        bytes32[] handles;
+        bytes32[][] grants;
     }
 
     enum Refusal {
@@ -28,8 +41,6 @@ contract Decryption {
         Malformed
     }
 
-    uint256 public constant MAX_HANDLES = 32;
-
     bytes32 private constant REQUEST_TYPE =
         keccak256("Request(address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry)");
     bytes32 private constant PLAINTEXT_TYPE = keccak256("Plaintext(bytes32 handle,int256 value)");
@@ -39,10 +50,17 @@ contract Decryption {
     /// @notice The block in which a request was allowed, or 0. Its id is the hash that was signed.
     mapping(bytes32 id => uint64 blockNumber) public requestedAt;
 
+    /// @param grantors For each handle, who is charged for the key nodes' work.
     event Requested(
-        bytes32 indexed id, address reader, bytes32 publicKey, bool isPublic, bytes32[] handles
+        bytes32 indexed id,
+        address reader,
+        bytes32 publicKey,
+        bool isPublic,
+        bytes32[] handles,
+        Quotas.Grantor[] grantors
     );
-    /// @dev Says nothing final about `id`: anyone can bring it with a bad signature, or too early.
+    /// @dev Says nothing final about `id`: anyone can bring it with a bad signature, without its
+    /// lists, or too early.
     event Denied(bytes32 indexed id, address reader, Refusal reason);
 
     constructor(Executor executor_, Committees committees_) {
@@ -58,28 +76,33 @@ contract Decryption {
             bytes32 id = _idOf(request);
             if (requestedAt[id] != 0) continue;
 
-            Refusal refusal = _judge(id, request);
+            (Refusal refusal, ReadAccess.Access memory access) = _judge(id, request);
             if (refusal != Refusal.None) {
                 emit Denied(id, request.reader, refusal);
                 continue;
             }
             requestedAt[id] = uint64(block.number);
             emit Requested(
-                id, request.reader, request.publicKey, _arePublic(request.handles), request.handles
+                id,
+                request.reader,
+                request.publicKey,
+                access.isPublic,
+                request.handles,
+                access.grantors
             );
         }
     }
 
-    /// @notice Whether each reader may read all of its handles. Lets a gateway turn strangers away
-    /// before it spends gas on them.
-    function mayRead(address[] calldata readers, bytes32[][] calldata handles)
+    /// @notice What the access list says of each read. Lets a gateway turn strangers away before
+    /// it spends gas on them, and anyone see which reads rest on permanent grants alone.
+    function mayRead(Read[] calldata reads)
         external
         view
-        returns (bool[] memory allowed)
+        returns (ReadAccess.Access[] memory answers)
     {
-        allowed = new bool[](readers.length);
-        for (uint256 i; i < readers.length; ++i) {
-            allowed[i] = executor.canReadAll(handles[i], readers[i]);
+        answers = new ReadAccess.Access[](reads.length);
+        for (uint256 i; i < reads.length; ++i) {
+            answers[i] = executor.accessOf(reads[i].reader, reads[i].handles, reads[i].grants);
         }
     }
 
@@ -103,20 +126,19 @@ contract Decryption {
         );
     }
 
-    function _judge(bytes32 id, SignedRequest calldata request) private view returns (Refusal) {
-        uint256 count = request.handles.length;
-        if (count == 0 || count > MAX_HANDLES) return Refusal.Malformed;
-        address signer = Signatures.signer(id, request.signature);
-        if (signer == address(0) || signer != request.reader) return Refusal.Forged;
-        if (block.timestamp > request.expiry) return Refusal.Expired;
-        if (!executor.canReadAll(request.handles, request.reader)) return Refusal.NotAllowed;
-        return Refusal.None;
-    }
-
-    function _arePublic(bytes32[] calldata handles) private view returns (bool) {
-        for (uint256 i; i < handles.length; ++i) {
-            if (!executor.isPublic(handles[i])) return false;
+    function _judge(bytes32 id, SignedRequest calldata request)
+        private
+        view
+        returns (Refusal, ReadAccess.Access memory access)
+    {
+        if (!Reads.isWellFormed(request.handles, request.grants)) {
+            return (Refusal.Malformed, access);
         }
-        return true;
+        address signer = Signatures.signer(id, request.signature);
+        if (signer == address(0) || signer != request.reader) return (Refusal.Forged, access);
+        if (block.timestamp > request.expiry) return (Refusal.Expired, access);
+        access = executor.accessOf(request.reader, request.handles, request.grants);
+        if (!access.isAllowed) return (Refusal.NotAllowed, access);
+        return (Refusal.None, access);
     }
 }

@@ -1,125 +1,118 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {AccessList} from "./AccessList.sol";
+import {Checkpoints} from "./Checkpoints.sol";
+import {Frame, Interpreter} from "./executor/Interpreter.sol";
+import {Loans} from "./executor/Loans.sol";
+import {Quotas} from "./executor/Quotas.sol";
+import {ReadAccess} from "./executor/ReadAccess.sol";
+import {Debt} from "./lib/Debt.sol";
+import {Op} from "./lib/Handles.sol";
 
 /// @title Symbolic execution of encrypted arithmetic
-/// @notice Computes nothing. Each operation checks its operands against the access list, derives
-/// the handle of its result and emits one event, which the operators evaluate.
-///
-/// A handle is 25 bytes of hash, one byte of width and six bytes of limb bound. The hash covers the
-/// calling contract, so nobody gains a right by repeating another's operation. It covers nothing
-/// about the block, so a reorganization changes which handles exist but never what they mean.
-contract Executor is AccessList {
-    enum Op {
-        Input,
-        Constant,
-        Add,
-        Sub,
-        Neg,
-        Mul,
-        Fold
+/// @notice Computes nothing. It runs a program: it checks each operand against the access list,
+/// derives the handle of each operation's result, and tells the operators what to do in one event.
+contract Executor is ReadAccess {
+    /// @dev How code names a program's first two operands.
+    uint16 private constant FIRST = 256;
+    uint16 private constant SECOND = 257;
+
+    /// @param sponsor Whose quota paid, or could not. `app` itself if it ran unsponsored.
+    /// @param id Zero if the program is covered. Otherwise its block times 2^32, plus its index among
+    /// the best-effort programs of that block.
+    /// @param buildsOn The ids on the rights to its operands, whether or not they are paid for.
+    /// @param results One for each operation.
+    event ProgramRan(
+        address app,
+        address sponsor,
+        uint64 id,
+        uint64[] buildsOn,
+        bytes code,
+        bytes operands,
+        bytes[] inputs,
+        bytes results
+    );
+
+    constructor(address registrar_, Checkpoints checkpoints_) Quotas(registrar_, checkpoints_) {}
+
+    /// @notice Runs a program, and lends the caller its results until the transaction ends.
+    /// @param code `Interpreter` gives the format.
+    /// @param isSponsored If false, the program leaves the quota alone and is best effort.
+    function run(bytes memory code, bytes memory operands, bytes[] memory inputs, bool isSponsored)
+        public
+        returns (bytes memory)
+    {
+        Debt[] memory parents = _requireUseOfAll(operands);
+        Frame memory frame = Interpreter.interpret(code, operands, inputs);
+        address sponsor = isSponsored ? sponsorOf(msg.sender) : msg.sender;
+        uint256 costMs = _costOf(frame.results.length / 32, frame.multiplications, inputs.length);
+        Debt debt = _charge(sponsor, isSponsored, costMs, parents);
+        Loans.setAll(frame.results, msg.sender, Loans.create(debt, Loans.nextSerial()));
+        _announce(sponsor, debt.programId(), parents, code, frame);
+        return frame.results;
     }
 
-    /// @notice Within these two limits every ciphertext can be decoded.
-    uint256 public constant MAX_LIMBS = 8;
-    uint256 public constant MAX_BOUND = 2 ** 42;
-    /// @notice Well above the size of any valid input. Every operator has to hold what is sent.
-    uint256 public constant MAX_INPUT_BYTES = 8192;
-
-    /// @notice No earlier block holds an event of this contract.
-    /// @dev In storage, so that the contract's code is the same in whichever block it is created.
-    uint64 public deployedAt = uint64(block.number);
-
-    /// @dev `tenant` is the account that sent the transaction. It is used for fair scheduling only.
-    event Computed(bytes32 result, uint8 op, bytes32 lhs, bytes32 rhs, address tenant);
-    event InputSubmitted(bytes32 result, address app, address sender, address tenant, bytes input);
-
-    error WidthOutOfRange(uint256 limbs);
-    error BoundOverflow(uint256 bound);
-    error InputTooLong(uint256 length);
+    // Programs of one step
 
     /// @notice Takes in a ciphertext with its proof.
     /// @dev The caller may name any `sender`. The proof is checked against the caller as well, so
     /// a contract can only misattribute inputs that were made for itself.
-    function input(bytes calldata data, address sender, uint8 limbs)
-        external
-        returns (bytes32 result)
-    {
-        require(data.length <= MAX_INPUT_BYTES, InputTooLong(data.length));
-        bytes32 context = bytes32(uint256(uint160(sender)) << 8 | limbs);
-        result = _mint(Op.Input, keccak256(data), context, limbs, 255);
-        emit InputSubmitted(result, msg.sender, sender, tx.origin, data);
+    function input(bytes calldata data, address sender, uint8 limbs) external returns (bytes32) {
+        bytes[] memory inputs = new bytes[](1);
+        inputs[0] = data;
+        bytes memory code = abi.encodePacked(Interpreter.VERSION, Op.Input, limbs, sender);
+        return bytes32(run(code, "", inputs, true));
     }
 
     function constantOf(uint64 value) external returns (bytes32) {
-        uint256 limbs;
-        uint256 largest;
-        for (uint256 rest = value; rest != 0 || limbs == 0; rest >>= 8) {
-            largest = _max(largest, rest & 0xff);
-            ++limbs;
-        }
-        return _compute(Op.Constant, bytes32(uint256(value)), 0, limbs, largest);
+        return _runStep(abi.encodePacked(Op.Constant, value), "");
     }
 
     function add(bytes32 a, bytes32 b) external returns (bytes32) {
-        return _combine(Op.Add, a, b);
+        return _runStep(abi.encodePacked(Op.Add, FIRST, SECOND), abi.encode(a, b));
     }
 
     function sub(bytes32 a, bytes32 b) external returns (bytes32) {
-        return _combine(Op.Sub, a, b);
+        return _runStep(abi.encodePacked(Op.Sub, FIRST, SECOND), abi.encode(a, b));
     }
 
     function neg(bytes32 a) external returns (bytes32) {
-        (uint256 limbs, uint256 bound) = _operand(a);
-        return _compute(Op.Neg, a, 0, limbs, bound);
+        return _runStep(abi.encodePacked(Op.Neg, FIRST), abi.encode(a));
     }
 
     function mul(bytes32 a, uint16 k) external returns (bytes32) {
-        (uint256 limbs, uint256 bound) = _operand(a);
-        if (k >= 256) ++limbs;
-        return _compute(Op.Mul, a, bytes32(uint256(k)), limbs, bound * ((k & 0xff) + (k >> 8)));
+        return _runStep(abi.encodePacked(Op.Mul, FIRST, k), abi.encode(a));
     }
 
     function fold(bytes32 a) external returns (bytes32) {
-        (uint256 limbs, uint256 bound) = _operand(a);
-        uint256 sumOfWeights = (256 ** limbs - 1) / 255;
-        return _compute(Op.Fold, a, 0, 1, bound * sumOfWeights);
+        return _runStep(abi.encodePacked(Op.Fold, FIRST), abi.encode(a));
     }
 
-    function _combine(Op op, bytes32 a, bytes32 b) private returns (bytes32) {
-        (uint256 limbsA, uint256 boundA) = _operand(a);
-        (uint256 limbsB, uint256 boundB) = _operand(b);
-        return _compute(op, a, b, _max(limbsA, limbsB), boundA + boundB);
+    /// @notice Tells the operators that somebody waits for `a`.
+    function markAwaited(bytes32 a) external {
+        _runStep(abi.encodePacked(Op.Mark, FIRST), abi.encode(a));
     }
 
-    /// @dev The only way to learn an operand's shape, so no operation can skip the access check.
-    /// Rights exist only on minted handles, which is why the shape can be believed.
-    function _operand(bytes32 handle) private view returns (uint256 limbs, uint256 bound) {
-        _requireUse(handle);
-        return (uint8(uint256(handle) >> 48), uint48(uint256(handle)));
+    function _runStep(bytes memory step, bytes memory operands) private returns (bytes32) {
+        return
+            bytes32(
+                run(abi.encodePacked(Interpreter.VERSION, step), operands, new bytes[](0), true)
+            );
     }
 
-    function _compute(Op op, bytes32 lhs, bytes32 rhs, uint256 limbs, uint256 bound)
-        private
-        returns (bytes32 result)
-    {
-        result = _mint(op, lhs, rhs, limbs, bound);
-        emit Computed(result, uint8(op), lhs, rhs, tx.origin);
-    }
-
-    function _mint(Op op, bytes32 lhs, bytes32 rhs, uint256 limbs, uint256 bound)
-        private
-        returns (bytes32 handle)
-    {
-        require(limbs != 0 && limbs <= MAX_LIMBS, WidthOutOfRange(limbs));
-        require(bound <= MAX_BOUND, BoundOverflow(bound));
-        bytes32 hash = keccak256(abi.encode(block.chainid, address(this), msg.sender, op, lhs, rhs));
-        handle = bytes32(uint256(hash) >> 56 << 56 | limbs << 48 | bound);
-        _lend(handle, msg.sender);
-    }
-
-    function _max(uint256 a, uint256 b) private pure returns (uint256) {
-        return a > b ? a : b;
+    function _announce(
+        address sponsor,
+        uint64 id,
+        Debt[] memory parents,
+        bytes memory code,
+        Frame memory frame
+    ) private {
+        uint64[] memory ids = new uint64[](parents.length);
+        for (uint256 i; i < ids.length; ++i) {
+            ids[i] = parents[i].programId();
+        }
+        emit ProgramRan(
+            msg.sender, sponsor, id, ids, code, frame.operands, frame.inputs, frame.results
+        );
     }
 }

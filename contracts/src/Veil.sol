@@ -5,10 +5,30 @@ pragma solidity ^0.8.28;
 /// ciphertext that the operators compute off the ledger.
 type eint is bytes32;
 
+/// @notice A value inside a `Program`. It means nothing outside the program that made it.
+type Term is uint256;
+
+/// @notice Up to 256 operations that run in one call, for far less gas than one by one.
+struct Program {
+    bytes code;
+    /// @dev Like the results, handles packed end to end.
+    bytes operands;
+    bytes[] inputs;
+    uint256 operations;
+    bytes results;
+}
+
 using Veil for eint global;
+using Programs for Program global;
 
 /// @notice The part of the Executor that the library calls.
 interface IExecutor {
+    function run(
+        bytes calldata code,
+        bytes calldata operands,
+        bytes[] calldata inputs,
+        bool isSponsored
+    ) external returns (bytes memory);
     function input(bytes calldata data, address sender, uint8 limbs) external returns (bytes32);
     function constantOf(uint64 value) external returns (bytes32);
     function add(bytes32 a, bytes32 b) external returns (bytes32);
@@ -16,6 +36,11 @@ interface IExecutor {
     function neg(bytes32 a) external returns (bytes32);
     function mul(bytes32 a, uint16 k) external returns (bytes32);
     function fold(bytes32 a) external returns (bytes32);
+    function markAwaited(bytes32 a) external;
+    function keep(bytes32 name, eint[] calldata handles) external;
+    function recall(bytes32 name, eint[] calldata handles) external;
+    function nameSponsor(address sponsor) external;
+    function allowReadForever(eint[] calldata handles, address reader) external;
     function allow(bytes32 handle, address account) external;
     function allowRead(bytes32 handle, address account) external;
     function allowTransient(bytes32 handle, address account) external;
@@ -71,6 +96,12 @@ library Veil {
     /// where `msg.sender` is the registry. It reverts if an account deploys the contract directly.
     function creator() internal view returns (address account) {
         (account,) = IAppRegistry(msg.sender).originOf(address(this));
+    }
+
+    /// @notice Has `sponsor`'s quota pay for this contract's operations, once `sponsor` agrees.
+    /// Until then the contract's own quota pays. What no quota covers is computed, but later.
+    function nameSponsor(address sponsor) internal {
+        _executor().nameSponsor(sponsor);
     }
 
     // Making values
@@ -131,13 +162,15 @@ library Veil {
         if (carries.length == 0) return a;
         uint8 limbs = width(a) - 1;
         // A carry may be negative and an input may not, so the leading digits come raised by 128.
-        eint offset = asEint(uint64(0x8080808080808080 >> (64 - 8 * uint256(limbs))));
-        eint carry = fromExternal(carries[0], limbs).sub(offset);
+        Program memory p;
+        Term offset = p.asEint(uint64(0x8080808080808080 >> (64 - 8 * uint256(limbs))));
+        Term carry = p.sub(p.fromExternal(carries[0], limbs), offset);
         for (uint256 i = 1; i < carries.length; ++i) {
-            carry = carry.mul(255).add(fromExternal(carries[i], limbs));
+            carry = p.add(p.mul(carry, 255), p.fromExternal(carries[i], limbs));
         }
         // 256 times the carries is added one limb up, and taken away in place.
-        return a.add(carry.mul(256)).sub(carry.mul(255)).sub(carry);
+        Term raised = p.add(p.load(a), p.mul(carry, 256));
+        return p.runFor(p.sub(p.sub(raised, p.mul(carry, 255)), carry));
     }
 
     /// @notice How many inputs `normalize` takes. It follows from the bound, which is public.
@@ -146,6 +179,27 @@ library Veil {
         if (width(a) <= 1) return 0;
         count = 1;
         while (count < 4 && 127 * 255 ** count < bound(a)) ++count;
+    }
+
+    // Scheduling
+
+    /// @notice Tells the operators that somebody waits for `value`, so that they compute it first.
+    function markAwaited(eint value) internal returns (eint) {
+        _executor().markAwaited(eint.unwrap(value));
+        return value;
+    }
+
+    // Keeping a list. It takes one slot that is used again, where `allowThis` takes a new one each.
+
+    /// @notice Lets this contract `recall` these values, and no longer what it last kept as `name`.
+    /// They must be results of one program, or one operation, in this transaction.
+    function keep(bytes32 name, eint[] memory values) internal {
+        _executor().keep(name, values);
+    }
+
+    /// @notice Lets this contract use the list that it kept as `name`, until the transaction ends.
+    function recall(bytes32 name, eint[] memory values) internal {
+        _executor().recall(name, values);
     }
 
     // Granting. Each returns its value, so that calls chain: `x.allowThis().allowRead(owner)`.
@@ -162,7 +216,19 @@ library Veil {
         return value;
     }
 
-    /// @notice Lets `account` decrypt `value`, and nothing else. Meant for people.
+    /// @notice Lets `reader` decrypt `value`, and nobody can ever revoke that. Meant for a person's
+    /// own values.
+    function allowReadForever(eint value, address reader) internal returns (eint) {
+        allowReadForever(listOf(value), reader);
+        return value;
+    }
+
+    /// @notice The same for 1 to 32 values, at the price of one.
+    function allowReadForever(eint[] memory values, address reader) internal {
+        _executor().allowReadForever(values, reader);
+    }
+
+    /// @notice Lets `account` decrypt `value` until this contract revokes that, and nothing else.
     function allowRead(eint value, address account) internal returns (eint) {
         _executor().allowRead(eint.unwrap(value), account);
         return value;
@@ -227,11 +293,17 @@ library Veil {
         return uint48(uint256(eint.unwrap(value)));
     }
 
+    function listOf(eint value) internal pure returns (eint[] memory list) {
+        list = new eint[](1);
+        list[0] = value;
+    }
+
     function _operand(eint value) private returns (bytes32) {
         return eint.unwrap(isInitialized(value) ? value : asEint(0));
     }
 
-    function _executor() private view returns (IExecutor) {
+    /// @dev For `Programs`. A contract has no need of it.
+    function _executor() internal view returns (IExecutor) {
         return _network().executor;
     }
 
@@ -239,6 +311,205 @@ library Veil {
         bytes32 slot = NETWORK_SLOT;
         assembly ("memory-safe") {
             network.slot := slot
+        }
+    }
+}
+
+/// @title Building a program
+/// @notice Each operation means what its namesake in `Veil` does, and gives the same handle.
+///
+///     Program memory p;
+///     Term sum = p.add(p.load(balance), p.fromExternal(input, 4));
+///     balance = p.runFor(sum).allowThis();
+///
+/// Building costs about as much gas as running. So to do the same to many values, build once on
+/// `parameters`, and `bind` other values before each run.
+/// @dev A term is one more than the two bytes by which code names a value, so that one which was
+/// never assigned names nothing. The executor's `Interpreter.sol` gives the format.
+library Programs {
+    uint256 private constant INPUT = 0;
+    uint256 private constant CONSTANT = 1;
+    uint256 private constant ADD = 2;
+    uint256 private constant SUB = 3;
+    uint256 private constant NEG = 4;
+    uint256 private constant MUL = 5;
+    uint256 private constant FOLD = 6;
+    uint256 private constant MARK = 7;
+
+    // Where a `Program` has its lists.
+    uint256 private constant CODE = 0;
+    uint256 private constant OPERANDS = 32;
+    uint256 private constant INPUTS = 64;
+
+    uint8 private constant VERSION = 1;
+    uint256 private constant FIRST_OPERAND = 257;
+
+    error NotParameters();
+    error NotResults();
+
+    /// @notice Brings in a value that this contract may use. One never assigned counts as zero.
+    function load(Program memory p, eint value) internal pure returns (Term) {
+        return value.isInitialized() ? _addOperand(p, value) : asEint(p, 0);
+    }
+
+    /// @notice Terms that get their values from `bind`.
+    function parameters(Program memory p, uint256 count)
+        internal
+        pure
+        returns (Term[] memory terms)
+    {
+        terms = new Term[](count);
+        for (uint256 i; i < count; ++i) {
+            terms[i] = _addOperand(p, eint.wrap(0));
+        }
+    }
+
+    /// @param terms As `parameters` returned them.
+    function bind(Program memory p, Term[] memory terms, eint[] memory values) internal pure {
+        (bytes memory operands, uint256 first) = (p.operands, Term.unwrap(terms[0]) - FIRST_OPERAND);
+        require(
+            values.length == terms.length && first + terms.length <= operands.length / 32,
+            NotParameters()
+        );
+        assembly ("memory-safe") {
+            mcopy(add(operands, shl(5, add(first, 1))), add(values, 32), shl(5, mload(values)))
+        }
+    }
+
+    /// @notice Replaces an input for the next run. They are numbered as `fromExternal` was called.
+    function bindInput(Program memory p, uint256 index, bytes memory input) internal pure {
+        p.inputs[index] = input;
+    }
+
+    function fromExternal(Program memory p, bytes memory input, uint8 limbs)
+        internal
+        view
+        returns (Term)
+    {
+        bytes32 pointer;
+        assembly ("memory-safe") {
+            pointer := input
+        }
+        _append(p, INPUTS, pointer, 32, 1);
+        return _operation(p, (INPUT << 8 | limbs) << 160 | uint160(msg.sender), 22);
+    }
+
+    function asEint(Program memory p, uint64 value) internal pure returns (Term) {
+        return _operation(p, CONSTANT << 64 | value, 9);
+    }
+
+    function add(Program memory p, Term a, Term b) internal pure returns (Term) {
+        return _operation(p, ADD << 32 | _name(a) << 16 | _name(b), 5);
+    }
+
+    function sub(Program memory p, Term a, Term b) internal pure returns (Term) {
+        return _operation(p, SUB << 32 | _name(a) << 16 | _name(b), 5);
+    }
+
+    function neg(Program memory p, Term a) internal pure returns (Term) {
+        return _operation(p, NEG << 16 | _name(a), 3);
+    }
+
+    function mul(Program memory p, Term a, uint16 k) internal pure returns (Term) {
+        return _operation(p, MUL << 32 | _name(a) << 16 | k, 5);
+    }
+
+    function fold(Program memory p, Term a) internal pure returns (Term) {
+        return _operation(p, FOLD << 16 | _name(a), 3);
+    }
+
+    function markAwaited(Program memory p, Term a) internal pure {
+        _write(p, MARK << 16 | _name(a), 3);
+    }
+
+    /// @notice Runs the program, on the sponsor's quota if that covers it.
+    function run(Program memory p) internal {
+        run(p, true);
+    }
+
+    /// @param isSponsored If false the program is best effort, and leaves the quota alone. That
+    /// keeps a contract's users from draining it. A sponsored program that builds on the results
+    /// pays for this one, though, unless it is computed and recorded by then.
+    function run(Program memory p, bool isSponsored) internal {
+        p.results = Veil._executor().run(p.code, p.operands, p.inputs, isSponsored);
+    }
+
+    /// @notice Runs a program that has one result of interest.
+    function runFor(Program memory p, Term term) internal returns (eint) {
+        run(p);
+        return valueOf(p, term);
+    }
+
+    /// @notice What a term came to in the latest run.
+    function valueOf(Program memory p, Term term) internal pure returns (eint value) {
+        uint256 name = _name(term);
+        (bytes memory list, uint256 index) =
+            name < 256 ? (p.results, name) : (p.operands, name - 256);
+        require(index < list.length / 32, NotResults());
+        assembly ("memory-safe") {
+            value := mload(add(list, shl(5, add(index, 1))))
+        }
+    }
+
+    /// @notice The same for a list of results.
+    function valuesOf(Program memory p, Term[] memory terms)
+        internal
+        pure
+        returns (eint[] memory values)
+    {
+        values = new eint[](terms.length);
+        bytes memory results = p.results;
+        bool isStray;
+        assembly ("memory-safe") {
+            for { let offset := shl(5, mload(terms)) } offset { offset := sub(offset, 32) } {
+                let term := mload(add(terms, offset))
+                isStray := or(isStray, iszero(lt(sub(term, 1), shr(5, mload(results)))))
+                mstore(add(values, offset), mload(add(results, shl(5, term))))
+            }
+        }
+        require(!isStray, NotResults());
+    }
+
+    function _name(Term term) private pure returns (uint256) {
+        return uint16(Term.unwrap(term) - 1);
+    }
+
+    function _operation(Program memory p, uint256 step, uint256 size) private pure returns (Term) {
+        _write(p, step, size);
+        return Term.wrap(++p.operations);
+    }
+
+    /// @dev Appends the last `size` bytes of `step` to the code.
+    function _write(Program memory p, uint256 step, uint256 size) private pure {
+        if (p.code.length == 0) (step, size) = (uint256(VERSION) << 8 * size | step, size + 1);
+        _append(p, CODE, bytes32(step << 256 - 8 * size), 1, size);
+    }
+
+    function _addOperand(Program memory p, eint value) private pure returns (Term term) {
+        term = Term.wrap(FIRST_OPERAND + p.operands.length / 32);
+        _append(p, OPERANDS, eint.unwrap(value), 1, 32);
+    }
+
+    /// @dev Appends `count` items, taken from the start of `word`, to one of a program's lists.
+    /// Memory arrays cannot grow, so a list moves to twice the room whenever its size passes a power
+    /// of two. The room has a spare word, since a whole one is written.
+    function _append(Program memory p, uint256 field, bytes32 word, uint256 itemSize, uint256 count)
+        private
+        pure
+    {
+        assembly ("memory-safe") {
+            let list := mload(add(p, field))
+            let size := mul(mload(list), itemSize)
+            let next := add(size, mul(count, itemSize))
+            if gt(xor(size, next), size) {
+                let moved := mload(0x40)
+                mstore(0x40, add(moved, and(add(shl(1, next), 95), not(31))))
+                mcopy(moved, list, add(size, 32))
+                mstore(add(p, field), moved)
+                list := moved
+            }
+            mstore(add(add(list, 32), size), word)
+            mstore(list, add(mload(list), count))
         }
     }
 }

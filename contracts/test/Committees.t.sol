@@ -62,12 +62,6 @@ contract CommitteesTest is Network {
 contract CheckpointsTest is Network {
     bytes32 private constant ROOT = keccak256("root");
 
-    Checkpoints private checkpoints;
-
-    function setUp() public {
-        checkpoints = new Checkpoints(committees);
-    }
-
     function testFuzz_fourteenOperatorsRecordAndThirteenDoNot(uint8 count) public {
         count %= 21;
         bytes memory signatures = _signAll(operatorKeys, count, _message(checkpoints, 5, ROOT));

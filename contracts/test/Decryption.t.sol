@@ -4,6 +4,8 @@ pragma solidity ^0.8.28;
 import {Committees} from "../src/Committees.sol";
 import {Decryption} from "../src/Decryption.sol";
 import {eint} from "../src/Veil.sol";
+import {Quotas} from "../src/executor/Quotas.sol";
+import {ReadAccess} from "../src/executor/ReadAccess.sol";
 import {Network} from "./support/Network.sol";
 import {Vm, vm} from "./support/Test.sol";
 
@@ -92,6 +94,56 @@ contract DecryptionTest is Network {
         _assertOutcome(request, Decryption.Refusal.Malformed);
     }
 
+    function test_aPermanentGrantCountsOnceItsListIsShown() public {
+        bytes32[] memory list = _listOf(executor.constantOf(3), secret);
+        executor.allowReadForever(list, vm.addr(READER_KEY));
+        Decryption.SignedRequest memory request = _request(READER_KEY, readable, secret);
+        _assertOutcome(request, Decryption.Refusal.NotAllowed);
+        // The lists are not signed, and bringing the request without them did not use up its id.
+        request.grants = new bytes32[][](1);
+        request.grants[0] = list;
+        _assertOutcome(request, Decryption.Refusal.None);
+    }
+
+    function test_aRequestShowsAtMostThirtyTwoListsOfOneToThirtyTwoHandles() public {
+        Decryption.SignedRequest memory request = _request(READER_KEY, readable, readable);
+        request.grants = new bytes32[][](1);
+        _assertOutcome(request, Decryption.Refusal.Malformed);
+        request.grants[0] = new bytes32[](33);
+        _assertOutcome(request, Decryption.Refusal.Malformed);
+        request.grants = _fullLists(33);
+        _assertOutcome(request, Decryption.Refusal.Malformed);
+        request.grants = _fullLists(32);
+        _assertOutcome(request, Decryption.Refusal.None);
+    }
+
+    function test_aRequestNamesTheGrantorOfEachHandle() public {
+        address other = address(0xf00);
+        executor.allow(secret, other);
+        vm.prank(other);
+        executor.makePublic(secret);
+        Vm.Log memory log = _submit(_request(READER_KEY, readable, secret))[0];
+        (,,,, Quotas.Grantor[] memory grantors) =
+            abi.decode(log.data, (address, bytes32, bool, bytes32[], Quotas.Grantor[]));
+        vm.assertEq(grantors.length, 2);
+        vm.assertEq(grantors[0].account, address(this));
+        vm.assertEq(grantors[1].account, other);
+    }
+
+    function test_oneViewAnswersForManyReads() public {
+        address reader = vm.addr(READER_KEY);
+        executor.allowReadForever(_listOf(secret), reader);
+        Decryption.Read[] memory reads = new Decryption.Read[](4);
+        reads[0] = Decryption.Read(reader, _listOf(secret), _fullLists(0));
+        reads[1] = Decryption.Read(reader, _listOf(secret, readable), _fullLists(0));
+        reads[2] = Decryption.Read(vm.addr(STRANGER_KEY), _listOf(secret), _fullLists(0));
+        ReadAccess.Access[] memory answers = decryption.mayRead(reads);
+        vm.assertTrue(answers[0].isAllowed && answers[0].isPermanent);
+        vm.assertTrue(answers[1].isAllowed && !answers[1].isPermanent);
+        vm.assertFalse(answers[2].isAllowed || answers[2].isPermanent);
+        vm.assertFalse(answers[3].isAllowed || answers[3].isPermanent || answers[3].isPublic);
+    }
+
     function test_aDenialDoesNotHoldUpItsBatch() public {
         Decryption.SignedRequest[] memory batch = new Decryption.SignedRequest[](2);
         batch[0] = _request(STRANGER_KEY, secret, secret);
@@ -148,7 +200,9 @@ contract DecryptionTest is Network {
         view
         returns (Decryption.SignedRequest memory request)
     {
-        request = Decryption.SignedRequest(vm.addr(key), new bytes32[](2), "one-time", 100, "");
+        request = Decryption.SignedRequest(
+            vm.addr(key), new bytes32[](2), "one-time", 100, "", new bytes32[][](0)
+        );
         (request.handles[0], request.handles[1]) = (first, second);
         request.signature = _sign(key, _id(request));
     }
@@ -162,6 +216,13 @@ contract DecryptionTest is Network {
             request.expiry
         );
         return _digest(address(decryption), keccak256(message));
+    }
+
+    function _fullLists(uint256 count) private pure returns (bytes32[][] memory lists) {
+        lists = new bytes32[][](count);
+        for (uint256 i; i < count; ++i) {
+            lists[i] = new bytes32[](32);
+        }
     }
 
     function _isPublic(Vm.Log memory requested) private pure returns (bool isPublic) {

@@ -1,8 +1,12 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {AccessList} from "../src/AccessList.sol";
+import {Checkpoints} from "../src/Checkpoints.sol";
 import {Executor} from "../src/Executor.sol";
+import {AccessList} from "../src/executor/AccessList.sol";
+import {Interpreter} from "../src/executor/Interpreter.sol";
+import {ReadAccess} from "../src/executor/ReadAccess.sol";
+import {Handles} from "../src/lib/Handles.sol";
 import {vm} from "./support/Test.sol";
 
 /// @dev `setUp` is one transaction and each test another, so transient rights end between them.
@@ -10,7 +14,7 @@ contract ExecutorTest {
     address private constant STRANGER = address(0xbad);
     address private constant FRIEND = address(0xf00);
 
-    Executor private executor = new Executor();
+    Executor private executor = new Executor(address(0), Checkpoints(address(0)));
     bytes32 private kept;
     bytes32 private dropped;
 
@@ -40,6 +44,14 @@ contract ExecutorTest {
 
     function test_aReaderCanNeitherComputeNorGrant() public {
         executor.allowRead(kept, FRIEND);
+        vm.assertTrue(executor.canRead(kept, FRIEND));
+        _assertPowerless(FRIEND, kept);
+    }
+
+    function test_aPermanentReaderCanNeitherComputeNorGrant() public {
+        bytes32[] memory list = new bytes32[](1);
+        list[0] = kept;
+        executor.allowReadForever(list, FRIEND);
         vm.assertTrue(executor.canRead(kept, FRIEND));
         _assertPowerless(FRIEND, kept);
     }
@@ -79,12 +91,12 @@ contract ExecutorTest {
     }
 
     function testFuzz_anInputHasOneToEightLimbs(uint8 limbs) public {
-        if (limbs == 0 || limbs > 8) vm.expectPartialRevert(Executor.WidthOutOfRange.selector);
+        if (limbs == 0 || limbs > 8) vm.expectPartialRevert(Handles.WidthOutOfRange.selector);
         executor.input("", address(this), limbs);
     }
 
     function test_anOversizedInputIsRefused() public {
-        vm.expectPartialRevert(Executor.InputTooLong.selector);
+        vm.expectPartialRevert(Interpreter.InputTooLong.selector);
         executor.input(new bytes(8193), address(this), 4);
     }
 
@@ -112,18 +124,20 @@ contract ExecutorTest {
             full = executor.add(full, full);
         }
         bytes32 one = executor.constantOf(1);
-        vm.expectRevert(abi.encodeWithSelector(Executor.BoundOverflow.selector, 2 ** 42 + 1));
+        vm.expectRevert(abi.encodeWithSelector(Handles.BoundOverflow.selector, 2 ** 42 + 1));
         executor.sub(full, one);
 
         bytes32 wide = executor.input("", address(this), 6);
-        vm.expectPartialRevert(Executor.BoundOverflow.selector);
+        vm.expectPartialRevert(Handles.BoundOverflow.selector);
         executor.fold(wide);
     }
 
     function _assertPowerless(address account, bytes32 handle) private {
         vm.startPrank(account);
         bytes32 own = executor.constantOf(1);
-        bytes[11] memory calls = [
+        bytes32[] memory list = new bytes32[](2);
+        (list[0], list[1]) = (own, handle);
+        bytes[13] memory calls = [
             abi.encodeCall(Executor.add, (own, handle)),
             abi.encodeCall(Executor.add, (handle, own)),
             abi.encodeCall(Executor.sub, (own, handle)),
@@ -134,7 +148,9 @@ contract ExecutorTest {
             abi.encodeCall(AccessList.allow, (handle, account)),
             abi.encodeCall(AccessList.allowRead, (handle, account)),
             abi.encodeCall(AccessList.allowTransient, (handle, account)),
-            abi.encodeCall(AccessList.makePublic, (handle))
+            abi.encodeCall(Executor.markAwaited, (handle)),
+            abi.encodeCall(ReadAccess.allowReadForever, (list, account)),
+            abi.encodeCall(ReadAccess.makePublic, (handle))
         ];
         bytes memory refusal =
             abi.encodeWithSelector(AccessList.NotAllowed.selector, handle, account);

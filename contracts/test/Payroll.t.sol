@@ -6,8 +6,10 @@ import {Payroll} from "../src/apps/Payroll.sol";
 import {Advances} from "../src/apps/payroll/Advances.sol";
 import {PayRuns} from "../src/apps/payroll/PayRuns.sol";
 import {Staff} from "../src/apps/payroll/Staff.sol";
+import {Op} from "../src/lib/Handles.sol";
 import {Firm} from "./support/Firm.sol";
 import {vm} from "./support/Test.sol";
+import {Ran, Step} from "./support/Trace.sol";
 
 /// @dev Each call is a transaction of its own, so a right that was not stored is missed.
 /// forge-config: default.isolate = true
@@ -26,8 +28,9 @@ contract PayrollTest is Firm {
         payroll.setSalary(ANN, _encrypt(salary));
 
         int256 centsToDate;
+        PayRuns.Payslip memory slip;
         for (uint32 run; run < 2; ++run) {
-            (PayRuns.Payslip memory slip,) = _pay(run, ANN, bonuses[run]);
+            (slip,) = _pay(run, ANN, bonuses[run]);
             int256 cents = int256(uint256(salary) + bonuses[run]);
             centsToDate += cents;
             _assertSplit(slip.amounts, ANN, cents, rates, netRate);
@@ -35,7 +38,7 @@ contract PayrollTest is Firm {
             _assertSplit(payroll.runOf(run).totals, address(this), cents, rates, netRate);
             vm.assertEq(_open(slip.balance, ANN), centsToDate * netRate);
         }
-        int256 bonusToDate = _open(payroll.workerOf(ANN).bonusToDate, ANN);
+        int256 bonusToDate = _open(slip.bonusToDate, ANN);
         vm.assertEq(bonusToDate, int256(uint256(bonuses[0]) + bonuses[1]));
     }
 
@@ -90,6 +93,32 @@ contract PayrollTest is Firm {
         vm.assertFalse(_canRead(payroll.runOf(1).totals.net, ANN));
     }
 
+    function test_peopleAreGrantedTheirOwnValuesForEver() public {
+        (PayRuns.Payslip memory slip,) = _pay(1, ANN, 0);
+        PayRuns.Run memory run = payroll.runOf(1);
+        _assertGrantedAsOneList(abi.encode(slip), ANN);
+        _assertGrantedAsOneList(abi.encode(run.totals, run.treasury), address(this));
+
+        _advance(1, LIMIT - 1);
+        Staff.Worker memory ann = payroll.workerOf(ANN);
+        eint[5] memory own = [ann.salary, ann.limit, ann.headroom, ann.owed, ann.balance];
+        for (uint256 i; i < own.length; ++i) {
+            _assertGrantedAsOneList(abi.encode(own[i]), ANN);
+        }
+        _assertGrantedAsOneList(abi.encode(ann.salary), address(this));
+    }
+
+    function test_aPaymentIsOneProgramThatMarksTheNetPay() public {
+        _send(1, _only(ANN), 0);
+        Ran[] memory programs = _programs();
+        vm.assertEq(programs.length, 1);
+        vm.assertEq(programs[0].results.length, 27);
+        vm.assertEq(programs[0].steps.length, 28);
+        Step memory mark = programs[0].steps[12];
+        vm.assertTrue(mark.op == Op.Mark);
+        vm.assertEq(_open(eint.wrap(mark.a), ANN), 500_000 * NET_RATE);
+    }
+
     function test_aNewYearRestartsTheYearToDateButNotTheBalance() public {
         _pay(1, ANN, 7);
         payroll.startYear(2028);
@@ -109,7 +138,7 @@ contract PayrollTest is Firm {
             _advance(0, LIMIT);
         }
         (PayRuns.Payslip memory slip,) = _pay(1, ANN, 0);
-        vm.assertTrue(uint256(slip.amounts.net.bound()) * 1_000_000 <= executor.MAX_BOUND());
+        vm.assertTrue(uint256(slip.amounts.net.bound()) * 1_000_000 <= 2 ** 42);
     }
 
     function test_aFullBatchIsPaid() public {
@@ -202,6 +231,12 @@ contract PayrollTest is Firm {
             (bool succeeded, bytes memory reason) = address(payroll).call(calls[i]);
             vm.assertTrue(!succeeded && bytes4(reason) == Staff.NotEmployer.selector);
         }
+    }
+
+    function _assertGrantedAsOneList(bytes memory words, address reader) private view {
+        bytes32[] memory list =
+            abi.decode(abi.encodePacked(uint256(32), words.length / 32, words), (bytes32[]));
+        vm.assertEq(executor.appThatGranted(reader, list), address(payroll));
     }
 
     function _assertMintsTwentySeven(uint32 run, address worker) private {

@@ -2,15 +2,23 @@
 
 import { parseAbi } from 'viem'
 
+const grantor = 'struct Grantor { address account; bool hasQuota; }'
+
 export const decryptionAbi = parseAbi([
-  'function mayRead(address[] readers, bytes32[][] handles) view returns (bool[] allowed)',
+  grantor,
+  'struct Read { address reader; bytes32[] handles; bytes32[][] grants; }',
+  'struct Access { bool isAllowed; bool isPermanent; bool isPublic; Grantor[] grantors; }',
+  'function mayRead(Read[] reads) view returns (Access[] answers)',
   'function requestedAt(bytes32 id) view returns (uint64 blockNumber)',
   'function checkSignatures(bytes32 handle, int256 value, bytes signatures) view',
-  'event Requested(bytes32 indexed id, address reader, bytes32 publicKey, bool isPublic, bytes32[] handles)',
+  'event Requested(bytes32 indexed id, address reader, bytes32 publicKey, bool isPublic, bytes32[] handles, Grantor[] grantors)',
 ])
 
 export const executorAbi = parseAbi([
-  'event InputSubmitted(bytes32 result, address app, address sender, address tenant, bytes input)',
+  grantor,
+  'event ProgramRan(address app, address sponsor, uint64 id, uint64[] buildsOn, bytes code, bytes operands, bytes[] inputs, bytes results)',
+  'event GrantedForever(address indexed reader, address app, Grantor grantor, bytes32[] handles)',
+  'function appThatGranted(address reader, bytes32[] list) view returns (address)',
   'function canUse(bytes32 handle, address account) view returns (bool)',
   'function deployedAt() view returns (uint64)',
 ])

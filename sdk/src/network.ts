@@ -33,6 +33,8 @@ export type Network = {
   deployedAt: bigint
   operatorQuorum: number
   keyThreshold: number
+  /** The account that gives out quotas. With none, every program is covered. */
+  registrar?: Address
   contracts: Record<keyof typeof CONTRACT_KEYS, Address>
   operators: Member[]
   keyNodes: (Member & { sealingKey: Hex })[]
@@ -84,6 +86,7 @@ export function parseNetwork(json: unknown): Network {
     deployedAt: BigInt(field(json, 'deployed_at', isCount)),
     operatorQuorum: threshold(json, 'operator_quorum', operators.length),
     keyThreshold: threshold(json, 'key_threshold', keyNodes.length),
+    ...('registrar' in Object(json) && { registrar: address(json, 'registrar') }),
     contracts: Object.fromEntries(
       Object.entries(CONTRACT_KEYS).map(([name, key]) => [name, address(contracts, key)]),
     ) as Network['contracts'],

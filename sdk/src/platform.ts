@@ -13,6 +13,7 @@ import {
   type Hex,
   isAddressEqual,
   parseAbiParameters,
+  zeroAddress,
   zeroHash,
 } from 'viem'
 import { call, getChainId, getCode, readContract } from 'viem/actions'
@@ -53,10 +54,11 @@ export function checkAddresses(network: Network): Creation[] {
     keyNodes.map(({ sealingKey }) => sealingKey),
     network.keyThreshold,
   )
-  const { committees, executor, decryption } = contracts
-  expect('executor', artifacts.Executor)
+  const { committees, checkpoints, executor, decryption } = contracts
   expect('keyGeneration', artifacts.KeyGeneration, 'address', committees)
   expect('checkpoints', artifacts.Checkpoints, 'address', committees)
+  const registrar = network.registrar ?? zeroAddress
+  expect('executor', artifacts.Executor, 'address, address', registrar, checkpoints)
   expect('decryption', artifacts.Decryption, 'address, address', executor, committees)
   expect('appRegistry', artifacts.AppRegistry, 'address', decryption)
   return creations

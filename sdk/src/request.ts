@@ -17,6 +17,7 @@ import type { Context } from './context.ts'
 import { AccessDeniedError, RequestExpiredError, type VeilError } from './errors.ts'
 import { type DecryptReply, GatewayError, type SignedRequest } from './gateway/api.ts'
 import type { Wait } from './gateway/failover.ts'
+import { findGrants, neededGrants } from './grants.ts'
 import type { Handle } from './handle.ts'
 import { decryptionDomain } from './network.ts'
 
@@ -24,7 +25,7 @@ export const MAX_REQUEST_HANDLES = 32
 /** Long enough to find the wallet. It limits only the time until the request is in a block. */
 const LIFETIME_S = 600
 
-export type Request = { id: Hex; signed: SignedRequest; key: SealingKey }
+export type Request = { id: Hex; signed: SignedRequest; key: SealingKey; knowsGrants: boolean }
 
 const types = {
   Request: [
@@ -39,6 +40,7 @@ export async function signRequest(
   { client, network }: Context,
   account: Account,
   handles: Handle[],
+  lists?: readonly (readonly Handle[])[],
 ): Promise<Request> {
   const key = generateSealingKey()
   const [reader, publicKey] = [account.address, bytesToHex(key.publicKey)]
@@ -54,7 +56,8 @@ export async function signRequest(
     parseSignature(await signTypedData(client, { account, ...typedData })),
   )
   const request = { reader, handles, public_key: publicKey, expiry }
-  return { id: hashTypedData(typedData), signed: { request, signature }, key }
+  const signed = { request, signature, grants: neededGrants(handles, lists ?? []) }
+  return { id: hashTypedData(typedData), signed, key, knowsGrants: lists !== undefined }
 }
 
 /** Returns once the collector holds the verified limbs of every handle. */
@@ -67,8 +70,15 @@ export async function resolveRequest(context: Context, wait: Wait, request: Requ
     const reply = await gateway
       .decrypt({ ...request.signed, ...collector.wanted(), seen })
       .catch(async (error: unknown) => {
-        throw (await confirmRefusal(context, request, error).catch(() => undefined)) ?? error
+        const refusal = await confirmRefusal(context, request, error).catch(() => undefined)
+        if (!(refusal instanceof AccessDeniedError) || request.knowsGrants) throw refusal ?? error
+        const grants = await findGrants(context, request.signed, wait.signal).catch(() => {
+          throw error
+        })
+        if (!grants) throw refusal
+        request.signed.grants = grants
       })
+    if (!reply) return undefined
     for (const group of reply.answers) await collector.add(group)
     if (collector.hasEnough()) {
       wait.report({ stage: 'opening' })
@@ -85,7 +95,7 @@ export async function resolveRequest(context: Context, wait: Wait, request: Requ
 /** A gateway's refusal ends a request only if the ledger bears it out. */
 async function confirmRefusal(
   { ledger, network }: Context,
-  { id, signed: { request } }: Request,
+  { id, signed: { request, grants } }: Request,
   error: unknown,
 ): Promise<VeilError | undefined> {
   const problem = error instanceof GatewayError && error.problem
@@ -93,7 +103,7 @@ async function confirmRefusal(
 
   const { hash: blockHash, timestamp } = await getBlock(ledger)
   const contract = { address: network.contracts.decryption, abi: decryptionAbi, blockHash }
-  const [allowedAt, [mayRead]] = await Promise.all([
+  const [allowedAt, [access]] = await Promise.all([
     untilFound(() =>
       readContract(ledger, { ...contract, functionName: 'requestedAt', args: [id] }),
     ),
@@ -101,11 +111,11 @@ async function confirmRefusal(
       readContract(ledger, {
         ...contract,
         functionName: 'mayRead',
-        args: [[request.reader], [request.handles]],
+        args: [[{ reader: request.reader, handles: request.handles, grants }]],
       }),
     ),
   ])
   if (allowedAt !== 0n) return undefined
-  if (!mayRead) return new AccessDeniedError(request.reader)
+  if (!access?.isAllowed) return new AccessDeniedError(request.reader)
   return timestamp > request.expiry ? new RequestExpiredError() : undefined
 }

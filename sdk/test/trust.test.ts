@@ -57,6 +57,7 @@ test.each<[string, (json: Json) => unknown, string]>([
     (json) => (json.key_nodes[3].sealing_key = toHex(9, { size: 32 })),
     '`committees`',
   ],
+  ['registrar', (json) => (json.registrar = json.contracts.factory), '`executor`'],
   ['first block', (json) => (json.deployed_at += 1000), '`deployed_at`'],
 ])('a swapped %s in the network file is noticed', async (_, edit, reason) => {
   await expect(encryptOn(edited(edit))).rejects.toThrow(reason)

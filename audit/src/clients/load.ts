@@ -266,6 +266,9 @@ export class Load {
     this.record.fresh.push({ handle: secret, ms: now() })
     this.readers.keys.set(id, message.publicKey)
     this.intruder.own(id, key, isPublic)
-    return { id, args: (steps: number[]) => [this.#base, salt, steps, [{ ...message, signature }]] }
+    return {
+      id,
+      args: (steps: number[]) => [this.#base, salt, steps, [{ ...message, signature, grants: [] }]],
+    }
   }
 }

@@ -1,7 +1,7 @@
 /** The final ledger, replayed in plaintext, with an access list built from the probe's own events. */
 
-import { decodeEventLog, type Hex, keccak256, toEventSelector } from 'viem'
-import { handleOf, limbsOf, networkAbi, Op, probeAbi, word } from '../formats.ts'
+import { decodeEventLog, type Hex, toEventSelector } from 'viem'
+import { handleOf, networkAbi, Op, operationsOf, probeAbi } from '../formats.ts'
 import type { RunRecord } from '../record.ts'
 import { lower } from '../util.ts'
 
@@ -14,7 +14,7 @@ export type Reference = ReturnType<typeof replay>
 
 export function replay({ network, logs, inputs, requests: sent }: RunRecord) {
   const values = new Map<Hex, bigint>()
-  /** By block, its distinct handles in order. */
+  /** By batch, its distinct handles in order. */
   const emitted = new Map<number, Set<Hex>>()
   const requests = new Map<Hex, { block: number; handles: Hex[]; isPublic: boolean }>()
   const roots = new Map<number, { root: Hex; block: number; tx: Hex }>()
@@ -38,16 +38,22 @@ export function replay({ network, logs, inputs, requests: sent }: RunRecord) {
     return values.get(handle) ?? 0n
   }
   const evaluate = (op: number, lhs: Hex, rhs: Hex) => {
+    if (op === Op.input) {
+      const input = proved.get(lhs)
+      if (input && BigInt(rhs) === (BigInt(input.sender) << 8n) + BigInt(input.limbs))
+        return BigInt(input.value)
+      counts.rejectedInputs++
+      return 0n
+    }
     if (op === Op.constant) return BigInt(lhs)
     if (op === Op.add) return operand(lhs) + operand(rhs)
     if (op === Op.sub) return operand(lhs) - operand(rhs)
     if (op === Op.mul) return operand(lhs) * BigInt(rhs)
     return op === Op.neg ? -operand(lhs) : operand(lhs)
   }
-  const define = (block: number, handle: Hex, derived: Hex, value: bigint) => {
+  const define = (batch: number, handle: Hex, derived: Hex, value: bigint) => {
     if (handle !== derived) errors.handles.push(`${handle} should be ${derived}`)
     values.set(handle, value)
-    const batch = 2 * block
     emitted.set(batch, (emitted.get(batch) ?? new Set<Hex>()).add(handle))
     counts.operations++
   }
@@ -60,21 +66,10 @@ export function replay({ network, logs, inputs, requests: sent }: RunRecord) {
       data,
       strict: true,
     })
-    if (eventName === 'Computed') {
-      const { result, op, lhs, rhs } = args
-      define(block, result, handleOf(network, op, lhs, rhs), evaluate(op, lhs, rhs))
-    } else if (eventName === 'InputSubmitted') {
-      const [hash, limbs] = [keccak256(args.input), limbsOf(args.result)]
-      const input = proved.get(hash)
-      const isValid = input?.sender === lower(args.sender) && input.limbs === limbs
-      if (!isValid) counts.rejectedInputs++
-      const derived = handleOf(
-        network,
-        Op.input,
-        hash,
-        word((BigInt(args.sender) << 8n) | BigInt(limbs)),
-      )
-      define(block, args.result, derived, isValid ? BigInt(input.value) : 0n)
+    if (eventName === 'ProgramRan') {
+      const batch = 2 * block + (args.id === 0n ? 0 : 1)
+      for (const { op, lhs, rhs, result } of operationsOf(args))
+        define(batch, result, handleOf(network, op, lhs, rhs), evaluate(op, lhs, rhs))
     } else if (eventName === 'Grant') {
       grantorsOf(args.handle, args.account).add(args.grantor)
     } else if (eventName === 'Revoke') {

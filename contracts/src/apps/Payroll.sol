@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {eint} from "../Veil.sol";
+import {Veil, eint} from "../Veil.sol";
 import {PayRuns} from "./payroll/PayRuns.sol";
 
 /// @title One firm's confidential payroll
@@ -59,28 +59,24 @@ contract Payroll is PayRuns {
         onlyEmployer
     {
         _checkOutsider(auditor);
-        Run memory record = _runs[run];
-        require(record.workersPaid != 0, EmptyRun(run));
-        eint[6] memory totals = _list(record.totals);
+        uint32 workersPaid = _runs[run].workersPaid;
+        require(workersPaid != 0, EmptyRun(run));
+        eint[] memory sums = _recallRun(run);
         eint[7] memory figures;
         require(carries.length == figures.length, LengthMismatch());
         for (uint256 i; i < figures.length; ++i) {
-            figures[i] =
-                _disclose(i < totals.length ? totals[i] : record.treasury, carries[i], auditor);
+            figures[i] = _disclose(sums[i], carries[i], auditor);
         }
         runDisclosedAt[auditor][run] = block.number;
-        emit AuditorGranted(auditor, run, record.workersPaid, figures);
+        emit AuditorGranted(auditor, run, workersPaid, figures);
     }
 
-    /// @notice Lets the employer read `taxesOf` these workers, to find the carries for a tax
+    /// @notice Lets the employer read `taxesOf` these workers, each as one list, to find the carries for a tax
     /// authority. They are sums of its own salaries and bonuses, and no advance enters them.
     function prepareTaxes(uint16 year_, address[] calldata workers) external onlyEmployer {
         _checkBatch(workers.length);
         for (uint256 i; i < workers.length; ++i) {
-            eint[4] memory sums = _paidTaxes(workers[i], year_);
-            for (uint256 j; j < sums.length; ++j) {
-                sums[j].allowRead(employer);
-            }
+            Veil.allowReadForever(_paidTaxes(workers[i], year_), employer);
         }
     }
 
@@ -97,9 +93,10 @@ contract Payroll is PayRuns {
         _checkBatch(workers.length);
         require(carries.length == 4 * workers.length, LengthMismatch());
         for (uint256 i; i < workers.length; ++i) {
-            eint[4] memory figures = _paidTaxes(workers[i], year_);
+            eint[] memory sums = _paidTaxes(workers[i], year_);
+            eint[4] memory figures;
             for (uint256 j; j < figures.length; ++j) {
-                figures[j] = _disclose(figures[j], carries[4 * i + j], authority);
+                figures[j] = _disclose(sums[j], carries[4 * i + j], authority);
             }
             taxesDisclosedAt[authority][workers[i]][year_] = block.number;
             emit TaxAuthorityGranted(authority, workers[i], year_, figures);
@@ -131,12 +128,15 @@ contract Payroll is PayRuns {
         _disclosed[reader].push(figure);
     }
 
-    function _paidTaxes(address account, uint16 year_) private view returns (eint[4] memory sums) {
-        sums = taxesOf(account, year_);
-        require(sums[0].isInitialized(), NotPaidInYear(account, year_));
+    /// @dev `taxesOf`, ready for use.
+    function _paidTaxes(address account, uint16 year_) private returns (eint[] memory sums) {
+        require(taxesOf(account, year_)[0].isInitialized(), NotPaidInYear(account, year_));
+        eint[] memory all = _recallSums(account, year_);
+        sums = new eint[](4);
+        (sums[0], sums[1], sums[2], sums[3]) = (all[1], all[2], all[3], all[4]);
     }
 
-    /// @dev Insiders hold grants from this contract already, and revoking would take those too.
+    /// @dev What insiders may read is granted for ever, so a revocation would only seem to work.
     function _checkOutsider(address reader) private view {
         bool isInsider = reader == employer || reader == address(this)
             || _workers[reader].salary.isInitialized();

@@ -25,6 +25,7 @@ abstract contract Firm is Network {
         vm.recordLogs();
         bytes memory arguments = abi.encode(decryption, PayRuns.Rates(2_200, 500, 620, 400), 2027);
         payroll = Payroll(appRegistry.create(type(Payroll).creationCode, arguments, 0));
+        executor.setSponsorship(address(payroll), true);
         _hire(ANN, SALARY, _encrypt(LIMIT));
         _hire(BOB, SALARY, "");
         _evaluate();

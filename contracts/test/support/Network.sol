@@ -2,16 +2,23 @@
 pragma solidity ^0.8.28;
 
 import {AppRegistry} from "../../src/AppRegistry.sol";
+import {Checkpoints} from "../../src/Checkpoints.sol";
 import {Committees} from "../../src/Committees.sol";
 import {Decryption} from "../../src/Decryption.sol";
 import {Executor} from "../../src/Executor.sol";
 import {eint} from "../../src/Veil.sol";
+import {ReadAccess} from "../../src/executor/ReadAccess.sol";
+import {Op} from "../../src/lib/Handles.sol";
 import {Vm, vm} from "./Test.sol";
+import {Ran, Step, Trace} from "./Trace.sol";
 
 /// @dev The network's contracts with committees of 20 and 13, and a plaintext stand-in for the
 /// operators: an input is its value in the clear, and `_evaluate` replays the executor's events.
 abstract contract Network {
+    address internal constant REGISTRAR = address(0x4e6);
+
     Committees internal committees;
+    Checkpoints internal checkpoints;
     Executor internal executor;
     Decryption internal decryption;
     AppRegistry internal appRegistry;
@@ -22,8 +29,10 @@ abstract contract Network {
 
     mapping(bytes32 handle => int256) private _values;
     mapping(bytes32 handle => bool) private _minted;
-    /// @dev The data of the event that computed a handle. An input has none.
-    mapping(bytes32 handle => bytes) private _origins;
+    /// @dev The step that computed a handle. An input has none.
+    mapping(bytes32 handle => Step) private _origins;
+    /// @dev A list that each handle was granted in for ever, as a client would find it.
+    mapping(bytes32 handle => mapping(address reader => bytes32[])) private _lists;
     uint256 private _inputs;
 
     constructor() {
@@ -32,9 +41,36 @@ abstract contract Network {
         committees = new Committees(
             _addresses(operatorKeys), 14, _addresses(keyNodeKeys), _sealingKeys(13), 9
         );
-        executor = new Executor();
+        checkpoints = new Checkpoints(committees);
+        executor = new Executor(_registrar(), checkpoints);
         decryption = new Decryption(executor, committees);
         appRegistry = new AppRegistry(address(decryption));
+    }
+
+    function _registrar() internal pure virtual returns (address) {
+        return address(0);
+    }
+
+    function _setQuota(address sponsor, uint64 capacityMs, uint64 refillMsPerSecond) internal {
+        vm.prank(REGISTRAR);
+        executor.setQuota(sponsor, capacityMs, refillMsPerSecond);
+    }
+
+    /// @dev Records the checkpoint of a block's best-effort work.
+    function _record(uint256 blockNumber) internal {
+        (uint64 batch, bytes32 root) = (uint64(2 * blockNumber + 1), "root");
+        bytes32 message =
+            keccak256(abi.encode(keccak256("Checkpoint(uint64 batch,bytes32 root)"), batch, root));
+        Checkpoints.SignedCheckpoint[] memory signed = new Checkpoints.SignedCheckpoint[](1);
+        signed[0] = Checkpoints.SignedCheckpoint(
+            batch, root, _signAll(operatorKeys, 14, _digest(address(checkpoints), message))
+        );
+        checkpoints.record(signed);
+    }
+
+    /// @dev Runs code that needs no operand and no input.
+    function _run(bytes memory code, bool isSponsored) internal returns (bytes32[] memory) {
+        return Trace.words(executor.run(code, "", new bytes[](0), isSponsored));
     }
 
     function _encrypt(uint256 value) internal returns (bytes memory) {
@@ -45,20 +81,27 @@ abstract contract Network {
     function _evaluate() internal returns (Vm.Log[] memory logs, uint256 newHandles) {
         logs = vm.getRecordedLogs();
         for (uint256 i; i < logs.length; ++i) {
-            bytes32 result = bytes32(logs[i].data);
-            if (logs[i].topics[0] == Executor.InputSubmitted.selector) {
-                (,,,, bytes memory input) =
-                    abi.decode(logs[i].data, (bytes32, address, address, address, bytes));
-                _values[result] = abi.decode(input, (int256));
-            } else if (logs[i].topics[0] == Executor.Computed.selector) {
-                _values[result] = _apply(logs[i].data);
-                _origins[result] = logs[i].data;
-            } else {
-                continue;
+            if (logs[i].topics[0] == Executor.ProgramRan.selector) {
+                newHandles += _evaluate(Trace.decode(logs[i].data).steps);
+            } else if (logs[i].topics[0] == ReadAccess.GrantedForever.selector) {
+                (,,, bytes32[] memory list) =
+                    abi.decode(logs[i].data, (address, address, bool, bytes32[]));
+                for (uint256 j; j < list.length; ++j) {
+                    _lists[list[j]][address(uint160(uint256(logs[i].topics[1])))] = list;
+                }
             }
-            if (!_minted[result]) ++newHandles;
-            _minted[result] = true;
         }
+    }
+
+    /// @dev Evaluates what was logged, and returns the programs.
+    function _programs() internal returns (Ran[] memory) {
+        (Vm.Log[] memory logs,) = _evaluate();
+        return Trace.programs(logs);
+    }
+
+    function _latest() internal returns (Ran memory) {
+        Ran[] memory programs = _programs();
+        return programs[programs.length - 1];
     }
 
     /// @dev Decrypts as `reader` would, who must therefore be allowed.
@@ -105,8 +148,26 @@ abstract contract Network {
         }
     }
 
-    function _canRead(eint value, address reader) internal view returns (bool) {
-        return executor.canRead(eint.unwrap(value), reader);
+    function _canRead(eint value, address reader) internal returns (bool) {
+        return _accessOf(value, reader).isAllowed;
+    }
+
+    function _accessOf(eint value, address reader) internal returns (ReadAccess.Access memory) {
+        _evaluate();
+        bytes32[] memory list = _lists[eint.unwrap(value)][reader];
+        bytes32[][] memory grants = new bytes32[][](list.length == 0 ? 0 : 1);
+        if (list.length != 0) grants[0] = list;
+        return executor.accessOf(reader, _listOf(eint.unwrap(value)), grants);
+    }
+
+    function _listOf(bytes32 only) internal pure returns (bytes32[] memory list) {
+        list = new bytes32[](1);
+        list[0] = only;
+    }
+
+    function _listOf(bytes32 first, bytes32 second) internal pure returns (bytes32[] memory list) {
+        list = new bytes32[](2);
+        (list[0], list[1]) = (first, second);
     }
 
     /// @dev What honest key nodes sign for a public value: the truth, whatever it is.
@@ -174,31 +235,40 @@ abstract contract Network {
     }
 
     function _limbsOf(bytes32 handle) private view returns (int256[8] memory limbs) {
-        if (_origins[handle].length == 0) return _bytesOf(uint256(_values[handle]));
-        (, Executor.Op op, bytes32 lhs, bytes32 rhs) =
-            abi.decode(_origins[handle], (bytes32, Executor.Op, bytes32, bytes32));
-        if (op == Executor.Op.Constant) return _bytesOf(uint256(lhs));
-        if (op == Executor.Op.Mul) return _times(_limbsOf(lhs), uint256(rhs));
-        if (op == Executor.Op.Fold) {
+        Step storage step = _origins[handle];
+        Op op = step.op;
+        if (op == Op.Input || op == Op.Constant) return _bytesOf(uint256(_values[handle]));
+        if (op == Op.Mul) return _times(_limbsOf(step.a), step.number);
+        if (op == Op.Fold) {
             limbs[0] = _values[handle];
             return limbs;
         }
-        // A negation's `rhs` is zero, which has no origin and no value.
-        (int256[8] memory a, int256[8] memory b) = (_limbsOf(lhs), _limbsOf(rhs));
+        // A negation's `b` is zero, which has no origin and no value.
+        (int256[8] memory a, int256[8] memory b) = (_limbsOf(step.a), _limbsOf(step.b));
         for (uint256 i; i < 8; ++i) {
-            limbs[i] =
-                op == Executor.Op.Add ? a[i] + b[i] : op == Executor.Op.Sub ? a[i] - b[i] : -a[i];
+            limbs[i] = op == Op.Add ? a[i] + b[i] : op == Op.Sub ? a[i] - b[i] : -a[i];
         }
     }
 
-    function _apply(bytes memory data) private view returns (int256) {
-        (, Executor.Op op, bytes32 lhs, bytes32 rhs) =
-            abi.decode(data, (bytes32, Executor.Op, bytes32, bytes32));
-        if (op == Executor.Op.Constant) return int256(uint256(lhs));
-        if (op == Executor.Op.Add) return _values[lhs] + _values[rhs];
-        if (op == Executor.Op.Sub) return _values[lhs] - _values[rhs];
-        if (op == Executor.Op.Neg) return -_values[lhs];
-        if (op == Executor.Op.Mul) return _values[lhs] * int256(uint256(rhs));
-        return _values[lhs];
+    function _evaluate(Step[] memory steps) private returns (uint256 newHandles) {
+        for (uint256 i; i < steps.length; ++i) {
+            if (steps[i].op == Op.Mark || _minted[steps[i].result]) continue;
+            _values[steps[i].result] = _apply(steps[i]);
+            _minted[steps[i].result] = true;
+            if (steps[i].op != Op.Input) _origins[steps[i].result] = steps[i];
+            ++newHandles;
+        }
+    }
+
+    function _apply(Step memory step) private view returns (int256) {
+        if (step.op == Op.Input) {
+            return step.input.length < 32 ? int256(0) : int128(int256(uint256(bytes32(step.input))));
+        }
+        if (step.op == Op.Constant) return int256(step.number);
+        if (step.op == Op.Add) return _values[step.a] + _values[step.b];
+        if (step.op == Op.Sub) return _values[step.a] - _values[step.b];
+        if (step.op == Op.Neg) return -_values[step.a];
+        if (step.op == Op.Mul) return _values[step.a] * int256(step.number);
+        return _values[step.a];
     }
 }

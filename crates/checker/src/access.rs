@@ -8,6 +8,8 @@ pub struct AccessList {
     /// Who vouches for each (handle, account), and since which block. One grantor's revocation leaves the
     /// others' grants standing.
     grants: HashMap<(B256, Address), Vec<(Address, u64)>>,
+    /// The first block in which a permanent grant covered each (handle, reader).
+    permanent_since: HashMap<(B256, Address), u64>,
     public_since: B256Map<u64>,
 }
 
@@ -17,6 +19,10 @@ impl AccessList {
         if grants.iter().all(|&(other, _)| other != grantor) {
             grants.push((grantor, block));
         }
+    }
+
+    pub fn grant_forever(&mut self, handle: B256, reader: Address, block: u64) {
+        self.permanent_since.entry((handle, reader)).or_insert(block);
     }
 
     pub fn revoke(&mut self, handle: B256, account: Address, grantor: Address) {
@@ -33,9 +39,17 @@ impl AccessList {
         self.public_since.contains_key(&handle)
     }
 
+    /// The block of the first permanent grant of `handle` to `reader`, if there is one.
+    pub fn permanent_since(&self, handle: B256, reader: Address) -> Option<u64> {
+        self.permanent_since.get(&(handle, reader)).copied()
+    }
+
     /// The block of the oldest right to read that still stands, if any does.
     pub fn readable_since(&self, handle: B256, account: Address) -> Option<u64> {
         let granted = self.grants.get(&(handle, account)).into_iter().flatten().map(|&(_, block)| block);
-        granted.chain(self.public_since.get(&handle).copied()).min()
+        granted
+            .chain(self.permanent_since(handle, account))
+            .chain(self.public_since.get(&handle).copied())
+            .min()
     }
 }

@@ -4,11 +4,12 @@ use std::sync::LazyLock;
 
 use alloy_primitives::{Address, B256, keccak256};
 
+use crate::program::Program;
 use crate::{Log, Setup};
 
 pub enum Event<'a> {
-    Computed { result: B256, op: u8, lhs: B256, rhs: B256 },
-    Input { result: B256, app: Address, sender: Address, input: &'a [u8] },
+    Program { app: Address, id: u64, program: Program<'a> },
+    GrantedForever { reader: Address, handles: Vec<B256> },
     Granted { handle: B256, account: Address, grantor: Address },
     Revoked { handle: B256, account: Address, grantor: Address },
     MadePublic { handle: B256 },
@@ -19,12 +20,12 @@ pub enum Event<'a> {
 
 static TOPICS: LazyLock<[B256; 8]> = LazyLock::new(|| {
     [
-        "Computed(bytes32,uint8,bytes32,bytes32,address)",
-        "InputSubmitted(bytes32,address,address,address,bytes)",
+        "ProgramRan(address,address,uint64,uint64[],bytes,bytes,bytes[],bytes)",
+        "GrantedForever(address,address,(address,bool),bytes32[])",
         "Granted(bytes32,address,address,bool)",
         "Revoked(bytes32,address,address)",
         "MadePublic(bytes32)",
-        "Requested(bytes32,address,bytes32,bool,bytes32[])",
+        "Requested(bytes32,address,bytes32,bool,bytes32[],(address,bool)[])",
         "Denied(bytes32,address,uint8)",
         "Recorded(uint64,bytes32)",
     ]
@@ -47,18 +48,19 @@ impl<'a> Event<'a> {
         let data = Abi(&log.data);
         let indexed = log.topics.get(1).copied();
         Some(match kind {
-            0 => Self::Computed {
-                result: data.word(0)?,
-                op: data.byte(1)?,
-                lhs: data.word(2)?,
-                rhs: data.word(3)?,
+            0 => Self::Program {
+                app: data.address(0)?,
+                id: data.number(2)?,
+                program: Program {
+                    code: data.bytes(4)?,
+                    operands: data.packed_words(5)?,
+                    inputs: data
+                        .array(6)
+                        .and_then(|(length, items)| (0..length).map(|index| items.bytes(index)).collect())?,
+                    results: data.packed_words(7)?,
+                },
             },
-            1 => Self::Input {
-                result: data.word(0)?,
-                app: data.address(1)?,
-                sender: data.address(2)?,
-                input: data.bytes(4)?,
-            },
+            1 => Self::GrantedForever { reader: Address::from_word(indexed?), handles: data.words(3)? },
             2 => {
                 Self::Granted { handle: data.word(0)?, account: data.address(1)?, grantor: data.address(2)? }
             }
@@ -66,16 +68,12 @@ impl<'a> Event<'a> {
                 Self::Revoked { handle: data.word(0)?, account: data.address(1)?, grantor: data.address(2)? }
             }
             4 => Self::MadePublic { handle: data.word(0)? },
-            5 => {
-                let (length, items) = data.array(3)?;
-                let handles = (0..length).map(|index| items.word(index)).collect::<Option<_>>()?;
-                Self::Requested {
-                    id: indexed?,
-                    reader: data.address(0)?,
-                    is_public: data.byte(2)? != 0,
-                    handles,
-                }
-            }
+            5 => Self::Requested {
+                id: indexed?,
+                reader: data.address(0)?,
+                is_public: data.byte(2)? != 0,
+                handles: data.words(3)?,
+            },
             6 => Self::Denied { id: indexed?, reason: data.byte(1)? },
             _ => Self::Recorded { batch: Abi(indexed?.as_slice()).number(0)?, root: data.word(0)? },
         })
@@ -113,6 +111,15 @@ impl<'a> Abi<'a> {
     pub fn array(self, slot: usize) -> Option<(usize, Self)> {
         let array = self.nested(slot)?;
         Some((array.number(0)?.try_into().ok()?, Abi(array.0.get(32..)?)))
+    }
+
+    fn words(self, slot: usize) -> Option<Vec<B256>> {
+        let (length, items) = self.array(slot)?;
+        (0..length).map(|index| items.word(index)).collect()
+    }
+
+    fn packed_words(self, slot: usize) -> Option<Vec<B256>> {
+        Some(self.bytes(slot)?.as_chunks::<32>().0.iter().map(B256::from).collect())
     }
 
     pub fn bytes(self, slot: usize) -> Option<&'a [u8]> {

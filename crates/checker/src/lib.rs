@@ -9,6 +9,7 @@ mod access;
 mod certificate;
 mod events;
 mod history;
+mod program;
 mod promises;
 mod record;
 mod reference;

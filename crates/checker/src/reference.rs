@@ -9,7 +9,8 @@ const HASH_BYTES: usize = 25;
 /// An operation, with earlier results named by their position in the replay.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
-    Input,
+    /// With its width.
+    Input(u8),
     Constant(u64),
     Add(u32, u32),
     Sub(u32, u32),
@@ -23,6 +24,7 @@ pub enum Step {
 impl Step {
     pub fn decode(op: u8, lhs: B256, rhs: B256, position: impl Fn(B256) -> Option<u32>) -> Option<Self> {
         Some(match op {
+            0 => Self::Input(rhs[31]),
             1 => Self::Constant(U256::from_be_bytes(lhs.0).try_into().ok()?),
             2 => Self::Add(position(lhs)?, position(rhs)?),
             3 => Self::Sub(position(lhs)?, position(rhs)?),
@@ -37,7 +39,7 @@ impl Step {
     pub fn evaluate(self, input: impl FnOnce() -> Option<i128>, earlier: &[Option<i128>]) -> Option<i128> {
         let value = |position: u32| earlier[position as usize];
         match self {
-            Self::Input => input(),
+            Self::Input(_) => input(),
             Self::Constant(constant) => Some(constant.into()),
             Self::Add(a, b) => value(a)?.checked_add(value(b)?),
             Self::Sub(a, b) => value(a)?.checked_sub(value(b)?),
@@ -52,7 +54,7 @@ impl Step {
     pub fn fits(self, result: B256, earlier: &[B256]) -> bool {
         let of = |position: u32| shape(earlier[position as usize]);
         let (limbs, bound) = match self {
-            Self::Input => (shape(result).0, 255),
+            Self::Input(limbs) => (limbs.into(), 255),
             Self::Constant(constant) => {
                 let largest = constant.to_le_bytes().into_iter().max().unwrap_or(0);
                 ((constant.checked_ilog2().unwrap_or(0) / 8 + 1).into(), largest.into())
@@ -71,14 +73,6 @@ impl Step {
 fn shape(handle: B256) -> (u128, u128) {
     let bound = handle[HASH_BYTES + 1..].iter().fold(0, |bound, &byte| bound << 8 | u128::from(byte));
     (handle[HASH_BYTES].into(), bound)
-}
-
-/// The operands that an input's handle is derived from.
-pub fn input_operands(result: B256, sender: Address, input: &[u8]) -> (B256, B256) {
-    let mut rhs = B256::ZERO;
-    rhs[11..31].copy_from_slice(sender.as_slice());
-    rhs[31] = result[HASH_BYTES];
-    (keccak256(input), rhs)
 }
 
 /// Whether `result` is the handle of this operation when `app` asks for it.

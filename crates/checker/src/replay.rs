@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use alloy_primitives::map::{AddressSet, B256Map, B256Set, HashSet};
+use alloy_primitives::map::{B256Map, B256Set, HashSet};
 use alloy_primitives::{Address, B256};
 
 use crate::access::AccessList;
 use crate::events::Event;
+use crate::program::{Operation, Program};
 use crate::reference::{self, Step};
 use crate::{FinalBlock, Setup, Verdict, Violation};
 
@@ -37,12 +38,9 @@ pub struct Replay {
     /// Requests that the contract turned down for want of access.
     pub denied: B256Set,
     pub roots: BTreeMap<u64, B256>,
-    /// Operations whose handle derives from no contract that their block mentions.
-    pub underived: usize,
     /// What is wrong with the ledger in itself.
     pub verdict: Verdict,
     pub access: AccessList,
-    last_app: Address,
 }
 
 impl Replay {
@@ -59,24 +57,16 @@ impl Replay {
         }
         self.hashes.insert(number, block.hash);
 
-        let events: Vec<_> = block.logs.iter().filter_map(|log| Event::decode(log, &self.setup)).collect();
-        let mut emitted = Vec::new();
-        for (index, event) in events.iter().enumerate() {
-            match *event {
-                Event::Computed { result, op, lhs, rhs } => {
-                    self.find_app(&events[index..], &events, |setup, app| {
-                        reference::derives(result, setup, app, op, lhs, rhs)
-                    });
-                    let step = Step::decode(op, lhs, rhs, |handle| self.positions.get(&handle).copied());
-                    emitted.push(self.define(number, result, step.unwrap_or(Step::Broken)));
+        let (mut covered, mut best_effort) = (Vec::new(), Vec::new());
+        for log in &block.logs {
+            let Some(event) = Event::decode(log, &self.setup) else { continue };
+            match event {
+                Event::Program { app, id, program } => {
+                    let batch = if id == 0 { &mut covered } else { &mut best_effort };
+                    self.run(number, app, &program, batch);
                 }
-                Event::Input { result, app, sender, input } => {
-                    let (lhs, rhs) = reference::input_operands(result, sender, input);
-                    if !reference::derives(result, &self.setup, app, 0, lhs, rhs) {
-                        let text = || format!("input {result} in block {number} is not bound to its sender");
-                        self.verdict.found(Violation::Wrong, text);
-                    }
-                    emitted.push(self.define(number, result, Step::Input));
+                Event::GrantedForever { reader, handles } => {
+                    handles.into_iter().for_each(|handle| self.access.grant_forever(handle, reader, number));
                 }
                 Event::Granted { handle, account, grantor } => {
                     self.access.grant(handle, account, grantor, number)
@@ -91,10 +81,12 @@ impl Replay {
                 Event::Recorded { batch, root } => self.record(batch, root),
             }
         }
-        let mut seen = HashSet::<u32>::default();
-        emitted.retain(|&position| seen.insert(position));
-        if !emitted.is_empty() {
-            self.emitted.insert(2 * number, emitted);
+        for (batch, mut emitted) in [(2 * number, covered), (2 * number + 1, best_effort)] {
+            let mut seen = HashSet::<u32>::default();
+            emitted.retain(|&position| seen.insert(position));
+            if !emitted.is_empty() {
+                self.emitted.insert(batch, emitted);
+            }
         }
     }
 
@@ -107,21 +99,20 @@ impl Replay {
         values
     }
 
-    /// An operation's event does not name the contract that asked for it. That is nearly always the one
-    /// before, or else the next to make a grant.
-    fn find_app(&mut self, next: &[Event], all: &[Event], derives: impl Fn(&Setup, Address) -> bool) {
-        let named = |event: &Event| match *event {
-            Event::Input { app, .. } | Event::Granted { grantor: app, .. } => Some(app),
-            _ => None,
+    /// Defines a program's results, and adds their positions to `batch`.
+    fn run(&mut self, block: u64, app: Address, program: &Program, batch: &mut Vec<u32>) {
+        let Some(operations) = program.operations() else {
+            let text = || format!("a program of {app} in block {block} does not decode");
+            return self.verdict.found(Violation::Wrong, text);
         };
-        if derives(&self.setup, self.last_app) {
-            return;
-        }
-        let mut tried = AddressSet::default();
-        let mut candidates = next.iter().chain(all).filter_map(named).filter(|&app| tried.insert(app));
-        match candidates.find(|&app| derives(&self.setup, app)) {
-            Some(app) => self.last_app = app,
-            None => self.underived += 1,
+        for (Operation { op, lhs, rhs }, &result) in operations.into_iter().zip(&program.results) {
+            if !reference::derives(result, &self.setup, app, op, lhs, rhs) {
+                let text =
+                    || format!("{result} in block {block} is not the handle of its operation by {app}");
+                self.verdict.found(Violation::Wrong, text);
+            }
+            let step = Step::decode(op, lhs, rhs, |handle| self.positions.get(&handle).copied());
+            batch.push(self.define(block, result, step.unwrap_or(Step::Broken)));
         }
     }
 

@@ -68,6 +68,18 @@ impl Client {
         Err(Error::UnverifiedApp(address))
     }
 
+    /// Whether `app` granted `reader` this very list for ever, which shows that it could use each handle in it.
+    pub(crate) async fn has_granted(
+        &self,
+        app: &App,
+        reader: Address,
+        list: &[Handle],
+    ) -> Result<bool, Error> {
+        let call =
+            Executor::appThatGrantedCall { reader, list: list.iter().map(|handle| handle.0).collect() };
+        Ok(self.rpc().call(self.network().contracts.executor, &call, Tag::Latest).await? == app.address)
+    }
+
     /// Checks that `app` may compute on `handle`. Do so before sending it anything derived from the handle's
     /// value, or it could learn a secret that belongs to another contract.
     pub async fn verify_holding(&self, app: &App, handle: Handle) -> Result<(), Error> {

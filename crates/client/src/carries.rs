@@ -2,6 +2,7 @@
 
 use alloy_primitives::Address;
 use futures::future::try_join_all;
+use veilpay_protocol::Handle;
 
 use crate::{App, Client, EncryptedInput, Error, Opened};
 
@@ -12,14 +13,18 @@ const MAX_INPUTS: u32 = 4;
 
 impl Client {
     /// Encrypts the carries of a value that was just opened, for `sender` to pass to `app`.
-    /// They say much about the value, so an application that does not hold it is refused.
+    /// They say much about the value, so an application that does not hold it is refused. The ledger does
+    /// not show what is in a kept list, so for such a value name the `grant` in which `app` let `sender` read it.
     pub async fn encrypt_carries(
         &self,
         opened: &Opened,
+        grant: &[Handle],
         app: &App,
         sender: Address,
     ) -> Result<Vec<EncryptedInput>, Error> {
-        self.verify_holding(app, opened.handle).await?;
+        if !(grant.contains(&opened.handle) && self.has_granted(app, sender, grant).await?) {
+            self.verify_holding(app, opened.handle).await?;
+        }
         let inputs = carry_inputs(&opened.limbs, opened.handle.bound()).ok_or(Error::CarriesTooLarge)?;
         let width = opened.handle.limbs() - 1;
         try_join_all(inputs.into_iter().map(|input| self.encrypt(input, width, app.address(), sender))).await

@@ -6,9 +6,7 @@ use futures::future::BoxFuture;
 use tokio::time::Instant;
 use veilpay_cipher::SealingKey;
 use veilpay_protocol::gateway::OpenedShares;
-use veilpay_protocol::{
-    Digest, Handle, Identity, MAX_REQUEST_HANDLES, Request, RequestError, RequestId, SignedRequest,
-};
+use veilpay_protocol::{Digest, Handle, Identity, Request, RequestId, SignedRequest, needed_grants};
 
 use crate::collector::Opening;
 use crate::pursuit::{Progress, Pursuit};
@@ -45,6 +43,7 @@ pub struct Decrypt {
     pub(crate) timeout: Duration,
     id: RequestId,
     signed: SignedRequest,
+    knows_grants: bool,
     key: SealingKey,
     on_progress: Option<Progress>,
 }
@@ -61,8 +60,16 @@ impl Client {
             expiry: (now + VALIDITY).as_secs(),
         };
         let id = request.id(self.network());
-        let signed = SignedRequest { signature: reader.sign(id), request };
-        Decrypt { client: self.clone(), timeout: DEFAULT_TIMEOUT, id, signed, key, on_progress: None }
+        let signed = SignedRequest { signature: reader.sign(id), request, grants: Vec::new() };
+        Decrypt {
+            client: self.clone(),
+            timeout: DEFAULT_TIMEOUT,
+            id,
+            signed,
+            knows_grants: false,
+            key,
+            on_progress: None,
+        }
     }
 }
 
@@ -85,6 +92,13 @@ impl Decrypt {
         &self.signed
     }
 
+    /// Names lists that the reader was granted for ever. Those that the request does not need are left out.
+    /// Unless this is called, a request that is denied looks for its lists on the ledger, and tries again.
+    pub fn grants(mut self, lists: impl IntoIterator<Item = Vec<Handle>>) -> Self {
+        self.signed.grants = needed_grants(&self.signed.request.handles, lists);
+        Self { knows_grants: true, ..self }
+    }
+
     /// How long to keep trying; two minutes unless set. The error then says what was still awaited.
     pub fn timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
@@ -96,13 +110,10 @@ impl Decrypt {
     }
 
     pub(crate) async fn run(self) -> Result<(Decrypted, Vec<OpenedShares>), Error> {
-        let handles = self.signed.request.handles.len();
-        if !(1..=MAX_REQUEST_HANDLES).contains(&handles) {
-            return Err(RequestError::Handles(handles).into());
-        }
+        self.signed.check_sizes()?;
         let pursuit =
             Pursuit::new(&self.client, self.id, self.signed, self.on_progress, deadline_in(self.timeout));
-        let Opening { values, shares } = pursuit.run(self.key).await?;
+        let Opening { values, shares } = pursuit.run(self.key, self.knows_grants).await?;
         Ok((Decrypted { id: self.id, values }, shares))
     }
 }

@@ -78,7 +78,7 @@ impl Client {
         Ok(proof.digest == Digest::of(ciphertext) && proof.root(handle) == root)
     }
 
-    async fn ask_status(
+    pub(crate) async fn ask_status(
         &self,
         gateway: usize,
         handle: Handle,

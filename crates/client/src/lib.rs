@@ -21,6 +21,7 @@ mod collector;
 mod decrypt;
 mod error;
 mod gateways;
+mod grants;
 mod handles;
 mod inputs;
 mod public;

@@ -26,7 +26,7 @@ pub struct DecryptPublic(Decrypt);
 impl Client {
     /// Decrypts handles that a contract has made publicly decryptable. Any others are [`Error::Denied`].
     pub fn decrypt_public(&self, handles: &[Handle]) -> DecryptPublic {
-        DecryptPublic(self.decrypt(&Identity::generate(&mut rand::thread_rng()), handles))
+        DecryptPublic(self.decrypt(&Identity::generate(&mut rand::thread_rng()), handles).grants([]))
     }
 }
 

@@ -9,7 +9,7 @@ use veilpay_protocol::abi::Decryption;
 use veilpay_protocol::gateway::{
     AnswerGroup, DECRYPT_PATH, DecryptCall, DecryptReply, Problem, ProblemKind, Stage,
 };
-use veilpay_protocol::{Request, RequestId, SignedRequest};
+use veilpay_protocol::{RequestId, SignedRequest};
 
 use crate::client::off_thread;
 use crate::collector::{Collector, Opening};
@@ -27,6 +27,7 @@ pub(crate) struct Pursuit<'a> {
     client: &'a Client,
     id: RequestId,
     signed: SignedRequest,
+    knows_grants: bool,
     deadline: Instant,
     route: Route,
     /// Key nodes that lied to earlier requests. They are left out until the others turn out too few.
@@ -65,6 +66,7 @@ impl<'a> Pursuit<'a> {
             client,
             id,
             signed,
+            knows_grants: false,
             deadline,
             route,
             suspects: client.shared.recent_liars(),
@@ -73,7 +75,8 @@ impl<'a> Pursuit<'a> {
         }
     }
 
-    pub async fn run(mut self, key: SealingKey) -> Result<Opening, Error> {
+    pub async fn run(mut self, key: SealingKey, knows_grants: bool) -> Result<Opening, Error> {
+        self.knows_grants = knows_grants;
         let collector = Collector::new(self.id, self.signed.request.handles.clone(), key);
         let opening = timeout_at(self.deadline, self.pursue(collector)).await;
         opening.unwrap_or_else(|_| Err(self.route.waiting().into()))
@@ -95,7 +98,10 @@ impl<'a> Pursuit<'a> {
                     let has_gained = collector.need(network.key_threshold) < need;
                     self.note(stage, !has_gained && started.elapsed() < LONG_POLL / 2, &mut visit)
                 }
-                Err(problem) => self.weigh(problem).await?,
+                Err(problem) => match self.weigh(problem).await? {
+                    Some(outcome) => outcome,
+                    None => continue,
+                },
             };
             let step = self.route.step(outcome, visit.arrived.elapsed());
             self.report();
@@ -118,6 +124,7 @@ impl<'a> Pursuit<'a> {
         let call = DecryptCall {
             request: self.signed.request.clone(),
             signature: self.signed.signature,
+            grants: self.signed.grants.clone(),
             have,
             need: Some(need),
             seen: self.on_progress.is_some().then_some(visit.stage),
@@ -169,10 +176,21 @@ impl<'a> Pursuit<'a> {
         }
     }
 
-    /// A refusal ends the request only if the ledger bears it out.
-    async fn weigh(&self, problem: Problem) -> Result<Outcome, Error> {
-        Ok(match problem.error {
+    /// A refusal ends the request only if the ledger bears it out. It has no outcome if all that the request
+    /// lacked were lists, which it now has.
+    async fn weigh(&mut self, problem: Problem) -> Result<Option<Outcome>, Error> {
+        Ok(Some(match problem.error {
             ProblemKind::Denied | ProblemKind::Expired => match self.ledger_refusal().await {
+                Ok(Some(Error::Denied)) if !self.knows_grants => {
+                    match self.client.find_grants(&self.signed).await {
+                        Ok(Some(grants)) if grants != self.signed.grants => {
+                            self.signed.grants = grants;
+                            return Ok(None);
+                        }
+                        Ok(None) => return Err(Error::Denied),
+                        Ok(Some(_)) | Err(_) => Outcome::Unconfirmed,
+                    }
+                }
                 Ok(Some(refusal)) => return Err(refusal),
                 Ok(None) | Err(_) => Outcome::Unconfirmed,
             },
@@ -181,20 +199,17 @@ impl<'a> Pursuit<'a> {
             },
             ProblemKind::Unavailable => Outcome::Unreachable,
             _ => Outcome::Tampered,
-        })
+        }))
     }
 
     async fn ledger_refusal(&self) -> Result<Option<Error>, RpcError> {
         let (rpc, decryption) = (self.client.rpc(), self.client.network().contracts.decryption);
-        let Request { reader, handles, expiry, .. } = &self.signed.request;
-        let call = Decryption::mayReadCall {
-            readers: vec![*reader],
-            handles: vec![handles.iter().map(|handle| handle.0).collect()],
-        };
+        let call = Decryption::mayReadCall { reads: vec![self.signed.to_read()] };
         let head = rpc.header(Tag::Latest).await?;
-        let refusal = if rpc.call(decryption, &call, head.tag()).await? != [true] {
+        let refusal = if !matches!(&rpc.call(decryption, &call, head.tag()).await?[..], [access] if access.isAllowed)
+        {
             Error::Denied
-        } else if head.timestamp > *expiry {
+        } else if head.timestamp > self.signed.request.expiry {
             Error::Expired
         } else {
             return Ok(None);

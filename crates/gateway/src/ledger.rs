@@ -12,11 +12,11 @@ use tracing::{debug, warn};
 use veilpay_chain::{
     FollowError, Pending, RpcError, Scope, SendError, Sender, Tag, Tx, Updates, Watcher, follow,
 };
-use veilpay_protocol::abi::Decryption;
-use veilpay_protocol::{Address, B256, BlockId, ChainUpdate, Request, RequestId, SignedRequest};
+use veilpay_protocol::abi::{Decryption, Executor};
+use veilpay_protocol::{BlockId, ChainUpdate, RequestId, SignedRequest};
 
 use crate::Gateway;
-use crate::desk::{Batch, Desk, Verdict};
+use crate::desk::{Batch, Desk, Screening, Verdict};
 
 /// A lone request goes out at once. Those that follow it within these times share a call or a transaction.
 const SCREEN_PACE: Duration = Duration::from_millis(10);
@@ -34,7 +34,7 @@ pub async fn run(gateway: &Arc<Gateway>) -> FollowError {
         }
         sleep(RETRY_DELAY).await;
     };
-    let updates = follow(gateway.rpc.clone(), &gateway.ctx.network, Scope::WithoutExecutor, Some(finalized));
+    let updates = follow(gateway.rpc.clone(), &gateway.ctx.network, Scope::WithoutPrograms, Some(finalized));
     let sender = Sender::new(&watcher, gateway.ctx.identity.clone());
     let head = watch::Sender::new(0);
     tokio::select! {
@@ -80,8 +80,8 @@ async fn screen_forever(gateway: &Arc<Gateway>) -> Infallible {
     }
 }
 
-async fn screen(gateway: Arc<Gateway>, requests: Vec<(RequestId, Request)>) {
-    let ids = requests.iter().map(|&(id, _)| id);
+async fn screen(gateway: Arc<Gateway>, requests: Vec<Screening>) {
+    let ids = requests.iter().map(|screening| screening.key);
     match verdicts(&gateway, &requests).await {
         Ok(verdicts) => {
             gateway.desk(|desk, now_ms| {
@@ -96,28 +96,22 @@ async fn screen(gateway: Arc<Gateway>, requests: Vec<(RequestId, Request)>) {
     }
 }
 
-async fn verdicts(gateway: &Gateway, requests: &[(RequestId, Request)]) -> Result<Vec<Verdict>, RpcError> {
+async fn verdicts(gateway: &Gateway, requests: &[Screening]) -> Result<Vec<Verdict>, RpcError> {
     let (rpc, decryption) = (&gateway.rpc, gateway.ctx.network.contracts.decryption);
-    let mut access = Decryption::mayReadCall { readers: Vec::new(), handles: Vec::new() };
-    for (_, request) in requests {
-        let handles: Vec<B256> = request.handles.iter().map(|handle| handle.0).collect();
-        // What the zero address may read, anyone may.
-        access.readers.extend([request.reader, Address::ZERO]);
-        access.handles.extend([handles.clone(), handles]);
-    }
-    let lookups: Vec<_> = requests.iter().map(|&(id, _)| Decryption::requestedAtCall { id }).collect();
+    let access = Decryption::mayReadCall { reads: requests.iter().map(|it| it.signed.to_read()).collect() };
+    let lookups: Vec<_> = requests.iter().map(|it| Decryption::requestedAtCall { id: it.id }).collect();
     let head = rpc.header(Tag::Latest).await?.tag();
-    let (allowed, blocks) =
+    let (answers, blocks) =
         tokio::try_join!(rpc.call(decryption, &access, head), rpc.call_each(decryption, &lookups, head))?;
-    if allowed.len() != access.readers.len() {
+    if answers.len() != requests.len() {
         return Err(RpcError::Malformed("mayRead left out some readers".into()));
     }
-    let verdict = |(&[may_read, is_public], block): (&[bool; 2], u64)| Verdict {
+    let verdict = |(access, block): (Executor::Access, u64)| Verdict {
         requested_at: (block != 0).then_some(block),
-        may_read,
-        is_public,
+        may_read: access.isAllowed,
+        is_public: access.isPublic,
     };
-    Ok(allowed.as_chunks().0.iter().zip(blocks).map(verdict).collect())
+    Ok(answers.into_iter().zip(blocks).map(verdict).collect())
 }
 
 async fn submit_forever(gateway: &Arc<Gateway>, sender: Sender, head: &watch::Sender<u64>) -> Infallible {

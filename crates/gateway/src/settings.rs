@@ -24,8 +24,8 @@ impl Default for Settings {
         const DEFAULTS: Settings = Settings {
             reader_handles_per_s: NonZeroU32::new(300).unwrap(),
             public_handle_requests_per_s: NonZeroU32::new(20).unwrap(),
-            gas_per_s: NonZeroU64::new(300_000_000).unwrap(),
-            public_gas_per_s: NonZeroU64::new(30_000_000).unwrap(),
+            gas_per_s: NonZeroU64::new(600_000_000).unwrap(),
+            public_gas_per_s: NonZeroU64::new(40_000_000).unwrap(),
             open_requests: 200_000,
             open_requests_per_reader: 10_000,
         };

@@ -57,6 +57,7 @@ impl Site {
             url: NOWHERE.into(),
         };
         let committee = Committee {
+            registrar: None,
             operator_quorum: 1,
             key_threshold: 3,
             operators: vec![OperatorInfo { address: outsider.address(), url: NOWHERE.into() }],

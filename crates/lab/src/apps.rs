@@ -66,3 +66,14 @@ pub fn payroll_entry(cast: &Cast, firm: usize, log: &Log) -> Option<Entry> {
         Some(Entry::AdvanceSettled { worker: cast.worker_at(worker)?, draw: Handle(draw) })
     }
 }
+
+/// The list in which the payroll granted an entry's amounts.
+pub fn granted_list(entry: &Entry) -> Option<Vec<Handle>> {
+    match entry {
+        Entry::Paid { payslip: slip, .. } => {
+            Some([&slip.amounts[..], &[slip.balance], &slip.year_to_date, &[slip.bonus_to_date]].concat())
+        }
+        Entry::BatchPaid { totals, treasury, .. } => Some([&totals[..], &[*treasury]].concat()),
+        Entry::AdvanceSettled { .. } => None,
+    }
+}

@@ -17,6 +17,9 @@ use veilpay_protocol::{
 pub struct Committee {
     pub operator_quorum: usize,
     pub key_threshold: usize,
+    /// The account that gives out quotas, if there are to be any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub registrar: Option<Address>,
     pub operators: Vec<OperatorInfo>,
     pub key_nodes: Vec<KeyNodeInfo>,
     pub gateways: Vec<GatewayInfo>,
@@ -25,7 +28,7 @@ pub struct Committee {
 impl Committee {
     /// The network of these members and `deployment`'s contracts.
     pub fn on(self, ledger: &str, deployment: Deployment) -> Network {
-        let Self { operator_quorum, key_threshold, operators, key_nodes, gateways } = self;
+        let Self { operator_quorum, key_threshold, registrar, operators, key_nodes, gateways } = self;
         let Deployment { chain_id, deployed_at, contracts } = deployment;
         let ledger = ledger.to_owned();
         Network {
@@ -34,6 +37,7 @@ impl Committee {
             deployed_at,
             operator_quorum,
             key_threshold,
+            registrar,
             contracts,
             operators,
             key_nodes,

@@ -3,7 +3,7 @@
 use std::{env, path::PathBuf};
 
 use anyhow::{Result, ensure};
-use veilpay_protocol::{Identity, Network};
+use veilpay_protocol::{Address, Identity, Network};
 
 use crate::{Pad, PadMode};
 
@@ -17,6 +17,8 @@ pub struct Options {
     pub key_nodes: usize,
     pub key_threshold: usize,
     pub gateways: usize,
+    /// The account that gives out quotas. With none, every program is covered.
+    pub registrar: Option<Address>,
     pub pad: Pad,
     pub ledger: Ledger,
     /// The bundled ledger's block interval.
@@ -40,6 +42,7 @@ impl Default for Options {
             key_nodes: 13,
             key_threshold: 9,
             gateways: 3,
+            registrar: None,
             pad: Pad { mode: PadMode::Cpu, slots: 2, add_ms: 0.0, mul_ms: 0.0, input_ms: 0.0 },
             ledger: Ledger::Bundled { mirrors: 0, control: false },
             block_ms: 1000,

@@ -203,6 +203,7 @@ impl Plan {
         Committee {
             operator_quorum: self.options.operator_quorum,
             key_threshold: self.options.key_threshold,
+            registrar: self.options.registrar,
             operators: members(Role::Operator)
                 .map(|(_, address, url)| OperatorInfo { address, url })
                 .collect(),

@@ -25,6 +25,7 @@ impl Folder {
             chain_id: 1,
             ledger: "http://shared".into(),
             deployed_at: 0,
+            registrar: None,
             operator_quorum: 1,
             key_threshold: 1,
             contracts: Contracts::default(),

@@ -9,7 +9,7 @@ use alloy_primitives::{Address, B256, Bytes, Log, hex};
 use alloy_sol_types::{SolConstructor, SolEvent};
 use veilpay_chain::Tx;
 use veilpay_client::AppCode;
-use veilpay_protocol::{Contracts, Handle};
+use veilpay_protocol::{Contracts, Handle, abi::Executor};
 
 #[allow(clippy::too_many_arguments)]
 mod generated {
@@ -33,14 +33,15 @@ pub const FUNDING_LIMBS: u8 = 6;
 /// The most workers that one transaction hires or pays.
 pub const MAX_BATCH: usize = 200;
 
-// Measured in journal/contracts.md, and rounded up by at least a tenth.
-const DEPLOY_GAS: u64 = 1_200_000;
+// Measured in contracts/test/Gas.t.sol, and rounded up by at least a tenth.
+const DEPLOY_GAS: u64 = 1_400_000;
 const GAS_PER_CODE_BYTE: u64 = 245;
 const BATCH_GAS: u64 = 700_000;
 /// For the dearest case, a worker who comes back with a debt.
-const GAS_PER_HIRE: u64 = 460_000;
-const GAS_PER_PAYMENT: u64 = 1_150_000;
-const SMALL_CALL_GAS: u64 = 500_000;
+const GAS_PER_HIRE: u64 = 600_000;
+/// For the first payment of a year, which repays an advance and builds on best-effort work of several blocks.
+const GAS_PER_PAYMENT: u64 = 600_000;
+const SMALL_CALL_GAS: u64 = 600_000;
 
 /// The code of every genuine payroll.
 pub static CODE: LazyLock<AppCode> = LazyLock::new(|| {
@@ -54,6 +55,11 @@ pub fn deploy(on: &Contracts, employer: Address, rates: Rates, year: u16, salt: 
     let arguments = Payroll::constructorCall { decryption: on.decryption, rates_: rates, year_: year };
     let (address, tx) = CODE.create(on, employer, arguments.abi_encode(), salt);
     (address, tx.gas(DEPLOY_GAS + GAS_PER_CODE_BYTE * CODE.bytes().len() as u64))
+}
+
+/// The employer's consent to pay for a firm's operations out of its own quota. The firm need not exist yet.
+pub fn sponsor(on: &Contracts, payroll: Address) -> Tx {
+    Tx::call(on.executor, &Executor::setSponsorshipCall { app: payroll, isAgreed: true }).gas(SMALL_CALL_GAS)
 }
 
 pub fn fund(payroll: Address, key: B256, cents: Bytes) -> Tx {
@@ -126,7 +132,7 @@ impl Amounts {
 }
 
 impl Run {
-    /// The six totals, then the treasury.
+    /// The six totals, then the treasury: the list that the employer was granted.
     pub fn handles(&self) -> [Handle; 7] {
         let totals = self.totals.handles();
         std::array::from_fn(|index| totals.get(index).copied().unwrap_or(Handle(self.treasury)))
@@ -134,10 +140,11 @@ impl Run {
 }
 
 impl Payslip {
-    /// The six amounts, the same six for the year, the balance, and the year's bonuses.
+    /// The six amounts, the balance, the same six for the year, and the year's bonuses: the list that the worker
+    /// was granted.
     pub fn handles(&self) -> [Handle; 14] {
-        let rest = [Handle(self.balance), Handle(self.bonusToDate)];
-        let all = [&self.amounts.handles()[..], &self.yearToDate.handles(), &rest].concat();
+        let (balance, bonuses) = ([Handle(self.balance)], [Handle(self.bonusToDate)]);
+        let all = [&self.amounts.handles()[..], &balance, &self.yearToDate.handles(), &bonuses].concat();
         std::array::from_fn(|index| all[index])
     }
 }

@@ -25,8 +25,11 @@ impl Employer {
     /// Opens what a dismissed worker owes.
     pub async fn debt(&self, worker: Address) -> Result<Debt, Error> {
         let owed = self.debt_handle(worker).await?.ok_or(Error::NoDebt(worker))?;
-        let treasury = Handle(self.firm().view(Payroll::treasuryCall {}).await?);
-        let [owed, treasury] = self.firm().decrypt(&self.identity, [owed, treasury]).await?.map(Micros);
+        let (firm, treasury) = (self.firm(), Handle(self.firm().view(Payroll::treasuryCall {}).await?));
+        // A pay batch grants the treasury in a list with its totals, which the client finds by itself.
+        let opened =
+            firm.client.decrypt(&self.identity, &[owed, treasury]).timeout(firm.timeout).await?.values;
+        let [owed, treasury] = [0, 1].map(|index| Micros(opened[index].value));
         Ok(Debt { worker, owed, treasury })
     }
 

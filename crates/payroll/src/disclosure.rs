@@ -25,7 +25,7 @@ impl Employer {
         if record.workersPaid == 0 {
             return Err(Error::EmptyRun);
         }
-        let carries = self.carries(&record.handles()).await?;
+        let carries = self.carries(&[record.handles()]).await?;
         self.transact(Payroll::grantAuditorCall { auditor, run, carries }).await
     }
 
@@ -59,22 +59,24 @@ impl Employer {
     ) -> Result<Pending, Error> {
         let sums =
             workers.iter().map(|&account| self.firm().view(Payroll::taxesOfCall { account, year_: year }));
-        let sums: Vec<Handle> = try_join_all(sums).await?.into_iter().flatten().map(Handle).collect();
+        let sums: Vec<_> = try_join_all(sums).await?.into_iter().map(|sums| sums.map(Handle)).collect();
         let carries = self.carries(&sums).await?;
         let grant =
             Payroll::grantTaxAuthorityCall { authority, year_: year, workers: workers.to_vec(), carries };
         self.include(Tx::call(self.firm().address(), &grant)).await
     }
 
-    async fn carries(&self, sums: &[Handle]) -> Result<Vec<Carries>, Error> {
+    /// `lists` are the sums, as the employer was granted them.
+    async fn carries<const N: usize>(&self, lists: &[[Handle; N]]) -> Result<Vec<Carries>, Error> {
         let (firm, client) = (self.firm(), &self.firm().client);
-        let requests = sums
-            .chunks(MAX_REQUEST_HANDLES)
-            .map(|sums| client.decrypt(&self.identity, sums).timeout(firm.timeout).into_future());
+        let requests = lists.chunks(MAX_REQUEST_HANDLES / N).map(|lists| {
+            let request = client.decrypt(&self.identity, lists.as_flattened());
+            request.grants(lists.iter().map(|list| list.to_vec())).timeout(firm.timeout).into_future()
+        });
         let opened = try_join_all(requests).await?.into_iter().flat_map(|decrypted| decrypted.values);
         let (app, sender) = (firm.address(), firm.employer());
-        try_join_all(opened.map(|opened| async move {
-            let inputs = client.encrypt_carries(&opened, &firm.app, sender).await?;
+        try_join_all(opened.enumerate().map(|(index, opened)| async move {
+            let inputs = client.encrypt_carries(&opened, &lists[index / N], &firm.app, sender).await?;
             let inputs: Vec<Bytes> = inputs.into_iter().map(|input| input.bytes).collect();
             // A rejected input would leave the limb sums in the copy, and what was read cannot be taken back.
             let limbs = opened.handle.limbs() - 1;

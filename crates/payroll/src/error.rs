@@ -118,6 +118,7 @@ fn explain(revert: &Revert) -> String {
         PayrollErrors::RatesAboveWholePay(_) => "the rates add up to more than 100%".into(),
         PayrollErrors::StaleHeadroom(_) => "the headroom changed meanwhile, and nothing was drawn".into(),
         PayrollErrors::TooManyAdvances(_) => "there can be no more advances before the next pay".into(),
+        PayrollErrors::NotParameters(_) | PayrollErrors::NotResults(_) => revert.to_string(),
         PayrollErrors::UnknownAdvance(_) => "that advance is settled, or was never requested".into(),
     }
 }

@@ -137,12 +137,13 @@ impl Firm {
         }
     }
 
+    /// For handles that are one whole list, or were each granted alone.
     pub(crate) async fn decrypt<const N: usize>(
         &self,
         reader: &Identity,
         handles: [Handle; N],
     ) -> Result<[i128; N], Error> {
-        let opened = self.client.decrypt(reader, &handles).timeout(self.timeout).await?.values;
+        let opened = self.client.decrypt(reader, &handles).grants([]).timeout(self.timeout).await?.values;
         Ok(std::array::from_fn(|index| opened[index].value))
     }
 }

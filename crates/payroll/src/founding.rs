@@ -38,8 +38,13 @@ impl Founding<'_> {
             Err(Error::NoPayroll(_)) => When::Now,
             found => found.map(|_| When::Before)?,
         };
+        let sender = Sender::new(watcher, identity.clone());
+        if client.network().registrar.is_some() {
+            // A sender's transactions run in order, so this one is final when the next is.
+            sender.send(contract::sponsor(&client.network().contracts, address)).await?;
+        }
         // Sent even if the firm was found, because that creation may not be final. A second one does nothing.
-        let pending = Sender::new(watcher, identity.clone()).send(tx).await?;
+        let pending = sender.send(tx).await?;
         within(timeout, pending.finalized()).await?;
         Ok((Employer::new(Firm::open(client, watcher, address).await?, identity)?, when))
     }

@@ -63,11 +63,11 @@ impl Worker {
         let paid = self.find_payment(run).await?;
         let values = self.firm.decrypt(&self.identity, paid.payslip.handles()).await?;
         let split = |start: usize| Split::new(std::array::from_fn(|index| values[start + index]));
-        let [.., balance, bonus_cents] = values;
+        let (balance, bonus_cents) = (values[6], values[13]);
         Ok(Payslip {
             run: paid.run,
             amounts: split(0),
-            year_to_date: split(6),
+            year_to_date: split(7),
             bonus_to_date: Micros::from_cents(bonus_cents),
             balance: Micros(balance),
         })

@@ -1,20 +1,59 @@
 //! The part of the contracts' interface that nodes use.
 
+// The macro gives each event a constructor that takes all of its fields.
+#![allow(clippy::too_many_arguments)]
+
 use alloy_sol_types::sol;
 
 sol! {
     #![sol(all_derives)]
 
     interface Executor {
-        event Computed(bytes32 result, uint8 op, bytes32 lhs, bytes32 rhs, address tenant);
-        event InputSubmitted(bytes32 result, address app, address sender, address tenant, bytes input);
+        struct Grantor {
+            address account;
+            bool hasQuota;
+        }
+
+        struct Access {
+            bool isAllowed;
+            bool isPermanent;
+            bool isPublic;
+            Grantor[] grantors;
+        }
+
+        struct Quota {
+            uint64 capacityMs;
+            uint64 refillMsPerSecond;
+            uint64 availableMs;
+            uint64 updatedAt;
+        }
+
+        struct Prices {
+            uint32 addMs;
+            uint32 mulMs;
+            uint32 inputMs;
+        }
+
+        event ProgramRan(
+            address app, address sponsor, uint64 id, uint64[] buildsOn,
+            bytes code, bytes operands, bytes[] inputs, bytes results
+        );
+        event GrantedForever(address indexed reader, address app, Grantor grantor, bytes32[] handles);
         event Granted(bytes32 handle, address account, address grantor, bool readOnly);
         event Revoked(bytes32 handle, address account, address grantor);
         event MadePublic(bytes32 handle);
 
         function canRead(bytes32 handle, address account) external view returns (bool);
         function canUse(bytes32 handle, address account) external view returns (bool);
+        function appThatGranted(address reader, bytes32[] list) external view returns (address);
         function deployedAt() external view returns (uint64);
+
+        function setQuota(address sponsor, uint64 capacityMs, uint64 refillMsPerSecond) external;
+        function setPrices(Prices next) external;
+        function setSponsorship(address app, bool isAgreed) external;
+        function sponsorOf(address app) external view returns (address);
+        function quotaOf(address sponsor) external view returns (Quota);
+        function prices() external view returns (Prices);
     }
 
     interface Create2Factory {
@@ -33,13 +72,20 @@ sol! {
             bytes32 publicKey;
             uint64 expiry;
             bytes signature;
+            bytes32[][] grants;
         }
 
-        event Requested(bytes32 indexed id, address reader, bytes32 publicKey, bool isPublic, bytes32[] handles);
+        struct Read {
+            address reader;
+            bytes32[] handles;
+            bytes32[][] grants;
+        }
+
+        event Requested(bytes32 indexed id, address reader, bytes32 publicKey, bool isPublic, bytes32[] handles, Executor.Grantor[] grantors);
         event Denied(bytes32 indexed id, address reader, uint8 reason);
 
         function submit(SignedRequest[] requests) external;
-        function mayRead(address[] readers, bytes32[][] handles) external view returns (bool[]);
+        function mayRead(Read[] reads) external view returns (Executor.Access[]);
         function requestedAt(bytes32 id) external view returns (uint64 blockNumber);
     }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchId, Computation, Contracts, Handle, Input, Operation, Program, RequestId, Tier,
+    BatchId, Computation, Contracts, Grantor, Handle, PermanentGrant, Program, ProgramError, RequestId, Tier,
     abi::{Checkpoints, Decryption, Executor, KeyGeneration},
 };
 
@@ -52,6 +52,13 @@ impl Block {
             .flat_map(|program| &program.computations)
     }
 
+    pub fn permanent_grants(&self) -> impl Iterator<Item = &PermanentGrant> {
+        self.events.iter().filter_map(|event| match event {
+            Event::GrantedForever(grant) => Some(grant),
+            _ => None,
+        })
+    }
+
     pub fn requests(&self) -> impl Iterator<Item = &Requested> {
         self.events.iter().filter_map(|event| match event {
             Event::Requested(request) => Some(request),
@@ -79,12 +86,15 @@ pub struct Requested {
     /// Every handle is publicly decryptable, so key nodes may sign their values.
     pub is_public: bool,
     pub handles: Vec<Handle>,
+    /// One for each handle.
+    pub grantors: Vec<Grantor>,
 }
 
-/// The events that nodes act on. Grants are not among them: only the ledger applies the access list.
+/// The events that nodes act on. Revocable grants are not among them: only the ledger applies those.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     Program(Program),
+    GrantedForever(PermanentGrant),
     Requested(Requested),
     Denied { id: RequestId, reader: Address, reason: u8 },
     Recorded { batch: BatchId, root: B256 },
@@ -95,8 +105,8 @@ pub enum Event {
 pub enum EventError {
     #[error("a log of the network's contracts does not decode: {0}")]
     Abi(#[from] alloy_sol_types::Error),
-    #[error("the executor emitted operation {0}, which this version does not know")]
-    UnknownOperation(u8),
+    #[error("the executor emitted a program that this version cannot read: {0}")]
+    Program(#[from] ProgramError),
 }
 
 impl Event {
@@ -108,16 +118,10 @@ impl Event {
         data: &[u8],
     ) -> Result<Option<Self>, EventError> {
         let log = Log { emitter, topics, data };
-        let event = if let Some(event) = log.parse::<Executor::Computed>(contracts.executor)? {
-            let operation = Operation::from_words(event.op, event.lhs, event.rhs)
-                .ok_or(EventError::UnknownOperation(event.op))?;
-            Self::single(event.tenant, Computation { result: event.result.into(), operation })
-        } else if let Some(event) = log.parse::<Executor::InputSubmitted>(contracts.executor)? {
-            let result = Handle(event.result);
-            let input =
-                Input { app: event.app, sender: event.sender, limbs: result.limbs(), bytes: event.input.0 };
-            let operation = Operation::Input(Box::new(input));
-            Self::single(event.tenant, Computation { result, operation })
+        let event = if let Some(event) = log.parse::<Executor::ProgramRan>(contracts.executor)? {
+            Self::Program(Program::from_abi(event)?)
+        } else if let Some(event) = log.parse::<Executor::GrantedForever>(contracts.executor)? {
+            Self::GrantedForever(event.into())
         } else if let Some(event) = log.parse::<Decryption::Requested>(contracts.decryption)? {
             Self::Requested(Requested {
                 id: event.id,
@@ -125,6 +129,7 @@ impl Event {
                 public_key: event.publicKey,
                 is_public: event.isPublic,
                 handles: event.handles.into_iter().map(Handle).collect(),
+                grantors: event.grantors.into_iter().map(Grantor::from).collect(),
             })
         } else if let Some(event) = log.parse::<Decryption::Denied>(contracts.decryption)? {
             Self::Denied { id: event.id, reader: event.reader, reason: event.reason }
@@ -138,8 +143,9 @@ impl Event {
         Ok(Some(event))
     }
 
-    fn single(sponsor: Address, computation: Computation) -> Self {
-        Self::Program(Program { sponsor, computations: vec![computation], ..Program::default() })
+    /// Whether a log with these topics may be a program. Those are most of a block, and only operators need them.
+    pub fn is_program(topics: &[B256]) -> bool {
+        topics.first() == Some(&Executor::ProgramRan::SIGNATURE_HASH)
     }
 }
 

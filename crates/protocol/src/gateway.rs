@@ -18,6 +18,9 @@ pub const MAX_WAIT_MS: u64 = 20_000;
 pub struct DecryptCall {
     pub request: Request,
     pub signature: Signature,
+    /// See [`SignedRequest::grants`](crate::SignedRequest::grants).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub grants: Vec<Vec<Handle>>,
     /// Key nodes to leave out, because their shares are already here or were wrong.
     #[serde(default)]
     pub have: Vec<u8>,

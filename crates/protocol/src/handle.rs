@@ -166,7 +166,7 @@ impl Operation {
         }
     }
 
-    /// The operation's code and two operand words, as they are hashed and, but for inputs, emitted.
+    /// The operation's code and two operand words, as they are hashed.
     pub fn words(&self) -> (u8, B256, B256) {
         let number = |value: u64| B256::from(U256::from(value));
         match *self {

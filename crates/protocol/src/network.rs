@@ -21,6 +21,9 @@ pub struct Network {
     pub deployed_at: u64,
     pub operator_quorum: usize,
     pub key_threshold: usize,
+    /// The account that gives out quotas. With none, every program is covered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub registrar: Option<Address>,
     pub contracts: Contracts,
     pub operators: Vec<OperatorInfo>,
     pub key_nodes: Vec<KeyNodeInfo>,

@@ -56,9 +56,9 @@ impl Platform {
         let [quorum, threshold] = [network.operator_quorum, network.key_threshold].map(U256::from);
 
         create!(committees = "Committees"(operators, quorum, key_nodes, sealing_keys, threshold));
-        create!(executor = "Executor"());
         create!(key_generation = "KeyGeneration"(committees));
         create!(checkpoints = "Checkpoints"(committees));
+        create!(executor = "Executor"(network.registrar.unwrap_or_default(), checkpoints));
         create!(decryption = "Decryption"(executor, committees));
         create!(app_registry = "AppRegistry"(decryption));
 

@@ -4,7 +4,7 @@ use alloy_primitives::{Address, B256, I256};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Handle, Identity, Network, Signature,
+    Handle, Identity, MAX_GRANTS, Network, Signature,
     abi::{Decryption, typed},
 };
 
@@ -27,7 +27,7 @@ impl Request {
     pub fn id(&self, network: &Network) -> RequestId {
         let message = typed::Request {
             reader: self.reader,
-            handles: self.handles.iter().map(|handle| handle.0).collect(),
+            handles: words(&self.handles),
             publicKey: self.public_key,
             expiry: self.expiry,
         };
@@ -35,7 +35,7 @@ impl Request {
     }
 
     pub fn sign(self, network: &Network, reader: &Identity) -> SignedRequest {
-        SignedRequest { signature: reader.sign(self.id(network)), request: self }
+        SignedRequest { signature: reader.sign(self.id(network)), request: self, grants: Vec::new() }
     }
 }
 
@@ -43,12 +43,17 @@ impl Request {
 pub struct SignedRequest {
     pub request: Request,
     pub signature: Signature,
+    /// The lists of the permanent grants that the request relies on. They are not signed, since they can only
+    /// show a right that the reader has. So whoever passes the request on may have changed them.
+    pub grants: Vec<Vec<Handle>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RequestError {
     #[error("a request names 1 to {MAX_REQUEST_HANDLES} handles, not {0}")]
     Handles(usize),
+    #[error("a request shows at most {MAX_GRANTS} lists, each of 1 to {MAX_REQUEST_HANDLES} handles")]
+    Grants,
     #[error("the request is not signed by its reader, for this network")]
     Forged,
 }
@@ -56,10 +61,7 @@ pub enum RequestError {
 impl SignedRequest {
     /// Checks all that needs neither the ledger nor a clock.
     pub fn verify(&self, network: &Network) -> Result<RequestId, RequestError> {
-        let handles = self.request.handles.len();
-        if !(1..=MAX_REQUEST_HANDLES).contains(&handles) {
-            return Err(RequestError::Handles(handles));
-        }
+        self.check_sizes()?;
         let id = self.request.id(network);
         if self.signature.signer(id) == Some(self.request.reader) {
             Ok(id)
@@ -68,15 +70,37 @@ impl SignedRequest {
         }
     }
 
+    pub fn check_sizes(&self) -> Result<(), RequestError> {
+        let fits = |list: &Vec<Handle>| (1..=MAX_REQUEST_HANDLES).contains(&list.len());
+        if !fits(&self.request.handles) {
+            return Err(RequestError::Handles(self.request.handles.len()));
+        }
+        if self.grants.len() > MAX_GRANTS || !self.grants.iter().all(fits) {
+            return Err(RequestError::Grants);
+        }
+        Ok(())
+    }
+
+    /// What to ask `Decryption.mayRead` about this request.
+    pub fn to_read(&self) -> Decryption::Read {
+        let Decryption::SignedRequest { reader, handles, grants, .. } = self.to_abi();
+        Decryption::Read { reader, handles, grants }
+    }
+
     pub fn to_abi(&self) -> Decryption::SignedRequest {
         Decryption::SignedRequest {
             reader: self.request.reader,
-            handles: self.request.handles.iter().map(|handle| handle.0).collect(),
+            handles: words(&self.request.handles),
             publicKey: self.request.public_key,
             expiry: self.request.expiry,
             signature: self.signature.0.into(),
+            grants: self.grants.iter().map(|list| words(list)).collect(),
         }
     }
+}
+
+fn words(handles: &[Handle]) -> Vec<B256> {
+    handles.iter().map(|handle| handle.0).collect()
 }
 
 /// What key nodes sign to say that a publicly decryptable handle holds `value`.

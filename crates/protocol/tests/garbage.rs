@@ -3,14 +3,14 @@
 use alloy_sol_types::SolEvent;
 use proptest::{collection::vec, prelude::*};
 use veilpay_protocol::{
-    B256, Contracts, Event,
+    B256, Contracts, Event, Program,
     abi::{Checkpoints, Decryption, Executor, KeyGeneration},
     wire::{self, Call},
 };
 
 const SIGNATURES: [B256; 6] = [
-    Executor::Computed::SIGNATURE_HASH,
-    Executor::InputSubmitted::SIGNATURE_HASH,
+    Executor::ProgramRan::SIGNATURE_HASH,
+    Executor::GrantedForever::SIGNATURE_HASH,
     Decryption::Requested::SIGNATURE_HASH,
     Decryption::Denied::SIGNATURE_HASH,
     Checkpoints::Recorded::SIGNATURE_HASH,
@@ -47,6 +47,14 @@ proptest! {
         decode_both_ways::<wire::AskHandle>(&bytes);
         decode_both_ways::<wire::AskShares>(&bytes);
         decode_both_ways::<wire::Claim>(&bytes);
+    }
+
+    #[test]
+    fn no_code_makes_the_decoder_of_programs_panic(steps in message(), results in vec(word(), 0..8)) {
+        let code = [vec![1], steps].concat().into();
+        let (operands, results) = (results.concat().into(), results.concat().into());
+        let inputs = vec![Default::default(); 2];
+        _ = Program::from_abi(Executor::ProgramRan { code, operands, inputs, results, ..Default::default() });
     }
 
     #[test]

@@ -15,6 +15,7 @@ fn network(chain_id: u64, deployment: u8, address: Address) -> Network {
         chain_id,
         ledger: String::new(),
         deployed_at: 0,
+        registrar: None,
         operator_quorum: 1,
         key_threshold: 1,
         contracts: Contracts { checkpoints: contract, decryption: contract, ..Contracts::default() },
@@ -44,7 +45,7 @@ fn no_signature_passes_as_another_kind_or_on_another_chain_or_deployment() {
         [
             SignedVotes { votes: votes.clone(), signature }.voter(network).is_some(),
             Endorsement { batch: BatchId(2), root: WORD, signature }.endorser(network).is_some(),
-            SignedRequest { request: request.clone(), signature }.verify(network).is_ok(),
+            SignedRequest { request: request.clone(), signature, grants: Vec::new() }.verify(network).is_ok(),
             Answer { signature, ..answer.clone() }.signer(network, WORD).is_some(),
             signature.signer(plaintext_hash(network, handle, 1)) == Some(reader),
         ]

@@ -69,5 +69,13 @@ impl World {
 
 fn request(id: [u8; 32], handles: Vec<Handle>) -> Transaction {
     let (reader, public_key) = (Address::ZERO, B256::ZERO);
-    vec![Event::Requested(Requested { id: id.into(), reader, public_key, is_public: false, handles })]
+    let grantors = vec![Default::default(); handles.len()];
+    vec![Event::Requested(Requested {
+        id: id.into(),
+        reader,
+        public_key,
+        is_public: false,
+        handles,
+        grantors,
+    })]
 }

@@ -118,6 +118,7 @@ impl World {
             chain_id: 1,
             ledger: String::new(),
             deployed_at: 0,
+            registrar: None,
             operator_quorum: quorum,
             key_threshold: KEY_NODES,
             contracts: Contracts::default(),

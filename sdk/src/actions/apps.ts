@@ -59,6 +59,22 @@ export async function verifyHolding(context: Context, { app, handle }: VerifyHol
   if (!holds) throw new ForeignHandleError(app.address, handle)
 }
 
+/** Whether `app` granted `reader` this very list for ever, which shows that it could use each handle. */
+export async function hasGranted(
+  context: Context,
+  app: App,
+  reader: Address,
+  list: readonly Handle[],
+) {
+  const grantor = await readContract(context.ledger, {
+    address: context.network.contracts.executor,
+    abi: executorAbi,
+    functionName: 'appThatGranted',
+    args: [reader, list],
+  })
+  return grantor === app.address
+}
+
 export type DeployAppParameters = {
   abi: Abi
   bytecode: Hex

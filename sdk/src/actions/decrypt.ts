@@ -10,6 +10,11 @@ import { MAX_REQUEST_HANDLES, type Request, resolveRequest, signRequest } from '
 
 export type DecryptParameters = WaitOptions & {
   handles: readonly Handle[]
+  /**
+   * Lists that the reader was granted for ever. Those that are not needed are left out. Unless this
+   * is given, a request that is denied looks for its lists on the ledger, and tries again.
+   */
+  grants?: readonly (readonly Handle[])[]
   /** The reader. The client's account by default. */
   account?: Account | Address
 }
@@ -23,7 +28,7 @@ export async function decryptLimbs(
   context: Context,
   parameters: DecryptParameters,
 ): Promise<bigint[][]> {
-  const { handles, account = context.client.account, ...options } = parameters
+  const { handles, grants, account = context.client.account, ...options } = parameters
   if (!account) throw new AccountRequiredError()
   for (const handle of handles) shapeOf(handle)
 
@@ -33,7 +38,7 @@ export async function decryptLimbs(
     options.signal?.throwIfAborted()
     options.onProgress?.({ stage: 'signing' })
     const batch = distinct.slice(start, start + MAX_REQUEST_HANDLES)
-    requests.push(await signRequest(context, parseAccount(account), batch))
+    requests.push(await signRequest(context, parseAccount(account), batch, grants))
   }
 
   const resolved = await Wait.run(context, options, (wait) =>

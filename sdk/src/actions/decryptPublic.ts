@@ -26,7 +26,12 @@ export async function decryptPublic(
   shapeOf(handle)
   // A throwaway reader needs no wallet. It also holds no grant, so the shares that are revealed
   // below cannot be those of a private value.
-  const request = await signRequest(context, privateKeyToAccount(generatePrivateKey()), [handle])
+  const request = await signRequest(
+    context,
+    privateKeyToAccount(generatePrivateKey()),
+    [handle],
+    [],
+  )
 
   return Wait.run(context, options, async (wait) => {
     const { limbs, collector } = await resolveRequest(context, wait, request).catch((error) => {

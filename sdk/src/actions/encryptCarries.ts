@@ -5,7 +5,7 @@ import { at } from '../cipher/group.ts'
 import type { Context } from '../context.ts'
 import { AccountRequiredError, CarriesTooLargeError } from '../errors.ts'
 import { type Handle, shapeOf } from '../handle.ts'
-import { type App, verifyHolding } from './apps.ts'
+import { type App, hasGranted, verifyHolding } from './apps.ts'
 import { type DecryptParameters, decryptLimbs } from './decrypt.ts'
 import { encryptInput } from './encryptInput.ts'
 
@@ -23,8 +23,14 @@ export async function encryptCarries(
 ): Promise<Carries[]> {
   if (!account) throw new AccountRequiredError()
   const sender = parseAccount(account).address
-  // Carries say much about a value, so they go only to an app that holds it already.
-  await Promise.all(reading.handles.map((handle) => verifyHolding(context, { app, handle })))
+  // Carries say much about a value, so they go only to an app that holds it already. The ledger does
+  // not show what is in a kept list, but an app that granted a value has held it.
+  const verify = async (handle: Handle) => {
+    const list = reading.grants?.find((list) => list.includes(handle))
+    if (!list || !(await hasGranted(context, app, sender, list)))
+      await verifyHolding(context, { app, handle })
+  }
+  await Promise.all(reading.handles.map(verify))
   const opened = await decryptLimbs(context, { ...reading, account })
   const encrypt = async (sum: Handle, i: number) => {
     const { limbs, bound } = shapeOf(sum)

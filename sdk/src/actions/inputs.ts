@@ -15,7 +15,8 @@ import {
   NoContractError,
   WrongChainError,
 } from '../errors.ts'
-import { type Handle, shapeOf } from '../handle.ts'
+import type { Handle } from '../handle.ts'
+import { inputsOf } from '../program.ts'
 
 export type CheckInputsParameters = {
   /** The contract that the transaction calls. */
@@ -61,9 +62,9 @@ export async function judgeInputs(
   context: Context,
   { logs }: JudgeInputsParameters,
 ): Promise<InputVerdict[]> {
-  const submitted = parseEventLogs({ abi: executorAbi, eventName: 'InputSubmitted', logs })
+  const submitted = parseEventLogs({ abi: executorAbi, eventName: 'ProgramRan', logs })
     .filter(({ address }) => isAddressEqual(address, context.network.contracts.executor))
-    .map(({ args }) => ({ ...args, limbs: shapeOf(args.result).limbs }))
+    .flatMap(({ args }) => inputsOf(args))
   const accepted = await areAccepted(context, submitted)
   return submitted.map(({ result }, i) => ({ handle: result, rejected: !accepted[i] }))
 }

@@ -39,6 +39,8 @@ export class GatewayError extends Error {
 export type SignedRequest = {
   request: { reader: Address; handles: Handle[]; public_key: Hex; expiry: number }
   signature: Hex
+  /** The lists of the permanent grants that the request relies on. They are not signed. */
+  grants: Handle[][]
 }
 
 const decryptReply = object({

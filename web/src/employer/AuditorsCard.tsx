@@ -32,6 +32,7 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
       const carries = await session.wallet.encryptCarries({
         app: session.payroll,
         handles,
+        grants: [handles],
         onProgress,
         signal,
       })

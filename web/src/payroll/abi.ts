@@ -4,7 +4,7 @@ import { parseAbi } from 'viem'
 export const payrollAbi = parseAbi([
   'struct Amounts { bytes32 gross; bytes32 federal; bytes32 state; bytes32 social; bytes32 retirement; bytes32 net; }',
   'struct Payslip { Amounts amounts; bytes32 balance; Amounts yearToDate; bytes32 bonusToDate; }',
-  'struct Worker { bool employed; uint16 year; uint16 advances; uint64 creditVersion; uint64 paidAt; bytes32 salary; bytes32 limit; bytes32 headroom; bytes32 owed; bytes32 balance; Amounts yearToDate; bytes32 bonusToDate; }',
+  'struct Worker { bool employed; uint16 year; uint16 advances; uint8 sponsoredRequests; uint64 creditVersion; uint64 paidAt; uint32 runGroup; uint32 paidRuns; bool isBalanceAdvanced; bytes32 salary; bytes32 limit; bytes32 headroom; bytes32 owed; bytes32 balanceBefore; bytes32 balance; }',
   'struct Carries { bytes32 sum; bytes[] inputs; }',
   'struct PayFile { bytes16 fingerprint; uint32 size; }',
   'struct Run { uint32 workersPaid; uint32 size; uint64 startedAt; bytes16 fingerprint; Amounts totals; bytes32 treasury; }',

@@ -12,7 +12,7 @@ import type { PayFile } from './fingerprint.ts'
 import { followLogs } from './logs.ts'
 import { refuseAny, rejectionsOf } from './rejections.ts'
 
-/** A payment takes up to a million gas, and many chains cap a transaction at 16.7 million. */
+/** Hiring or paying a worker takes up to 600,000 gas, and many chains cap a transaction at 16.7 million. */
 const BATCH_SIZE = 15
 const ACCOUNTS_PER_CALL = 500
 

@@ -4,7 +4,7 @@ import { type BlockId, decryptionAbi, getAncestorHash, type Handle, untilFound }
 import { type Address, type Hash, type Hex, isAddressEqual } from 'viem'
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
-import { type Amounts, isSet, payrollOf } from './contract.ts'
+import { AMOUNT_NAMES, type Amounts, isSet, payrollOf } from './contract.ts'
 import { followLogs } from './logs.ts'
 
 export type Payslip = {
@@ -64,9 +64,18 @@ async function readPayslips(
   return payslips
 }
 
+/** The list in which a worker is granted a payslip. */
+export const grantOf = ({ amounts, balance, yearToDate, bonusToDate }: Payslip): Handle[] => [
+  ...AMOUNT_NAMES.map((name) => amounts[name]),
+  balance,
+  ...AMOUNT_NAMES.map((name) => yearToDate[name]),
+  bonusToDate,
+]
+
 export function followWorker(session: Session): () => Promise<WorkerRecord> {
   const { read } = payrollOf(session)
   let payslips: Payslip[] = []
+  let balance: Handle | undefined
   let heldHeadroom: Handle | undefined
   return async () => {
     const head = await session.ledger.getBlock()
@@ -81,9 +90,9 @@ export function followWorker(session: Session): () => Promise<WorkerRecord> {
       await session.ledger.verifyHolding({ app: session.payroll, handle: headroom })
       heldHeadroom = headroom
     }
-    // This handle hashes every payment of the year, so it also changes when one is replaced.
-    if (payslips[0]?.yearToDate.net !== worker.yearToDate.net)
-      payslips = await readPayslips(session, head, worker.paidAt)
+    // This handle hashes every payment, so it also changes when one is replaced.
+    if (worker.balance !== balance) payslips = await readPayslips(session, head, worker.paidAt)
+    balance = worker.balance
     const { employed, salary, limit, owed } = worker
     return { employer, employed, salary, payslips, owed, credit: { version, headroom, limit } }
   }

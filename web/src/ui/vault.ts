@@ -23,10 +23,10 @@ export function useVault(): Vault {
 /** A task that decrypts, into the vault, those of some handles that are not there yet. */
 export function useOpener({ wallet }: Session, vault: Vault) {
   const task = useTask<void, Progress>()
-  const open = (wanted: Handle[]) =>
+  const open = (wanted: Handle[], grants?: Handle[][]) =>
     task.start(async (onProgress, signal) => {
       const handles = wanted.filter((handle) => vault.get(handle) === undefined)
-      const values = await wallet.decrypt({ handles, onProgress, signal })
+      const values = await wallet.decrypt({ handles, grants, onProgress, signal })
       vault.put(values.map((value, i) => [handles[i] as Handle, value]))
     })
   return { ...task, open }

@@ -2,7 +2,7 @@ import { useState } from 'preact/hooks'
 import { lookUpLink } from '../network/HandleCard.tsx'
 import { isSet } from '../payroll/contract.ts'
 import { linesOf } from '../payroll/statement.ts'
-import type { Payslip, WorkerRecord } from '../payroll/worker.ts'
+import { grantOf, type Payslip, type WorkerRecord } from '../payroll/worker.ts'
 import type { Session } from '../session.ts'
 import { Amount } from '../ui/Amount.tsx'
 import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
@@ -32,7 +32,7 @@ export function PayslipCard({ session, worker: { payslips, credit }, vault }: Pr
   const open = () => {
     setChosenRun(payslip.run)
     // The credit comes along, which saves a second signature and a second wait.
-    opener.open([...handles, ...[credit.headroom, credit.limit].filter(isSet)])
+    opener.open([...handles, ...[credit.headroom, credit.limit].filter(isSet)], [grantOf(payslip)])
   }
   const chooser = (
     <select

@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Veil, eint} from "../../Veil.sol";
+import {Program, Term, eint} from "../../Veil.sol";
 import {Idempotent} from "./Idempotent.sol";
 import {Staff} from "./Staff.sol";
 
@@ -13,14 +13,16 @@ abstract contract Advances is Staff, Idempotent {
     struct Advance {
         address worker;
         uint64 creditVersion;
+        bool isSponsored;
         eint draw;
         eint remainder;
         bytes32 idempotencyKey;
     }
 
-    /// @notice Each advance raises the bound of its worker's balance. This cap keeps a worker from
-    /// pushing that over the limit and blocking a pay batch.
     uint16 public constant MAX_ADVANCES_BETWEEN_PAYS = 256;
+    /// @notice Further requests are best effort, and a pay builds only on the last advance. So at
+    /// the default prices a worker can cost the firm's quota less than a core-second for each pay.
+    uint8 public constant SPONSORED_REQUESTS_BETWEEN_PAYS = 4;
 
     mapping(eint check => Advance) private _pending;
 
@@ -56,15 +58,13 @@ abstract contract Advances is Staff, Idempotent {
         );
         require(worker.advances < MAX_ADVANCES_BETWEEN_PAYS, TooManyAdvances());
 
-        Advance memory advance = Advance(
-            msg.sender,
-            creditVersion,
-            Veil.fromExternal(draw, AMOUNT_LIMBS).allowThis(),
-            Veil.fromExternal(remainder, AMOUNT_LIMBS).allowThis(),
-            idempotencyKey
-        );
-        // Unfolded, the limbs of an honest zero would show the carries of the split.
-        check = headroom.sub(advance.draw).sub(advance.remainder).fold().makePubliclyDecryptable();
+        Advance memory advance;
+        (advance.worker, advance.creditVersion) = (msg.sender, creditVersion);
+        advance.idempotencyKey = idempotencyKey;
+        advance.isSponsored = worker.sponsoredRequests < SPONSORED_REQUESTS_BETWEEN_PAYS;
+        if (advance.isSponsored) ++worker.sponsoredRequests;
+        _takeSplit(advance, draw, remainder);
+        check = _publishCheck(advance, headroom);
         _pending[check] = advance;
         emit AdvanceRequested(msg.sender, check, creditVersion);
     }
@@ -81,14 +81,23 @@ abstract contract Advances is Staff, Idempotent {
         check.checkSignatures(0, signatures);
         delete _pending[check];
 
-        eint amount = advance.draw.allowRead(advance.worker).mul(MICROS_PER_CENT);
-        // The sum of the draws is the same value, but its limbs would give the draws away.
-        worker.owed =
-            _keep(worker.limit.sub(advance.remainder).mul(MICROS_PER_CENT), advance.worker);
-        worker.balance = _keep(
-            worker.balance.isInitialized() ? worker.balance.add(amount) : amount, advance.worker
-        );
-        worker.headroom = advance.remainder.allowRead(advance.worker);
+        if (worker.advances == 0) {
+            bool isInSums = !worker.isBalanceAdvanced && worker.year != 0;
+            worker.balanceBefore = isInSums
+                ? _recallSums(advance.worker, worker.year)[BALANCE].allowThis()
+                : worker.balance;
+        }
+        // The sum of the draws is the same value. But its limbs would give the draws away, and the
+        // next pay would have to cover the work of every one of them.
+        Program memory p;
+        Term owed = p.mul(p.sub(p.load(worker.limit), p.load(advance.remainder)), MICROS_PER_CENT);
+        Term balance = p.add(p.load(worker.balanceBefore), owed);
+        p.run(advance.isSponsored);
+
+        worker.owed = _keep(p.valueOf(owed), advance.worker);
+        worker.balance = _keep(p.valueOf(balance), advance.worker);
+        worker.isBalanceAdvanced = true;
+        worker.headroom = advance.remainder;
         ++worker.advances;
         ++worker.creditVersion;
         _markDone(advance.worker, advance.idempotencyKey);
@@ -115,6 +124,27 @@ abstract contract Advances is Staff, Idempotent {
         worker.advances = 0;
         ++worker.creditVersion;
         return worker.owed;
+    }
+
+    /// @dev A program of its own, so that the remainder builds on no earlier advance.
+    function _takeSplit(Advance memory advance, bytes calldata draw, bytes calldata remainder)
+        private
+    {
+        Program memory p;
+        Term drawn = p.fromExternal(draw, AMOUNT_LIMBS);
+        Term left = p.fromExternal(remainder, AMOUNT_LIMBS);
+        p.run(advance.isSponsored);
+        advance.draw = p.valueOf(drawn).allowReadForever(msg.sender);
+        advance.remainder = _keep(p.valueOf(left), msg.sender);
+    }
+
+    /// @dev Unfolded, the limbs of an honest zero would show the carries of the split.
+    function _publishCheck(Advance memory advance, eint headroom) private returns (eint) {
+        Program memory p;
+        Term left = p.sub(p.load(headroom), p.load(advance.draw));
+        Term check = p.fold(p.sub(left, p.load(advance.remainder)));
+        p.run(advance.isSponsored);
+        return p.valueOf(check).makePubliclyDecryptable();
     }
 
     function _headroom(Worker storage worker) private view returns (eint) {

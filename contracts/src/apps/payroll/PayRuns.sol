@@ -1,8 +1,9 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Veil, eint} from "../../Veil.sol";
+import {Program, Term, Veil, eint} from "../../Veil.sol";
 import {Advances} from "./Advances.sol";
+import {Recipe, Recipes} from "./Recipe.sol";
 
 /// @title Paying workers, and the firm's totals
 /// @notice A payment is 27 operations. No sum can outgrow its bound in a firm's life: a payment's
@@ -17,6 +18,7 @@ abstract contract PayRuns is Advances {
         uint16 retirement;
     }
 
+    /// @notice Its worker is granted these 14 amounts for ever, as one list in this order.
     struct Payslip {
         Amounts amounts;
         eint balance;
@@ -41,12 +43,17 @@ abstract contract PayRuns is Advances {
         uint64 startedAt;
         bytes16 fingerprint;
         Amounts totals;
-        /// @dev As it stood after the run's latest batch.
+        /// @dev As it stood after the run's latest batch. The employer is granted the totals and
+        /// this for ever, as one list. They are also a kept list, which `_recallRun` names.
         eint treasury;
     }
 
     /// @notice The width of a deposit: up to $2.8 trillion.
     uint8 public constant FUNDING_LIMBS = 6;
+
+    /// @dev The books of a run are its six totals and the treasury.
+    uint256 private constant BOOKS = 7;
+    uint256 private constant TREASURY = 6;
 
     Rates public rates;
     uint16 public year;
@@ -57,9 +64,8 @@ abstract contract PayRuns is Advances {
     eint public treasury;
 
     mapping(uint32 run => Run) internal _runs;
-    mapping(address worker => mapping(uint256 word => uint256 bits)) private _paidRuns;
-    /// @dev Written once a year for each worker, by the first payment of a later year.
-    mapping(address worker => mapping(uint16 year => eint[4])) private _pastTaxes;
+    /// @dev `Worker.paidRuns` for the groups of runs that a worker's record does not hold now.
+    mapping(address worker => mapping(uint32 group => uint32 bits)) private _paidRuns;
 
     // Equal operations have equal handles. Starting each kind of sum from its own zero keeps, say,
     // a first balance and a first year to date apart, so a grant of one is no grant of the other.
@@ -87,6 +93,7 @@ abstract contract PayRuns is Advances {
 
     constructor(address decryption, Rates memory rates_, uint16 year_) {
         Veil.connect(decryption);
+        Veil.nameSponsor(employer);
         _zero = Veil.asEint(0).allowThis();
         _yearZero = _zero.neg().allowThis();
         _runZero = _yearZero.neg().allowThis();
@@ -98,16 +105,16 @@ abstract contract PayRuns is Advances {
     /// @notice Adds a deposit, in cents, to the treasury, once for each key.
     function fund(bytes32 idempotencyKey, bytes calldata cents) external onlyEmployer {
         _markDone(employer, idempotencyKey);
-        treasury = _keep(treasury.add(_deposit(cents)), employer);
-        emit Funded(treasury);
+        Program memory p;
+        emit Funded(_setTreasury(p, p.add(p.load(treasury), _deposit(p, cents))));
     }
 
     /// @notice Replaces the treasury with a fresh statement of it, in cents. Its bound lasts 150
     /// million payments, but it opens faster when restarted now and then.
     function restartTreasury(bytes32 idempotencyKey, bytes calldata cents) external onlyEmployer {
         _markDone(employer, idempotencyKey);
-        treasury = _keep(_deposit(cents), employer);
-        emit TreasuryRestarted(treasury);
+        Program memory p;
+        emit TreasuryRestarted(_setTreasury(p, _deposit(p, cents)));
     }
 
     function setRates(Rates calldata rates_) external onlyEmployer {
@@ -150,34 +157,31 @@ abstract contract PayRuns is Advances {
         _checkBatch(workers.length);
         require(workers.length == bonuses.length, LengthMismatch());
 
+        Run storage record = _runs[run];
+        uint32 workersPaid = record.workersPaid;
+        require(workersPaid == 0 || record.fingerprint == file.fingerprint, RunOfAnotherFile(run));
+
         // Sums inside the batch need only transient rights: just the last ones are stored.
-        Run memory batch = _runs[run];
-        uint32 paidBefore = batch.workersPaid;
-        if (paidBefore == 0) {
-            batch.totals = _allOf(_runZero);
-            (batch.fingerprint, batch.size) = (file.fingerprint, file.size);
-            batch.startedAt = uint64(block.number);
-        }
-        require(batch.fingerprint == file.fingerprint, RunOfAnotherFile(run));
-        batch.treasury = treasury;
-
+        eint[] memory books = workersPaid == 0 ? _repeat(_runZero, BOOKS) : _recallRun(run);
+        books[TREASURY] = treasury;
+        Recipe memory recipe = _recipe();
         for (uint256 i; i < workers.length; ++i) {
-            if (!_markPaid(run, workers[i])) {
+            if (_markPaid(run, workers[i])) {
+                recipe.program.bindInput(0, bonuses[i]);
+                books = _payWorker(run, workers[i], recipe, books);
+                ++workersPaid;
+            } else {
                 emit Skipped(run, workers[i]);
-                continue;
             }
-            Amounts memory amounts = _payWorker(run, workers[i], bonuses[i]);
-            batch.totals = _sum(batch.totals, amounts);
-            batch.treasury = batch.treasury.sub(amounts.gross);
-            ++batch.workersPaid;
         }
-        if (batch.workersPaid == paidBefore) return;
+        if (workersPaid == record.workersPaid) return;
 
-        _keepAll(batch.totals, employer);
-        treasury = _keep(batch.treasury, employer);
-        _runs[run] = batch;
-        if (run > latestRun) latestRun = run;
-        emit BatchPaid(run, batch.workersPaid, batch.totals, batch.treasury);
+        if (record.workersPaid == 0) {
+            (record.fingerprint, record.size) = (file.fingerprint, file.size);
+            record.startedAt = uint64(block.number);
+        }
+        record.workersPaid = workersPaid;
+        _closeBatch(run, books);
     }
 
     function runOf(uint32 run) external view returns (Run memory) {
@@ -187,10 +191,8 @@ abstract contract PayRuns is Advances {
     /// @notice A worker's gross pay and federal, state and social tax in a year, past or present.
     /// Unset if the worker was not paid in it.
     function taxesOf(address account, uint16 year_) public view returns (eint[4] memory) {
-        Worker storage worker = _workers[account];
-        if (worker.year != year_) return _pastTaxes[account][year_];
-        Amounts storage sums = worker.yearToDate;
-        return [sums.gross, sums.federal, sums.state, sums.social];
+        eint[SUMS] storage sums = _sums[account][year_];
+        return [sums[1], sums[2], sums[3], sums[4]];
     }
 
     function arePaid(uint32 run, address[] calldata workers)
@@ -200,101 +202,141 @@ abstract contract PayRuns is Advances {
     {
         are = new bool[](workers.length);
         for (uint256 i; i < workers.length; ++i) {
-            are[i] = _paidRuns[workers[i]][run >> 8] >> (run & 0xff) & 1 == 1;
+            are[i] = _isPaid(run, workers[i]);
         }
     }
 
     /// @dev An advance is a part of the next gross pay, handed out early. Now there will be none.
     function _chargeDebt(Worker storage worker, address account) internal override {
-        treasury = _keep(treasury.sub(worker.owed), employer);
-        emit DebtCharged(account, worker.owed.allowRead(employer), treasury);
+        Program memory p;
+        _setTreasury(p, p.sub(p.load(treasury), p.load(worker.owed)));
+        emit DebtCharged(account, worker.owed.allowReadForever(employer), treasury);
     }
 
     /// @dev The next pay charges its whole gross, the advance included, so the charge is undone.
     function _resumeDebt(Worker storage worker, address account) internal override {
-        treasury = _keep(treasury.add(worker.owed), employer);
-        emit DebtResumed(account, treasury);
+        Program memory p;
+        emit DebtResumed(account, _setTreasury(p, p.add(p.load(treasury), p.load(worker.owed))));
     }
 
     function _markPaid(uint32 run, address account) private returns (bool isFirstTime) {
-        uint256 bits = _paidRuns[account][run >> 8];
-        uint256 marked = bits | uint256(1) << (run & 0xff);
-        _paidRuns[account][run >> 8] = marked;
-        return marked != bits;
+        if (_isPaid(run, account)) return false;
+        (Worker storage worker, uint32 group) = (_workers[account], run / 32);
+        if (worker.runGroup != group) {
+            _paidRuns[account][worker.runGroup] = worker.paidRuns;
+            (worker.runGroup, worker.paidRuns) = (group, _paidRuns[account][group]);
+        }
+        worker.paidRuns |= uint32(1) << run % 32;
+        return true;
     }
 
-    function _payWorker(uint32 run, address account, bytes calldata bonusInput)
+    function _isPaid(uint32 run, address account) private view returns (bool) {
+        (Worker storage worker, uint32 group) = (_workers[account], run / 32);
+        uint32 bits = worker.runGroup == group ? worker.paidRuns : _paidRuns[account][group];
+        return bits >> run % 32 & 1 == 1;
+    }
+
+    function _recipe() private view returns (Recipe memory) {
+        Rates memory rate = rates;
+        return Recipes.build(
+            AMOUNT_LIMBS, [MICROS_PER_CENT, rate.federal, rate.state, rate.social, rate.retirement]
+        );
+    }
+
+    /// @param books Before the payment. Returns them after it.
+    function _payWorker(uint32 run, address account, Recipe memory recipe, eint[] memory books)
         private
-        returns (Amounts memory amounts)
+        returns (eint[] memory)
     {
         Worker storage worker = _employed(account);
-        eint bonus = Veil.fromExternal(bonusInput, AMOUNT_LIMBS);
-        amounts = _split(worker.salary.add(bonus), worker.advances == 0 ? _zero : _repay(worker));
-        _showAll(amounts, account);
+        eint[] memory terms = new eint[](2);
+        (terms[0], terms[1]) = (worker.salary, worker.advances == 0 ? _zero : _repay(worker));
+        Program memory p = recipe.program;
+        p.bind(recipe.salaryAndOwed, terms);
+        p.bind(recipe.sumsBefore, _takeSums(worker, account));
+        p.bind(recipe.booksBefore, books);
+        p.run();
+        _issuePayslip(run, account, p.valuesOf(recipe.payslip));
+        return p.valuesOf(recipe.books);
+    }
 
-        bool isSameYear = worker.year == year;
-        if (!isSameYear && worker.year != 0) {
-            _pastTaxes[account][worker.year] = taxesOf(account, worker.year);
+    /// @dev What a payment adds to.
+    function _takeSums(Worker storage worker, address account)
+        private
+        returns (eint[] memory sums)
+    {
+        sums = worker.year == 0 ? _repeat(_zero, SUMS) : _recallSums(account, worker.year);
+        if (worker.year != year) {
+            eint balance = sums[BALANCE];
+            sums = _repeat(_yearZero, SUMS);
+            sums[BALANCE] = balance;
         }
-        Payslip memory slip;
-        slip.amounts = amounts;
-        slip.balance = (worker.balance.isInitialized() ? worker.balance : _zero).add(amounts.net);
-        slip.yearToDate = _sum(isSameYear ? worker.yearToDate : _allOf(_yearZero), amounts);
-        slip.bonusToDate = (isSameYear ? worker.bonusToDate : _yearZero).add(bonus);
-        emit Paid(run, account, worker.paidAt, slip);
-
-        worker.balance = _keep(slip.balance, account);
-        worker.yearToDate = _keepAll(slip.yearToDate, account);
-        worker.bonusToDate = _keep(slip.bonusToDate, account);
-        worker.year = year;
-        worker.paidAt = uint64(block.number);
-    }
-
-    function _split(eint cents, eint owed) private returns (Amounts memory amounts) {
-        Rates memory rate = rates;
-        amounts.gross = cents.mul(MICROS_PER_CENT);
-        amounts.federal = cents.mul(rate.federal);
-        amounts.state = cents.mul(rate.state);
-        amounts.social = cents.mul(rate.social);
-        amounts.retirement = cents.mul(rate.retirement);
-        eint tax = amounts.federal.add(amounts.state).add(amounts.social);
-        amounts.net = amounts.gross.sub(tax).sub(amounts.retirement).sub(owed);
-    }
-
-    function _sum(Amounts memory a, Amounts memory b) private returns (Amounts memory sum) {
-        sum.gross = a.gross.add(b.gross);
-        sum.federal = a.federal.add(b.federal);
-        sum.state = a.state.add(b.state);
-        sum.social = a.social.add(b.social);
-        sum.retirement = a.retirement.add(b.retirement);
-        sum.net = a.net.add(b.net);
-    }
-
-    function _keepAll(Amounts memory amounts, address reader) private returns (Amounts memory) {
-        eint[6] memory values = _list(amounts);
-        for (uint256 i; i < values.length; ++i) {
-            _keep(values[i], reader);
-        }
-        return amounts;
-    }
-
-    function _showAll(Amounts memory amounts, address reader) private {
-        eint[6] memory values = _list(amounts);
-        for (uint256 i; i < values.length; ++i) {
-            values[i].allowRead(reader);
+        if (worker.isBalanceAdvanced) {
+            (sums[BALANCE], worker.isBalanceAdvanced) = (worker.balance, false);
         }
     }
 
-    function _list(Amounts memory a) internal pure returns (eint[6] memory) {
-        return [a.gross, a.federal, a.state, a.social, a.retirement, a.net];
+    function _issuePayslip(uint32 run, address account, eint[] memory slip) private {
+        eint[SUMS] storage stored = _sums[account][year];
+        eint[] memory sums = new eint[](SUMS);
+        unchecked {
+            for (uint256 i; i < SUMS; ++i) {
+                stored[i] = sums[i] = slip[6 + i];
+            }
+        }
+        Veil.keep(_sumsName(account, year), sums);
+        Veil.allowReadForever(slip, account);
+
+        Worker storage worker = _workers[account];
+        emit Paid(
+            run,
+            account,
+            worker.paidAt,
+            Payslip(_amounts(slip, 0), slip[6], _amounts(slip, 7), slip[13])
+        );
+        (worker.year, worker.paidAt, worker.sponsoredRequests) = (year, uint64(block.number), 0);
     }
 
-    function _allOf(eint value) private pure returns (Amounts memory) {
-        return Amounts(value, value, value, value, value, value);
+    function _closeBatch(uint32 run, eint[] memory books) private {
+        Veil.keep(_listName("run", run), books);
+        Veil.allowReadForever(books, employer);
+        Run storage record = _runs[run];
+        Amounts memory totals = _amounts(books, 0);
+        record.totals = totals;
+        record.treasury = treasury = books[TREASURY].allowThis();
+        if (run > latestRun) latestRun = run;
+        emit BatchPaid(run, record.workersPaid, totals, books[TREASURY]);
     }
 
-    function _deposit(bytes calldata cents) private returns (eint) {
-        return Veil.fromExternal(cents, FUNDING_LIMBS).mul(MICROS_PER_CENT);
+    /// @dev A run's totals and the treasury after it, ready for use.
+    function _recallRun(uint32 run) internal returns (eint[] memory books) {
+        Amounts storage totals = _runs[run].totals;
+        books = new eint[](BOOKS);
+        (books[0], books[1], books[2]) = (totals.gross, totals.federal, totals.state);
+        (books[3], books[4], books[5]) = (totals.social, totals.retirement, totals.net);
+        books[TREASURY] = _runs[run].treasury;
+        Veil.recall(_listName("run", run), books);
+    }
+
+    function _amounts(eint[] memory list, uint256 i) private pure returns (Amounts memory) {
+        unchecked {
+            return Amounts(list[i], list[i + 1], list[i + 2], list[i + 3], list[i + 4], list[i + 5]);
+        }
+    }
+
+    function _repeat(eint value, uint256 count) private pure returns (eint[] memory list) {
+        list = new eint[](count);
+        for (uint256 i; i < count; ++i) {
+            list[i] = value;
+        }
+    }
+
+    function _setTreasury(Program memory p, Term next) private returns (eint) {
+        return treasury = _keep(p.runFor(next), employer);
+    }
+
+    function _deposit(Program memory p, bytes calldata cents) private view returns (Term) {
+        return p.mul(p.fromExternal(cents, FUNDING_LIMBS), MICROS_PER_CENT);
     }
 
     function _setRates(Rates memory next) private {

@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {Veil, eint} from "../../Veil.sol";
+import {Program, Term, Veil, eint} from "../../Veil.sol";
 
 /// @title A firm's workers and their terms
 /// @notice Inputs are in cents. Everything derived from them is in micro-dollars (cents times basis
@@ -17,16 +17,24 @@ abstract contract Staff {
         eint net;
     }
 
+    /// @dev The fields up to `salary` share one slot.
     struct Worker {
         bool employed;
-        /// @dev The year that `yearToDate` and `bonusToDate` belong to.
+        /// @dev The year of the latest payslip.
         uint16 year;
         /// @dev Advances settled since the last pay.
         uint16 advances;
+        /// @dev Requests for an advance that the firm's quota has paid for since the last pay.
+        uint8 sponsoredRequests;
         /// @dev Raised by every change of headroom.
         uint64 creditVersion;
         /// @dev The block of the latest payslip, or 0.
         uint64 paidAt;
+        /// @dev A bit for each of the 32 runs from 32 times `runGroup`. Other groups are put away.
+        uint32 runGroup;
+        uint32 paidRuns;
+        /// @dev An advance has changed the balance since the latest payslip.
+        bool isBalanceAdvanced;
         /// @dev In cents, for each run.
         eint salary;
         /// @dev In cents. Unset if the worker has no credit.
@@ -35,10 +43,10 @@ abstract contract Staff {
         eint headroom;
         /// @dev The employer may read it once the worker is dismissed.
         eint owed;
+        /// @dev Before the advances that are owed. It has a meaning only while there are some.
+        eint balanceBefore;
+        /// @dev Stored here only while `isBalanceAdvanced`. Otherwise it is one of `_sums`.
         eint balance;
-        Amounts yearToDate;
-        /// @dev In cents.
-        eint bonusToDate;
     }
 
     /// @notice The terms of a new worker. An empty `limit` gives no credit.
@@ -52,10 +60,15 @@ abstract contract Staff {
     uint8 public constant AMOUNT_LIMBS = 4;
     uint256 public constant MAX_BATCH = 200;
     uint16 internal constant MICROS_PER_CENT = 10_000;
+    uint256 internal constant SUMS = 8;
+    uint256 internal constant BALANCE = 0;
 
     address public immutable employer;
 
     mapping(address account => Worker) internal _workers;
+    /// @dev How the year's latest payslip ends: the balance, the six amounts to date and the bonuses
+    /// to date. They are also a kept list, so a payment takes no new slot for the right to them.
+    mapping(address account => mapping(uint16 year => eint[SUMS])) internal _sums;
 
     event Hired(address indexed worker, eint salary, eint limit);
     event SalaryChanged(address indexed worker, eint salary);
@@ -116,8 +129,9 @@ abstract contract Staff {
         if (worker.advances != 0) _chargeDebt(worker, account);
     }
 
-    function workerOf(address account) external view returns (Worker memory) {
-        return _workers[account];
+    function workerOf(address account) external view returns (Worker memory worker) {
+        worker = _workers[account];
+        if (!worker.isBalanceAdvanced) worker.balance = _sums[account][worker.year][BALANCE];
     }
 
     function areEmployed(address[] calldata accounts) external view returns (bool[] memory are) {
@@ -138,9 +152,27 @@ abstract contract Staff {
         require(worker.employed, NotEmployed(account));
     }
 
-    /// @dev Readies a value for storage: this contract may use it later, and `reader` may read it.
+    /// @dev Readies a value for storage: this contract may use it later, and `reader` may read it for ever.
     function _keep(eint value, address reader) internal returns (eint) {
-        return value.allowThis().allowRead(reader);
+        return value.allowThis().allowReadForever(reader);
+    }
+
+    /// @dev A worker's sums for a year in which it was paid, ready for use.
+    function _recallSums(address account, uint16 year_) internal returns (eint[] memory sums) {
+        eint[SUMS] storage stored = _sums[account][year_];
+        sums = new eint[](SUMS);
+        for (uint256 i; i < SUMS; ++i) {
+            sums[i] = stored[i];
+        }
+        Veil.recall(_sumsName(account, year_), sums);
+    }
+
+    function _sumsName(address account, uint16 year_) internal pure returns (bytes32) {
+        return _listName("sums", uint192(uint160(account)) << 16 | year_);
+    }
+
+    function _listName(bytes8 kind, uint192 key) internal pure returns (bytes32) {
+        return bytes32(kind) | bytes32(uint256(key));
     }
 
     function _checkBatch(uint256 size) internal pure {
@@ -148,16 +180,22 @@ abstract contract Staff {
     }
 
     function _setLimit(Worker storage worker, address account, bytes calldata input) private {
-        eint limit = input.length == 0 ? _keep(Veil.asEint(0), account) : _takeTerm(input, account);
+        Program memory p;
+        eint limit =
+            input.length == 0 ? _keep(p.runFor(p.asEint(0)), account) : _takeTerm(input, account);
         if (worker.advances != 0) {
             // May go below zero, and then no draw can match it.
-            worker.headroom = _keep(worker.headroom.add(limit).sub(worker.limit), account);
+            delete p;
+            Term raised = p.add(p.load(worker.headroom), p.load(limit));
+            worker.headroom = _keep(p.runFor(p.sub(raised, p.load(worker.limit))), account);
         }
         worker.limit = limit;
         ++worker.creditVersion;
     }
 
     function _takeTerm(bytes calldata input, address account) private returns (eint) {
-        return _keep(Veil.fromExternal(input, AMOUNT_LIMBS), account).allowRead(employer);
+        Program memory p;
+        eint term = p.runFor(p.fromExternal(input, AMOUNT_LIMBS));
+        return _keep(term, account).allowReadForever(employer);
     }
 }

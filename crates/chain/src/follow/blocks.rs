@@ -11,8 +11,8 @@ use crate::{Header, RawLog, Rpc, RpcError};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scope {
     All,
-    /// Leaves out operations, which are nearly all of a block.
-    WithoutExecutor,
+    /// Leaves out programs, which are nearly all of a block.
+    WithoutPrograms,
 }
 
 /// A block with the logs that an application asked for.
@@ -63,7 +63,7 @@ impl Rpc {
             for receipt in receipts.iter() {
                 for log in receipt?.logs() {
                     let log = log?;
-                    if scope == Scope::All || log.address != contracts.executor {
+                    if scope == Scope::All || !Event::is_program(log.topics()) {
                         let event = Event::decode(&contracts, log.address, log.topics(), log.data);
                         events.extend(event.map_err(RpcError::malformed)?);
                     }

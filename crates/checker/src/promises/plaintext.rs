@@ -53,8 +53,4 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         }
     }
     verdict.skipped(unknown, "values depend on inputs whose plaintext nobody recorded");
-    verdict.skipped(
-        ledger.underived,
-        "handles were made by a contract that their block does not name: their hash",
-    );
 }

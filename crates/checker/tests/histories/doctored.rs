@@ -43,7 +43,8 @@ fn a_handle_that_understates_its_bound_is_wrong() {
     let (net, mut logs) = (Handle(story.net), Vec::new());
     compute(&mut logs, Operation::Add(net, net));
     let mut data = logs[0].data.to_vec();
-    data[31] -= 1;
+    // The event ends with its one result.
+    *data.last_mut().unwrap() -= 1;
     logs[0].data = data.into();
     story.logs(3).extend(logs);
     story.add(0, Record::Drained { through: 2 });
@@ -80,6 +81,19 @@ fn a_revocation_leaves_another_grantors_grant_standing() {
     let logs = [grant(story.net, Address::ZERO), revoke(story.net, APP)];
     story.logs(1).extend(logs);
     assert_eq!(story.violations(), []);
+}
+
+#[test]
+fn a_permanent_grant_covers_its_list_for_its_reader_and_no_revocation_ends_it() {
+    let violations = |handles: fn(B256) -> Vec<B256>, reader| {
+        let mut story = Story::honest();
+        let net = story.net;
+        story.logs(1).extend([grant_forever(handles(net), reader), revoke(net, APP)]);
+        story.violations()
+    };
+    assert_eq!(violations(|net| vec![B256::ZERO, net], WORKER), []);
+    assert_ne!(violations(|_| vec![B256::ZERO], WORKER), []);
+    assert_ne!(violations(|net| vec![net], APP), []);
 }
 
 #[test]

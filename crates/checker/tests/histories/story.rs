@@ -3,7 +3,7 @@
 //! Block 1 computes `net = (salary + 300) x 7` and lets the worker read it. Block 2 holds the worker's
 //! request, and block 3 the checkpoint of block 1. Three of four nodes are a quorum.
 
-use alloy_primitives::{Address, B256, Bytes, keccak256};
+use alloy_primitives::{Address, B256, keccak256};
 use alloy_sol_types::{SolCall, SolEvent};
 use veilpay_checker::{
     Entry, FinalBlock, History, Log, Opened, Record, Released, Setup, Verdict, Watched, check,
@@ -11,7 +11,8 @@ use veilpay_checker::{
 use veilpay_protocol::abi::{Checkpoints, Decryption, Executor};
 use veilpay_protocol::checkpoint::{Endorsement, Tree};
 use veilpay_protocol::{
-    BatchId, Contracts, Digest, Handle, Identity, Input, Network, Operation, Signature, Vote,
+    BatchId, Computation, Contracts, Digest, Handle, Identity, Input, Network, Operation, Program, Signature,
+    Vote,
 };
 
 pub const APP: Address = Address::repeat_byte(0xa0);
@@ -67,17 +68,11 @@ pub fn setup() -> Setup {
 /// Adds an operation's event to `logs`.
 pub fn compute(logs: &mut Vec<Log>, operation: Operation) -> Handle {
     let result = operation.handle(9, EXECUTOR, APP).unwrap();
-    let (op, lhs, rhs) = operation.words();
-    logs.push(match operation {
-        Operation::Input(input) => {
-            let (sender, input) = (input.sender, Bytes::from(input.bytes.to_vec()));
-            log(
-                EXECUTOR,
-                &Executor::InputSubmitted { result: result.0, app: APP, sender, tenant: sender, input },
-            )
-        }
-        _ => log(EXECUTOR, &Executor::Computed { result: result.0, op, lhs, rhs, tenant: WORKER }),
-    });
+    let computations = vec![Computation { result, operation }];
+    logs.push(log(
+        EXECUTOR,
+        &Program { app: APP, sponsor: APP, computations, ..Program::default() }.to_abi(),
+    ));
     result
 }
 
@@ -89,15 +84,26 @@ pub fn grant(handle: B256, grantor: Address) -> Log {
     log(EXECUTOR, &Executor::Granted { handle, account: WORKER, grantor, readOnly: true })
 }
 
+pub fn grant_forever(handles: Vec<B256>, reader: Address) -> Log {
+    log(EXECUTOR, &Executor::GrantedForever { reader, app: APP, grantor: Default::default(), handles })
+}
+
 pub fn revoke(handle: B256, grantor: Address) -> Log {
     log(EXECUTOR, &Executor::Revoked { handle, account: WORKER, grantor })
 }
 
 pub fn request(id: B256, handle: B256, is_public: bool) -> Log {
-    let handles = vec![handle];
+    let (handles, grantors) = (vec![handle], vec![Executor::Grantor::default()]);
     log(
         DECRYPTION,
-        &Decryption::Requested { id, reader: WORKER, publicKey: B256::ZERO, isPublic: is_public, handles },
+        &Decryption::Requested {
+            id,
+            reader: WORKER,
+            publicKey: B256::ZERO,
+            isPublic: is_public,
+            handles,
+            grantors,
+        },
     )
 }
 
@@ -117,6 +123,7 @@ pub fn certificate(root: B256, signers: &[u8]) -> Record {
         chain_id: 9,
         ledger: String::new(),
         deployed_at: 0,
+        registrar: None,
         operator_quorum: 3,
         key_threshold: 3,
         contracts: Contracts { checkpoints: CHECKPOINTS, ..Contracts::default() },

@@ -59,6 +59,7 @@ impl Shape {
         if let Ok(old) = network_file::read(&dir.join("network.toml")) {
             (options.operators, options.operator_quorum) = (old.operators.len(), old.operator_quorum);
             (options.key_nodes, options.key_threshold) = (old.key_nodes.len(), old.key_threshold);
+            options.registrar = old.registrar;
         }
         let fewest_safe = |size: usize| size * 2 / 3 + 1;
         let operators = self.operators.unwrap_or(options.operators);
@@ -73,6 +74,7 @@ impl Shape {
             key_threshold: (self.key_threshold.or(self.key_nodes.map(fewest_safe)))
                 .unwrap_or(options.key_threshold),
             gateways: self.gateways,
+            registrar: options.registrar,
             pad: Pad {
                 mode: PadMode::Cpu,
                 slots: available_parallelism()?.get().div_ceil(operators.max(1)),

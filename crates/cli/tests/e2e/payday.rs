@@ -59,14 +59,15 @@ async fn only_its_worker_opens_a_payslip(firm: &TestFirm) {
     let (owner, colleague) = (&firm.people[3], &firm.people[0]);
     let record = Payroll::workerOfCall { account: owner.identity.address() };
     let record = firm.client.rpc().call(firm.employer.firm().address(), &record, Tag::Latest).await.unwrap();
-    let net_pay = [Handle(record.yearToDate.net)];
+    // One amount of a payslip's list. The client has to find that list for itself.
+    let balance = [Handle(record.balance)];
     for outsider in [&*colleague.identity, &Identity::generate(&mut rand::thread_rng())] {
-        assert!(matches!(firm.client.decrypt(outsider, &net_pay).await, Err(Error::Denied)));
+        assert!(matches!(firm.client.decrypt(outsider, &balance).await, Err(Error::Denied)));
         let totals = firm.employer.firm().totals(outsider, None).await;
         assert!(matches!(totals, Err(veilpay_payroll::Error::Client(Error::Denied))));
     }
-    assert!(matches!(firm.client.decrypt_public(&net_pay).await, Err(Error::Denied)));
-    firm.client.decrypt(&owner.identity, &net_pay).timeout(PATIENCE).await.unwrap();
+    assert!(matches!(firm.client.decrypt_public(&balance).await, Err(Error::Denied)));
+    firm.client.decrypt(&owner.identity, &balance).timeout(PATIENCE).await.unwrap();
 }
 
 async fn an_advance_within_the_limit_settles(person: &Person) -> Cents {

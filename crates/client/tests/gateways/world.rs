@@ -65,6 +65,7 @@ impl World {
             chain_id: 1,
             ledger: String::new(),
             deployed_at: 0,
+            registrar: None,
             operator_quorum: 0,
             key_threshold: 9,
             contracts: Contracts::default(),
@@ -155,6 +156,7 @@ impl Ledger {
             "eth_getBlockByNumber" => json!({
                 "number": "0x9", "hash": zero, "parentHash": zero, "timestamp": "0x1", "receiptsRoot": zero, "transactions": [],
             }),
+            "eth_getLogs" => json!([]),
             "eth_getCode" => json!("0xc0de"),
             "eth_call" if call["params"][0]["to"].is_null() => json!("0xc0de"),
             _ => {
@@ -166,7 +168,8 @@ impl Ledger {
                     }
                     Executor::deployedAtCall::SELECTOR => U256::ZERO.abi_encode(),
                     KeyGeneration::publicKeysCall::SELECTOR => keys.abi_encode(),
-                    Decryption::mayReadCall::SELECTOR => vec![!self.denies].abi_encode(),
+                    Decryption::mayReadCall::SELECTOR =>
+                        vec![Executor::Access { isAllowed: !self.denies, ..Default::default() }].abi_encode(),
                     Decryption::requestedAtCall::SELECTOR => U256::from(self.requested_at).abi_encode(),
                     Checkpoints::rootOfCall::SELECTOR => self.root.abi_encode(),
                     other => panic!("unexpected call {other:?}"),

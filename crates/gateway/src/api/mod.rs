@@ -23,7 +23,8 @@ use veilpay_protocol::gateway::{CLAIMS_PATH, DECRYPT_PATH, HANDLES_PATH, Problem
 use crate::Gateway;
 
 const OPENAPI: &str = include_str!("../../openapi.json");
-const MAX_DECRYPT_BYTES: usize = 8 << 10;
+/// Room for a request that shows as many lists as it may.
+const MAX_DECRYPT_BYTES: usize = 80 << 10;
 const MAX_CLAIM_BYTES: usize = 1 << 20;
 
 pub fn router(gateway: Arc<Gateway>) -> Router {

@@ -1,13 +1,24 @@
 //! From a request's arrival until its block is final.
 
 use veilpay_protocol::gateway::{Problem, ProblemKind};
-use veilpay_protocol::{ChainUpdate, Request, RequestId, SignedRequest};
+use veilpay_protocol::{ChainUpdate, RequestId, SignedRequest};
 
 use super::{Desk, Lane, Phase, rate_limited};
 
 /// Keeps one screening's calls within what public endpoints allow.
 const MAX_SCREENED_REQUESTS: usize = 256;
 const MAX_SCREENED_HANDLES: usize = 1024;
+/// Checking one handle costs the ledger about as much as hashing this many of a grant's list.
+const LISTED_PER_HANDLE: usize = 16;
+
+/// A request to ask the ledger about.
+#[derive(Debug)]
+pub struct Screening {
+    /// What the verdict comes back under: the id, unless this is a rival of an open request.
+    pub key: RequestId,
+    pub id: RequestId,
+    pub signed: SignedRequest,
+}
 
 /// What the ledger's latest state says of a request.
 #[derive(Clone, Copy, Debug)]
@@ -27,7 +38,7 @@ pub struct Batch {
 
 impl Desk {
     /// Requests to ask the ledger about. Each must come back through `screened` or `screening_failed`.
-    pub fn take_unscreened(&mut self) -> Vec<(RequestId, Request)> {
+    pub fn take_unscreened(&mut self) -> Vec<Screening> {
         let (mut taken, mut handles) = (Vec::new(), 0);
         while taken.len() < MAX_SCREENED_REQUESTS
             && handles < MAX_SCREENED_HANDLES
@@ -35,14 +46,21 @@ impl Desk {
         {
             if let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.phase == Phase::Unscreened) {
                 entry.phase = Phase::Screening;
-                handles += entry.signed.request.handles.len();
-                taken.push((id, entry.signed.request.clone()));
+                let listed: usize = entry.signed.grants.iter().map(Vec::len).sum();
+                handles += entry.signed.request.handles.len() + listed.div_ceil(LISTED_PER_HANDLE);
+                taken.push(Screening {
+                    key: id,
+                    id: entry.rival_of.unwrap_or(id),
+                    signed: entry.signed.clone(),
+                });
             }
         }
         taken
     }
 
-    pub fn screened(&mut self, id: RequestId, verdict: Verdict, now_ms: u64) {
+    pub fn screened(&mut self, key: RequestId, verdict: Verdict, now_ms: u64) {
+        let is_good = verdict.may_read || verdict.requested_at.is_some();
+        let id = if is_good { self.promote_rival(key) } else { key };
         if let Err(problem) = self.admit(id, verdict, now_ms) {
             self.refuse(id, problem);
         }
@@ -86,7 +104,7 @@ impl Desk {
             self.limits.open(lane)?;
             entry.lane = Some(lane);
         }
-        self.limits.enqueue(lane, id, request, now_ms)?;
+        self.limits.enqueue(lane, id, &entry.signed, now_ms)?;
         entry.enter(Phase::Queued);
         self.signals.submit = true;
         Ok(())

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use veilpay_protocol::gateway::{Problem, ProblemKind};
-use veilpay_protocol::{Address, Handle, Request, RequestId};
+use veilpay_protocol::{Address, Handle, Request, RequestId, SignedRequest};
 
 use super::bucket::{Bucket, Buckets, Rate};
 use super::fair::FairQueue;
@@ -13,8 +13,12 @@ const BURST_MS: u64 = 10_000;
 const GAS_BURST_MS: u64 = 1000;
 /// Upper bounds on what `Decryption.submit` uses.
 const BATCH_GAS: u64 = 40_000;
-const REQUEST_GAS: u64 = 45_000;
-const HANDLE_GAS: u64 = 10_000;
+const REQUEST_GAS: u64 = 50_000;
+const HANDLE_GAS: u64 = 20_000;
+const GRANT_GAS: u64 = 10_000;
+/// For each handle in a grant's list, and for each time that it is compared with one of the request's.
+const LISTED_GAS: u64 = 1_400;
+const COMPARISON_GAS: u64 = 100;
 /// Small enough for any EVM chain's cap on one transaction.
 const MAX_BATCH_GAS: u64 = 10_000_000;
 
@@ -92,12 +96,12 @@ impl Limits {
         &mut self,
         lane: Lane,
         id: RequestId,
-        request: &Request,
+        signed: &SignedRequest,
         now_ms: u64,
     ) -> Result<(), Problem> {
-        charge(&mut self.new_requests, &self.settings, lane, request, now_ms)?;
+        charge(&mut self.new_requests, &self.settings, lane, &signed.request, now_ms)?;
         let budget = if matches!(lane, Lane::Public(_)) { &mut self.public } else { &mut self.readers };
-        budget.queue.push(lane, (id, REQUEST_GAS + HANDLE_GAS * request.handles.len() as u64));
+        budget.queue.push(lane, (id, gas_of(signed)));
         Ok(())
     }
 
@@ -135,6 +139,18 @@ impl Limits {
         self.readers.queue.retain(|&(id, _)| is_queued(id));
         self.public.queue.retain(|&(id, _)| is_queued(id));
     }
+}
+
+/// `contracts/test/Gas.t.sol` holds the contract to this.
+fn gas_of(signed: &SignedRequest) -> u64 {
+    let handles = signed.request.handles.len() as u64;
+    let listed: u64 = signed.grants.iter().map(|list| list.len() as u64).sum();
+    // The request's own list is searched like a grant's.
+    REQUEST_GAS
+        + HANDLE_GAS * handles
+        + GRANT_GAS * signed.grants.len() as u64
+        + LISTED_GAS * listed
+        + COMPARISON_GAS * handles * (listed + handles)
 }
 
 fn charge(

@@ -14,6 +14,7 @@ mod bucket;
 mod fair;
 mod inclusion;
 mod limits;
+mod rivals;
 mod serving;
 mod stats;
 #[cfg(test)]
@@ -29,7 +30,7 @@ use answers::Answers;
 pub use answers::Nodes;
 pub use bucket::{Bucket, Buckets, Rate};
 use fair::FairQueue;
-pub use inclusion::{Batch, Verdict};
+pub use inclusion::{Batch, Screening, Verdict};
 pub use limits::rate_limited;
 use limits::{Lane, Limits};
 pub use serving::{Interest, Round};
@@ -61,6 +62,8 @@ pub type Changes = watch::Receiver<Option<Problem>>;
 #[derive(Debug)]
 struct Entry {
     signed: SignedRequest,
+    /// The open request that this one differs from only in its grants. See [`rivals`].
+    rival_of: Option<RequestId>,
     phase: Phase,
     /// Whose place it holds, once this gateway has taken on its gas.
     lane: Option<Lane>,
@@ -148,10 +151,16 @@ impl Desk {
         Some(entry.changes.subscribe())
     }
 
-    /// Opens a request whose signature has been checked.
-    pub fn open(&mut self, id: RequestId, signed: SignedRequest, now_ms: u64) -> Result<Changes, Problem> {
-        if let Some(changes) = self.rejoin(id, now_ms) {
-            return Ok(changes);
+    /// Opens a request whose signature has been checked, and returns its [key](Self::key_of).
+    pub fn open(
+        &mut self,
+        id: RequestId,
+        signed: SignedRequest,
+        now_ms: u64,
+    ) -> Result<(RequestId, Changes), Problem> {
+        let key = self.key_of(id, &signed.grants);
+        if let Some(changes) = self.rejoin(key, now_ms) {
+            return Ok((key, changes));
         }
         let reader = signed.request.reader;
         if self.entries.len() >= self.max_entries
@@ -165,6 +174,7 @@ impl Desk {
         let (sender, changes) = watch::channel(None);
         let entry = Entry {
             signed,
+            rival_of: (key != id).then_some(id),
             phase: Phase::Unscreened,
             lane: None,
             is_guest: false,
@@ -176,10 +186,10 @@ impl Desk {
             is_served: false,
             changes: sender,
         };
-        self.entries.insert(id, entry);
-        self.unscreened.push(reader, id);
+        self.entries.insert(key, entry);
+        self.unscreened.push(reader, key);
         self.signals.screen = true;
-        Ok(changes)
+        Ok((key, changes))
     }
 
     /// Forgets what nobody asks for any more. Call it about once a second.

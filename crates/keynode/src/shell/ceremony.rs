@@ -135,7 +135,7 @@ impl Member<'_> {
         let mut found = BTreeMap::new();
         for &number in view.dealt_at.iter().collect::<BTreeSet<_>>() {
             for event in
-                self.rpc.final_block(number, self.ctx.network.contracts, Scope::WithoutExecutor).await?.events
+                self.rpc.final_block(number, self.ctx.network.contracts, Scope::WithoutPrograms).await?.events
             {
                 if let Event::Dealt { attempt, dealer, dealing } = event
                     && attempt == view.attempt

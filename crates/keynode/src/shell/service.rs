@@ -93,7 +93,7 @@ impl Service {
     }
 
     async fn follow_chain(&self, start: BlockId) -> Result<()> {
-        let mut updates = follow(self.rpc.clone(), &self.ctx.network, Scope::WithoutExecutor, Some(start));
+        let mut updates = follow(self.rpc.clone(), &self.ctx.network, Scope::WithoutPrograms, Some(start));
         let mut saved_at = Instant::now();
         while let Some(update) = updates.recv().await {
             let update = update.map_err(|violation| self.ctx.halt(violation))?;
@@ -187,7 +187,7 @@ impl Service {
             }
             Action::Reload { block } => {
                 let contracts = self.ctx.network.contracts;
-                let block = self.rpc.final_block(block, contracts, Scope::WithoutExecutor).await?;
+                let block = self.rpc.final_block(block, contracts, Scope::WithoutPrograms).await?;
                 self.node.lock().on_reloaded(&block);
                 self.progress.send_replace(());
             }

@@ -62,6 +62,7 @@ pub fn ciphertext(handle: Handle) -> Bytes {
 pub fn request(id: u64, handles: &[u64]) -> Requested {
     Requested {
         id: word(id),
+        grantors: vec![Default::default(); handles.len()],
         reader: Address::ZERO,
         public_key: SealingKey::from_bytes(&READER_SECRET).public_key().into(),
         is_public: false,
@@ -81,6 +82,7 @@ fn network() -> Network {
         chain_id: 1,
         ledger: String::new(),
         deployed_at: 0,
+        registrar: None,
         operator_quorum: 14,
         key_threshold: 9,
         contracts: Contracts::default(),

@@ -33,7 +33,7 @@ const RESEND_PAUSE: Duration = Duration::from_millis(200);
 const DEPLOYED_AT_ONCE: usize = 1024;
 const DEPLOY_GAS: u64 = 3_000_000;
 const REQUEST_GAS: u64 = 100_000;
-const GAS_PER_REQUESTED_HANDLE: u64 = 10_000;
+const GAS_PER_REQUESTED_HANDLE: u64 = 20_000;
 const LOWEST_PRIORITY: i32 = 19;
 
 /// Attackers share no connection, queue or thread pool with honest people. If they did, the benchmark would
@@ -271,7 +271,7 @@ impl Attacker {
     }
 
     fn sign(&self, account: usize, handles: &[Handle]) -> Decrypt {
-        self.client.decrypt(&self.accounts[account].identity, handles).timeout(Duration::MAX)
+        self.client.decrypt(&self.accounts[account].identity, handles).grants([]).timeout(Duration::MAX)
     }
 
     fn count_request(&self, request: &Decrypt) {

@@ -18,7 +18,7 @@ const HANDLES_IN_A_TRANSACTION: usize = 2500;
 const STOCKED_AT_ONCE: usize = 256;
 const BASE_GAS: u64 = 300_000;
 const GAS_PER_INPUT: u64 = 300_000;
-const GAS_PER_HANDLE: u64 = 45_000;
+const GAS_PER_HANDLE: u64 = 60_000;
 
 pub struct Reader {
     /// By account.

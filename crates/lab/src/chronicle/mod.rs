@@ -61,7 +61,10 @@ impl Chronicle {
 
     /// Ends only if the ledger breaks its word.
     pub async fn follow(&self, rpc: Rpc, from_block: u64, recorder: &Recorder) -> Result<()> {
-        let is_no_grant = |log: &RawLog<'_>| log.topics().first() != Some(&Executor::Granted::SIGNATURE_HASH);
+        let is_no_grant = |log: &RawLog<'_>| {
+            let grants = [Executor::Granted::SIGNATURE_HASH, Executor::GrantedForever::SIGNATURE_HASH];
+            !log.topics().first().is_some_and(|topic| grants.contains(topic))
+        };
         let mut updates = follow_logs(rpc, is_no_grant, Start::At(from_block));
         let mut not_final = VecDeque::new();
         while let Some(update) = updates.recv().await {
@@ -91,11 +94,11 @@ impl Chronicle {
         let mut attack_page = Page::new(block.header.number, Instant::now());
         let mut seen = NotFinal::default();
         for log in block.logs.iter().map(|log| &log.log) {
-            let mut sighting = None;
+            let (mut sighting, mut grant) = (None, None);
             match Event::decode(&self.contracts, log.address, log.topics(), &log.data.data)? {
                 Some(Event::Program(program)) => {
-                    let page =
-                        if self.cast.is_attacker(program.sponsor) { &mut attack_page } else { &mut page };
+                    let is_honest = program.app == self.workbench || self.firm_of.contains_key(&program.app);
+                    let page = if is_honest { &mut page } else { &mut attack_page };
                     program.computations.iter().for_each(|it| page.push(it));
                 }
                 Some(Event::Recorded { batch, .. }) => page.recorded.push(batch.block()),
@@ -109,15 +112,21 @@ impl Chronicle {
                     let firm = self.firm_of.get(&log.address);
                     let entry = firm.and_then(|&firm| apps::payroll_entry(&self.cast, firm, log));
                     sighting = entry.as_ref().and_then(|entry| self.payroll_sighting(entry));
+                    grant = entry.as_ref().and_then(apps::granted_list);
                     if let Some(Entry::Paid { worker, run, ref payslip }) = entry {
                         let statement = Subject::Statement { worker, run };
-                        self.sightings.see(statement, payslip.rest_of_statement(), &mut seen.changes);
+                        self.sightings.see(
+                            statement,
+                            payslip.rest_of_statement(),
+                            grant.clone(),
+                            &mut seen.changes,
+                        );
                     }
                     seen.entries.extend(entry);
                 }
             }
             if let Some((subject, handles)) = sighting {
-                self.sightings.see(subject, handles, &mut seen.changes);
+                self.sightings.see(subject, handles, grant, &mut seen.changes);
             }
         }
         attack_page.recorded.clone_from(&page.recorded);

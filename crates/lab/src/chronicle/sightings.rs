@@ -31,6 +31,8 @@ pub enum Subject {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Sighting {
     handles: Vec<Handle>,
+    /// The list in which they were granted for ever, if they were.
+    grant: Option<Vec<Handle>>,
     final_at: Option<Instant>,
 }
 
@@ -50,9 +52,15 @@ impl Sightings {
         Watch { subject, receiver, sightings: self.clone() }
     }
 
-    pub fn see(&self, subject: Subject, handles: Vec<Handle>, changes: &mut Changes) {
+    pub fn see(
+        &self,
+        subject: Subject,
+        handles: Vec<Handle>,
+        grant: Option<Vec<Handle>>,
+        changes: &mut Changes,
+    ) {
         if let Some(sender) = self.0.lock().get(&subject) {
-            changes.0.push((subject, sender.send_replace(Some(Sighting { handles, final_at: None }))));
+            changes.0.push((subject, sender.send_replace(Some(Sighting { handles, grant, final_at: None }))));
         }
     }
 
@@ -80,6 +88,10 @@ pub struct Watch {
 impl Watch {
     pub fn now(&self) -> Option<Vec<Handle>> {
         self.receiver.borrow().as_ref().map(|seen| seen.handles.clone())
+    }
+
+    pub fn grant(&self) -> Option<Vec<Handle>> {
+        self.receiver.borrow().as_ref()?.grant.clone()
     }
 
     /// Waits until a block shows the subject.
@@ -125,7 +137,7 @@ mod tests {
 
     fn block(sightings: &Sightings, balances: &[u8]) -> Changes {
         let mut changes = Changes::default();
-        balances.iter().for_each(|&byte| sightings.see(ACCOUNT, handles(byte), &mut changes));
+        balances.iter().for_each(|&byte| sightings.see(ACCOUNT, handles(byte), None, &mut changes));
         changes
     }
 

@@ -98,6 +98,6 @@ async fn send_and_read(
     )?;
     stage.recorder.record(Record::Input { handle: handle.0, value: 0 });
     stage.send(&vandal, tx).await.included().await?;
-    stage.read(Class::BadInput, due_s, &stage.person(&vandal), || vec![handle]).await;
+    stage.read(Class::BadInput, due_s, &stage.person(&vandal), None, || vec![handle]).await;
     Ok(())
 }

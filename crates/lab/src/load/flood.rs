@@ -73,7 +73,9 @@ async fn offer(stage: Arc<Stage>, readable: Arc<Readable>, index: usize, part: P
 
 async fn read(stage: Arc<Stage>, grant: Grant, due_s: f64, is_old: bool) -> Result<()> {
     let old_value = is_old.then(|| stage.waits.begin(Class::OldValue, due_s));
-    stage.read(Class::Flood, due_s, &stage.person(&grant.reader), || vec![grant.handle]).await;
+    stage
+        .read(Class::Flood, due_s, &stage.person(&grant.reader), grant.list.as_deref(), || vec![grant.handle])
+        .await;
     old_value.into_iter().for_each(|wait| stage.waits.end(wait, stage.now_s()));
     Ok(())
 }

@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use alloy_primitives::Log;
 use alloy_sol_types::SolEvent;
 use parking_lot::RwLock;
 use rand::Rng;
@@ -12,7 +13,10 @@ use tokio::{sync::oneshot, time::Instant};
 use veilpay_chain::{LogBlock, RawLog, Start, follow_logs};
 use veilpay_protocol::{
     BatchId, ChainUpdate, Contracts, Handle, Identity, Tier,
-    abi::{Checkpoints::Recorded, Executor::Granted},
+    abi::{
+        Checkpoints::Recorded,
+        Executor::{Granted, GrantedForever},
+    },
 };
 
 use super::zipf::Ranking;
@@ -22,6 +26,8 @@ use crate::{apps, stage::Stage};
 pub struct Grant {
     pub handle: Handle,
     pub reader: Arc<Identity>,
+    /// The list that it was granted in, if that was for ever.
+    pub list: Option<Arc<[Handle]>>,
     /// Payroll grants a handle in the transaction that makes it, so this is the handle's block too.
     block: u64,
 }
@@ -44,7 +50,11 @@ pub async fn gather(stage: &Arc<Stage>) -> Arc<Readable> {
     let (of, gathered) = (stage.clone(), readable.clone());
     let Contracts { executor, checkpoints, .. } = stage.network.contracts;
     stage.spawn_service(async move {
-        let wanted = [(executor, Granted::SIGNATURE_HASH), (checkpoints, Recorded::SIGNATURE_HASH)];
+        let wanted = [
+            (executor, Granted::SIGNATURE_HASH),
+            (executor, GrantedForever::SIGNATURE_HASH),
+            (checkpoints, Recorded::SIGNATURE_HASH),
+        ];
         let keep = move |log: &RawLog<'_>| {
             log.topics().first().is_some_and(|&topic| wanted.contains(&(log.address, topic)))
         };
@@ -78,6 +88,18 @@ fn checkpoints_in(block: &LogBlock) -> impl Iterator<Item = u64> {
     batches.filter(|batch| batch.tier() == Tier::Covered).map(BatchId::block)
 }
 
+fn grants_in(stage: &Stage, log: &Log, block: u64) -> Option<Vec<Grant>> {
+    if let Some(Granted { handle, account, .. }) = apps::event(log) {
+        let reader = stage.cast.worker_or_employer(account)?.clone();
+        return Some(vec![Grant { handle: Handle(handle), reader, list: None, block }]);
+    }
+    let GrantedForever { reader, handles, .. } = apps::event(log)?;
+    let reader = stage.cast.worker_or_employer(reader)?;
+    let list: Arc<[Handle]> = handles.into_iter().map(Handle).collect();
+    let grant = |&handle| Grant { handle, reader: reader.clone(), list: Some(list.clone()), block };
+    Some(list.iter().map(grant).collect())
+}
+
 impl Readable {
     pub fn pick(&self, zipf: f64, rng: &mut impl Rng) -> Option<Grant> {
         self.0.read().grants.pick(zipf, rng).cloned()
@@ -102,11 +124,8 @@ impl Readable {
 
     fn finalize(&self, stage: &Stage, block: &LogBlock) {
         let number = block.header.number;
-        let grant = |granted: Granted| {
-            let reader = stage.cast.worker_or_employer(granted.account)?.clone();
-            Some(Grant { handle: Handle(granted.handle), reader, block: number })
-        };
-        let mut fresh: Vec<_> = block.logs.iter().filter_map(|log| grant(apps::event(&log.log)?)).collect();
+        let mut fresh: Vec<_> =
+            block.logs.iter().filter_map(|log| grants_in(stage, &log.log, number)).flatten().collect();
         // A salary has two readers, and still only one rank.
         fresh.dedup_by_key(|grant| grant.handle);
         let mut rng = stage.cast.rng(&format!("ranks/{number}"));

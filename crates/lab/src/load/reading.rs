@@ -30,7 +30,7 @@ impl Stage {
     /// Signs a request of someone who has just arrived. `entitled` says that it is owed an answer even if it
     /// never reaches the ledger.
     pub fn request(&self, reader: &Identity, handles: &[Handle], entitled: bool) -> Decrypt {
-        self.request_through(&self.client.separate(), reader, handles, entitled)
+        self.request_through(&self.client.separate(), reader, handles, None, entitled)
     }
 
     fn request_through(
@@ -38,10 +38,11 @@ impl Stage {
         client: &Client,
         reader: &Identity,
         handles: &[Handle],
+        grant: Option<Vec<Handle>>,
         entitled: bool,
     ) -> Decrypt {
         // Nobody gives up: the end of the run cuts off whoever still waits.
-        let request = client.decrypt(reader, handles).timeout(Duration::MAX);
+        let request = client.decrypt(reader, handles).grants(grant).timeout(Duration::MAX);
         self.asked(request.id(), reader.address(), handles, entitled);
         request
     }
@@ -54,9 +55,25 @@ impl Stage {
     }
 
     /// A read that is due and allowed. It is for whatever `handles` gives at the time of each attempt.
-    pub async fn read(&self, class: Class, due_s: f64, reader: &Person, handles: impl Fn() -> Vec<Handle>) {
+    pub async fn read(
+        &self,
+        class: Class,
+        due_s: f64,
+        reader: &Person,
+        grant: Option<&[Handle]>,
+        handles: impl Fn() -> Vec<Handle>,
+    ) {
         let wait = self.waits.begin(class, due_s);
-        while !self.answer(self.request_through(&reader.client, &reader.identity, &handles(), true)).await {
+        while !self
+            .answer(self.request_through(
+                &reader.client,
+                &reader.identity,
+                &handles(),
+                grant.map(<[_]>::to_vec),
+                true,
+            ))
+            .await
+        {
             sleep(PAUSE).await;
         }
         self.waits.end(wait, self.now_s());
@@ -72,7 +89,8 @@ impl Stage {
     ) -> T {
         loop {
             let handles = subject.seen().await;
-            let request = self.request_through(&reader.client, &reader.identity, &handles, true);
+            let request =
+                self.request_through(&reader.client, &reader.identity, &handles, subject.grant(), true);
             let id = request.id();
             let made = on_request(id);
             tokio::select! {

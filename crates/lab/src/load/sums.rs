@@ -97,7 +97,7 @@ pub async fn play_reads(stage: Arc<Stage>, venue: Arc<Venue>, account: u32, hot:
         stage.until(due_s).await;
         let (of, owner, balance) = (stage.clone(), owner.clone(), balance.clone());
         stage.spawn(async move {
-            of.read(Class::Hot, due_s, &owner, || balance.now().unwrap_or_else(|| vec![opening])).await;
+            of.read(Class::Hot, due_s, &owner, None, || balance.now().unwrap_or_else(|| vec![opening])).await;
             Ok(())
         });
     }

@@ -128,9 +128,10 @@ mod tests {
             publicKey: B256::ZERO,
             expiry: 0,
             signature: vec![0; 65].into(),
+            grants: Vec::new(),
         };
         let input = Decryption::submitCall { requests: vec![request(1), request(13)] }.abi_encode();
         let share = |handles| share_of_call_data(&input, |request| request.handles.len() == handles);
-        assert_eq!([share(1), share(13), share(7)], [Some(12.0 / 36.0), Some(24.0 / 36.0), None]);
+        assert_eq!([share(1), share(13), share(7)], [Some(14.0 / 40.0), Some(26.0 / 40.0), None]);
     }
 }

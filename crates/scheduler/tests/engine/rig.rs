@@ -116,6 +116,7 @@ impl Rig {
     pub fn request(&mut self, handle: Handle) {
         let (id, reader, public_key) = Default::default();
         self.events.push(Event::Requested(Requested {
+            grantors: Vec::new(),
             id,
             reader,
             public_key,

@@ -1,5 +1,6 @@
 mod inclusion;
 mod limits;
+mod rivals;
 mod serving;
 
 use std::sync::Arc;
@@ -43,8 +44,8 @@ impl World {
         self.requests += 1;
         let (id, reader) = (U256::from(self.requests).into(), Address::from_word(U256::from(reader).into()));
         let request = Request { reader, handles: handles.to_vec(), public_key: id, expiry: 100 };
-        let signed = SignedRequest { request, signature: Signature(Default::default()) };
-        Ok(Poll { id, changes: self.desk.open(id, signed, self.now_ms)? })
+        let signed = SignedRequest { request, signature: Signature(Default::default()), grants: Vec::new() };
+        Ok(Poll { id, changes: self.desk.open(id, signed, self.now_ms)?.1 })
     }
 
     fn ask(&mut self, reader: u64, verdict: Verdict) -> Poll {
@@ -55,7 +56,7 @@ impl World {
 
     fn screen(&mut self, verdict: Verdict) -> usize {
         let requests = self.desk.take_unscreened();
-        requests.iter().for_each(|&(id, _)| self.desk.screened(id, verdict, self.now_ms));
+        requests.iter().for_each(|request| self.desk.screened(request.key, verdict, self.now_ms));
         requests.len()
     }
 
@@ -71,6 +72,7 @@ impl World {
                 public_key: id,
                 is_public: false,
                 handles: vec![HANDLE],
+                grantors: vec![Default::default()],
             })
         };
         let events = ids.iter().map(event).collect();

@@ -1,0 +1,85 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+/// @notice The steps of a program. All but `Mark` are operations, and have a result.
+enum Op {
+    Input,
+    Constant,
+    Add,
+    Sub,
+    Neg,
+    Mul,
+    Fold,
+    Mark
+}
+
+// The same as numbers, since every use of an enum checks its range again.
+uint256 constant INPUT = uint256(Op.Input);
+uint256 constant CONSTANT = uint256(Op.Constant);
+uint256 constant ADD = uint256(Op.Add);
+uint256 constant SUB = uint256(Op.Sub);
+uint256 constant NEG = uint256(Op.Neg);
+uint256 constant MUL = uint256(Op.Mul);
+uint256 constant FOLD = uint256(Op.Fold);
+uint256 constant MARK = uint256(Op.Mark);
+
+/// @title The handle of an operation's result
+/// @notice A handle is 25 bytes of hash, one byte of width and six bytes of limb bound. The hash
+/// covers the calling contract, so nobody gains a right by repeating another's operation. It covers
+/// nothing about the block, so a reorganization changes which handles exist but never what they mean.
+library Handles {
+    /// @notice Within these two limits every ciphertext can be decoded.
+    uint256 internal constant MAX_LIMBS = 8;
+    uint256 internal constant MAX_BOUND = 2 ** 42;
+    uint256 private constant BOUND_BITS = 2 ** 48 - 1;
+
+    error WidthOutOfRange(uint256 limbs);
+    error BoundOverflow(uint256 bound);
+
+    /// @param lhs The first operand, the constant, or the hash of an input.
+    /// @param rhs The second operand, the factor, or an input's sender and width. Otherwise zero.
+    function derive(uint256 op, uint256 lhs, uint256 rhs) internal view returns (bytes32 handle) {
+        // Rights exist only on derived handles, so an operand's shape can be believed, and nothing
+        // here can overflow.
+        (uint256 limbs, uint256 bound) = (lhs >> 48 & 0xff, lhs & BOUND_BITS);
+        unchecked {
+            if (op == ADD || op == SUB) {
+                if (rhs >> 48 & 0xff > limbs) limbs = rhs >> 48 & 0xff;
+                bound += rhs & BOUND_BITS;
+            } else if (op == MUL) {
+                if (rhs > 0xff) ++limbs;
+                bound *= (rhs & 0xff) + (rhs >> 8);
+            } else if (op == FOLD) {
+                (limbs, bound) = (1, bound * (((1 << 8 * limbs) - 1) / 255));
+            } else if (op == INPUT) {
+                (limbs, bound) = (rhs & 0xff, 255);
+            } else if (op == CONSTANT) {
+                (limbs, bound) = _shapeOf(lhs);
+            }
+        }
+        if (limbs == 0 || limbs > MAX_LIMBS) revert WidthOutOfRange(limbs);
+        if (bound > MAX_BOUND) revert BoundOverflow(bound);
+        return bytes32(_hash(op, lhs, rhs) >> 56 << 56 | limbs << 48 | bound);
+    }
+
+    function _shapeOf(uint256 value) private pure returns (uint256 limbs, uint256 bound) {
+        for (; value != 0 || limbs == 0; value >>= 8) {
+            if (value & 0xff > bound) bound = value & 0xff;
+            ++limbs;
+        }
+    }
+
+    /// @dev `keccak256(abi.encode(...))` of these six words, without taking up memory.
+    function _hash(uint256 op, uint256 lhs, uint256 rhs) private view returns (uint256 hash) {
+        assembly ("memory-safe") {
+            let words := mload(0x40)
+            mstore(words, chainid())
+            mstore(add(words, 32), address())
+            mstore(add(words, 64), caller())
+            mstore(add(words, 96), op)
+            mstore(add(words, 128), lhs)
+            mstore(add(words, 160), rhs)
+            hash := keccak256(words, 192)
+        }
+    }
+}

@@ -1,0 +1,225 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {Decryption} from "../src/Decryption.sol";
+import {eint} from "../src/Veil.sol";
+import {Staff} from "../src/apps/payroll/Staff.sol";
+import {Firm} from "./support/Firm.sol";
+import {vm} from "./support/Test.sol";
+
+/// @dev Whole transactions, with their calldata and before refunds, on a network with a registrar.
+/// `forge test --mc GasTest -vv` prints the figures.
+/// forge-config: default.isolate = true
+/// forge-config: default.fuzz.runs = 32
+contract GasTest is Firm {
+    uint256 private constant FIRST_PAYMENT_GAS = 420_000;
+    uint256 private constant LATER_PAYMENT_GAS = 250_000;
+    /// @dev That of a real input of four limbs.
+    uint256 private constant INPUT_BYTES = 992;
+    uint64 private constant AMPLE_MS = 1e9;
+
+    address[] private workers;
+    uint256 private inputsMade;
+
+    event log_named_uint(string key, uint256 value);
+
+    function test_aPaymentInABatchOf50IsWithinItsBudget() public {
+        _assertPayments(50, 0);
+    }
+
+    function test_aPaymentInABatchOf25IsWithinItsBudget() public {
+        _assertPayments(25, 0);
+    }
+
+    function test_aPaymentInABatchOf200IsWithinItsBudget() public {
+        _assertPayments(200, 0);
+    }
+
+    /// @dev Each of these batches begins a run, which takes nine new slots.
+    function test_aSmallBatchCostsLittleMoreThanItsPayments() public {
+        _assertPayments(5, 350_000);
+    }
+
+    function test_aBatchOfOneCostsLittleMoreThanItsPayment() public {
+        _assertPayments(1, 400_000);
+    }
+
+    function test_aBatchTakesTheSameGasInEitherTier() public {
+        _assertTiersAlike(true);
+    }
+
+    function test_aBatchThatBuildsOnBestEffortWorkTakesTheSameGasInEitherTier() public {
+        _assertTiersAlike(false);
+    }
+
+    /// @dev The worst case: little other gas, and operands that are each owed for in another block.
+    function test_payingDebtsTakesNoMoreGasThanLeavingThem() public {
+        bytes memory code = hex"01";
+        bytes32[] memory operands = new bytes32[](20);
+        for (uint16 i; i < operands.length; ++i) {
+            operands[i] = this.keptConstant(i);
+            code = abi.encodePacked(code, hex"04", 256 + i);
+            vm.roll(vm.getBlockNumber() + 1);
+        }
+        uint256 snapshot = vm.snapshotState();
+        executor.run(code, abi.encodePacked(operands), new bytes[](0), true);
+        uint256 bestEffort = _used("20 debts, left");
+        vm.revertToState(snapshot);
+        _setQuota(address(this), AMPLE_MS, 0);
+        executor.run(code, abi.encodePacked(operands), new bytes[](0), true);
+        _assertClose(bestEffort, _used("20 debts, paid"), 2, 0);
+    }
+
+    function test_oneOperationTakesTheSameGasInEitherTier() public {
+        executor.constantOf(1);
+        uint256 bestEffort = _used("a constant, best effort");
+        _setQuota(address(this), AMPLE_MS, 0);
+        executor.constantOf(1);
+        _assertClose(bestEffort, _used("a constant, covered"), 0, 3_000);
+    }
+
+    /// @dev `crates/payroll/src/contract.rs` sets these limits.
+    function test_theOtherCallsOfAPayrollFitTheClientsLimits() public {
+        _setQuota(address(this), AMPLE_MS, 0);
+        Staff.Hire[] memory hires = new Staff.Hire[](20);
+        for (uint256 i; i < hires.length; ++i) {
+            hires[i] = Staff.Hire(address(uint160(0x1000 + i)), _input(), _input());
+        }
+        payroll.hire(hires);
+        vm.assertLe(_used("hiring 20 with a limit"), 20 * 400_000);
+        payroll.fund(_newKey(), _input());
+        vm.assertLe(_used("a deposit"), 600_000);
+
+        (uint64 version, eint headroom) = payroll.creditOf(ANN);
+        (bytes memory draw, bytes memory rest) = (_input(), _input());
+        vm.prank(ANN);
+        payroll.requestAdvance(_newKey(), version, headroom, draw, rest);
+        vm.assertLe(_used("requesting an advance"), 600_000);
+        _pay(1, ANN, 0);
+        eint check = _requestAdvance(1, LIMIT - 1);
+        payroll.settleAdvance(check, _attest(check));
+        vm.assertLe(_used("settling it"), 600_000);
+    }
+
+    /// @dev `gas_of` in `crates/gateway/src/desk/limits.rs` is this sum. Each handle is from another
+    /// sponsored contract, and is last in a list of its own or has a revocable grant.
+    function testFuzz_aRequestFitsTheGatewaysLimit(uint8 count, uint8 listed) public {
+        (count, listed) = (count % 32 + 1, listed % 33);
+        Decryption.SignedRequest[] memory batch = new Decryption.SignedRequest[](1);
+        Decryption.SignedRequest memory request = batch[0];
+        (request.reader, request.expiry) = (vm.addr(1), 100);
+        request.handles = new bytes32[](count);
+        request.grants = new bytes32[][](listed == 0 ? 0 : count);
+        for (uint256 i; i < count; ++i) {
+            bytes32[] memory list = this.grantAs(address(uint160(0x1000 + i)), listed);
+            request.handles[i] = list[list.length - 1];
+            if (listed != 0) request.grants[i] = list;
+        }
+        bytes memory message = abi.encode(
+            keccak256("Request(address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry)"),
+            request.reader,
+            keccak256(abi.encodePacked(request.handles)),
+            request.publicKey,
+            request.expiry
+        );
+        bytes32 id = _digest(address(decryption), keccak256(message));
+        request.signature = _sign(1, id);
+        decryption.submit(batch);
+
+        (uint256 handles, uint256 lists) = (count, request.grants.length);
+        uint256 limit = 50_000 + 20_000 * handles + 10_000 * lists + 1_400 * lists * listed + 100
+            * handles * (lists * listed + handles);
+        // What a batch adds for itself is more than the 21,000 of a transaction.
+        vm.assertLe(vm.lastCallGas().used, limit + 25_000);
+        vm.assertTrue(decryption.requestedAt(id) != 0);
+    }
+
+    function keptConstant(uint64 value) external returns (bytes32 handle) {
+        executor.allow(handle = executor.constantOf(value), address(this));
+    }
+
+    function grantAs(address app, uint256 listed) external returns (bytes32[] memory list) {
+        executor.setSponsorship(app, true);
+        vm.startPrank(app);
+        executor.nameSponsor(address(this));
+        list = new bytes32[](listed == 0 ? 1 : listed);
+        for (uint64 i; i < list.length; ++i) {
+            list[i] = executor.constantOf(i);
+        }
+        if (listed == 0) executor.makePublic(list[0]);
+        else executor.allowReadForever(list, vm.addr(1));
+        vm.stopPrank();
+    }
+
+    function _assertPayments(uint256 size, uint256 batchGas) private {
+        _setQuota(address(this), AMPLE_MS, 0);
+        _hireAll(size);
+        (uint256 first, uint256 later) = (_payAll(1), _payAll(2));
+        payroll.startYear(2028);
+        uint256 january = _payAll(3);
+        emit log_named_uint("a first payment", first / size);
+        emit log_named_uint("a later payment", later / size);
+        emit log_named_uint("the first of a later year", january / size);
+        vm.assertLe(first, batchGas + size * FIRST_PAYMENT_GAS);
+        vm.assertLe(later, batchGas + size * LATER_PAYMENT_GAS);
+        // It reads the old year's sums, and takes new slots for the new year's.
+        vm.assertLe(january, first + size * 25_000);
+    }
+
+    /// @dev The bucket covers all of the batch, a part of it, or none.
+    function _assertTiersAlike(bool isHiredInQuota) private {
+        _setQuota(address(this), isHiredInQuota ? AMPLE_MS : 1, 0);
+        _hireAll(10);
+        uint256[3] memory used;
+        uint64[3] memory buckets = [AMPLE_MS, 1_500, 1];
+        for (uint256 i; i < used.length; ++i) {
+            uint256 snapshot = vm.snapshotState();
+            _setQuota(address(this), buckets[i], 0);
+            used[i] = _payAll(1);
+            vm.revertToState(snapshot);
+        }
+        _assertClose(used[0], used[1], 3, 0);
+        _assertClose(used[0], used[2], 3, 0);
+    }
+
+    function _hireAll(uint256 size) private {
+        Staff.Hire[] memory hires = new Staff.Hire[](size);
+        for (uint256 i; i < size; ++i) {
+            workers.push(vm.addr(0x1000 + i));
+            hires[i] = Staff.Hire(workers[i], _input(), "");
+        }
+        payroll.hire(hires);
+    }
+
+    function _payAll(uint32 run) private returns (uint256) {
+        vm.roll(vm.getBlockNumber() + 1);
+        bytes[] memory bonuses = new bytes[](workers.length);
+        for (uint256 i; i < bonuses.length; ++i) {
+            bonuses[i] = _input();
+        }
+        payroll.pay(run, workers, bonuses);
+        return vm.lastCallGas().used;
+    }
+
+    function _input() private returns (bytes memory input) {
+        bytes32 word = bytes32(++inputsMade);
+        while (input.length < INPUT_BYTES) {
+            input = bytes.concat(input, word = keccak256(abi.encode(word)));
+        }
+    }
+
+    function _used(string memory what) private returns (uint256 used) {
+        used = vm.lastCallGas().used;
+        emit log_named_uint(what, used);
+    }
+
+    function _assertClose(uint256 a, uint256 b, uint256 percent, uint256 slack) private {
+        emit log_named_uint("one tier", a);
+        emit log_named_uint("the other", b);
+        vm.assertLe(a > b ? a - b : b - a, (a < b ? a : b) * percent / 100 + slack);
+    }
+
+    function _registrar() internal pure override returns (address) {
+        return REGISTRAR;
+    }
+}

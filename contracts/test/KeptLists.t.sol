@@ -1,0 +1,84 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {AccessList} from "../src/executor/AccessList.sol";
+import {Network} from "./support/Network.sol";
+import {vm} from "./support/Test.sol";
+
+/// @dev `setUp` is one transaction and each test another, so transient rights end between them.
+contract KeptListsTest is Network {
+    address private constant OTHER = address(0xf00);
+    bytes private constant ONE_AND_TWO = hex"01010000000000000001010000000000000002";
+
+    bytes32[] private list;
+    bytes32 private foreign;
+
+    function setUp() public {
+        list = _run(ONE_AND_TWO, true);
+        executor.keep("sums", list);
+        vm.startPrank(OTHER);
+        foreign = executor.constantOf(3);
+        executor.allow(foreign, OTHER);
+        vm.stopPrank();
+    }
+
+    function test_aKeptListCanBeUsedOnceItIsRecalledButNotRead() public {
+        vm.assertFalse(executor.canUse(list[0], address(this)));
+        executor.recall("sums", list);
+        executor.add(list[0], list[1]);
+        vm.assertFalse(executor.canRead(list[0], address(this)));
+    }
+
+    function test_keepingAnotherListEndsTheRightToTheFirst() public {
+        executor.keep("sums", _listOf(executor.constantOf(4)));
+        _assertNotKept("sums", list);
+    }
+
+    function test_onlyTheVeryListUnderItsNameIsRecalled() public {
+        _assertNotKept("other", list);
+        _assertNotKept("other", new bytes32[](0));
+        _assertNotKept("sums", _listOf(list[0]));
+        _assertNotKept("sums", _listOf(list[1], list[0]));
+        _assertNotKept("sums", _listOf(list[0], foreign));
+    }
+
+    function test_aStrangerCanNeitherRecallNorOverwriteAList() public {
+        vm.startPrank(OTHER);
+        _assertNotKept("sums", list);
+        executor.keep("sums", _listOf(executor.constantOf(4)));
+        vm.stopPrank();
+        executor.recall("sums", list);
+    }
+
+    function test_onlyResultsOfOneProgramAreKept() public {
+        bytes32 own = executor.constantOf(4);
+        _assertNotKeepable(new bytes32[](0));
+        _assertNotKeepable(_listOf(foreign));
+        _assertNotKeepable(_listOf(own, foreign));
+        _assertNotKeepable(_listOf(own, executor.constantOf(5)));
+
+        executor.recall("sums", list);
+        _assertNotKeepable(list);
+        vm.prank(OTHER);
+        executor.allowTransient(foreign, address(this));
+        _assertNotKeepable(_listOf(foreign));
+    }
+
+    function test_aBorrowerCannotStopAnAppFromKeepingItsResults() public {
+        bytes32[] memory results = _run(ONE_AND_TWO, true);
+        executor.allowTransient(results[0], OTHER);
+        vm.prank(OTHER);
+        executor.allowTransient(results[0], address(this));
+        executor.keep("sums", results);
+    }
+
+    function _assertNotKept(bytes32 name, bytes32[] memory handles) private {
+        vm.expectPartialRevert(AccessList.NotKept.selector);
+        executor.recall(name, handles);
+    }
+
+    function _assertNotKeepable(bytes32[] memory handles) private {
+        vm.expectPartialRevert(AccessList.NotResultsOfOneProgram.selector);
+        executor.keep("loot", handles);
+    }
+}

@@ -1,0 +1,141 @@
+//! A program as the executor's event holds it. `contracts/src/executor/Interpreter.sol` gives the format.
+
+use alloy_primitives::{Address, Bytes};
+use bytes::{Buf, TryGetError};
+
+use crate::{Computation, Handle, Input, Operation, Program, ProgramId, abi::Executor::ProgramRan};
+
+const VERSION: u8 = 1;
+const MARK: u8 = 7;
+/// Code names a result by its index, and an operand by this plus its index.
+const FIRST_OPERAND: u16 = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProgramError {
+    #[error("its format has version {0}")]
+    Version(u8),
+    #[error("it has the unknown operation {0}")]
+    Operation(u8),
+    #[error("it is cut short, or its operands or results do not match its operations")]
+    Malformed,
+}
+
+impl From<TryGetError> for ProgramError {
+    fn from(_: TryGetError) -> Self {
+        Self::Malformed
+    }
+}
+
+impl Program {
+    pub fn from_abi(event: ProgramRan) -> Result<Self, ProgramError> {
+        let ProgramRan { app, sponsor, id, buildsOn, ref code, ref operands, ref inputs, ref results } =
+            event;
+        let ((operands, []), (results, [])) = (operands.as_chunks(), results.as_chunks()) else {
+            return Err(ProgramError::Malformed);
+        };
+        let id = (id != 0).then(|| ProgramId::from_abi(id));
+        let builds_on = buildsOn.into_iter().map(ProgramId::from_abi).collect();
+        let computations = Vec::with_capacity(results.len());
+        let mut program = Self { app, sponsor, id, builds_on, computations, awaited: Vec::new() };
+
+        let mut reader = Reader { app, code, operands, inputs, results: &[] };
+        match reader.code.try_get_u8()? {
+            VERSION => {}
+            other => return Err(ProgramError::Version(other)),
+        }
+        while let Ok(op) = reader.code.try_get_u8() {
+            if op == MARK {
+                program.awaited.push(reader.value()?);
+            } else {
+                let (operation, index) = (reader.operation(op)?, program.computations.len());
+                reader.results = results.get(..=index).ok_or(ProgramError::Malformed)?;
+                program.computations.push(Computation { result: Handle(results[index].into()), operation });
+            }
+        }
+        if reader.results.len() == results.len() { Ok(program) } else { Err(ProgramError::Malformed) }
+    }
+
+    /// An event that decodes to this program, for whoever stands in for the ledger. Every value is an operand.
+    pub fn to_abi(&self) -> ProgramRan {
+        let (mut code, mut operands, mut inputs) = (vec![VERSION], Vec::new(), Vec::new());
+        let mut name = |handle: Handle| {
+            operands.extend(handle.0);
+            (FIRST_OPERAND + (operands.len() / 32) as u16 - 1).to_be_bytes()
+        };
+        for Computation { operation, .. } in &self.computations {
+            code.push(operation.words().0);
+            code.extend(operation.operands().flat_map(&mut name));
+            match operation {
+                Operation::Input(input) => {
+                    code.extend([&[input.limbs], input.sender.as_slice()].concat());
+                    inputs.push(input.bytes.clone().into());
+                }
+                Operation::Constant(value) => code.extend(value.to_be_bytes()),
+                Operation::Mul(_, factor) => code.extend(factor.to_be_bytes()),
+                _ => {}
+            }
+        }
+        for &handle in &self.awaited {
+            code.push(MARK);
+            code.extend(name(handle));
+        }
+        ProgramRan {
+            app: self.app,
+            sponsor: self.sponsor,
+            id: self.id.map_or(0, ProgramId::to_abi),
+            buildsOn: self.builds_on.iter().map(|id| id.to_abi()).collect(),
+            code: code.into(),
+            operands: operands.into(),
+            inputs,
+            results: self.computations.iter().flat_map(|computation| computation.result.0).collect(),
+        }
+    }
+}
+
+/// The code and the inputs that are left, and the values that a step may name.
+struct Reader<'a> {
+    app: Address,
+    code: &'a [u8],
+    inputs: &'a [Bytes],
+    operands: &'a [[u8; 32]],
+    results: &'a [[u8; 32]],
+}
+
+impl Reader<'_> {
+    fn operation(&mut self, op: u8) -> Result<Operation, ProgramError> {
+        Ok(match op {
+            0 => {
+                let (limbs, mut sender) = (self.code.try_get_u8()?, Address::ZERO);
+                self.code.try_copy_to_slice(sender.as_mut_slice())?;
+                let bytes = self.inputs.split_off_first().ok_or(ProgramError::Malformed)?.0.clone();
+                Operation::Input(Box::new(Input { app: self.app, sender, limbs, bytes }))
+            }
+            1 => Operation::Constant(self.code.try_get_u64()?),
+            2 => Operation::Add(self.value()?, self.value()?),
+            3 => Operation::Sub(self.value()?, self.value()?),
+            4 => Operation::Neg(self.value()?),
+            5 => Operation::Mul(self.value()?, self.code.try_get_u16()?),
+            6 => Operation::Fold(self.value()?),
+            _ => return Err(ProgramError::Operation(op)),
+        })
+    }
+
+    fn value(&mut self) -> Result<Handle, ProgramError> {
+        let name = self.code.try_get_u16()?;
+        let word = match name.checked_sub(FIRST_OPERAND) {
+            Some(index) => self.operands.get(usize::from(index)),
+            None => self.results.get(usize::from(name)),
+        };
+        word.map(|word| Handle(word.into())).ok_or(ProgramError::Malformed)
+    }
+}
+
+impl ProgramId {
+    fn from_abi(id: u64) -> Self {
+        Self { block: id >> 32, index: id as u32 }
+    }
+
+    fn to_abi(self) -> u64 {
+        self.block << 32 | u64::from(self.index)
+    }
+}

@@ -1,0 +1,76 @@
+/** The lists of permanent grants. The ledger keeps only their hashes, so a request shows them. */
+
+import { getBlockNumber, getContractEvents, readContract } from 'viem/actions'
+import { decryptionAbi, executorAbi } from './abi.ts'
+import type { Context } from './context.ts'
+import { Gateway, type SignedRequest } from './gateway/api.ts'
+import type { Handle } from './handle.ts'
+
+/** Operators may not have heard of a handle this new, so these blocks are searched without asking. */
+const RECENT_BLOCKS = 16n
+const STATUS_TIMEOUT_MS = 2000
+
+type List = readonly Handle[]
+
+/**
+ * Those of `lists` that a request for `handles` has to show. The ledger looks up the request's own
+ * list, and lists of one handle, by itself.
+ */
+export function neededGrants(handles: List, lists: readonly List[]): Handle[][] {
+  const uncovered = new Set(handles.map((handle) => handle.toLowerCase()))
+  const isNeeded = (list: List) => {
+    const before = uncovered.size
+    for (const handle of list) uncovered.delete(handle.toLowerCase())
+    return uncovered.size < before && list.length > 1 && `${list}` !== `${handles}`
+  }
+  return lists.filter(isNeeded).map((list) => [...list])
+}
+
+/**
+ * Lists with which the ledger allows a request, if they can be found. A ledger has no index of logs
+ * to rely on. But a contract nearly always grants a value in the transaction that computes it, and
+ * the operators know that block.
+ */
+export async function findGrants(
+  { ledger, network }: Context,
+  { request: { reader, handles }, grants }: SignedRequest,
+  signal: AbortSignal,
+): Promise<Handle[][] | undefined> {
+  const grantedIn = async (fromBlock: bigint, toBlock: bigint) => {
+    const logs = await getContractEvents(ledger, {
+      address: network.contracts.executor,
+      abi: executorAbi,
+      eventName: 'GrantedForever',
+      args: { reader },
+      strict: true,
+      fromBlock,
+      toBlock,
+    })
+    return logs.map(({ args }) => args.handles)
+  }
+  // Every gateway is asked, since a wrong block only wastes a call.
+  const blocksOf = async (handle: Handle) => {
+    const patience = AbortSignal.any([signal, AbortSignal.timeout(STATUS_TIMEOUT_MS)])
+    const ask = (url: string) => new Gateway(url, patience).handle(handle).catch(() => undefined)
+    const answers = await Promise.all(network.gateways.map(({ url }) => ask(url)))
+    return new Set(answers.map((status) => status?.block ?? -1).filter(Number.isSafeInteger))
+  }
+
+  const head = await getBlockNumber(ledger, { cacheTime: 0 })
+  const lists = await grantedIn(head > RECENT_BLOCKS ? head - RECENT_BLOCKS : 0n, head)
+  const answers = await readContract(ledger, {
+    address: network.contracts.decryption,
+    abi: decryptionAbi,
+    functionName: 'mayRead',
+    args: [handles.map((handle) => ({ reader, handles: [handle], grants }))],
+  })
+  for (const handle of handles.filter((_, i) => !answers[i]?.isAllowed)) {
+    const isListed = () => lists.some((list) => list.includes(handle.toLowerCase() as Handle))
+    if (!isListed())
+      for (const block of await blocksOf(handle))
+        if (block >= 0 && block <= head)
+          lists.push(...(await grantedIn(BigInt(block), BigInt(block))))
+    if (!isListed()) return undefined
+  }
+  return neededGrants(handles, [...lists, ...grants])
+}

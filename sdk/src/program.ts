@@ -1,0 +1,34 @@
+/** Reading a program's code. `contracts/src/executor/Interpreter.sol` gives the format. */
+
+import { type Address, bytesToHex, getAddress, type Hex, hexToBytes, slice } from 'viem'
+import { at } from './cipher/group.ts'
+
+const VERSION = 1
+const INPUT = 0
+const MARK = 7
+/** By the operation's code. */
+const STEP_BYTES = [22, 9, 5, 5, 3, 5, 3, 3]
+
+type Program = { app: Address; code: Hex; inputs: readonly Hex[]; results: Hex }
+
+/** Each input that a program took in, with all that its proof is checked against. */
+export function inputsOf({ app, code, inputs, results }: Program) {
+  const bytes = hexToBytes(code)
+  if (bytes[0] !== VERSION) throw new Error(`This SDK cannot read programs of version ${bytes[0]}.`)
+  const found: { result: Hex; app: Address; sender: Address; limbs: number; input: Hex }[] = []
+  for (let position = 1, made = 0; position < bytes.length; ) {
+    const op = bytes[position] ?? MARK
+    const step = bytes.subarray(position, position + at(STEP_BYTES, op))
+    if (op === INPUT)
+      found.push({
+        result: slice(results, 32 * made, 32 * made + 32),
+        app,
+        sender: getAddress(bytesToHex(step.subarray(2))),
+        limbs: step[1] ?? 0,
+        input: at(inputs, found.length),
+      })
+    if (op !== MARK) made++
+    position += step.length
+  }
+  return found
+}
