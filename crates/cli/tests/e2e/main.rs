@@ -18,6 +18,7 @@ mod payday;
 #[path = "../../../chain/tests/ledgers/proxy.rs"]
 mod proxy;
 mod quorums;
+mod quotas;
 mod repeats;
 mod support;
 mod tally;
