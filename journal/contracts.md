@@ -1,5 +1,7 @@
 # The contracts
 
+This is the first design. [Programs and grants](programs-and-grants.md) has today's gas and access list.
+
 ## Gas
 
 Whole transactions, calldata included, measured by forge with each call isolated (solc 0.8.39, 10,000 optimizer runs).

@@ -18,7 +18,7 @@ A made-up block of 20,000 operations in 40 transactions, one in 27 an input of 1
 
 So a block costs an operator 26 ms, or 1.3 µs an operation, beside a budget of 200 µs for all its overhead.
 
-The wrong guess was that decoding events would dominate. `Scope::WithoutExecutor` was built for that, and saves a key node 1.5 ms of 26. It stays
+The wrong guess was that decoding events would dominate. `Scope::WithoutPrograms` was built for that, and saves a key node 1.5 ms of 26. It stays
 because it also saves holding 20,000 events for six blocks. What dominates is the Keccak of the root check, and that stays too: without it, an
 endpoint that has not indexed a block yet looks like one whose block is empty. Raw receipts are not smaller than JSON logs by much, either. The
 bytes are saved by compression, and the time by not allocating for each log.
