@@ -26,7 +26,7 @@ export async function encryptCarries(
   // Carries say much about a value, so they go only to an app that holds it already. The ledger does
   // not show what is in a kept list, but an app that granted a value has held it.
   const verify = async (handle: Handle) => {
-    const list = reading.grants?.find((list) => list.includes(handle))
+    const list = [...(reading.grants ?? []), reading.handles].find((list) => list.includes(handle))
     if (!list || !(await hasGranted(context, app, sender, list)))
       await verifyHolding(context, { app, handle })
   }
