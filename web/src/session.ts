@@ -4,13 +4,16 @@ import { veilActions, workerEngine } from '@veilpay/sdk'
 import {
   type Account,
   type Address,
+  type Client,
   createWalletClient,
   custom,
   type EIP1193Provider,
+  type EstimateGasParameters,
   http,
   type Transport,
 } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
+import { estimateGas } from 'viem/actions'
 import { type GenuinePayroll, verifyPayroll } from './payroll/genuine.ts'
 import type { SampleAccount, Site } from './site.ts'
 
@@ -19,6 +22,12 @@ export type Session = ReturnType<typeof createSession>
 const engine = workerEngine(
   () => new Worker(new URL('./cipher-thread.ts', import.meta.url), { type: 'module' }),
 )
+
+/** A browser wallet adds a margin of its own. The firm's quota may run out, or refill, meanwhile. */
+const withGasMargin = (client: Client) => ({
+  estimateGas: async (parameters: EstimateGasParameters) =>
+    ((await estimateGas(client, parameters)) * 5n) / 4n,
+})
 
 function createSession(
   site: Site,
@@ -33,9 +42,9 @@ function createSession(
     /** The address of `payroll`. */
     firm: payroll.address,
     address: account.address,
-    wallet: createWalletClient({ account, chain: ledger.chain, transport, ccipRead: false }).extend(
-      veilActions({ network, ledger, engine }),
-    ),
+    wallet: createWalletClient({ account, chain: ledger.chain, transport, ccipRead: false })
+      .extend(withGasMargin)
+      .extend(veilActions({ network, ledger, engine })),
   }
 }
 
