@@ -112,6 +112,38 @@ beforeAll(async () => {
 afterAll(() => net?.stop())
 
 describe('with honest gateways', () => {
+  test('a part of a permanent grant opens with its list, which is found if it is not given', async () => {
+    const { payroll, employer, workers } = net.sample
+    const [worker, colleague] = workers.map(({ key }) => clientOf(key))
+    if (!worker || !colleague) throw new Error('The sample has too few workers.')
+    const { input } = await owner().encryptInput({ app: payroll, value: 7n, limbs: 4 })
+    const events = await send(
+      employer.key,
+      'Payroll',
+      payroll,
+      'pay',
+      99,
+      [worker.account.address],
+      [input],
+    )
+    const paidBy = await worker.getBlockNumber({ cacheTime: 0 })
+    const { amounts, balance, yearToDate, bonusToDate } = events[0].payslip
+    const list = [...Object.values(amounts), balance, ...Object.values(yearToDate), bonusToDate]
+    const handles = [amounts.gross]
+
+    await expect(worker.decrypt({ handles, grants: [] })).rejects.toThrow(AccessDeniedError)
+    await expect(colleague.decrypt({ handles, grants: [list] })).rejects.toThrow(AccessDeniedError)
+    const [shown, found] = await Promise.all([
+      worker.decrypt({ handles, grants: [list] }),
+      worker.decrypt({ handles }),
+    ])
+    expect(found).toEqual(shown)
+
+    // Once the grant is no longer among the latest blocks, the operators say where to look.
+    await expect.poll(() => worker.getBlockNumber({ cacheTime: 0 })).toBeGreaterThan(paidBy + 16n)
+    expect(await worker.decrypt({ handles })).toEqual(shown)
+  })
+
   test('operators accept inputs of every width, and one signature reads them all back', async () => {
     const client = owner()
     const cases = [1, 2, 3, 4, 5, 6, 7, 8].flatMap((limbs) =>

@@ -1,7 +1,10 @@
 //! Payday from start to finish, on 20 operators and 13 key nodes.
 
+use std::time::Duration;
+
 use alloy_primitives::{Bytes, hex};
 use futures::future::join_all;
+use tokio::time::sleep;
 use veilpay_chain::{Pending, SendError, Sender, Tag};
 use veilpay_client::{Attested, Error};
 use veilpay_localnet::Localnet;
@@ -67,6 +70,12 @@ async fn only_its_worker_opens_a_payslip(firm: &TestFirm) {
         assert!(matches!(totals, Err(veilpay_payroll::Error::Client(Error::Denied))));
     }
     assert!(matches!(firm.client.decrypt_public(&balance).await, Err(Error::Denied)));
+    firm.client.decrypt(&owner.identity, &balance).timeout(PATIENCE).await.unwrap();
+
+    // Once the grant is no longer among the latest blocks, the operators say where to look.
+    while firm.client.rpc().header(Tag::Latest).await.unwrap().number <= record.paidAt + 16 {
+        sleep(Duration::from_millis(100)).await;
+    }
     firm.client.decrypt(&owner.identity, &balance).timeout(PATIENCE).await.unwrap();
 }
 
