@@ -27,6 +27,7 @@ type Answer = { keyNode: number; ciphertexts: Hex[]; shares: Uint8Array[] }
 const answerTypes = {
   Answer: [
     { name: 'request', type: 'bytes32' },
+    { name: 'block', type: 'uint64' },
     { name: 'contents', type: 'bytes32' },
   ],
 } as const
@@ -132,7 +133,7 @@ export class Collector {
       domain: decryptionDomain(network),
       types: answerTypes,
       primaryType: 'Answer',
-      message: { request: this.request.id, contents },
+      message: { request: this.request.id, block: BigInt(answer.block), contents },
       signature: answer.signature,
     }).catch(() => undefined)
     const expected = network.keyNodes[answer.key_node]

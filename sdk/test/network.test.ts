@@ -372,9 +372,15 @@ test('a key node that signs a wrong answer is named, and passed over', async () 
     const digests = [...ciphertexts, share.sealed].map((part) => sha256(part))
     share.signature = await net.identityOf(`key-0${liar}`).signTypedData({
       domain: decryptionDomain(net.network),
-      types: { Answer: ['request', 'contents'].map((name) => ({ name, type: 'bytes32' })) },
+      types: {
+        Answer: [
+          { name: 'request', type: 'bytes32' },
+          { name: 'block', type: 'uint64' },
+          { name: 'contents', type: 'bytes32' },
+        ],
+      },
       primaryType: 'Answer',
-      message: { request: reply.id, contents: sha256(concat(digests)) },
+      message: { request: reply.id, block: BigInt(share.block), contents: sha256(concat(digests)) },
     })
   })
   const client = owner([await bad(lie)])

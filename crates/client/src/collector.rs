@@ -190,6 +190,7 @@ impl Judge<'_> {
 
     fn signed(&self, ciphertexts: &[Bytes], shares: &SealedShares) -> Option<Answer> {
         let answer = Answer {
+            block: shares.block,
             ciphertexts: ciphertexts.iter().map(|bytes| bytes.0.clone()).collect(),
             sealed: shares.sealed.0.clone(),
             signature: shares.signature,

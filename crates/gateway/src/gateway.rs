@@ -31,8 +31,8 @@ impl Gateway {
     pub fn new(ctx: Context, rpc: Rpc, settings: Settings) -> Self {
         let network = ctx.network.clone();
         Self {
-            operators: network.operators.iter().map(|operator| Peer::new(&operator.url)).collect(),
-            key_nodes: network.key_nodes.iter().map(|key_node| Peer::new(&key_node.url)).collect(),
+            operators: ctx.operators(),
+            key_nodes: ctx.key_nodes(),
             screen: Notify::new(),
             submit: Notify::new(),
             ask: network.key_nodes.iter().map(|_| Default::default()).collect(),

@@ -42,7 +42,7 @@ impl Sealer {
             tracing::debug!(request = %job.request.id, %error, "answering without shares");
             Vec::new()
         });
-        Answer::sign(&self.network, &self.identity, job.request.id, job.ciphertexts, sealed.into())
+        Answer::sign(&self.network, &self.identity, job.request.id, job.block, job.ciphertexts, sealed.into())
     }
 
     /// Signs the claimed values if the claim's shares show them. It never searches for a value.
@@ -59,7 +59,7 @@ impl Sealer {
 
     fn seal(
         &self,
-        Job { request, ciphertexts }: &Job,
+        Job { request, ciphertexts, .. }: &Job,
         rng: &mut impl CryptoRngCore,
     ) -> Result<Vec<u8>, Error> {
         let partials =
@@ -77,7 +77,7 @@ impl Sealer {
         Ok(partial)
     }
 
-    fn shows(&self, Job { request, ciphertexts }: &Job, claim: &Claim) -> Result<bool, Error> {
+    fn shows(&self, Job { request, ciphertexts, .. }: &Job, claim: &Claim) -> Result<bool, Error> {
         let subjects =
             request.handles.iter().zip(ciphertexts).map(|(handle, bytes)| Subject::new(handle.0.0, bytes));
         let subjects = subjects.collect::<Result<Vec<_>, _>>()?;

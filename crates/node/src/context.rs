@@ -13,9 +13,9 @@ use anyhow::{Context as _, Result, anyhow};
 use axum::{Router, http::StatusCode, routing::get};
 use serde::de::DeserializeOwned;
 use tokio_util::sync::CancellationToken;
-use veilpay_protocol::{Identity, Network};
+use veilpay_protocol::{Address, Identity, Network};
 
-use crate::{NodeConfig, Server, identity_file, network_file, telemetry, tls};
+use crate::{NodeConfig, Peer, Server, identity_file, network_file, telemetry, tls};
 
 /// A node met something that must never happen, and a person has to look before it runs again.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -82,6 +82,20 @@ impl Context {
         let table = NodeConfig::read(config_path)?.roles.remove(*role);
         let settings = table.unwrap_or_else(|| toml::Table::new().into()).try_into();
         settings.with_context(|| format!("bad [{role}] table in {}", config_path.display()))
+    }
+
+    /// The operators, by index, to be called in this node's name.
+    pub fn operators(&self) -> Vec<Peer> {
+        self.network.operators.iter().map(|operator| self.peer(&operator.url, operator.address)).collect()
+    }
+
+    /// The key nodes, by index, to be called in this node's name.
+    pub fn key_nodes(&self) -> Vec<Peer> {
+        self.network.key_nodes.iter().map(|key_node| self.peer(&key_node.url, key_node.address)).collect()
+    }
+
+    fn peer(&self, url: &str, address: Address) -> Peer {
+        Peer::new(url).calling_as(self.network.clone(), self.identity.clone(), address)
     }
 
     /// Says whether the node has caught up and is doing its job. A node starts not ready.

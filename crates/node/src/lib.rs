@@ -5,6 +5,7 @@
 //! answers them with [`RouterExt::answer`].
 
 mod answer;
+mod caller;
 mod config;
 mod context;
 mod exchange;

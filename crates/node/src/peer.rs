@@ -4,9 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use reqwest::{Client, RequestBuilder, header};
-use veilpay_protocol::wire::{self, Call};
+use veilpay_protocol::{
+    Address, Identity, Network,
+    wire::{self, Call},
+};
 
-use crate::http;
+use crate::{caller::Introduction, http};
 
 const MAX_REPLY_BYTES: usize = 32 << 20;
 const MAX_REASON_CHARS: usize = 300;
@@ -16,6 +19,7 @@ const MAX_REASON_CHARS: usize = 300;
 pub struct Peer {
     url: Arc<str>,
     client: Client,
+    introduction: Option<Arc<Introduction>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -39,9 +43,18 @@ impl From<reqwest::Error> for PeerError {
 }
 
 impl Peer {
-    /// Connects on the first call, and again whenever the connection is lost.
+    /// Calls as a stranger. Connects on the first call, and again whenever the connection is lost.
     pub fn new(url: impl AsRef<str>) -> Self {
-        Self { url: url.as_ref().trim_end_matches('/').into(), client: http::multiplexed_client() }
+        Self {
+            url: url.as_ref().trim_end_matches('/').into(),
+            client: http::multiplexed_client(),
+            introduction: None,
+        }
+    }
+
+    /// Makes every call in the name of `caller`'s seat. `callee` is the peer's address in the network file.
+    pub fn calling_as(self, network: Arc<Network>, caller: Arc<Identity>, callee: Address) -> Self {
+        Self { introduction: Some(Arc::new(Introduction::new(network, caller, callee))), ..self }
     }
 
     pub fn url(&self) -> &str {
@@ -55,22 +68,25 @@ impl Peer {
             .post(format!("{}{}", self.url, C::PATH))
             .header(header::CONTENT_TYPE, "application/octet-stream")
             .body(wire::encode(call));
-        Ok(C::decode_reply(&exchange(request, timeout).await?)?)
+        Ok(C::decode_reply(&self.exchange(request, timeout).await?)?)
     }
 
     /// Fetches a plain resource, such as `/v1/status`.
     pub async fn get(&self, path: &str, timeout: Duration) -> Result<Bytes, PeerError> {
-        exchange(self.client.get(format!("{}{path}", self.url)), timeout).await
+        self.exchange(self.client.get(format!("{}{path}", self.url)), timeout).await
     }
-}
 
-async fn exchange(request: RequestBuilder, timeout: Duration) -> Result<Bytes, PeerError> {
-    let response = request.timeout(timeout).send().await?;
-    let status = response.status();
-    let body = http::read_bounded(response, MAX_REPLY_BYTES).await?;
-    if !status.is_success() {
-        let reason = String::from_utf8_lossy(&body).chars().take(MAX_REASON_CHARS).collect();
-        return Err(PeerError::Refused { status: status.as_u16(), reason });
+    async fn exchange(&self, mut request: RequestBuilder, timeout: Duration) -> Result<Bytes, PeerError> {
+        if let Some(introduction) = &self.introduction {
+            request = request.header(header::AUTHORIZATION, introduction.header());
+        }
+        let response = request.timeout(timeout).send().await?;
+        let status = response.status();
+        let body = http::read_bounded(response, MAX_REPLY_BYTES).await?;
+        if !status.is_success() {
+            let reason = String::from_utf8_lossy(&body).chars().take(MAX_REASON_CHARS).collect();
+            return Err(PeerError::Refused { status: status.as_u16(), reason });
+        }
+        Ok(body)
     }
-    Ok(body)
 }

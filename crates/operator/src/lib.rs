@@ -79,7 +79,7 @@ pub async fn run(ctx: Context) -> Result<()> {
     let operator = Arc::new(Operator {
         index,
         rpc: Rpc::new(&ctx.ledger_url)?,
-        peers: ctx.network.operators.iter().map(|peer| Peer::new(&peer.url)).collect(),
+        peers: ctx.operators(),
         feed: VoteFeed::new(),
         recording: Mutex::new(Recording::new(&ctx.network, index, SETTLED.get(&store, ())?)),
         status: Mutex::new(Status::new(index, &settings)),

@@ -141,7 +141,13 @@ pub(crate) mod typed {
 
         struct Answer {
             bytes32 request;
+            uint64 block;
             bytes32 contents;
+        }
+
+        struct Credential {
+            address callee;
+            uint64 expiry;
         }
     }
 }

@@ -70,6 +70,8 @@ pub struct AnswerGroup {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SealedShares {
     pub key_node: u8,
+    /// The finalized block that the key node signed into its answer.
+    pub block: u64,
     pub sealed: Bytes,
     pub signature: Signature,
 }

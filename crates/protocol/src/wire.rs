@@ -8,7 +8,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    BatchId, Digest, Handle, Identity, MAX_REQUEST_HANDLES, Network, RequestId, Signature, SignedVotes, Vote,
+    BatchId, Digest, Handle, Identity, MAX_REQUEST_HANDLES, Network, RequestId, Signature, SignedRequest,
+    SignedVotes, Vote,
     abi::typed,
     bounded::at_most,
     checkpoint::{Endorsement, InclusionProof},
@@ -17,6 +18,8 @@ use crate::{
 
 /// The most handles, requests or blocks that one call may name, and the most votes in one batch.
 pub const MAX_ASK: usize = 4096;
+/// The most signed requests in one [`AskDirect`].
+pub const MAX_DIRECT: usize = 512;
 /// The longest that a long poll is held.
 pub const MAX_WAIT_MS: u64 = 2000;
 
@@ -51,7 +54,9 @@ calls! {
     AskEndorsements => "/v1/endorsements" -> Vec<Endorsement>;
     AskManifest => "/v1/manifest" -> Option<Vec<Vote>>;
     AskHandle => "/v1/handle" -> HandleState;
+    Demand => "/v1/demand" -> ();
     AskShares => "/v1/shares" -> Vec<ShareState>, by decode_list;
+    AskDirect => "/v1/direct" -> Vec<ShareState>, by decode_list;
     Claim => "/v1/claims" -> Result<Vec<Signature>, ClaimRefusal>;
 }
 
@@ -133,6 +138,10 @@ pub enum HandleState {
     },
 }
 
+/// From a key node to an operator: readers wait for these handles, though no request on the ledger says so.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Demand(pub Vec<Handle>);
+
 /// To a key node: its answers to these requests, each with the number of the block that holds it.
 ///
 /// The key node holds the call for up to `wait_ms` while it has not yet seen all those blocks become final, or
@@ -143,19 +152,39 @@ pub struct AskShares {
     pub wait_ms: u64,
 }
 
+/// To a key node: its answers to these requests, which are not on the ledger and rest on permanent grants alone.
+///
+/// The key node holds the call for up to `wait_ms`, until every request is settled (`Ready`, `NotAllowed` or
+/// `Busy`) or a moment after the first answer is ready.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskDirect {
+    #[serde(deserialize_with = "at_most::<MAX_DIRECT, _, _>")]
+    pub requests: Vec<SignedRequest>,
+    pub wait_ms: u64,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ShareState {
     /// That finalized block holds no such request.
     Unknown,
+    /// The block that holds the request, or one of its grants, is not final yet.
     NotFinal,
-    /// A ciphertext is not accepted yet.
+    /// The node is still checking the grants, getting an accepted ciphertext, or sealing.
     Computing,
     Ready(Answer),
+    /// A direct request is forged or expired, or names a handle on which the node knows of no permanent grant.
+    /// A node that is a block behind its caller says this too, so it is no verdict.
+    NotAllowed,
+    /// The request was shed, and may be made again later.
+    Busy,
 }
 
 /// One key node's part of a decryption.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Answer {
+    /// A finalized block at which the key node saw that the reader is allowed. For a request on the ledger, it
+    /// is the request's block. Honest answers to one direct request may name different blocks.
+    pub block: u64,
     /// The accepted ciphertext of each handle, in the request's order.
     #[serde(deserialize_with = "at_most::<MAX_REQUEST_HANDLES, _, _>")]
     pub ciphertexts: Vec<Bytes>,
@@ -170,23 +199,30 @@ impl Answer {
         network: &Network,
         key_node: &Identity,
         id: RequestId,
+        block: u64,
         ciphertexts: Vec<Bytes>,
         sealed: Bytes,
     ) -> Self {
-        let signature = key_node.sign(Self::signing_hash(network, id, &ciphertexts, &sealed));
-        Self { ciphertexts, sealed, signature }
+        let signature = key_node.sign(Self::signing_hash(network, id, block, &ciphertexts, &sealed));
+        Self { block, ciphertexts, sealed, signature }
     }
 
     /// The index of the key node that gave this answer to request `id`, if one did.
     pub fn signer(&self, network: &Network, id: RequestId) -> Option<usize> {
-        let hash = Self::signing_hash(network, id, &self.ciphertexts, &self.sealed);
+        let hash = Self::signing_hash(network, id, self.block, &self.ciphertexts, &self.sealed);
         network.key_node_index(self.signature.signer(hash)?)
     }
 
-    fn signing_hash(network: &Network, id: RequestId, ciphertexts: &[Bytes], sealed: &Bytes) -> B256 {
+    fn signing_hash(
+        network: &Network,
+        id: RequestId,
+        block: u64,
+        ciphertexts: &[Bytes],
+        sealed: &Bytes,
+    ) -> B256 {
         let digests: Vec<u8> =
             ciphertexts.iter().chain([sealed]).flat_map(|part| Digest::of(part).0.0).collect();
-        let message = typed::Answer { request: id, contents: Digest::of(&digests).0 };
+        let message = typed::Answer { request: id, block, contents: Digest::of(&digests).0 };
         network.signing_hash(network.contracts.decryption, &message)
     }
 }

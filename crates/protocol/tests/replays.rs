@@ -2,8 +2,9 @@
 
 use rand::{SeedableRng, rngs::StdRng};
 use veilpay_protocol::{
-    Address, B256, BatchId, Contracts, Digest, Handle, Identity, KeyNodeInfo, Network, OperatorInfo, Request,
-    Signature, SignedRequest, SignedVotes, Vote, checkpoint::Endorsement, plaintext_hash, wire::Answer,
+    Address, B256, BatchId, Contracts, Credential, Digest, Handle, Identity, KeyNodeInfo, Network,
+    OperatorInfo, Request, Signature, SignedRequest, SignedVotes, Vote, checkpoint::Endorsement,
+    plaintext_hash, wire::Answer,
 };
 
 const WORD: B256 = B256::repeat_byte(1);
@@ -18,7 +19,12 @@ fn network(chain_id: u64, deployment: u8, address: Address) -> Network {
         registrar: None,
         operator_quorum: 1,
         key_threshold: 1,
-        contracts: Contracts { checkpoints: contract, decryption: contract, ..Contracts::default() },
+        contracts: Contracts {
+            committees: contract,
+            checkpoints: contract,
+            decryption: contract,
+            ..Contracts::default()
+        },
         operators: vec![OperatorInfo { address, url: String::new() }],
         key_nodes: vec![KeyNodeInfo { address, sealing_key: WORD, url: String::new() }],
         gateways: Vec::new(),
@@ -32,7 +38,7 @@ fn no_signature_passes_as_another_kind_or_on_another_chain_or_deployment() {
     let home = network(1, 1, reader);
     let votes = vec![Vote { handle, digest: Digest(WORD) }];
     let request = Request { reader, handles: vec![handle], public_key: WORD, expiry: 1 };
-    let answer = Answer::sign(&home, &signer, WORD, Vec::new(), WORD.to_vec().into());
+    let answer = Answer::sign(&home, &signer, WORD, 1, Vec::new(), WORD.to_vec().into());
 
     let signatures = [
         SignedVotes::sign(&home, &signer, votes.clone()).signature,
@@ -40,6 +46,7 @@ fn no_signature_passes_as_another_kind_or_on_another_chain_or_deployment() {
         request.clone().sign(&home, &signer).signature,
         answer.signature,
         signer.sign(plaintext_hash(&home, handle, 1)),
+        Credential::sign(&home, &signer, reader, 1).signature,
     ];
     let passes_as = |network: &Network, signature: Signature| {
         [
@@ -48,12 +55,22 @@ fn no_signature_passes_as_another_kind_or_on_another_chain_or_deployment() {
             SignedRequest { request: request.clone(), signature, grants: Vec::new() }.verify(network).is_ok(),
             Answer { signature, ..answer.clone() }.signer(network, WORD).is_some(),
             signature.signer(plaintext_hash(network, handle, 1)) == Some(reader),
+            Credential { expiry: 1, signature }.seat(network, reader).is_some(),
         ]
     };
     for (kind, signature) in signatures.into_iter().enumerate() {
         assert_eq!(passes_as(&home, signature), std::array::from_fn(|other| other == kind));
         for elsewhere in [network(2, 1, reader), network(1, 2, reader)] {
-            assert_eq!(passes_as(&elsewhere, signature), [false; 5]);
+            assert_eq!(passes_as(&elsewhere, signature), [false; 6]);
         }
     }
+}
+
+#[test]
+fn an_answer_cannot_be_moved_to_another_block() {
+    let signer = Identity::generate(&mut StdRng::seed_from_u64(1));
+    let home = network(1, 1, signer.address());
+    let answer = Answer::sign(&home, &signer, WORD, 7, Vec::new(), WORD.to_vec().into());
+    assert_eq!(answer.signer(&home, WORD), Some(0));
+    assert_eq!(Answer { block: 8, ..answer }.signer(&home, WORD), None);
 }

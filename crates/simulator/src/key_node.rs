@@ -134,6 +134,7 @@ impl World {
             }
             Action::Prepare(job) => {
                 let answer = Answer {
+                    block: job.block,
                     ciphertexts: job.ciphertexts,
                     sealed: Bytes::new(),
                     signature: Signature([0; 65].into()),

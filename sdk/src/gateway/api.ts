@@ -48,7 +48,7 @@ const decryptReply = object({
   answers: list(
     object({
       ciphertexts: list(hex),
-      shares: list(object({ key_node: number, sealed: hex, signature: hex })),
+      shares: list(object({ key_node: number, block: number, sealed: hex, signature: hex })),
     }),
   ),
 })

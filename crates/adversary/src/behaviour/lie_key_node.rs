@@ -33,6 +33,7 @@ pub fn answer(signer: &Signer, key_node: u8, request: &Requested, truth: &Answer
             &signer.network,
             &signer.identity,
             request.id,
+            truth.block,
             ciphertexts,
             sealed.into(),
         )),

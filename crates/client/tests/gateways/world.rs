@@ -111,11 +111,11 @@ impl World {
             share.answer(&id.0, [&partial], &call.request.public_key.0, &mut rand::thread_rng()).unwrap();
         let signer =
             if conduct == Conduct::Unsigned { &reader() } else { &self.key_nodes[usize::from(key_node)] };
-        let Answer { sealed, signature, .. } =
-            Answer::sign(&self.network, signer, id, vec![ciphertext.0.clone()], sealed.into());
+        let Answer { block, sealed, signature, .. } =
+            Answer::sign(&self.network, signer, id, 1, vec![ciphertext.0.clone()], sealed.into());
         AnswerGroup {
             ciphertexts: vec![ciphertext.clone()],
-            shares: vec![SealedShares { key_node, sealed: sealed.into(), signature }],
+            shares: vec![SealedShares { key_node, block, sealed: sealed.into(), signature }],
         }
     }
 

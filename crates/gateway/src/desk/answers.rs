@@ -61,12 +61,12 @@ pub struct Answers {
 impl Answers {
     /// Keeps an answer, unless its very size is wrong.
     pub fn insert(&mut self, key_node: u8, answer: Answer, handles: &[Handle]) -> bool {
-        let Answer { ciphertexts, sealed, signature } = answer;
+        let Answer { block, ciphertexts, sealed, signature } = answer;
         let is_plausible = ciphertexts.len() == handles.len()
             && ciphertexts.iter().all(|ciphertext| ciphertext.len() <= MAX_PART_BYTES)
             && sealed.len() <= MAX_PART_BYTES * handles.len();
         if is_plausible && !self.answered.contains(key_node) {
-            let shares = SealedShares { key_node, sealed: sealed.into(), signature };
+            let shares = SealedShares { key_node, block, sealed: sealed.into(), signature };
             let ciphertexts: Vec<Bytes> = ciphertexts.into_iter().map(Bytes::from).collect();
             match self.groups.iter_mut().find(|group| group.ciphertexts == ciphertexts) {
                 Some(group) => group.shares.push(shares),

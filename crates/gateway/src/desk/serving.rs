@@ -116,7 +116,10 @@ impl Desk {
                     entry.answers.unaware.set(key_node, true);
                     true
                 }
-                Some(ShareState::NotFinal | ShareState::Computing) | None => false,
+                Some(
+                    ShareState::NotFinal | ShareState::Computing | ShareState::NotAllowed | ShareState::Busy,
+                )
+                | None => false,
             };
             if !is_settled {
                 self.asks[usize::from(key_node)][Round::Again as usize].push_back(id);

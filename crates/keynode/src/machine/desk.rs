@@ -23,6 +23,8 @@ const TURN_MS: u64 = 15_000;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Job {
     pub request: Requested,
+    /// The block that allows it, which the answer names.
+    pub block: u64,
     pub ciphertexts: Vec<Bytes>,
 }
 
@@ -165,6 +167,7 @@ impl Desk {
         let entry = &self.entries[&self.unanswered.requests[&self.complete.pop_first()?]];
         Some(Job {
             request: entry.request.clone(),
+            block: entry.block,
             ciphertexts: entry.ciphertexts.iter().flatten().cloned().collect(),
         })
     }

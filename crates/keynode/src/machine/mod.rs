@@ -237,9 +237,11 @@ impl KeyNode {
             (_, Some(entry)) if !entry.request.is_public && entry.block <= self.finalized => {
                 Err(ClaimRefusal::NotPublic)
             }
-            (ShareState::Ready(answer), Some(entry)) => {
-                Ok(Job { request: entry.request.clone(), ciphertexts: answer.ciphertexts })
-            }
+            (ShareState::Ready(answer), Some(entry)) => Ok(Job {
+                request: entry.request.clone(),
+                block: entry.block,
+                ciphertexts: answer.ciphertexts,
+            }),
             _ => Err(ClaimRefusal::NotReady),
         }
     }

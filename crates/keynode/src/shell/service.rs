@@ -64,7 +64,7 @@ impl Service {
             node: Mutex::new(KeyNode::new(&ctx.network, index, bounds, finalized)),
             sealer,
             progress: watch::Sender::new(()),
-            operators: ctx.network.operators.iter().map(|operator| Peer::new(&operator.url)).collect(),
+            operators: ctx.operators(),
             workers: rayon::ThreadPoolBuilder::new()
                 .num_threads(threads)
                 .thread_name(|i| format!("seal-{i}"))

@@ -123,5 +123,5 @@ fn wanting(need: usize, have: impl IntoIterator<Item = u8>) -> Interest {
 
 fn ready(sealed_bytes: usize) -> ShareState {
     let (ciphertexts, sealed) = (vec![vec![0; 64].into()], vec![0; sealed_bytes].into());
-    ShareState::Ready(Answer { ciphertexts, sealed, signature: Signature(Default::default()) })
+    ShareState::Ready(Answer { block: 0, ciphertexts, sealed, signature: Signature(Default::default()) })
 }
