@@ -147,7 +147,7 @@ export function rootOf(manifest: Vote[]): Hex {
 const MESSAGES = {
   Request: ['decryption', 'address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry'],
   Plaintext: ['decryption', 'bytes32 handle,int256 value'],
-  Answer: ['decryption', 'bytes32 request,bytes32 contents'],
+  Answer: ['decryption', 'bytes32 request,uint64 block,bytes32 contents'],
   Checkpoint: ['checkpoints', 'uint64 batch,bytes32 root'],
   Votes: ['checkpoints', 'bytes32 hash'],
 } as const

@@ -5,11 +5,16 @@ use std::fmt::Display;
 use axum::{
     Router,
     body::Bytes,
-    http::StatusCode,
+    http::{Extensions, StatusCode},
     response::{IntoResponse, Response},
     routing::post,
 };
 use veilpay_protocol::wire::{self, Call};
+
+use crate::{Account, Caller, Paid, TimeShare};
+
+/// A call up to this size is decoded faster than it could be handed to another thread.
+const SMALL_CALL_BYTES: usize = 4096;
 
 /// Why a call gets no reply. The caller sees it as [`PeerError::Refused`](crate::PeerError::Refused).
 #[derive(Debug)]
@@ -43,6 +48,13 @@ pub trait RouterExt {
         C: Call,
         H: Fn(C) -> F + Clone + Send + Sync + 'static,
         F: Future<Output = Result<C::Reply, Refusal>> + Send + 'static;
+
+    /// Routes calls of type `C` to a `handler` that does all its work on the caller's account with `share`.
+    fn answer_metered<C, H, F>(self, share: &TimeShare, handler: H) -> Self
+    where
+        C: Call,
+        H: Fn(Account, C) -> F + Clone + Send + Sync + 'static,
+        F: Future<Output = Result<Paid<C>, Refusal>> + Send + 'static;
 }
 
 impl<S: Clone + Send + Sync + 'static> RouterExt for Router<S> {
@@ -55,6 +67,25 @@ impl<S: Clone + Send + Sync + 'static> RouterExt for Router<S> {
         let route = move |body: Bytes| async move {
             let reply = handler(decode(&body)?).await?;
             Ok::<_, Refusal>(wire::encode(&reply))
+        };
+        self.route(C::PATH, post(route))
+    }
+
+    fn answer_metered<C, H, F>(self, share: &TimeShare, handler: H) -> Self
+    where
+        C: Call,
+        H: Fn(Account, C) -> F + Clone + Send + Sync + 'static,
+        F: Future<Output = Result<Paid<C>, Refusal>> + Send + 'static,
+    {
+        let share = share.clone();
+        let route = move |request: Extensions, body: Bytes| async move {
+            let (account, size_bytes) = (share.account(Caller::of(&request)), body.len());
+            let call = if size_bytes <= SMALL_CALL_BYTES {
+                decode(&body)?
+            } else {
+                account.run_moving(move || decode(&body), move |_| size_bytes).await?
+            };
+            Ok::<_, Refusal>(handler(account, call).await?.0)
         };
         self.route(C::PATH, post(route))
     }

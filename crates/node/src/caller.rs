@@ -1,16 +1,87 @@
 //! Who is calling: the credential that a node sends, and how its peer reads it.
 
 use std::{
+    collections::HashMap,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     sync::Arc,
     time::{SystemTime, UNIX_EPOCH},
 };
 
-use axum::http::HeaderValue;
+use axum::{
+    Router,
+    extract::{ConnectInfo, Request},
+    http::{Extensions, HeaderValue, header::AUTHORIZATION},
+    middleware::map_request,
+};
 use parking_lot::Mutex;
-use veilpay_protocol::{Address, Credential, Identity, Network};
+use veilpay_protocol::{Address, Credential, Identity, Network, Seat};
+
+use crate::caller_at;
 
 /// A credential is renewed when half of this has passed, so the two clocks may differ by the other half.
 const LIFETIME_S: u64 = 3600;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Caller {
+    Seat(Seat),
+    /// Anyone without a valid credential. That is no reason to refuse a call, so a wrong clock only costs time.
+    Stranger(IpAddr),
+}
+
+impl Caller {
+    pub fn seat(self) -> Option<Seat> {
+        match self {
+            Self::Seat(seat) => Some(seat),
+            Self::Stranger(_) => None,
+        }
+    }
+
+    pub(crate) fn of(request: &Extensions) -> Self {
+        let address = request.get::<ConnectInfo<SocketAddr>>().map(|ConnectInfo(from)| from.ip());
+        let stranger = Self::Stranger(caller_at(address.unwrap_or(Ipv4Addr::UNSPECIFIED.into())));
+        request.get::<Seat>().map_or(stranger, |&seat| Self::Seat(seat))
+    }
+
+    pub(crate) fn label(self) -> String {
+        match self {
+            Self::Seat(Seat::Operator(index)) => format!("operator-{index}"),
+            Self::Seat(Seat::KeyNode(index)) => format!("key-{index}"),
+            Self::Seat(Seat::Gateway(index)) => format!("gateway-{index}"),
+            Self::Stranger(_) => "strangers".into(),
+        }
+    }
+}
+
+/// Reads the credential of each call to `router`, which is served by the node at `callee` in the network file.
+pub fn identify_callers(router: Router, network: Arc<Network>, callee: Address) -> Router {
+    let verifier = Arc::new(Verifier { network, callee, verified: Mutex::default() });
+    router.layer(map_request(move |mut request: Request| {
+        let header = request.headers().get(AUTHORIZATION);
+        if let Some(seat) = header.and_then(|header| verifier.seat(header, unix_now())) {
+            request.extensions_mut().insert(seat);
+        }
+        async { request }
+    }))
+}
+
+struct Verifier {
+    network: Arc<Network>,
+    callee: Address,
+    /// Each seat's latest credential, which saves checking a signature at every call.
+    verified: Mutex<HashMap<Seat, Credential>>,
+}
+
+impl Verifier {
+    fn seat(&self, header: &HeaderValue, now: u64) -> Option<Seat> {
+        let credential = header.to_str().ok()?.parse::<Credential>().ok().filter(|it| now <= it.expiry)?;
+        let known = self.verified.lock().iter().find(|(_, known)| **known == credential).map(|(&seat, _)| seat);
+        known.or_else(|| {
+            let seat = credential.seat(&self.network, self.callee)?;
+            self.verified.lock().insert(seat, credential);
+            Some(seat)
+        })
+    }
+}
 
 /// What one node shows to one peer.
 #[derive(Debug)]

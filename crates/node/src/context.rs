@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use tokio_util::sync::CancellationToken;
 use veilpay_protocol::{Address, Identity, Network};
 
-use crate::{NodeConfig, Peer, Server, identity_file, network_file, telemetry, tls};
+use crate::{NodeConfig, Peer, Server, identify_callers, identity_file, network_file, telemetry, tls};
 
 /// A node met something that must never happen, and a person has to look before it runs again.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -138,7 +138,7 @@ impl Context {
             true => (StatusCode::OK, "ready\n"),
             false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
         };
-        let router = router
+        let router = identify_callers(router, self.network.clone(), self.identity.address())
             .route("/healthz", get(async || "alive\n"))
             .route("/readyz", get(readiness))
             .merge(telemetry::metrics_routes());

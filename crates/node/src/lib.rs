@@ -2,7 +2,7 @@
 //!
 //! A role is one function, `async fn run(ctx: Context) -> anyhow::Result<()>`. The [`Context`] tells it who
 //! it is and where it keeps its data, and serves its routes. It calls other nodes through a [`Peer`] and
-//! answers them with [`RouterExt::answer`].
+//! answers them with [`RouterExt::answer_metered`], which shares its time among them.
 
 mod answer;
 mod caller;
@@ -17,11 +17,12 @@ pub mod process;
 mod room;
 mod server;
 mod telemetry;
+mod time_share;
 pub mod tls;
-mod turns;
 pub mod usage;
 
 pub use answer::{Refusal, RouterExt};
+pub use caller::{Caller, identify_callers};
 pub use config::{Limits, NodeConfig, TlsFiles};
 pub use context::{Alarm, Context};
 pub use peer::{Peer, PeerError};
@@ -29,4 +30,4 @@ pub use room::caller_at;
 pub use server::Server;
 pub use telemetry::{init_logs, metrics_routes};
 pub use tokio_util::sync::CancellationToken;
-pub use turns::take_turns;
+pub use time_share::{Account, Allowance, Paid, TimeShare};

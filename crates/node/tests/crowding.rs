@@ -3,24 +3,21 @@
 //! Only on Linux is all of 127.0.0.0/8 at hand, to give the hog an address of its own.
 #![cfg(target_os = "linux")]
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{net::SocketAddr, time::Duration};
 
 use axum::{
     Router,
     body::Bytes,
-    extract::Request,
-    middleware::map_request,
     routing::{get, post},
 };
-use futures::future::select_all;
 use reqwest::{Client, StatusCode};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
-    sync::{Semaphore, mpsc},
+    sync::mpsc,
     time::{sleep, timeout},
 };
-use veilpay_node::{CancellationToken, Limits, Server, http, take_turns};
+use veilpay_node::{CancellationToken, Limits, Server, http};
 
 const HOG: [u8; 4] = [127, 0, 0, 2];
 const MB: usize = 1 << 20;
@@ -115,34 +112,4 @@ async fn a_caller_that_holds_every_connection_is_cut_off_for_another() {
     }
     assert_eq!(status(&http::client(), server).await, 200);
     assert_eq!(squatters[0].read(&mut [0]).await.unwrap(), 0, "the server closed it");
-}
-
-#[tokio::test]
-async fn a_callers_queue_stands_in_nobody_elses_way() {
-    // A handler with three places, which calls to `/silent` never leave.
-    let (places, (arrived, mut arrivals)) = (Arc::new(Semaphore::new(3)), mpsc::channel(8));
-    let (held, free) = (places.clone(), places);
-    let silent = async move || {
-        let _place = held.acquire().await;
-        std::future::pending::<()>().await
-    };
-    let router = Router::new()
-        .route("/silent", get(silent))
-        .route("/small", get(async move || drop(free.acquire().await)));
-    let report = map_request(move |request: Request| {
-        _ = arrived.try_send(());
-        async { request }
-    });
-    let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap();
-    let (address, hog) = (server.address(), hog());
-    tokio::spawn(server.run(take_turns(router, 2).layer(report), CancellationToken::new()));
-
-    for _ in 0..8 {
-        tokio::spawn(hog.get(format!("http://{address}/silent")).send());
-        arrivals.recv().await;
-    }
-    // Lines are drawn at random, so one caller may share the hog's.
-    let others = [3, 4, 5].map(|host| http::builder().local_address(Some([127, 0, 0, host].into())));
-    let others = others.map(|client| client.build().unwrap());
-    assert_eq!(select_all(others.iter().map(|client| Box::pin(status(client, address)))).await.0, 200);
 }

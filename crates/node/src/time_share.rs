@@ -1,0 +1,210 @@
+//! Shares a node's serving time among its callers, by what their calls really cost.
+//!
+//! Each seat has an account, and all strangers together have one. An account runs one piece of work at a time,
+//! and is then charged the CPU time that it took. An overdrawn account waits. So a caller waits for its own
+//! debts and for at most one piece of each other caller's work, however many calls those keep open.
+
+use std::{
+    collections::HashMap,
+    hash::{BuildHasher, RandomState},
+    marker::PhantomData,
+    sync::Arc,
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::{
+    sync::{Mutex as Queue, Semaphore},
+    time::{Instant, sleep_until},
+};
+use veilpay_protocol::{
+    Seat,
+    wire::{self, Call},
+};
+
+use crate::{Caller, Refusal};
+
+/// An account saves up its allowance for this long, which lets an honest caller's bursts through.
+const SAVINGS: Duration = Duration::from_secs(10);
+/// Moving a call's bytes takes time on other threads, where it cannot be measured.
+const COST_PER_BYTE: Duration = Duration::from_nanos(4);
+/// Strangers' addresses are hashed to these, so that nothing is kept for each.
+const STRANGER_QUEUES: usize = 1024;
+
+/// The percentage of one core that a seat may use in the long run. `None` stands for all strangers together.
+pub type Allowance = fn(Option<Seat>) -> u32;
+
+/// Threads for one kind of call. Clones share them.
+#[derive(Clone)]
+pub struct TimeShare(Arc<Shared>);
+
+struct Shared {
+    name: &'static str,
+    allowance: Allowance,
+    threads: Arc<Semaphore>,
+    /// The time until which each account has spent its allowance.
+    spent_until: Mutex<HashMap<Option<Seat>, Arc<Queue<Instant>>>>,
+    /// An address has one call in the strangers' queue at a time, so that strangers take turns too.
+    strangers: Box<[Queue<()>]>,
+    hasher: RandomState,
+}
+
+/// One caller's way to a [`TimeShare`].
+#[derive(Clone)]
+pub struct Account {
+    pub caller: Caller,
+    share: Arc<Shared>,
+}
+
+/// A reply to a call of type `C` that has been paid for.
+pub struct Paid<C>(pub(crate) Vec<u8>, PhantomData<C>);
+
+impl TimeShare {
+    /// `name` labels the metric of the time that each caller used.
+    pub fn new(name: &'static str, threads: usize, allowance: Allowance) -> Self {
+        Self(Arc::new(Shared {
+            name,
+            allowance,
+            threads: Arc::new(Semaphore::new(threads)),
+            spent_until: Mutex::default(),
+            strangers: (0..STRANGER_QUEUES).map(|_| Queue::new(())).collect(),
+            hasher: RandomState::new(),
+        }))
+    }
+
+    pub fn account(&self, caller: Caller) -> Account {
+        Account { caller, share: self.0.clone() }
+    }
+}
+
+impl Account {
+    /// Runs `work` off the runtime's threads, when it is this caller's turn.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        self.run_moving(work, |_| 0).await
+    }
+
+    /// Makes a reply and encodes it in one turn, so that replies cannot pile up unpaid.
+    pub async fn reply<C: Call>(
+        &self,
+        work: impl FnOnce() -> Result<C::Reply, Refusal> + Send + 'static,
+    ) -> Result<Paid<C>, Refusal> {
+        let encoded = move || Ok(Paid(wire::encode(&work()?), PhantomData));
+        self.run_moving(encoded, |paid| paid.as_ref().map_or(0, |paid| paid.0.len())).await
+    }
+
+    /// Also charges for the bytes that were received or will be sent.
+    pub(crate) async fn run_moving<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
+        bytes: impl FnOnce(&Result<T, Refusal>) -> usize + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let (share, seat) = (&self.share, self.caller.seat());
+        let _place = match self.caller {
+            Caller::Stranger(address) => {
+                Some(share.strangers[share.hasher.hash_one(address) as usize % STRANGER_QUEUES].lock().await)
+            }
+            Caller::Seat(_) => None,
+        };
+        let account =
+            share.spent_until.lock().entry(seat).or_insert_with(|| Queue::new(Instant::now()).into()).clone();
+        let mut spent_until = account.lock_owned().await;
+        if *spent_until > Instant::now() + SAVINGS {
+            sleep_until(*spent_until - SAVINGS).await;
+        }
+        let thread = share.threads.clone().acquire_owned().await.map_err(Refusal::unavailable)?;
+
+        let (name, percent, caller) = (share.name, (share.allowance)(seat), self.caller);
+        // The work goes on if the caller hangs up, so the account and the thread go with it.
+        let charged = move || {
+            let (_thread, started, cpu_before) = (thread, Instant::now(), thread_cpu_time());
+            let outcome = work();
+            let cost = thread_cpu_time() - cpu_before + COST_PER_BYTE * bytes(&outcome) as u32;
+            *spent_until = started.max(*spent_until) + cost * 100 / percent;
+            metrics::counter!("veilpay_serving_microseconds_total", "calls" => name, "caller" => caller.label())
+                .increment(cost.as_micros() as u64);
+            outcome
+        };
+        tokio::task::spawn_blocking(charged).await.map_err(Refusal::unavailable)?
+    }
+}
+
+/// It stands still while others have the core, so a busy machine overdraws nobody's account.
+fn thread_cpu_time() -> Duration {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    const HOG: Caller = Caller::Seat(Seat::Operator(0));
+    const OTHER: Caller = Caller::Seat(Seat::KeyNode(0));
+
+    fn stranger(host: u8) -> Caller {
+        Caller::Stranger([10, 0, 0, host].into())
+    }
+
+    async fn burn(share: &TimeShare, caller: Caller, cost_ms: u64) {
+        let work = move || {
+            let until = thread_cpu_time() + Duration::from_millis(cost_ms);
+            while thread_cpu_time() < until {}
+            Ok(())
+        };
+        share.account(caller).run(work).await.unwrap();
+    }
+
+    /// How long a free call waits, on the paused clock.
+    async fn wait_s(share: &TimeShare, caller: Caller) -> u64 {
+        let start = Instant::now();
+        burn(share, caller, 0).await;
+        start.elapsed().as_secs()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_costly_call_delays_only_its_own_callers_next_one() {
+        let share = TimeShare::new("test", 1, |_| 1);
+        burn(&share, HOG, 150).await;
+        assert_eq!((wait_s(&share, OTHER).await, wait_s(&share, stranger(1)).await), (0, 0));
+        assert!(wait_s(&share, HOG).await >= 5);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_address_gives_a_stranger_no_new_allowance() {
+        let share = TimeShare::new("test", 1, |_| 1);
+        burn(&share, stranger(1), 150).await;
+        assert_eq!(wait_s(&share, OTHER).await, 0);
+        assert!(wait_s(&share, stranger(2)).await >= 5);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_reply_is_charged_though_it_was_quick_to_make() {
+        let share = TimeShare::new("test", 1, |_| 1);
+        share.account(HOG).run_moving(|| Ok(()), |_| 40_000_000).await.unwrap();
+        assert!(wait_s(&share, HOG).await >= 5);
+    }
+
+    #[tokio::test]
+    async fn a_callers_open_calls_stand_in_nobody_elses_way() {
+        // Addresses are hashed at random, so one of the other strangers may share the hog's queue.
+        for (hog, others) in [(HOG, vec![OTHER]), (stranger(1), (2..6).map(stranger).collect())] {
+            let (share, served) = (TimeShare::new("test", 1, |_| 100), Arc::new(Mutex::new(Vec::new())));
+            let call = async |caller| {
+                let served = served.clone();
+                let work = move || { served.lock().push(caller); Ok(()) };
+                share.account(caller).run(work).await.unwrap();
+            };
+            // Every call is in its queue before the first begins.
+            let thread = share.0.threads.acquire().await;
+            let calls = join_all([hog; 16].into_iter().chain(others).map(call));
+            tokio::join!(biased; calls, async { drop(thread) });
+            assert_eq!(served.lock().iter().position(|&caller| caller != hog), Some(1));
+        }
+    }
+}

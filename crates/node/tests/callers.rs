@@ -1,0 +1,79 @@
+//! A node knows which seat is calling, and a credential is good at one node only.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::Router;
+use serde::{Deserialize, Serialize};
+use veilpay_node::{Account, CancellationToken, Peer, RouterExt, Server, TimeShare, http, identify_callers};
+use veilpay_protocol::{
+    B256, Credential, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo,
+    wire::{self, Call},
+};
+
+#[derive(Serialize, Deserialize)]
+struct WhoAmI;
+
+impl Call for WhoAmI {
+    const PATH: &'static str = "/who";
+    type Reply = String;
+}
+
+fn identity(number: u8) -> Arc<Identity> {
+    Identity::from_secret(&[number; 32]).unwrap().into()
+}
+
+/// Identities 1 and 2 are operators, 3 is a key node and 4 a gateway.
+fn network() -> Arc<Network> {
+    let (address, url) = (|number| identity(number).address(), String::new);
+    Arc::new(Network {
+        chain_id: 1,
+        ledger: url(),
+        deployed_at: 0,
+        operator_quorum: 2,
+        key_threshold: 1,
+        contracts: Default::default(),
+        operators: [1, 2].map(|number| OperatorInfo { address: address(number), url: url() }).into(),
+        key_nodes: vec![KeyNodeInfo { address: address(3), sealing_key: B256::ZERO, url: url() }],
+        gateways: vec![GatewayInfo { address: address(4), url: url() }],
+    })
+}
+
+/// Serves as identity 1.
+async fn start() -> String {
+    let who = async |account: Account, WhoAmI| {
+        let seat = account.caller.seat();
+        account.reply(move || Ok(format!("{seat:?}"))).await
+    };
+    let router = Router::new().answer_metered(&TimeShare::new("test", 1, |_| 100), who);
+    let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap();
+    let url = format!("http://{}", server.address());
+    let router = identify_callers(router, network(), identity(1).address());
+    tokio::spawn(server.run(router, CancellationToken::new()));
+    url
+}
+
+#[tokio::test]
+async fn each_role_is_known_by_its_seat_and_anyone_else_is_served_as_a_stranger() {
+    let url = start().await;
+    let who = async |peer: Peer| peer.call(&WhoAmI, Duration::from_secs(30)).await.unwrap();
+    for (number, seat) in [(2, "Some(Operator(1))"), (3, "Some(KeyNode(0))"), (4, "Some(Gateway(0))"), (5, "None")] {
+        let peer = Peer::new(&url).calling_as(network(), identity(number), identity(1).address());
+        assert_eq!([who(peer.clone()).await, who(peer).await], [seat; 2]);
+    }
+    assert_eq!(who(Peer::new(&url)).await, "None");
+}
+
+#[tokio::test]
+async fn a_credential_for_another_node_or_one_that_has_expired_or_was_altered_names_nobody() {
+    let url = start().await + WhoAmI::PATH;
+    let who = async |header: String| {
+        let reply = http::client().post(&url).header("authorization", header).send().await.unwrap();
+        wire::decode::<String>(&reply.bytes().await.unwrap()).unwrap()
+    };
+    let sign = |callee, expiry| Credential::sign(&network(), &identity(3), identity(callee).address(), expiry);
+    assert_eq!(who(sign(1, u64::MAX).to_string()).await, "Some(KeyNode(0))");
+    for credential in [sign(2, u64::MAX), sign(1, 1), Credential { expiry: u64::MAX, ..sign(1, 1) }] {
+        assert_eq!(who(credential.to_string()).await, "None");
+    }
+    assert_eq!(who("Veilpay-1 junk".into()).await, "None");
+}
