@@ -1,5 +1,5 @@
-//! A key node holds one share of the decryption key. It releases a decryption share only for a finalized
-//! request, and only of a ciphertext whose acceptance it has checked itself.
+//! A key node holds one share of the decryption key. It releases a decryption share only for a request that a
+//! finalized block allows, and only of a ciphertext whose acceptance it has checked itself.
 //!
 //! - [`KeyNode`] makes every such decision. It has no sockets, clock or secrets: events in, [`Action`]s out.
 //! - [`Sealer`] holds the secrets, and does the arithmetic that the decisions call for.
@@ -11,6 +11,9 @@ mod machine;
 mod sealer;
 mod shell;
 
-pub use machine::{Action, Bounds, CheckedVotes, Evidence, Fetch, Job, KeyNode, Stats};
+pub use machine::{
+    AccessCheck, Action, Asker, Bounds, CheckedRequest, CheckedVotes, Evidence, Fetch, Job, KeyNode, Stats,
+    Ticket,
+};
 pub use sealer::Sealer;
 pub use shell::{Status, run};

@@ -74,7 +74,8 @@ struct Verifier {
 impl Verifier {
     fn seat(&self, header: &HeaderValue, now: u64) -> Option<Seat> {
         let credential = header.to_str().ok()?.parse::<Credential>().ok().filter(|it| now <= it.expiry)?;
-        let known = self.verified.lock().iter().find(|(_, known)| **known == credential).map(|(&seat, _)| seat);
+        let known =
+            self.verified.lock().iter().find(|(_, known)| **known == credential).map(|(&seat, _)| seat);
         known.or_else(|| {
             let seat = credential.seat(&self.network, self.callee)?;
             self.verified.lock().insert(seat, credential);

@@ -29,5 +29,5 @@ pub use peer::{Peer, PeerError};
 pub use room::caller_at;
 pub use server::Server;
 pub use telemetry::{init_logs, metrics_routes};
-pub use tokio_util::sync::CancellationToken;
 pub use time_share::{Account, Allowance, Paid, TimeShare};
+pub use tokio_util::sync::CancellationToken;

@@ -60,6 +60,13 @@ pub struct Account {
 /// A reply to a call of type `C` that has been paid for.
 pub struct Paid<C>(pub(crate) Vec<u8>, PhantomData<C>);
 
+impl<C: Call> Paid<C> {
+    /// For a reply that costs less than a turn would.
+    pub fn for_free(reply: &C::Reply) -> Self {
+        Self(wire::encode(reply), PhantomData)
+    }
+}
+
 impl TimeShare {
     /// `name` labels the metric of the time that each caller used.
     pub fn new(name: &'static str, threads: usize, allowance: Allowance) -> Self {
@@ -92,7 +99,7 @@ impl Account {
         &self,
         work: impl FnOnce() -> Result<C::Reply, Refusal> + Send + 'static,
     ) -> Result<Paid<C>, Refusal> {
-        let encoded = move || Ok(Paid(wire::encode(&work()?), PhantomData));
+        let encoded = move || Ok(Paid::for_free(&work()?));
         self.run_moving(encoded, |paid| paid.as_ref().map_or(0, |paid| paid.0.len())).await
     }
 
@@ -197,7 +204,10 @@ mod tests {
             let (share, served) = (TimeShare::new("test", 1, |_| 100), Arc::new(Mutex::new(Vec::new())));
             let call = async |caller| {
                 let served = served.clone();
-                let work = move || { served.lock().push(caller); Ok(()) };
+                let work = move || {
+                    served.lock().push(caller);
+                    Ok(())
+                };
                 share.account(caller).run(work).await.unwrap();
             };
             // Every call is in its queue before the first begins.

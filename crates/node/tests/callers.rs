@@ -29,6 +29,7 @@ fn network() -> Arc<Network> {
         chain_id: 1,
         ledger: url(),
         deployed_at: 0,
+        registrar: None,
         operator_quorum: 2,
         key_threshold: 1,
         contracts: Default::default(),
@@ -56,7 +57,9 @@ async fn start() -> String {
 async fn each_role_is_known_by_its_seat_and_anyone_else_is_served_as_a_stranger() {
     let url = start().await;
     let who = async |peer: Peer| peer.call(&WhoAmI, Duration::from_secs(30)).await.unwrap();
-    for (number, seat) in [(2, "Some(Operator(1))"), (3, "Some(KeyNode(0))"), (4, "Some(Gateway(0))"), (5, "None")] {
+    for (number, seat) in
+        [(2, "Some(Operator(1))"), (3, "Some(KeyNode(0))"), (4, "Some(Gateway(0))"), (5, "None")]
+    {
         let peer = Peer::new(&url).calling_as(network(), identity(number), identity(1).address());
         assert_eq!([who(peer.clone()).await, who(peer).await], [seat; 2]);
     }
@@ -70,7 +73,8 @@ async fn a_credential_for_another_node_or_one_that_has_expired_or_was_altered_na
         let reply = http::client().post(&url).header("authorization", header).send().await.unwrap();
         wire::decode::<String>(&reply.bytes().await.unwrap()).unwrap()
     };
-    let sign = |callee, expiry| Credential::sign(&network(), &identity(3), identity(callee).address(), expiry);
+    let sign =
+        |callee, expiry| Credential::sign(&network(), &identity(3), identity(callee).address(), expiry);
     assert_eq!(who(sign(1, u64::MAX).to_string()).await, "Some(KeyNode(0))");
     for credential in [sign(2, u64::MAX), sign(1, 1), Credential { expiry: u64::MAX, ..sign(1, 1) }] {
         assert_eq!(who(credential.to_string()).await, "None");

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashSet};
 use bytes::Bytes;
 use rand::Rng;
 use veilpay_chain::Want;
-use veilpay_keynode::{Action, Bounds, CheckedVotes, KeyNode};
+use veilpay_keynode::{Action, Asker, Bounds, CheckedVotes, KeyNode};
 use veilpay_protocol::{
     BatchId, Digest, Handle, Network, RequestId, Signature, Vote,
     checkpoint::{InclusionProof, Tree},
@@ -34,10 +34,16 @@ pub struct SimKeyNode {
 impl SimKeyNode {
     /// Some key nodes have hardly any memory, since reaching a bound must cost only time.
     pub fn new(network: &Network, index: usize, ledger: &Ledger, rng: &mut impl Rng) -> Self {
-        let tiny =
-            Bounds { waiting_handles: 24, answered_handles: 24, ciphertexts: 8, votes_per_operator: 8 };
+        let tiny = Bounds {
+            waiting_handles: 24,
+            answered_handles: 24,
+            ciphertexts: 8,
+            votes_per_operator: 8,
+            grants: 8,
+            ..Bounds::default()
+        };
         let bounds = if rng.gen_bool(0.3) { tiny } else { Bounds { ciphertexts: 1024, ..Bounds::default() } };
-        let machine = KeyNode::new(network, index, bounds, 0);
+        let machine = KeyNode::new(network, index, bounds, ledger.tips().finalized, 0);
         Self {
             view: View::new(ledger.tips().finalized),
             machine,
@@ -57,7 +63,7 @@ impl World {
                 self.counts.add(Counted::Crashes, 1);
                 let (key_node, finalized) = (&mut self.key_nodes[index], self.ledger.tips().finalized);
                 key_node.view.restart(finalized);
-                key_node.machine = KeyNode::new(&self.network, index, key_node.bounds, finalized.number);
+                key_node.machine = KeyNode::new(&self.network, index, key_node.bounds, finalized, 0);
             }
         }
         if self.is_away(node) {
@@ -94,7 +100,8 @@ impl World {
             let block = if self.strikes(0.05) { self.rng.gen_range(0..=block) } else { block };
             let key_node = &mut self.key_nodes[index];
             if !key_node.answered.contains(&id)
-                && let ShareState::Ready(answer) = key_node.machine.ask(id, block, self.now_ms)
+                && let ShareState::Ready(answer) =
+                    key_node.machine.ask(id, block, Asker::Gateway(0), self.now_ms)
             {
                 key_node.answered.insert(id);
                 self.check_release(id, &answer);
@@ -141,9 +148,11 @@ impl World {
                 };
                 let delay_ms = self.rng.gen_range(0..500);
                 self.for_process(node, delay_ms, move |world| {
-                    _ = world.key_nodes[index].machine.on_prepared(job.request.id, answer)
+                    world.key_nodes[index].machine.on_prepared(job.ticket, answer)
                 });
             }
+            // Every request here is on the ledger, and the gateway asks at every tick.
+            Action::Demand(_) | Action::CheckAccess(_) | Action::Wake(_) => {}
             Action::Keep(evidence) => self.check_blame(evidence.operator),
         }
     }

@@ -1,130 +1,110 @@
 //! A key node's decisions, with no sockets, clock or secrets.
 //!
 //! ```text
-//! block --> DESK --handles--> SUPPLY <-- TALLY <-- votes
-//!            | ^                 |
-//!            | +--ciphertexts----+
-//!            +--> Prepare --> answer, held until its request is final
+//! request in a block --------------+
+//!                                  v
+//! direct request --> GRANTS ----> POOL --handles--> SUPPLY <-- TALLY <-- votes
+//!                      ^           | ^                 |
+//!           blocks, and ACCESS     | +--ciphertexts----+
+//!           checks at a final one  +--> Prepare --> answer, held until the block that allows it is final
 //! ```
 //!
 //! Times are milliseconds on any clock that never runs backward.
 
+mod access;
 mod archive;
+mod bucket;
 mod calls;
-mod desk;
+mod fair;
+mod grants;
+mod interface;
+mod lane;
 mod operators;
+mod pool;
+mod pulls;
+mod release;
 mod supply;
 mod tally;
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use veilpay_protocol::checkpoint::InclusionProof;
-use veilpay_protocol::wire::{Answer, ClaimRefusal, ShareState};
-use veilpay_protocol::{B256, BatchId, Block, ChainUpdate, Handle, Network, RequestId, Requested};
+use veilpay_protocol::wire::Answer;
+use veilpay_protocol::{B256, BatchId, Block, BlockId, ChainUpdate, Grantor, Handle, Network, RequestId};
 
-use archive::{Archive, Lookup};
+pub use access::AccessCheck;
+use access::AccessChecks;
+use archive::Archive;
+use bucket::Bucket;
 pub use calls::Fetch;
-use desk::Desk;
-pub use desk::Job;
+pub use grants::CheckedRequest;
+use grants::Grants;
+pub use interface::{Action, Asker, Bounds, Stats};
+use lane::{Lane, Marks, PerLane};
+use pool::{Allowed, RequestPool};
+pub use pool::{Job, Ticket};
+use pulls::Interest;
 use supply::Supply;
 pub use tally::{CheckedVotes, Evidence};
 
-/// Enough to keep the workers busy between polls. The rest stay on the desk, where a revert removes them.
-const MAX_PREPARING: usize = 512;
-
-/// Limits on memory, and the `[keynode]` table of `node.toml`. Reaching one costs time, never an answer.
-#[derive(Clone, Copy, Debug, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Bounds {
-    /// Handles named by requests that have no answer yet.
-    pub waiting_handles: usize,
-    /// Handles named by the answers that are kept.
-    pub answered_handles: usize,
-    /// Accepted ciphertexts, and the work done on each, kept for further requests.
-    pub ciphertexts: usize,
-    /// Each operator's newest votes, kept for requests that are yet to be seen and as evidence.
-    pub votes_per_operator: usize,
-}
-
-impl Default for Bounds {
-    fn default() -> Self {
-        Self {
-            waiting_handles: 1 << 18,
-            answered_handles: 1 << 16,
-            ciphertexts: 1 << 16,
-            votes_per_operator: 1 << 13,
-        }
-    }
-}
-
-/// What the shell should do. Only `Prepare` must be answered: any call that fails is made again in time.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Action {
-    /// Reply to [`KeyNode::on_pulled_votes`].
-    AskVotes {
-        operator: usize,
-        handles: Vec<Handle>,
-    },
-    /// Reply to [`KeyNode::on_proofs`], with the roots that the ledger has for the proofs' batches.
-    AskProofs {
-        operator: usize,
-        handles: Vec<Handle>,
-    },
-    /// Reply to [`KeyNode::on_ciphertexts`].
-    Fetch(Fetch),
-    /// Read this finalized block, for [`KeyNode::on_reloaded`].
-    Reload {
-        block: u64,
-    },
-    /// Seal an answer, for [`KeyNode::on_prepared`] and for nobody else: its request may not be final.
-    Prepare(Job),
-    Keep(Evidence),
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stats {
-    pub head: u64,
-    pub finalized: u64,
-    pub waiting_requests: usize,
-    pub waiting_handles: usize,
-    pub held_answers: usize,
-    pub held_votes: usize,
-    /// Answers made since the start.
-    pub prepared: u64,
-    /// Blocks read again since the start.
-    pub reloaded: u64,
-    /// Each operator's votes against an accepted digest since the start.
-    pub wrong_votes: Vec<u64>,
-}
+/// Keeps four workers busy for a few polls. The rest stays in the pool, where a payslip can pass it.
+const MAX_PREPARING_LIMBS: u64 = 4_096;
+/// Votes on a handle that was granted this many blocks ago have been on the feeds, if they ever will be.
+const FEED_BLOCKS: u64 = 2;
 
 pub struct KeyNode {
     head: u64,
-    finalized: u64,
+    /// Unix seconds, by the newest block. Expiry is held against it, so the node needs no clock of its own.
+    timestamp: u64,
+    finalized: BlockId,
     ledger_finalized: u64,
-    desk: Desk,
+    pool: RequestPool,
     supply: Supply,
     archive: Archive,
-    preparing: usize,
+    grants: Grants,
+    checks: AccessChecks,
+    marks: Marks,
+    /// The handles that each asker may still bring into the pool.
+    allowances: BTreeMap<Asker, Bucket>,
+    best_effort_limbs: Bucket,
+    preparing_limbs: PerLane<u64>,
+    news: Vec<RequestId>,
     prepared: u64,
     reloaded: u64,
 }
 
 impl KeyNode {
-    /// Starts key node `index` after the block `finalized`. It needs nothing from before that.
-    pub fn new(network: &Network, index: usize, bounds: Bounds, finalized: u64) -> Self {
+    /// Starts key node `index` after the block `finalized`, which has this timestamp. It needs nothing older.
+    pub fn new(network: &Network, index: usize, bounds: Bounds, finalized: BlockId, timestamp: u64) -> Self {
         Self {
-            head: finalized,
+            head: finalized.number,
+            timestamp,
             finalized,
-            ledger_finalized: finalized,
-            desk: Desk::new(bounds),
+            ledger_finalized: finalized.number,
+            pool: RequestPool::new(bounds),
             supply: Supply::new(network, index, bounds),
             archive: Archive::new(),
-            preparing: 0,
+            grants: Grants::new(bounds.grants),
+            checks: AccessChecks::new(),
+            marks: Marks::new(),
+            allowances: BTreeMap::new(),
+            best_effort_limbs: Bucket::new(
+                bounds.best_effort_limbs_per_s,
+                bounds.best_effort_limbs_per_s / 8 + 1,
+            ),
+            preparing_limbs: PerLane::default(),
+            news: Vec::new(),
             prepared: 0,
             reloaded: 0,
         }
+    }
+
+    /// Shows it a final block from just before its start, so that it can tell the payslips in the backlog.
+    pub fn recall(&mut self, block: &Block) {
+        self.marks.learn(block);
+        self.grants.learn(block);
+        self.archive.store(block);
     }
 
     /// Says how far the ledger itself is. This releases nothing. It only keeps a node that fell behind
@@ -136,20 +116,41 @@ impl KeyNode {
     pub fn on_chain(&mut self, update: &ChainUpdate, now_ms: u64) {
         match update {
             ChainUpdate::Commit(block) => {
-                self.head = block.number;
-                if block.number < self.ledger_finalized {
-                    self.archive.store(block);
-                } else {
-                    block.requests().for_each(|request| self.admit(request, block.number, now_ms));
+                (self.head, self.timestamp) = (block.number, block.timestamp);
+                self.recall(block);
+                if block.number >= self.ledger_finalized {
+                    for request in block.requests().cloned() {
+                        self.admit(Allowed { request, block: block.number, signature: None }, now_ms);
+                    }
                 }
             }
             ChainUpdate::Revert(block) => {
-                assert!(block.number > self.finalized, "the follower never reverts a finalized block");
+                assert!(block.number > self.finalized(), "the follower never reverts a finalized block");
                 self.head = block.number - 1;
                 self.archive.remove(block.number);
-                block.requests().for_each(|request| self.desk.remove(request.id));
+                self.grants.revert(block);
+                self.pool.revert(block.number);
             }
-            ChainUpdate::Finalize(block) => self.finalized = block.number,
+            ChainUpdate::Finalize(block) => self.finalized = *block,
+        }
+    }
+
+    /// For each request of `check`: its handles' grantors, if permanent grants alone allow it at `check.block`.
+    /// A check that failed needs no reply.
+    pub fn on_access(&mut self, check: &AccessCheck, verdicts: Vec<Option<Vec<Grantor>>>, now_ms: u64) {
+        self.checks.on_reply(check);
+        for (request, grantors) in check.requests.iter().zip(verdicts) {
+            self.news.push(request.id);
+            match grantors.filter(|grantors| grantors.len() == request.signed.request.handles.len()) {
+                Some(grantors) => {
+                    let allowed = request.allowed_at(check.block.number, grantors);
+                    self.grants.confirm(&allowed);
+                    if self.pool.get(allowed.key()).is_none() {
+                        self.admit(allowed, now_ms);
+                    }
+                }
+                None => self.checks.refuse(request, now_ms),
+            }
         }
     }
 
@@ -175,7 +176,7 @@ impl KeyNode {
 
     pub fn on_ciphertexts(&mut self, fetch: &Fetch, reply: Vec<Option<Bytes>>, now_ms: u64) {
         for (handle, ciphertext) in self.supply.on_ciphertexts(fetch, reply, now_ms) {
-            self.desk.supply(handle, &ciphertext);
+            self.pool.supply(handle, &ciphertext);
         }
     }
 
@@ -185,87 +186,82 @@ impl KeyNode {
         self.archive.store(block);
     }
 
-    /// Returns whether the answer can be released at once.
-    pub fn on_prepared(&mut self, id: RequestId, answer: Answer) -> bool {
-        self.preparing = self.preparing.saturating_sub(1);
+    pub fn on_prepared(&mut self, ticket: Ticket, answer: Answer) {
+        let preparing_limbs = &mut self.preparing_limbs[ticket.lane];
+        *preparing_limbs = preparing_limbs.saturating_sub(ticket.cost_limbs);
         self.prepared += 1;
-        self.desk.file(id, answer).is_some_and(|block| block <= self.finalized)
+        let filed = self.pool.file(ticket, answer).filter(|allowed| allowed.block <= self.finalized.number);
+        self.news.extend(filed.map(|allowed| allowed.request.id));
     }
 
     /// What to do now. Call it every few milliseconds: what came in between is batched.
     pub fn poll(&mut self, now_ms: u64) -> Vec<Action> {
         // Only now, so that a request which a reorganization put straight back keeps its votes.
-        self.desk.take_abandoned().into_iter().for_each(|handle| self.supply.forget(handle));
+        self.pool.take_abandoned().into_iter().for_each(|handle| self.supply.forget(handle));
 
         let mut actions: Vec<Action> =
             self.supply.tally.take_evidence().into_iter().map(Action::Keep).collect();
+        if !self.news.is_empty() {
+            actions.push(Action::Wake(std::mem::take(&mut self.news)));
+        }
         self.supply.poll(now_ms, &mut actions);
+        actions.extend(self.checks.poll(self.finalized, now_ms).map(Action::CheckAccess));
         actions.extend(self.archive.poll(now_ms).map(|block| Action::Reload { block }));
-        while self.preparing < MAX_PREPARING
-            && let Some(job) = self.desk.next_job()
-        {
-            self.preparing += 1;
-            actions.push(Action::Prepare(job));
+        for lane in Lane::ALL {
+            while self.may_prepare(lane, now_ms)
+                && let Some(job) = self.pool.next_job(lane)
+            {
+                self.preparing_limbs[lane] += job.ticket.cost_limbs;
+                if lane == Lane::BestEffort {
+                    self.best_effort_limbs.spend(job.ticket.cost_limbs);
+                }
+                actions.push(Action::Prepare(job));
+            }
         }
         actions
     }
 
-    /// The only way out for an answer. `block` is the asker's word on where to find a request that is not
-    /// held; whether a request is final never depends on it.
-    pub fn ask(&mut self, id: RequestId, block: u64, now_ms: u64) -> ShareState {
-        match self.desk.get(id) {
-            Some(entry) if entry.block > self.finalized => ShareState::NotFinal,
-            Some(entry) => entry.answer.clone().map_or(ShareState::Computing, ShareState::Ready),
-            None if block > self.finalized => ShareState::NotFinal,
-            None => match self.archive.find(id, block) {
-                Lookup::Absent => ShareState::Unknown,
-                Lookup::Later => ShareState::Computing,
-                Lookup::Found(request) if !self.desk.has_room_for(request, now_ms) => ShareState::Computing,
-                Lookup::Found(request) => {
-                    let request = request.clone();
-                    self.admit(&request, block, now_ms);
-                    request.handles.iter().for_each(|&handle| self.supply.pull(handle));
-                    ShareState::Computing
-                }
-            },
-        }
-    }
-
-    /// What a claim must be tested against, if its request is final and public.
-    pub fn claimable(&mut self, id: RequestId, block: u64, now_ms: u64) -> Result<Job, ClaimRefusal> {
-        match (self.ask(id, block, now_ms), self.desk.get(id)) {
-            (_, Some(entry)) if !entry.request.is_public && entry.block <= self.finalized => {
-                Err(ClaimRefusal::NotPublic)
-            }
-            (ShareState::Ready(answer), Some(entry)) => Ok(Job {
-                request: entry.request.clone(),
-                block: entry.block,
-                ciphertexts: answer.ciphertexts,
-            }),
-            _ => Err(ClaimRefusal::NotReady),
-        }
-    }
-
     pub fn finalized(&self) -> u64 {
-        self.finalized
+        self.finalized.number
     }
 
     pub fn stats(&self) -> Stats {
         Stats {
             head: self.head,
-            finalized: self.finalized,
-            waiting_requests: self.desk.unanswered(),
+            finalized: self.finalized(),
+            waiting_requests: self.pool.unanswered(),
             waiting_handles: self.supply.wanted(),
-            held_answers: self.desk.answered(),
+            held_answers: self.pool.answered(),
             held_votes: self.supply.tally.held_votes(),
             prepared: self.prepared,
+            shed: self.pool.shed(),
             reloaded: self.reloaded,
             wrong_votes: self.supply.tally.wrong_votes(),
         }
     }
 
-    fn admit(&mut self, request: &Requested, block: u64, now_ms: u64) {
-        let at_hand = request.handles.iter().map(|&handle| self.supply.want(handle, now_ms)).collect();
-        self.desk.admit(request, block, at_hand, now_ms);
+    fn may_prepare(&mut self, lane: Lane, now_ms: u64) -> bool {
+        let (own_limbs, awaited_limbs) = (self.preparing_limbs[lane], self.preparing_limbs[Lane::Awaited]);
+        match lane {
+            Lane::Awaited => own_limbs < MAX_PREPARING_LIMBS,
+            Lane::Covered => own_limbs + awaited_limbs < MAX_PREPARING_LIMBS,
+            Lane::BestEffort => own_limbs < MAX_PREPARING_LIMBS / 8 && self.best_effort_limbs.has_any(now_ms),
+        }
+    }
+
+    fn admit(&mut self, allowed: Allowed, now_ms: u64) {
+        let (key, charge) = (allowed.key(), self.marks.charge(&allowed.request));
+        let interest = Interest {
+            lane: charge.lane,
+            account: charge.account,
+            request: allowed.request.id,
+            is_direct: allowed.signature.is_some(),
+            is_old: allowed.block <= self.finalized() || allowed.block + FEED_BLOCKS <= self.head,
+        };
+        let want = |&handle: &Handle| self.supply.want(handle, interest, now_ms);
+        self.pool.admit(allowed, charge, want, now_ms);
+        if let Some(entry) = self.pool.get(key).filter(|_| charge.lane == Lane::Awaited) {
+            self.marks.count_read(&entry.allowed.request.handles);
+        }
     }
 }

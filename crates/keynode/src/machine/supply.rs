@@ -3,6 +3,7 @@
 //! Votes normally come by themselves, on the operators' feeds. What a feed missed is pulled, and where no
 //! quorum is left, a checkpoint proof takes its place. Nothing here depends on any one reply arriving.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::num::NonZeroUsize;
 
@@ -13,18 +14,25 @@ use veilpay_protocol::wire::MAX_ASK;
 use veilpay_protocol::{B256, BatchId, Digest, Handle, Network};
 
 use super::calls::{Fetch, Questions, Served, Sources, ask};
+use super::lane::Lane;
 use super::operators::Operators;
+use super::pulls::{Interest, Pulls};
 use super::tally::{Backing, CheckedVotes, Counted, Tally};
 use super::{Action, Bounds};
 
 const FIRST_PULL_MS: u64 = 1_000;
 const MAX_PULL_GAP_MS: u64 = 4_000;
-/// How long one operator has to deliver bytes before the next is asked as well.
-const HEDGE_MS: u64 = 250;
+/// How long operators have to deliver bytes before twice as many others are asked as well.
+const HEDGE_MS: u64 = 200;
+const DEMAND_GAP_MS: u64 = 250;
+/// Demand is repeated once in so many rounds, for operators that missed it or have restarted.
+const DEMAND_ROUNDS: usize = 4;
 const MAX_PROOFS_PER_CALL: usize = 1_024;
 const MAX_PROOF_DEPTH: usize = 32;
 
 struct Want {
+    /// The most urgent of those who asked.
+    interest: Interest,
     due_ms: u64,
     stage: Stage,
 }
@@ -48,6 +56,9 @@ pub struct Supply {
     pub tally: Tally,
     wants: HashMap<Handle, Want>,
     timers: BTreeSet<(u64, Handle)>,
+    pulls: Pulls,
+    demand: Vec<Handle>,
+    next_demand_ms: u64,
     for_votes: Vec<Questions>,
     for_proofs: Vec<Questions>,
     sources: Sources,
@@ -64,6 +75,9 @@ impl Supply {
             tally: Tally::new(network, bounds),
             wants: HashMap::new(),
             timers: BTreeSet::new(),
+            pulls: Pulls::new(),
+            demand: Vec::new(),
+            next_demand_ms: 0,
             for_votes: questions(),
             for_proofs: questions(),
             sources: Sources::new(operators, key_node),
@@ -72,31 +86,30 @@ impl Supply {
     }
 
     /// Gives the handle's accepted ciphertext, or else starts looking for it.
-    pub fn want(&mut self, handle: Handle, now_ms: u64) -> Option<Bytes> {
+    pub fn want(&mut self, handle: Handle, interest: Interest, now_ms: u64) -> Option<Bytes> {
         if let Some(ciphertext) = self.ciphertexts.get(&handle) {
             return Some(ciphertext.clone());
         }
-        if !self.wants.contains_key(&handle) {
-            match self.tally.open(handle) {
-                Some(accepted) => self.want_bytes(handle, accepted, now_ms),
-                None => self.set(handle, now_ms + FIRST_PULL_MS, Stage::Digest { round: 0, voters: 0 }),
-            }
-        }
+        // A handle in a backlog is asked about afresh only for a reader who adds something.
+        let urgency = |interest: Interest| (Reverse(interest.lane), interest.is_direct);
+        let accepted = match self.wants.get(&handle) {
+            Some(Want { stage: Stage::Bytes { .. }, .. }) => return None,
+            Some(want) if urgency(interest) <= urgency(want.interest) => return None,
+            Some(_) => None,
+            None => self.tally.open(handle),
+        };
+        let (due_ms, stage) = match accepted {
+            Some(accepted) => (now_ms, Stage::Bytes { accepted, tried: Operators::default() }),
+            None if interest.is_old => (now_ms, Stage::Digest { round: 0, voters: 0 }),
+            None => (now_ms + FIRST_PULL_MS, Stage::Digest { round: 0, voters: 0 }),
+        };
+        self.set(handle, Want { interest, due_ms, stage });
         None
-    }
-
-    /// Asks at once for every missing vote, because the feeds have passed this handle by.
-    pub fn pull(&mut self, handle: Handle) {
-        if let Some(ballot) = self.tally.ballot(handle) {
-            ask(&mut self.for_votes, self.everyone.except(ballot.voters()), handle);
-        }
     }
 
     pub fn forget(&mut self, handle: Handle) {
         self.tally.close(handle);
-        if let Some(want) = self.wants.remove(&handle) {
-            self.timers.remove(&(want.due_ms, handle));
-        }
+        self.unset(handle);
     }
 
     pub fn wanted(&self) -> usize {
@@ -174,25 +187,34 @@ impl Supply {
     pub fn poll(&mut self, now_ms: u64, actions: &mut Vec<Action>) {
         let idle = self.sources.idle(now_ms);
         let mut fetches = vec![Vec::new(); self.everyone.len()];
-        while let Some(&(_, handle)) = self.timers.first().filter(|&&(due_ms, _)| due_ms <= now_ms) {
-            match self.wants[&handle].stage {
-                Stage::Digest { round, voters } => self.chase_digest(handle, round, voters, now_ms),
-                Stage::Bytes { accepted, tried } => {
+        while let Some(&(due_ms, handle)) = self.timers.first().filter(|&&(due_ms, _)| due_ms <= now_ms) {
+            self.timers.remove(&(due_ms, handle));
+            match self.wants[&handle] {
+                Want { stage: Stage::Digest { round, .. }, interest, .. } => {
+                    self.pulls.push(handle, interest, round)
+                }
+                Want { stage: Stage::Bytes { accepted, tried }, interest, .. } => {
                     // Voters first; then anyone, since the voters may have gone since; then all over again.
                     let can_serve =
                         |&operator: &usize| !tried.contains(operator) && fetches[operator].len() < MAX_ASK;
-                    let mut candidates = idle.iter().copied().filter(can_serve);
-                    let source = candidates
-                        .clone()
-                        .find(|&i| accepted.voters.contains(i))
-                        .or_else(|| candidates.next());
-                    if let Some(operator) = source {
-                        fetches[operator].push(handle);
-                    }
-                    let tried = source.map_or(Operators::default(), |operator| tried.with(operator));
-                    self.set(handle, now_ms + HEDGE_MS, Stage::Bytes { accepted, tried });
+                    let those = |did_vote| {
+                        idle.iter().copied().filter(move |&i| accepted.voters.contains(i) == did_vote)
+                    };
+                    let sources = those(true).chain(those(false)).filter(can_serve).take(tried.len() + 1);
+                    let sources = sources.fold(Operators::default(), Operators::with);
+                    sources.iter().for_each(|operator| fetches[operator].push(handle));
+                    let tried = if sources.is_empty() { sources } else { tried.union(sources) };
+                    let stage = Stage::Bytes { accepted, tried };
+                    self.set(handle, Want { interest, due_ms: now_ms + HEDGE_MS, stage });
                 }
             }
+        }
+        self.pulls.take(now_ms).into_iter().for_each(|handle| self.chase_digest(handle, now_ms));
+        if now_ms >= self.next_demand_ms && !self.demand.is_empty() {
+            self.next_demand_ms = now_ms + DEMAND_GAP_MS;
+            let mut demand = std::mem::take(&mut self.demand);
+            demand.retain(|&handle| self.tally.ballot(handle).is_some());
+            actions.extend(demand.chunks(MAX_ASK).map(|handles| Action::Demand(handles.to_vec())));
         }
         for (operator, handles) in fetches.into_iter().enumerate() {
             if !handles.is_empty() {
@@ -208,30 +230,64 @@ impl Supply {
         }
     }
 
-    fn chase_digest(&mut self, handle: Handle, round: usize, voters_before: usize, now_ms: u64) {
+    /// Asks at once for every missing vote, because the feeds have passed this handle by.
+    fn pull(&mut self, handle: Handle) {
+        if let Some(ballot) = self.tally.ballot(handle) {
+            ask(&mut self.for_votes, self.everyone.except(ballot.voters()), handle);
+        }
+    }
+
+    fn chase_digest(&mut self, handle: Handle, now_ms: u64) {
+        let Want { interest, stage: Stage::Digest { round, voters: voters_before }, .. } =
+            self.wants[&handle]
+        else {
+            return;
+        };
         let ballot = self.tally.ballot(handle);
         let (voters, leaders) = ballot.map(|ballot| (ballot.voters(), ballot.leaders())).unwrap_or_default();
         let (missing, turn) = (self.everyone.except(leaders), usize::from(handle.0[0]) + round);
         // Until an honest operator is sure to have the handle, it is most likely in a backlog. Asking
         // everyone about all of a backlog would add to it, so two are asked, in turn.
         let is_computed = leaders.len() > self.tolerated;
-        ask(&mut self.for_votes, if is_computed { missing } else { missing.pair(turn) }, handle);
+        let may_be_off_the_feeds = round == 0 && (interest.is_old || interest.is_direct);
+        ask(
+            &mut self.for_votes,
+            if is_computed || may_be_off_the_feeds { missing } else { missing.pair(turn) },
+            handle,
+        );
+        // An old handle is most likely computed, so it is demanded only if the first pull fails.
+        if interest.is_direct
+            && interest.lane != Lane::BestEffort
+            && round % DEMAND_ROUNDS == usize::from(interest.is_old)
+        {
+            self.demand.push(handle);
+        }
         if round > 0 && voters.len() == voters_before {
             // Without a quorum the leaders may all be liars, so those who disagree are asked as well.
             ask(&mut self.for_proofs, leaders.pair(turn).union(voters.except(leaders).pair(turn)), handle);
         }
         let gap_ms = (FIRST_PULL_MS * (round as u64 + 1)).min(MAX_PULL_GAP_MS);
-        self.set(handle, now_ms + gap_ms, Stage::Digest { round: round + 1, voters: voters.len() });
+        let stage = Stage::Digest { round: round + 1, voters: voters.len() };
+        self.set(handle, Want { interest, due_ms: now_ms + gap_ms, stage });
     }
 
     fn want_bytes(&mut self, handle: Handle, accepted: Backing, now_ms: u64) {
-        self.set(handle, now_ms, Stage::Bytes { accepted, tried: Operators::default() });
+        let stage = Stage::Bytes { accepted, tried: Operators::default() };
+        self.set(handle, Want { interest: self.wants[&handle].interest, due_ms: now_ms, stage });
     }
 
-    fn set(&mut self, handle: Handle, due_ms: u64, stage: Stage) {
-        if let Some(before) = self.wants.insert(handle, Want { due_ms, stage }) {
-            self.timers.remove(&(before.due_ms, handle));
+    fn set(&mut self, handle: Handle, want: Want) {
+        self.unset(handle);
+        self.timers.insert((want.due_ms, handle));
+        self.wants.insert(handle, want);
+    }
+
+    fn unset(&mut self, handle: Handle) {
+        let Some(Want { interest, due_ms, stage }) = self.wants.remove(&handle) else { return };
+        if !self.timers.remove(&(due_ms, handle))
+            && let Stage::Digest { round, .. } = stage
+        {
+            self.pulls.remove(handle, interest, round);
         }
-        self.timers.insert((due_ms, handle));
     }
 }

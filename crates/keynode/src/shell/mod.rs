@@ -2,14 +2,16 @@
 
 mod ceremony;
 mod disk;
+mod long_poll;
 mod routes;
 mod service;
+mod waiters;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use veilpay_chain::{FollowError, Rpc, RpcError, Tag, wait_until_verified};
+use veilpay_chain::{FollowError, Header, Rpc, RpcError, Tag, wait_until_verified};
 use veilpay_node::Context;
 use veilpay_protocol::BlockId;
 
@@ -43,8 +45,8 @@ pub async fn run(ctx: Context) -> Result<()> {
         let (keys, share) = ceremony::obtain_share(&ctx, &rpc, index).await?;
         let sealer = Sealer::new(ctx.network.clone(), ctx.identity.clone(), &keys, share, bounds)?;
         let start = starting_point(&rpc, disk.finalized()).await.map_err(|violation| ctx.halt(violation))?;
-        let started = Arc::new(Service::new(ctx.clone(), rpc, index, bounds, sealer, disk, start.number)?);
-        service.get_or_init(|| started).clone().run(start).await
+        let started = Arc::new(Service::new(ctx.clone(), rpc, index, bounds, sealer, disk, &start)?);
+        service.get_or_init(|| started).clone().run(start.id()).await
     };
     tokio::select! {
         served = ctx.serve(front.router()) => served,
@@ -53,10 +55,10 @@ pub async fn run(ctx: Context) -> Result<()> {
 }
 
 /// The ledger's finalized block, once it is known to descend from the one that this node last saw.
-/// Nothing older is replayed, so a node is back in moments however long it was away.
-async fn starting_point(rpc: &Rpc, last_seen: Option<BlockId>) -> Result<BlockId, FollowError> {
-    let read = async || -> Result<Result<BlockId, FollowError>, RpcError> {
-        let finalized = rpc.header(Tag::Finalized).await?.id();
+/// Nothing older is needed, so a node is back in moments however long it was away.
+async fn starting_point(rpc: &Rpc, last_seen: Option<BlockId>) -> Result<Header, FollowError> {
+    let read = async || -> Result<Result<Header, FollowError>, RpcError> {
+        let finalized = rpc.header(Tag::Finalized).await?;
         let Some(ours) = last_seen else { return Ok(Ok(finalized)) };
         if finalized.number < ours.number {
             return Err(RpcError::Missing);

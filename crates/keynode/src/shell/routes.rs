@@ -6,26 +6,29 @@ use std::time::Duration;
 
 use axum::routing::get;
 use axum::{Json, Router};
-use metrics::counter;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout_at};
-use veilpay_node::{Context, Refusal, RouterExt, take_turns};
-use veilpay_protocol::Signature;
-use veilpay_protocol::wire::{Answer, AskShares, Claim, ClaimRefusal, MAX_ASK, MAX_WAIT_MS, ShareState};
+use tokio::time::{Instant, timeout, timeout_at};
+use veilpay_node::{Account, Context, Paid, Refusal, RouterExt, TimeShare};
+use veilpay_protocol::wire::{
+    AskDirect, AskShares, Call, Claim, ClaimRefusal, MAX_ASK, MAX_WAIT_MS, ShareState,
+};
+use veilpay_protocol::{RequestId, Seat};
 
 use super::disk::Disk;
+use super::long_poll::{LongPoll, Question};
 use super::service::Service;
-use crate::{KeyNode, Stats};
+use crate::{Asker, Stats};
 
-/// Requests named by all the calls that are being held. Beyond it, a call is answered without waiting.
-const MAX_HELD_REQUESTS: usize = 1 << 17;
-const MAX_REPLY_BYTES: usize = 16 << 20;
-const MAX_QUEUED_CLAIMS: usize = 256;
-/// Claims are open to anyone, so they get few threads, and none of those that seal answers.
+/// Requests named by the calls that are being held for one gateway. Beyond it, a call is answered without waiting.
+const HELD_FOR_A_GATEWAY: usize = 1 << 16;
+const HELD_FOR_OTHERS: usize = 1 << 13;
+const SHARE_THREADS: usize = 4;
+/// Claims are open to anyone, so they get few threads, and none of those that serve shares.
 const CLAIM_THREADS: usize = 2;
 /// A claimant needed only a threshold of key nodes, so this one may be a moment behind.
 const CLAIM_WAIT: Duration = Duration::from_millis(500);
+const CLAIM_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// `GET /v1/status`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,105 +50,100 @@ pub struct Front {
     disk: Arc<Disk>,
     /// Empty until the node has its key share.
     service: Arc<OnceLock<Arc<Service>>>,
-    held_requests: Semaphore,
-    queued_claims: Semaphore,
-    claim_threads: Arc<Semaphore>,
+    /// One for each gateway.
+    held_for_gateways: Vec<Semaphore>,
+    held_for_others: Semaphore,
 }
 
 impl Front {
     pub fn new(ctx: Context, index: usize, disk: Arc<Disk>, service: Arc<OnceLock<Arc<Service>>>) -> Self {
+        let held_for_gateways =
+            ctx.network.gateways.iter().map(|_| Semaphore::new(HELD_FOR_A_GATEWAY)).collect();
         Self {
             ctx,
             index,
             disk,
             service,
-            held_requests: Semaphore::new(MAX_HELD_REQUESTS),
-            queued_claims: Semaphore::new(MAX_QUEUED_CLAIMS),
-            claim_threads: Arc::new(Semaphore::new(CLAIM_THREADS)),
+            held_for_gateways,
+            held_for_others: Semaphore::new(HELD_FOR_OTHERS),
         }
     }
 
     pub fn router(self) -> Router {
+        // Operators and key nodes have no business here.
+        let for_shares = TimeShare::new("shares", SHARE_THREADS, |seat| match seat {
+            Some(Seat::Gateway(_)) => 100,
+            Some(Seat::Operator(_) | Seat::KeyNode(_)) => 1,
+            None => 5,
+        });
+        let for_claims = TimeShare::new("claims", CLAIM_THREADS, |seat| match seat {
+            Some(Seat::Gateway(_)) => 50,
+            Some(Seat::Operator(_) | Seat::KeyNode(_)) => 1,
+            None => 5,
+        });
         let front = Arc::new(self);
-        let (shares, claims, status, disk) =
+        let (shares, direct, claims, disk) =
             (front.clone(), front.clone(), front.clone(), front.disk.clone());
-        let claims = Router::new().answer(move |claim: Claim| claims.clone().claim(claim));
-        take_turns(claims, MAX_QUEUED_CLAIMS / 4)
-            .answer(move |call: AskShares| shares.clone().shares(call))
-            .route("/v1/status", get(async move || Json(status.status())))
+        Router::new()
+            .answer_metered(&for_shares, move |account, call| shares.clone().shares(account, call))
+            .answer_metered(&for_shares, move |account, call| direct.clone().direct(account, call))
+            .answer_metered(&for_claims, move |account, claim| claims.clone().claim(account, claim))
+            .route("/v1/status", get(async move || Json(front.status())))
             .route("/v1/evidence", get(async move || Json(disk.evidence())))
     }
 
-    async fn shares(self: Arc<Self>, call: AskShares) -> Result<Vec<ShareState>, Refusal> {
+    async fn shares(self: Arc<Self>, account: Account, call: AskShares) -> Result<Paid<AskShares>, Refusal> {
         if call.requests.len() > MAX_ASK {
             return Err(Refusal::bad_call(format!("a call may name at most {MAX_ASK} requests")));
         }
-        let room = self.held_requests.try_acquire_many(call.requests.len() as u32);
-        let wait = Duration::from_millis(if room.is_ok() { call.wait_ms.min(MAX_WAIT_MS) } else { 0 });
-        let newest_block = call.requests.iter().map(|&(_, block)| block).max().unwrap_or(0);
-        let look = |node: &mut KeyNode, now_ms| {
-            let states: Vec<_> =
-                call.requests.iter().map(|&(id, block)| node.ask(id, block, now_ms)).collect();
-            let has_answer = states.iter().any(|state| matches!(state, ShareState::Ready(_)));
-            let is_hopeless = states.iter().all(|state| *state == ShareState::Unknown);
-            let is_done = newest_block <= node.finalized() && (has_answer || is_hopeless);
-            (states, is_done)
-        };
-        let mut states = self.watch(wait, look).await?;
-
-        let (mut reply_bytes, mut released) = (0, 0);
-        for state in &mut states {
-            let ShareState::Ready(answer) = state else { continue };
-            reply_bytes += size_bytes(answer);
-            if reply_bytes > MAX_REPLY_BYTES {
-                *state = ShareState::Computing;
-            } else {
-                released += 1;
-            }
-        }
-        counter!("veilpay_keynode_released_total").increment(released);
-        Ok(states)
+        let questions = call.requests.into_iter().map(|(id, block)| (id, Question::OnLedger { block }));
+        self.hold(account, questions, call.wait_ms).await
     }
 
-    async fn claim(self: Arc<Self>, claim: Claim) -> Result<Result<Vec<Signature>, ClaimRefusal>, Refusal> {
-        let Ok(_place) = self.queued_claims.try_acquire() else { return Ok(Err(ClaimRefusal::Busy)) };
-        let look = |node: &mut KeyNode, now_ms| {
-            let job = node.claimable(claim.request, claim.block, now_ms);
-            let is_done = job != Err(ClaimRefusal::NotReady);
-            (job, is_done)
-        };
-        let job = match self.watch(CLAIM_WAIT, look).await? {
-            Ok(job) => job,
-            Err(refusal) => return Ok(Err(refusal)),
-        };
-        let service = self.service()?.clone();
-        // The permit goes with the work, which a caller cannot cancel by hanging up.
-        let thread = self.claim_threads.clone().acquire_owned().await.map_err(Refusal::unavailable)?;
-        let attest = move || {
-            let _thread = thread;
-            service.sealer.attest(&job, &claim)
-        };
-        tokio::task::spawn_blocking(attest).await.map_err(Refusal::unavailable)
+    async fn direct(self: Arc<Self>, account: Account, call: AskDirect) -> Result<Paid<AskDirect>, Refusal> {
+        let network = self.ctx.network.clone();
+        let questions = call
+            .requests
+            .into_iter()
+            .map(move |signed| (signed.request.id(&network), Question::Direct(signed.into())));
+        self.hold(account, questions, call.wait_ms).await
     }
 
-    /// Looks at the node each time that it makes progress, until `look` says that it is done or time is up.
-    async fn watch<T>(
+    async fn hold<C: Call<Reply = Vec<ShareState>>>(
         &self,
-        wait: Duration,
-        look: impl Fn(&mut KeyNode, u64) -> (T, bool),
-    ) -> Result<T, Refusal> {
-        let deadline = Instant::now() + wait;
-        let mut progress = self.service()?.progress.subscribe();
-        loop {
-            let service = self.service()?;
-            let (seen, is_done) = look(&mut service.node.lock(), service.now_ms());
-            if is_done
-                || Instant::now() >= deadline
-                || timeout_at(deadline, progress.changed()).await.is_err()
-            {
-                return Ok(seen);
-            }
-        }
+        account: Account,
+        questions: impl ExactSizeIterator<Item = (RequestId, Question)> + Send + 'static,
+        wait_ms: u64,
+    ) -> Result<Paid<C>, Refusal> {
+        let asker = asker(&account);
+        let held = match asker {
+            Asker::Gateway(index) => &self.held_for_gateways[index],
+            Asker::Other => &self.held_for_others,
+        };
+        let room = held.try_acquire_many(questions.len() as u32);
+        let wait = Duration::from_millis(if room.is_ok() { wait_ms.min(MAX_WAIT_MS) } else { 0 });
+        LongPoll::run(self.service()?.clone(), account, asker, questions, wait).await
+    }
+
+    async fn claim(self: Arc<Self>, account: Account, claim: Claim) -> Result<Paid<Claim>, Refusal> {
+        let (service, asker, deadline) =
+            (self.service()?.clone(), asker(&account), Instant::now() + CLAIM_WAIT);
+        let (id, block, mut waiter) =
+            (claim.request, claim.block, service.waiters.register(vec![claim.request]));
+        let attest = async {
+            let job = loop {
+                let service = service.clone();
+                let look = move || Ok(service.node.lock().claimable(id, block, asker, service.now_ms()));
+                let job = account.run(look).await?;
+                if job != Err(ClaimRefusal::NotReady) || timeout_at(deadline, waiter.news()).await.is_err() {
+                    break job;
+                }
+            };
+            account.reply(move || Ok(job.and_then(|job| service.sealer.attest(&job, &claim)))).await
+        };
+        timeout(CLAIM_QUEUE_TIMEOUT, attest)
+            .await
+            .unwrap_or_else(|_| Ok(Paid::for_free(&Err(ClaimRefusal::Busy))))
     }
 
     fn service(&self) -> Result<&Arc<Service>, Refusal> {
@@ -168,6 +166,9 @@ impl Front {
     }
 }
 
-fn size_bytes(answer: &Answer) -> usize {
-    answer.ciphertexts.iter().chain([&answer.sealed]).map(|part| part.len()).sum()
+fn asker(account: &Account) -> Asker {
+    match account.caller.seat() {
+        Some(Seat::Gateway(index)) => Asker::Gateway(index),
+        _ => Asker::Other,
+    }
 }

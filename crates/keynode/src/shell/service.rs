@@ -2,25 +2,26 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
+use futures::{StreamExt, future::join_all, stream};
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
-use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tracing::{debug, warn};
-use veilpay_chain::{Rpc, Scope, Tag, follow};
+use veilpay_chain::{Header, Rpc, Scope, Tag, follow};
 use veilpay_node::{Context, Peer};
 use veilpay_protocol::abi::Checkpoints::rootOfCall;
-use veilpay_protocol::wire::{AskCiphertexts, AskFeed, AskProofs, AskVotes};
-use veilpay_protocol::{BlockId, ChainUpdate, Handle, SignedVotes};
+use veilpay_protocol::abi::{Decryption::mayReadCall, Executor::Access};
+use veilpay_protocol::wire::{AskCiphertexts, AskFeed, AskProofs, AskVotes, Demand};
+use veilpay_protocol::{BlockId, ChainUpdate, Grantor, Handle, Network, SignedVotes};
 
 use super::CALL_TIMEOUT;
 use super::disk::Disk;
-use crate::{Action, Bounds, CheckedVotes, Job, KeyNode, Sealer};
+use super::waiters::Waiters;
+use crate::{AccessCheck, Action, Bounds, CheckedVotes, Job, KeyNode, Sealer};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Lets votes gather between polls of a busy feed.
@@ -34,18 +35,22 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 /// Reads of the ledger that one reply of an operator may cause.
 const MAX_ROOTS_PER_REPLY: usize = 64;
 const MAX_SEALING_THREADS: usize = 4;
+/// Nobody waits for an operator to take in demand, and calls to a silent one should not pile up.
+const DEMAND_TIMEOUT: Duration = Duration::from_secs(2);
+/// At the start, a node reads this many blocks from before its finalized one, or as many as it can in time.
+const RECALLED_BLOCKS: u64 = 64;
+const RECALLED_AT_ONCE: usize = 8;
+const RECALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Service {
     pub node: Mutex<KeyNode>,
     pub sealer: Sealer,
-    /// Fires when asking again may give something new.
-    pub progress: watch::Sender<()>,
+    pub waiters: Arc<Waiters>,
     ctx: Context,
     rpc: Rpc,
     operators: Vec<Peer>,
     disk: Arc<Disk>,
     workers: rayon::ThreadPool,
-    has_news: AtomicBool,
     started: Instant,
 }
 
@@ -57,24 +62,27 @@ impl Service {
         bounds: Bounds,
         sealer: Sealer,
         disk: Arc<Disk>,
-        finalized: u64,
+        finalized: &Header,
     ) -> Result<Self> {
         let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_SEALING_THREADS);
         Ok(Self {
-            node: Mutex::new(KeyNode::new(&ctx.network, index, bounds, finalized)),
+            node: Mutex::new(KeyNode::new(&ctx.network, index, bounds, finalized.id(), finalized.timestamp)),
             sealer,
-            progress: watch::Sender::new(()),
+            waiters: Arc::default(),
             operators: ctx.operators(),
             workers: rayon::ThreadPoolBuilder::new()
                 .num_threads(threads)
                 .thread_name(|i| format!("seal-{i}"))
                 .build()?,
-            has_news: AtomicBool::new(false),
             started: Instant::now(),
             ctx,
             rpc,
             disk,
         })
+    }
+
+    pub fn network(&self) -> &Network {
+        &self.ctx.network
     }
 
     pub fn now_ms(&self) -> u64 {
@@ -89,11 +97,22 @@ impl Service {
             tasks.spawn(self.clone().read_feed(operator));
         }
         tasks.spawn(self.clone().act());
+        _ = timeout(RECALL_TIMEOUT, self.recall(start.number)).await;
         self.follow_chain(start).await
     }
 
+    /// After an outage, gateways bring a backlog at once. Only these blocks say which of it is payslips.
+    async fn recall(&self, newest: u64) {
+        let oldest = (newest + 1).saturating_sub(RECALLED_BLOCKS).max(self.network().deployed_at);
+        let read = |number| self.rpc.final_block(number, self.network().contracts, Scope::All);
+        let mut blocks = stream::iter((oldest..=newest).rev()).map(read).buffered(RECALLED_AT_ONCE);
+        while let Some(Ok(block)) = blocks.next().await {
+            self.node.lock().recall(&block);
+        }
+    }
+
     async fn follow_chain(&self, start: BlockId) -> Result<()> {
-        let mut updates = follow(self.rpc.clone(), &self.ctx.network, Scope::WithoutPrograms, Some(start));
+        let mut updates = follow(self.rpc.clone(), &self.ctx.network, Scope::All, Some(start));
         let mut saved_at = Instant::now();
         while let Some(update) = updates.recv().await {
             let update = update.map_err(|violation| self.ctx.halt(violation))?;
@@ -106,7 +125,7 @@ impl Service {
             };
             self.ctx.set_ready(updates.caught_up() || (self.ctx.is_ready() && lag_blocks <= MAX_LAG_BLOCKS));
             if let ChainUpdate::Finalize(block) = update {
-                self.progress.send_replace(());
+                self.waiters.wake_all();
                 self.publish_metrics();
                 if saved_at.elapsed() >= SAVE_INTERVAL {
                     saved_at = Instant::now();
@@ -148,6 +167,7 @@ impl Service {
             for action in actions {
                 match action {
                     Action::Prepare(job) => self.clone().prepare(job),
+                    Action::Wake(ids) => self.waiters.wake(&ids),
                     call => drop(calls.spawn(self.clone().perform(call))),
                 }
             }
@@ -156,18 +176,13 @@ impl Service {
                     debug!(%error, "a call failed");
                 }
             }
-            // Once a tick and not once an answer, since every waiting caller looks over all its requests.
-            if self.has_news.swap(false, Ordering::AcqRel) {
-                self.progress.send_replace(());
-            }
         }
     }
 
     fn prepare(self: Arc<Self>, job: Job) {
         self.clone().workers.spawn_fifo(move || {
-            let (id, answer) = (job.request.id, self.sealer.answer(job, &mut rand::thread_rng()));
-            let is_final = self.node.lock().on_prepared(id, answer);
-            self.has_news.fetch_or(is_final, Ordering::AcqRel);
+            let (ticket, answer) = (job.ticket, self.sealer.answer(job, &mut rand::thread_rng()));
+            self.node.lock().on_prepared(ticket, answer);
         });
     }
 
@@ -189,14 +204,35 @@ impl Service {
                 let contracts = self.ctx.network.contracts;
                 let block = self.rpc.final_block(block, contracts, Scope::WithoutPrograms).await?;
                 self.node.lock().on_reloaded(&block);
-                self.progress.send_replace(());
+                self.waiters.wake_all();
             }
+            Action::Demand(handles) => {
+                let call = Demand(handles);
+                join_all(self.operators.iter().map(|operator| operator.call(&call, DEMAND_TIMEOUT))).await;
+            }
+            Action::CheckAccess(check) => self.check_access(check).await?,
+            Action::Wake(ids) => self.waiters.wake(&ids),
             Action::Prepare(job) => self.prepare(job),
             Action::Keep(evidence) => {
                 warn!(operator = evidence.operator, handle = %evidence.handle, "an operator signed a wrong digest");
                 tokio::task::spawn_blocking(move || self.disk.keep(evidence)).await?;
             }
         }
+        Ok(())
+    }
+
+    async fn check_access(&self, check: AccessCheck) -> Result<()> {
+        let call = mayReadCall { reads: check.reads() };
+        counter!("veilpay_keynode_access_checks_total").increment(call.reads.len() as u64);
+        // By hash, so that no backend of the endpoint can answer from another block at that height.
+        let reply =
+            self.rpc.call(self.network().contracts.decryption, &call, Tag::Hash(check.block.hash)).await?;
+        let verdict = |access: Access| {
+            (access.isAllowed && access.isPermanent)
+                .then(|| access.grantors.into_iter().map(Grantor::from).collect())
+        };
+        let verdicts = reply.into_iter().map(verdict).collect();
+        self.node.lock().on_access(&check, verdicts, self.now_ms());
         Ok(())
     }
 
@@ -229,6 +265,7 @@ impl Service {
         gauge!("veilpay_keynode_waiting_handles").set(stats.waiting_handles as f64);
         gauge!("veilpay_keynode_held_answers").set(stats.held_answers as f64);
         counter!("veilpay_keynode_prepared_total").absolute(stats.prepared);
+        counter!("veilpay_keynode_shed_total").absolute(stats.shed);
         counter!("veilpay_keynode_reloaded_blocks_total").absolute(stats.reloaded);
         for (operator, &count) in stats.wrong_votes.iter().enumerate() {
             counter!("veilpay_keynode_wrong_votes_total", "operator" => operator.to_string()).absolute(count);

@@ -4,7 +4,7 @@ use veilpay_cipher::Subject;
 use veilpay_protocol::wire::{Claim, ClaimRefusal};
 use veilpay_protocol::{Requested, Signature, plaintext_hash};
 
-use crate::world::{World, ciphertext, request};
+use crate::world::{GATEWAY, World, ciphertext, request};
 
 fn asked(is_public: bool) -> (World, Requested) {
     let (mut world, asked) = (World::new(), Requested { is_public, ..request(1, &[10, 70_000]) });
@@ -26,7 +26,7 @@ fn true_claim(world: &World, asked: &Requested) -> Claim {
 }
 
 fn submit(world: &mut World, claim: &Claim) -> Result<Vec<Signature>, ClaimRefusal> {
-    world.sealer.attest(&world.node.claimable(claim.request, claim.block, world.now_ms)?, claim)
+    world.sealer.attest(&world.node.claimable(claim.request, claim.block, GATEWAY, world.now_ms)?, claim)
 }
 
 #[test]

@@ -1,12 +1,18 @@
 //! Everything is bounded, and reaching a bound or losing all memory costs only time.
 
-use veilpay_keynode::{Action, Bounds};
+use veilpay_keynode::{Action, Asker, Bounds};
 use veilpay_protocol::wire::ShareState;
 
 use crate::world::{World, handle, request};
 
-const SMALL: Bounds =
-    Bounds { waiting_handles: 20, answered_handles: 10, ciphertexts: 5, votes_per_operator: 50 };
+const SMALL: Bounds = Bounds {
+    waiting_handles: 20,
+    answered_handles: 10,
+    ciphertexts: 5,
+    votes_per_operator: 50,
+    grants: 4,
+    best_effort_limbs_per_s: 1_000,
+};
 
 #[test]
 fn spam_evicts_only_the_spammers_own_votes() {
@@ -21,7 +27,7 @@ fn spam_evicts_only_the_spammers_own_votes() {
 }
 
 #[test]
-fn a_desk_full_of_unfinished_requests_does_not_hold_up_a_ready_one() {
+fn a_pool_full_of_unfinished_requests_does_not_hold_up_a_ready_one() {
     let mut world = World::bounded(SMALL);
     world.commit_final((100..200).map(|n| request(n, &[n])));
     world.commit_final([request(1, &[10])]);
@@ -39,7 +45,7 @@ fn requests_and_answers_that_were_evicted_come_back_when_asked_for() {
         assert!(world.is_answered_within(n, 1, 1_000), "request {n}");
         assert!(world.node.stats().held_answers <= SMALL.answered_handles);
     }
-    assert_eq!(world.node.stats().reloaded, 1);
+    assert_eq!(world.node.stats().reloaded, 0);
 }
 
 #[test]
@@ -58,6 +64,8 @@ fn a_node_with_no_memory_answers_a_request_from_before_it_started() {
 fn asking_about_every_old_block_makes_only_a_bounded_stream_of_ledger_reads() {
     let mut world = World::new();
     (0..500).for_each(|_| world.commit_final([]));
+    world.restart();
+    world.asker = Asker::Other;
     for _ in 0..200 {
         (0..1_000).for_each(|block| drop(world.ask(1, block)));
         world.run_ms(10);
@@ -98,15 +106,16 @@ fn requests_that_come_back_do_not_evict_one_whose_answer_is_being_made() {
         panic!("nothing to prepare")
     };
     (100..200).for_each(|n| drop(world.ask(n, 1)));
-    world.node.on_prepared(job.request.id, world.sealer.answer(job, &mut rand::thread_rng()));
+    world.node.on_prepared(job.ticket, world.sealer.answer(job, &mut rand::thread_rng()));
     assert!(world.is_answered(1, 2));
 }
 
 #[test]
-fn an_evicted_request_gets_its_turn_on_a_desk_full_of_unfinished_ones() {
+fn an_evicted_request_gets_its_turn_in_a_pool_full_of_unfinished_ones() {
     let mut world = World::bounded(SMALL);
-    world.commit_final([request(1, &[10])]);
+    world.commit_final([request(255, &[10])]);
     world.commit_final((100..200).map(|n| request(n, &[n])));
     world.compute([10]);
-    assert!(world.is_answered_within(1, 1, 20_000));
+    assert_eq!(world.ask(255, 1), ShareState::Busy, "it is last in the common order");
+    assert!(world.is_answered_within(255, 1, 20_000));
 }

@@ -77,7 +77,8 @@ fn an_answer_that_is_finished_after_its_request_was_reverted_is_dropped() {
     };
     world.revert();
     world.commit_final([]);
-    assert!(!world.node.on_prepared(job.request.id, world.sealer.answer(job, &mut rand::thread_rng())));
+    world.node.on_prepared(job.ticket, world.sealer.answer(job, &mut rand::thread_rng()));
+    assert_eq!(world.node.stats().held_answers, 0);
     assert!(!world.is_answered_within(1, 1, 1_000));
 }
 

@@ -1,20 +1,23 @@
 //! One key node, a chain, and twenty operators that each behave as a test tells them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use veilpay_cipher::testing::Dealer;
 use veilpay_cipher::{Ciphertext, SealingKey};
-use veilpay_keynode::{Action, Bounds, CheckedVotes, Evidence, KeyNode, Sealer};
+use veilpay_keynode::{Action, Asker, Bounds, CheckedRequest, CheckedVotes, Evidence, Job, KeyNode, Sealer};
 use veilpay_protocol::checkpoint::{BatchId, InclusionProof, Tree};
-use veilpay_protocol::wire::ShareState;
+use veilpay_protocol::wire::{Answer, ShareState};
 use veilpay_protocol::{
-    Address, B256, Block, ChainUpdate, Contracts, Digest, Event, Handle, Identity, KeyNodeInfo, Network,
-    OperatorInfo, Requested, SignedVotes, Vote,
+    Address, B256, Block, ChainUpdate, Contracts, Digest, Event, Grantor, Handle, Identity, KeyNodeInfo,
+    Network, OperatorInfo, PermanentGrant, Program, Request, Requested, Signature, SignedRequest,
+    SignedVotes, Vote,
 };
 
 pub const READER_SECRET: [u8; 32] = [9; 32];
+pub const GATEWAY: Asker = Asker::Gateway(0);
+pub const FIRM: Grantor = grantor(1, true);
 const TICK_MS: u64 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +45,10 @@ pub struct World {
     pub now_ms: u64,
     /// By number. Block 0 is empty.
     pub chain: Vec<Arc<Block>>,
+    pub asker: Asker,
+    /// If set, workers seal only this many answers in a tick, in the order given, and leave out the shares.
+    pub answers_per_tick: Option<usize>,
+    jobs: VecDeque<Job>,
     manifest: Vec<Vote>,
     roots: BTreeMap<BatchId, B256>,
 }
@@ -50,9 +57,33 @@ fn word(number: u64) -> B256 {
     B256::right_padding_from(&number.to_le_bytes())
 }
 
-/// Handle `n` holds the constant `n`.
+/// Handle `n` holds the constant `n`, and counts as eight limbs.
 pub fn handle(n: u64) -> Handle {
-    Handle(word(n))
+    let mut word = word(n);
+    word[25] = 8;
+    Handle(word)
+}
+
+pub fn handles(numbers: &[u64]) -> Vec<Handle> {
+    numbers.iter().copied().map(handle).collect()
+}
+
+pub const fn grantor(number: u8, has_quota: bool) -> Grantor {
+    Grantor { account: Address::repeat_byte(number), has_quota }
+}
+
+pub fn reader() -> Identity {
+    identity(40)
+}
+
+/// A permanent grant to [`reader`].
+pub fn grant(grantor: Grantor, list: &[u64]) -> Event {
+    Event::GrantedForever(PermanentGrant { reader: reader().address(), grantor, handles: handles(list) })
+}
+
+/// A covered program says that people wait for these handles.
+pub fn mark(marked: &[u64]) -> Event {
+    Event::Program(Program { awaited: handles(marked), ..Program::default() })
 }
 
 pub fn ciphertext(handle: Handle) -> Bytes {
@@ -62,7 +93,7 @@ pub fn ciphertext(handle: Handle) -> Bytes {
 pub fn request(id: u64, handles: &[u64]) -> Requested {
     Requested {
         id: word(id),
-        grantors: vec![Default::default(); handles.len()],
+        grantors: vec![FIRM; handles.len()],
         reader: Address::ZERO,
         public_key: SealingKey::from_bytes(&READER_SECRET).public_key().into(),
         is_public: false,
@@ -109,13 +140,16 @@ impl World {
         let genesis =
             Block { number: 0, hash: B256::ZERO, parent: B256::ZERO, timestamp: 0, events: Vec::new() };
         Self {
-            node: KeyNode::new(&network, 0, bounds, 0),
+            node: KeyNode::new(&network, 0, bounds, genesis.id(), 0),
             sealer: sealer.unwrap(),
             conduct: [Conduct::Honest; 20],
             computed: BTreeSet::new(),
             log: Vec::new(),
             now_ms: 0,
             chain: vec![Arc::new(genesis)],
+            asker: GATEWAY,
+            answers_per_tick: None,
+            jobs: VecDeque::new(),
             manifest: Vec::new(),
             roots: BTreeMap::new(),
             network,
@@ -124,10 +158,19 @@ impl World {
     }
 
     pub fn commit(&mut self, requests: impl IntoIterator<Item = Requested>) {
-        let (number, events) =
-            (self.chain.len() as u64, requests.into_iter().map(Event::Requested).collect());
-        let block =
-            Arc::new(Block { number, hash: word(number), parent: word(number - 1), timestamp: 0, events });
+        self.commit_events(requests.into_iter().map(Event::Requested));
+    }
+
+    /// A block's timestamp is its number.
+    pub fn commit_events(&mut self, events: impl IntoIterator<Item = Event>) {
+        let (number, events) = (self.chain.len() as u64, events.into_iter().collect());
+        let block = Arc::new(Block {
+            number,
+            hash: word(number),
+            parent: word(number - 1),
+            timestamp: number,
+            events,
+        });
         self.chain.push(block.clone());
         self.node.on_chain(&ChainUpdate::Commit(block), self.now_ms);
     }
@@ -147,7 +190,8 @@ impl World {
 
     /// A new process with no memory, which starts at the ledger's finalized block.
     pub fn restart(&mut self) {
-        self.node = KeyNode::new(&self.network, 0, Bounds::default(), self.node.finalized());
+        let finalized = &self.chain[self.node.finalized() as usize];
+        self.node = KeyNode::new(&self.network, 0, Bounds::default(), finalized.id(), finalized.timestamp);
     }
 
     /// The operators finish these handles, but their feeds do not say so.
@@ -185,11 +229,78 @@ impl World {
                 self.log.push(action.clone());
                 self.perform(action);
             }
+            for job in self.jobs.drain(..self.jobs.len().min(self.answers_per_tick.unwrap_or(usize::MAX))) {
+                let ticket = job.ticket;
+                let answer = match self.answers_per_tick {
+                    None => self.sealer.answer(job, &mut rand::thread_rng()),
+                    Some(_) => {
+                        let (sealed, signature) = (Bytes::new(), Signature(Default::default()));
+                        Answer { block: job.block, ciphertexts: job.ciphertexts, sealed, signature }
+                    }
+                };
+                self.node.on_prepared(ticket, answer);
+            }
         }
     }
 
     pub fn ask(&mut self, id: u64, block: u64) -> ShareState {
-        self.node.ask(word(id), block, self.now_ms)
+        self.node.ask(word(id), block, self.asker, self.now_ms)
+    }
+
+    /// A request of [`reader`] that shows `lists`. Each `nonce` gives another id.
+    pub fn signed(&self, nonce: u64, asked: &[u64], lists: &[&[u64]]) -> SignedRequest {
+        let public_key = SealingKey::from_bytes(&READER_SECRET).public_key().into();
+        let request = Request {
+            reader: reader().address(),
+            handles: handles(asked),
+            public_key,
+            expiry: 1_000 + nonce,
+        };
+        SignedRequest {
+            grants: lists.iter().map(|list| handles(list)).collect(),
+            ..request.sign(&self.network, &reader())
+        }
+    }
+
+    pub fn direct(&self, nonce: u64, asked: &[u64], lists: &[&[u64]]) -> CheckedRequest {
+        CheckedRequest::check(&self.network, self.signed(nonce, asked, lists)).unwrap()
+    }
+
+    pub fn ask_direct(&mut self, request: &CheckedRequest) -> ShareState {
+        self.node.ask_direct(request, self.asker, self.now_ms)
+    }
+
+    /// Asks at every tick, until the request is answered or time is up.
+    pub fn read_within(&mut self, request: &CheckedRequest, duration_ms: u64) -> Option<Answer> {
+        (0..=duration_ms / TICK_MS).find_map(|_| match self.ask_direct(request) {
+            ShareState::Ready(answer) => Some(answer),
+            _ => {
+                self.run_ms(TICK_MS);
+                None
+            }
+        })
+    }
+
+    /// What the contract would say: each handle's grantor, if permanent grants allow the request at `block`.
+    pub fn access(
+        &self,
+        SignedRequest { request, grants, .. }: &SignedRequest,
+        block: u64,
+    ) -> Option<Vec<Grantor>> {
+        let grantor = |handle: &Handle| {
+            let mut granted = self.chain[..=block as usize].iter().flat_map(|block| block.permanent_grants());
+            let is_shown =
+                |list: &Vec<Handle>| list.len() == 1 || *list == request.handles || grants.contains(list);
+            granted.find(|grant| {
+                grant.reader == request.reader && grant.handles.contains(handle) && is_shown(&grant.handles)
+            })
+        };
+        request.handles.iter().map(|handle| Some(grantor(handle)?.grantor)).collect()
+    }
+
+    /// Sums a measure over every action so far.
+    pub fn total(&self, measure: impl Fn(&Action) -> usize) -> usize {
+        self.log.iter().map(measure).sum()
     }
 
     /// Whether the request is answered. An answer with any but the true ciphertexts fails the test.
@@ -266,10 +377,13 @@ impl World {
                 self.node.on_ciphertexts(&fetch, reply, self.now_ms);
             }
             Action::Reload { block } => self.node.on_reloaded(&self.chain[block as usize]),
-            Action::Prepare(job) => {
-                self.node.on_prepared(job.request.id, self.sealer.answer(job, &mut rand::thread_rng()));
+            Action::CheckAccess(check) => {
+                let verdicts =
+                    check.requests().map(|request| self.access(request, check.block.number)).collect();
+                self.node.on_access(&check, verdicts, self.now_ms);
             }
-            Action::AskProofs { .. } | Action::Keep(_) => {}
+            Action::Prepare(job) => self.jobs.push_back(job),
+            Action::AskProofs { .. } | Action::Demand(_) | Action::Wake(_) | Action::Keep(_) => {}
         }
     }
 }

@@ -1,0 +1,270 @@
+//! A direct request is answered only if permanent grants allow it at the node's own finalized block.
+
+use proptest::prelude::*;
+use veilpay_keynode::{Action, CheckedRequest};
+use veilpay_protocol::wire::{ClaimRefusal, ShareState};
+use veilpay_protocol::{Address, Event, PermanentGrant, Requested, SignedRequest};
+
+use crate::world::{Conduct, FIRM, GATEWAY, World, ciphertext, grant, grantor, handle, handles, request};
+
+/// A node that has restarted since these grants became final, and whose operators have all the handles.
+fn with_old(grants: impl IntoIterator<Item = Event>) -> World {
+    let mut world = World::new();
+    world.commit_events(grants);
+    world.commit_final([]);
+    world.compute_quietly(10..20);
+    world.restart();
+    world
+}
+
+fn checks(world: &World) -> usize {
+    world.total(|action| if let Action::CheckAccess(check) = action { check.requests().count() } else { 0 })
+}
+
+fn is_refused(world: &mut World, request: &CheckedRequest) -> bool {
+    world.read_within(request, 500).is_none() && world.ask_direct(request) == ShareState::NotAllowed
+}
+
+#[test]
+fn an_answer_is_sealed_early_and_released_the_moment_that_its_grant_is_final() {
+    let mut world = World::new();
+    world.commit([]);
+    world.commit_events([grant(FIRM, &[10, 11])]);
+    world.compute([10]);
+    let payslip = world.direct(0, &[10], &[&[10, 11]]);
+    world.finalize(1);
+    assert_eq!(world.read_within(&payslip, 100), None);
+    assert_eq!((world.ask_direct(&payslip), world.node.stats().held_answers), (ShareState::NotFinal, 1));
+
+    world.finalize(2);
+    let ShareState::Ready(answer) = world.ask_direct(&payslip) else { panic!("no answer") };
+    assert_eq!(
+        answer.signer(&world.network, world.signed(0, &[10], &[]).request.id(&world.network)),
+        Some(0)
+    );
+    assert_eq!((answer.block, answer.ciphertexts, checks(&world)), (2, vec![ciphertext(handle(10))], 0));
+}
+
+#[test]
+fn a_request_waits_for_the_newest_of_its_grants_and_not_for_a_needless_one() {
+    let mut world = World::new();
+    world.commit_events([grant(FIRM, &[10])]);
+    world.commit_events([grant(FIRM, &[10, 11])]);
+    world.finalize(1);
+    world.compute([10, 11]);
+    assert!(world.read_within(&world.direct(0, &[10], &[&[10, 11]]), 100).is_some());
+    assert!(world.read_within(&world.direct(0, &[10, 11], &[]), 100).is_none());
+}
+
+#[test]
+fn an_old_value_is_read_in_under_a_second_whatever_six_operators_do() {
+    for conduct in [Conduct::Silent, Conduct::Lying, Conduct::Corrupting, Conduct::Hoarding] {
+        let mut world = with_old([grant(FIRM, &[10, 11])]);
+        world.conduct[..6].fill(conduct);
+        let answer = world.read_within(&world.direct(0, &[10], &[&[10, 11]]), 500).expect("no answer");
+        assert_eq!((answer.block, answer.ciphertexts), (2, vec![ciphertext(handle(10))]), "{conduct:?}");
+    }
+}
+
+#[test]
+fn the_ledger_is_asked_once_about_an_old_grant() {
+    let mut world = with_old([grant(FIRM, &[10, 11])]);
+    assert!(
+        (0..3).all(|nonce| world.read_within(&world.direct(nonce, &[11, 10], &[&[10, 11]]), 500).is_some())
+    );
+    assert_eq!(checks(&world), 1);
+}
+
+#[test]
+fn every_handle_needs_a_permanent_grant_to_this_very_reader() {
+    let to_another = PermanentGrant { reader: Address::ZERO, grantor: FIRM, handles: handles(&[12]) };
+    for is_old in [false, true] {
+        let mut world = World::new();
+        world.commit_events([grant(FIRM, &[10, 11]), Event::GrantedForever(to_another.clone())]);
+        world.commit_final([]);
+        world.compute(10..20);
+        if is_old {
+            world.restart();
+        }
+        let cheats: [(&[u64], &[&[u64]]); 4] = [
+            (&[12], &[]),
+            (&[10, 12], &[&[10, 11]]),
+            (&[12], &[&[10, 11, 12]]),
+            (&[13], &[&[13], &[10, 11]]),
+        ];
+        for (asked, lists) in cheats {
+            let cheat = world.direct(0, asked, lists);
+            assert!(is_refused(&mut world, &cheat), "{asked:?}");
+        }
+        assert!(world.read_within(&world.direct(0, &[10], &[&[10, 11]]), 500).is_some());
+    }
+}
+
+#[test]
+fn what_the_ledger_allowed_once_by_a_revocable_grant_is_not_allowed_directly() {
+    let mut world = World::new();
+    let signed = world.signed(0, &[10], &[]);
+    let id = signed.request.id(&world.network);
+    world.commit_final([Requested { id, reader: signed.request.reader, ..request(0, &[10]) }]);
+    world.compute([10]);
+    world.run_ms(100);
+    assert!(matches!(world.node.ask(id, 1, GATEWAY, world.now_ms), ShareState::Ready(_)));
+    assert_eq!(world.node.ask_direct_again(id, &signed), None);
+    let same = world.direct(0, &[10], &[]);
+    assert!(is_refused(&mut world, &same));
+}
+
+#[test]
+fn a_direct_request_is_not_on_the_ledger_and_cannot_be_claimed() {
+    let mut world = with_old([grant(FIRM, &[10])]);
+    world.node.recall(&world.chain[1].clone());
+    assert!(world.read_within(&world.direct(0, &[10], &[]), 500).is_some());
+    let id = world.signed(0, &[10], &[]).request.id(&world.network);
+    assert_eq!(world.node.ask(id, 1, GATEWAY, world.now_ms), ShareState::Unknown);
+    assert_eq!(world.node.claimable(id, 1, GATEWAY, world.now_ms), Err(ClaimRefusal::NotReady));
+}
+
+#[test]
+fn a_grant_on_an_abandoned_fork_releases_nothing() {
+    let mut world = World::new();
+    world.commit_events([grant(FIRM, &[10])]);
+    world.compute([10]);
+    let early = world.direct(0, &[10], &[]);
+    world.read_within(&early, 100);
+    assert_eq!(world.node.stats().held_answers, 1);
+    world.revert();
+    world.commit_final([]);
+    assert!(is_refused(&mut world, &early));
+}
+
+#[test]
+fn an_answer_made_for_a_reverted_block_is_not_passed_off_for_the_grants_new_one() {
+    let mut world = World::new();
+    world.commit_events([grant(FIRM, &[10])]);
+    world.compute([10]);
+    let payslip = world.direct(0, &[10], &[]);
+    world.read_within(&payslip, 0);
+    let Some(Action::Prepare(job)) = world.node.poll(world.now_ms).pop() else {
+        panic!("nothing to prepare")
+    };
+    world.revert();
+    world.commit([]);
+    world.commit_events([grant(FIRM, &[10])]);
+    world.ask_direct(&payslip);
+    world.node.on_prepared(job.ticket, world.sealer.answer(job, &mut rand::thread_rng()));
+    world.finalize(2);
+    assert_eq!(world.read_within(&payslip, 100).map(|answer| answer.block), Some(2));
+}
+
+#[test]
+fn a_forged_or_expired_request_is_refused_even_if_its_answer_is_held() {
+    let mut world = with_old([grant(FIRM, &[10])]);
+    let (signed, checked) = (world.signed(0, &[10], &[]), world.direct(0, &[10], &[]));
+    let id = signed.request.id(&world.network);
+    assert!(world.read_within(&checked, 500).is_some());
+    assert!(matches!(world.node.ask_direct_again(id, &signed), Some(ShareState::Ready(_))));
+
+    let forged = SignedRequest { signature: world.signed(1, &[10], &[]).signature, ..signed.clone() };
+    assert_eq!(world.node.ask_direct_again(id, &forged), None);
+    assert_eq!(CheckedRequest::check(&world.network, forged), None);
+
+    while world.chain.len() as u64 <= signed.request.expiry + 1 {
+        assert!(matches!(world.ask_direct(&checked), ShareState::Ready(_)));
+        world.commit([]);
+    }
+    assert_eq!(world.node.ask_direct_again(id, &signed), None);
+    assert_eq!(world.ask_direct(&checked), ShareState::NotAllowed);
+}
+
+#[test]
+fn a_refusal_sticks_neither_to_a_request_whose_lists_were_stripped_nor_to_one_that_came_too_early() {
+    let mut world = with_old([grant(FIRM, &[10, 11])]);
+    let (stripped, early) = (world.direct(0, &[10], &[]), world.direct(0, &[12], &[]));
+    assert!(is_refused(&mut world, &stripped));
+    assert!(world.read_within(&world.direct(0, &[10], &[&[10, 11]]), 200).is_some());
+
+    assert!(is_refused(&mut world, &early));
+    world.commit_events([grant(FIRM, &[12])]);
+    assert_eq!(world.ask_direct(&early), ShareState::NotFinal);
+}
+
+#[test]
+fn operators_hear_of_demand_only_for_unfinished_handles_of_direct_readers_with_a_quota() {
+    let mut world = World::new();
+    world.commit_events([
+        grant(FIRM, &[10, 11]),
+        grant(grantor(2, false), &[12]),
+        Event::Requested(request(1, &[13])),
+    ]);
+    world.compute([10]);
+    world.ask_direct(&world.direct(0, &[10, 11], &[]));
+    world.ask_direct(&world.direct(0, &[12], &[]));
+    let demand = |world: &World| -> Vec<_> {
+        world
+            .log
+            .iter()
+            .flat_map(|action| if let Action::Demand(all) = action { all.clone() } else { vec![] })
+            .collect()
+    };
+    world.run_ms(1_100);
+    assert_eq!(demand(&world), handles(&[11]));
+    world.run_ms(15_000);
+    assert_eq!(demand(&world), handles(&[11, 11]), "an operator may have restarted");
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Commit(Vec<usize>),
+    Revert,
+    Finalize,
+    Wait(u64),
+    Restart,
+}
+
+const LISTS: [&[u64]; 5] = [&[10], &[11], &[10, 11], &[11, 12], &[12, 13]];
+
+fn step() -> impl Strategy<Value = Step> {
+    prop_oneof![
+        4 => prop::collection::vec(0..LISTS.len(), 0..2).prop_map(Step::Commit),
+        3 => Just(Step::Revert),
+        3 => Just(Step::Finalize),
+        4 => (0..300u64).prop_map(Step::Wait),
+        1 => Just(Step::Restart),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(128))]
+
+    #[test]
+    fn whatever_the_chain_does_exactly_the_requests_with_final_grants_are_answered(
+        steps in prop::collection::vec(step(), 1..30),
+    ) {
+        let mut world = World::new();
+        world.answers_per_tick = Some(1);
+        world.compute_quietly(10..14);
+        let asked: [&[u64]; 5] = [&[10], &[12], &[10, 11], &[13, 10], &[11, 12, 13]];
+        let requests = asked.map(|asked| (world.signed(0, asked, &LISTS), world.direct(0, asked, &LISTS)));
+        for step in steps {
+            let (head, finalized) = (world.chain.len() as u64 - 1, world.node.finalized());
+            match step {
+                Step::Commit(lists) => world.commit_events(lists.iter().map(|&at| grant(FIRM, LISTS[at]))),
+                Step::Revert if head > finalized => world.revert(),
+                Step::Finalize if head > finalized => world.finalize(finalized + 1),
+                Step::Wait(duration_ms) => world.run_ms(duration_ms),
+                Step::Restart if head == finalized => world.restart(),
+                _ => {}
+            }
+            for (signed, checked) in &requests {
+                if let ShareState::Ready(answer) = world.ask_direct(checked) {
+                    prop_assert!(answer.block <= world.node.finalized() && world.access(signed, answer.block).is_some());
+                }
+            }
+        }
+        world.commit_final([]);
+        for (signed, checked) in &requests {
+            let is_allowed = world.access(signed, world.node.finalized()).is_some();
+            prop_assert_eq!(world.read_within(checked, 3_000).is_some(), is_allowed);
+        }
+    }
+}
