@@ -122,9 +122,12 @@ impl Rig {
                     *url = net.plan().node(*peer).direct_url();
                 }
             }
-            // Nodes tell callers apart by address, and only Linux has many for the loopback without set-up.
+            // Nodes tell strangers apart by address, and only Linux has many for the loopback without set-up.
             let source = cfg!(target_os = "linux").then(|| IpAddr::from([127, 0, 0, host]));
-            handle.spawn(Pesterer { switch: self.switches[&id].clone(), peers, source }.run(calls.clone()));
+            let signer = Signer { network: net.network().clone(), identity: net.identity(id).clone() };
+            handle.spawn(
+                Pesterer { switch: self.switches[&id].clone(), signer, peers, source }.run(calls.clone()),
+            );
         }
         *self.pesterers.lock() = Some(threads);
         Ok(())

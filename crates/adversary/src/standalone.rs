@@ -122,7 +122,12 @@ pub async fn run_front(args: FrontArgs, shutdown: CancellationToken) -> Result<(
     let mut pestering = JoinSet::new();
     if bad.pester {
         let (prepared, calls) = watch::channel(Calls::default());
-        let pesterer = Pesterer { switch: switch.clone(), peers: pester::peers(&network, id), source: None };
+        let pesterer = Pesterer {
+            switch: switch.clone(),
+            signer: Signer { network: network.clone(), identity: identity.clone() },
+            peers: pester::peers(&network, id),
+            source: None,
+        };
         pestering.spawn(pester::prepare(network.clone(), notebook.ledger.clone(), prepared));
         pestering.spawn(pesterer.run(calls));
     }

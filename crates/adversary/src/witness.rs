@@ -134,7 +134,7 @@ impl Witness {
         Ok(fetched)
     }
 
-    /// Stays with an operator for as long as its manifests fit the roots, and drops those that are down.
+    /// Asks the operators in turn, since each gives a stranger little time, and drops those that are down.
     async fn save_manifests(&self, roots: Vec<(u64, B256)>, mut operators: VecDeque<Peer>) {
         for (batch, root) in roots {
             for _ in 0..operators.len() {
@@ -146,7 +146,7 @@ impl Witness {
                 if checkpoint_root(pairs.clone()) == Some(root) {
                     let digests = pairs.map(|(_, digest)| digest).collect();
                     self.recorder.record(Record::Manifest { batch, digests });
-                    operators.push_front(operator);
+                    operators.push_back(operator);
                     break;
                 }
                 operators.push_back(operator);

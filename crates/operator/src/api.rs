@@ -3,90 +3,128 @@
 use std::{collections::HashMap, io, sync::Arc};
 
 use axum::{Json, Router, routing::get};
-use tokio::sync::{Semaphore, oneshot};
-use veilpay_node::{Refusal, RouterExt, take_turns};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use veilpay_node::{Account, Paid, Refusal, RouterExt, TimeShare};
 use veilpay_protocol::{
-    BatchId, Digest, Handle, SignedVotes, Tier, Vote,
+    BatchId, Digest, Handle, Seat, SignedVotes, Tier, Vote,
     checkpoint::{Endorsement, InclusionProof, Tree},
     wire::{
-        AskCiphertexts, AskEndorsements, AskFeed, AskHandle, AskManifest, AskProofs, AskVotes, Call, MAX_ASK,
+        AskCiphertexts, AskEndorsements, AskFeed, AskHandle, AskManifest, AskProofs, AskVotes, Call, Demand,
+        MAX_ASK,
     },
 };
 use veilpay_scheduler::{Archive, MANIFESTS, ROOTS};
 
-use crate::{Operator, Status, coordinator::Command};
+use crate::{Operator, Status, coordinator::Command, demand::DemandTally};
 
-/// Calls that read the store at once. The rest wait their turn, so callers cannot take the workers' cores.
-const READERS: usize = 4;
-/// So a key node waits behind at most this many of a stranger's calls.
-const CALLS_PER_CALLER: usize = 4 * READERS;
-/// Each block's tree is built anew, so one call gets proofs from this many blocks at most.
+/// Each batch's tree is built anew, so a call ends after this many blocks, or once it has hashed this many leaves.
+/// The caller asks again for the rest, and others have their turn in between.
 const MAX_PROOF_BLOCKS: usize = 64;
+const MAX_PROOF_LEAVES: usize = 1 << 14;
 const MAX_ENDORSEMENTS: usize = 256;
 
+/// Each kind of call has its own threads and accounts, so a caller that has overdrawn one is still served the others.
 pub fn router(operator: Arc<Operator>) -> Router {
-    let api = Api { operator, readers: Arc::new(Semaphore::new(READERS)) };
-    let (feed, handles, status) = (api.clone(), api.clone(), api.operator.clone());
-    let reads = Router::new()
-        .merge(api.reading(|ask: &AskVotes| ask.0.len(), votes))
-        .merge(api.reading(|ask: &AskCiphertexts| ask.0.len(), ciphertexts))
-        .merge(api.reading(|ask: &AskProofs| ask.0.len(), proofs))
-        .merge(api.reading(|ask: &AskEndorsements| ask.0.len(), endorsements))
-        .merge(api.reading(|_| 1, |operator, AskManifest(batch)| MANIFESTS.get(&operator.store, batch)))
-        .answer(move |AskHandle(handle)| {
-            let (api, (reply, state)) = (handles.clone(), oneshot::channel());
-            async move {
-                let _turn = api.readers.acquire().await;
-                _ = api.ready()?.commands.send(Command::Locate(handle, reply)).await;
-                state.await.map_err(|_| Refusal::unavailable("stopping"))
-            }
-        });
-    take_turns(reads, CALLS_PER_CALLER)
-        .answer(move |AskFeed { cursor }| {
-            let api = feed.clone();
-            async move { Ok(api.ready()?.feed.read(cursor).await) }
-        })
-        .route("/v1/status", get(async move || Json(current_status(&status))))
+    let lookups = TimeShare::new("lookups", 4, |seat| match seat {
+        Some(Seat::Operator(_) | Seat::KeyNode(_)) => 10,
+        Some(Seat::Gateway(_)) | None => 3,
+    });
+    let checkpoints = TimeShare::new("checkpoints", 2, |_| 3);
+    let feed = TimeShare::new("feed", 2, |seat| if matches!(seat, Some(Seat::KeyNode(_))) { 3 } else { 1 });
+    // These wait for the coordinator, whose own time is not measured.
+    let commands = TimeShare::new("commands", 2, |_| 1);
+
+    let api = Api { demand: Arc::new(Mutex::new(DemandTally::new(&operator.ctx.network))), operator };
+    let (for_feed, for_demand, for_handles) = (api.clone(), api.clone(), api.clone());
+    Router::new()
+        .merge(api.reading(&lookups, |ask: &AskVotes| ask.0.len(), votes))
+        .merge(api.reading(&lookups, |ask: &AskCiphertexts| ask.0.len(), ciphertexts))
+        .merge(api.reading(&checkpoints, |ask: &AskProofs| ask.0.len(), proofs))
+        .merge(api.reading(&checkpoints, |ask: &AskEndorsements| ask.0.len(), endorsements))
+        .merge(api.reading(
+            &checkpoints,
+            |_| 1,
+            |operator, AskManifest(batch)| MANIFESTS.get(&operator.store, batch),
+        ))
+        .answer_metered(&feed, move |account, call| for_feed.clone().feed(account, call))
+        .answer_metered(&commands, move |account, call| for_demand.clone().demand(account, call))
+        .answer_metered(&commands, move |account, call| for_handles.clone().locate(account, call))
+        .route("/v1/status", get(async move || Json(current_status(&api.operator))))
 }
 
 #[derive(Clone)]
 struct Api {
     operator: Arc<Operator>,
-    readers: Arc<Semaphore>,
+    demand: Arc<Mutex<DemandTally>>,
 }
 
 impl Api {
-    fn ready(&self) -> Result<&Operator, Refusal> {
-        self.operator
-            .ctx
-            .is_ready()
-            .then_some(&*self.operator)
-            .ok_or_else(|| Refusal::unavailable("catching up"))
+    fn check_ready(&self) -> Result<(), Refusal> {
+        if self.operator.ctx.is_ready() { Ok(()) } else { Err(Refusal::unavailable("catching up")) }
     }
 
-    /// Routes a call that `read` answers from the store, off the runtime's threads.
+    /// Routes a call that `read` answers from the store.
     fn reading<C: Call>(
         &self,
+        share: &TimeShare,
         size: fn(&C) -> usize,
         read: fn(&Operator, C) -> io::Result<C::Reply>,
     ) -> Router {
         let api = self.clone();
-        Router::new().answer(move |call: C| {
+        Router::new().answer_metered(share, move |account: Account, call: C| {
             let api = api.clone();
             async move {
-                api.ready()?;
-                if size(&call) > MAX_ASK {
-                    return Err(Refusal::bad_call(format!("ask for at most {MAX_ASK} at once")));
-                }
-                let turn = api.readers.acquire_owned().await;
-                let reply = tokio::task::spawn_blocking(move || {
-                    // The read goes on if the caller hangs up, and so must keep its turn.
-                    let _turn = turn;
-                    read(&api.operator, call)
-                });
-                reply.await.map_err(Refusal::unavailable)?.map_err(Refusal::unavailable)
+                api.check_ready()?;
+                check_size(size(&call))?;
+                account.reply(move || read(&api.operator, call).map_err(Refusal::unavailable)).await
             }
         })
+    }
+
+    async fn feed(self, account: Account, AskFeed { cursor }: AskFeed) -> Result<Paid<AskFeed>, Refusal> {
+        self.check_ready()?;
+        let position = self.operator.feed.wait(cursor).await;
+        account.reply(move || Ok(self.operator.feed.read(position))).await
+    }
+
+    /// An operator that is catching up takes demand too, so that it knows what to start on.
+    async fn demand(self, account: Account, Demand(handles): Demand) -> Result<Paid<Demand>, Refusal> {
+        let Some(Seat::KeyNode(key_node)) = account.caller.seat() else {
+            return Err(Refusal::bad_call("only a key node with a valid credential can pass demand on"));
+        };
+        check_size(handles.len())?;
+        let count = move || {
+            let demanded = self.demand.lock().count(key_node, handles);
+            if demanded.is_empty() { Ok(()) } else { self.command(Command::Demand(demanded)) }
+        };
+        account.reply(count).await
+    }
+
+    async fn locate(
+        self,
+        account: Account,
+        AskHandle(handle): AskHandle,
+    ) -> Result<Paid<AskHandle>, Refusal> {
+        self.check_ready()?;
+        let locate = move || {
+            let (reply, state) = oneshot::channel();
+            self.command(Command::Locate(handle, reply))?;
+            state.blocking_recv().map_err(|_| Refusal::unavailable("stopping"))
+        };
+        account.reply(locate).await
+    }
+
+    fn command(&self, command: Command) -> Result<(), Refusal> {
+        self.operator.commands.try_send(command).map_err(Refusal::unavailable)
+    }
+}
+
+fn check_size(size: usize) -> Result<(), Refusal> {
+    if size <= MAX_ASK {
+        Ok(())
+    } else {
+        Err(Refusal::bad_call(format!("ask for at most {MAX_ASK} at once")))
     }
 }
 
@@ -125,11 +163,20 @@ fn proofs(operator: &Operator, AskProofs(handles): AskProofs) -> io::Result<Vec<
     let mut found: HashMap<Handle, Option<InclusionProof>> =
         handles.iter().map(|&handle| (handle, None)).collect();
     let batches = |block| [Tier::Covered, Tier::BestEffort].map(|tier| BatchId::new(block, tier));
+    let mut leaves = 0;
     for batch in blocks.into_iter().flat_map(batches) {
+        // Only between blocks, or a handle in the second batch of a full block would never be reached.
+        if batch.tier() == Tier::Covered && leaves >= MAX_PROOF_LEAVES {
+            break;
+        }
         if batch.tier() == Tier::BestEffort && found.values().all(Option::is_some) {
             continue;
         }
         let manifest = MANIFESTS.get(&operator.store, batch)?.unwrap_or_default();
+        leaves += manifest.len();
+        if !manifest.iter().any(|entry| found.contains_key(&entry.handle)) {
+            continue;
+        }
         let tree = Tree::new(&manifest);
         for (index, entry) in manifest.iter().enumerate() {
             if let Some(proof) = found.get_mut(&entry.handle) {

@@ -27,7 +27,6 @@ pub enum Command {
     /// These match a recorded checkpoint.
     Adopt(Vec<Computed>),
     /// People wait for these handles.
-    #[expect(dead_code)]
     Demand(Vec<Handle>),
     Locate(Handle, oneshot::Sender<HandleState>),
 }

@@ -62,8 +62,9 @@ impl VoteFeed {
         }
     }
 
-    /// Waits for batches after `cursor`. A cursor from before a restart gets all that is kept.
-    pub async fn read(&self, cursor: Option<FeedCursor>) -> Feed {
+    /// Waits for batches after `cursor`, and says where to read from. A cursor from before a restart gets all
+    /// that is kept.
+    pub async fn wait(&self, cursor: Option<FeedCursor>) -> u64 {
         let mut log = self.log.subscribe();
         let from = match cursor {
             Some(cursor) if cursor.epoch == self.epoch => cursor.position,
@@ -72,7 +73,11 @@ impl VoteFeed {
         };
         _ = tokio::time::timeout(Duration::from_millis(MAX_WAIT_MS), log.wait_for(|log| log.end > from))
             .await;
-        let log = log.borrow();
+        from
+    }
+
+    pub fn read(&self, from: u64) -> Feed {
+        let log = self.log.borrow();
         let unread = (log.end.saturating_sub(from) as usize).min(log.batches.len());
         let batches = log.batches.range(log.batches.len() - unread..).cloned().collect();
         Feed { cursor: FeedCursor { epoch: self.epoch, position: log.end }, batches }

@@ -13,6 +13,7 @@
 mod adopter;
 mod api;
 mod coordinator;
+mod demand;
 mod feed;
 mod recorder;
 mod settings;

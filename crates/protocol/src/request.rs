@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Handle, Identity, MAX_GRANTS, Network, Signature,
     abi::{Decryption, typed},
+    bounded::at_most,
 };
 
 pub const MAX_REQUEST_HANDLES: usize = 32;
@@ -45,6 +46,7 @@ pub struct SignedRequest {
     pub signature: Signature,
     /// The lists of the permanent grants that the request relies on. They are not signed, since they can only
     /// show a right that the reader has. So whoever passes the request on may have changed them.
+    #[serde(deserialize_with = "at_most::<MAX_GRANTS, _, _>")]
     pub grants: Vec<Vec<Handle>>,
 }
 

@@ -122,7 +122,7 @@ fn best_effort_keeps_its_share_under_a_covered_flood_and_one_handle_without_quot
  {
     let (mut world, poor) =
         (slow(Bounds { best_effort_limbs_per_s: 230, ..Bounds::default() }), grantor(2, false));
-    let mixed = |id| Requested { grantors: vec![poor, FIRM], ..request(20_000 + id, &[10, 11]) };
+    let mixed = |id: u64| Requested { grantors: vec![poor, FIRM], ..request(20_000 + id, &[10, 11]) };
     world.commit_final((1..10_000).map(|id| request(id, &[10])).chain((0..1_000).map(mixed)));
     world.run_ms(5_000);
     assert!((100..110).contains(&handles_sealed_for(&world, poor)), "ten requests of 23 limbs a second");

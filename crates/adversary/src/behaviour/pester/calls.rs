@@ -7,8 +7,14 @@ use bytes::Bytes;
 use rand::Rng;
 use tokio::sync::watch;
 use veilpay_chain::{Rpc, Scope, follow};
-use veilpay_protocol::wire::{self, AskProofs, AskShares, MAX_ASK, MAX_WAIT_MS};
-use veilpay_protocol::{B256, BatchId, Block, ChainUpdate, Event, Handle, Network, RequestId, Tier};
+use veilpay_localnet::Role;
+use veilpay_protocol::wire::{
+    self, AskCiphertexts, AskDirect, AskFeed, AskProofs, AskShares, Call, FeedCursor, MAX_ASK, MAX_DIRECT,
+    MAX_WAIT_MS,
+};
+use veilpay_protocol::{
+    B256, BatchId, Block, ChainUpdate, Event, Handle, Identity, Network, Request, RequestId, Tier,
+};
 
 use super::CALLS_AT_EACH_PEER;
 
@@ -19,8 +25,25 @@ const MAX_OLD_REQUESTS: usize = 1 << 20;
 /// Encoded once for all pesterers and peers, so that making a call costs next to nothing.
 #[derive(Clone, Default)]
 pub struct Calls {
-    pub proofs: Bytes,
-    pub shares: [Bytes; CALLS_AT_EACH_PEER],
+    proofs: Bytes,
+    ciphertexts: Bytes,
+    shares: [Bytes; CALLS_AT_EACH_PEER / 2],
+    direct: Bytes,
+}
+
+impl Calls {
+    /// The path and body of the call that `slot` keeps open at a peer.
+    pub fn at(&self, peer: Role, slot: usize) -> (&'static str, Bytes) {
+        // A cursor from before a restart gets all that the feed has kept.
+        let whole_feed = AskFeed { cursor: Some(FeedCursor { epoch: 0, position: 0 }) };
+        match (peer, slot % 4) {
+            (Role::Operator, 0 | 2) => (AskProofs::PATH, self.proofs.clone()),
+            (Role::Operator, 1) => (AskCiphertexts::PATH, self.ciphertexts.clone()),
+            (Role::Operator, _) => (AskFeed::PATH, wire::encode(&whole_feed).into()),
+            (_, 0 | 2) => (AskShares::PATH, self.shares[slot / 2].clone()),
+            _ => (AskDirect::PATH, self.direct.clone()),
+        }
+    }
 }
 
 /// What the final blocks offer.
@@ -32,6 +55,8 @@ struct Targets {
     /// finished these, so they cannot answer "not yet" for free.
     fullest: BTreeSet<(usize, u64, B256)>,
     requests: Vec<(RequestId, u64)>,
+    /// The newest results, as many as one call may name.
+    handles: VecDeque<Handle>,
 }
 
 /// Keeps `calls` up to date for as long as the ledger can be followed.
@@ -46,7 +71,12 @@ pub async fn prepare(network: Arc<Network>, ledger: Rpc, calls: watch::Sender<Ca
                 not_final.pop_front().iter().for_each(|block| targets.add(block));
                 let rng = &mut rand::thread_rng();
                 let shares = std::array::from_fn(|_| wire::encode(&targets.old_requests(rng)).into());
-                calls.send_replace(Calls { proofs: wire::encode(&targets.proofs()).into(), shares });
+                calls.send_replace(Calls {
+                    proofs: wire::encode(&targets.proofs()).into(),
+                    ciphertexts: wire::encode(&AskCiphertexts(targets.handles.clone().into())).into(),
+                    shares,
+                    direct: wire::encode(&targets.forbidden_reads(&network, &Identity::generate(rng))).into(),
+                });
             }
         }
     }
@@ -69,12 +99,28 @@ impl Targets {
         while self.fullest.len() > PROOF_BLOCKS {
             self.fullest.pop_first();
         }
+        self.handles.extend(block.computations().map(|computation| computation.result));
+        self.handles.drain(..self.handles.len().saturating_sub(MAX_ASK));
         let room = MAX_OLD_REQUESTS - self.requests.len();
         self.requests.extend(block.requests().map(|request| (request.id, block.number)).take(room));
     }
 
     fn proofs(&self) -> AskProofs {
         AskProofs(self.fullest.iter().map(|&(_, _, handle)| Handle(handle)).collect())
+    }
+
+    /// Well signed and new, so that the key node must check each signature and then ask the ledger.
+    fn forbidden_reads(&self, network: &Network, reader: &Identity) -> AskDirect {
+        let read = |&handle| {
+            Request {
+                reader: reader.address(),
+                handles: vec![handle],
+                public_key: B256::ZERO,
+                expiry: u64::MAX,
+            }
+            .sign(network, reader)
+        };
+        AskDirect { requests: self.handles.iter().take(MAX_DIRECT).map(read).collect(), wait_ms: MAX_WAIT_MS }
     }
 
     /// A run of real requests, whose answers the key node must copy or make again. Then one that never was

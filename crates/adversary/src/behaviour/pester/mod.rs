@@ -1,31 +1,35 @@
 //! A node that keeps its peers busy with the costliest calls that it may make.
 //!
-//! No call is authenticated, so an operator and a key node may make the same ones. Both ask every operator for
-//! proofs, and every key node for old requests. Their fronts do the withholding.
+//! A peer keeps an account for each seat and each kind of call, and one for strangers. So the pesterer spreads its
+//! calls over all the accounts that it can reach. Its front does the withholding.
 
 mod calls;
 
 use std::net::IpAddr;
 use std::time::Duration;
 
+use reqwest::header::AUTHORIZATION;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use veilpay_localnet::{NodeId, Role};
 use veilpay_node::http;
-use veilpay_protocol::Network;
-use veilpay_protocol::wire::{AskProofs, AskShares, Call};
+use veilpay_protocol::{Credential, Network};
 
 pub use self::calls::{Calls, prepare};
+use super::Signer;
 use crate::conduct::Switch;
 
 const CALLS_AT_EACH_PEER: usize = 16;
+/// One call of each kind is enough to use up what all strangers share.
+const CALLS_AS_A_STRANGER: usize = 2;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// The reply is dropped unread, and this keeps most of it from being sent. The peer has paid for it by then.
 const REPLY_WINDOW_BYTES: u32 = 16 << 10;
 
 pub struct Pesterer {
     pub switch: Switch,
+    pub signer: Signer,
     /// Every other operator and key node, and where to call it.
     pub peers: Vec<(NodeId, String)>,
     /// The address to call from, if not the machine's usual one.
@@ -52,8 +56,22 @@ impl Pesterer {
                 .expect("the client's settings are constant");
             let mut open = JoinSet::new();
             for (peer, url) in &self.peers {
+                let Signer { network, identity } = &self.signer;
+                let callee = match peer.role {
+                    Role::Operator => network.operators[peer.index].address,
+                    _ => network.key_nodes[peer.index].address,
+                };
+                let credential = Credential::sign(network, identity, callee, u64::MAX);
                 for slot in 0..CALLS_AT_EACH_PEER {
-                    open.spawn(keep_open(client.clone(), peer.role, url.clone(), slot, calls.clone()));
+                    let credential = (slot >= CALLS_AS_A_STRANGER).then_some(credential);
+                    open.spawn(keep_open(
+                        client.clone(),
+                        peer.role,
+                        url.clone(),
+                        credential,
+                        slot,
+                        calls.clone(),
+                    ));
                 }
             }
             self.switch.until(|conduct| !conduct.pester).await;
@@ -65,15 +83,17 @@ async fn keep_open(
     client: reqwest::Client,
     role: Role,
     url: String,
+    credential: Option<Credential>,
     slot: usize,
     calls: watch::Receiver<Calls>,
 ) {
     loop {
-        let (path, body) = match role {
-            Role::Operator => (AskProofs::PATH, calls.borrow().proofs.clone()),
-            _ => (AskShares::PATH, calls.borrow().shares[slot].clone()),
-        };
-        let reply = client.post(format!("{}{path}", url.trim_end_matches('/'))).body(body).send().await;
+        let (path, body) = calls.borrow().at(role, slot);
+        let mut request = client.post(format!("{}{path}", url.trim_end_matches('/'))).body(body);
+        if let Some(credential) = credential {
+            request = request.header(AUTHORIZATION, credential.to_string());
+        }
+        let reply = request.send().await;
         if !reply.is_ok_and(|reply| reply.status().is_success()) {
             sleep(PAUSE_AFTER_FAILURE).await;
         }
@@ -83,9 +103,10 @@ async fn keep_open(
 #[cfg(test)]
 mod tests {
     use axum::Router;
-    use axum::http::Uri;
+    use axum::http::{HeaderMap, Uri};
     use tokio::sync::mpsc;
     use veilpay_node::{CancellationToken, Server};
+    use veilpay_protocol::{B256, Identity, KeyNodeInfo, OperatorInfo, Seat};
 
     use super::*;
     use crate::rig::ANY_PORT;
@@ -94,9 +115,29 @@ mod tests {
     async fn sixteen_calls_are_open_at_each_peer_and_each_that_ends_is_replaced() {
         // Each call stays open for as long as the test holds its sender.
         let (arrivals, mut arrived) = mpsc::unbounded_channel();
-        let hold = async move |uri: Uri| {
+        let (identity, peer) =
+            (Identity::from_secret(&[1; 32]).unwrap(), Identity::from_secret(&[2; 32]).unwrap().address());
+        let network = std::sync::Arc::new(Network {
+            chain_id: 1,
+            ledger: String::new(),
+            deployed_at: 0,
+            registrar: None,
+            operator_quorum: 2,
+            key_threshold: 1,
+            contracts: Default::default(),
+            operators: [identity.address(), peer]
+                .map(|address| OperatorInfo { address, url: String::new() })
+                .into(),
+            key_nodes: vec![KeyNodeInfo { address: peer, sealing_key: B256::ZERO, url: String::new() }],
+            gateways: Vec::new(),
+        });
+        let signer = Signer { network: network.clone(), identity };
+        let hold = async move |uri: Uri, headers: HeaderMap| {
+            let credential =
+                headers.get(AUTHORIZATION).map(|it| it.to_str().unwrap().parse::<Credential>().unwrap());
+            let seat = credential.and_then(|credential| credential.seat(&network, peer));
             let (call, released) = tokio::sync::oneshot::channel::<()>();
-            arrivals.send((uri.path().to_owned(), call)).unwrap();
+            arrivals.send(((uri.path().to_owned(), seat), call)).unwrap();
             _ = released.await;
         };
         let server = Server::bind(ANY_PORT).await.unwrap();
@@ -105,17 +146,19 @@ mod tests {
 
         let switch = Switch::default();
         switch.change(|conduct| conduct.pester = true);
-        let peers = vec![(NodeId::operator(1), url.clone()), (NodeId::key(1), url)];
+        let peers = vec![(NodeId::operator(1), url.clone()), (NodeId::key(0), url)];
         let (_calls, calls) = watch::channel(Calls::default());
-        tokio::spawn(Pesterer { switch: switch.clone(), peers, source: None }.run(calls));
+        tokio::spawn(Pesterer { switch: switch.clone(), signer, peers, source: None }.run(calls));
         let mut open = Vec::new();
         for _round in 0..2 {
             open.clear();
             while open.len() < 32 {
                 open.push(arrived.recv().await.unwrap());
             }
-            let at = |path| open.iter().filter(|(called, _)| called == path).count();
-            assert_eq!([at("/v1/proofs"), at("/v1/shares")], [16, 16]);
+            let at = |path| open.iter().filter(|((called, _), _)| called == path).count();
+            let paths = ["/v1/proofs", "/v1/ciphertexts", "/v1/feed", "/v1/shares", "/v1/direct"];
+            assert_eq!(paths.map(at), [8, 4, 4, 8, 8]);
+            assert_eq!(open.iter().filter(|((_, seat), _)| *seat == Some(Seat::Operator(0))).count(), 28);
         }
         switch.change(|conduct| conduct.pester = false);
         for (_, call) in &mut open {
