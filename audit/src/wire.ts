@@ -59,24 +59,33 @@ const struct = <T extends object>(fields: { [K in keyof T]: Codec<T[K]> }): Code
   }
 }
 
-/** An enum whose variants have no fields, except the last. */
-const lastWith = <const Name, T>(names: Name[], payload: Codec<T>): Codec<Name | T> => ({
-  write(value) {
-    const tag = names.indexOf(value as Name)
-    return tag < 0 ? [...byte.write(names.length), ...payload.write(value as T)] : byte.write(tag)
-  },
-  read(from) {
-    const tag = byte.read(from)
-    return tag < names.length ? (names[tag] as Name) : payload.read(from)
-  },
-})
+/** An enum whose variants have no fields, except one, which stands between `before` and `after`. */
+const oneWith = <const Name, T>(
+  before: Name[],
+  payload: Codec<T>,
+  after: Name[] = [],
+): Codec<Name | T> => {
+  const names = [...before, payload, ...after]
+  return {
+    write(value) {
+      const tag = names.indexOf(value as Name)
+      return tag < 0
+        ? [...byte.write(before.length), ...payload.write(value as T)]
+        : byte.write(tag)
+    },
+    read(from) {
+      const tag = byte.read(from)
+      return tag === before.length ? payload.read(from) : (names[tag] as Name)
+    },
+  }
+}
 
-const option = <T>(item: Codec<T>) => lastWith([null], item)
+const option = <T>(item: Codec<T>) => oneWith([null], item)
 const handles = list(bytes)
 const votes = list(struct({ handle: bytes, digest: bytes }))
 const signedVotes = struct({ votes, signature: bytes })
 const cursor = struct({ epoch: varint, position: varint })
-const answer = struct({ ciphertexts: list(bytes), sealed: bytes, signature: bytes })
+const answer = struct({ block: number, ciphertexts: list(bytes), sealed: bytes, signature: bytes })
 
 /** Tag 0 is followed by signatures, and tag 1 by a reason that does not matter here. */
 const claimReply: Codec<Hex[] | 'refused'> = {
@@ -110,7 +119,7 @@ export const calls = {
   shares: call(
     'shares',
     struct({ requests: list(struct({ id: bytes, block: number })), waitMs: number }),
-    list(lastWith(['unknown', 'not final', 'computing'], answer)),
+    list(oneWith(['unknown', 'not final', 'computing'], answer, ['not allowed', 'busy'])),
   ),
   claims: call(
     'claims',

@@ -53,7 +53,7 @@ export class Intruder {
       if (requests.length === 0) continue
       const states = await ask(url, calls.shares, { requests, waitMs: 0 }).catch(() => [])
       states.forEach((state, i) => {
-        if (state === 'not final' || state === 'computing') return
+        if (state === 'not final' || state === 'computing' || state === 'busy') return
         const question = must(requests[i])
         const { id: request, block } = question
         open.delete(question)

@@ -119,21 +119,21 @@ export function lyingKeyNode(
   readerKeys: Map<Hex, Hex>,
 ) {
   const account = accountOf(seat.dir)
-  const forge = async (request: Hex, ciphertexts: Hex[]) => {
+  const forge = async (request: Hex, block: number, ciphertexts: Hex[]) => {
     const shares = ciphertexts.flatMap((ciphertext) => [
       ...range(unhex(ciphertext).length / 64 + 2).map(() => POINT),
       Buffer.concat([randomBytes(31), Buffer.of(0)]),
     ])
     const sealed = seal(must(readerKeys.get(request)), request, seat.index, Buffer.concat(shares))
     const contents = hex(sha256(...[...ciphertexts, sealed].map((part) => sha256(unhex(part)))))
-    const signature = await account.signTypedData(typed(network, 'Answer', { request, contents }))
-    return { ciphertexts, sealed, signature }
+    const signature = await account.signTypedData(typed(network, 'Answer', { request, block: BigInt(block), contents }))
+    return { block, ciphertexts, sealed, signature }
   }
   return impersonate(seat, source, [
     on(calls.shares, (states, { requests }) =>
       Promise.all(
         states.map((state, i) =>
-          typeof state === 'string' ? 'unknown' : forge(must(requests[i]).id, state.ciphertexts),
+          typeof state === 'string' ? 'unknown' : forge(must(requests[i]).id, state.block, state.ciphertexts),
         ),
       ),
     ),

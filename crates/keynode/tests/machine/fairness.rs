@@ -81,8 +81,8 @@ fn grantors_get_equal_work_however_many_and_however_wide_their_requests() {
     world.commit_final((0..1_000).map(|id| by(wide, 10_000 + id, &[10; 32])));
     world.commit_final((1..9_000).map(|id| request(id, &[10])));
     world.run_ms(3_000);
-    // A request for 32 handles costs 323 limbs, and one for a single handle 13.
-    let limbs = [handles_sealed_for(&world, wide) / 32 * 323, handles_sealed_for(&world, FIRM) * 13];
+    // A request for 32 handles costs 323 limbs, and one for a single handle 13. The firm had used 103 before.
+    let limbs = [handles_sealed_for(&world, wide) / 32 * 323, handles_sealed_for(&world, FIRM) * 13 + 103];
     assert!(limbs[0] > 30_000 && limbs[0].abs_diff(limbs[1]) <= 323, "{limbs:?}");
 }
 
