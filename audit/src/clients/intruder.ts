@@ -57,7 +57,7 @@ export class Intruder {
         const question = must(requests[i])
         const { id: request, block } = question
         open.delete(question)
-        if (state === 'unknown') {
+        if (state === 'unknown' || state === 'not allowed') {
           this.record.disavowals.push({ request, keyNode, block })
           return
         }

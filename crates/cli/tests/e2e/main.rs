@@ -10,6 +10,7 @@ mod files;
 mod gateways;
 mod graphs;
 mod impostors;
+mod key_nodes;
 mod local;
 mod malformed;
 mod parties;

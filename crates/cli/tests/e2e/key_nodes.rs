@@ -1,0 +1,96 @@
+//! Key nodes, asked directly with no gateway between, against the real contracts.
+
+use alloy_primitives::Log;
+use alloy_sol_types::SolEvent;
+use futures::future::join_all;
+use serde_json::json;
+use veilpay_chain::Tag;
+use veilpay_cipher::{Combiner, SealingKey, Subject};
+use veilpay_localnet::{Localnet, NodeId, Options};
+use veilpay_node::Peer;
+use veilpay_protocol::{
+    Handle, PermanentGrant, Request, SignedRequest,
+    abi::Executor::GrantedForever,
+    wire::{Answer, AskDirect, ShareState},
+};
+
+use crate::support::{
+    calculator::Calculator,
+    firm::{TestFirm, split},
+    network::{PATIENCE, TestNet, eventually},
+};
+
+/// More than a key node reads again at its start.
+const BLOCKS_TO_FORGET: u64 = 70;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_nodes_answer_directly_for_new_and_old_permanent_grants_and_for_no_revocable_one() {
+    let net = TestNet::start(Options::small()).await;
+    let mut firm = TestFirm::found(&net).await;
+    let worker = firm.people[0].identity.clone();
+    let calculator = Calculator {
+        sender: veilpay_chain::Sender::new(net.watcher(), worker.clone()),
+        owner: worker.clone(),
+        ..Calculator::deploy(&net).await
+    };
+    let (_, revocable) = calculator.run(&[calculator.encrypt(5, 4).await]).await.unwrap();
+    firm.pay_and_check(1).await;
+    assert_eq!(calculator.read(&revocable).await, [5]);
+
+    let topics = json!([GrantedForever::SIGNATURE_HASH, worker.address().into_word()]);
+    let filter =
+        json!([{ "address": net.network().contracts.executor, "topics": topics, "fromBlock": "0x0" }]);
+    let logs: Vec<Log> = net.rpc().request("eth_getLogs", filter).await.unwrap();
+    let payslip =
+        PermanentGrant::from(GrantedForever::decode_log_data(&logs.last().unwrap().data).unwrap()).handles;
+    let (gross, key) = (payslip[0], SealingKey::generate(&mut rand::thread_rng()));
+    let sign = |handles: Vec<Handle>| {
+        let request = Request {
+            reader: worker.address(),
+            handles,
+            public_key: key.public_key().into(),
+            expiry: u64::MAX,
+        };
+        SignedRequest { grants: vec![payslip.clone()], ..request.sign(net.network(), &worker) }
+    };
+    let forged = SignedRequest { signature: sign(vec![gross]).signature, ..sign(vec![payslip[1]]) };
+    let requests = vec![sign(vec![gross]), sign(revocable.clone()), sign(vec![gross, revocable[0]]), forged];
+    let (id, call) = (requests[0].request.id(net.network()), AskDirect { requests, wait_ms: 1000 });
+
+    let recent = answers_to_the_first_alone(&net, &call).await;
+    let finalized = async || net.rpc().header(Tag::Finalized).await.unwrap().number;
+    let granted_at = recent[0].block;
+    eventually("the grant is old", async || {
+        (finalized().await > granted_at + BLOCKS_TO_FORGET).then_some(())
+    })
+    .await;
+    net.kill(NodeId::key(0));
+    net.start(NodeId::key(0)).unwrap();
+    let answers = answers_to_the_first_alone(&net, &call).await;
+    assert!((granted_at + 1..=finalized().await).contains(&answers[0].block), "it asked the ledger");
+
+    let subjects = [Subject::new(gross.0.0, &answers[0].ciphertexts[0]).unwrap()];
+    let open = |(index, answer): (u8, &Answer)| {
+        assert_eq!(answer.signer(net.network(), id), Some(index.into()));
+        key.open_answer(&id, index, &answer.sealed, &subjects).unwrap()
+    };
+    let shares: Vec<_> = (0..).zip(&answers).flat_map(open).collect();
+    let combiner = Combiner::new(firm.client.public_keys(), net.network().key_threshold).unwrap();
+    let expected = split(firm.people[0].salary.0 + firm.people[0].bonus.0, 0).gross.0;
+    assert!(combiner.combine(&id, &subjects[0], &shares).unwrap().is(expected));
+}
+
+/// Every key node's answer to the call's first request, once it has refused all the others.
+async fn answers_to_the_first_alone(net: &Localnet, call: &AskDirect) -> Vec<Answer> {
+    let answer = async |url| {
+        let peer = Peer::new(url);
+        eventually("a key node settles every request", async || {
+            let states = peer.call(call, PATIENCE).await.ok()?;
+            assert!(!states[1..].iter().any(|state| matches!(state, ShareState::Ready(_))));
+            let ShareState::Ready(answer) = &states[0] else { return None };
+            states[1..].iter().all(|state| *state == ShareState::NotAllowed).then(|| answer.clone())
+        })
+        .await
+    };
+    join_all(net.network().key_nodes.iter().map(|node| answer(&node.url))).await
+}
