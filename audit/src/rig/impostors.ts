@@ -126,14 +126,18 @@ export function lyingKeyNode(
     ])
     const sealed = seal(must(readerKeys.get(request)), request, seat.index, Buffer.concat(shares))
     const contents = hex(sha256(...[...ciphertexts, sealed].map((part) => sha256(unhex(part)))))
-    const signature = await account.signTypedData(typed(network, 'Answer', { request, block: BigInt(block), contents }))
+    const signature = await account.signTypedData(
+      typed(network, 'Answer', { request, block: BigInt(block), contents }),
+    )
     return { block, ciphertexts, sealed, signature }
   }
   return impersonate(seat, source, [
     on(calls.shares, (states, { requests }) =>
       Promise.all(
         states.map((state, i) =>
-          typeof state === 'string' ? 'unknown' : forge(must(requests[i]).id, state.block, state.ciphertexts),
+          typeof state === 'string'
+            ? 'unknown'
+            : forge(must(requests[i]).id, state.block, state.ciphertexts),
         ),
       ),
     ),
