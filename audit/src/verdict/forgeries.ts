@@ -16,7 +16,9 @@ type Forgery = [
 const JUNK = word(1n)
 const REVOKE = toEventSelector('Revoke(bytes32,address,address)')
 const GRANT = toEventSelector('Grant(bytes32,address,address)')
-const REQUESTED = toEventSelector('Requested(bytes32,address,bytes32,bool,bytes32[])')
+const REQUESTED = toEventSelector(
+  'Requested(bytes32,address,bytes32,bool,bytes32[],(address,bool)[])',
+)
 
 const opened = ({ reads }: RunRecord) => must(reads.find(({ values }) => values))
 const outage = ({ outages }: RunRecord, role: string) =>
