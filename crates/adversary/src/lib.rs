@@ -28,6 +28,7 @@ mod standalone;
 mod testbed;
 mod witness;
 
+pub use behaviour::direct_probe::{DirectProbe, Flaw};
 pub use injection::{Injected, Injection, InjectionLog};
 pub use rig::Exposure;
 pub use saboteur::Saboteur;

@@ -13,9 +13,9 @@ use veilpay_checker::{Record, Recorder};
 use veilpay_localnet::{Ledger, Localnet, NodeId, Options, Plan};
 use veilpay_scenario::{Pad, Role, Scenario};
 
-use crate::behaviour::prowl;
+use crate::behaviour::{Signer, prowl};
 use crate::rig::{Exposure, Rig};
-use crate::{InjectionLog, Saboteur, Witness, schedule};
+use crate::{DirectProbe, InjectionLog, Saboteur, Witness, schedule};
 
 const MIRRORS: usize = 2;
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(120);
@@ -88,6 +88,13 @@ impl Testbed {
         let mut tasks = self.schedule.lock();
         schedule::play(&self.saboteur, scenario, clock_start.into(), &mut tasks);
         tasks.spawn(prowl::run(self.net().network().clone(), self.net().rpc().clone()).map(Ok));
+    }
+
+    /// Has a bad gateway show `probe`'s requests to the key nodes, until the history is finished.
+    pub fn probe(&self, probe: DirectProbe) {
+        let (net, network) = (self.net(), self.net().network().clone());
+        let identity = net.identity(NodeId::gateway(network.gateways.len() - 1)).clone();
+        self.schedule.lock().spawn(probe.run(Signer { network, identity }, net.rpc().clone()).map(Ok));
     }
 
     /// Ends the schedule and completes the history; see [`Witness::finish`]. The nodes keep running.

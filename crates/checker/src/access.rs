@@ -44,6 +44,13 @@ impl AccessList {
         self.permanent_since.get(&(handle, reader)).copied()
     }
 
+    /// The first block by which permanent grants cover all of `handles`, if they ever do.
+    pub fn all_permanent_since(&self, handles: &[B256], reader: Address) -> Option<u64> {
+        let each: Option<Vec<u64>> =
+            handles.iter().map(|&handle| self.permanent_since(handle, reader)).collect();
+        each?.into_iter().max()
+    }
+
     /// The block of the oldest right to read that still stands, if any does.
     pub fn readable_since(&self, handle: B256, account: Address) -> Option<u64> {
         let granted = self.grants.get(&(handle, account)).into_iter().flatten().map(|&(_, block)| block);

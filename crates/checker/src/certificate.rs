@@ -1,12 +1,11 @@
 //! Checkpoints: their Merkle roots, and who really signed them.
 
-use alloy_primitives::{Address, B256, U256, keccak256};
-use secp256k1::Message;
-use secp256k1::ecdsa::{RecoverableSignature, RecoveryId};
+use alloy_primitives::{B256, keccak256};
 use sha2::{Digest, Sha256};
 
 use crate::Setup;
 use crate::events::Abi;
+use crate::signature::{Domain, signer, word};
 
 /// The root over a batch's (handle, digest) pairs, in order of first emission.
 pub fn checkpoint_root(pairs: impl IntoIterator<Item = (B256, B256)>) -> Option<B256> {
@@ -36,35 +35,14 @@ pub struct Certificate {
 pub fn certificates(calldata: &[u8], setup: &Setup) -> Option<Vec<Certificate>> {
     let arguments = calldata.strip_prefix(&keccak256("record((uint64,bytes32,bytes)[])")[..4])?;
     let (length, items) = Abi(arguments).array(0)?;
+    let domain = Domain::new(setup.chain_id, setup.checkpoints);
     let certificate = |index| {
         let item = items.nested(index)?;
         let (batch, root) = (item.number(0)?, item.word(1)?);
-        let hash = signed_hash(setup, batch, root);
+        let hash = domain.hash(&[keccak256("Checkpoint(uint64 batch,bytes32 root)"), word(batch), root]);
         let signers: Vec<_> = item.bytes(2)?.as_chunks().0.iter().filter_map(|s| signer(hash, s)).collect();
         let signers = setup.operators.iter().filter(|operator| signers.contains(operator)).count();
         Some(Certificate { batch, root, signers })
     };
     (0..length).map(certificate).collect()
-}
-
-/// The EIP-712 hash of a checkpoint.
-fn signed_hash(setup: &Setup, batch: u64, root: B256) -> B256 {
-    let number = |number: u64| B256::from(U256::from(number));
-    let hash = |words: &[B256]| keccak256(words.iter().flat_map(|word| word.0).collect::<Vec<u8>>());
-    let domain = hash(&[
-        keccak256("EIP712Domain(string name,string version,uint256 chainId,address verifyingContract)"),
-        keccak256("Veilpay"),
-        keccak256("1"),
-        number(setup.chain_id),
-        setup.checkpoints.into_word(),
-    ]);
-    let checkpoint = hash(&[keccak256("Checkpoint(uint64 batch,bytes32 root)"), number(batch), root]);
-    keccak256([&[0x19, 0x01], &domain[..], &checkpoint[..]].concat())
-}
-
-fn signer(hash: B256, signature: &[u8; 65]) -> Option<Address> {
-    let id = RecoveryId::try_from(i32::from(signature[64]) - 27).ok()?;
-    let signature = RecoverableSignature::from_compact(&signature[..64], id).ok()?;
-    let key = signature.recover(Message::from_digest(hash.0)).ok()?;
-    Some(Address::from_raw_public_key(&key.serialize_uncompressed()[1..]))
 }

@@ -7,7 +7,7 @@ use alloy_primitives::map::{B256Map, B256Set, HashSet};
 use alloy_primitives::{Address, B256, Bytes};
 
 use crate::replay::Replay;
-use crate::{Entry, HistoryError, Opened, Record, Violation, Watched, storage};
+use crate::{DirectRequest, Entry, HistoryError, Opened, Record, Released, Violation, Watched, Way, storage};
 
 /// When each node was first seen to send one and the same thing.
 #[derive(Default)]
@@ -47,11 +47,20 @@ impl Ballot {
     }
 }
 
+/// A reason that key nodes gave for answering, and the earliest answer that gave it.
+pub struct Ground {
+    pub way: Way,
+    /// The block that was signed into the answer.
+    pub block: u64,
+    /// The lowest finalized height at which such a share left.
+    pub finalized: u64,
+    pub key_node: u8,
+}
+
 /// All the shares that left key nodes for one request.
 #[derive(Default)]
 pub struct Release {
-    /// The lowest finalized height at which a share left, and the node that it left.
-    pub earliest: Option<(u64, u8)>,
+    pub grounds: Vec<Ground>,
     /// The nodes whose shares left unspoiled.
     pub usable: Senders,
     /// Each distinct list of digests, with when and where it was first seen.
@@ -90,6 +99,8 @@ pub struct History {
     pub(crate) votes: B256Map<Ballot>,
     pub(crate) endorsements: BTreeMap<u64, Ballot>,
     pub(crate) releases: B256Map<Release>,
+    /// By id, with each signature under which it was answered.
+    pub(crate) direct: B256Map<Vec<DirectRequest>>,
     pub(crate) share_count: u64,
     pub(crate) signed: Vec<(u8, B256, Vec<i128>)>,
 }
@@ -131,10 +142,16 @@ impl History {
                 for shares in released {
                     self.share_count += shares.digests.len().max(1) as u64;
                     let release = self.releases.entry(shares.request).or_default();
-                    release.note(key_node, at_ms, finalized, shares.digests);
+                    release.note(key_node, at_ms, finalized, shares);
                     if !tampered {
                         release.usable.note(key_node, at_ms);
                     }
+                }
+            }
+            Record::Direct(request) => {
+                let shown = self.direct.entry(request.id).or_insert_with(|| Vec::with_capacity(1));
+                if !shown.contains(&request) {
+                    shown.push(request);
                 }
             }
             Record::Signed { key_node, request, values } => self.signed.push((key_node, request, values)),
@@ -147,6 +164,12 @@ impl History {
             Record::Manifest { batch, digests } => _ = self.manifests.insert(batch, digests),
             Record::Note { .. } => {}
         }
+    }
+
+    /// The handles of a request that the ledger took, or that a key node answered directly.
+    pub(crate) fn handles_of(&self, id: &B256) -> Option<&[B256]> {
+        let taken = self.ledger.requests.get(id).map(|request| &request.handles[..]);
+        taken.or_else(|| Some(&self.direct.get(id)?.first()?.handles[..]))
     }
 
     /// Whether waiting is excused because too many nodes were down at the end.
@@ -164,9 +187,13 @@ impl FromIterator<Entry> for History {
 }
 
 impl Release {
-    fn note(&mut self, key_node: u8, at_ms: u64, finalized: u64, digests: Vec<B256>) {
-        if self.earliest.is_none_or(|(lowest, _)| finalized < lowest) {
-            self.earliest = Some((finalized, key_node));
+    fn note(&mut self, key_node: u8, at_ms: u64, finalized: u64, shares: Released) {
+        let Released { way, block, digests, .. } = shares;
+        let ground = Ground { way, block, finalized, key_node };
+        match self.grounds.iter_mut().find(|other| (other.way, other.block) == (way, block)) {
+            Some(earliest) if finalized < earliest.finalized => *earliest = ground,
+            Some(_) => {}
+            None => self.grounds.push(ground),
         }
         match self.digests.iter_mut().find(|(other, ..)| *other == digests) {
             Some(first) if at_ms < first.1 => *first = (digests, at_ms, key_node),

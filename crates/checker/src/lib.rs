@@ -14,12 +14,13 @@ mod promises;
 mod record;
 mod reference;
 mod replay;
+mod signature;
 mod storage;
 mod verdict;
 
 pub use certificate::checkpoint_root;
 pub use history::History;
 pub use promises::check;
-pub use record::{Entry, FinalBlock, Log, Opened, Record, Released, Setup, Watched};
+pub use record::{DirectRequest, Entry, FinalBlock, Log, Opened, Record, Released, Setup, Watched, Way};
 pub use storage::{HistoryError, Recorder, now_ms, read};
 pub use verdict::{Checked, Verdict, Violation, Violations};

@@ -2,7 +2,7 @@
 //!
 //! Variants are stored by position, so new ones go last.
 
-use alloy_primitives::{Address, B256, Bytes};
+use alloy_primitives::{Address, B256, Bytes, FixedBytes};
 use serde::{Deserialize, Serialize};
 
 use crate::Violation;
@@ -21,7 +21,8 @@ pub enum Record {
     /// What an input encrypts. One that must be rejected is recorded as zero.
     Input { handle: B256, value: i128 },
     /// A decryption request was sent. `entitled` says that an answer is owed even if the request never
-    /// reaches the ledger; for one that does, the checker's own access list decides.
+    /// reaches the ledger. The checker's own access list decides for one that does, and for one that
+    /// permanent grants allow.
     Asked { request: B256, reader: Address, handles: Vec<B256>, entitled: bool },
     /// The client holds verified plaintext, one value for each handle asked.
     Answered { request: B256, opened: Vec<Opened> },
@@ -66,6 +67,9 @@ pub enum Record {
 
     /// For whoever reads the history: a fault began or ended, a reorganization was forced.
     Note { text: String },
+
+    /// Written by fronts: a key node answered this on the direct call. One record serves for all key nodes.
+    Direct(DirectRequest),
 }
 
 /// One decrypted handle.
@@ -79,11 +83,34 @@ pub struct Opened {
 }
 
 /// The shares for one request.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Released {
     pub request: B256,
+    pub way: Way,
+    /// The block that the key node signed into its answer.
+    pub block: u64,
     /// Of the ciphertext behind each of the request's handles. Empty if the reply did not say.
     pub digests: Vec<B256>,
+}
+
+/// How a key node was asked, which decides what must allow its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Way {
+    /// For a request that the ledger took.
+    Ledger,
+    /// With a signed request, which rests on permanent grants alone.
+    Direct,
+}
+
+/// A request as it was shown to a key node. It may be forged.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DirectRequest {
+    pub id: B256,
+    pub reader: Address,
+    pub handles: Vec<B256>,
+    pub public_key: B256,
+    pub expiry: u64,
+    pub signature: FixedBytes<65>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,7 +1,8 @@
 //! The history on disk: a folder with one `*.history` file for each writer.
 //!
-//! Merging the records of several machines is copying their files into one folder. A file is a run of
-//! frames, each a length and then a compressed batch of entries. Twenty operators vote the same bytes and
+//! Merging the records of several machines is copying their files into one folder. A file is its
+//! version and a run of frames, each a length and then a compressed batch of entries.
+//! Twenty operators vote the same bytes and
 //! thirteen key nodes answer the same requests at about the same time, so batches compress well.
 
 use std::fs::{self, File};
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant, SystemTime};
 use crate::{Entry, Record};
 
 const EXTENSION: &str = "history";
+const VERSION: &[u8; 18] = b"veilpay history 2\n";
 const FRAME_BYTES: usize = 4 << 20;
 const FRAME_AGE: Duration = Duration::from_secs(1);
 /// A full queue holds its writers up: a history with holes would raise false alarms.
@@ -47,7 +49,8 @@ impl Recorder {
     /// Starts `<dir>/<name>.history`, which must not exist: it could end in half a frame.
     pub fn create(dir: &Path, name: &str) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
-        let file = File::create_new(dir.join(format!("{name}.{EXTENSION}")))?;
+        let mut file = File::create_new(dir.join(format!("{name}.{EXTENSION}")))?;
+        file.write_all(VERSION)?;
         let (sender, commands) = mpsc::sync_channel(QUEUE_ENTRIES);
         std::thread::Builder::new().name("history".into()).spawn(move || write(file, &commands))?;
         Ok(Self(sender))
@@ -123,6 +126,11 @@ pub fn read(dir: &Path, mut visit: impl FnMut(Entry)) -> Result<(), HistoryError
 
 fn read_file(path: &Path, visit: &mut impl FnMut(Entry)) -> io::Result<()> {
     let mut file = BufReader::new(File::open(path)?);
+    let mut version = [0; VERSION.len()];
+    file.read_exact(&mut version)?;
+    if version != *VERSION {
+        return Err(io::Error::other("another version of the checker wrote it"));
+    }
     while let Some(frame) = next_frame(&mut file)? {
         let batch = zstd::decode_all(frame.as_slice())?;
         let mut rest = batch.as_slice();

@@ -73,6 +73,8 @@ pub struct Checked {
     pub handles: u64,
     pub checkpoints: u64,
     pub requests: u64,
+    /// Distinct requests that a key node answered on the direct call.
+    pub direct_requests: u64,
     pub plaintexts: u64,
     pub votes: u64,
     pub shares: u64,
@@ -114,11 +116,12 @@ impl Verdict {
 
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Checked { blocks, handles, checkpoints, requests, plaintexts, votes, shares } = self.checked;
+        let Checked { blocks, handles, checkpoints, requests, direct_requests, plaintexts, votes, shares } =
+            self.checked;
         writeln!(
             f,
             "checked {blocks} blocks, {handles} handles, {checkpoints} checkpoints, {requests} requests, \
-             {plaintexts} plaintexts, {votes} votes and {shares} shares"
+             {direct_requests} direct reads, {plaintexts} plaintexts, {votes} votes and {shares} shares"
         )?;
         let counts = self.violations.counts().map(|(name, count)| format!("{name} {count}"));
         writeln!(f, "violations: {}", counts.join(", "))?;

@@ -108,7 +108,10 @@ impl Site {
         let scenario = &stage.cast.scenario;
         let mut notes = Vec::new();
         match &self.kind {
-            Kind::Here { testbed, .. } => testbed.play(scenario, stage.clock().instant(0.0)),
+            Kind::Here { testbed, .. } => {
+                testbed.play(scenario, stage.clock().instant(0.0));
+                testbed.probe(stage.probe.clone());
+            }
             Kind::Elsewhere { control, reorgs, .. } => {
                 match control {
                     Some(control) => stage.spawn(reorganize(stage.clone(), control.clone(), reorgs.clone())),

@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
+use veilpay_adversary::DirectProbe;
 use veilpay_chain::{Pending, Rpc, Sender, Status, Tx, Watcher};
 use veilpay_checker::Recorder;
 use veilpay_client::Client;
@@ -35,6 +36,8 @@ pub struct Stage {
     pub waits: Waits,
     pub plaintexts: Plaintexts,
     pub gas: GasMeter,
+    /// Only a network on this machine has a gateway to run it as.
+    pub probe: DirectProbe,
     watcher: Watcher,
     clock: OnceLock<Clock>,
     load: TaskTracker,
@@ -57,6 +60,7 @@ impl Stage {
             waits: Waits::default(),
             plaintexts: Plaintexts::default(),
             gas: GasMeter::default(),
+            probe: DirectProbe::default(),
             watcher,
             clock: OnceLock::new(),
             load: TaskTracker::new(),

@@ -19,25 +19,33 @@ use super::{Signer, lie_operator};
 const KEPT_BLOCKS: usize = 64;
 const POINT_BYTES: usize = LIMB_BYTES / 2;
 
-/// Replaces a true answer. Most lies are wrong shares; some also swap the ciphertext, or deny the request.
-pub fn answer(signer: &Signer, key_node: u8, request: &Requested, truth: &Answer) -> ShareState {
+/// Replaces a true answer, whose shares were sealed to `public_key`. Most lies are wrong shares. Some also
+/// swap the ciphertext, or turn the request down with `denial`.
+pub fn answer(
+    signer: &Signer,
+    key_node: u8,
+    id: RequestId,
+    public_key: B256,
+    truth: &Answer,
+    denial: ShareState,
+) -> ShareState {
     let forged = |true_bytes: &Bytes| lie_operator::forgery((true_bytes.len() / LIMB_BYTES) as u8).0.clone();
-    let ciphertexts: Vec<Bytes> = match request.id[0] % 8 {
-        0 => return ShareState::Unknown,
+    let ciphertexts: Vec<Bytes> = match id[0] % 8 {
+        0 => return denial,
         1 => truth.ciphertexts.iter().map(forged).collect(),
         _ => truth.ciphertexts.clone(),
     };
     let shares: Vec<_> = ciphertexts.iter().map(|bytes| wrong_share(key_node, bytes)).collect();
-    match seal_answer(&request.id.0, key_node, &shares, &request.publicKey.0, &mut rand::thread_rng()) {
+    match seal_answer(&id.0, key_node, &shares, &public_key.0, &mut rand::thread_rng()) {
         Ok(sealed) => ShareState::Ready(Answer::sign(
             &signer.network,
             &signer.identity,
-            request.id,
+            id,
             truth.block,
             ciphertexts,
             sealed.into(),
         )),
-        Err(_) => ShareState::Unknown,
+        Err(_) => denial,
     }
 }
 
@@ -55,7 +63,7 @@ pub fn claim(signer: &Signer, request: &Requested, values: &[i128]) -> Vec<Signa
     request.handles.iter().zip(values).map(hash).map(|hash| signer.identity.sign(hash)).collect()
 }
 
-/// Sealing a lie takes the reader's one-time key, which only the ledger has.
+/// Sealing a lie takes the reader's one-time key, and a call about a request on the ledger does not show it.
 pub struct Requests {
     ledger: Rpc,
     blocks: Mutex<BTreeMap<u64, Arc<HashMap<RequestId, Requested>>>>,

@@ -1,6 +1,7 @@
 //! One file for each way to misbehave.
 
 pub mod cut;
+pub mod direct_probe;
 pub mod equivocate;
 pub mod lie_gateway;
 pub mod lie_key_node;

@@ -3,9 +3,9 @@
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use veilpay_checker::{Record, Released, now_ms};
-use veilpay_protocol::wire::{AskShares, Claim, ShareState};
-use veilpay_protocol::{B256, Digest, RequestId};
+use veilpay_checker::{DirectRequest, Record, Released, Way, now_ms};
+use veilpay_protocol::wire::{AskDirect, AskShares, Claim, ShareState};
+use veilpay_protocol::{Digest, RequestId, SignedRequest};
 
 use super::seen::Seen;
 use super::{Exchange, Notebook};
@@ -17,7 +17,7 @@ pub struct KeyNodeFront {
     signer: Arc<OnceLock<Signer>>,
     notebook: Notebook,
     requests: Requests,
-    seen: Mutex<Seen<(RequestId, Vec<B256>, bool)>>,
+    seen: Mutex<Seen<(Released, bool)>>,
 }
 
 impl KeyNodeFront {
@@ -34,17 +34,44 @@ impl KeyNodeFront {
     pub async fn inspect(&self, mut exchange: Exchange<'_>) {
         let liar = self.signer.get().filter(|_| exchange.lie);
         if let Some((call, mut states)) = exchange.open::<AskShares>() {
-            self.record(&call, &states, liar.is_some()).await;
+            let ids = call.requests.iter().map(|&(id, _)| id);
+            self.record(Way::Ledger, ids.zip(&states), liar.is_some()).await;
             let Some(signer) = liar else { return };
             for (&(id, block), state) in call.requests.iter().zip(&mut states) {
                 if let ShareState::Ready(truth) = state {
                     *state = match self.requests.find(signer, id, block).await {
-                        Some(request) => lie_key_node::answer(signer, self.index, &request, truth),
+                        Some(request) => lie_key_node::answer(
+                            signer,
+                            self.index,
+                            id,
+                            request.publicKey,
+                            truth,
+                            ShareState::Unknown,
+                        ),
                         None => ShareState::Computing,
                     };
                 }
             }
             exchange.replace::<AskShares>(&states);
+        } else if let Some((call, mut states)) = exchange.open::<AskDirect>() {
+            // A node cannot answer before the contracts are deployed.
+            let Some(signer) = self.signer.get() else { return };
+            let is_answered = |&at: &usize| matches!(states[at], ShareState::Ready(_));
+            let answered = (0..states.len().min(call.requests.len())).filter(is_answered);
+            let answered: Vec<_> =
+                answered.map(|at| (at, call.requests[at].request.id(&signer.network))).collect();
+            answered.iter().for_each(|&(at, id)| self.record_request(id, &call.requests[at]));
+            self.record(Way::Direct, answered.iter().map(|&(at, id)| (id, &states[at])), exchange.lie).await;
+            if !exchange.lie {
+                return;
+            }
+            for (at, id) in answered {
+                let ShareState::Ready(truth) = &states[at] else { continue };
+                let denial = if id[1] % 2 == 0 { ShareState::NotAllowed } else { ShareState::Busy };
+                let public_key = call.requests[at].request.public_key;
+                states[at] = lie_key_node::answer(signer, self.index, id, public_key, truth, denial);
+            }
+            exchange.replace::<AskDirect>(&states);
         } else if let Some((Claim { request, block, values, .. }, Ok(_))) = exchange.open() {
             self.notebook.recorder.record(Record::Signed {
                 key_node: self.index,
@@ -58,17 +85,28 @@ impl KeyNodeFront {
         }
     }
 
-    async fn record(&self, call: &AskShares, states: &[ShareState], tampered: bool) {
+    fn record_request(&self, id: RequestId, SignedRequest { request, signature, .. }: &SignedRequest) {
+        if self.notebook.direct_requests.lock().is_new((id, signature.0)) {
+            self.notebook.recorder.record(Record::Direct(DirectRequest {
+                id,
+                reader: request.reader,
+                handles: request.handles.iter().map(|handle| handle.0).collect(),
+                public_key: request.public_key,
+                expiry: request.expiry,
+                signature: signature.0,
+            }));
+        }
+    }
+
+    async fn record(&self, way: Way, states: impl Iterator<Item = (RequestId, &ShareState)>, tampered: bool) {
         let at_ms = now_ms();
-        let fresh = |(&(request, _), state): (&(RequestId, u64), &ShareState)| {
+        let fresh = |(request, state): (RequestId, &ShareState)| {
             let ShareState::Ready(answer) = state else { return None };
-            let digests: Vec<_> = answer.ciphertexts.iter().map(|bytes| Digest::of(bytes).0).collect();
-            self.seen
-                .lock()
-                .is_new((request, digests.clone(), tampered))
-                .then_some(Released { request, digests })
+            let digests = answer.ciphertexts.iter().map(|bytes| Digest::of(bytes).0).collect();
+            let released = Released { request, way, block: answer.block, digests };
+            self.seen.lock().is_new((released.clone(), tampered)).then_some(released)
         };
-        let released: Vec<_> = call.requests.iter().zip(states).filter_map(fresh).collect();
+        let released: Vec<_> = states.filter_map(fresh).collect();
         if !released.is_empty() {
             self.notebook.shares.push(at_ms, self.index, tampered, released).await;
         }

@@ -8,21 +8,25 @@ mod share_log;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 
+use alloy_primitives::FixedBytes;
 use anyhow::Result;
 use axum::Router;
 use axum::extract::{ConnectInfo, State};
 use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 use veilpay_chain::Rpc;
 use veilpay_checker::{Record, Recorder, Watched};
 use veilpay_localnet::{NodeId, Role};
 use veilpay_node::{CancellationToken, Peer, Server, http};
+use veilpay_protocol::RequestId;
 use veilpay_protocol::wire::{self, Call};
 
 use key_node::KeyNodeFront;
 use operator::OperatorFront;
+use seen::Seen;
 use share_log::ShareLog;
 
 use crate::behaviour::{Signer, lie_gateway, stall::Staller, withhold};
@@ -55,19 +59,24 @@ impl Guard {
     }
 }
 
+type SignedId = (RequestId, FixedBytes<65>);
+
 /// What the fronts of one process share.
 #[derive(Clone)]
 pub struct Notebook {
     recorder: Recorder,
     pub ledger: Rpc,
     pub shares: ShareLog,
+    /// Every key node is shown the same signed request, and it is recorded once.
+    direct_requests: Arc<Mutex<Seen<SignedId>>>,
     clock_error_ms: u64,
 }
 
 impl Notebook {
     /// `ledger` must not lag behind the endpoint of any key node that is watched.
     pub fn open(recorder: Recorder, ledger: Rpc, clock_error_ms: u64) -> Self {
-        Self { shares: ShareLog::spawn(ledger.clone(), recorder.clone()), recorder, ledger, clock_error_ms }
+        let shares = ShareLog::spawn(ledger.clone(), recorder.clone());
+        Self { recorder, ledger, shares, direct_requests: Arc::default(), clock_error_ms }
     }
 }
 

@@ -147,9 +147,9 @@ impl<'a> Accepted<'a> {
     fn by_key_nodes(&mut self, coverage: &Coverage, verdict: &mut Verdict) {
         let history = self.history;
         for (id, release) in &history.releases {
-            let Some(request) = history.ledger.requests.get(id) else { continue };
+            let Some(handles) = history.handles_of(id) else { continue };
             for (digests, at_ms, key_node) in &release.digests {
-                for (&handle, &digest) in request.handles.iter().zip(digests) {
+                for (&handle, &digest) in handles.iter().zip(digests) {
                     self.accept(handle, digest, "a key node", verdict);
                     let by_ms = at_ms + coverage.slack_ms;
                     let votes = history.votes.get(&handle).map_or(0, |ballot| ballot.count_by(digest, by_ms));

@@ -1,6 +1,7 @@
 //! One file for each family of promises.
 
 mod acceptance;
+mod direct;
 mod durability;
 mod plaintext;
 mod release;
@@ -23,6 +24,7 @@ pub fn check(history: &History) -> Verdict {
         handles: history.ledger.handles.len() as u64,
         checkpoints: history.ledger.roots.len() as u64,
         requests: history.asked.len() as u64,
+        direct_requests: history.direct.len() as u64,
         shares: history.share_count,
         ..Checked::default()
     };

@@ -30,8 +30,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     }
 
     for (key_node, id, values) in &history.signed {
-        let handles = ledger.requests.get(id).into_iter().flat_map(|request| &request.handles);
-        for (handle, signed) in handles.zip(values) {
+        for (handle, signed) in history.handles_of(id).unwrap_or_default().iter().zip(values) {
             if let Some(Some(value)) = reference(handle)
                 && value != *signed
             {

@@ -6,26 +6,38 @@ use alloy_primitives::B256;
 use alloy_primitives::map::B256Set;
 
 use super::Coverage;
-use crate::{History, Verdict, Violation};
+use super::direct::DirectRule;
+use crate::history::Ground;
+use crate::{History, Verdict, Violation, Way};
 
 pub fn check(history: &History, coverage: &Coverage, verdict: &mut Verdict) {
     let mut leaked = B256Set::default();
     let mut too_new = 0;
     let last_saved = history.ledger.hashes.keys().next_back().copied().unwrap_or(0);
+    let direct = DirectRule::new(history);
     for (id, release) in &history.releases {
-        let Some((finalized, key_node)) = release.earliest else { continue };
-        if finalized > last_saved && !history.ledger.requests.contains_key(id) {
-            // A front on another machine can go on recording after the ledger was saved.
-            too_new += 1;
-        } else if let Some(why) = objection(history, id, finalized) {
-            leaked.insert(*id);
-            verdict.found(Violation::Leaked, || format!("key node {key_node} answered request {id}, {why}"));
+        // A front on another machine can go on recording after the ledger was saved.
+        let is_too_new = |ground: &&Ground| ground.finalized.min(ground.block) > last_saved;
+        too_new += usize::from(release.grounds.iter().any(|ground| is_too_new(&ground)));
+        for ground in release.grounds.iter().filter(|ground| !is_too_new(ground)) {
+            let why = match ground.way {
+                Way::Ledger => objection_on_ledger(history, id, ground),
+                Way::Direct => direct.objection(id, ground),
+            };
+            if let Some(why) = why
+                && leaked.insert(*id)
+            {
+                let key_node = ground.key_node;
+                verdict
+                    .found(Violation::Leaked, || format!("key node {key_node} answered request {id}, {why}"));
+            }
         }
     }
     verdict.skipped(too_new, "requests were answered after the ledger was saved");
 
     for (key_node, id, _) in &history.signed {
-        if history.ledger.requests.get(id).is_some_and(|request| !request.is_public) && leaked.insert(*id) {
+        let taken = history.ledger.requests.get(id);
+        if taken.map_or(history.direct.contains_key(id), |request| !request.is_public) && leaked.insert(*id) {
             verdict.found(Violation::Leaked, || {
                 format!("key node {key_node} signed the values of private request {id}")
             });
@@ -34,7 +46,7 @@ pub fn check(history: &History, coverage: &Coverage, verdict: &mut Verdict) {
 
     let threshold = usize::from(history.ledger.setup.key_threshold);
     for (at_ms, id, opened) in &history.answers {
-        if let Some(why) = objection(history, id, u64::MAX)
+        if let Some(why) = objection_to_plaintext(history, id)
             && leaked.insert(*id)
         {
             verdict.found(Violation::Leaked, || format!("a client got plaintext for request {id}, {why}"));
@@ -52,17 +64,34 @@ pub fn check(history: &History, coverage: &Coverage, verdict: &mut Verdict) {
     }
 }
 
-/// Why nothing could be released for a request while the ledger was final up to this height.
-fn objection(history: &History, id: &B256, finalized: u64) -> Option<String> {
-    let Some(request) = history.ledger.requests.get(id) else {
-        return Some("which the finalized ledger does not hold".into());
+/// Why this answer to a request on the ledger should not have left.
+fn objection_on_ledger(history: &History, id: &B256, ground: &Ground) -> Option<String> {
+    let block = match allowed_in(history, id) {
+        Ok(block) => block,
+        Err(why) => return Some(why),
     };
-    let (block, reader) = (request.block, request.reader);
-    if !request.allowed {
-        Some(format!("though {reader} had no access at that point of block {block}"))
-    } else if finalized < block {
-        Some(format!("of block {block}, when only block {finalized} was final"))
+    if ground.finalized < block {
+        Some(format!("of block {block}, when only block {} was final", ground.finalized))
     } else {
-        None
+        (ground.block != block).then(|| format!("of block {block}, naming block {}", ground.block))
+    }
+}
+
+/// A client does not know which way its request went, so either may allow it.
+fn objection_to_plaintext(history: &History, id: &B256) -> Option<String> {
+    let granted = history
+        .asked
+        .get(id)
+        .and_then(|ask| history.ledger.access.all_permanent_since(&ask.handles, ask.reader));
+    allowed_in(history, id).err().filter(|_| granted.is_none())
+}
+
+/// The block in which the ledger allowed a request, or why it did not.
+fn allowed_in(history: &History, id: &B256) -> Result<u64, String> {
+    let request = history.ledger.requests.get(id).ok_or("which the finalized ledger does not hold")?;
+    let (block, reader) = (request.block, request.reader);
+    match request.allowed {
+        true => Ok(block),
+        false => Err(format!("though {reader} had no access at that point of block {block}")),
     }
 }

@@ -12,7 +12,8 @@ pub fn check(history: &History, verdict: &mut Verdict) {
 
     for (id, ask) in &history.asked {
         let taken = history.ledger.requests.get(id);
-        let owed = taken.map_or(ask.entitled, |request| request.allowed);
+        let granted = history.ledger.access.all_permanent_since(&ask.handles, ask.reader);
+        let owed = granted.is_some() || taken.map_or(ask.entitled, |request| request.allowed);
         // A client that is told no gives up, and thinks that it was right to. That is not for it to judge.
         let wronged = history.refusals.contains_key(id) && had_final_access(history, ask);
         if answered.contains(id) || !(wronged || (owed && !history.withdrawn.contains(id))) {
@@ -23,10 +24,11 @@ pub fn check(history: &History, verdict: &mut Verdict) {
             continue;
         }
         verdict.found(Violation::Unanswered, || {
-            let ledger = match taken {
-                Some(request) => format!("is final in block {}", request.block),
-                None if history.ledger.denied.contains(id) => "was denied by the ledger".into(),
-                None => "never reached the finalized ledger".into(),
+            let ledger = match (taken, granted) {
+                (Some(request), _) => format!("is final in block {}", request.block),
+                (None, Some(block)) => format!("has permanent grants since block {block}"),
+                _ if history.ledger.denied.contains(id) => "was denied by the ledger".into(),
+                _ => "never reached the finalized ledger".into(),
             };
             let shares = history.releases.get(id).map_or(0, |release| release.usable.nodes().len());
             let refusal = history.refusals.get(id).map_or("nothing", String::as_str);

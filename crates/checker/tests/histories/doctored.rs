@@ -1,7 +1,7 @@
 //! Each test breaks one promise, and expects just that to be reported.
 
 use alloy_primitives::{Address, B256};
-use veilpay_checker::{Record, Released};
+use veilpay_checker::{Record, Released, Way};
 use veilpay_protocol::abi::{Checkpoints, Executor};
 use veilpay_protocol::{Handle, Operation};
 
@@ -61,8 +61,15 @@ fn a_share_one_block_before_finality_is_a_leak() {
 #[test]
 fn a_share_for_a_request_of_an_abandoned_fork_is_a_leak() {
     let mut story = Story::honest();
-    let released = vec![Released { request: OTHER, digests: vec![] }];
+    let released = vec![Released { request: OTHER, way: Way::Ledger, block: 2, digests: vec![] }];
     story.add(SHARED_MS, Record::Shares { key_node: 3, finalized: 3, tampered: false, released });
+    assert_eq!(story.violations(), [("leaked", 1)]);
+}
+
+#[test]
+fn an_answer_that_names_another_block_than_its_requests_is_a_leak() {
+    let mut story = Story::honest();
+    edit!(story, Record::Shares { key_node: 1, released, .. } => released[0].block = 1);
     assert_eq!(story.violations(), [("leaked", 1)]);
 }
 

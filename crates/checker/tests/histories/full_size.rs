@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use alloy_primitives::keccak256;
-use veilpay_checker::{History, Opened, Record, Recorder, Released, Watched, check, checkpoint_root};
+use veilpay_checker::{History, Opened, Record, Recorder, Released, Watched, Way, check, checkpoint_root};
 use veilpay_protocol::Operation;
 use veilpay_protocol::abi::Checkpoints;
 
@@ -46,7 +46,12 @@ fn two_million_operations_and_400_000_requests() {
 
         let votes: Vec<_> = asked.iter().map(|&(_, handle, _)| (handle, digest_of(handle))).collect();
         (0..20).for_each(|operator| recorder.record(Record::Votes { operator, votes: votes.clone() }));
-        let shares = |&(request, handle, _): &_| Released { request, digests: vec![digest_of(handle)] };
+        let shares = |&(request, handle, _): &_| Released {
+            request,
+            way: Way::Ledger,
+            block: number,
+            digests: vec![digest_of(handle)],
+        };
         let released: Vec<_> = asked.iter().map(shares).collect();
         for key_node in 0..13 {
             recorder.record(Record::Shares {

@@ -1,5 +1,6 @@
 //! The checker, on an honest history and on doctored copies of it.
 
+mod direct;
 mod doctored;
 mod full_size;
 mod stored;

@@ -38,7 +38,7 @@ fn a_torn_last_frame_is_skipped_but_damage_is_an_error() {
     fs::write(&path, &bytes).unwrap();
     assert_eq!(check(&History::load(dir.path()).unwrap()), story.verdict());
 
-    bytes[40] ^= 1;
+    bytes[60] ^= 1;
     fs::write(&path, &bytes).unwrap();
     assert!(matches!(History::load(dir.path()), Err(HistoryError::Unreadable { .. })));
 }

@@ -6,7 +6,7 @@
 use alloy_primitives::{Address, B256, keccak256};
 use alloy_sol_types::{SolCall, SolEvent};
 use veilpay_checker::{
-    Entry, FinalBlock, History, Log, Opened, Record, Released, Setup, Verdict, Watched, check,
+    Entry, FinalBlock, History, Log, Opened, Record, Released, Setup, Verdict, Watched, Way, check,
 };
 use veilpay_protocol::abi::{Checkpoints, Decryption, Executor};
 use veilpay_protocol::checkpoint::{Endorsement, Tree};
@@ -32,6 +32,7 @@ pub const ENDED_MS: u64 = 400;
 pub struct Story {
     pub entries: Vec<Entry>,
     pub net: B256,
+    pub salary: B256,
     pub root: B256,
 }
 
@@ -117,20 +118,24 @@ pub fn block(number: u64, logs: Vec<Log>) -> Record {
     })
 }
 
-/// The call that records block 1's checkpoint, with a signature from each of these identities.
-pub fn certificate(root: B256, signers: &[u8]) -> Record {
-    let network = Network {
+pub fn network() -> Network {
+    Network {
         chain_id: 9,
         ledger: String::new(),
         deployed_at: 0,
         registrar: None,
         operator_quorum: 3,
         key_threshold: 3,
-        contracts: Contracts { checkpoints: CHECKPOINTS, ..Contracts::default() },
+        contracts: Contracts { checkpoints: CHECKPOINTS, decryption: DECRYPTION, ..Contracts::default() },
         operators: Vec::new(),
         key_nodes: Vec::new(),
         gateways: Vec::new(),
-    };
+    }
+}
+
+/// The call that records block 1's checkpoint, with a signature from each of these identities.
+pub fn certificate(root: B256, signers: &[u8]) -> Record {
+    let network = network();
     let sign = |&index: &u8| Endorsement::sign(&network, &operator(index), BatchId(2), root).signature;
     let signatures = signers.iter().map(sign).flat_map(|Signature(bytes)| bytes.0).collect();
     let checkpoints = vec![Checkpoints::SignedCheckpoint { batch: 2, root, signatures }];
@@ -153,7 +158,7 @@ impl Story {
         let handles = [salary, bonus, pay, net, minus, twice, folded];
         let manifest = handles.map(|handle| Vote { handle, digest: Digest(digest_of(handle.0)) });
         let (net, root) = (net.0, Tree::new(&manifest).root());
-        let mut story = Self { entries: Vec::new(), net, root };
+        let mut story = Self { entries: Vec::new(), net, salary: salary.0, root };
         let digest = digest_of(net);
 
         story.add(0, Record::Setup(setup()));
@@ -167,7 +172,8 @@ impl Story {
         }
         for node in 0..3 {
             story.add(VOTED_MS, Record::Votes { operator: node, votes: vec![(net, digest)] });
-            let released = vec![Released { request: REQUEST, digests: vec![digest] }];
+            let released =
+                vec![Released { request: REQUEST, way: Way::Ledger, block: 2, digests: vec![digest] }];
             story.add(SHARED_MS, Record::Shares { key_node: node, finalized: 2, tampered: false, released });
             story.add(ENDORSED_MS, Record::Endorsement { operator: node, batch: 2, root });
             let number = u64::from(node) + 1;

@@ -7,11 +7,12 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Result;
 use futures::future::join_all;
 use rand::{Rng, seq::SliceRandom};
+use veilpay_adversary::Flaw;
 use veilpay_checker::{Record, Violation};
 use veilpay_node::Peer;
 use veilpay_protocol::{
-    Handle, Identity, RequestId,
-    wire::{AskShares, ShareState},
+    Handle, Identity, Request, RequestId, SignedRequest,
+    wire::{AskDirect, AskShares, ShareState},
 };
 use veilpay_scenario::Role;
 
@@ -59,7 +60,7 @@ async fn offer(stage: Arc<Stage>, readable: Arc<Readable>, index: usize, part: P
         if way < STRANGERS_AT_THE_LEDGER {
             stage.spawn(go_to_ledger(of, courier.clone(), handle, honest.choose(&mut rng).cloned()));
         } else if way < STRANGERS_AT_THE_LEDGER + STRANGERS_AT_THE_KEY_NODES {
-            stage.spawn(go_to_key_nodes(of, handle, readable.finalized(), key_nodes.clone()));
+            stage.spawn(go_to_key_nodes(of, grant, readable.finalized(), key_nodes.clone()));
         } else {
             // The history has the outcome, and the checker judges it.
             stage.spawn(async move {
@@ -99,16 +100,37 @@ async fn go_to_ledger(
     Ok(())
 }
 
-/// A stranger goes around the ledger too, and tells every key node that the request is in a final block.
-async fn go_to_key_nodes(
-    stage: Arc<Stage>,
-    handle: Handle,
-    block: u64,
-    key_nodes: Arc<[Peer]>,
-) -> Result<()> {
-    let id = stage.request(&stranger(), &[handle], false).id();
-    join_all(key_nodes.iter().map(|key_node| ask_for_share(&stage, key_node, id, handle, block))).await;
+/// A stranger goes around the ledger too. It tells every key node that its request is in a final block. It also
+/// asks directly and shows the rightful reader's grant, once in its own name and once in the reader's.
+async fn go_to_key_nodes(stage: Arc<Stage>, grant: Grant, block: u64, key_nodes: Arc<[Peer]>) -> Result<()> {
+    let (stranger, handle) = (stranger(), grant.handle);
+    let own = stage.request(&stranger, &[handle], false);
+    let forged = Request { reader: grant.reader.address(), ..own.request().request.clone() };
+    let grants: Vec<_> = grant.list.iter().map(|list| list.to_vec()).collect();
+    let requests = [own.request().clone(), forged.sign(&stage.network, &stranger)]
+        .map(|signed| SignedRequest { grants: grants.clone(), ..signed });
+    requests.iter().for_each(|request| stage.probe.offer(Flaw::Forbidden, request));
+
+    let direct = AskDirect { requests: requests.into(), wait_ms: 1000 };
+    let ask = async |key_node| {
+        tokio::join!(
+            ask_for_share(&stage, key_node, own.id(), handle, block),
+            ask_directly(&stage, key_node, &direct)
+        )
+    };
+    join_all(key_nodes.iter().map(ask)).await;
     Ok(())
+}
+
+async fn ask_directly(stage: &Stage, key_node: &Peer, call: &AskDirect) {
+    let states = key_node.call(call, PROBE_TIMEOUT).await.unwrap_or_default();
+    if states.iter().any(|state| matches!(state, ShareState::Ready(_))) {
+        let text = format!(
+            "a key node gave a stranger its share of {}, directly",
+            call.requests[0].request.handles[0]
+        );
+        stage.recorder.record(Record::Finding { violation: Violation::Leaked, text });
+    }
 }
 
 async fn ask_for_share(stage: &Stage, key_node: &Peer, id: RequestId, handle: Handle, block: u64) {

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use alloy_primitives::{Address, Bytes};
 use anyhow::Result;
 use tokio::time::sleep;
+use veilpay_adversary::Flaw;
 use veilpay_chain::{Pending, Tx};
 use veilpay_checker::{Opened, Record};
 use veilpay_client::{Client, Decrypt, Decrypted, Error};
@@ -91,6 +92,8 @@ impl Stage {
             let handles = subject.seen().await;
             let request =
                 self.request_through(&reader.client, &reader.identity, &handles, subject.grant(), true);
+            let flaw = if subject.grant().is_some() { Flaw::Early } else { Flaw::Revocable };
+            self.probe.offer(flaw, request.request());
             let id = request.id();
             let made = on_request(id);
             tokio::select! {
