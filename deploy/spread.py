@@ -49,6 +49,7 @@ def plan(args):
         return 2 * len(hosts[role]) // 3 + 1
 
     committee = toml({"operator_quorum": quorum("operator"), "key_threshold": quorum("keynode")})
+    committee += toml({"registrar": keygen("registrar")["address"]})
     for role, table in {"operator": "operators", "keynode": "key_nodes", "gateway": "gateways"}.items():
         for index, host in enumerate(hosts[role]):
             member = keygen(f"{role}-{index}") | {"url": f"http://{host}:{port(role, index)}"}
@@ -200,6 +201,7 @@ class Machine:
         part, helpers = machines.index(self.host) - 1, len(machines) - 1
         if part < 0:
             leading = ["--report", self.shared / "partial.json", "--flood-helpers", helpers]
+            leading += ["--registrar", self.folder / "registrar.key"]
             self.spawn("load", "veilpay-lab", "bench", *common, *leading, *extra)
         else:
             self.spawn("load", "veilpay-lab", "flood", *common, "--part", part, "--of", helpers)

@@ -25,8 +25,16 @@ contract Workbench {
         _;
     }
 
+    /// @dev A firm pays for what it sends. The owner pays for all else, and for every read.
+    modifier onSendersQuota() {
+        Veil.nameSponsor(msg.sender);
+        _;
+        Veil.nameSponsor(_owner);
+    }
+
     constructor(address decryption) {
         Veil.connect(decryption);
+        Veil.nameSponsor(msg.sender);
         _owner = msg.sender;
     }
 
@@ -41,6 +49,7 @@ contract Workbench {
     /// @param start The input that the chain starts from, or empty to carry on.
     function extendChain(uint32 chain, bytes calldata start, uint16[] calldata picks, bool isLast)
         external
+        onSendersQuota
     {
         eint sum = start.length == 0 ? _chains[msg.sender][chain] : Veil.fromExternal(start, LIMBS);
         for (uint256 i; i < picks.length;) {
@@ -60,7 +69,7 @@ contract Workbench {
     }
 
     /// @notice One addition, by anyone, into an account that the owner can read.
-    function deposit(uint32 account, uint16 pick) external {
+    function deposit(uint32 account, uint16 pick) external onSendersQuota {
         _setBalance(account, _accounts[account].add(_amounts[pick]));
     }
 

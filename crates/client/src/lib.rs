@@ -26,6 +26,7 @@ mod handles;
 mod inputs;
 mod public;
 mod pursuit;
+mod quota;
 mod route;
 
 pub use app::{App, AppCode};
@@ -36,5 +37,6 @@ pub use gateways::FIRST_TURN_TIMEOUT;
 pub use handles::ProvedCiphertext;
 pub use inputs::InputVerdict;
 pub use public::{Attested, DecryptPublic};
+pub use quota::{Bucket, Prices, Quota, Quotas, Shortfall, Work};
 pub use route::FIRST_GRACE;
 pub use veilpay_protocol::gateway::{HandleStage, HandleStatus};

@@ -44,6 +44,9 @@ pub struct BenchArgs {
     pub start: StartArgs,
     #[command(flatten, next_help_heading = "A network that was started elsewhere")]
     pub elsewhere: ElsewhereArgs,
+    /// The key file of its registrar, if it has one. The benchmark sets the prices and the quotas
+    #[arg(long, value_name = "FILE", requires = "network")]
+    pub registrar: Option<PathBuf>,
     /// The ledger's control port, through which to force the scenario's reorganizations
     #[arg(long, value_name = "URL", requires = "network")]
     pub control: Option<String>,

@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Context, Result};
 use tokio::time::{sleep, timeout, timeout_at};
 use veilpay_checker::{Record, Recorder, now_ms};
+use veilpay_node::identity_file;
 use veilpay_scenario::{Pad, Role, Scenario};
 
 use crate::{
@@ -25,6 +26,7 @@ use crate::{
     },
     measure::{Attacked, Measurements, Meters, OperatorWork, PaymentGas, Probe, Reading, read_all},
     progress::Progress,
+    quotas::Registrar,
     setup,
     site::Site,
     stage::Stage,
@@ -44,7 +46,10 @@ pub async fn run(args: &BenchArgs, scenario: Scenario, history: &Path) -> Result
     let recorder = Recorder::create(history, "bench")
         .with_context(|| format!("cannot start a history in {}; use a new folder", history.display()))?;
     let mut site = match args.elsewhere.read()? {
-        Some((network, funder)) => Site::join(network, funder, args.control.as_deref(), recorder.clone())?,
+        Some((network, funder)) => {
+            let registrar = args.registrar.as_deref().map(identity_file::read).transpose()?;
+            Site::join(network, funder, registrar, args.control.as_deref(), recorder.clone())?
+        }
         None => {
             eprintln!("starting the network, and generating its key");
             Site::start(&scenario, recorder.clone()).await?
@@ -75,6 +80,9 @@ async fn measure(
     stage.start(clock);
     let start_block = chronicle.tally.lock().finalized;
     let mut notes = site.play_faults(&stage);
+    if site.registrar.is_none() {
+        notes.push("the network has no registrar, so all work was covered, that of attackers too".into());
+    }
     load.play(&stage);
     attacks.play();
     readable.inspect(|readable| flood::play(&stage, readable, Part { index: 0, of: 1 }));
@@ -90,10 +98,10 @@ async fn measure(
     let _ = timeout_at(clock.instant(stage.deadline_s), drained(&stage, &chronicle, args.flood_helpers > 0))
         .await;
     let mut offered = stage.close(Meters::clients_cpu_s() - before.clients_cpu_s).await;
-    let (operations, drained_at_s) = {
+    let (operations, best_effort, drained_at_s) = {
         let tally = chronicle.tally.lock();
         let recorded_at_s = tally.last_recorded_at.map_or(0.0, |at| clock.reading_s(at));
-        (tally.operations, (tally.backlog() == 0).then_some(recorded_at_s))
+        (tally.operations, tally.best_effort, (tally.backlog() == 0).then_some(recorded_at_s))
     };
     attacks.played().await;
     let samples = progress.stop().await;
@@ -147,6 +155,7 @@ async fn measure(
         start_unix_s: clock.start_unix_s(),
         ended_s,
         operations,
+        best_effort,
         drained_at_s,
         gas,
         injections: Vec::new(),
@@ -171,8 +180,10 @@ async fn set_up(
     let say = |what: &str| eprintln!("{what} ({:.0} s)", began.elapsed().as_secs_f64());
     say(&format!("setting up {} firms with {} workers", scenario.firms.count, scenario.firms.workers));
     let set_up = async {
+        let registrar = site.registrar.as_ref().map(|identity| Registrar::new(stage, identity));
         let (venue, finalizing) =
-            setup::open(stage, &stage.sender(&site.funder), args.flood_helpers.max(1)).await?;
+            setup::open(stage, &stage.sender(&site.funder), registrar.as_ref(), args.flood_helpers.max(1))
+                .await?;
         let chronicle = venue.chronicle.clone();
         say("proving bonuses ahead, while the operators accept set-up");
         let prover = venue.prover.clone();
@@ -181,7 +192,11 @@ async fn set_up(
             Load::prepare(stage, Arc::new(venue)),
             Attacks::prepare(stage, &chronicle, &prover)
         );
-        accepted.and(attacks).map(|attacks| (chronicle, load, attacks))
+        let attacks = accepted.and(attacks)?;
+        if let Some(registrar) = registrar {
+            registrar.cover_the_run().await?;
+        }
+        anyhow::Ok((chronicle, load, attacks))
     };
     let patience = Duration::from_millis(scenario.ledger.block_ms.max(1000)) * SETUP_PATIENCE_BLOCKS
         + SETUP_PATIENCE_PER_WORKER.mul_f64((scenario.firms.workers + scenario.firms.count) as f64);
@@ -217,9 +232,6 @@ async fn end_attacks(
         return Ok(Attacked::default());
     }
     let scenario = &stage.cast.scenario;
-    if scenario.attacks.iter().any(|attack| attack.quota_s > 0.0) {
-        notes.push("the network has no quotas, so `quota_s` gave no attacker any".into());
-    }
     site.pad_off(scenario.pad)?;
     if !site.is_here() {
         eprintln!("measured: waiting for the pad to be turned off");
@@ -233,8 +245,14 @@ async fn end_attacks(
     );
     let resolved_in = if scenario.quorum_at_end() { attacks.resolved(chronicle).await } else { None };
     let outcomes = attacks.close().await;
-    let operations = chronicle.attack_tally.lock().operations;
-    Ok(Attacked { outcomes, operations, resolved_in_s: resolved_in.map(|time| time.as_secs_f64()) })
+    let tally = chronicle.attack_tally.lock();
+    let (operations, best_effort) = (tally.operations, tally.best_effort);
+    Ok(Attacked {
+        outcomes,
+        operations,
+        best_effort,
+        resolved_in_s: resolved_in.map(|time| time.as_secs_f64()),
+    })
 }
 
 async fn until_all(probes: &[Probe], holds: impl Fn(&Reading) -> bool, patience: Duration) -> Result<()> {

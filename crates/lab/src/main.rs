@@ -1,7 +1,7 @@
 //! The payday benchmark. `scenarios/README.md` says what it measures, and `docs/benchmark.md` how.
 //!
-//! [`bench`] starts a [`site`], has [`setup`] hire the [`cast`], and plays the [`load`] on a [`stage`].
-//! Each [`attack`] runs beside it.
+//! [`bench`] starts a [`site`], has [`setup`] hire the [`cast`] and give out [`quotas`], and plays the
+//! [`load`] on a [`stage`]. Each [`attack`] runs beside it.
 //! The [`chronicle`] reads the ledger meanwhile, and keeps the [`books`]. What is [`measure`]d is saved with
 //! the history, from which the [`report`] is made.
 
@@ -20,6 +20,7 @@ mod measure;
 mod playable;
 mod progress;
 mod prover;
+mod quotas;
 mod report;
 mod setup;
 mod site;

@@ -1,4 +1,4 @@
-//! The untimed part: gas money, one payroll contract for each firm, its treasury and its staff.
+//! The untimed part: gas money, quotas, one payroll contract for each firm, its treasury and its staff.
 
 use std::{sync::Arc, time::Duration};
 
@@ -18,6 +18,7 @@ use crate::{
     cast::{Firm, Worker},
     chronicle::{Chronicle, Tally},
     prover::{Destination, Prover, bytes_of},
+    quotas::Registrar,
     stage::Stage,
 };
 
@@ -42,16 +43,22 @@ pub struct Venue {
     pub openings: Vec<Handle>,
 }
 
-impl Venue {
-    pub fn pick_amount(&self, rng: &mut impl Rng) -> u16 {
-        rng.gen_range(0..self.amounts.len() as u16)
-    }
+pub fn pick_amount(rng: &mut impl Rng) -> u16 {
+    rng.gen_range(0..STORED_AMOUNTS as u16)
 }
 
 /// Returns once all of set-up is on its way. It is over when [`Finalizing::accepted`] returns.
-pub async fn open(stage: &Arc<Stage>, funder: &Sender, flood_parts: usize) -> Result<(Venue, Finalizing)> {
+pub async fn open(
+    stage: &Arc<Stage>,
+    funder: &Sender,
+    registrar: Option<&Registrar>,
+    flood_parts: usize,
+) -> Result<(Venue, Finalizing)> {
     let from_block = stage.rpc().header(Tag::Latest).await?.number;
-    give_gas(stage, funder, flood_parts).await?;
+    give_gas(stage, funder, registrar, flood_parts).await?;
+    if let Some(registrar) = registrar {
+        registrar.cover_setup().await?;
+    }
     let apps = deploy_apps(stage).await.context("cannot deploy the firms' contracts")?;
 
     let chronicle = Arc::new(Chronicle::new(stage.cast.clone(), stage.network.contracts, &apps));
@@ -60,7 +67,9 @@ pub async fn open(stage: &Arc<Stage>, funder: &Sender, flood_parts: usize) -> Re
 
     let prover = Prover::new(stage.client.clone(), stage.recorder.clone());
     let mut venue = Venue { apps, prover, chronicle, amounts: Vec::new(), openings: Vec::new() };
-    let finalizing = Finalizing::default();
+    let (finalizing, sponsoring) =
+        (Finalizing::default(), stage.client.quotas().sponsor(venue.apps.workbench));
+    finalizing.send(&stage.sender(&stage.cast.owner()), sponsoring).await?;
     stock_workbench(stage, &mut venue, &finalizing).await.context("cannot store the amounts")?;
     let firms = stream::iter(0..stage.cast.firms.len()).map(|firm| staff(stage, &venue, firm, &finalizing));
     firms.buffer_unordered(AT_ONCE).try_collect::<()>().await.context("cannot hire")?;
@@ -93,7 +102,12 @@ impl Finalizing {
 }
 
 /// One account sends one transaction in each round trip, so the funder pays a few, who pay the rest.
-async fn give_gas(stage: &Stage, funder: &Sender, flood_parts: usize) -> Result<()> {
+async fn give_gas(
+    stage: &Stage,
+    funder: &Sender,
+    registrar: Option<&Registrar>,
+    flood_parts: usize,
+) -> Result<()> {
     let cast = &stage.cast;
     let employers = cast.firms.iter().map(|firm| firm.employer.clone());
     let borrowers = cast.borrowers.iter().map(|&worker| cast.workers[worker].identity.clone());
@@ -104,8 +118,12 @@ async fn give_gas(stage: &Stage, funder: &Sender, flood_parts: usize) -> Result<
     let group_size = all.len().isqrt();
     let balance_wei = stage.rpc().balance(funder.address(), Tag::Latest).await?;
     ensure!(!balance_wei.is_zero(), "the funder {} has no money for gas", funder.address());
-    let each_wei = (balance_wei / U256::from(2 * (all.len() + group_size))).min(MOST_GAS_MONEY_WEI);
-    let heads: Vec<_> = all.chunks(group_size).map(|group| group[0].address()).collect();
+    let each_wei = (balance_wei / U256::from(2 * (all.len() + 2 * group_size))).min(MOST_GAS_MONEY_WEI);
+    let heads: Vec<_> = all
+        .chunks(group_size)
+        .map(|group| group[0].address())
+        .chain(registrar.map(Registrar::address))
+        .collect();
     fund(funder, &heads, each_wei * U256::from(group_size)).await?;
     let pass_on = all.chunks(group_size).map(async |group| {
         let rest: Vec<_> = group[1..].iter().map(|member| member.address()).collect();
@@ -119,13 +137,16 @@ async fn deploy_apps(stage: &Stage) -> Result<Apps> {
     let deploy = async |by: &Arc<Identity>, tx| -> Result<Address> {
         Ok(by.address().create(stage.sender(by).send(tx).await?.included().await?.nonce))
     };
-    let owner = stage.cast.owner();
+    let (owner, quotas) = (stage.cast.owner(), stage.client.quotas());
     // A scenario that is played again on one network needs firms in which nobody is paid yet.
     let salt = rand::random::<[u8; 32]>().into();
     let payroll = async |firm: &Firm| -> Result<Address> {
         let (contracts, employer) = (&stage.network.contracts, firm.employer.address());
         let (address, tx) = apps::deploy_payroll(contracts, employer, firm.rates, salt);
-        stage.sender(&firm.employer).send(tx).await?.included().await?;
+        let employer = stage.sender(&firm.employer);
+        // First, so that the constructor's operations are covered too.
+        employer.send(quotas.sponsor(address)).await?;
+        employer.send(tx).await?.included().await?;
         Ok(address)
     };
     let payrolls = stream::iter(&stage.cast.firms).map(payroll).buffered(DEPLOYED_AT_ONCE).try_collect();
@@ -161,6 +182,7 @@ async fn staff(stage: &Stage, venue: &Venue, index: usize, finalizing: &Finalizi
     let (employer, funding_cents) = (stage.sender(&firm.employer), firm.funding_cents);
     let to = Destination { app: venue.apps.payrolls[index], sender: employer.address() };
     let funding = venue.prover.run(move |prover| prover.prove(to, funding_cents, FUNDING_LIMBS)).await;
+    finalizing.send(&employer, stage.client.quotas().sponsor(venue.apps.workbench)).await?;
     finalizing.send(&employer, contract::fund(to.app, funding.handle.0, funding.bytes)).await?;
 
     for workers in stage.cast.workers[firm.workers.clone()].chunks(MAX_BATCH) {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use veilpay_adversary::{Injected, InjectionLog, Testbed, Witness};
@@ -18,6 +18,8 @@ use crate::{measure::Probe, stage::Stage};
 pub struct Site {
     pub network: Arc<Network>,
     pub funder: Arc<Identity>,
+    /// Only a network that was started elsewhere may have none.
+    pub registrar: Option<Arc<Identity>>,
     kind: Kind,
 }
 
@@ -41,24 +43,40 @@ impl Site {
     /// Starts all nodes, unpadded until [`Self::pad_on`].
     pub async fn start(scenario: &Scenario, recorder: Recorder) -> Result<Self> {
         let folder = TempDir::with_prefix("veilpay-bench-")?;
-        let options = Options { pad: unpadded(scenario.pad), ..Options::default() };
+        let registrar = Arc::new(Identity::generate(&mut rand::thread_rng()));
+        let options = Options {
+            pad: unpadded(scenario.pad),
+            registrar: Some(registrar.address()),
+            ..Options::default()
+        };
         let testbed = Testbed::start(folder.path(), options, scenario, recorder).await?;
         let (network, funder) = (testbed.net().network().clone(), testbed.net().plan().funder().clone());
-        Ok(Self { network, funder: Arc::new(funder), kind: Kind::Here { testbed, _folder: folder } })
+        Ok(Self {
+            network,
+            funder: Arc::new(funder),
+            registrar: Some(registrar),
+            kind: Kind::Here { testbed, _folder: folder },
+        })
     }
 
     pub fn join(
         network: Network,
         funder: Identity,
+        registrar: Option<Identity>,
         control: Option<&str>,
         recorder: Recorder,
     ) -> Result<Self> {
+        ensure!(
+            network.registrar == registrar.as_ref().map(Identity::address),
+            "--registrar must be the key of the network's registrar, and given only if it has one"
+        );
         let network = Arc::new(network);
         let witness = Some(Witness::start(network.clone(), Rpc::new(&network.ledger)?, recorder));
         let control = control.map(Rpc::new).transpose()?;
         Ok(Self {
             network,
             funder: Arc::new(funder),
+            registrar: registrar.map(Arc::new),
             kind: Kind::Elsewhere { witness, control, reorgs: Arc::default() },
         })
     }

@@ -20,7 +20,7 @@ pad = { mode = "wait", slots = 4, add_ms = 1, mul_ms = 5, input_ms = 10 }
 firms = { count = 1, workers = 2, zipf = 1, same_salary = false }
 pay = { runs = 1, batch = 2, starts = [1], firm_workers_per_s = 10, payslip_share = 1 }
 attack = [
-    { at_s = 0, for_s = 2, kind = "junk", per_s = 110, accounts = 3 },
+    { at_s = 0, for_s = 2, kind = "junk", per_s = 110, accounts = 3, quota_s = 0.55 },
     { at_s = 0, for_s = 0.6, kind = "chain", per_s = 600, accounts = 2 },
     { at_s = 0, for_s = 1, kind = "reader", per_s = 3, accounts = 2 },
     { at_s = 1, for_s = 1, kind = "stuffing", per_s = 2, accounts = 1 },
@@ -33,12 +33,17 @@ async fn every_attack_reaches_the_ledger_is_checked_and_stays_out_of_the_honest_
     let dir = folder.path();
     let pad = SCENARIO.parse::<Scenario>().unwrap().pad;
     let unpadded = Pad { add_ms: 0.0, mul_ms: 0.0, input_ms: 0.0, ..pad };
-    let net = Plan::new(dir.join("net"), Options { pad, ..Options::small() }).unwrap().start().await.unwrap();
+    let registrar = Some(identity_file::read_or_create(&dir.join("registrar.key")).unwrap().address());
+    let net = Plan::new(dir.join("net"), Options { pad, registrar, ..Options::small() })
+        .unwrap()
+        .start()
+        .await
+        .unwrap();
     identity_file::write(&dir.join("funder.key"), net.plan().funder()).unwrap();
     fs::write(dir.join("scenario.toml"), SCENARIO).unwrap();
 
-    let args =
-        "bench --scenario scenario.toml --report report.json --network net/network.toml --funder funder.key";
+    let args = "bench --scenario scenario.toml --report report.json --network net/network.toml --funder funder.key \
+                --registrar registrar.key";
     let mut command = Command::new(env!("CARGO_BIN_EXE_veilpay-lab"));
     command.current_dir(dir).args(args.split(' ')).stderr(Stdio::piped()).kill_on_drop(true);
     let mut bench = command.spawn().unwrap();
@@ -64,7 +69,12 @@ async fn every_attack_reaches_the_ledger_is_checked_and_stays_out_of_the_honest_
     assert_eq!(each("/gas")[2..], [0, 2_000_000_000]);
     assert_eq!(report["attack"]["operations"], 2 * 220 + 4 + 360, "as counted on the finalized ledger");
 
-    assert_eq!(report["operations"], 2 * 27);
+    assert_eq!(
+        report["attack"]["covered_pad_s"], 0.55,
+        "three accounts share one quota, and set-up took none of it"
+    );
+
+    assert_eq!((&report["operations"], &report["best_effort_operations"]), (&(2 * 27).into(), &0.into()));
     assert_eq!(report["wait_s"]["payslip"]["count"], 2);
     assert_eq!(report["checked"]["plaintexts"], 2 + 7 + each("/handles_requested").iter().sum::<u64>());
     let seconds = |key: &str| report["operator"][key].as_f64().unwrap();

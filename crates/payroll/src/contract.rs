@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use alloy_primitives::{Address, B256, Bytes, Log, hex};
 use alloy_sol_types::{SolConstructor, SolEvent};
 use veilpay_chain::Tx;
-use veilpay_client::AppCode;
+use veilpay_client::{AppCode, Work};
 use veilpay_protocol::{Contracts, Handle, abi::Executor};
 
 #[allow(clippy::too_many_arguments)]
@@ -32,6 +32,13 @@ pub const AMOUNT_LIMBS: u8 = 4;
 pub const FUNDING_LIMBS: u8 = 6;
 /// The most workers that one transaction hires or pays.
 pub const MAX_BATCH: usize = 200;
+
+/// What one payment takes from the firm's quota.
+pub const PAYMENT: Work = Work { adds: 21, muls: 5, inputs: 1 };
+/// A salary or a credit limit.
+pub const TERM: Work = Work { adds: 0, muls: 0, inputs: 1 };
+pub const ADVANCE_REQUEST: Work = Work { adds: 2, muls: 1, inputs: 2 };
+pub const ADVANCE_SETTLEMENT: Work = Work { adds: 2, muls: 1, inputs: 0 };
 
 // Measured in contracts/test/Gas.t.sol, and rounded up by at least a tenth.
 const DEPLOY_GAS: u64 = 1_400_000;

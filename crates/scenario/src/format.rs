@@ -97,6 +97,9 @@ pub struct Firms {
     pub zipf: f64,
     /// Whether all of a firm's workers earn the same amount.
     pub same_salary: bool,
+    /// So many of the largest firms have less quota than their pay runs take. Only the project's own storms use it.
+    #[serde(default)]
+    pub short_of_quota: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -16,11 +16,11 @@ use veilpay_chain::{Pending, Receipt, Rpc, Sender, Status, Tx, Watcher};
 use veilpay_checker::{Opened, Record};
 use veilpay_client::{Client, Decrypt, Decrypted, Waiting};
 use veilpay_protocol::{
-    Computation, Event, Handle, Identity, MAX_REQUEST_HANDLES, Operation, abi::Decryption,
+    Computation, Event, Handle, Identity, Operation, PermanentGrant,
+    abi::{Decryption, Executor},
 };
-use veilpay_scenario::Attack;
+use veilpay_scenario::{Attack, AttackKind};
 
-use super::Hostile;
 use crate::{
     apps,
     measure::{ATTACKER_THREADS, AttackCounts, AttackOutcome},
@@ -35,6 +35,9 @@ const DEPLOY_GAS: u64 = 3_000_000;
 const REQUEST_GAS: u64 = 100_000;
 const GAS_PER_REQUESTED_HANDLE: u64 = 20_000;
 const LOWEST_PRIORITY: i32 = 19;
+
+/// Handles that are granted for ever, together.
+pub type List = Vec<Handle>;
 
 /// Attackers share no connection, queue or thread pool with honest people. If they did, the benchmark would
 /// measure how they hold up the benchmark.
@@ -63,14 +66,14 @@ fn idle_cores() -> Result<Arc<ThreadPool>> {
 pub struct Account {
     pub identity: Arc<Identity>,
     pub sender: Sender,
-    /// Its own [`Hostile`].
+    /// Its own [`Hostile`](super::Hostile).
     pub contract: Address,
 }
 
 impl Account {
-    async fn open(means: &Means, identity: Arc<Identity>, start: u8) -> Result<Self> {
+    async fn open(means: &Means, identity: Arc<Identity>, start: u8, sponsor: Address) -> Result<Self> {
         let code = hex::decode(include_str!("../../../../contracts/artifacts/Hostile.bin"))?;
-        let arguments = (means.client.network().contracts.decryption, u64::from(start)).abi_encode();
+        let arguments = (means.client.network().contracts.decryption, u64::from(start), sponsor).abi_encode();
         let sender = Sender::new(&means.watcher, identity.clone());
         let deployed = sender.send(Tx::create([code, arguments].concat()).gas(DEPLOY_GAS)).await?;
         let contract = identity.address().create(deployed.included().await?.nonce);
@@ -99,9 +102,18 @@ impl Attacker {
         let attack = stage.cast.scenario.attacks[index];
         let mut rng = stage.cast.rng(&format!("attack/{index}/starts"));
         let identities = stage.cast.attackers[index].clone();
-        let open = |identity| Account::open(&means, identity, rng.gen_range(1..=u8::MAX));
-        let accounts = stream::iter(identities).map(open).buffered(DEPLOYED_AT_ONCE).try_collect().await?;
-        // An insider's accounts are to get `attack.quota_s` here. The network has no quotas to give yet.
+        // An insider's first account has the quota.
+        let is_insider = attack.quota_s > 0.0;
+        let sponsor = if is_insider { identities[0].address() } else { Address::ZERO };
+        let open = |identity| Account::open(&means, identity, rng.gen_range(1..=u8::MAX), sponsor);
+        let accounts: Vec<_> =
+            stream::iter(identities).map(open).buffered(DEPLOYED_AT_ONCE).try_collect().await?;
+        if is_insider {
+            let (sponsor, quotas) = (&accounts[0].sender, means.client.quotas());
+            let agree = async |tx| sponsor.send(tx).await?.included().await.map(drop);
+            let all: Vec<_> = accounts.iter().map(|account| quotas.sponsor(account.contract)).collect();
+            stream::iter(all).map(agree).buffer_unordered(DEPLOYED_AT_ONCE).try_collect::<()>().await?;
+        }
         Ok(Self {
             attack,
             accounts,
@@ -152,8 +164,8 @@ impl Attacker {
         None
     }
 
-    /// Like [`Self::send`], for a call of the account's contract. Gives the handles that it made readable.
-    pub async fn emit(self: &Arc<Self>, account: usize, tx: Tx, units: u64) -> Result<Vec<Handle>> {
+    /// Like [`Self::send`], for a call of the account's contract. Gives the lists that it granted.
+    pub async fn emit(self: &Arc<Self>, account: usize, tx: Tx, units: u64) -> Result<Vec<List>> {
         let Some(pending) = self.send(account, tx, units).await else { return Ok(Vec::new()) };
         let receipt = pending.included().await.context("the hostile contract failed")?;
         for log in &receipt.logs {
@@ -166,19 +178,24 @@ impl Attacker {
                 }
             }
         }
-        Ok(readable(&receipt))
+        Ok(granted(&receipt))
     }
 
-    /// Puts requests for these handles on the ledger, where no gateway can limit them, and fetches the answers.
-    pub async fn request_on_ledger(self: &Arc<Self>, account: usize, handles: &[Handle]) -> Result<()> {
-        if handles.is_empty() {
+    /// Puts a request for each of `parts` on the ledger, where no gateway can limit them, and then asks the gateways too.
+    pub async fn request_on_ledger(
+        self: &Arc<Self>,
+        account: usize,
+        parts: &[List],
+        grants: &[List],
+    ) -> Result<()> {
+        if parts.is_empty() {
             return Ok(());
         }
-        let requests: Vec<_> =
-            handles.chunks(MAX_REQUEST_HANDLES).map(|part| self.sign(account, part)).collect();
+        let requests: Vec<_> = parts.iter().map(|part| self.sign(account, part, grants)).collect();
         let call =
             Decryption::submitCall { requests: requests.iter().map(|one| one.request().to_abi()).collect() };
-        let gas = REQUEST_GAS * requests.len() as u64 + GAS_PER_REQUESTED_HANDLE * handles.len() as u64;
+        let gas =
+            REQUEST_GAS * requests.len() as u64 + GAS_PER_REQUESTED_HANDLE * parts.concat().len() as u64;
         let tx = Tx::call(self.stage.network.contracts.decryption, &call).gas(gas);
         // A block may have come late, and these still belong to it.
         let pending = loop {
@@ -198,11 +215,11 @@ impl Attacker {
         Ok(())
     }
 
-    /// One unit of the schedule: a request at a gateway's expense. It is given up if a gateway limits it.
-    pub async fn request_through_gateway(&self, account: usize, handles: &[Handle]) {
+    /// One unit of the schedule: a request that costs no gas. It is given up if a gateway limits it.
+    pub async fn request_through_gateway(&self, account: usize, handles: &[Handle], grants: &[List]) {
         let limited = CancellationToken::new();
         let on_limit = limited.clone();
-        let request = self.sign(account, handles).on_progress(move |waiting| {
+        let request = self.sign(account, handles, grants).on_progress(move |waiting| {
             if waiting == Waiting::RateLimit {
                 on_limit.cancel();
             }
@@ -253,6 +270,11 @@ impl Attacker {
             let receipt = loop {
                 match status {
                     Status::Final(receipt) => break receipt,
+                    // A ledger may refuse what takes it too long.
+                    Status::Failed(_) if this.attack.kind == AttackKind::Stuffing => {
+                        this.counts.lock().schedule.turned_away += units;
+                        return Ok(());
+                    }
                     _ => {
                         status =
                             watched.changed().await.context("the ledger lost an attacker's transaction")?
@@ -270,8 +292,11 @@ impl Attacker {
         Ok(pending)
     }
 
-    fn sign(&self, account: usize, handles: &[Handle]) -> Decrypt {
-        self.client.decrypt(&self.accounts[account].identity, handles).grants([]).timeout(Duration::MAX)
+    fn sign(&self, account: usize, handles: &[Handle], grants: &[List]) -> Decrypt {
+        self.client
+            .decrypt(&self.accounts[account].identity, handles)
+            .grants(grants.iter().cloned())
+            .timeout(Duration::MAX)
     }
 
     fn count_request(&self, request: &Decrypt) {
@@ -302,8 +327,8 @@ impl Attacker {
     }
 }
 
-/// The handles that a call of a hostile contract let its owner read.
-pub fn readable(receipt: &Receipt) -> Vec<Handle> {
-    let events = receipt.logs.iter().filter_map(apps::event::<Hostile::Readable>);
-    events.flat_map(|event| event.handles).map(Handle).collect()
+/// The lists that a call of a hostile contract let its owner read.
+pub fn granted(receipt: &Receipt) -> Vec<List> {
+    let events = receipt.logs.iter().filter_map(apps::event::<Executor::GrantedForever>);
+    events.map(|event| PermanentGrant::from(event).handles).collect()
 }

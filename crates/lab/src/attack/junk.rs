@@ -8,11 +8,13 @@ use veilpay_scenario::Pad;
 
 use super::{Attacker, Form, Hostile, schedule};
 
-/// As in `Hostile.sol`. An account sends this many before the next has its turn, so each soon has a request open.
+/// As in `Hostile.sol`.
 const PER_SUM: usize = 50;
+/// Few enough for a ledger that limits the time of one transaction.
+const MOST_SUMS_IN_A_TURN: usize = 10;
 const BASE_GAS: u64 = 300_000;
 /// With its addition.
-const GAS_PER_OPERATION: u64 = 20_000;
+const GAS_PER_OPERATION: u64 = 60_000;
 
 /// In the order of `Hostile.Junk`.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -24,7 +26,7 @@ pub enum Junk {
 
 impl Junk {
     pub fn new(pad: &Pad) -> Self {
-        // All three cost about 5,000 gas, so the pad decides.
+        // All three cost about the same gas, so the pad decides.
         let costs = [(Self::Constant, pad.add_ms), (Self::Mul, pad.mul_ms), (Self::Input, pad.input_ms)];
         costs.into_iter().max_by(|a, b| a.1.total_cmp(&b.1)).map_or(Self::Input, |(junk, _)| junk)
     }
@@ -38,24 +40,29 @@ impl Form for Junk {
             Self::Constant => "constants",
         };
         format!(
-            "{what}, {PER_SUM} from each account in turn, added to its running sum; \
-             requests for the sum and its negation go straight to the ledger"
+            "{what}, from each account in turn, added to its running sum; each operation is a program of its own \
+             and is marked; after every {PER_SUM} the sum and its negation are granted for ever, and requested both \
+             on the ledger and at the gateways"
         )
     }
 
     fn play(self: Arc<Self>, attacker: Arc<Attacker>) -> BoxFuture<'static, ()> {
         let (stream, block_ms) = (attacker.attack.stream(), attacker.stage.cast.scenario.ledger.block_ms);
-        let batches = schedule::by_block(stream, block_ms).flat_map(|(_, due)| schedule::cut(due, PER_SUM));
+        // Short turns give every account an open request. With few accounts, they would only cost round trips.
+        let sums_in_a_block =
+            stream.per_s * block_ms as f64 / 1e3 / (PER_SUM * attacker.accounts.len()) as f64;
+        let turn = PER_SUM * (sums_in_a_block as usize).clamp(1, MOST_SUMS_IN_A_TURN);
+        let batches = schedule::by_block(stream, block_ms).flat_map(move |(_, due)| schedule::cut(due, turn));
         async move {
             for batch in batches {
                 attacker.stage.clock().until(stream.at_s + batch.start as f64 / stream.per_s).await;
-                let (account, count) = (batch.start / PER_SUM % attacker.accounts.len(), batch.len() as u64);
+                let (account, count) = (batch.start / turn % attacker.accounts.len(), batch.len() as u64);
                 let call = Hostile::junkCall { kind: *self as u8, count };
                 let tx = Tx::call(attacker.accounts[account].contract, &call);
                 attacker.spawn(async move |attacker| {
                     let sums =
                         attacker.emit(account, tx.gas(BASE_GAS + GAS_PER_OPERATION * count), count).await?;
-                    attacker.request_on_ledger(account, &sums).await
+                    attacker.request_on_ledger(account, &sums, &[]).await
                 });
             }
         }

@@ -1,6 +1,9 @@
-//! Fills blocks with transactions that do nothing but use up gas.
+//! Fills blocks with transactions that take as much of the ledger's time as it lets them, and then all of their gas.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use alloy_primitives::{U64, U256};
 use anyhow::Result;
@@ -12,9 +15,13 @@ use veilpay_chain::{SendError, Tag, Tx};
 use super::{Attacker, Form, Hostile};
 
 const TRANSFER_GAS: u64 = 21_000;
+const FEWEST_ROUNDS: u64 = 1000;
+/// Of the most that the ledger let a call compute. A transaction that overran would be dropped, and burn nothing.
+const SAFE_PERCENT: u64 = 60;
 
 pub struct Stuffing {
     gas: u64,
+    rounds: u64,
 }
 
 impl Stuffing {
@@ -41,13 +48,34 @@ impl Stuffing {
         if let Some(pending) = last_taken {
             pending.included().await?;
         }
-        Ok(Self { gas: allowed })
+        Ok(Self { gas: allowed, rounds: most_rounds(attacker).await * SAFE_PERCENT / 100 })
+    }
+}
+
+/// The longest computation that the ledger runs in a call. On one that sets no limit, a block's time will do.
+async fn most_rounds(attacker: &Attacker) -> u64 {
+    let (account, block) =
+        (&attacker.accounts[0], Duration::from_millis(attacker.stage.cast.scenario.ledger.block_ms));
+    let mut rounds = FEWEST_ROUNDS;
+    loop {
+        let (more, began) = (rounds * 5 / 4, Instant::now());
+        let call = Hostile::computeCall { rounds: U256::from(more) };
+        if account.sender.rpc().call(account.contract, &call, Tag::Latest).await.is_err()
+            || began.elapsed() > block
+        {
+            return rounds;
+        }
+        rounds = more;
     }
 }
 
 impl Form for Stuffing {
     fn describe(&self) -> String {
-        format!("transactions that each burn {} gas on an invalid instruction", self.gas)
+        format!(
+            "transactions that each hash for {SAFE_PERCENT}% of the time that the ledger allows ({} rounds), and \
+             then burn the rest of {} gas on an invalid instruction",
+            self.rounds, self.gas
+        )
     }
 
     fn play(self: Arc<Self>, attacker: Arc<Attacker>) -> BoxFuture<'static, ()> {
@@ -56,7 +84,11 @@ impl Form for Stuffing {
                 attacker.attack.stream().due_times_s().zip((0..attacker.accounts.len()).cycle())
             {
                 attacker.stage.clock().until(due_s).await;
-                let tx = Tx::call(attacker.accounts[account].contract, &Hostile::burnCall {}).gas(self.gas);
+                let tx = Tx::call(
+                    attacker.accounts[account].contract,
+                    &Hostile::burnCall { rounds: U256::from(self.rounds) },
+                )
+                .gas(self.gas);
                 attacker.spawn(async move |attacker| {
                     attacker.send(account, tx, 1).await;
                     Ok(())

@@ -28,7 +28,7 @@ use crate::{
 
 pub struct Chronicle {
     pub sightings: Sightings,
-    /// All but the attackers' operations.
+    /// The operations of the payrolls and the workbench.
     pub tally: Mutex<Tally>,
     pub attack_tally: Mutex<Tally>,
     pub books: Mutex<Books>,
@@ -98,10 +98,9 @@ impl Chronicle {
             match Event::decode(&self.contracts, log.address, log.topics(), &log.data.data)? {
                 Some(Event::Program(program)) => {
                     let is_honest = program.app == self.workbench || self.firm_of.contains_key(&program.app);
-                    let page = if is_honest { &mut page } else { &mut attack_page };
-                    program.computations.iter().for_each(|it| page.push(it));
+                    if is_honest { &mut page } else { &mut attack_page }.push(&program);
                 }
-                Some(Event::Recorded { batch, .. }) => page.recorded.push(batch.block()),
+                Some(Event::Recorded { batch, .. }) => page.recorded.push(batch),
                 Some(Event::Requested(request)) => {
                     page.has_requests |= !self.cast.is_attacker(request.reader);
                     sighting = Some((Subject::Request(request.id), request.handles));

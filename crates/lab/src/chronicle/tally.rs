@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use veilpay_protocol::{Computation, Handle, Operation};
+use veilpay_protocol::{BatchId, Handle, Operation, Program, Tier};
 use veilpay_scenario::Pad;
 
 /// Distinct finalized handles, by what they cost.
@@ -45,9 +45,9 @@ pub enum Cost {
 pub struct Page {
     number: u64,
     seen_at: Instant,
-    operations: Vec<(Handle, Cost)>,
-    /// The blocks whose checkpoints it records.
-    pub recorded: Vec<u64>,
+    operations: Vec<(Handle, Cost, Tier)>,
+    /// The batches whose checkpoints it records.
+    pub recorded: Vec<BatchId>,
     pub has_requests: bool,
 }
 
@@ -56,13 +56,20 @@ impl Page {
         Self { number, seen_at, operations: Vec::new(), recorded: Vec::new(), has_requests: false }
     }
 
-    pub fn push(&mut self, computation: &Computation) {
-        let cost = match computation.operation {
-            Operation::Input(_) => Cost::Input,
-            Operation::Mul(..) | Operation::Fold(_) => Cost::Mul,
-            Operation::Add(..) | Operation::Sub(..) | Operation::Neg(_) | Operation::Constant(_) => Cost::Add,
-        };
-        self.operations.push((computation.result, cost));
+    pub fn push(&mut self, program: &Program) {
+        let tier = program.tier();
+        self.operations
+            .extend(program.computations.iter().map(|it| (it.result, Cost::of(&it.operation), tier)));
+    }
+}
+
+impl Cost {
+    fn of(operation: &Operation) -> Self {
+        match operation {
+            Operation::Input(_) => Self::Input,
+            Operation::Mul(..) | Operation::Fold(_) => Self::Mul,
+            Operation::Add(..) | Operation::Sub(..) | Operation::Neg(_) | Operation::Constant(_) => Self::Add,
+        }
     }
 }
 
@@ -71,10 +78,12 @@ pub struct Tally {
     not_final: VecDeque<Page>,
     /// The first 8 bytes of each handle. Among a whole payday's 40 million, two collide in 1 run of 20,000.
     finalized_handles: HashSet<u64>,
-    /// How many operations each finalized block holds, until its checkpoint is recorded for good.
-    unrecorded: BTreeMap<u64, usize>,
+    /// How many operations each finalized batch holds, until its checkpoint is recorded for good.
+    unrecorded: BTreeMap<BatchId, usize>,
     pub operations: Operations,
-    /// The same one by one, if this tally lists them.
+    /// Those of them that were best effort when they were first emitted.
+    pub best_effort: Operations,
+    /// The operations one by one, if this tally lists them.
     list: Option<Vec<(Handle, Cost)>>,
     pub finalized: u64,
     /// When the newest checkpoint that is now final first appeared in its block.
@@ -95,10 +104,11 @@ impl Tally {
     /// The distinct operations since the restart, final or not.
     pub fn listed(&self) -> Vec<(Handle, Cost)> {
         let mut seen = HashSet::new();
-        let fresh = self.not_final.iter().flat_map(|page| &page.operations);
+        let fresh =
+            self.not_final.iter().flat_map(|page| &page.operations).map(|&(handle, cost, _)| (handle, cost));
         let fresh = fresh
             .filter(|(handle, _)| !self.finalized_handles.contains(&short(*handle)) && seen.insert(*handle));
-        self.list.iter().flatten().chain(fresh).copied().collect()
+        self.list.iter().flatten().copied().chain(fresh).collect()
     }
 
     pub fn commit(&mut self, page: Page) {
@@ -114,17 +124,18 @@ impl Tally {
     pub fn finalize(&mut self) {
         let Some(page) = self.not_final.pop_front() else { return };
         self.finalized = page.number;
-        if !page.operations.is_empty() {
-            self.unrecorded.insert(page.number, page.operations.len());
-        }
-        for (handle, cost) in page.operations {
+        for (handle, cost, tier) in page.operations {
+            *self.unrecorded.entry(BatchId::new(page.number, tier)).or_default() += 1;
             if self.finalized_handles.insert(short(handle)) {
                 self.operations.add(cost);
+                if tier == Tier::BestEffort {
+                    self.best_effort.add(cost);
+                }
                 self.list.iter_mut().for_each(|list| list.push((handle, cost)));
             }
         }
-        for block in page.recorded {
-            if self.unrecorded.remove(&block).is_some() {
+        for batch in page.recorded {
+            if self.unrecorded.remove(&batch).is_some() {
                 self.last_recorded_at = Some(page.seen_at);
             }
         }
@@ -132,14 +143,14 @@ impl Tally {
 
     /// Starts counting anew. Handles that set-up made are not counted again if they are emitted again.
     pub fn restart(&mut self) {
-        self.operations = Operations::default();
+        (self.operations, self.best_effort) = Default::default();
         self.list.iter_mut().for_each(Vec::clear);
     }
 
     /// Operations on the ledger, final or not, that no recorded checkpoint covers.
     pub fn backlog(&self) -> usize {
         let just_recorded: HashSet<_> = self.not_final.iter().flat_map(|page| &page.recorded).collect();
-        let waiting = self.unrecorded.iter().filter(|(block, _)| !just_recorded.contains(block));
+        let waiting = self.unrecorded.iter().filter(|(batch, _)| !just_recorded.contains(batch));
         let fresh = self.not_final.iter().map(|page| page.operations.len());
         waiting.map(|(_, &count)| count).chain(fresh).sum()
     }
@@ -156,17 +167,43 @@ impl Tally {
 
 #[cfg(test)]
 mod tests {
-    use veilpay_protocol::B256;
+    use veilpay_protocol::{B256, Computation, ProgramId};
 
     use super::*;
 
+    fn program(handles: &[u8], id: Option<ProgramId>) -> Program {
+        let results = handles.iter().map(|&byte| Handle(B256::repeat_byte(byte)));
+        let computations = results.map(|result| Computation { result, operation: Operation::Fold(result) });
+        Program { id, computations: computations.collect(), ..Program::default() }
+    }
+
+    /// With covered operations, and the covered checkpoints of these blocks.
     fn page(number: u64, handles: &[u8], recorded: &[u64]) -> Page {
-        let mut page = Page { recorded: recorded.to_vec(), ..Page::new(number, Instant::now()) };
-        for &byte in handles {
-            let result = Handle(B256::repeat_byte(byte));
-            page.push(&Computation { result, operation: Operation::Fold(result) });
-        }
+        let recorded = recorded.iter().map(|&block| BatchId::new(block, Tier::Covered)).collect();
+        let mut page = Page { recorded, ..Page::new(number, Instant::now()) };
+        page.push(&program(handles, None));
         page
+    }
+
+    #[test]
+    fn each_operation_waits_for_the_checkpoint_of_its_own_tier_and_for_no_other() {
+        let mut tally = Tally::default();
+        let mut mixed = page(1, &[1], &[]);
+        mixed.push(&program(&[2, 3], Some(ProgramId { block: 1, index: 0 })));
+        let best_effort_of = |block| vec![BatchId::new(block, Tier::BestEffort)];
+        let steps = [
+            (mixed, 3),
+            (page(2, &[4], &[1]), 3),
+            (Page { recorded: best_effort_of(2), ..page(3, &[], &[]) }, 3),
+            (Page { recorded: best_effort_of(1), ..page(4, &[], &[]) }, 1),
+            (page(5, &[], &[2]), 0),
+        ];
+        for (page, backlog) in steps {
+            tally.commit(page);
+            tally.finalize();
+            assert_eq!((tally.backlog(), tally.is_drained()), (backlog, backlog == 0));
+        }
+        assert_eq!((tally.operations.total(), tally.best_effort.total()), (4, 2));
     }
 
     #[test]

@@ -15,7 +15,39 @@ mod zipf;
 
 use std::sync::Arc;
 
-use crate::{setup::Venue, stage::Stage};
+use veilpay_client::Work;
+use veilpay_payroll::contract::{ADVANCE_REQUEST, ADVANCE_SETTLEMENT, PAYMENT};
+use veilpay_scenario::{Scenario, Stream};
+
+use crate::{cast::Cast, setup::Venue, stage::Stage};
+
+const INPUT: Work = Work { adds: 0, muls: 0, inputs: 1 };
+const ADDITION: Work = Work { adds: 1, muls: 0, inputs: 0 };
+
+/// What each firm will send once the clock runs. A reorganization gives back the quota of what it drops, so
+/// paying again is no more work. Audits and floods compute nothing.
+pub fn work_of_firms(cast: &Cast) -> Vec<Work> {
+    let scenario = &cast.scenario;
+    let mut all: Vec<_> =
+        cast.firms.iter().map(|firm| PAYMENT * firm.workers.len() * scenario.pay.runs).collect();
+    let chains =
+        sums::chains(cast).into_iter().map(|chain| (chain.firm, INPUT + ADDITION * chain.picks.len()));
+    let deposits =
+        scenario.hots.iter().zip(0..).flat_map(|(&hot, account)| sums::deposits(cast, account, hot));
+    // A cheat may ask twice, and so may a worker whose draw went stale.
+    let draws =
+        cast.borrowers.iter().cycle().take(scenario.credits.iter().map(|it| it.stream().count()).sum());
+    let draws = draws.map(|&worker| (cast.workers[worker].firm, ADVANCE_REQUEST * 2 + ADVANCE_SETTLEMENT));
+    for (firm, work) in chains.chain(deposits.map(|deposit| (deposit.firm, ADDITION))).chain(draws) {
+        all[firm] = all[firm] + work;
+    }
+    all
+}
+
+/// What the workbench's owner will be charged for.
+pub fn work_of_owner(scenario: &Scenario) -> Work {
+    INPUT * scenario.bad_inputs.iter().map(Stream::count).sum()
+}
 
 /// All the load, with as much as possible made before the clock starts.
 pub struct Load {

@@ -11,7 +11,13 @@ use veilpay_chain::{Pending, SendError, Status, Tx};
 use veilpay_protocol::{Handle, Identity};
 
 use super::reading::PAUSE;
-use crate::{apps::Workbench, chronicle::Subject, measure::Class, setup::Venue, stage::Stage};
+use crate::{
+    apps::Workbench,
+    chronicle::Subject,
+    measure::Class,
+    setup::{Venue, pick_amount},
+    stage::Stage,
+};
 
 const HANDLES_IN_A_GRANT: usize = 2;
 const GAS: u64 = 300_000;
@@ -29,7 +35,7 @@ pub async fn play(stage: Arc<Stage>, venue: Arc<Venue>, index: usize) -> Result<
     let mut rng = stage.cast.rng(&format!("revoke/{index}"));
     for due_s in stage.cast.scenario.revokes[index].due_times_s() {
         stage.until(due_s).await;
-        let picks: Vec<u16> = (0..HANDLES_IN_A_GRANT).map(|_| venue.pick_amount(&mut rng)).collect();
+        let picks: Vec<u16> = (0..HANDLES_IN_A_GRANT).map(|_| pick_amount(&mut rng)).collect();
         let handles = picks.iter().map(|&pick| venue.amounts[usize::from(pick)]).collect();
         let auditor = Identity::generate(&mut rand::thread_rng());
         stage.spawn(Audit { stage: stage.clone(), venue: venue.clone(), auditor, picks, handles }.run());

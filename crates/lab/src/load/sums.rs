@@ -11,10 +11,11 @@ use veilpay_scenario::Stream;
 
 use crate::{
     apps::Workbench,
+    cast::Cast,
     chronicle::{Subject, Watch},
     measure::Class,
     prover::Destination,
-    setup::Venue,
+    setup::{Venue, pick_amount},
     stage::Stage,
 };
 
@@ -30,16 +31,46 @@ pub struct Chain {
     transactions: Vec<Tx>,
 }
 
-pub async fn prepare_chains(stage: &Stage, venue: &Venue) -> Vec<Chain> {
-    let (cast, workbench) = (&stage.cast, venue.apps.workbench);
+pub struct ChainPlan {
+    due_s: f64,
+    pub firm: usize,
+    pub picks: Vec<u16>,
+    start_cents: u64,
+}
+
+pub struct Deposit {
+    due_s: f64,
+    pick: u16,
+    pub firm: usize,
+}
+
+pub fn chains(cast: &Cast) -> Vec<ChainPlan> {
     let mut rng = cast.rng("chains");
     let mut firms: Vec<usize> = (0..cast.firms.len()).collect();
     firms.shuffle(&mut rng);
     let each = cast.scenario.chains.iter().flat_map(|chain| std::iter::repeat_n(chain, chain.count));
-    let chains = each.zip(firms.into_iter().cycle()).zip(0..).map(|((chain, firm), id)| {
-        let picks: Vec<u16> = (0..chain.depth).map(|_| venue.pick_amount(&mut rng)).collect();
-        let start_cents = rng.gen_range(0..1_000_000);
-        async move {
+    let plans = each.zip(firms.into_iter().cycle()).map(|(chain, firm)| ChainPlan {
+        due_s: chain.at_s,
+        firm,
+        picks: (0..chain.depth).map(|_| pick_amount(&mut rng)).collect(),
+        start_cents: rng.gen_range(0..1_000_000),
+    });
+    plans.collect()
+}
+
+pub fn deposits(cast: &Cast, account: u32, hot: Stream) -> impl Iterator<Item = Deposit> + Send + use<> {
+    let (mut rng, firms) = (cast.rng(&format!("hot/{account}")), cast.firms.len());
+    hot.due_times_s().map(move |due_s| Deposit {
+        due_s,
+        pick: pick_amount(&mut rng),
+        firm: rng.gen_range(0..firms),
+    })
+}
+
+pub async fn prepare_chains(stage: &Stage, venue: &Venue) -> Vec<Chain> {
+    let (cast, workbench) = (&stage.cast, venue.apps.workbench);
+    let chains = chains(cast).into_iter().zip(0..).map(
+        |(ChainPlan { due_s, firm, picks, start_cents }, id)| async move {
             let to = Destination { app: workbench, sender: cast.firms[firm].employer.address() };
             let start = venue.prover.amount(to, start_cents).await.bytes;
             let parts = picks.len().div_ceil(LINKS_IN_A_TRANSACTION).max(1);
@@ -52,9 +83,9 @@ pub async fn prepare_chains(stage: &Stage, venue: &Venue) -> Vec<Chain> {
                 };
                 Tx::call(workbench, &call).gas(BASE_GAS + GAS_PER_LINK * call.picks.len() as u64)
             };
-            Chain { id, due_s: chain.at_s, firm, transactions: (0..parts).map(transaction).collect() }
-        }
-    });
+            Chain { id, due_s, firm, transactions: (0..parts).map(transaction).collect() }
+        },
+    );
     join_all(chains).await
 }
 
@@ -75,12 +106,11 @@ pub async fn play_chain(stage: Arc<Stage>, venue: Arc<Venue>, chain: Chain) -> R
 }
 
 pub async fn play_deposits(stage: Arc<Stage>, venue: Arc<Venue>, account: u32, hot: Stream) -> Result<()> {
-    let mut rng = stage.cast.rng(&format!("hot/{account}"));
-    for due_s in hot.due_times_s() {
+    for Deposit { due_s, pick, firm } in deposits(&stage.cast, account, hot) {
         stage.until(due_s).await;
-        let call = Workbench::depositCall { account, pick: venue.pick_amount(&mut rng) };
+        let call = Workbench::depositCall { account, pick };
         let tx = Tx::call(venue.apps.workbench, &call).gas(BASE_GAS);
-        let (of, firm) = (stage.clone(), rng.gen_range(0..stage.cast.firms.len()));
+        let of = stage.clone();
         stage.spawn(async move {
             of.send_due(&of.cast.firms[firm].employer, tx, due_s).await.finalized().await?;
             Ok(())

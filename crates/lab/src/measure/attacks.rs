@@ -13,6 +13,8 @@ pub struct Attacked {
     pub outcomes: Vec<AttackOutcome>,
     /// The attackers' distinct handles that were finalized after the clock started.
     pub operations: Operations,
+    /// Those of them that no quota covered.
+    pub best_effort: Operations,
     /// From turning the pad off until every handle was recorded, unless some never was.
     pub resolved_in_s: Option<f64>,
 }

@@ -42,6 +42,8 @@ pub struct Measurements {
     pub start_unix_s: f64,
     pub ended_s: f64,
     pub operations: Operations,
+    /// Those of them that no quota covered.
+    pub best_effort: Operations,
     /// When the last checkpoint was recorded, unless some never was.
     pub drained_at_s: Option<f64>,
     pub gas: PaymentGas,

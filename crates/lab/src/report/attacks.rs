@@ -9,7 +9,10 @@ use crate::measure::{Fates, Measurements, NEVER_S};
 /// All attackers together.
 #[derive(Debug, Serialize)]
 pub struct Total {
-    operations: u64,
+    pub operations: u64,
+    /// Those of them that a quota paid for, and their pad.
+    pub covered: u64,
+    covered_pad_s: f64,
     handles_requested: u64,
     gas: u64,
     /// Of those operations, what an operator held when its figures were read, as a mean.
@@ -31,10 +34,12 @@ pub struct Attack {
 }
 
 pub fn total(measured: &Measurements) -> Total {
-    let attacked = &measured.attacked;
+    let (attacked, pad) = (&measured.attacked, &measured.scenario.pad);
     let counts = || attacked.outcomes.iter().map(|outcome| outcome.counts);
     Total {
         operations: attacked.operations.total(),
+        covered: attacked.operations.total() - attacked.best_effort.total(),
+        covered_pad_s: rounded(attacked.operations.pad_s(pad) - attacked.best_effort.pad_s(pad)),
         handles_requested: counts().map(|counts| counts.handles_requested).sum(),
         gas: counts().map(|counts| counts.gas).sum(),
         computed: rounded(computed(measured) as f64 / measured.operators.len().max(1) as f64),

@@ -12,7 +12,10 @@ use veilpay_adversary::Injected;
 use veilpay_checker::{Checked, History, Verdict, Violations};
 use veilpay_scenario::PadMode;
 
-use crate::measure::{Class, Measurements, NEVER_S, OperatorWork, Percentiles, Wait, busiest_rate_per_s};
+use crate::{
+    measure::{Class, Measurements, NEVER_S, OperatorWork, Percentiles, Wait, busiest_rate_per_s},
+    quotas,
+};
 
 /// Operators' counters are sums of rounded times.
 const PAD_TOLERANCE: f64 = 1e-3;
@@ -26,6 +29,10 @@ pub struct Report {
     machines: usize,
     cores: usize,
     operations: u64,
+    /// Those of them that no quota covered.
+    best_effort_operations: u64,
+    /// Each firm's quota, over the work that it sends.
+    quota_multiple: u64,
     ops_per_s: f64,
     decryptions_per_s: f64,
     wait_s: BTreeMap<Class, Percentiles>,
@@ -166,6 +173,8 @@ impl Report {
             machines: measured.machines,
             cores: measured.cores,
             operations,
+            best_effort_operations: measured.best_effort.total(),
+            quota_multiple: quotas::MULTIPLE,
             ops_per_s: rounded(operations as f64 / measured.drained_at_s.unwrap_or(NEVER_S).max(1e-3)),
             decryptions_per_s: rounded(busiest_rate_per_s(&offered.plaintexts)),
             wait_s: lengths_s

@@ -51,6 +51,15 @@ impl fmt::Display for Report {
             operator.overhead_us_per_op,
             operator.peak_rss_mb
         )?;
+        write!(f, "quotas: {} honest operations ran as best effort", self.best_effort_operations)?;
+        match self.attacks.is_empty() {
+            true => writeln!(f)?,
+            false => writeln!(
+                f,
+                "; {} of the attackers' {} were covered",
+                self.attack.covered, self.attack.operations
+            )?,
+        }
         for attack in &self.attacks {
             let (Fates { sent, turned_away, served }, asked) = (attack.schedule, attack.requests);
             writeln!(

@@ -21,6 +21,7 @@ fn measured() -> Measurements {
         start_unix_s: 0.0,
         ended_s: 140.0,
         operations: Operations { adds: 210, muls: 50, inputs: 10 },
+        best_effort: Operations::default(),
         drained_at_s: Some(135.0),
         gas: Default::default(),
         injections: Vec::new(),
@@ -82,6 +83,7 @@ fn attacked(sent: u64, computed: u64) -> Measurements {
     measured.attacked = Attacked {
         outcomes: vec![AttackOutcome { form: String::new(), counts, error: None }],
         operations: Operations { muls: sent, ..Operations::default() },
+        best_effort: Operations { muls: sent - 3, ..Operations::default() },
         resolved_in_s: Some(1.0),
     };
     measured.operators.iter_mut().for_each(|work| work.for_attackers.muls = computed);
@@ -93,6 +95,10 @@ fn of_the_attackers_operations_only_those_computed_are_owed_and_none_is_counted(
     let report = as_json(&attacked(100, 4));
     assert_eq!(report["operator"]["owed_pad_s"], 2.8);
     assert_eq!((&report["operations"], &report["attack"]["operations"]), (&json!(270), &json!(100)));
+    assert_eq!(
+        (&report["attack"]["covered"], &report["attack"]["covered_pad_s"]),
+        (&json!(3), &json!(0.075))
+    );
 }
 
 #[test]

@@ -1,0 +1,235 @@
+//! Quotas: what a sponsor has, what work costs, and whether the one covers the other.
+//!
+//! Work that no quota covers is still computed, but as best effort: behind everyone's covered work.
+
+use std::{
+    fmt,
+    ops::{Add, Mul},
+};
+
+use serde::Serialize;
+use veilpay_chain::{Rpc, RpcError, Tag, Tx};
+use veilpay_protocol::{Address, Network, abi::Executor};
+
+use crate::Client;
+
+/// The dearest of the calls here fills a storage slot and emits an event.
+const CALL_GAS: u64 = 100_000;
+
+/// Operations, counted by their price.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Work {
+    /// With subtractions, negations and constants.
+    pub adds: u64,
+    /// With folds.
+    pub muls: u64,
+    pub inputs: u64,
+}
+
+/// In core-milliseconds. None may be zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Prices {
+    pub add_ms: u32,
+    pub mul_ms: u32,
+    pub input_ms: u32,
+}
+
+/// What a registrar gives a sponsor. With no refill it is given once, and with no capacity it is none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Bucket {
+    pub capacity_ms: u64,
+    pub refill_ms_per_s: u64,
+}
+
+/// A sponsor's bucket as it stands in the newest block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Quota {
+    pub sponsor: Address,
+    #[serde(flatten)]
+    pub bucket: Bucket,
+    pub available_ms: u64,
+}
+
+/// Work that costs more than a quota holds just now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Shortfall {
+    pub cost_ms: u64,
+    pub quota: Quota,
+    /// When the bucket will hold enough, if nothing is spent meanwhile. `None` if it never will.
+    pub fits_in_s: Option<u64>,
+}
+
+/// A network's quotas, as its executor keeps them.
+#[derive(Clone)]
+pub struct Quotas {
+    rpc: Rpc,
+    executor: Address,
+    registrar: Option<Address>,
+}
+
+impl Client {
+    pub fn quotas(&self) -> Quotas {
+        Quotas::new(self.rpc().clone(), self.network())
+    }
+}
+
+impl Quotas {
+    pub fn new(rpc: Rpc, network: &Network) -> Self {
+        Self { rpc, executor: network.contracts.executor, registrar: network.registrar }
+    }
+
+    /// The quota that pays for `account`: its sponsor's if it is a contract that has one, and else its own.
+    /// `None` on a network without a registrar, where all work is covered.
+    pub async fn paying_for(&self, account: Address) -> Result<Option<Quota>, RpcError> {
+        if self.registrar.is_none() {
+            return Ok(None);
+        }
+        let sponsor =
+            self.rpc.call(self.executor, &Executor::sponsorOfCall { app: account }, Tag::Latest).await?;
+        let quota = self.rpc.call(self.executor, &Executor::quotaOfCall { sponsor }, Tag::Latest).await?;
+        let bucket = Bucket { capacity_ms: quota.capacityMs, refill_ms_per_s: quota.refillMsPerSecond };
+        Ok(Some(Quota { sponsor, bucket, available_ms: quota.availableMs }))
+    }
+
+    pub async fn prices(&self) -> Result<Prices, RpcError> {
+        let prices = self.rpc.call(self.executor, &Executor::pricesCall {}, Tag::Latest).await?;
+        Ok(Prices { add_ms: prices.addMs, mul_ms: prices.mulMs, input_ms: prices.inputMs })
+    }
+
+    /// What `app` would lack if it sent `work` now. Unfinished best-effort work beneath that would cost more.
+    pub async fn shortfall(&self, app: Address, work: Work) -> Result<Option<Shortfall>, RpcError> {
+        let Some(quota) = self.paying_for(app).await? else { return Ok(None) };
+        Ok(quota.shortfall(self.prices().await?.cost_ms(work)))
+    }
+
+    /// Its sender agrees to pay for `app`. That counts while `app` names the sender as its sponsor.
+    pub fn sponsor(&self, app: Address) -> Tx {
+        Tx::call(self.executor, &Executor::setSponsorshipCall { app, isAgreed: true }).gas(CALL_GAS)
+    }
+
+    /// For the registrar to send. The bucket starts full.
+    pub fn set_quota(&self, sponsor: Address, bucket: Bucket) -> Tx {
+        let Bucket { capacity_ms, refill_ms_per_s } = bucket;
+        let call =
+            Executor::setQuotaCall { sponsor, capacityMs: capacity_ms, refillMsPerSecond: refill_ms_per_s };
+        Tx::call(self.executor, &call).gas(CALL_GAS)
+    }
+
+    /// For the registrar to send.
+    pub fn set_prices(&self, prices: Prices) -> Tx {
+        let next = Executor::Prices { addMs: prices.add_ms, mulMs: prices.mul_ms, inputMs: prices.input_ms };
+        Tx::call(self.executor, &Executor::setPricesCall { next }).gas(CALL_GAS)
+    }
+}
+
+impl Prices {
+    pub fn cost_ms(&self, work: Work) -> u64 {
+        let parts = [(work.adds, self.add_ms), (work.muls, self.mul_ms), (work.inputs, self.input_ms)];
+        parts
+            .into_iter()
+            .fold(0, |sum, (count, price_ms)| sum.saturating_add(count.saturating_mul(price_ms.into())))
+    }
+}
+
+impl Quota {
+    pub fn shortfall(self, cost_ms: u64) -> Option<Shortfall> {
+        let Bucket { capacity_ms, refill_ms_per_s } = self.bucket;
+        let lacking_ms = cost_ms.checked_sub(self.available_ms).filter(|&lacking_ms| lacking_ms > 0)?;
+        let will_fit = cost_ms <= capacity_ms && refill_ms_per_s > 0;
+        Some(Shortfall {
+            cost_ms,
+            quota: self,
+            fits_in_s: will_fit.then(|| lacking_ms.div_ceil(refill_ms_per_s)),
+        })
+    }
+}
+
+impl Add for Work {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            adds: self.adds + other.adds,
+            muls: self.muls + other.muls,
+            inputs: self.inputs + other.inputs,
+        }
+    }
+}
+
+impl Mul<usize> for Work {
+    type Output = Self;
+
+    fn mul(self, times: usize) -> Self {
+        let times = times as u64;
+        Self { adds: self.adds * times, muls: self.muls * times, inputs: self.inputs * times }
+    }
+}
+
+/// Core-milliseconds, shown as core-seconds.
+struct Seconds(u64);
+
+impl fmt::Display for Seconds {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.0 as f64 / 1e3)
+    }
+}
+
+impl fmt::Display for Prices {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { add_ms, mul_ms, input_ms } = self;
+        write!(
+            f,
+            "An addition costs {add_ms} core-milliseconds, a multiplication {mul_ms} and an input {input_ms}."
+        )
+    }
+}
+
+impl fmt::Display for Quota {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { sponsor, bucket: Bucket { capacity_ms, refill_ms_per_s }, available_ms } = *self;
+        if capacity_ms == 0 {
+            return write!(f, "{sponsor} has no quota.");
+        }
+        write!(f, "{sponsor} has {} of {} core-seconds", Seconds(available_ms), Seconds(capacity_ms))?;
+        match refill_ms_per_s {
+            0 => write!(f, ", which do not refill."),
+            _ => write!(f, ", and gains {} each second.", Seconds(refill_ms_per_s)),
+        }
+    }
+}
+
+impl fmt::Display for Shortfall {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "This takes {} core-seconds. {} ", Seconds(self.cost_ms), self.quota)?;
+        write!(
+            f,
+            "Nothing is refused, but what the quota does not cover is best effort: it waits behind all covered \
+             work, which on a busy network can take long. "
+        )?;
+        match self.fits_in_s {
+            Some(wait_s @ ..120) => write!(f, "All of it would fit in {wait_s} s."),
+            Some(wait_s @ ..7200) => write!(f, "All of it would fit in {} minutes.", wait_s.div_ceil(60)),
+            Some(wait_s) => write!(f, "All of it would fit in {} hours.", wait_s.div_ceil(3600)),
+            None => write!(f, "Waiting will not make it fit: ask the registrar for more."),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn quota(available_ms: u64, capacity_ms: u64, refill_ms_per_s: u64) -> Quota {
+        Quota { sponsor: Address::ZERO, bucket: Bucket { capacity_ms, refill_ms_per_s }, available_ms }
+    }
+
+    #[test]
+    fn work_fits_later_only_if_the_bucket_refills_and_is_large_enough() {
+        let fits_in_s = |quota: Quota| quota.shortfall(1000).map(|shortfall| shortfall.fits_in_s);
+        assert_eq!(fits_in_s(quota(1000, 1000, 0)), None);
+        assert_eq!(fits_in_s(quota(899, 1000, 50)), Some(Some(3)));
+        assert_eq!(fits_in_s(quota(899, 1000, 0)), Some(None));
+        assert_eq!(fits_in_s(quota(899, 999, 50)), Some(None));
+        assert_eq!(fits_in_s(quota(0, 0, 0)), Some(None));
+    }
+}

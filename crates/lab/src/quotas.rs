@@ -1,0 +1,113 @@
+//! Who gets how much quota, and the registrar that gives it.
+
+use std::sync::Arc;
+
+use alloy_primitives::Address;
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use veilpay_chain::Sender;
+use veilpay_client::{Bucket, Prices, Quotas, Work};
+use veilpay_payroll::contract::PAYMENT;
+use veilpay_protocol::Identity;
+use veilpay_scenario::{Attack, Pad};
+
+use crate::{cast::Cast, load, stage::Stage};
+
+/// Each sponsor's quota is this many times the work that it will send: the least that the scenarios allow.
+pub const MULTIPLE: u64 = 2;
+const FOR_SETUP: Bucket = Bucket { capacity_ms: u64::MAX, refill_ms_per_s: 0 };
+/// Each waits for its block to be final.
+const GRANTS_AT_ONCE: usize = 4096;
+
+/// The pad, as near as the ledger can price it: in whole milliseconds, and never free.
+pub fn prices(pad: &Pad) -> Prices {
+    let [add_ms, mul_ms, input_ms] =
+        [pad.add_ms, pad.mul_ms, pad.input_ms].map(|ms| (ms.ceil() as u32).max(1));
+    Prices { add_ms, mul_ms, input_ms }
+}
+
+/// What every sponsor has when the clock starts: each firm, the workbench's owner, and each insider.
+fn for_the_run(cast: &Cast) -> Vec<(Address, Bucket)> {
+    let (scenario, prices) = (&cast.scenario, prices(&cast.scenario.pad));
+    // An empty bucket would be no quota at all, and reads of the owner's handles would be best effort.
+    let ample = |work: Work| once(prices.cost_ms(work).saturating_mul(MULTIPLE).max(1));
+    let firm = |(index, work): (usize, Work)| {
+        let firm = &cast.firms[index];
+        let batch_ms = prices.cost_ms(PAYMENT * firm.workers.len().min(scenario.pay.batch));
+        // Every pay transaction runs dry, and the next finds enough to pay for what was left over.
+        let short = Bucket { capacity_ms: batch_ms * 3 / 4, refill_ms_per_s: batch_ms * 3 / 4 };
+        (firm.employer.address(), if index < scenario.firms.short_of_quota { short } else { ample(work) })
+    };
+    let insider = |(attack, accounts): (&Attack, &Vec<Arc<Identity>>)| {
+        (attack.quota_s > 0.0).then(|| (accounts[0].address(), once((attack.quota_s * 1e3).ceil() as u64)))
+    };
+    (load::work_of_firms(cast).into_iter().enumerate().map(firm))
+        .chain([(cast.owner().address(), ample(load::work_of_owner(scenario)))])
+        .chain(scenario.attacks.iter().zip(&cast.attackers).filter_map(insider))
+        .collect()
+}
+
+fn once(capacity_ms: u64) -> Bucket {
+    Bucket { capacity_ms, refill_ms_per_s: 0 }
+}
+
+pub struct Registrar {
+    sender: Sender,
+    quotas: Quotas,
+    cast: Arc<Cast>,
+}
+
+impl Registrar {
+    pub fn new(stage: &Stage, identity: &Arc<Identity>) -> Self {
+        Self { sender: stage.sender(identity), quotas: stage.client.quotas(), cast: stage.cast.clone() }
+    }
+
+    pub fn address(&self) -> Address {
+        self.sender.address()
+    }
+
+    /// Sets the prices, and lets every sponsor set up for free. Returns once that is in a block.
+    pub async fn cover_setup(&self) -> Result<()> {
+        let quotas =
+            for_the_run(&self.cast).into_iter().map(|(sponsor, _)| self.quotas.set_quota(sponsor, FOR_SETUP));
+        let all = stream::iter(quotas.chain([self.quotas.set_prices(prices(&self.cast.scenario.pad))]));
+        let sent = all.map(async |tx| self.sender.send(tx).await?.included().await.map(drop));
+        sent.buffer_unordered(GRANTS_AT_ONCE).try_collect().await.context("cannot give quotas for set-up")
+    }
+
+    /// Call it once all of set-up is in blocks, so that none of it is paid from these. Returns once they are final.
+    pub async fn cover_the_run(&self) -> Result<()> {
+        let all = for_the_run(&self.cast)
+            .into_iter()
+            .map(|(sponsor, bucket)| self.quotas.set_quota(sponsor, bucket));
+        let sent = stream::iter(all).map(async |tx| self.sender.send(tx).await?.finalized().await.map(drop));
+        sent.buffer_unordered(GRANTS_AT_ONCE).try_collect().await.context("cannot give quotas")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cast::tests::storm;
+
+    #[test]
+    fn the_quotas_are_twice_all_the_load_that_computes() {
+        let cast = storm(|_| ());
+        let quotas = for_the_run(&cast);
+        let (firms, owner) = quotas.split_at(cast.firms.len());
+        let [pay, chain, hot, credit] =
+            [2 * 2000 * 280, 50 + 5000 * 5, 150 * 20 * 5, 160 * 2 * (2 * 135 + 35)];
+        let total_ms: u64 = firms.iter().map(|(_, bucket)| bucket.capacity_ms).sum();
+        assert_eq!(total_ms, 2 * (pay + chain + hot + credit));
+        assert_eq!(owner, [(cast.owner().address(), once(2 * 160 * 50))], "the bad inputs");
+    }
+
+    #[test]
+    fn only_an_insider_gets_a_quota_and_only_once() {
+        let scenario = include_str!("../../../scenarios/hostile-tenants.toml").parse().unwrap();
+        let cast = Cast::new(scenario, &Identity::from_secret(&[1; 32]).unwrap());
+        let mut quotas = for_the_run(&cast);
+        quotas.retain(|&(sponsor, _)| cast.is_attacker(sponsor));
+        assert_eq!(quotas, [(cast.attackers[2][0].address(), once(100_000))]);
+    }
+}
