@@ -21,6 +21,11 @@ export const executorAbi = parseAbi([
   'function appThatGranted(address reader, bytes32[] list) view returns (address)',
   'function canUse(bytes32 handle, address account) view returns (bool)',
   'function deployedAt() view returns (uint64)',
+  'struct Quota { uint64 capacityMs; uint64 refillMsPerSecond; uint64 availableMs; uint64 updatedAt; }',
+  'function quotaOf(address sponsor) view returns (Quota quota)',
+  'function sponsorOf(address app) view returns (address)',
+  'function prices() view returns (uint32 addMs, uint32 mulMs, uint32 inputMs)',
+  'function setSponsorship(address app, bool isAgreed)',
 ])
 
 export const appRegistryAbi = parseAbi([

@@ -44,6 +44,16 @@ export class UnverifiedAppError extends VeilError {
   }
 }
 
+export class QuotaNotGrantedError extends VeilError {
+  override name = 'QuotaNotGrantedError'
+  constructor(problem: string) {
+    super(
+      `The network's registrar ${problem}.`,
+      'Ask whoever runs it. Until then your work is still computed, but behind all covered work.',
+    )
+  }
+}
+
 export class ForeignHandleError extends VeilError {
   override name = 'ForeignHandleError'
   constructor(app: Address, handle: Hex) {

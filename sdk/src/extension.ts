@@ -38,6 +38,13 @@ import {
   type JudgeInputsParameters,
   judgeInputs,
 } from './actions/inputs.ts'
+import {
+  getQuota,
+  type Quota,
+  type QuotaParameters,
+  requestQuota,
+  sponsorApp,
+} from './actions/quotas.ts'
 import { type Context, createContext, type VeilConfig } from './context.ts'
 import type { HandleStatus } from './gateway/api.ts'
 
@@ -50,6 +57,12 @@ export type VeilActions = {
   verifyHolding: (parameters: VerifyHoldingParameters) => Promise<void>
   /** Creates a contract that `verifyApp` will accept. Repeating the call gives the same one. */
   deployApp: (parameters: DeployAppParameters) => Promise<App>
+  /** The quota that pays for a contract or an account. A network without a registrar has none, and covers all. */
+  getQuota: (parameters: QuotaParameters) => Promise<Quota | undefined>
+  /** Like `getQuota`, but first asks the registrar for one if there is none. */
+  requestQuota: (parameters: QuotaParameters) => Promise<Quota | undefined>
+  /** Agrees to pay for a contract from the account's quota. It counts while the contract names the account. */
+  sponsorApp: (parameters: QuotaParameters) => Promise<void>
   /** Encrypts a number, with proofs that hold for one contract and one sender. Nothing is sent. */
   encryptInput: (parameters: EncryptInputParameters) => Promise<EncryptedInput>
   /** Reads sums, and encrypts what `Veil.normalize` needs to show them without their parts. */
@@ -91,6 +104,9 @@ export function veilActions(config: VeilConfig) {
       verifyApp: onceVerified(verifyApp),
       verifyHolding: onceVerified(verifyHolding),
       deployApp: onceVerified(deployApp),
+      getQuota: onceVerified(getQuota),
+      requestQuota: onceVerified(requestQuota),
+      sponsorApp: onceVerified(sponsorApp),
       encryptInput: onceVerified(encryptInput),
       encryptCarries: onceVerified(encryptCarries),
       checkInputs: onceVerified(checkInputs),

@@ -16,6 +16,13 @@ export type {
   JudgeInputsParameters,
 } from './actions/inputs.ts'
 export {
+  type Quota,
+  type QuotaParameters,
+  type Shortfall,
+  shortfallOf,
+  type Work,
+} from './actions/quotas.ts'
+export {
   type BlockId,
   getAncestorHash,
   getFinalHash,

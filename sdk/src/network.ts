@@ -35,6 +35,8 @@ export type Network = {
   keyThreshold: number
   /** The account that gives out quotas. With none, every program is covered. */
   registrar?: Address
+  /** Where it can be asked for a quota, if it grants on request. */
+  registrarUrl?: string
   contracts: Record<keyof typeof CONTRACT_KEYS, Address>
   operators: Member[]
   keyNodes: (Member & { sealingKey: Hex })[]
@@ -58,9 +60,11 @@ const isAnyAddress = (value: unknown): value is Address =>
 
 const address = (json: unknown, name: string) => getAddress(field(json, name, isAnyAddress))
 
+const url = (json: unknown, name: string) => field(json, name, isText).replace(/\/$/, '')
+
 const member = (json: unknown): Member => ({
   address: address(json, 'address'),
-  url: field(json, 'url', isText).replace(/\/$/, ''),
+  url: url(json, 'url'),
 })
 
 const keyNode = (json: unknown) => ({
@@ -87,6 +91,7 @@ export function parseNetwork(json: unknown): Network {
     operatorQuorum: threshold(json, 'operator_quorum', operators.length),
     keyThreshold: threshold(json, 'key_threshold', keyNodes.length),
     ...('registrar' in Object(json) && { registrar: address(json, 'registrar') }),
+    ...('registrar_url' in Object(json) && { registrarUrl: url(json, 'registrar_url') }),
     contracts: Object.fromEntries(
       Object.entries(CONTRACT_KEYS).map(([name, key]) => [name, address(contracts, key)]),
     ) as Network['contracts'],

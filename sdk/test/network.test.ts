@@ -21,7 +21,10 @@ import {
   NoContractError,
   NotPublicError,
   NotRecordedError,
+  type Quota,
+  QuotaNotGrantedError,
   type Stage,
+  shortfallOf,
   ValueOutOfRangeError,
   type VeilActions,
   veilActions,
@@ -386,4 +389,20 @@ test('a key node that signs a wrong answer is named, and passed over', async () 
   const client = owner([await bad(lie)])
   expect(await client.decrypt({ handles: [secret] })).toEqual([SECRET])
   expect(client.faults.filter(({ role }) => role === 'keyNode')).toMatchObject([{ index: liar }])
+})
+
+test('a contract pays for itself until the sponsor that it names agrees', async () => {
+  const workbench = { address: await deploy('Workbench') }
+  expect(await owner().getQuota(workbench)).toMatchObject({ capacityMs: 0 })
+  const withoutUrl = veilActions({ network: { ...net.network, registrarUrl: undefined } })(owner())
+  await expect(withoutUrl.requestQuota(workbench)).rejects.toThrow(QuotaNotGrantedError)
+
+  await owner().sponsorApp(workbench)
+  const quota = (await owner().getQuota(workbench)) as Quota
+  expect(quota).toMatchObject({ sponsor: owner().account.address, capacityMs: 600_000 })
+
+  const drained = { ...quota, availableMs: 25 }
+  expect(shortfallOf(drained, { muls: 1 })).toBeUndefined()
+  expect(shortfallOf(drained, { inputs: 30 })).toEqual({ costMs: 1500, fitsInSeconds: 2 })
+  expect(shortfallOf(drained, { adds: 120_001 })).toEqual({ costMs: 600_005 })
 })

@@ -7,6 +7,7 @@ mod nodes;
 mod output;
 mod parties;
 mod payroll;
+mod quota;
 mod sample;
 mod status;
 
@@ -60,6 +61,9 @@ enum Task {
     Payslip(payroll::worker::PayslipArgs),
     /// Take an advance against your credit limit, or see how much is left
     Advance(payroll::worker::AdvanceArgs),
+    /// See or ask for a quota of computation; as the registrar, set quotas and prices
+    #[command(subcommand)]
+    Quota(quota::Command),
     /// Make an identity key, and print its public half
     Keygen(parties::KeygenArgs),
     /// Deploy the contracts for a committee file, and write the network file
@@ -78,6 +82,7 @@ impl Task {
             Self::Payroll(command) => payroll::employer::run(command, output).await,
             Self::Payslip(args) => payroll::worker::payslip(args, output).await,
             Self::Advance(args) => payroll::worker::advance(args, output).await,
+            Self::Quota(command) => quota::run(command, output).await,
             Self::Keygen(args) => parties::keygen(args, output),
             Self::Deploy(args) => parties::deploy(args, output).await,
             Self::Fund(args) => parties::fund(args, output).await,

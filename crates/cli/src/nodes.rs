@@ -21,6 +21,8 @@ pub enum Command {
     Keynode(RoleArgs),
     /// Run a gateway, which carries clients' requests to the ledger and the key nodes
     Gateway(RoleArgs),
+    /// Run a registrar that gives a quota to whoever asks
+    Registrar(RoleArgs),
     /// Run the bundled EVM ledger, or a mirror of it
     Ledger(Box<veilpay_ledger::Args>),
 }
@@ -39,6 +41,7 @@ impl Command {
             Self::Operator(args) => run_role(args, "operator", veilpay_operator::run),
             Self::Keynode(args) => run_role(args, "keynode", veilpay_keynode::run),
             Self::Gateway(args) => run_role(args, "gateway", veilpay_gateway::run),
+            Self::Registrar(args) => run_role(args, "registrar", veilpay_registrar::run),
             Self::Worker(args) => {
                 let shutdown = CancellationToken::new();
                 run_until_stopped(IO_THREADS, &shutdown, veilpay_operator::run_worker(args, shutdown.clone()))

@@ -28,6 +28,14 @@ impl Output {
         Ok(writeln!(stdout(), "{}", text.trim_end())?)
     }
 
+    /// Says what a person should know before the command goes on. A script gets it as one line of JSON.
+    pub fn warn(self, message: impl Display) {
+        let _ = match self.json {
+            true => writeln!(stderr(), "{}", serde_json::json!({ "warning": message.to_string() })),
+            false => writeln!(stderr(), "warning: {message}"),
+        };
+    }
+
     /// Says what the command is waiting for. Nobody listening is no reason to stop.
     pub fn progress(self, message: impl Display) {
         if !self.json {

@@ -47,7 +47,7 @@ pub fn keygen(args: KeygenArgs, output: Output) -> Result<()> {
 
 #[derive(Args)]
 pub struct DeployArgs {
-    /// The thresholds, and every member's public half and URL, as docs/operating.md describes them
+    /// The thresholds, the registrar if any, and every member's public half and URL, as docs/operating.md describes them
     #[arg(long, value_name = "FILE")]
     committee: PathBuf,
     /// The ledger's JSON-RPC endpoint. It becomes the network's default one
@@ -85,6 +85,11 @@ pub async fn deploy(args: DeployArgs, output: Output) -> Result<()> {
     };
     let (committee, deployer) = read_inputs().map_err(|error| Exit::BadInput.because(error))?;
 
+    if committee.registrar.is_none() {
+        output.progress(
+            "The file names no registrar, so anyone with enough gas will be able to delay everyone's work",
+        );
+    }
     let deployer = connect(&args.ledger, deployer).await?;
     output.progress("Deploying, and waiting for finality");
     let deployment = deployment::deploy(&deployer, &committee).await?;
@@ -94,7 +99,7 @@ pub async fn deploy(args: DeployArgs, output: Output) -> Result<()> {
 
 #[derive(Args)]
 pub struct FundArgs {
-    /// Who gets gas money. With none given, every node of the network does
+    /// Who gets gas money. With none given, every node of the network does, and its registrar
     #[arg(value_name = "ADDRESS")]
     accounts: Vec<Address>,
     /// How much each is to have. Only what is missing is sent, so it is safe to run this again
@@ -136,6 +141,7 @@ pub async fn fund(args: FundArgs, output: Output) -> Result<()> {
         accounts.extend(network.operators.iter().map(|node| node.address));
         accounts.extend(network.key_nodes.iter().map(|node| node.address));
         accounts.extend(network.gateways.iter().map(|node| node.address));
+        accounts.extend(network.registrar);
     }
     let funder = connect(&network.ledger, funder).await?;
     let top_up = deployment::top_up(&funder, &accounts, args.ether);
@@ -146,7 +152,7 @@ pub async fn fund(args: FundArgs, output: Output) -> Result<()> {
     output.result(&Funded { accounts, are_nodes })
 }
 
-async fn connect(ledger: &str, account: Identity) -> Result<Sender> {
+pub async fn connect(ledger: &str, account: Identity) -> Result<Sender> {
     let watcher = Watcher::start(Rpc::new(ledger)?).await;
     let watcher = watcher.context("cannot reach the ledger").map_err(|error| Exit::Down.because(error))?;
     Ok(Sender::new(&watcher, Arc::new(account)))

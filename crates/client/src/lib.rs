@@ -37,6 +37,6 @@ pub use gateways::FIRST_TURN_TIMEOUT;
 pub use handles::ProvedCiphertext;
 pub use inputs::InputVerdict;
 pub use public::{Attested, DecryptPublic};
-pub use quota::{Bucket, Prices, Quota, Quotas, Shortfall, Work};
+pub use quota::{Bucket, Prices, QUOTAS_PATH, Quota, Quotas, RequestQuotaError, Shortfall, Work};
 pub use route::FIRST_GRACE;
 pub use veilpay_protocol::gateway::{HandleStage, HandleStatus};

@@ -5,6 +5,7 @@
 use std::{
     fmt,
     ops::{Add, Mul},
+    time::Duration,
 };
 
 use serde::Serialize;
@@ -15,6 +16,9 @@ use crate::Client;
 
 /// The dearest of the calls here fills a storage slot and emits an event.
 const CALL_GAS: u64 = 100_000;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// A registrar that grants on request takes an empty POST at this path, followed by `/` and the sponsor.
+pub const QUOTAS_PATH: &str = "/v1/quotas";
 
 /// Operations, counted by their price.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -65,6 +69,15 @@ pub struct Quotas {
     rpc: Rpc,
     executor: Address,
     registrar: Option<Address>,
+    registrar_url: Option<String>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RequestQuotaError {
+    #[error("this network's registrar does not grant on request; ask whoever runs it")]
+    NotOnRequest,
+    #[error("the registrar did not answer: {0}")]
+    Unanswered(#[from] reqwest::Error),
 }
 
 impl Client {
@@ -75,7 +88,12 @@ impl Client {
 
 impl Quotas {
     pub fn new(rpc: Rpc, network: &Network) -> Self {
-        Self { rpc, executor: network.contracts.executor, registrar: network.registrar }
+        Self {
+            rpc,
+            executor: network.contracts.executor,
+            registrar: network.registrar,
+            registrar_url: network.registrar_url.clone(),
+        }
     }
 
     /// The quota that pays for `account`: its sponsor's if it is a contract that has one, and else its own.
@@ -86,9 +104,22 @@ impl Quotas {
         }
         let sponsor =
             self.rpc.call(self.executor, &Executor::sponsorOfCall { app: account }, Tag::Latest).await?;
+        self.of(sponsor).await.map(Some)
+    }
+
+    /// The account's own bucket, whoever may be its sponsor.
+    pub async fn of(&self, sponsor: Address) -> Result<Quota, RpcError> {
         let quota = self.rpc.call(self.executor, &Executor::quotaOfCall { sponsor }, Tag::Latest).await?;
         let bucket = Bucket { capacity_ms: quota.capacityMs, refill_ms_per_s: quota.refillMsPerSecond };
-        Ok(Some(Quota { sponsor, bucket, available_ms: quota.availableMs }))
+        Ok(Quota { sponsor, bucket, available_ms: quota.availableMs })
+    }
+
+    /// Returns once the registrar says that a block gives `sponsor` a quota. One that it has is left as it is.
+    pub async fn request(&self, sponsor: Address) -> Result<(), RequestQuotaError> {
+        let url = self.registrar_url.as_deref().ok_or(RequestQuotaError::NotOnRequest)?.trim_end_matches('/');
+        let call = veilpay_node::http::client().post(format!("{url}{QUOTAS_PATH}/{sponsor}"));
+        call.timeout(REQUEST_TIMEOUT).send().await?.error_for_status()?;
+        Ok(())
     }
 
     pub async fn prices(&self) -> Result<Prices, RpcError> {

@@ -58,6 +58,7 @@ impl Site {
         };
         let committee = Committee {
             registrar: None,
+            registrar_url: None,
             operator_quorum: 1,
             key_threshold: 3,
             operators: vec![OperatorInfo { address: outsider.address(), url: NOWHERE.into() }],

@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use veilpay_adversary::{Injected, InjectionLog, Testbed, Witness};
 use veilpay_chain::Rpc;
 use veilpay_checker::{Record, Recorder};
-use veilpay_localnet::{NodeId, Options};
+use veilpay_localnet::{NodeId, Options, Registrar};
 use veilpay_node::{Peer, usage::Usage};
 use veilpay_protocol::{Identity, Network};
 use veilpay_scenario::{OPERATORS, Pad, Role, Scenario};
@@ -46,7 +46,7 @@ impl Site {
         let registrar = Arc::new(Identity::generate(&mut rand::thread_rng()));
         let options = Options {
             pad: unpadded(scenario.pad),
-            registrar: Some(registrar.address()),
+            registrar: Registrar::Account(registrar.address()),
             ..Options::default()
         };
         let testbed = Testbed::start(folder.path(), options, scenario, recorder).await?;

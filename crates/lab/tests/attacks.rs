@@ -7,7 +7,7 @@ use tokio::{
     io::{AsyncBufReadExt, BufReader},
     process::Command,
 };
-use veilpay_localnet::{Options, Plan};
+use veilpay_localnet::{Options, Plan, Registrar};
 use veilpay_node::identity_file;
 use veilpay_scenario::{Pad, Scenario};
 
@@ -33,7 +33,8 @@ async fn every_attack_reaches_the_ledger_is_checked_and_stays_out_of_the_honest_
     let dir = folder.path();
     let pad = SCENARIO.parse::<Scenario>().unwrap().pad;
     let unpadded = Pad { add_ms: 0.0, mul_ms: 0.0, input_ms: 0.0, ..pad };
-    let registrar = Some(identity_file::read_or_create(&dir.join("registrar.key")).unwrap().address());
+    let registrar =
+        Registrar::Account(identity_file::read_or_create(&dir.join("registrar.key")).unwrap().address());
     let net = Plan::new(dir.join("net"), Options { pad, registrar, ..Options::small() })
         .unwrap()
         .start()

@@ -20,6 +20,9 @@ pub struct Committee {
     /// The account that gives out quotas, if there are to be any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub registrar: Option<Address>,
+    /// Where it can be asked for a quota, if it grants on request.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub registrar_url: Option<String>,
     pub operators: Vec<OperatorInfo>,
     pub key_nodes: Vec<KeyNodeInfo>,
     pub gateways: Vec<GatewayInfo>,
@@ -28,7 +31,8 @@ pub struct Committee {
 impl Committee {
     /// The network of these members and `deployment`'s contracts.
     pub fn on(self, ledger: &str, deployment: Deployment) -> Network {
-        let Self { operator_quorum, key_threshold, registrar, operators, key_nodes, gateways } = self;
+        let Self { operator_quorum, key_threshold, registrar, registrar_url, operators, key_nodes, gateways } =
+            self;
         let Deployment { chain_id, deployed_at, contracts } = deployment;
         let ledger = ledger.to_owned();
         Network {
@@ -38,6 +42,7 @@ impl Committee {
             operator_quorum,
             key_threshold,
             registrar,
+            registrar_url,
             contracts,
             operators,
             key_nodes,

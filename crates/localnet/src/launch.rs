@@ -6,7 +6,7 @@ use anyhow::Result;
 use veilpay_node::{NodeConfig, network_file};
 use veilpay_protocol::Network;
 
-use crate::{NodeId, NodePlan, Pad, Plan, Role};
+use crate::{NodeId, NodePlan, Pad, Plan, Role, plan::RegistrarPlan};
 
 const CHAIN_ID: u64 = 31_415;
 
@@ -42,6 +42,20 @@ pub(crate) fn command(plan: &Plan, node: &NodePlan) -> Command {
         flag("--follow", &url_of(plan.node(NodeId::LEDGER)));
     }
     command
+}
+
+/// Writes the registrar's `node.toml`, unless it is there: then only its address is brought up to date.
+pub(crate) fn registrar_command(plan: &Plan, registrar: &RegistrarPlan) -> Result<Command> {
+    let file = registrar.dir.join("node.toml");
+    let config = if file.exists() {
+        NodeConfig::read(&file)?
+    } else {
+        NodeConfig::new("../network.toml", registrar.listen)
+    };
+    NodeConfig { listen: registrar.listen, ..config }.write(&file)?;
+    let mut command = Command::new(&plan.options().binary);
+    command.args(["registrar", "--config"]).arg(file);
+    Ok(command)
 }
 
 /// Writes `node.toml` of an operator, key node or gateway, and its own network file if it needs one.

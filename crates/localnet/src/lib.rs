@@ -23,7 +23,7 @@ mod ports;
 mod processes;
 
 pub use localnet::Localnet;
-pub use options::{Ledger, Options};
+pub use options::{Ledger, Options, Registrar};
 pub use plan::{NodeId, NodePlan, Plan};
 pub use ports::Ports;
 pub use processes::{Process, ProcessGroup};

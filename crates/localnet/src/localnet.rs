@@ -50,7 +50,9 @@ impl Localnet {
             Some(deployment) => deployment,
             None => {
                 tracing::info!("deploying the contracts");
-                let accounts: Vec<_> = members().map(|node| node.identity.address()).collect();
+                let registrar = plan.registrar.as_ref().map(|registrar| registrar.account);
+                let accounts: Vec<_> =
+                    members().map(|node| node.identity.address()).chain(registrar).collect();
                 deployment::fund(&funder, &accounts, GAS_MONEY_WEI).await?;
                 deployment::deploy(&funder, &committee).await?
             }
@@ -60,7 +62,7 @@ impl Localnet {
 
         tracing::info!("starting {} nodes, and waiting for the key", members().count());
         members().try_for_each(|node| launch::configure(plan, node, &network))?;
-        start_all(&nodes, members()).await?;
+        tokio::try_join!(start_all(&nodes, members()), nodes.start_registrar())?;
         Ok(Self { network: Arc::new(network), rpc, watcher, funder, nodes })
     }
 
@@ -179,6 +181,11 @@ async fn earlier_deployment(plan: &Plan, rpc: &Rpc) -> Result<Option<Deployment>
         sizes == [new.operator_quorum, new.operators.len(), new.key_threshold, new.key_nodes.len()],
         "{} holds a network with {quorum} of {operators} operators and {threshold} of {key_nodes} key nodes, \
          and committees cannot change",
+        plan.dir().display(),
+    );
+    ensure!(
+        old.registrar == new.registrar,
+        "{} holds a network with another registrar, or none, and that cannot change",
         plan.dir().display(),
     );
     let code: Bytes = rpc.request("eth_getCode", json!([old.contracts.key_generation, Tag::Latest])).await?;

@@ -1,6 +1,6 @@
 //! The processes of a plan's nodes.
 
-use std::{collections::BTreeMap, fs, process::ExitStatus, time::Duration};
+use std::{collections::BTreeMap, fs, net::SocketAddr, path::Path, process::ExitStatus, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
@@ -19,13 +19,19 @@ const LOG_LINES_SHOWN: usize = 5;
 #[derive(Debug)]
 pub(crate) struct Nodes {
     processes: Mutex<BTreeMap<NodeId, Process>>,
+    registrar: Mutex<Option<Process>>,
     group: ProcessGroup,
     pub plan: Plan,
 }
 
 impl Nodes {
     pub fn new(plan: Plan) -> Result<Self> {
-        Ok(Self { processes: Mutex::default(), group: ProcessGroup::new()?, plan })
+        Ok(Self {
+            processes: Mutex::default(),
+            registrar: Mutex::default(),
+            group: ProcessGroup::new()?,
+            plan,
+        })
     }
 
     pub fn start(&self, id: NodeId) -> Result<()> {
@@ -35,6 +41,16 @@ impl Nodes {
         ensure!(!running, "{id} is already running");
         processes.insert(id, self.group.spawn(&mut launch::command(&self.plan, node), &node.log_file())?);
         Ok(())
+    }
+
+    /// Starts the registrar if the plan has one, and waits until it is ready.
+    pub async fn start_registrar(&self) -> Result<()> {
+        let Some(registrar) = &self.plan.registrar else { return Ok(()) };
+        let log = registrar.dir.join("node.log");
+        *self.registrar.lock() =
+            Some(self.group.spawn(&mut launch::registrar_command(&self.plan, registrar)?, &log)?);
+        wait_ready("the registrar", registrar.listen, &log, || self.registrar.lock().as_mut()?.exit_status())
+            .await
     }
 
     /// Hands over a node's process, which ends when it is dropped.
@@ -62,35 +78,46 @@ impl Nodes {
 
     /// The ledger goes last, so that no node logs errors about losing it.
     pub async fn terminate_all(&self) {
+        let registrar = self.registrar.lock().take();
+        join_all(registrar.map(|process| process.terminate(STOP_PATIENCE))).await;
         let (ledgers, others): (Vec<_>, _) = self.plan.nodes().partition(|node| node.id.role == Role::Ledger);
         for nodes in [others, ledgers] {
             join_all(nodes.iter().map(|node| self.terminate(node.id))).await;
         }
     }
 
-    /// Fails at once, with the end of its log, if the node ends meanwhile.
     pub async fn wait_ready(&self, id: NodeId) -> Result<()> {
-        let client = veilpay_node::http::client();
-        let url = format!("{}/readyz", self.plan.node(id).direct_url());
-        let deadline = Instant::now() + PATIENCE;
-        loop {
-            if let Some(status) = self.exit_status(id) {
-                bail!("{id} ended ({status}){}", self.log_tail(id));
-            }
-            let answer = client.get(&url).timeout(Duration::from_secs(5)).send().await;
-            if answer.is_ok_and(|response| response.status().is_success()) {
-                return Ok(());
-            }
-            ensure!(Instant::now() < deadline, "{id} is not ready after {PATIENCE:?}{}", self.log_tail(id));
-            sleep(POLL).await;
-        }
+        let node = self.plan.node(id);
+        wait_ready(&id.to_string(), node.listen, &node.log_file(), || self.exit_status(id)).await
     }
+}
 
-    fn log_tail(&self, id: NodeId) -> String {
-        let file = self.plan.node(id).log_file();
-        let log = fs::read_to_string(&file).unwrap_or_default();
-        let lines: Vec<_> = log.lines().collect();
-        let tail = &lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..];
-        format!("; {} ends with:\n{}", file.display(), tail.join("\n"))
+/// Fails at once, with the end of its log, if the process ends meanwhile.
+async fn wait_ready(
+    name: &str,
+    listen: SocketAddr,
+    log: &Path,
+    exit_status: impl Fn() -> Option<ExitStatus>,
+) -> Result<()> {
+    let client = veilpay_node::http::client();
+    let url = format!("http://{listen}/readyz");
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(status) = exit_status() {
+            bail!("{name} ended ({status}){}", log_tail(log));
+        }
+        let answer = client.get(&url).timeout(Duration::from_secs(5)).send().await;
+        if answer.is_ok_and(|response| response.status().is_success()) {
+            return Ok(());
+        }
+        ensure!(Instant::now() < deadline, "{name} is not ready after {PATIENCE:?}{}", log_tail(log));
+        sleep(POLL).await;
     }
+}
+
+fn log_tail(file: &Path) -> String {
+    let log = fs::read_to_string(file).unwrap_or_default();
+    let lines: Vec<_> = log.lines().collect();
+    let tail = &lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..];
+    format!("; {} ends with:\n{}", file.display(), tail.join("\n"))
 }

@@ -17,12 +17,22 @@ pub struct Options {
     pub key_nodes: usize,
     pub key_threshold: usize,
     pub gateways: usize,
-    /// The account that gives out quotas. With none, every program is covered.
-    pub registrar: Option<Address>,
+    pub registrar: Registrar,
     pub pad: Pad,
     pub ledger: Ledger,
     /// The bundled ledger's block interval.
     pub block_ms: u64,
+}
+
+/// Who gives out quotas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Registrar {
+    /// Every program is covered.
+    None,
+    /// Someone outside the network, with a key and gas of their own.
+    Account(Address),
+    /// A process of the network, which grants to whoever asks.
+    OnRequest,
 }
 
 #[derive(Clone, Debug)]
@@ -42,7 +52,7 @@ impl Default for Options {
             key_nodes: 13,
             key_threshold: 9,
             gateways: 3,
-            registrar: None,
+            registrar: Registrar::None,
             pad: Pad { mode: PadMode::Cpu, slots: 2, add_ms: 0.0, mul_ms: 0.0, input_ms: 0.0 },
             ledger: Ledger::Bundled { mirrors: 0, control: false },
             block_ms: 1000,

@@ -10,9 +10,9 @@ use std::{
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use veilpay_node::identity_file;
-use veilpay_protocol::{GatewayInfo, Identity, KeyNodeInfo, OperatorInfo};
+use veilpay_protocol::{Address, GatewayInfo, Identity, KeyNodeInfo, OperatorInfo};
 
-use crate::{Ledger, Localnet, Options, Ports, Role, deployment::Committee};
+use crate::{Ledger, Localnet, Options, Ports, Registrar, Role, deployment::Committee};
 
 /// Ledger 0 produces the blocks, and further ledgers are its mirrors.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -83,6 +83,14 @@ impl NodePlan {
     }
 }
 
+/// The registrar's process has a folder like a node's. It has no role in a scenario, and so no [`NodeId`].
+#[derive(Debug)]
+pub(crate) struct RegistrarPlan {
+    pub dir: PathBuf,
+    pub account: Address,
+    pub listen: SocketAddr,
+}
+
 #[derive(Debug)]
 pub struct Plan {
     dir: PathBuf,
@@ -90,6 +98,7 @@ pub struct Plan {
     nodes: BTreeMap<NodeId, NodePlan>,
     funder: Identity,
     pub(crate) control: Option<SocketAddr>,
+    pub(crate) registrar: Option<RegistrarPlan>,
     ports: Mutex<Ports>,
 }
 
@@ -130,7 +139,13 @@ impl Plan {
             nodes.insert(id, node);
         }
         let control = control.then(|| ports.take()).transpose()?;
-        Ok(Self { dir, options, nodes, funder, control, ports: Mutex::new(ports) })
+        let mut registrar = None;
+        if options.registrar == Registrar::OnRequest {
+            let dir = dir.join("registrar");
+            let account = keep_identity(&dir, "identity.key")?.address();
+            registrar = Some(RegistrarPlan { dir, account, listen: ports.take()? });
+        }
+        Ok(Self { dir, options, nodes, funder, control, registrar, ports: Mutex::new(ports) })
     }
 
     /// Starts the ledger, deploys the contracts unless they are there, starts every other node, and waits
@@ -158,6 +173,11 @@ impl Plan {
 
     pub fn nodes(&self) -> impl Iterator<Item = &NodePlan> {
         self.nodes.values()
+    }
+
+    /// The nodes, and the registrar if it is one.
+    pub fn processes(&self) -> usize {
+        self.nodes.len() + usize::from(self.registrar.is_some())
     }
 
     pub fn nodes_of(&self, role: Role) -> impl Iterator<Item = &NodePlan> {
@@ -203,7 +223,11 @@ impl Plan {
         Committee {
             operator_quorum: self.options.operator_quorum,
             key_threshold: self.options.key_threshold,
-            registrar: self.options.registrar,
+            registrar: match self.options.registrar {
+                Registrar::Account(account) => Some(account),
+                _ => self.registrar.as_ref().map(|registrar| registrar.account),
+            },
+            registrar_url: self.registrar.as_ref().map(|registrar| format!("http://{}", registrar.listen)),
             operators: members(Role::Operator)
                 .map(|(_, address, url)| OperatorInfo { address, url })
                 .collect(),

@@ -30,6 +30,7 @@ fn network() -> Arc<Network> {
         ledger: url(),
         deployed_at: 0,
         registrar: None,
+        registrar_url: None,
         operator_quorum: 2,
         key_threshold: 1,
         contracts: Default::default(),

@@ -26,6 +26,7 @@ impl Folder {
             ledger: "http://shared".into(),
             deployed_at: 0,
             registrar: None,
+            registrar_url: None,
             operator_quorum: 1,
             key_threshold: 1,
             contracts: Contracts::default(),

@@ -9,7 +9,7 @@ use alloy_primitives::{Address, B256, Bytes, Log, hex};
 use alloy_sol_types::{SolConstructor, SolEvent};
 use veilpay_chain::Tx;
 use veilpay_client::{AppCode, Work};
-use veilpay_protocol::{Contracts, Handle, abi::Executor};
+use veilpay_protocol::{Contracts, Handle};
 
 #[allow(clippy::too_many_arguments)]
 mod generated {
@@ -62,11 +62,6 @@ pub fn deploy(on: &Contracts, employer: Address, rates: Rates, year: u16, salt: 
     let arguments = Payroll::constructorCall { decryption: on.decryption, rates_: rates, year_: year };
     let (address, tx) = CODE.create(on, employer, arguments.abi_encode(), salt);
     (address, tx.gas(DEPLOY_GAS + GAS_PER_CODE_BYTE * CODE.bytes().len() as u64))
-}
-
-/// The employer's consent to pay for a firm's operations out of its own quota. The firm need not exist yet.
-pub fn sponsor(on: &Contracts, payroll: Address) -> Tx {
-    Tx::call(on.executor, &Executor::setSponsorshipCall { app: payroll, isAgreed: true }).gas(SMALL_CALL_GAS)
 }
 
 pub fn fund(payroll: Address, key: B256, cents: Bytes) -> Tx {

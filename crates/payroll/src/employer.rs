@@ -4,6 +4,7 @@
 //! already paid in it, so sending again is harmless. And only what is final counts as done, so nobody is left
 //! out on the word of a block that a reorganization then replaces.
 
+mod quota;
 mod runs;
 mod terms;
 

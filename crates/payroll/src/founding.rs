@@ -24,6 +24,8 @@ pub struct Founding<'a> {
 
 impl Founding<'_> {
     /// Creates the firm unless it exists, and returns once it is final.
+    ///
+    /// The employer becomes its sponsor, and gets a quota if the registrar grants on request.
     pub async fn ensure(
         self,
         client: &Client,
@@ -40,8 +42,10 @@ impl Founding<'_> {
         };
         let sender = Sender::new(watcher, identity.clone());
         if client.network().registrar.is_some() {
+            // A firm works without a quota, so a registrar that is away or grants none must not stop it.
+            let _ = client.quotas().request(identity.address()).await;
             // A sender's transactions run in order, so this one is final when the next is.
-            sender.send(contract::sponsor(&client.network().contracts, address)).await?;
+            sender.send(client.quotas().sponsor(address)).await?;
         }
         // Sent even if the firm was found, because that creation may not be final. A second one does nothing.
         let pending = sender.send(tx).await?;

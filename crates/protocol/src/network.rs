@@ -24,6 +24,9 @@ pub struct Network {
     /// The account that gives out quotas. With none, every program is covered.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub registrar: Option<Address>,
+    /// Where it can be asked for a quota, if it grants on request.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub registrar_url: Option<String>,
     pub contracts: Contracts,
     pub operators: Vec<OperatorInfo>,
     pub key_nodes: Vec<KeyNodeInfo>,

@@ -17,6 +17,7 @@ fn network(chain_id: u64, deployment: u8, address: Address) -> Network {
         ledger: String::new(),
         deployed_at: 0,
         registrar: None,
+        registrar_url: None,
         operator_quorum: 1,
         key_threshold: 1,
         contracts: Contracts {

@@ -119,6 +119,7 @@ impl World {
             ledger: String::new(),
             deployed_at: 0,
             registrar: None,
+            registrar_url: None,
             operator_quorum: quorum,
             key_threshold: KEY_NODES,
             contracts: Contracts::default(),

@@ -10,6 +10,7 @@ import { useVault } from '../ui/vault.ts'
 import { AuditorsCard } from './AuditorsCard.tsx'
 import { DebtsCard } from './DebtsCard.tsx'
 import { PayRunCard } from './PayRunCard.tsx'
+import { QuotaCard } from './QuotaCard.tsx'
 import { StaffCard } from './StaffCard.tsx'
 import { TotalsCard } from './TotalsCard.tsx'
 
@@ -25,6 +26,8 @@ export function EmployerPage({ site }: { site: Site }) {
 function Books({ session }: { session: Session }) {
   const read = useMemo(() => followFirm(session), [session])
   const { data: firm, error, refresh } = usePoll(read, POLL_MS, [read])
+  const readQuota = () => session.wallet.getQuota({ address: session.firm })
+  const quota = usePoll(readQuota, POLL_MS, [session]).data
   const vault = useVault()
 
   if (!firm) return error ? <Failure error={error} /> : <p class="muted">Reading the ledger…</p>
@@ -48,11 +51,12 @@ function Books({ session }: { session: Session }) {
       <Failure error={error} />
       <div class="columns">
         <div class="stack">
-          <PayRunCard session={session} firm={firm} />
+          <PayRunCard session={session} firm={firm} quota={quota} />
           {totals}
         </div>
         <div class="stack">
-          <StaffCard session={session} firm={firm} vault={vault} />
+          <StaffCard session={session} firm={firm} vault={vault} quota={quota} />
+          <QuotaCard quota={quota} />
           <DebtsCard session={session} firm={firm} vault={vault} />
           <AuditorsCard session={session} firm={firm} onChange={refresh} />
         </div>

@@ -1,3 +1,4 @@
+import type { Quota } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
 import { formatCents, plural } from '../format.ts'
 import { completeRun, type Tally } from '../payroll/batches.ts'
@@ -9,8 +10,11 @@ import { POLL_MS } from '../site.ts'
 import { usePoll, useTask } from '../ui/hooks.ts'
 import { Card, Failure, Notice } from '../ui/parts.tsx'
 import { BatchProgress, FilePicker, Problems } from './batch.tsx'
+import { payments, QuotaWarning } from './QuotaCard.tsx'
 
-export function PayRunCard({ session, firm }: { session: Session; firm: Firm }) {
+type Props = { session: Session; firm: Firm; quota?: Quota }
+
+export function PayRunCard({ session, firm, quota }: Props) {
   const review = useTask<PayPlan & { fileName: string }>()
   const payment = useTask<string, Tally>()
   const [latest] = usePoll(() => recentRuns(session, 1), POLL_MS, [session]).data ?? []
@@ -60,7 +64,12 @@ export function PayRunCard({ session, firm }: { session: Session; firm: Firm }) 
       )}
       {plan && plan.problems.length > 0 && <Problems {...plan} />}
       {plan && plan.problems.length === 0 ? (
-        <Review plan={plan} onPay={(choice) => pay(plan, choice)} onCancel={review.reset} />
+        <Review
+          plan={plan}
+          quota={quota}
+          onPay={(choice) => pay(plan, choice)}
+          onCancel={review.reset}
+        />
       ) : (
         <FilePicker label="Choose or drop a pay file" columns="address,bonus" onPick={pick} />
       )}
@@ -76,11 +85,12 @@ function describe({ kind, unpaid }: Choice, total: number): string {
 
 type ReviewProps = {
   plan: PayPlan & { fileName: string }
+  quota?: Quota
   onPay: (choice: Choice) => void
   onCancel: () => void
 }
 
-function Review({ plan: { fileName, rows, choices, note }, onPay, onCancel }: ReviewProps) {
+function Review({ plan: { fileName, rows, choices, note }, quota, onPay, onCancel }: ReviewProps) {
   const [chosen, setChosen] = useState(choices.find(({ kind }) => kind !== 'repeat'))
   const bonuses = rows.reduce((sum, { cents }) => sum + (cents.bonus ?? 0n), 0n)
   const mayRepeat = choices.some(({ kind }) => kind === 'repeat')
@@ -108,6 +118,7 @@ function Review({ plan: { fileName, rows, choices, note }, onPay, onCancel }: Re
           </span>
         </label>
       ))}
+      <QuotaWarning quota={quota} work={payments(unpaid)} />
       <div class="row">
         <button
           type="button"

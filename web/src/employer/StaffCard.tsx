@@ -1,4 +1,4 @@
-import type { Progress } from '@veilpay/sdk'
+import type { Progress, Quota } from '@veilpay/sdk'
 import { plural, shortHex } from '../format.ts'
 import { complete, hiring, type Tally } from '../payroll/batches.ts'
 import { HIRE_LAYOUT, type Problem, parseCsv, type Row } from '../payroll/csv.ts'
@@ -11,12 +11,13 @@ import { useTask } from '../ui/hooks.ts'
 import { Badge, Card, Failure, Notice } from '../ui/parts.tsx'
 import { useOpener, type Vault } from '../ui/vault.ts'
 import { BatchProgress, FilePicker, Problems } from './batch.tsx'
+import { QuotaWarning } from './QuotaCard.tsx'
 
 const MAX_WORKERS_SHOWN = 200
 
-type Props = { session: Session; firm: Firm; vault: Vault }
+type Props = { session: Session; firm: Firm; vault: Vault; quota?: Quota }
 
-export function StaffCard({ session, firm, vault }: Props) {
+export function StaffCard({ session, firm, vault, quota }: Props) {
   const opener = useOpener(session, vault)
   const shown = [...firm.salaries].slice(0, MAX_WORKERS_SHOWN)
   return (
@@ -48,14 +49,14 @@ export function StaffCard({ session, firm, vault }: Props) {
       </ul>
       {opener.busy && <DecryptionSteps progress={opener.status} />}
       <Failure error={opener.error} />
-      <Hiring session={session} />
+      <Hiring session={session} quota={quota} />
     </Card>
   )
 }
 
 type HirePlan = { fileName: string; rows: Row[]; problems: Problem[] } & Roster
 
-function Hiring({ session }: { session: Session }) {
+function Hiring({ session, quota }: Pick<Props, 'session' | 'quota'>) {
   const review = useTask<HirePlan>()
   const hire = useTask<string, Tally>()
   const plan = review.result
@@ -79,6 +80,7 @@ function Hiring({ session }: { session: Session }) {
 
   if (hire.busy) return <BatchProgress tally={hire.status} onStop={hire.reset} />
   if (plan?.problems.length === 0) {
+    const limits = plan.newcomers.filter(({ cents }) => cents.limit !== undefined)
     return (
       <>
         <p>
@@ -91,6 +93,7 @@ function Hiring({ session }: { session: Session }) {
           </Notice>
         )}
         {plan.employed.length > 0 && <PresentTerms session={session} {...plan} />}
+        <QuotaWarning quota={quota} work={{ inputs: plan.newcomers.length + limits.length }} />
         <div class="row">
           <button
             type="button"

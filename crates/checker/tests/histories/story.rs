@@ -124,6 +124,7 @@ pub fn network() -> Network {
         ledger: String::new(),
         deployed_at: 0,
         registrar: None,
+        registrar_url: None,
         operator_quorum: 3,
         key_threshold: 3,
         contracts: Contracts { checkpoints: CHECKPOINTS, decryption: DECRYPTION, ..Contracts::default() },

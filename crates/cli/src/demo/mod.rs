@@ -75,7 +75,7 @@ async fn play(plan: Plan, workers: usize, stage: Stage) -> Result<Report> {
          and {} on an input.",
         pad.add_ms, pad.mul_ms, pad.input_ms,
     ));
-    let start = format!("Start {} processes, deploy the contracts, make the key", plan.nodes().count());
+    let start = format!("Start {} processes, deploy the contracts, make the key", plan.processes());
     let net = stage.step(&start, plan.start()).await?;
     let stage = stage.watching(&net);
     let report = payday(&net, workers, &stage).await;

@@ -28,6 +28,7 @@ pub struct Summary {
     pub pages: String,
     pub ledger: String,
     pub gateways: Vec<String>,
+    pub registrar: Option<String>,
     pub network_file: PathBuf,
     /// The sample firm's contract.
     pub payroll: Option<Address>,
@@ -39,6 +40,9 @@ impl fmt::Display for Summary {
         writeln!(f, "  pages         {}", self.pages)?;
         writeln!(f, "  ledger        {}", self.ledger)?;
         writeln!(f, "  gateways      {}", self.gateways.join(" "))?;
+        if let Some(registrar) = &self.registrar {
+            writeln!(f, "  registrar     {registrar}, which gives a quota to whoever asks")?;
+        }
         writeln!(f, "  network file  {}", self.network_file.display())?;
         if let Some(payroll) = self.payroll {
             let keys = self.network_file.with_file_name(sample::FOLDER);

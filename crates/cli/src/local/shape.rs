@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use veilpay_localnet::{Ledger, Options, Pad, PadMode};
+use veilpay_localnet::{Ledger, Options, Pad, PadMode, Registrar};
 use veilpay_node::{identity_file, network_file};
 
 use crate::exit::Exit;
@@ -31,6 +31,9 @@ pub struct Shape {
     /// Gateways to start
     #[arg(long, default_value_t = 3, value_name = "COUNT")]
     gateways: usize,
+    /// Deploy without a registrar: there are then no quotas, and all work is covered
+    #[arg(long)]
+    no_registrar: bool,
     /// Scales the CPU cost of each operation (add 5 ms, multiply 25 ms, input 50 ms); 0 is unpadded
     #[arg(long, default_value_t = 1.0, value_name = "FACTOR")]
     pad_scale: f64,
@@ -55,11 +58,11 @@ impl Shape {
     }
 
     fn read(&self, dir: &Path) -> Result<Options> {
-        let mut options = Options::default();
+        let mut options = Options { registrar: Registrar::OnRequest, ..Options::default() };
         if let Ok(old) = network_file::read(&dir.join("network.toml")) {
             (options.operators, options.operator_quorum) = (old.operators.len(), old.operator_quorum);
             (options.key_nodes, options.key_threshold) = (old.key_nodes.len(), old.key_threshold);
-            options.registrar = old.registrar;
+            options.registrar = old.registrar.map_or(Registrar::None, |_| Registrar::OnRequest);
         }
         let fewest_safe = |size: usize| size * 2 / 3 + 1;
         let operators = self.operators.unwrap_or(options.operators);
@@ -74,7 +77,7 @@ impl Shape {
             key_threshold: (self.key_threshold.or(self.key_nodes.map(fewest_safe)))
                 .unwrap_or(options.key_threshold),
             gateways: self.gateways,
-            registrar: options.registrar,
+            registrar: if self.no_registrar { Registrar::None } else { options.registrar },
             pad: Pad {
                 mode: PadMode::Cpu,
                 slots: available_parallelism()?.get().div_ceil(operators.max(1)),

@@ -19,7 +19,7 @@ pub async fn run(args: UpArgs, output: Output) -> Result<()> {
     cancel_on_signal(stop.clone())?;
 
     let plan = Plan::new(&args.folder.path, args.shape.options(&args.folder.path)?)?;
-    output.progress(format!("Starting {} nodes in {}", plan.nodes().count(), plan.dir().display()));
+    output.progress(format!("Starting {} processes in {}", plan.processes(), plan.dir().display()));
     if !plan.network_file().exists() {
         output
             .progress("The first start deploys the contracts and makes the key, which takes some 30 blocks");
@@ -39,6 +39,7 @@ async fn serve(args: &UpArgs, net: &Localnet, output: Output) -> Result<()> {
         pages: format!("http://{}", server.address()),
         ledger: net.network().ledger.clone(),
         gateways: net.network().gateways.iter().map(|gateway| gateway.url.clone()).collect(),
+        registrar: net.network().registrar_url.clone(),
         network_file: net.network_file(),
         payroll: sample.as_ref().map(|sample| sample.payroll),
     };

@@ -15,7 +15,7 @@ use crate::exit::Exit;
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Create a firm, with you as its employer. If it exists, it is shown
+    /// Create a firm, with you as its employer and the sponsor of its quota. If it exists, it is shown
     Create {
         /// The tax year to start in
         #[arg(long, value_parser = value_parser!(u16).range(1..))]
@@ -53,6 +53,8 @@ pub enum Command {
         #[arg(long)]
         rehire: bool,
         #[command(flatten)]
+        quota: QuotaArg,
+        #[command(flatten)]
         batch: BatchArg,
         #[command(flatten)]
         at: AtFirm,
@@ -67,6 +69,8 @@ pub enum Command {
         /// Begin this run although an earlier one paid the same file, or was left unfinished
         #[arg(long)]
         again: bool,
+        #[command(flatten)]
+        quota: QuotaArg,
         #[command(flatten)]
         batch: BatchArg,
         #[command(flatten)]
@@ -190,6 +194,13 @@ impl YearArg {
             None => Ok(firm.summary().await?.year),
         }
     }
+}
+
+#[derive(Args)]
+pub struct QuotaArg {
+    /// Only say whether the firm's quota covers the file, and send nothing
+    #[arg(long)]
+    pub check_quota: bool,
 }
 
 #[derive(Args)]

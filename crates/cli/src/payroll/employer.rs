@@ -4,7 +4,7 @@ use std::{fmt, fs, path::Path};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use veilpay_client::Error as ClientError;
+use veilpay_client::{Error as ClientError, Shortfall};
 use veilpay_payroll::{
     Employer, Error, Founding, Outcome, Progress, When,
     sheet::{self, SheetError},
@@ -33,6 +33,13 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             }
             output.result(&employer.firm().summary().await?)?;
             let payroll = employer.firm().address();
+            match client.quotas().paying_for(payroll).await.map_err(Error::from)? {
+                Some(quota) if quota.bucket.capacity_ms == 0 => output.warn(format!(
+                    "{quota} Until the registrar gives it one, this firm's work waits behind all covered work."
+                )),
+                Some(quota) => output.progress(format!("Quota       {quota}")),
+                None => {}
+            }
             output.progress(format!("\nFor the commands that follow:\n  export VEILPAY_PAYROLL={payroll}"));
             Ok(())
         }
@@ -55,20 +62,30 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             };
             output.result(&Done { done, when: Some(when) })
         }
-        Command::Hire { file, rehire, batch, at } => {
+        Command::Hire { file, rehire, quota, batch, at } => {
             let rows = read(&file, sheet::hires)?;
             let employer = at.employer().await?.with_batch_size(batch.batch.into());
             if !rehire {
                 employer.refuse_rehire(&rows).await?;
             }
+            let shortfall = employer.shortfall_of_hiring(&rows).await?;
+            if quota.check_quota {
+                return output.result(&Forecast { shortfall });
+            }
+            shortfall.inspect(|shortfall| output.warn(shortfall));
             output.result(&Counted { verb: "Hired", outcome: employer.hire(&rows, report).await? })
         }
-        Command::Pay { file, run, again, batch, at } => {
+        Command::Pay { file, run, again, quota, batch, at } => {
             let rows = read(&file, sheet::bonuses)?;
             let employer = at.employer().await?.with_batch_size(batch.batch.into());
             if !again {
                 employer.refuse_repeat(run, &rows).await?;
             }
+            let shortfall = employer.shortfall_of_paying(run, &rows).await?;
+            if quota.check_quota {
+                return output.result(&Forecast { shortfall });
+            }
+            shortfall.inspect(|shortfall| output.warn(shortfall));
             output.result(&Counted { verb: "Paid", outcome: employer.pay(run, &rows, report).await? })
         }
         Command::Totals { run, at } => {
@@ -184,6 +201,20 @@ impl Done {
 impl fmt::Display for Done {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&self.done)
+    }
+}
+
+#[derive(Serialize)]
+struct Forecast {
+    shortfall: Option<Shortfall>,
+}
+
+impl fmt::Display for Forecast {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.shortfall {
+            Some(shortfall) => shortfall.fmt(f),
+            None => f.write_str("The quota covers this."),
+        }
     }
 }
 

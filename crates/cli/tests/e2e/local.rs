@@ -59,12 +59,14 @@ async fn a_network_keeps_its_data_across_down_and_up() {
     veilpay(dir, "status").await.failed(6, "not running");
     assert_eq!(veilpay(dir, "down --json").await.json()["was_running"], false);
     veilpay(dir, "up --operators 7").await.failed(1, "committees cannot change");
+    veilpay(dir, "up --no-registrar").await.failed(1, "another registrar");
 
     let second = veilpay(dir, "up --json --block-ms 200 --pad-scale 0").await.json();
     assert_eq!(second["payroll"], payroll);
     assert_eq!(veilpay(dir, &format!("payslip {}", as_sample("ada"))).await.json(), payslip);
     let pay = format!("payroll pay .veilpay/sample/pay.csv --run 2 --again {}", as_sample("employer"));
-    veilpay(dir, &pay).await.succeeded();
+    let paid = veilpay(dir, &pay).await;
+    assert_eq!((paid.code, paid.stderr.as_str()), (0, ""), "the sample firm has a quota");
     let next = veilpay(dir, &format!("payslip {}", as_sample("ada"))).await.json();
     assert_eq!(
         (&next["amounts"]["gross"], &next["year_to_date"]["gross"]),
@@ -80,7 +82,7 @@ async fn no_node_outlives_a_supervisor_that_is_killed() {
     let pid = |text: &str| Pid::from_raw(text.parse().unwrap()).unwrap();
     let supervisor = pid(&fs::read_to_string(dir.join(".veilpay/up.pid")).unwrap());
     let nodes = processes_in(&dir.join(".veilpay"));
-    assert_eq!(nodes.len(), 10);
+    assert_eq!(nodes.len(), 11);
 
     kill_process(pid(&nodes[0]), Signal::STOP).unwrap();
     kill_process(supervisor, Signal::KILL).unwrap();

@@ -20,6 +20,7 @@ mod payday;
 mod proxy;
 mod quorums;
 mod quotas;
+mod registrar;
 mod repeats;
 mod support;
 mod tally;

@@ -88,7 +88,8 @@ async fn parties_that_share_only_public_halves_run_a_payday_over_tls() {
     let rpc = Rpc::new(format!("http://{ledger}")).unwrap();
     eventually("the ledger is up", async || rpc.chain_id().await.ok()).await;
 
-    let mut committee = "operator_quorum = 3\nkey_threshold = 3\n".to_owned();
+    let registrar = &veilpay(root, "keygen registrar.key --json").await.json()["address"];
+    let mut committee = format!("operator_quorum = 3\nkey_threshold = 3\nregistrar = {registrar}\n");
     let mut parties = Vec::new();
     for (role, list, count) in ROLES {
         for index in 0..count {
@@ -139,8 +140,14 @@ async fn pay_one_worker(root: &Path) {
 
     let rates = "--federal 20 --state 5 --social 0 --retirement 0";
     let firm = run(&format!("payroll create --year 2030 {rates} --key deployer.key")).await;
-    let at_firm = format!("--payroll {}", firm["payroll"].as_str().unwrap());
+    let (payroll, employer) = (firm["payroll"].as_str().unwrap(), firm["employer"].as_str().unwrap());
+    veilpay(root, &format!("quota request {payroll} --network network.toml"))
+        .await
+        .failed(4, "not grant on request");
+    run(&format!("quota set {employer} --capacity 1 --refill 0 --key registrar.key")).await;
+    let at_firm = format!("--payroll {payroll}");
     run(&format!("payroll hire staff.csv {at_firm} --key deployer.key")).await;
     run(&format!("payroll pay staff.csv --run 1 {at_firm} --key deployer.key")).await;
     assert_eq!(run(&format!("payslip {at_firm} --key worker.key")).await["amounts"]["net"], "900.00");
+    assert_eq!(run(&format!("quota show {payroll}")).await["quota"]["available_ms"], 1000 - 50 - 280);
 }

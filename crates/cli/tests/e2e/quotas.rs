@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use veilpay_chain::{Sender, Tag, Tx};
-use veilpay_localnet::Options;
+use veilpay_localnet::{Options, Registrar};
 use veilpay_protocol::{Identity, abi::Executor};
 
 use crate::support::{firm::TestFirm, network::TestNet};
@@ -15,7 +15,9 @@ const QUOTA_MS: u64 = 100_000;
 #[tokio::test(flavor = "multi_thread")]
 async fn a_firm_pays_rightly_with_no_quota_and_then_out_of_its_employers() {
     let registrar = Arc::new(Identity::generate(&mut rand::thread_rng()));
-    let net = TestNet::start(Options { registrar: Some(registrar.address()), ..Options::small() }).await;
+    let net =
+        TestNet::start(Options { registrar: Registrar::Account(registrar.address()), ..Options::small() })
+            .await;
     net.fund(&[registrar.address()]).await.unwrap();
     let mut firm = TestFirm::found(&net).await;
     firm.pay_and_check(1).await;

@@ -66,6 +66,7 @@ impl World {
             ledger: String::new(),
             deployed_at: 0,
             registrar: None,
+            registrar_url: None,
             operator_quorum: 0,
             key_threshold: 9,
             contracts: Contracts::default(),

@@ -114,6 +114,7 @@ fn network() -> Network {
         ledger: String::new(),
         deployed_at: 0,
         registrar: None,
+        registrar_url: None,
         operator_quorum: 14,
         key_threshold: 9,
         contracts: Contracts::default(),

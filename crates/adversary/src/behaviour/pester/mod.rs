@@ -122,6 +122,7 @@ mod tests {
             ledger: String::new(),
             deployed_at: 0,
             registrar: None,
+            registrar_url: None,
             operator_quorum: 2,
             key_threshold: 1,
             contracts: Default::default(),

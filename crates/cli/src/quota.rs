@@ -1,0 +1,171 @@
+//! `veilpay quota`: for sponsors, and for the registrar.
+
+use std::{fmt, path::PathBuf, time::Duration};
+
+use anyhow::{Result, ensure};
+use clap::{Args, Subcommand, value_parser};
+use serde::Serialize;
+use veilpay_chain::{Rpc, Tx, verify_network};
+use veilpay_client::{Bucket, Prices, Quota, Quotas, RequestQuotaError};
+use veilpay_node::identity_file;
+use veilpay_payroll::Error;
+use veilpay_protocol::{Address, Network};
+
+use crate::{exit::Exit, local::NetworkArg, output::Output, parties};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Show the quota that pays for a contract or an account, and the prices
+    Show(Subject),
+    /// Ask the registrar for a quota, on a network whose registrar grants on request
+    Request(Subject),
+    /// Agree to pay for a contract's operations from your quota. The contract must name you as its sponsor
+    Sponsor {
+        /// The contract's address
+        contract: Address,
+        #[command(flatten)]
+        signer: Signer,
+    },
+    /// As the registrar: give a sponsor a full bucket, in place of any that it has
+    Set {
+        /// An employer, another sponsor, or a contract that pays for itself
+        sponsor: Address,
+        /// The most that the bucket holds. A payment takes 0.28; 0 is no quota
+        #[arg(long, value_name = "CORE_SECONDS", value_parser = milliseconds)]
+        capacity: u64,
+        /// What it gains each second; 0 is a quota given once
+        #[arg(long, value_name = "CORE_SECONDS", value_parser = milliseconds)]
+        refill: u64,
+        #[command(flatten)]
+        signer: Signer,
+    },
+    /// As the registrar: set what each operation takes from a quota. Make that what it costs an operator
+    Prices {
+        /// An addition, a subtraction, a negation or a constant
+        #[arg(long, value_name = "MS", value_parser = value_parser!(u32).range(1..))]
+        add: u32,
+        /// A multiplication or a fold
+        #[arg(long, value_name = "MS", value_parser = value_parser!(u32).range(1..))]
+        mul: u32,
+        /// An encrypted input
+        #[arg(long, value_name = "MS", value_parser = value_parser!(u32).range(1..))]
+        input: u32,
+        #[command(flatten)]
+        signer: Signer,
+    },
+}
+
+#[derive(Args)]
+pub struct Subject {
+    /// A firm, another contract, or a sponsor
+    #[arg(env = "VEILPAY_PAYROLL", value_name = "ADDRESS")]
+    account: Address,
+    #[command(flatten)]
+    network: NetworkArg,
+}
+
+#[derive(Args)]
+pub struct Signer {
+    /// Your own key, as `veilpay keygen` made it
+    #[arg(long, env = "VEILPAY_KEY", value_name = "FILE")]
+    key: PathBuf,
+    #[command(flatten)]
+    network: NetworkArg,
+    /// How long to wait for the change to be final
+    #[arg(long, default_value_t = 120, value_name = "SECONDS")]
+    timeout: u64,
+}
+
+#[derive(Serialize)]
+struct Standing {
+    /// None on a network without a registrar.
+    quota: Option<Quota>,
+    prices: Prices,
+}
+
+impl fmt::Display for Standing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.quota {
+            Some(quota) => write!(f, "{quota}\n{}", self.prices),
+            None => write!(f, "This network has no registrar, so all work is covered."),
+        }
+    }
+}
+
+pub async fn run(command: Command, output: Output) -> Result<()> {
+    match command {
+        Command::Show(Subject { account, network }) => {
+            show(&connect(&network.read()?).await?, account, output).await
+        }
+        Command::Request(Subject { account, network }) => {
+            let quotas = connect(&network.read()?).await?;
+            if let Some(quota) = quotas.paying_for(account).await.map_err(Error::from)? {
+                quotas.request(quota.sponsor).await.map_err(|error| match error {
+                    RequestQuotaError::NotOnRequest => Exit::Refused.because(error),
+                    RequestQuotaError::Unanswered(_) => Exit::Down.because(error),
+                })?;
+            }
+            show(&quotas, account, output).await
+        }
+        Command::Sponsor { contract, signer } => {
+            let quotas = signer.transact(false, output, |quotas| quotas.sponsor(contract)).await?;
+            show(&quotas, contract, output).await
+        }
+        Command::Set { sponsor, capacity, refill, signer } => {
+            let bucket = Bucket { capacity_ms: capacity, refill_ms_per_s: refill };
+            let quotas = signer.transact(true, output, |quotas| quotas.set_quota(sponsor, bucket)).await?;
+            output.result(&quotas.of(sponsor).await.map_err(Error::from)?)
+        }
+        Command::Prices { add, mul, input, signer } => {
+            let prices = Prices { add_ms: add, mul_ms: mul, input_ms: input };
+            signer.transact(true, output, |quotas| quotas.set_prices(prices)).await?;
+            output.result(&prices)
+        }
+    }
+}
+
+async fn connect(network: &Network) -> Result<Quotas> {
+    let rpc = Rpc::new(&network.ledger)?;
+    verify_network(&rpc, network).await?;
+    Ok(Quotas::new(rpc, network))
+}
+
+async fn show(quotas: &Quotas, account: Address, output: Output) -> Result<()> {
+    let (quota, prices) =
+        tokio::try_join!(quotas.paying_for(account), quotas.prices()).map_err(Error::from)?;
+    output.result(&Standing { quota, prices })
+}
+
+impl Signer {
+    /// Returns once the transaction is final.
+    async fn transact(
+        &self,
+        as_registrar: bool,
+        output: Output,
+        tx: impl FnOnce(&Quotas) -> Tx,
+    ) -> Result<Quotas> {
+        let identity = identity_file::read(&self.key).map_err(|error| Exit::BadInput.because(error))?;
+        let (network, account) = (self.network.read()?, identity.address());
+        match network.registrar {
+            None => return Err(Exit::Refused.because("this network has no registrar, and so no quotas")),
+            Some(registrar) if as_registrar && registrar != account => {
+                return Err(Exit::Refused.because(format!("the registrar is {registrar}, not {account}")));
+            }
+            Some(_) => {}
+        }
+        let quotas = connect(&network).await?;
+        let sender = parties::connect(&network.ledger, identity).await?;
+        let pending = sender.send(tx(&quotas)).await.map_err(Error::from)?;
+        output.progress("Waiting for finality");
+        let unknown = |_| Exit::Unknown.because("the outcome is unknown; `veilpay quota show` will tell");
+        let finalized = tokio::time::timeout(Duration::from_secs(self.timeout), pending.finalized());
+        finalized.await.map_err(unknown)?.map_err(Error::from)?;
+        Ok(quotas)
+    }
+}
+
+fn milliseconds(seconds: &str) -> Result<u64> {
+    let (seconds, most) = (seconds.parse::<f64>()?, 1e12);
+    ensure!(seconds == 0.0 || (0.001..=most).contains(&seconds), "it must be 0, or from 0.001 to {most}");
+    Ok((seconds * 1e3).round() as u64)
+}

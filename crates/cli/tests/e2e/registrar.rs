@@ -1,0 +1,127 @@
+//! Quotas decide what is computed first, and never whether.
+
+use std::{fs, path::Path};
+
+use serde_json::{Value, json};
+use veilpay_chain::Tag;
+use veilpay_localnet::{NodeId, Options, Pad, PadMode, Registrar};
+use veilpay_protocol::{BatchId, Operation, Tier, abi::Checkpoints};
+
+use crate::support::{
+    calculator::Calculator,
+    command::{Ran, veilpay},
+    network::{PATIENCE, TestNet},
+};
+
+const AS_REGISTRAR: &str = "--key registrar/identity.key";
+
+async fn run(dir: &Path, arguments: &str) -> Ran {
+    veilpay(dir, &format!("{arguments} --network network.toml")).await
+}
+
+async fn quota_of(dir: &Path, account: impl std::fmt::Display) -> Value {
+    run(dir, &format!("quota show {account} --json")).await.json()["quota"].take()
+}
+
+async fn keygen(dir: &Path, name: &str) -> String {
+    veilpay(dir, &format!("keygen {name}.key --address")).await.succeeded().trim().to_owned()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_employer_who_is_short_of_quota_is_warned_and_everyone_is_paid() {
+    let net = TestNet::start(Options { registrar: Registrar::OnRequest, ..Options::small() }).await;
+    let dir = net.plan().dir();
+    let (boss, ann, ben) = (keygen(dir, "boss").await, keygen(dir, "ann").await, keygen(dir, "ben").await);
+    net.fund(&[boss.parse().unwrap()]).await.unwrap();
+    fs::write(dir.join("staff.csv"), format!("address,salary,bonus\n{ann},1000,200\n{ben},2000,0\n"))
+        .unwrap();
+
+    let create =
+        "payroll create --year 2030 --federal 20 --state 5 --social 1 --retirement 4 --key boss.key --json";
+    let payroll = run(dir, create).await.json()["payroll"].as_str().unwrap().to_owned();
+    let granted = quota_of(dir, &payroll).await;
+    assert!(granted["sponsor"].as_str().unwrap().eq_ignore_ascii_case(&boss), "{granted}");
+    assert_eq!(granted["capacity_ms"], 600_000);
+
+    let set =
+        async |bucket: &str| run(dir, &format!("quota set {boss} {bucket} {AS_REGISTRAR}")).await.succeeded();
+    run(dir, &format!("quota set {boss} --capacity 9 --refill 9 --key boss.key"))
+        .await
+        .failed(4, "the registrar is");
+    set("--capacity 0 --refill 0").await;
+
+    // Without a quorum nothing is recorded, so the hiring is still owed for when the pay builds on it.
+    let away = [NodeId::operator(0), NodeId::operator(1)];
+    away.iter().for_each(|&operator| net.pause(operator).unwrap());
+    let as_boss = format!("--payroll {payroll} --key boss.key");
+    let hired = run(dir, &format!("payroll hire staff.csv {as_boss}")).await;
+    assert!(hired.stderr.starts_with("warning: This takes 0.1 core-seconds."), "{hired:?}");
+    assert!(hired.stderr.contains("has no quota") && hired.succeeded().starts_with("Hired 2"));
+
+    set("--capacity 0.4 --refill 0").await;
+    let pay = format!("payroll pay staff.csv --run 1 {as_boss} --json");
+    let forecast = run(dir, &format!("{pay} --check-quota")).await.json();
+    assert_eq!(
+        (&forecast["shortfall"]["cost_ms"], &forecast["shortfall"]["fits_in_s"]),
+        (&json!(560), &json!(null))
+    );
+    let paid = run(dir, &pay).await;
+    assert!(paid.stderr.contains("Waiting will not make it fit"), "{paid:?}");
+    assert_eq!(paid.json()["now"], 2, "checking paid nobody");
+    assert_eq!(
+        quota_of(dir, &payroll).await["available_ms"],
+        400 - 280 - 50,
+        "Ann's payment, and her salary"
+    );
+
+    run(dir, &format!("quota request {payroll}")).await.succeeded();
+    assert_eq!(quota_of(dir, &boss).await["available_ms"], 70, "asking again fills no bucket");
+    let again = run(dir, &pay).await;
+    assert_eq!((again.code, again.stderr.as_str()), (0, ""), "nobody is left to pay, so there is no warning");
+
+    away.iter().for_each(|&operator| net.resume(operator).unwrap());
+    for (worker, net_pay) in [("ann", "840.00"), ("ben", "1400.00")] {
+        let payslip =
+            run(dir, &format!("payslip --payroll {payroll} --key {worker}.key --json")).await.json();
+        assert_eq!(payslip["amounts"]["net"], net_pay);
+    }
+
+    run(dir, &format!("quota prices --add 1 --mul 2 --input 3 {AS_REGISTRAR}")).await.succeeded();
+    let next = format!("payroll pay staff.csv --run 2 --again {as_boss} --check-quota");
+    assert_eq!(run(dir, &next).await.succeeded(), "The quota covers this.\n", "two payments now cost 68 ms");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn junk_holds_up_no_covered_checkpoint_and_is_recorded_in_the_end() {
+    let unpadded = Pad { mode: PadMode::Wait, ..Options::small().pad };
+    let pad = Pad { mul_ms: 2000.0, ..unpadded };
+    let net = TestNet::start(Options { registrar: Registrar::OnRequest, pad, ..Options::small() }).await;
+    let (hostile, honest) = tokio::join!(Calculator::deploy(&net), Calculator::deploy(&net));
+    run(net.plan().dir(), &format!("quota request {}", honest.address)).await.succeeded();
+    let is_recorded = async |block, tier| {
+        let call = Checkpoints::rootOfCall { batch: BatchId::new(block, tier).0 };
+        !net.rpc().call(net.network().contracts.checkpoints, &call, Tag::Latest).await.unwrap().is_zero()
+    };
+
+    // A chain that takes longer than any test waits, and one more link beside each attempt of the honest work.
+    let mut links = 300;
+    let chain = [Operation::Constant(7)].into_iter().chain((0..links).map(|link| Operation::Mul(link, 1)));
+    hostile.run(&chain.collect::<Vec<_>>()).await.unwrap();
+    let (block, junk, covered) = loop {
+        let (junk, covered) = ([Operation::Mul(links, 1)], [Operation::Constant(links as u64)]);
+        let (junk, covered) = tokio::try_join!(hostile.run(&junk), honest.run(&covered)).unwrap();
+        if junk.0 == covered.0 {
+            break (junk.0, junk.1[0], covered.1[0]);
+        }
+        links += 1;
+    };
+
+    honest.client.prove(covered, PATIENCE).await.unwrap();
+    assert_eq!(honest.read(&[covered]).await, [links as i128]);
+    assert!(is_recorded(block, Tier::Covered).await && !is_recorded(block, Tier::BestEffort).await);
+
+    (0..net.network().operators.len()).for_each(|operator| net.set_pad(operator, unpadded).unwrap());
+    assert_eq!(hostile.read(&[junk]).await, [7]);
+    hostile.client.prove(junk, PATIENCE).await.unwrap();
+    assert!(is_recorded(block, Tier::BestEffort).await);
+}

@@ -1,0 +1,93 @@
+//! A registrar that gives a quota to whoever asks.
+//!
+//! Accounts are free, so this keeps out nobody who can reach it. A registrar that chooses needs no process: it
+//! runs `veilpay quota set`.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use axum::{
+    Router,
+    extract::{Path, State},
+    http::{Method, StatusCode},
+    routing::post,
+};
+use serde::Deserialize;
+use tokio::sync::OnceCell;
+use tower_http::cors::{Any, CorsLayer};
+use veilpay_chain::{Rpc, Sender, Watcher, wait_until_verified};
+use veilpay_client::{Bucket, QUOTAS_PATH, Quotas};
+use veilpay_node::Context;
+use veilpay_protocol::Address;
+
+/// The `[registrar]` table: the bucket that each sponsor gets, in core-milliseconds.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Settings {
+    capacity_ms: u64,
+    refill_ms_per_s: u64,
+}
+
+impl Default for Settings {
+    /// A pay run of two thousand workers, and another ten minutes later.
+    fn default() -> Self {
+        Self { capacity_ms: 600_000, refill_ms_per_s: 1000 }
+    }
+}
+
+struct Registrar {
+    quotas: Quotas,
+    bucket: Bucket,
+    /// Set once the ledger is known to hold the network's contracts.
+    sender: OnceCell<Sender>,
+}
+
+/// Runs the registrar until shutdown.
+pub async fn run(ctx: Context) -> Result<()> {
+    let (Settings { capacity_ms, refill_ms_per_s }, account) = (ctx.settings()?, ctx.identity.address());
+    ensure!(ctx.network.registrar == Some(account), "{account} is not this network's registrar");
+    let rpc = Rpc::new(&ctx.ledger_url)?;
+    let registrar = Arc::new(Registrar {
+        quotas: Quotas::new(rpc.clone(), &ctx.network),
+        bucket: Bucket { capacity_ms, refill_ms_per_s },
+        sender: OnceCell::new(),
+    });
+    let connect = async {
+        wait_until_verified(&rpc, &ctx.network).await?;
+        let sender = Sender::new(&Watcher::start(rpc.clone()).await?, ctx.identity.clone());
+        registrar.sender.get_or_init(async || sender).await;
+        ctx.set_ready(true);
+        std::future::pending().await
+    };
+    let router = Router::new()
+        .route(&format!("{QUOTAS_PATH}/{{sponsor}}"), post(answer))
+        .layer(CorsLayer::new().allow_origin(Any).allow_methods([Method::POST]))
+        .with_state(registrar.clone());
+    tokio::select! {
+        served = ctx.serve(router) => served,
+        failed = connect => failed,
+    }
+}
+
+async fn answer(State(registrar): State<Arc<Registrar>>, Path(sponsor): Path<Address>) -> StatusCode {
+    match registrar.grant(sponsor).await {
+        Ok(()) => StatusCode::NO_CONTENT,
+        Err(error) => {
+            tracing::warn!(%sponsor, error = format!("{error:#}"), "cannot give a quota");
+            StatusCode::SERVICE_UNAVAILABLE
+        }
+    }
+}
+
+impl Registrar {
+    /// Returns once a block shows that `sponsor` has a quota. One that it has already is left as it is, since a
+    /// new bucket starts full.
+    async fn grant(&self, sponsor: Address) -> Result<()> {
+        let Some(sender) = self.sender.get() else { anyhow::bail!("the ledger is not verified yet") };
+        if self.quotas.of(sponsor).await?.bucket.capacity_ms == 0 {
+            sender.send(self.quotas.set_quota(sponsor, self.bucket)).await?.included().await?;
+            tracing::info!(%sponsor, "gave a quota");
+        }
+        Ok(())
+    }
+}
