@@ -39,11 +39,11 @@ contract QuotasTest is Network {
         bytes32 value = executor.input("", OTHER, 1);
         executor.mul(executor.fold(value), 2);
         executor.markAwaited(value);
-        vm.assertEq(_available(), 1_000 - 50 - 5 - 25 - 5);
+        vm.assertEq(_available(), 1_000 - 50 - 25 - 25 - 5);
 
         _setPrices(1, 10, 100);
         executor.neg(executor.mul(executor.input("", OTHER, 1), 2));
-        vm.assertEq(_available(), 915 - 111);
+        vm.assertEq(_available(), 895 - 111);
     }
 
     function test_aProgramIsCoveredAsAWholeOrPaysNothing() public {

@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.28;
 
-import {ADD, CONSTANT, Handles, INPUT, MARK, MUL, SUB} from "../lib/Handles.sol";
+import {ADD, CONSTANT, FOLD, Handles, INPUT, MARK, MUL, SUB} from "../lib/Handles.sol";
 import {Words} from "../lib/Words.sol";
 
 /// @notice A program while it runs.
@@ -11,6 +11,7 @@ struct Frame {
     bytes operands;
     bytes[] inputs;
     uint256 inputsTaken;
+    /// @dev With the folds, which cost an operator as much.
     uint256 multiplications;
     uint256 marks;
 }
@@ -85,6 +86,7 @@ library Interpreter {
                     if (++frame.marks > MAX_OPERATIONS) revert ProgramTooLong();
                     return size;
                 }
+                if (op == FOLD) ++frame.multiplications;
             }
         }
         if (frame.results.length == 32 * MAX_OPERATIONS) revert ProgramTooLong();

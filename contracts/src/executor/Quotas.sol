@@ -18,7 +18,8 @@ abstract contract Quotas {
         uint64 updatedAt;
     }
 
-    /// @notice In core-milliseconds. Every operation but the last two costs as much as an addition.
+    /// @notice In core-milliseconds. A fold costs as much as a multiplication, and every other
+    /// operation that is not named here as much as an addition.
     struct Prices {
         uint32 addMs;
         uint32 mulMs;
