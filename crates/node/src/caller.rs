@@ -36,7 +36,8 @@ impl Caller {
         }
     }
 
-    pub(crate) fn of(request: &Extensions) -> Self {
+    /// Who made the request that has these extensions.
+    pub fn of(request: &Extensions) -> Self {
         let address = request.get::<ConnectInfo<SocketAddr>>().map(|ConnectInfo(from)| from.ip());
         let stranger = Self::Stranger(caller_at(address.unwrap_or(Ipv4Addr::UNSPECIFIED.into())));
         request.get::<Seat>().map_or(stranger, |&seat| Self::Seat(seat))

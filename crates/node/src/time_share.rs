@@ -26,7 +26,7 @@ use veilpay_protocol::{
 use crate::{Caller, Refusal};
 
 /// An account saves up its allowance for this long, which lets an honest caller's bursts through.
-const SAVINGS: Duration = Duration::from_secs(10);
+const SAVINGS: Duration = Duration::from_secs(20);
 /// Moving a call's bytes takes time on other threads, where it cannot be measured.
 const COST_PER_BYTE: Duration = Duration::from_nanos(4);
 /// Strangers' addresses are hashed to these, so that nothing is kept for each.
@@ -177,7 +177,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_costly_call_delays_only_its_own_callers_next_one() {
         let share = TimeShare::new("test", 1, |_| 1);
-        burn(&share, HOG, 150).await;
+        burn(&share, HOG, 250).await;
         assert_eq!((wait_s(&share, OTHER).await, wait_s(&share, stranger(1)).await), (0, 0));
         assert!(wait_s(&share, HOG).await >= 5);
     }
@@ -185,7 +185,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_new_address_gives_a_stranger_no_new_allowance() {
         let share = TimeShare::new("test", 1, |_| 1);
-        burn(&share, stranger(1), 150).await;
+        burn(&share, stranger(1), 250).await;
         assert_eq!(wait_s(&share, OTHER).await, 0);
         assert!(wait_s(&share, stranger(2)).await >= 5);
     }
@@ -193,7 +193,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_large_reply_is_charged_though_it_was_quick_to_make() {
         let share = TimeShare::new("test", 1, |_| 1);
-        share.account(HOG).run_moving(|| Ok(()), |_| 40_000_000).await.unwrap();
+        share.account(HOG).run_moving(|| Ok(()), |_| 65_000_000).await.unwrap();
         assert!(wait_s(&share, HOG).await >= 5);
     }
 

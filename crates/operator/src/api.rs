@@ -27,11 +27,12 @@ const MAX_ENDORSEMENTS: usize = 256;
 /// Each kind of call has its own threads and accounts, so a caller that has overdrawn one is still served the others.
 pub fn router(operator: Arc<Operator>) -> Router {
     let lookups = TimeShare::new("lookups", 4, |seat| match seat {
-        Some(Seat::Operator(_) | Seat::KeyNode(_)) => 10,
-        Some(Seat::Gateway(_)) | None => 3,
+        Some(Seat::KeyNode(_)) => 6,
+        Some(Seat::Operator(_)) => 4,
+        Some(Seat::Gateway(_)) | None => 2,
     });
-    let checkpoints = TimeShare::new("checkpoints", 2, |_| 3);
-    let feed = TimeShare::new("feed", 2, |seat| if matches!(seat, Some(Seat::KeyNode(_))) { 3 } else { 1 });
+    let checkpoints = TimeShare::new("checkpoints", 2, |_| 2);
+    let feed = TimeShare::new("feed", 2, |seat| if matches!(seat, Some(Seat::KeyNode(_))) { 2 } else { 1 });
     // These wait for the coordinator, whose own time is not measured.
     let commands = TimeShare::new("commands", 2, |_| 1);
 

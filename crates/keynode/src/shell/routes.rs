@@ -4,12 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use axum::http::Extensions;
+use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
-use veilpay_node::{Account, Context, Paid, Refusal, RouterExt, TimeShare};
+use veilpay_node::{Account, Caller, Context, Paid, Refusal, RouterExt, TimeShare};
 use veilpay_protocol::wire::{
     AskDirect, AskShares, Call, Claim, ClaimRefusal, MAX_ASK, MAX_WAIT_MS, ShareState,
 };
@@ -74,22 +76,30 @@ impl Front {
         let for_shares = TimeShare::new("shares", SHARE_THREADS, |seat| match seat {
             Some(Seat::Gateway(_)) => 100,
             Some(Seat::Operator(_) | Seat::KeyNode(_)) => 1,
-            None => 5,
+            None => 3,
         });
         let for_claims = TimeShare::new("claims", CLAIM_THREADS, |seat| match seat {
             Some(Seat::Gateway(_)) => 50,
             Some(Seat::Operator(_) | Seat::KeyNode(_)) => 1,
-            None => 5,
+            None => 3,
         });
         let front = Arc::new(self);
         let (shares, direct, claims, disk) =
             (front.clone(), front.clone(), front.clone(), front.disk.clone());
+        // Each exhibit may be a whole batch of votes.
+        let for_evidence = for_claims.clone();
+        let evidence = async move |request: Extensions| {
+            for_evidence
+                .account(Caller::of(&request))
+                .run(move || Ok(Json(disk.evidence()).into_response()))
+                .await
+        };
         Router::new()
             .answer_metered(&for_shares, move |account, call| shares.clone().shares(account, call))
             .answer_metered(&for_shares, move |account, call| direct.clone().direct(account, call))
             .answer_metered(&for_claims, move |account, claim| claims.clone().claim(account, claim))
             .route("/v1/status", get(async move || Json(front.status())))
-            .route("/v1/evidence", get(async move || Json(disk.evidence())))
+            .route("/v1/evidence", get(evidence))
     }
 
     async fn shares(self: Arc<Self>, account: Account, call: AskShares) -> Result<Paid<AskShares>, Refusal> {
