@@ -19,6 +19,6 @@ pub use follow::{
     FollowError, Follower, Linked, LogBlock, Scope, Start, Tips, TxLog, Updates, Want, follow, follow_logs,
 };
 pub use receipts::{RawLog, RawReceipt, Receipts};
-pub use rpc::{Header, Rejection, Revert, Rpc, RpcError, Tag};
+pub use rpc::{Header, Rejection, Revert, Rpc, RpcError, Tag, until_found};
 pub use send::{Pending, Receipt, SendError, Sender, Status, Tx, Watcher, deploy};
 pub use verify::{VerifyError, verify_network, wait_until_verified};

@@ -84,7 +84,7 @@ impl Client {
     /// value, or it could learn a secret that belongs to another contract.
     pub async fn verify_holding(&self, app: &App, handle: Handle) -> Result<(), Error> {
         let call = Executor::canUseCall { handle: handle.0, account: app.address };
-        match self.rpc().call(self.network().contracts.executor, &call, Tag::Latest).await? {
+        match self.rpc().call(self.network().contracts.executor, &call, Tag::Head).await? {
             true => Ok(()),
             false => Err(Error::ForeignHandle { app: app.address, handle }),
         }

@@ -87,7 +87,7 @@ impl Employer {
         &self.firm
     }
 
-    /// Deposits an amount once for each `reference`, which may be empty.
+    /// Deposits an amount once for each `reference`. With an empty one, only a prompt repeat counts as done.
     pub async fn fund(&self, deposit: Cents, reference: &str) -> Result<When, Error> {
         let intent = Intent { action: "deposit", amount: deposit, reference };
         self.change_treasury(intent, |key, cents| Payroll::fundCall { idempotencyKey: key, cents }).await
@@ -122,6 +122,7 @@ impl Employer {
         let (_, due) = self.partition(rows, |workers| Payroll::arePaidCall { run, workers }).await?;
         let (_, strangers) = self.partition(&due, |accounts| Payroll::areEmployedCall { accounts }).await?;
         SheetError::of_all(&strangers, |row| format!("{} does not work for this firm", row.worker))?;
+        refuse_any(self.rejected_salaries(&due).await?)?;
         let earlier = self.rejections_so_far(run, &record).await?;
 
         let batches = due.chunks(self.batch_size).map(|rows| (rows.len(), self.pay_tx(run, &file, rows)));
@@ -173,7 +174,7 @@ impl Employer {
     pub async fn revoke(&self, reader: Address) -> Result<bool, Error> {
         self.wait_for_earlier_transactions().await?;
         let mut had_access = false;
-        while self.firm.view(Payroll::disclosedToCall { reader }).await? != U256::ZERO {
+        while self.firm.view_final(Payroll::disclosedToCall { reader }).await? != U256::ZERO {
             had_access = true;
             self.transact(Payroll::revokeAccessCall { reader }).await?;
         }
@@ -191,6 +192,8 @@ impl Employer {
         let when = self.transact_unless(is_done, call(key, cents)).await?;
         if when == When::Before {
             refuse_any(self.firm.rejections_of_deposit(key).await?)?;
+            let paid_at = self.start_of_finished_run().await?;
+            self.firm.refuse_unless_repeat(intent, self.identity.address(), key, paid_at).await?;
         }
         Ok(when)
     }

@@ -36,6 +36,11 @@ pub enum Error {
     OtherTerms(SheetError),
     #[error("{0}\nRemove these lines, or give `--rehire` to take them back")]
     Dismissed(SheetError),
+    #[error(
+        "nothing was sent: an equal {action} of {amount} took effect in block {block}, and a pay or more than an \
+         hour has passed since. If you mean another, give a new --reference"
+    )]
+    DoneLongAgo { action: &'static str, amount: Cents, block: u64 },
     #[error("the network rejected these amounts, and counts each as $0.00{}", lines(.0))]
     Rejected(Vec<Rejection>),
     #[error("there is no such payslip: {0} was not paid in that run, or not yet at all")]

@@ -94,7 +94,7 @@ impl Firm {
     }
 
     pub(crate) async fn view<C: SolCall>(&self, call: C) -> Result<C::Return, Error> {
-        Ok(self.rpc().call(self.address(), &call, Tag::Latest).await?)
+        Ok(self.rpc().call(self.address(), &call, Tag::Head).await?)
     }
 
     pub(crate) async fn view_final<C: SolCall>(&self, call: C) -> Result<C::Return, Error> {

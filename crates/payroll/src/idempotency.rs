@@ -2,9 +2,13 @@
 
 use alloy_primitives::{B256, eip191_hash_message, keccak256};
 use serde::Serialize;
+use veilpay_chain::Tag;
 use veilpay_protocol::{Address, Identity};
 
-use crate::Cents;
+use crate::{Cents, Error, Firm, contract::Payroll};
+
+/// Long enough for a script's retries, and shorter than the time between any two of its regular turns.
+const REPEAT_WINDOW_S: u64 = 3_600;
 
 /// Whether a call did something, or found that an earlier one had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -15,6 +19,7 @@ pub enum When {
 }
 
 /// What a person asked for. Equal intents take effect once; `reference` is how to ask for a second equal amount.
+#[derive(Clone, Copy)]
 pub(crate) struct Intent<'a> {
     pub action: &'static str,
     pub amount: Cents,
@@ -30,6 +35,30 @@ impl Intent<'_> {
             "Veilpay idempotency key, version 1\n{action} of {cents} cents\nat {firm} on chain {chain_id}"
         );
         keccak256([&identity.sign(eip191_hash_message(message)).0[..64], reference.as_bytes()].concat())
+    }
+
+    /// Without a reference, next month's money is asked for in the same words as a repeat.
+    fn is_repeat(&self, age_s: u64, was_paid_since: bool) -> bool {
+        !self.reference.is_empty() || (age_s <= REPEAT_WINDOW_S && !was_paid_since)
+    }
+}
+
+impl Firm {
+    /// For a key that is used up. Fails if the caller may as well want the amount anew, since "done" would then be
+    /// false. `paid_at` is the block of the latest pay that bears on it.
+    pub(crate) async fn refuse_unless_repeat(
+        &self,
+        intent: Intent<'_>,
+        account: Address,
+        key: B256,
+        paid_at: u64,
+    ) -> Result<(), Error> {
+        let block = self.view_final(Payroll::doneAtCall { account, idempotencyKey: key }).await?;
+        let (then, now) = (self.rpc().final_header(block).await?, self.rpc().header(Tag::Finalized).await?);
+        match intent.is_repeat(now.timestamp.saturating_sub(then.timestamp), paid_at >= block) {
+            true => Ok(()),
+            false => Err(Error::DoneLongAgo { action: intent.action, amount: intent.amount, block }),
+        }
     }
 }
 
@@ -60,6 +89,14 @@ mod tests {
             key(1, 1, 1, "advance", 100, "2"),
         ];
         assert_eq!(HashSet::from(keys).len(), keys.len());
+    }
+
+    #[test]
+    fn tomorrows_equal_amount_is_not_taken_for_a_repeat_unless_a_reference_says_so() {
+        let intent = |reference| Intent { action: "deposit", amount: Cents(100), reference };
+        assert!(intent("").is_repeat(600, false));
+        assert!(!intent("").is_repeat(23 * 3_600, false));
+        assert!(intent("march").is_repeat(90 * 24 * 3_600, true));
     }
 
     /// The pages' tests hold the same bytes.

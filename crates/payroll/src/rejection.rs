@@ -6,13 +6,15 @@ use alloy_primitives::{Address, B256, Bytes, Log, U64};
 use alloy_sol_types::{SolEvent, SolEventInterface};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use veilpay_chain::{RpcError, Tag};
+use veilpay_chain::{RpcError, Tag, until_found};
 use veilpay_client::InputVerdict;
 
 use crate::{
     Error, Firm,
     contract::Payroll::{self, PayrollEvents},
 };
+
+pub(crate) const BLOCKS_PER_QUERY: u64 = 2_000;
 
 /// An amount whose proof failed, and which the firm's books therefore hold as zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,9 +43,9 @@ impl fmt::Display for Rejection {
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub(crate) struct Located {
-    transaction_hash: B256,
+    pub transaction_hash: B256,
     block_hash: B256,
-    block_number: U64,
+    pub block_number: U64,
     #[serde(flatten)]
     pub log: Log,
 }
@@ -72,12 +74,12 @@ impl Firm {
 
     /// Whoever sent an earlier transaction may not have stayed to see what became of its amounts.
     pub(crate) async fn rejections_of(&self, found: &Located) -> Result<Vec<Rejection>, Error> {
-        let receipt: Receipt =
-            self.rpc().request("eth_getTransactionReceipt", json!([found.transaction_hash])).await?;
-        if receipt.block_hash != found.block_hash {
-            return Err(RpcError::Missing.into());
-        }
-        Ok(self.rejections(&receipt.logs).await)
+        let read = || async {
+            let receipt: Receipt =
+                self.rpc().request("eth_getTransactionReceipt", json!([found.transaction_hash])).await?;
+            if receipt.block_hash == found.block_hash { Ok(receipt) } else { Err(RpcError::Missing) }
+        };
+        Ok(self.rejections(&until_found(read).await?.logs).await)
     }
 
     /// Those of the deposit that used up this idempotency key, as a rejected one does too.
@@ -86,8 +88,8 @@ impl Firm {
         let block = self.rpc().call(self.address(), &call, Tag::Finalized).await?;
         let kinds = [Payroll::Funded::SIGNATURE_HASH, Payroll::TreasuryRestarted::SIGNATURE_HASH];
         for found in self.locate([block, block], json!([kinds])).await? {
-            let sent: Transaction =
-                self.rpc().request("eth_getTransactionByHash", json!([found.transaction_hash])).await?;
+            let read = || self.rpc().request("eth_getTransactionByHash", json!([found.transaction_hash]));
+            let sent: Transaction = until_found(read).await?;
             if sent.input.windows(key.len()).any(|word| word == key.as_slice()) {
                 return self.rejections_of(&found).await;
             }
@@ -101,13 +103,18 @@ impl Firm {
         let [from, to] = blocks.map(U64::from);
         let filter =
             json!([{ "address": self.address(), "fromBlock": from, "toBlock": to, "topics": topics }]);
-        let logs: Vec<Located> = self.rpc().request("eth_getLogs", filter).await?;
-        for in_block in logs.chunk_by(|a, b| a.block_hash == b.block_hash) {
-            if self.rpc().final_header(in_block[0].block_number.to()).await?.hash != in_block[0].block_hash {
-                return Err(RpcError::Missing.into());
+        let read = || async {
+            let logs: Vec<Located> = self.rpc().request("eth_getLogs", filter.clone()).await?;
+            for in_block in logs.chunk_by(|a, b| a.block_hash == b.block_hash) {
+                if self.rpc().final_header(in_block[0].block_number.to()).await?.hash
+                    != in_block[0].block_hash
+                {
+                    return Err(RpcError::Missing);
+                }
             }
-        }
-        Ok(logs)
+            Ok(logs)
+        };
+        Ok(until_found(read).await?)
     }
 }
 

@@ -78,8 +78,8 @@ impl Worker {
         Ok(Micros::from_cents(self.open_credit().await?.1))
     }
 
-    /// Draws an advance, to be repaid from the next pay. An amount is drawn once for each `reference`, which may
-    /// be empty.
+    /// Draws an advance, to be repaid from the next pay. An amount is drawn once for each `reference`. With an
+    /// empty one, only a prompt repeat counts as done.
     pub async fn advance(
         &self,
         draw: Cents,
@@ -87,15 +87,20 @@ impl Worker {
         report: impl Fn(AdvanceStep),
     ) -> Result<Advance, Error> {
         draw.within(AMOUNT_LIMBS)?;
-        let key =
-            self.firm.idempotency_key(&self.identity, Intent { action: "advance", amount: draw, reference });
+        let intent = Intent { action: "advance", amount: draw, reference };
+        let key = self.firm.idempotency_key(&self.identity, intent);
         let sender = self.firm.sender(self.identity.clone());
         let is_done = || self.firm.is_done(self.address(), key);
         let remainder =
             unless_done(&sender, self.firm.timeout, is_done, self.draw(&sender, key, draw, report)).await?;
         let headroom = match remainder {
             Some(remainder) => remainder.into(),
-            None => self.headroom().await?,
+            None => {
+                let account = self.address();
+                let paid_at = self.firm.view_final(Payroll::workerOfCall { account }).await?.paidAt;
+                self.firm.refuse_unless_repeat(intent, account, key, paid_at).await?;
+                self.headroom().await?
+            }
         };
         Ok(Advance { drawn: draw.into(), when: When::of(remainder), headroom })
     }

@@ -8,4 +8,5 @@ mod nuisances;
 mod outages;
 mod scene;
 mod stale;
+mod stale_payroll;
 mod standalone;

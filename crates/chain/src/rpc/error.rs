@@ -72,6 +72,7 @@ impl Rejection {
     fn is_unknown_block(&self) -> bool {
         self.code == -32001
             || ["header not found", "header for hash not found"].contains(&self.message.as_str())
+            || self.says(&["beyond current head"])
     }
 
     /// Each client has its own words, so nothing but speed or a message may depend on this.

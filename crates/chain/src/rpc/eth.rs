@@ -20,6 +20,8 @@ pub enum Tag {
     Pending,
     /// The head of whichever backend answers. Reads that must agree take a header first, and use its tag.
     Latest,
+    /// At least as high as any head that this `Rpc` or a clone of it has seen. It costs one more call than `Latest`.
+    Head,
     /// At least as new as any block that this `Rpc` or a clone of it has seen finalized.
     Finalized,
     Hash(B256),
@@ -29,7 +31,7 @@ impl Serialize for Tag {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self {
             Self::Pending => serializer.serialize_str("pending"),
-            Self::Latest => serializer.serialize_str("latest"),
+            Self::Latest | Self::Head => serializer.serialize_str("latest"),
             Self::Finalized => serializer.serialize_str("finalized"),
             Self::Hash(hash) => json!({ "blockHash": hash }).serialize(serializer),
         }
@@ -89,9 +91,9 @@ impl Rpc {
         until_found(|| async { self.request(method, json!([subject, self.pin(tag).await?])).await }).await
     }
 
-    /// A stale backend would take `finalized` for an older block than the caller knows of.
+    /// A stale backend would take either name for an older block than the caller knows of.
     async fn pin(&self, tag: Tag) -> Result<Tag, RpcError> {
-        Ok(if tag == Tag::Finalized { self.header(tag).await?.tag() } else { tag })
+        Ok(if matches!(tag, Tag::Head | Tag::Finalized) { self.header(tag).await?.tag() } else { tag })
     }
 
     /// One contract's logs in one block, with these topics. `None` matches any.

@@ -84,7 +84,7 @@ impl Rpc {
     pub async fn header(&self, tag: Tag) -> Result<Header, RpcError> {
         match tag {
             Tag::Hash(hash) => self.header_by_hash(hash).await,
-            Tag::Latest | Tag::Pending => self.head().await,
+            Tag::Latest | Tag::Head | Tag::Pending => self.head().await,
             Tag::Finalized => {
                 let heard = self.request(BY_NUMBER, json!([tag, false])).await?;
                 Ok(self.endpoint.furthest.lock().newest_finalized(heard))

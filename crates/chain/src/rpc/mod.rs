@@ -35,9 +35,10 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_REPLY_BYTES: usize = 512 << 20;
 /// Longer replies are parsed on a blocking thread, so that a full block never stalls the runtime.
 const INLINE_PARSE_BYTES: usize = 16 << 10;
-/// How often a read is repeated in the hope of a backend that is not stale. The pauses add up to 132 ms.
-const RETRIES_WHILE_MISSING: u32 = 12;
-const RETRY_PAUSE_STEP: Duration = Duration::from_millis(2);
+/// How often a read is repeated in the hope of a backend that is not stale. With half of them stale, one read in
+/// 30 million gives up. The pauses add up to 138 ms.
+const RETRIES_WHILE_MISSING: u32 = 24;
+const RETRY_PAUSE_STEP: Duration = Duration::from_micros(500);
 
 /// A ledger endpoint. Clones share their connections.
 #[derive(Clone, Debug)]
@@ -206,7 +207,7 @@ impl Rpc {
 }
 
 /// Repeats a read while it finds nothing, since the next call may reach a backend that is further along.
-async fn until_found<T, F>(read: impl Fn() -> F) -> Result<T, RpcError>
+pub async fn until_found<T, F>(read: impl Fn() -> F) -> Result<T, RpcError>
 where
     F: Future<Output = Result<T, RpcError>>,
 {

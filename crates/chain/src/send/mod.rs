@@ -27,7 +27,7 @@ use stall::Stall;
 pub use tx::Tx;
 pub use watcher::Watcher;
 
-use crate::{Rpc, Tag};
+use crate::{Rpc, RpcError, Tag};
 
 const FINALITY_POLL: Duration = Duration::from_millis(250);
 
@@ -60,14 +60,29 @@ impl Sender {
     /// the [`Pending`] can tell, whatever the ledger answered and even if it is down just now.
     pub async fn send(&self, mut tx: Tx) -> Result<Pending, SendError> {
         if tx.gas.is_none() {
-            let estimate: U64 =
-                self.rpc().request("eth_estimateGas", json!([tx.to_json(self.address())])).await?;
+            let estimate = self.estimate_gas(&tx).await?;
             // The state may change before the transaction runs.
-            tx = tx.gas(estimate.to::<u64>().saturating_add(estimate.to::<u64>() / 4));
+            tx = tx.gas(estimate.saturating_add(estimate / 4));
         }
         let (sender, status) = watch::channel(Status::Waiting);
         self.account.submit(&self.watcher.0, &tx, &sender).await?;
         Ok(Pending { status, from: self.address(), tx, watcher: self.watcher.clone() })
+    }
+
+    /// An estimate that names no block can be for the next one, which is the dearer. But it can also come from a
+    /// stale backend, and so be too low, or a refusal that is no longer true.
+    async fn estimate_gas(&self, tx: &Tx) -> Result<u64, RpcError> {
+        const METHOD: &str = "eth_estimateGas";
+        let call = tx.to_json(self.address());
+        let (unnamed, at_head) = tokio::join!(
+            self.rpc().request::<U64>(METHOD, json!([call])),
+            self.rpc().read_state::<U64>(METHOD, call.clone(), Tag::Head),
+        );
+        match (unnamed, at_head) {
+            (Ok(one), Ok(other)) => Ok(one.max(other).to()),
+            (Ok(gas), Err(_)) | (Err(_), Ok(gas)) => Ok(gas.to()),
+            (Err(_), Err(error @ RpcError::Reverted(_))) | (Err(error), Err(_)) => Err(error),
+        }
     }
 
     /// Waits until each transaction that the account has on its way, from whichever process, is final or gone.

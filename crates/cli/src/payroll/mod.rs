@@ -80,6 +80,7 @@ pub fn exit_of(error: &Error) -> Exit {
         Error::NoPayslip(_) | Error::EmptyRun | Error::NotDisclosed | Error::NoDebt(_) => Exit::Refused,
         Error::RunOfAnotherFile(_) | Error::RunSuperseded { .. } | Error::FileOfRun { .. } => Exit::BadInput,
         Error::PaidBefore(_) | Error::OtherTerms(_) | Error::Dismissed(_) => Exit::BadInput,
+        Error::DoneLongAgo { .. } => Exit::BadInput,
         Error::Rejected(_) => Exit::Refused,
         Error::Stopped(error) => exit_of(error),
         Error::Unknown(_) => Exit::Unknown,

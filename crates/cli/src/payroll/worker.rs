@@ -52,15 +52,23 @@ impl fmt::Display for Credit {
     }
 }
 
+impl AtFirm {
+    /// Anyone can create a genuine payroll and hire anyone, so a worker is told whose it is.
+    async fn worker(&self, output: Output) -> Result<Worker> {
+        let (firm, identity) = self.open().await?;
+        output.progress(format!("This is the payroll of {}", firm.employer()));
+        Ok(Worker::new(firm, identity))
+    }
+}
+
 pub async fn payslip(args: PayslipArgs, output: Output) -> Result<()> {
-    let (firm, identity) = args.at.open().await?;
+    let worker = args.at.worker(output).await?;
     output.progress("Asking the key nodes, who answer once the request is final");
-    output.result(&Worker::new(firm, identity).payslip(args.run).await?)
+    output.result(&worker.payslip(args.run).await?)
 }
 
 pub async fn advance(args: AdvanceArgs, output: Output) -> Result<()> {
-    let (firm, identity) = args.at.open().await?;
-    let worker = Worker::new(firm, identity);
+    let worker = args.at.worker(output).await?;
     let report = |step| {
         output.progress(match step {
             AdvanceStep::OpeningHeadroom => "Opening your headroom",

@@ -114,6 +114,10 @@ async fn each_party_sees_its_own_part_of_a_payday_and_no_more() {
     office.run("bob", "advance 1").await.failed(4, "no credit");
     office.run("ann", "advance 1").await.failed(4, "cannot pay for gas");
     office.net.fund(&[ann]).await.unwrap();
+    for command in ["payslip", "advance"] {
+        let told = veilpay(office.dir.path(), &office.line("ann", command)).await.stderr;
+        assert!(told.contains(&format!("the payroll of {}", office.party("boss"))), "{told}");
+    }
     office.run("ann", "advance 800.01").await.failed(4, "more than the $800.00");
     assert_eq!(
         office.run("ann", "advance 300").await.json(),

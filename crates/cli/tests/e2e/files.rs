@@ -99,6 +99,10 @@ async fn every_rejected_amount_is_named_with_its_worker() {
     let unfinished = format!("line 3: {bob} was paid in run 1, which is unfinished");
     office.run("boss", "payroll pay changed.csv --run 2").await.failed(3, &unfinished);
     office.write("pay.csv", text);
+    let unpaid = format!("each as $0.00\\n  the salary of {cy}: set it again");
+    office.run("boss", "payroll pay pay.csv --run 1").await.failed(4, &unpaid);
+    assert_eq!(office.run("boss", "payroll show").await.json()["paid_in_latest_run"], 2);
+    office.run("boss", &format!("payroll salary {cy} 1000")).await.succeeded();
     let named = format!("each as $0.00\\n  the bonus of {bob}: run 1 paid the salary alone");
     office.run("boss", "payroll pay pay.csv --run 1").await.failed(4, &named);
     assert_eq!(office.run("boss", "payroll show").await.json()["paid_in_latest_run"], 3);

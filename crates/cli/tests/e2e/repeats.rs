@@ -81,6 +81,12 @@ async fn money_moves_once_however_often_a_command_is_repeated() {
     office.run("boss", "payroll pay staff.csv --run 2 --again").await.succeeded();
     assert_eq!(office.run("boss", "payroll totals").await.json()["treasury"], "198000.00");
 
+    // Once a pay has followed, the same words may as well mean next month's money.
+    office.run("ann", "advance 300").await.failed(3, "--reference");
+    office.run("boss", "payroll fund 100000").await.failed(3, "--reference");
+    assert_eq!(office.run("boss", second).await.json()["when"], "before");
+    assert_eq!(office.run("ann", "advance").await.json()["headroom"], "800.00");
+
     office.run("ann", "advance 50").await.succeeded();
     office.run("boss", &format!("payroll dismiss {ann}")).await.succeeded();
     for _ in 0..2 {
@@ -112,7 +118,7 @@ async fn a_repeated_command_says_that_it_is_done_and_changes_nothing() {
     office.run("boss", "payroll hire staff.csv").await.succeeded();
     office.run("boss", "payroll fund 5000 --restart").await.succeeded();
     office.run("boss", "payroll pay staff.csv --run 1").await.succeeded();
-    office.run("boss", "payroll fund 5000 --restart").await.succeeded();
+    office.run("boss", "payroll fund 5000 --restart").await.failed(3, "nothing was sent");
     office.run("boss", "payroll pay staff.csv --run 2 --again").await.succeeded();
     assert_eq!(office.run("boss", "payroll totals").await.json()["treasury"], "3000.00");
     for change in [format!("payroll dismiss {ann}"), "payroll year 2028".into()] {

@@ -9,12 +9,12 @@ use super::Employer;
 use crate::{
     Cents, Error, FingerprintKey, Rejection,
     contract::{self, PayFile, Payroll, Run},
+    rejection::BLOCKS_PER_QUERY,
     sheet::{Row, SheetError},
 };
 
 /// How many run numbers, down from the latest, are searched for a file. Two years of weekly pay.
 const RUNS_SEARCHED: u32 = 104;
-const BLOCKS_PER_QUERY: usize = 2_000;
 
 impl Employer {
     /// Fails if beginning `run` would pay again what an earlier run paid from this file, or may have.
@@ -69,8 +69,8 @@ impl Employer {
             return Ok(found);
         }
         let last = rpc.header(Tag::Finalized).await?.number;
-        for first in (record.startedAt..=last).step_by(BLOCKS_PER_QUERY) {
-            let blocks = [first, last.min(first + BLOCKS_PER_QUERY as u64 - 1)];
+        for first in (record.startedAt..=last).step_by(BLOCKS_PER_QUERY as usize) {
+            let blocks = [first, last.min(first + BLOCKS_PER_QUERY - 1)];
             let topics = [Payroll::BatchPaid::SIGNATURE_HASH, U256::from(run).into()];
             for batch in self.firm.locate(blocks, json!(topics)).await? {
                 found.extend(self.firm.rejections_of(&batch).await?);
@@ -81,6 +81,13 @@ impl Employer {
             }
         }
         Err(Error::Ledger(veilpay_chain::RpcError::Missing))
+    }
+
+    /// The block in which the latest run began, or 0 if it is unfinished. A script that funds and then pays may be
+    /// starting over, to finish it.
+    pub(super) async fn start_of_finished_run(&self) -> Result<u64, Error> {
+        let record = self.firm.view_final(Payroll::runOfCall { run: self.latest_run().await? }).await?;
+        Ok(if record.workersPaid < record.size { 0 } else { record.startedAt })
     }
 
     pub(super) fn fingerprint_key(&self) -> FingerprintKey {

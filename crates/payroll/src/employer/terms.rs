@@ -1,18 +1,25 @@
 //! Holding a file of workers against the terms that the firm already has for them.
 
+use std::collections::HashMap;
+
+use alloy_primitives::Address;
+use alloy_sol_types::SolEvent;
 use futures::{StreamExt, TryStreamExt, stream};
-use veilpay_chain::Tag;
+use serde_json::json;
+use veilpay_chain::{RpcError, Tag};
 use veilpay_protocol::{Handle, MAX_REQUEST_HANDLES};
 
 use super::Employer;
 use crate::{
-    Error, Micros,
+    Error, Micros, Rejection,
     contract::{Payroll, WorkerRecord},
+    rejection::BLOCKS_PER_QUERY,
     sheet::{Problem, Row, SheetError, Terms},
 };
 
 /// A salary and a limit for each.
 const WORKERS_PER_REQUEST: usize = MAX_REQUEST_HANDLES / 2;
+const RECORDS_PER_QUERY: usize = 64;
 const REQUESTS_IN_FLIGHT: usize = 32;
 
 impl Employer {
@@ -20,7 +27,7 @@ impl Employer {
     pub async fn refuse_rehire(&self, rows: &[Row<Terms>]) -> Result<(), Error> {
         self.wait_for_earlier_transactions().await?;
         let mut dismissed = Vec::new();
-        for rows in rows.chunks(WORKERS_PER_REQUEST * 4) {
+        for rows in rows.chunks(RECORDS_PER_QUERY) {
             let records = rows.iter().zip(self.records(rows).await?);
             let former = records.filter(|(_, record)| !record.employed && !record.salary.is_zero());
             dismissed.extend(former.map(|(row, _)| row.clone()));
@@ -35,6 +42,41 @@ impl Employer {
             employed.chunks(WORKERS_PER_REQUEST).map(|rows| self.differences(rows)).collect();
         let problems: Vec<Problem> = stream::iter(checks).buffered(REQUESTS_IN_FLIGHT).try_concat().await?;
         if problems.is_empty() { Ok(()) } else { Err(Error::OtherTerms(SheetError(problems))) }
+    }
+
+    /// Whoever set a salary may not have stayed to see it rejected, and a pay of $0 uses up the worker's place in a
+    /// run. So each salary that was set since its worker's last pay is looked up, newest first.
+    pub(super) async fn rejected_salaries<T>(&self, due: &[Row<T>]) -> Result<Vec<Rejection>, Error> {
+        let mut paid_at = HashMap::new();
+        for rows in due.chunks(RECORDS_PER_QUERY) {
+            let records = rows.iter().zip(self.records(rows).await?);
+            paid_at.extend(records.map(|(row, record)| (row.worker, record.paidAt)));
+        }
+        let kinds = [Payroll::Hired::SIGNATURE_HASH, Payroll::SalaryChanged::SIGNATURE_HASH];
+        let (mut end, mut found) = (self.firm.rpc().header(Tag::Finalized).await?.number + 1, Vec::new());
+        while !paid_at.is_empty() {
+            if end <= self.firm.client.network().deployed_at {
+                // Somebody was never paid and never hired, so a stale backend has left logs out.
+                return Err(RpcError::Missing.into());
+            }
+            let first = end.saturating_sub(BLOCKS_PER_QUERY);
+            let logs = self.firm.locate([first, end - 1], json!([kinds])).await?;
+            for logs in logs.chunk_by(|a, b| a.transaction_hash == b.transaction_hash).rev() {
+                let set_at = logs[0].block_number.to::<u64>();
+                let workers: Vec<_> = (logs.iter().map(|set| Address::from_word(set.log.topics()[1])))
+                    .filter(|worker| paid_at.remove(worker).is_some_and(|paid_at| paid_at <= set_at))
+                    .collect();
+                if !workers.is_empty() {
+                    let rejections = self.firm.rejections_of(&logs[0]).await?;
+                    found.extend(
+                        workers.into_iter().map(Rejection::Salary).filter(|it| rejections.contains(it)),
+                    );
+                }
+            }
+            end = first;
+            paid_at.retain(|_, &mut paid_at| paid_at < end.max(1));
+        }
+        Ok(found)
     }
 
     async fn differences(&self, rows: &[Row<Terms>]) -> Result<Vec<Problem>, Error> {
@@ -66,7 +108,7 @@ impl Employer {
         Ok(problems)
     }
 
-    async fn records(&self, rows: &[Row<Terms>]) -> Result<Vec<WorkerRecord>, Error> {
+    async fn records<T>(&self, rows: &[Row<T>]) -> Result<Vec<WorkerRecord>, Error> {
         let calls: Vec<_> = rows.iter().map(|row| Payroll::workerOfCall { account: row.worker }).collect();
         Ok(self.firm.rpc().call_each(self.firm.address(), &calls, Tag::Finalized).await?)
     }
