@@ -37,6 +37,35 @@ function isMissing(error: unknown): boolean {
   )
 }
 
+/** The furthest that any backend has been seen to be, by which the stale ones are known. */
+const furthest = new WeakMap<Client, Partial<Record<NewestTag, BlockId>>>()
+
+export type NewestTag = 'latest' | 'finalized'
+
+/** For one client the finalized block never moves back, and the head only if every answer is lower. */
+export async function getNewestBlock(ledger: Client, blockTag: NewestTag): Promise<BlockId> {
+  const seen = furthest.get(ledger) ?? {}
+  furthest.set(ledger, seen)
+  for (let retry = 0; ; retry++) {
+    const { number, hash } = await getBlock(ledger, { blockTag })
+    const isBehind = (known?: BlockId) => known !== undefined && number < known.number
+    if (seen.finalized && isBehind(seen.finalized)) {
+      if (blockTag === 'finalized') return seen.finalized
+      if (retry === RETRIES) throw new BlockNotFoundError({})
+    } else if (!isBehind(seen[blockTag]) || retry === RETRIES) {
+      seen[blockTag] = { number, hash }
+      return { number, hash }
+    }
+  }
+}
+
+/** Reads state by the hash of `getNewestBlock`. A stale backend would take the tag for an older block. */
+export const readNewest = <T>(
+  ledger: Client,
+  blockTag: NewestTag,
+  read: (at: { blockHash: Hash }) => Promise<T>,
+) => untilFound(async () => read({ blockHash: (await getNewestBlock(ledger, blockTag)).hash }))
+
 /** The hash of the final block at this height, or `undefined` if none is known yet. */
 export async function getFinalHash(ledger: Client, number: bigint): Promise<Hash | undefined> {
   try {

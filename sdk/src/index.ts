@@ -26,7 +26,10 @@ export {
   type BlockId,
   getAncestorHash,
   getFinalHash,
+  getNewestBlock,
   MAX_FORK_BLOCKS,
+  type NewestTag,
+  readNewest,
   untilFound,
 } from './blocks.ts'
 export type { Fault, VeilConfig } from './context.ts'

@@ -17,6 +17,7 @@ import {
 import { exactDollars, formatMicros } from '../src/format.ts'
 import { payrollAbi } from '../src/payroll/abi.ts'
 import {
+  answerAsStale,
   type Browser,
   card,
   installWallet,
@@ -488,6 +489,63 @@ test('a rejected salary is named, when hiring and when the file is chosen again'
   await choose()
   await press(page, 'Compare with their present terms')
   await see(page, `${newcomer} has a salary of $0.00, and the file says $100.00`)
+
+  const payRun = card(page, 'Pay run')
+  await upload(payRun, 'april.csv', `address,bonus\n${newcomer},`)
+  await payRun.getByText('april.csv').waitFor()
+  expect(await payRun.innerText()).toContain('Line 2: The network rejected this salary')
+})
+
+const grantsOfAuditor = () =>
+  ledger().readContract({
+    address: net.sample.payroll,
+    abi: payrollAbi,
+    functionName: 'disclosedTo',
+    args: [privateKeyToAddress(net.sample.auditor.key)],
+  })
+
+test('a grant whose carries were rejected is taken back, since it would show limb sums', async () => {
+  const alter = (data: Hex) => (data.length > 1000 ? spoilLastInput(data) : data)
+  const page = await withWallet('/#/employer', net.sample.employer.key, { alter })
+  const auditors = card(page, 'Auditors')
+  await press(auditors, 'Grant')
+  await see(auditors, /May read run|would have shown/)
+  await expect.poll(grantsOfAuditor, { timeout: 60_000 }).toBe(0n)
+  await see(auditors, 'would have shown more than the totals')
+})
+
+test('a stale backend keeps no auditor from being revoked', async () => {
+  const page = await asEmployer()
+  await answerAsStale(page, net, ['disclosedTo(address)'])
+  await press(page, 'Grant')
+  await page.getByRole('button', { name: 'Revoke' }).first().click()
+  await expect.poll(grantsOfAuditor, { timeout: 60_000 }).toBe(0n)
+})
+
+test('a stale backend does not make a run that was just paid seem to be of another file', async () => {
+  const page = await asEmployer()
+  const payRun = card(page, 'Pay run')
+  await upload(payRun, 'may.csv', `address,bonus\n${BEN.address},5`)
+  await payRun.getByText('may.csv').waitFor()
+  await answerAsStale(page, net, ['runOf(uint32)'])
+  await press(payRun, 'Encrypt and pay 1 worker')
+  expect(await payRun.getByText(/is final\.|another file, and not/).innerText()).toContain(
+    'is final',
+  )
+})
+
+test('a wallet whose signatures are random draws an equal advance again only on purpose', async () => {
+  const page = await withWallet('/#/worker', BEN.key, { signsAtRandom: true })
+  const advance = card(page, 'Advance')
+  await press(advance, 'Show headroom')
+  for (const outcome of ['$1.00 advanced', /cannot tell whether|\$1\.00 advanced/]) {
+    await advance.getByLabel('Amount of the advance').fill('1')
+    await press(advance, 'Take advance')
+    await see(advance, outcome)
+  }
+  expect(await advance.innerText()).toContain('cannot tell whether')
+  await press(advance, 'Take another')
+  await see(advance, formatMicros((LIMIT - 200n) * 10_000n))
 })
 
 test('in all of that, no amount and no key left the browser or was stored', () => {

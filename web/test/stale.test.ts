@@ -1,6 +1,6 @@
 /** The pages behind a load balancer, one of whose backends stopped on an abandoned fork. */
 
-import { getAncestorHash, getFinalHash } from '@veilpay/sdk'
+import { getAncestorHash, getFinalHash, readNewest } from '@veilpay/sdk'
 import { createPublicClient, custom, type Hash, type Hex, numberToHex } from 'viem'
 import { expect, test } from 'vitest'
 import { finalized } from '../src/payroll/contract.ts'
@@ -55,6 +55,16 @@ test.each([true, false])(
     }
   },
 )
+
+test.each(['latest', 'finalized'] as const)('state at %s never moves back', async (tag) => {
+  const backends = [healthy, { finalized: 100n, isForked: true }]
+  let calls = 0
+  const ledger = ledgerOf((call) => answer(backends[calls++ % 2] ?? healthy, call, true))
+  for (let round = 0; round < 4; round++) {
+    const at = await readNewest(ledger, tag, async ({ blockHash }) => blockHash)
+    expect(at).toBe(hashAt(healthy, heightOf(healthy, tag)))
+  }
+})
 
 test('a transaction is not called final on the receipt of an abandoned fork', async () => {
   const stale = { finalized: 100n, isForked: true }

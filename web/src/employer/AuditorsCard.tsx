@@ -1,6 +1,7 @@
 import { type Progress, shapeOf } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
-import { type Address, type Hash, isAddress } from 'viem'
+import { type Address, isAddress, parseEventLogs } from 'viem'
+import { payrollAbi } from '../payroll/abi.ts'
 import { AMOUNT_NAMES, finalized, included, payrollOf } from '../payroll/contract.ts'
 import type { Firm } from '../payroll/firm.ts'
 import type { Session } from '../session.ts'
@@ -10,17 +11,23 @@ import { Avatar, Card, Failure } from '../ui/parts.tsx'
 
 type Props = { session: Session; firm: Firm; onChange: () => void }
 
+const SPOILED =
+  'The network rejected a part of this grant, and its copies would have shown more than the totals.'
+
 export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Props) {
   const [address, setAddress] = useState<string>(session.sample?.auditor.address ?? '')
   const [chosenRun, setChosenRun] = useState<number>()
   const change = useTask<void, Progress | undefined>()
-  const { read, write } = payrollOf(session)
+  const { write } = payrollOf(session)
   const run = chosenRun ?? runs[0]?.run
 
-  const apply = async (sent: Promise<Hash>) => {
-    const receipt = await included(session, sent)
+  // One transaction revokes only so many grants. A stale backend could say that there are none.
+  const revokeAll = async (auditor: Address): Promise<void> => {
+    const receipt = await included(session, write.revokeAccess([auditor]))
     onChange()
-    await finalized(session, receipt)
+    const { logs } = await finalized(session, receipt)
+    const [revoked] = parseEventLogs({ abi: payrollAbi, eventName: 'AccessRevoked', logs })
+    if (revoked?.args.remaining) return revokeAll(auditor)
   }
   const grant = (event: Event) => {
     event.preventDefault()
@@ -44,14 +51,18 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
           inputs,
         })
       onProgress(undefined)
-      await apply(write.grantAuditor([address, chosen.run, carries]))
+      const receipt = await included(session, write.grantAuditor([address, chosen.run, carries]))
+      onChange()
+      if ((await session.wallet.judgeInputs(receipt)).some(({ rejected }) => rejected)) {
+        await revokeAll(address).catch((cause: unknown) => {
+          throw new Error(`${SPOILED} Revoke this auditor at once.`, { cause })
+        })
+        throw new Error(`${SPOILED} So all of this auditor's grants were revoked.`)
+      }
+      await finalized(session, receipt)
     })
   }
-  const revoke = (auditor: Address) =>
-    change.start(async () => {
-      // One transaction revokes only so many grants.
-      while ((await read.disclosedTo([auditor])) > 0n) await apply(write.revokeAccess([auditor]))
-    })
+  const revoke = (auditor: Address) => change.start(() => revokeAll(auditor))
 
   return (
     <Card title="Auditors">

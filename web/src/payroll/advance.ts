@@ -35,27 +35,35 @@ type Advance = {
   signal: AbortSignal
 }
 
-/** The worker has drawn this amount more often than they knew, and nothing was sent. */
+/** The worker has drawn this amount more often than they knew, or may have. Nothing was sent. */
 export class RepeatedAdvanceError extends Error {
   readonly drawCents: bigint
   readonly count: number
+  /** If not, `count` is of all advances since the last pay, whatever their amounts. */
+  readonly isCertain: boolean
 
-  constructor(drawCents: bigint, count: number) {
+  constructor(drawCents: bigint, count: number, isCertain: boolean) {
     super('This amount was drawn before.')
     this.drawCents = drawCents
     this.count = count
+    this.isCertain = isCertain
   }
 }
 
 /** Equal advances have the references '', '2', '3' and so on, as `veilpay advance` can give them. */
-async function unusedKey(session: Session, { drawCents, equalBefore }: Advance) {
+async function unusedKey(session: Session, { credit, drawCents, equalBefore }: Advance) {
   const { address, firm, network, wallet } = session
   const intent = { chainId: network.chainId, firm, action: 'advance', cents: drawCents } as const
   const keyOf = await idempotencyKeys(wallet.signMessage, intent)
   for (let count = 0; ; count++) {
     const key = keyOf(count === 0 ? '' : String(count + 1))
     if ((await payrollOf(session).read.doneAt([address, key])) !== 0n) continue
-    if (count > equalBefore) throw new RepeatedAdvanceError(drawCents, count)
+    if (count > equalBefore) throw new RepeatedAdvanceError(drawCents, count, true)
+    if (equalBefore === 0 && credit.advances > 0) {
+      // An unused key proves nothing if the wallet signs differently each time.
+      const again = await idempotencyKeys(wallet.signMessage, intent)
+      if (again('') !== key) throw new RepeatedAdvanceError(drawCents, credit.advances, false)
+    }
     return key
   }
 }

@@ -3,6 +3,7 @@
  * interrupted, in any browser or on the command line, goes on by simply being started again.
  */
 
+import { type NewestTag, readNewest } from '@veilpay/sdk'
 import type { Address, Hash } from 'viem'
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
@@ -16,10 +17,8 @@ import { refuseAny, rejectionsOf } from './rejections.ts'
 const BATCH_SIZE = 15
 const ACCOUNTS_PER_CALL = 500
 
-type BlockTag = 'latest' | 'finalized'
-
 export type Job = {
-  areDone: (workers: Address[], blockTag: BlockTag) => Promise<readonly boolean[]>
+  areDone: (workers: Address[], at: { blockHash: Hash }) => Promise<readonly boolean[]>
   /** Encrypts a batch, and returns the way to send it. */
   prepare: (rows: Row[]) => Promise<() => Promise<Hash>>
 }
@@ -41,7 +40,7 @@ export function hiring(session: Session): Job {
     limit: await encrypt(cents.limit),
   })
   return {
-    areDone: (workers, blockTag) => read.areEmployed([workers], { blockTag }),
+    areDone: (workers, at) => read.areEmployed([workers], at),
     prepare: async (rows) => {
       const hires = await Promise.all(rows.map(terms))
       const inputs = hires.flatMap(({ salary, limit }) => [salary, limit])
@@ -60,7 +59,7 @@ function paying(session: Session, run: number, file: PayFile): Job {
   // No bonus is an encrypted zero, so that the ledger does not show who got one.
   const bonus = async ({ cents }: Row) => (await encryptCents(session, cents.bonus ?? 0n)).input
   return {
-    areDone: (workers, blockTag) => read.arePaid([run, workers], { blockTag }),
+    areDone: (workers, at) => read.arePaid([run, workers], at),
     prepare: async (rows) => {
       const bonuses = await Promise.all(rows.map(bonus))
       await checkAmounts(session, bonuses)
@@ -71,16 +70,17 @@ function paying(session: Session, run: number, file: PayFile): Job {
 
 /** The rows that the ledger does not show as done. */
 export async function remaining(
+  { ledger }: Session,
   job: Pick<Job, 'areDone'>,
   rows: Row[],
-  blockTag: BlockTag,
+  blockTag: NewestTag,
 ): Promise<Row[]> {
-  const calls = []
-  for (let start = 0; start < rows.length; start += ACCOUNTS_PER_CALL) {
-    const workers = rows.slice(start, start + ACCOUNTS_PER_CALL).map(({ worker }) => worker)
-    calls.push(job.areDone(workers, blockTag))
-  }
-  const done = (await Promise.all(calls)).flat()
+  const groups: Address[][] = []
+  for (let start = 0; start < rows.length; start += ACCOUNTS_PER_CALL)
+    groups.push(rows.slice(start, start + ACCOUNTS_PER_CALL).map(({ worker }) => worker))
+  const done = await readNewest(ledger, blockTag, async (at) =>
+    (await Promise.all(groups.map((workers) => job.areDone(workers, at)))).flat(),
+  )
   return rows.filter((_, i) => !done[i])
 }
 
@@ -99,7 +99,7 @@ export async function complete(
   const accepted = new Set<Hash>()
   for (let unsettled = rows; unsettled.length > 0; ) {
     signal.throwIfAborted()
-    const unsent = await remaining(job, unsettled, 'latest')
+    const unsent = await remaining(session, job, unsettled, 'latest')
     const counts = { total, onLedger: total - unsent.length, final: total - unsettled.length }
     if (unsent.length > 0) {
       report({ doing: 'encrypting', ...counts })
@@ -114,7 +114,7 @@ export async function complete(
       report({ doing: 'finalizing', ...counts })
       await nextPoll()
     }
-    unsettled = await remaining(job, unsettled, 'finalized')
+    unsettled = await remaining(session, job, unsettled, 'finalized')
   }
   return accepted
 }
@@ -129,18 +129,27 @@ export async function completeRun(
 ) {
   const accepted = await complete(session, paying(session, run, file), rows, report, signal)
   const { ledger, firm } = session
-  const record = await payrollOf(session).read.runOf([run], { blockTag: 'finalized' })
+  const record = await readNewest(ledger, 'finalized', (at) =>
+    payrollOf(session).read.runOf([run], at),
+  )
   if (record.fingerprint !== file.fingerprint)
     throw new Error(`Run ${run} was paid from another file, and not from this one.`)
 
   // Whoever sent the other batches may not have stayed to see what became of their bonuses.
   const query = { address: firm, abi: payrollAbi, eventName: 'BatchPaid', args: { run } } as const
-  const batches = await followLogs(
+  const readBatches = followLogs(
     session,
     record.startedAt,
     (range) => ledger.getContractEvents({ ...query, ...range }),
     (logs) => logs,
-  )()
+  )
+  let batches = await readBatches()
+  // A stale backend may leave the last ones out.
+  while ((batches.at(-1)?.args.workersPaid ?? 0) < record.workersPaid) {
+    signal.throwIfAborted()
+    await nextPoll()
+    batches = await readBatches()
+  }
   const rejections: string[] = []
   for (const { transactionHash: hash } of batches) {
     if (accepted.has(hash)) continue

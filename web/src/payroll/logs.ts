@@ -1,4 +1,4 @@
-import { MAX_FORK_BLOCKS } from '@veilpay/sdk'
+import { getNewestBlock, MAX_FORK_BLOCKS } from '@veilpay/sdk'
 import type { Site } from '../site.ts'
 
 const BLOCKS_PER_QUERY = 2000n
@@ -23,7 +23,7 @@ export function followLogs<Log extends { blockNumber: bigint }, Entry>(
 
   return async () => {
     const [finalized, head] = await Promise.all([
-      ledger.getBlock({ blockTag: 'finalized' }),
+      getNewestBlock(ledger, 'finalized'),
       ledger.getBlockNumber(),
     ])
     // Calls may overlap, so each works from one snapshot.

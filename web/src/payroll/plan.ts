@@ -1,11 +1,13 @@
 /** Which run a pay file belongs to. Only the run's fingerprint on the ledger can say. */
 
+import { readNewest } from '@veilpay/sdk'
 import { plural } from '../format.ts'
 import type { Session } from '../session.ts'
 import { hiring, remaining } from './batches.ts'
 import { payrollOf } from './contract.ts'
 import { PAY_LAYOUT, type Problem, parseCsv, type Row } from './csv.ts'
 import { type FingerprintKey, fingerprintKey, keyRequest, type PayFile } from './fingerprint.ts'
+import { rejectedSalaries } from './terms.ts'
 
 /** How many run numbers, down from the latest, are searched for a file. Two years of weekly pay. */
 const RUNS_SEARCHED = 104
@@ -32,17 +34,17 @@ async function keyOf(session: Session): Promise<FingerprintKey> {
 /** Newest first. */
 export async function recentRuns(session: Session, count: number) {
   const { read } = payrollOf(session)
-  const latest = await read.latestRun()
-  const numbers = Array.from({ length: Math.min(count, latest + 1) }, (_, i) => latest - i)
-  const runs = await Promise.all(
-    numbers.map(async (run) => ({ run, ...(await read.runOf([run])) })),
-  )
+  const runs = await readNewest(session.ledger, 'latest', async (at) => {
+    const latest = await read.latestRun(at)
+    const numbers = Array.from({ length: Math.min(count, latest + 1) }, (_, i) => latest - i)
+    return Promise.all(numbers.map(async (run) => ({ run, ...(await read.runOf([run], at)) })))
+  })
   return runs.filter(({ workersPaid }) => workersPaid > 0)
 }
 
 export async function planPay(session: Session, csv: string): Promise<PayPlan> {
   const { rows, problems } = parseCsv(csv, PAY_LAYOUT)
-  const strangers = new Set(await remaining(hiring(session), rows, 'latest'))
+  const strangers = new Set(await remaining(session, hiring(session), rows, 'latest'))
   const refuse = (among: Row[]): PayPlan => {
     for (const { line } of among.filter((row) => strangers.has(row)))
       problems.push({ line, message: 'This address does not work here. Hire it first.' })
@@ -54,6 +56,8 @@ export async function planPay(session: Session, csv: string): Promise<PayPlan> {
   // Somebody who was paid and then dismissed must not keep the run from being finished.
   const choices = plan.choices.filter(({ unpaid }) => !unpaid.some((row) => strangers.has(row)))
   if (choices.length === 0) return refuse(plan.choices[0]?.unpaid ?? rows)
+  const due = new Set(choices.flatMap(({ unpaid }) => unpaid))
+  problems.push(...(await rejectedSalaries(session, [...due])))
   return { rows, problems, choices, note: plan.note }
 }
 
@@ -76,7 +80,8 @@ async function chooseRun(
   const { run, workersPaid, size, fingerprint, startedAt } = own ?? latest
   const { read } = payrollOf(session)
   const unpaid = await remaining(
-    { areDone: (workers) => read.arePaid([run, workers]) },
+    session,
+    { areDone: (workers, at) => read.arePaid([run, workers], at) },
     rows,
     'latest',
   )

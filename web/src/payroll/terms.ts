@@ -1,15 +1,21 @@
 /** Holding a file of workers against the terms that the firm already has for them. */
 
-import type { WaitOptions } from '@veilpay/sdk'
+import { readNewest, type WaitOptions } from '@veilpay/sdk'
+import { getAbiItem, type Hash } from 'viem'
 import { formatCents } from '../format.ts'
 import type { Session } from '../session.ts'
+import { payrollAbi } from './abi.ts'
 import { isSet, payrollOf } from './contract.ts'
 import type { Problem, Row } from './csv.ts'
+import { followLogs } from './logs.ts'
 
 const recordsOf = (session: Session, rows: Row[]) =>
-  Promise.all(
-    rows.map(async (row) => ({ row, ...(await payrollOf(session).read.workerOf([row.worker])) })),
-  )
+  readNewest(session.ledger, 'latest', (at) => {
+    const { read } = payrollOf(session)
+    return Promise.all(
+      rows.map(async (row) => ({ row, ...(await read.workerOf([row.worker], at)) })),
+    )
+  })
 
 export type Roster = { newcomers: Row[]; employed: Row[]; dismissed: Row[] }
 
@@ -38,4 +44,43 @@ export async function differences(session: Session, rows: Row[], options: WaitOp
       return present === given ? [] : [{ line, message }]
     }),
   )
+}
+
+const SALARY_EVENTS = [
+  getAbiItem({ abi: payrollAbi, name: 'Hired' }),
+  getAbiItem({ abi: payrollAbi, name: 'SalaryChanged' }),
+] as const
+
+/**
+ * Whoever set a salary may not have stayed to see it rejected, and a pay of $0 uses up the worker's
+ * place in a run. So each salary that was set since its worker's last pay is looked up.
+ */
+export async function rejectedSalaries(session: Session, rows: Row[]): Promise<Problem[]> {
+  const { firm, ledger, network, wallet } = session
+  const records = await recordsOf(session, rows)
+  if (records.length === 0) return []
+  const since = records.map(({ paidAt }) => paidAt).reduce((a, b) => (a < b ? a : b))
+  const logs = await followLogs(
+    session,
+    since || network.deployedAt,
+    (range) => ledger.getLogs({ address: firm, events: SALARY_EVENTS, strict: true, ...range }),
+    (logs) => logs,
+  )()
+  const settings = new Map(logs.map((log) => [log.args.salary, log]))
+  const unchecked = new Set<Hash>()
+  for (const { salary, paidAt } of records) {
+    const setting = settings.get(salary)
+    if (!setting && paidAt === 0n) throw new Error('The ledger is behind. Choose the file again.')
+    if (setting && setting.blockNumber >= paidAt) unchecked.add(setting.transactionHash)
+  }
+  const rejected = new Set<Hash>()
+  for (const hash of unchecked) {
+    const verdicts = await wallet.judgeInputs(await ledger.getTransactionReceipt({ hash }))
+    for (const verdict of verdicts) if (verdict.rejected) rejected.add(verdict.handle)
+  }
+  const message =
+    'The network rejected this salary, and counts it as $0.00. Set it again with `veilpay payroll salary`.'
+  return records
+    .filter(({ salary }) => rejected.has(salary))
+    .map(({ row: { line } }) => ({ line, message }))
 }

@@ -1,6 +1,13 @@
 /** A worker's handles on the ledger, and the requests that named them. */
 
-import { type BlockId, decryptionAbi, getAncestorHash, type Handle, untilFound } from '@veilpay/sdk'
+import {
+  type BlockId,
+  decryptionAbi,
+  getAncestorHash,
+  getNewestBlock,
+  type Handle,
+  untilFound,
+} from '@veilpay/sdk'
 import { type Address, type Hash, type Hex, isAddressEqual } from 'viem'
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
@@ -16,7 +23,13 @@ export type Payslip = {
   bonusToDate: Handle
 }
 
-export type Credit = { version: bigint; headroom: Handle; limit: Handle }
+export type Credit = {
+  version: bigint
+  headroom: Handle
+  limit: Handle
+  /** How many were settled since the last pay. */
+  advances: number
+}
 
 export type WorkerRecord = {
   employer: Address
@@ -78,7 +91,7 @@ export function followWorker(session: Session): () => Promise<WorkerRecord> {
   let balance: Handle | undefined
   let heldHeadroom: Handle | undefined
   return async () => {
-    const head = await session.ledger.getBlock()
+    const head = await getNewestBlock(session.ledger, 'latest')
     const at = { blockHash: head.hash }
     const [employer, worker, [version, headroom]] = await Promise.all([
       read.employer(),
@@ -93,8 +106,9 @@ export function followWorker(session: Session): () => Promise<WorkerRecord> {
     // This handle hashes every payment, so it also changes when one is replaced.
     if (worker.balance !== balance) payslips = await readPayslips(session, head, worker.paidAt)
     balance = worker.balance
-    const { employed, salary, limit, owed } = worker
-    return { employer, employed, salary, payslips, owed, credit: { version, headroom, limit } }
+    const { employed, salary, limit, owed, advances } = worker
+    const credit = { version, headroom, limit, advances }
+    return { employer, employed, salary, payslips, owed, credit }
   }
 }
 

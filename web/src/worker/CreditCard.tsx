@@ -105,8 +105,11 @@ export function CreditCard({ session, worker: { credit, employed }, vault, onCha
       {repeat && (
         <Notice tone="info">
           <p>
-            You have already taken {plural(repeat.count, 'advance')} of{' '}
-            {formatCents(repeat.drawCents)}, so nothing was drawn now.
+            You have already taken {plural(repeat.count, 'advance')}{' '}
+            {repeat.isCertain
+              ? `of ${formatCents(repeat.drawCents)}`
+              : 'since your last pay, and this wallet cannot tell whether this is a repeat'}
+            , so nothing was drawn now.
           </p>
           <button
             type="button"

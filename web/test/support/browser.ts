@@ -1,8 +1,9 @@
 /** Real Chromium, with all that its pages send written down. */
 
 import { execFileSync } from 'node:child_process'
+import { randomBytes } from 'node:crypto'
 import { type BrowserContextOptions, chromium, type Locator, type Page } from 'playwright-core'
-import { type Hex, hexToBigInt, numberToHex } from 'viem'
+import { type Hex, hexToBigInt, numberToHex, toFunctionSelector, toHex } from 'viem'
 import { expect, onTestFinished } from 'vitest'
 import { inRepository, type Localnet } from '../../../sdk/test/support/localnet.ts'
 
@@ -47,7 +48,7 @@ export async function launch(net: Localnet) {
 }
 
 /** What a wallet can do behind a page's back. They may be changed while the page is open. */
-export type Quirks = { selected?: Hex; alter?: (data: Hex) => Hex }
+export type Quirks = { selected?: Hex; alter?: (data: Hex) => Hex; signsAtRandom?: boolean }
 
 /** Gives the page a wallet whose key stays in this process. Returns the prompts that it showed. */
 export async function installWallet(
@@ -65,6 +66,7 @@ export async function installWallet(
     prompts.push(method)
     if (method === 'eth_requestAccounts') return [wallet.account.address]
     if (method === 'eth_signTypedData_v4') return wallet.signTypedData(JSON.parse(params[1]))
+    if (method === 'personal_sign' && quirks.signsAtRandom) return toHex(randomBytes(65))
     if (method === 'personal_sign')
       return wallet.signMessage({ message: { raw: params[0] as unknown as Hex } })
     if (method !== 'eth_sendTransaction') throw new Error(`the wallet cannot ${method}`)
@@ -77,6 +79,27 @@ export async function installWallet(
   })
   await page.addInitScript('window.ethereum = { request: (call) => window.askWallet(call) }')
   return prompts
+}
+
+/**
+ * Answers each call of these functions as a backend would that stopped before their values were
+ * written. A call that names a block by hash gets past it, since it would not have that block.
+ */
+export async function answerAsStale(page: Page, net: Localnet, functions: string[]) {
+  const selectors = functions.map((signature) => toFunctionSelector(signature))
+  const isStale = ({ method, params }: { method: string; params: [{ data: Hex }, unknown] }) =>
+    method === 'eth_call' &&
+    typeof params[1] === 'string' &&
+    selectors.some((selector) => params[0].data.startsWith(selector))
+  await page.route(net.network.ledger, async (route) => {
+    const calls = [route.request().postDataJSON()].flat()
+    if (!calls.some(isStale)) return route.continue()
+    const response = await route.fetch()
+    const json = await response.json()
+    for (const [i, reply] of [json].flat().entries())
+      if (isStale(calls[i])) reply.result = '0x'.padEnd(reply.result.length, '0')
+    await route.fulfill({ response, json })
+  })
 }
 
 export const card = (page: Page, name: string) => page.getByRole('region', { name, exact: true })
