@@ -8,7 +8,7 @@ A second independent review broke promises that the first audit had passed. Each
 | 2 | Any contract could pose as a payroll, be handed an employer's file, and learn a worker's salary at another firm by naming it as the headroom. | `933f67a` | `nothing_is_encrypted_or_decrypted_for_a_contract_that_poses_as_a_payroll`, and in the browser `a link to a contract that poses as a payroll opens no page, for worker or employer` |
 | 3 | Nothing verified the network's contracts, so a deployer could read everything, and a swapped member in the network file went unnoticed. | `933f67a` | `nodes_and_clients_refuse_a_network_whose_deployer_kept_power`, and in TypeScript `nothing is encrypted on a network whose deployer kept power` |
 | 4 | Auditors and tax authorities opened limb sums, which gave away a worker's exact salary and bonus. | `a95fd94` | `test_aTaxAuthorityCannotTellTheSalaryFromTheBonus`, `testFuzz_anAuditorSeesLimbsThatFollowFromTheValuesAlone` |
-| 5 | A linked contract could make the pages send the worker's address to any server, and the pages had no content security policy. | `933f67a` | `a linked contract cannot send the browser to a stranger`, `pages served as static files can reach the network and nobody else` |
+| 5 | A linked contract could make the pages send the worker's address to any server, and the pages had no content security policy. | `933f67a` | `a linked contract cannot send the browser to a stranger`, `pages served %s can reach the network and nobody else` |
 | 6 | An error in reply to a transaction was taken as a refusal, although the transaction landed. Repeating `payroll fund` then deposited twice. | `ee96b3a`, `17c7c9b`, `e0be9e8` | `money_moves_once_however_often_a_command_is_repeated`, `a_transaction_that_was_taken_lands_once_whatever_error_came_back`, `a_repeated_command_says_that_it_is_done_and_changes_nothing`, `a_run_that_fails_half_way_waits_for_what_it_has_sent_and_says_that_some_are_paid` |
 | 7 | A sender believed a `pending` nonce that skips gaps, and never sent the lost transactions again. It never raised a fee either. | `ee96b3a`, `17c7c9b` | `a_pending_nonce_that_skips_gaps_does_not_hide_lost_transactions`, `a_run_is_paid_although_the_pending_nonce_counts_transactions_that_were_lost`, `fees_follow_a_base_fee_that_rises_and_an_earlier_process_that_paid_too_little_holds_up_nothing` |
 | 8 | The pay page guessed a file's run from who was unpaid, so it resumed a finished run, and said that people were paid who were not. | `cfe8ef5`, `b45fd8c` | `next month's file starts a new run after a hire, and no browser pays it again unasked`, and on the command line `a_changed_file_resumes_nothing_and_the_same_file_is_not_paid_twice` |
@@ -50,8 +50,8 @@ The simulator now runs `FinalHashes` against a stale backend. With the old two c
 - The payroll clients read payslips, settlements and disclosures from whichever block was at a height.
 - The pages called a transaction final on a fork's receipt, and kept a fork's logs for good.
 
-**What is left.** A single read at `latest` can be stale, and so can one at `finalized` in TypeScript. It is then true of an earlier moment or of an abandoned fork, and no share
-is released on it. A process whose every backend is stale cannot tell. The Rust payroll client's reads by hash have no test behind the balancer.
+**What is left.** A read at `latest` that names no hash can be stale. It is then true of an earlier moment or of an abandoned fork, and no share
+is released on it. A process whose every backend is stale cannot tell.
 
 **Why the first audit missed it.** Each node had one ledger node to itself, which was up, down or late, but always agreed with itself. The simulator answered a reload from the true chain.
 
@@ -160,8 +160,7 @@ mistakes, and so save even the batch that a wallet relays. It changes the execut
 **Others of the same kind.** The page blamed a rejected advance on the worker's limit. A rejected deposit uses up its idempotency key, and would have been
 reported as made before.
 
-**What is left.** A bonus that is spoiled after the check still uses up its worker's place in that run. Paying does not look again at a salary that was
-rejected earlier.
+**What is left.** A bonus that is spoiled after the check still uses up its worker's place in that run.
 
 **Why the first audit missed it.** It sent bad inputs as an attacker, and saw the zero that the design promised. It never asked what their sender was told.
 
@@ -226,3 +225,46 @@ The first audit tore the log only with a few of its own first bytes, and never w
 **14.** `eth_estimateGas` now runs in an empty block after the head, with the next number and a later time, and so does `eth_call` at `pending`. A margin in the clients lost: the Rust
 sender adds a quarter, but wallets need not, and no margin fits every contract. Some other ledgers also estimate at the head, and there a margin is the only help. The first audit's clients
 set their own gas, and never asked for an estimate.
+
+## Checking the fixes
+
+A third review, by somebody who wrote none of the fixes, held each against its finding. Every commit in the table is on the main branch, and every test exists.
+It found these, and each test failed before its fix.
+
+| Kind | What was still wrong | Now | Test |
+|---|---|---|---|
+| Finding 1 | The payroll clients read state at `latest`. Behind the balancer a revocation found no grant, sent nothing, and **left the auditor reading**. A firm showed no run, and granting was refused hundreds of times in a row. | State is read by the hash of a head that never moves back, and gas is also estimated there. | `a_stale_backend_hides_no_run_from_an_employer_and_no_grant_from_a_revocation`, `a stale backend keeps no auditor from being revoked` |
+| Findings 1 and 8 | After a stale read at `finalized`, the page said that the run which it had just paid was paid from another file. | The same, with `readNewest`. | `a stale backend does not make a run that was just paid seem to be of another file` |
+| Finding 2 | `payslip` and `advance` did not say whose payroll they had opened. | They name the employer. | `each_party_sees_its_own_part_of_a_payday_and_no_more` |
+| Findings 4 and 9 | Carries that a wallet spoiled left limb sums in the auditor's copy, and the page reported success. | It judges the receipt, revokes the auditor and says why. | `a grant whose carries were rejected is taken back, since it would show limb sums` |
+| Finding 6 | Next month's equal deposit or advance moved no money, and exited with code 0. | Without a reference, a repeat counts as done only within an hour and before the next pay. Later it is refused. | `money_moves_once_however_often_a_command_is_repeated` |
+| Finding 6 | A wallet with random signatures drew a repeated advance twice. | If there was an advance since the last pay, the page has the text signed twice, and asks if the signatures differ. | `a wallet whose signatures are random draws an equal advance again only on purpose` |
+| Finding 9 | A salary that was rejected while nobody watched was paid as $0, which used up the worker's place in the run. | Both clients check each salary that was set since its worker's last pay, and pay nobody until it is set again. | `every_rejected_amount_is_named_with_its_worker`, `a rejected salary is named, when hiring and when the file is chosen again` |
+
+Letting a key expire lost, because a late repeat would then move the money twice. A refusal is wrong in neither case. The check of salaries searches the logs back to
+the last pay, which is 1,300 queries for a month of one-second blocks; that was counted, not measured. Opening the salaries lost, because paying would stop with the key nodes.
+
+**Judged, and left.**
+
+- A bonus that a wallet spoils uses up its worker's place in the run. It is named, the books add up, and the next run can pay it. Preventing it would make every pay wait for a decryption.
+- The search of 104 run numbers guards only against choosing an old file for a run that the employer begins on purpose. The threat model now gives its reach.
+- The command line signs the very carries that it has checked, so it does not judge them again.
+- The TypeScript SDK's checks of an application and of a handle still read `latest`. A stale answer can make them refuse wrongly, and the next try clears it.
+- The pages are tested against answers that are made stale, and not behind the real balancer.
+
+**The threat model** left out that an auditor learns a lone borrower's debt, that a rejected draw can publish its amount, and that rejections, deposits and grants are public. It now says so.
+
+**Were the fault tests loosened?** No. Every change since `4127358` to the fault tests, the storms, the checker, the audit and the simulator was read.
+
+| Change | Verdict |
+|---|---|
+| `squall.toml`, `gauntlet.toml` and their tests | Faults and assertions were only added. No limit, time, load or seed changed. Nodes now reach the same ledger node through the balancer. |
+| `crates/adversary/tests`, `crates/lab/tests` | New tests, a shared set-up, and more load with exact counts. |
+| The checker and `audit/` | Blocks became batches, and each check kept its condition. |
+| The simulator | Its invariants and seeds are the same, and the stale backend draws from a generator of its own. A reload can now fail, which is harder. |
+| `--again` and `--rehire` in `repeats.rs`, `employer.rs` and `local.rs` | Those lines mean to pay a file again or take a worker back, and the figures that they assert are unchanged. `files.rs` tests the refusals without the flags. |
+| `a_refused_transaction_uses_no_nonce` | It expects a narrower error. A refusal by the ledger itself has a new test in `recovering.rs`. |
+| `mutants/eight-shares.patch` | **It no longer applied**, which stopped `make mutants` before its first mutant. It now plants the same bug again. |
+
+This review changed one expectation itself. In `a_repeated_command_says_that_it_is_done_and_changes_nothing`, a restart that is repeated after a pay must now be refused,
+where it had to succeed. The treasury that the test asserts is the same.

@@ -56,6 +56,7 @@ Amounts are encrypted, so the contract cannot see that two are equal.
 
 The secret is the account's signature of a fixed text, which a browser's wallet can make too, so the page and the command line derive the same key.
 A wallet whose signatures are random gets a new key each time, and is protected only against draws that race. A key never expires. If it ended with
-the next pay, a repeat that followed a pay would draw again. The price is that next month's equal amount needs a `--reference`, and the command says so.
+the next pay, a repeat that followed a pay would draw again. The price is that next month's equal amount needs a `--reference`. Saying so with exit code 0
+left a script's deposit unmade, so it is now [a refusal](second-review.md#checking-the-fixes).
 
 Transfers have no contract to refuse them. `veilpay fund` tops a balance up, and ties each transfer to the nonce that follows the state which it read.
