@@ -233,7 +233,7 @@ It found these, and each test failed before its fix.
 
 | Kind | What was still wrong | Now | Test |
 |---|---|---|---|
-| Finding 1 | The payroll clients read state at `latest`. Behind the balancer a revocation found no grant, sent nothing, and **left the auditor reading**. A firm showed no run, and granting was refused hundreds of times in a row. | State is read by the hash of a head that never moves back, and gas is also estimated there. | `a_stale_backend_hides_no_run_from_an_employer_and_no_grant_from_a_revocation`, `a stale backend keeps no auditor from being revoked` |
+| Finding 1 | The payroll clients read state at `latest`. Behind the balancer a revocation found no grant, sent nothing, and **left the auditor reading**. A firm showed no run, and granting was refused hundreds of times in a row. | State is read by the hash of a head that never moves back, and gas is also estimated there. A search of logs is repeated if its backend is behind. | `a_stale_backend_hides_no_run_from_an_employer_and_no_grant_from_a_revocation`, `a stale backend keeps no auditor from being revoked` |
 | Findings 1 and 8 | After a stale read at `finalized`, the page said that the run which it had just paid was paid from another file. | The same, with `readNewest`. | `a stale backend does not make a run that was just paid seem to be of another file` |
 | Finding 2 | `payslip` and `advance` did not say whose payroll they had opened. | They name the employer. | `each_party_sees_its_own_part_of_a_payday_and_no_more` |
 | Findings 4 and 9 | Carries that a wallet spoiled left limb sums in the auditor's copy, and the page reported success. | It judges the receipt, revokes the auditor and says why. | `a grant whose carries were rejected is taken back, since it would show limb sums` |
@@ -252,16 +252,17 @@ the last pay, which is 1,300 queries for a month of one-second blocks; that was 
 - The TypeScript SDK's checks of an application and of a handle still read `latest`. A stale answer can make them refuse wrongly, and the next try clears it.
 - The pages are tested against answers that are made stale, and not behind the real balancer.
 
-**The threat model** left out that an auditor learns a lone borrower's debt, that a rejected draw can publish its amount, and that rejections, deposits and grants are public. It now says so.
+**The threat model** left out that an auditor learns a lone borrower's debt, that a rejected draw can publish its amount, that rejections, deposits and grants are public, and what the registrar can do. It now says so.
 
-**Were the fault tests loosened?** No. Every change since `4127358` to the fault tests, the storms, the checker, the audit and the simulator was read.
+**Were the fault tests loosened?** No. The changes from `4127358` to `27f26d4` in the fault tests, the storms, the checker, the audit and the simulator were read,
+and those up to `5a875cd` in their assertions and their load.
 
 | Change | Verdict |
 |---|---|
 | `squall.toml`, `gauntlet.toml` and their tests | Faults and assertions were only added. No limit, time, load or seed changed. Nodes now reach the same ledger node through the balancer. |
 | `crates/adversary/tests`, `crates/lab/tests` | New tests, a shared set-up, and more load with exact counts. |
 | The checker and `audit/` | Blocks became batches, and each check kept its condition. |
-| The simulator | Its invariants and seeds are the same, and the stale backend draws from a generator of its own. A reload can now fail, which is harder. |
+| The simulator | The stale backend draws from a generator of its own, and a reload can now fail, which is harder. Best-effort work then changed the load, so the same 300 seeds play other histories. Every invariant and hazard count remains, now for both tiers. |
 | `--again` and `--rehire` in `repeats.rs`, `employer.rs` and `local.rs` | Those lines mean to pay a file again or take a worker back, and the figures that they assert are unchanged. `files.rs` tests the refusals without the flags. |
 | `a_refused_transaction_uses_no_nonce` | It expects a narrower error. A refusal by the ledger itself has a new test in `recovering.rs`. |
 | `mutants/eight-shares.patch` | **It no longer applied**, which stopped `make mutants` before its first mutant. It now plants the same bug again. |
