@@ -77,7 +77,7 @@ impl Client {
     ) -> Result<bool, Error> {
         let call =
             Executor::appThatGrantedCall { reader, list: list.iter().map(|handle| handle.0).collect() };
-        Ok(self.rpc().call(self.network().contracts.executor, &call, Tag::Latest).await? == app.address)
+        Ok(self.rpc().call(self.network().contracts.executor, &call, Tag::Head).await? == app.address)
     }
 
     /// Checks that `app` may compute on `handle`. Do so before sending it anything derived from the handle's

@@ -5,7 +5,7 @@ use std::time::Duration;
 use alloy_sol_types::SolEvent;
 use futures::future::join_all;
 use serde_json::json;
-use veilpay_chain::{RpcError, Tag};
+use veilpay_chain::{RpcError, Tag, until_found};
 use veilpay_protocol::abi::{Decryption, Executor};
 use veilpay_protocol::{Address, Handle, PermanentGrant, SignedRequest, needed_grants};
 
@@ -65,7 +65,8 @@ impl Client {
             "fromBlock": format!("{first:#x}"),
             "toBlock": format!("{last:#x}"),
         }]);
-        let logs: Vec<alloy_primitives::LogData> = self.rpc().request("eth_getLogs", filter).await?;
+        let logs: Vec<alloy_primitives::LogData> =
+            until_found(|| self.rpc().request("eth_getLogs", filter.clone())).await?;
         let list = |log| {
             let event = Executor::GrantedForever::decode_log_data(log);
             event
