@@ -252,7 +252,7 @@ the last pay, which is 1,300 queries for a month of one-second blocks; that was 
 - The TypeScript SDK's checks of an application and of a handle still read `latest`. A stale answer can make them refuse wrongly, and the next try clears it.
 - The pages are tested against answers that are made stale, and not behind the real balancer.
 
-**The threat model** left out that an auditor learns a lone borrower's debt, that a rejected draw can publish its amount, that rejections, deposits and grants are public, and what the registrar can do. It now says so.
+**The threat model** left out that an auditor learns a lone borrower's debt, that a rejected draw can publish its amount, and that rejections, deposits and grants are public. It now says so.
 
 **Were the fault tests loosened?** No. The changes from `4127358` to `27f26d4` in the fault tests, the storms, the checker, the audit and the simulator were read,
 and those up to `5a875cd` in their assertions and their load.
