@@ -19,6 +19,7 @@ pub mod plain;
 mod policy;
 mod queue;
 mod recording;
+mod share;
 mod shortcut;
 mod sponsors;
 

@@ -72,6 +72,8 @@ pub struct Policy {
     pub small_sponsors_percent: u64,
     /// The most of the slots' time that small sponsors may take ahead of their turn.
     pub lane_percent: u64,
+    /// The same for their requests that are not marked, which pass only others of that kind.
+    pub unmarked_lane_percent: u64,
     /// A request gets into the lane only after this many blocks. Until then finality hides its wait.
     pub lane_after_blocks: u64,
     /// A requested sum that has waited this many blocks is taken like a payslip.
@@ -94,14 +96,15 @@ impl Default for Policy {
             ageing_s: 1800,
             request_delay_s: 600,
             marks_are_requests: false,
-            patience: 2000,
+            patience: 1500,
             least_speedup: 2,
             small_sponsor_ms: 100,
             small_sponsors_percent: 25,
             lane_percent: 50,
+            unmarked_lane_percent: 5,
             lane_after_blocks: 3,
             escalate_after_blocks: 85,
-            escalate_up_to_ms: 50,
+            escalate_up_to_ms: 100,
             best_effort_percent: 2,
             best_effort_window_bytes: 32 << 20,
             max_backlog_bytes: 3_600_000_000,

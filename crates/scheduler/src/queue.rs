@@ -14,18 +14,19 @@ use veilpay_protocol::Handle;
 use crate::{
     Capacity, Policy,
     graph::{Graph, Node, Priority, Rank},
+    share::Share,
     sponsors::Sponsors,
 };
 
 /// The lane can save up this much time of all slots, to absorb a few small sponsors arriving at once.
 const LANE_BURST_US: u64 = 2_000_000;
 /// Best effort saves up next to nothing, or it would take its savings at the start of a rush.
-const BEST_EFFORT_BURST_US: i64 = 100_000;
+const BEST_EFFORT_BURST_US: u64 = 10_000;
 const LEAST_ENTRIES_TO_PRUNE: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Line {
-    Lane,
+    Lane(Priority),
     Main,
     BestEffort,
 }
@@ -34,14 +35,29 @@ pub enum Line {
 type LaneEntry = (Priority, Reverse<(u64, Rank, Handle)>);
 type ByRank = BinaryHeap<Reverse<(Rank, Handle)>>;
 
+struct Shares {
+    awaited_lane: Share,
+    requested_lane: Share,
+    best_effort: Share,
+}
+
+impl Shares {
+    fn new(policy: &Policy, slots: u64) -> Self {
+        Self {
+            awaited_lane: Share::new(policy.lane_percent, slots * LANE_BURST_US),
+            requested_lane: Share::new(policy.unmarked_lane_percent, slots * LANE_BURST_US / 10),
+            best_effort: Share::new(policy.best_effort_percent, BEST_EFFORT_BURST_US),
+        }
+    }
+}
+
 pub struct Queue {
     main: ByRank,
     lane: BinaryHeap<LaneEntry>,
     best_effort: ByRank,
     /// The number of entries at which those that no longer hold are removed.
     prune_at: usize,
-    lane_credit_us: i64,
-    best_effort_credit_us: i64,
+    shares: Shares,
     policy: Policy,
     slots: u64,
     /// The largest load that counts as small.
@@ -57,8 +73,7 @@ impl Queue {
             lane,
             best_effort,
             prune_at: LEAST_ENTRIES_TO_PRUNE,
-            lane_credit_us: 0,
-            best_effort_credit_us: 0,
+            shares: Shares::new(&policy, capacity.slots),
             policy,
             slots: capacity.slots,
             small_us: 0,
@@ -67,7 +82,7 @@ impl Queue {
     }
 
     pub fn resize(&mut self, capacity: Capacity) {
-        self.slots = capacity.slots;
+        (self.slots, self.shares) = (capacity.slots, Shares::new(&self.policy, capacity.slots));
     }
 
     /// Decides anew who is small, once a block's operations are charged.
@@ -97,10 +112,20 @@ impl Queue {
     /// The lines that the next job should come from, in order of preference.
     pub fn turns(&mut self, graph: &Graph) -> [Line; 2] {
         let main = head(&mut self.main, graph).and_then(|handle| graph.get(handle)).map(|node| node.priority);
-        let lane = self.lane_head(graph).map(|(priority, _)| priority);
-        let covered =
-            if lane.is_some() && lane >= main && self.lane_credit_us >= 0 { Line::Lane } else { Line::Main };
-        if self.best_effort_credit_us > 0 { [Line::BestEffort, covered] } else { [covered, Line::BestEffort] }
+        let lane = self.lane_head(graph).map(|(priority, _)| priority).filter(|&priority| {
+            let share = if priority == Priority::Awaited {
+                &self.shares.awaited_lane
+            } else {
+                &self.shares.requested_lane
+            };
+            Some(priority) >= main && share.has_credit()
+        });
+        let covered = lane.map_or(Line::Main, Line::Lane);
+        if self.shares.best_effort.has_credit() {
+            [Line::BestEffort, covered]
+        } else {
+            [covered, Line::BestEffort]
+        }
     }
 
     pub fn has_best_effort(&mut self, graph: &Graph) -> bool {
@@ -109,7 +134,7 @@ impl Queue {
 
     pub fn pop(&mut self, graph: &Graph, line: Line) -> Option<Handle> {
         match line {
-            Line::Lane => self.lane_head(graph).map(|(_, handle)| handle).inspect(|_| _ = self.lane.pop()),
+            Line::Lane(_) => self.lane_head(graph).map(|(_, handle)| handle).inspect(|_| _ = self.lane.pop()),
             Line::Main => head(&mut self.main, graph).inspect(|_| _ = self.main.pop()),
             Line::BestEffort => head(&mut self.best_effort, graph).inspect(|_| _ = self.best_effort.pop()),
         }
@@ -117,16 +142,11 @@ impl Queue {
 
     /// Accounts for a job that was handed out.
     pub fn spend(&mut self, line: Line, work_us: u64) {
-        let share = |percent: u64| (work_us * percent / 100) as i64;
-        if line == Line::BestEffort {
-            // A slot that was idle anyway costs nothing.
-            self.best_effort_credit_us -= if self.best_effort_credit_us > 0 { share(100) } else { 0 };
-            return;
-        }
-        let earned = share(self.policy.best_effort_percent);
-        self.best_effort_credit_us = (self.best_effort_credit_us + earned).min(BEST_EFFORT_BURST_US);
-        let earned = share(self.policy.lane_percent) - if line == Line::Lane { share(100) } else { 0 };
-        self.lane_credit_us = (self.lane_credit_us + earned).min((self.slots * LANE_BURST_US) as i64);
+        let Shares { awaited_lane, requested_lane, best_effort } = &mut self.shares;
+        awaited_lane.account(work_us, line == Line::Lane(Priority::Awaited));
+        requested_lane.account(work_us, line == Line::Lane(Priority::Requested));
+        // Without credit, best effort has taken a slot that was idle anyway.
+        best_effort.account(work_us, line == Line::BestEffort && best_effort.has_credit());
     }
 
     fn entries(&self) -> usize {
@@ -217,7 +237,7 @@ mod tests {
         }
         let entries = queue.entries();
         assert!(entries < 10_000, "{entries} entries for one operation");
-        assert_eq!(queue.pop(&graph, Line::Lane), Some(undone));
+        assert_eq!(queue.pop(&graph, Line::Lane(Priority::Requested)), Some(undone));
         assert_eq!(queue.pop(&graph, Line::Main), Some(undone));
     }
 }

@@ -62,6 +62,8 @@ struct Args {
     small_sponsor_ms: u64,
     #[arg(long, default_value_t = Policy::default().lane_percent)]
     lane_percent: u64,
+    #[arg(long, default_value_t = Policy::default().unmarked_lane_percent)]
+    unmarked_lane_percent: u64,
 }
 
 fn main() -> Result<()> {
@@ -77,6 +79,7 @@ fn main() -> Result<()> {
         escalate_up_to_ms: args.escalate_up_to_ms,
         escalate_after_blocks: args.escalate_after_blocks,
         small_sponsors_percent: args.small_sponsors_percent,
+        unmarked_lane_percent: args.unmarked_lane_percent,
         ageing_s: args.ageing_s,
         patience: args.patience,
         small_sponsor_ms: args.small_sponsor_ms,

@@ -80,13 +80,19 @@ impl<A: Archive> Engine<A> {
             (_, false) => (Priority::Marked, self.policy.ageing_s - self.policy.request_delay_s / 2),
         };
         let (mut due_s, is_sum) = (node.covered_at_s + delay_s, node.depth > LEAST_DEPTH_OF_SUM);
-        let before_us = self.graph.work_us(Priority::Marked);
+        let loads_us = |engine: &Self| {
+            [Priority::Marked, Priority::Requested]
+                .map(|least| engine.graph.work_us(least) / engine.capacity.slots.max(1))
+        };
+        let before_us = loads_us(self);
         let raised = self.graph.raise_with_operands(handle, priority);
         if priority == Priority::Requested {
-            let cost_us = (self.graph.work_us(Priority::Marked) - before_us) / self.capacity.slots.max(1);
+            // The first leaves out marked work, which its own readers will most likely ask for.
+            let [own_us, all_us] = std::array::from_fn(|at| loads_us(self)[at] - before_us[at]);
             // However costly, it stays well ahead of the work that nobody asked for.
-            due_s += (self.policy.patience * cost_us / 1_000_000).min(self.policy.request_delay_s);
-            if is_sum && cost_us <= self.policy.escalate_up_to_ms * 1000 {
+            due_s += (self.policy.patience * if is_sum { all_us } else { own_us } / 1_000_000)
+                .min(self.policy.request_delay_s);
+            if is_sum && own_us <= self.policy.escalate_up_to_ms * 1000 {
                 self.escalations.push_back((self.head + self.policy.escalate_after_blocks, handle));
             }
         }
