@@ -60,8 +60,6 @@ pub struct Policy {
     pub ageing_s: u64,
     /// So does a requested handle that its contract did not mark.
     pub request_delay_s: u64,
-    /// Whether a marked handle goes first even if nobody has asked for it.
-    pub marks_are_requests: bool,
     /// An unmarked request is put back further, by this many times as long as it would keep all slots busy.
     pub patience: u64,
     /// A shortcut must promise to be this many times as fast.
@@ -95,14 +93,13 @@ impl Default for Policy {
         Self {
             ageing_s: 1800,
             request_delay_s: 600,
-            marks_are_requests: false,
             patience: 1500,
             least_speedup: 2,
             small_sponsor_ms: 100,
             small_sponsors_percent: 25,
             lane_percent: 50,
             unmarked_lane_percent: 5,
-            lane_after_blocks: 3,
+            lane_after_blocks: 2,
             escalate_after_blocks: 85,
             escalate_up_to_ms: 100,
             best_effort_percent: 2,

@@ -9,7 +9,7 @@ use crate::{ledger::Transaction, world::World};
 impl World {
     pub fn offer_load(&mut self) {
         for _ in 0..self.rng.gen_range(0..4) {
-            let transaction = self.random_graph();
+            let transaction = if self.rng.gen_bool(0.1) { self.lone_mark() } else { self.random_graph() };
             self.ledger.mempool.push(transaction);
         }
         for _ in 0..self.rng.gen_range(0..4) {
@@ -18,6 +18,14 @@ impl World {
                 self.ledger.mempool.push(request(self.rng.r#gen(), handles));
             }
         }
+    }
+
+    /// A program may do nothing but mark, and is still given a tier.
+    fn lone_mark(&mut self) -> Transaction {
+        vec![Event::Program(Program {
+            awaited: self.some_handle().into_iter().collect(),
+            ..Program::default()
+        })]
     }
 
     /// Constants come from a small set, so that the same handle is often emitted again.

@@ -27,8 +27,8 @@ use veilpay_scheduler::{
 
 use crate::load::{Load, Read, serial};
 
-/// From a block until operators hear that people ask for what it holds, by way of a gateway and the key nodes.
-const DEMAND_DELAY_US: u64 = 300_000;
+/// From a block until operators hear that people ask for what it holds. Key nodes first wait a second for votes.
+const DEMAND_DELAY_US: u64 = 1_400_000;
 
 #[derive(Parser)]
 struct Args {
@@ -42,8 +42,6 @@ struct Args {
     /// Instead of the scenario's
     #[arg(long)]
     payslip_share: Option<f64>,
-    #[arg(long)]
-    marks_are_requests: bool,
     #[arg(long, default_value_t = Policy::default().escalate_up_to_ms)]
     escalate_up_to_ms: u64,
     #[arg(long, default_value_t = Policy::default().escalate_after_blocks)]
@@ -73,7 +71,6 @@ fn main() -> Result<()> {
     scenario.seed = args.seed.unwrap_or(scenario.seed);
     scenario.pay.payslip_share = args.payslip_share.unwrap_or(scenario.pay.payslip_share);
     let policy = Policy {
-        marks_are_requests: args.marks_are_requests,
         request_delay_s: args.request_delay_s,
         best_effort_percent: args.best_effort_percent,
         escalate_up_to_ms: args.escalate_up_to_ms,
@@ -98,12 +95,11 @@ fn play(scenario: &Scenario, policy: Policy) -> Result<serde_json::Value> {
         Engine::new(Finished::default(), 0, Capacity { slots: pad.slots as u64, costs }, policy)?;
     let (mut load, mut waits) = (Load::new(scenario), Waits::default());
     let mut running = BinaryHeap::<Reverse<(u64, JobId, Vec<Handle>)>>::new();
-    let (mut unread, mut demand) = (VecDeque::new(), None);
+    let (mut unread, mut demand) = (VecDeque::new(), VecDeque::<(u64, Vec<Handle>)>::new());
     let (mut head, mut idle_at_us, mut peak_backlog) = (0, 0, 0);
 
     while !load.is_spent() || engine.backlog(Tier::Covered) > 0 || !unread.is_empty() {
-        let next_us =
-            head * block_us + if demand.is_some() { DEMAND_DELAY_US.min(block_us) } else { block_us };
+        let next_us = demand.front().map_or(u64::MAX, |&(at_us, _)| at_us).min((head + 1) * block_us);
         let mut now_us = next_us;
         if running.peek().is_some_and(|Reverse((end_us, ..))| *end_us < next_us)
             && let Some(Reverse((end_us, job, handles))) = running.pop()
@@ -114,12 +110,13 @@ fn play(scenario: &Scenario, policy: Policy) -> Result<serde_json::Value> {
                 job,
                 handles.into_iter().map(|handle| Computed { handle, ciphertext: Bytes::new() }).collect(),
             );
-        } else if let Some(handles) = demand.take() {
-            engine.demand(Vec::as_slice(&handles));
+        } else if let Some((_, handles)) = demand.pop_front_if(|(at_us, _)| *at_us == next_us) {
+            engine.demand(&handles);
         } else {
             head += 1;
             let (block, reads) = load.block(head, now_us);
-            demand = Some(reads.iter().flat_map(|read| &read.handles).copied().collect());
+            let handles = reads.iter().flat_map(|read| &read.handles).copied().collect();
+            demand.push_back((now_us + DEMAND_DELAY_US, handles));
             waits.open(reads, now_us + FINALITY_BLOCKS * block_us, engine.archive());
             unread.push_back(ChainUpdate::Commit(Arc::new(block)));
             let number = head.saturating_sub(FINALITY_BLOCKS);

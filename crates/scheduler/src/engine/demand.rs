@@ -18,6 +18,8 @@ use crate::{
 const MAX_LONG_CHAINS: usize = 256;
 /// A handle with a longer path of unfinished operations than this counts as a sum over many things.
 const LEAST_DEPTH_OF_SUM: u32 = 16;
+const EARLY_DEMAND_BLOCKS: u64 = 4;
+const MAX_EARLY_DEMAND: usize = 1 << 15;
 /// Votes on computed handles that one block's requests get unasked. Key nodes pull the rest.
 const OLD_VOTES_PER_BLOCK: usize = 16_384;
 
@@ -25,10 +27,26 @@ impl<A: Archive> Engine<A> {
     /// Says that people wait for these handles, whose requests are not on the ledger. Those that are not computed
     /// yet go ahead if they are covered, and are voted on as soon as they are done.
     pub fn demand(&mut self, handles: &[Handle]) {
+        for &handle in handles {
+            if self.graph.get(handle).is_none() {
+                self.remember_demand(handle);
+            }
+        }
+        self.request(handles);
+    }
+
+    /// Key nodes may see a block before this operator does, and a reorganization takes handles away for a moment.
+    pub(super) fn remember_demand(&mut self, handle: Handle) {
+        if self.early_demand.len() < MAX_EARLY_DEMAND {
+            self.early_demand.insert(handle, self.head + EARLY_DEMAND_BLOCKS);
+        }
+    }
+
+    fn request(&mut self, handles: &[Handle]) {
         let mut pending: Vec<_> =
             handles.iter().copied().filter(|&it| self.graph.get(it).is_some()).collect();
         // Shallow ones first, or a sum would be put back for its terms' work too.
-        pending.sort_by_cached_key(|&handle| self.graph.depth(handle));
+        pending.sort_by_cached_key(|&handle| (self.graph.depth(handle), handle));
         let mut raised = Vec::new();
         for handle in pending {
             let Some(node) = self.graph.get_mut(handle) else { continue };
@@ -48,16 +66,20 @@ impl<A: Archive> Engine<A> {
     ) -> io::Result<()> {
         self.walk_limit = self.counters.walked_links + MAX_CHAIN_LINKS as u64;
         self.reconsider_shortcuts();
-        let mut requested = Vec::new();
         for handle in marked {
             if let Some(node) = self.graph.get_mut(handle) {
                 node.marked = true;
-                requested.extend(self.policy.marks_are_requests.then_some(handle));
                 self.hasten(handle);
             }
         }
-        requested.extend(block.requests().flat_map(|request| &request.handles));
-        self.demand(&requested);
+        let requested: Vec<_> = block.requests().flat_map(|request| &request.handles).copied().collect();
+        let mut wanted = requested.clone();
+        self.early_demand.retain(|&handle, &mut until| {
+            let has_come = self.graph.get(handle).is_some();
+            wanted.extend(has_come.then_some(handle));
+            !has_come && block.number < until
+        });
+        self.request(&wanted);
 
         let computed = requested.into_iter().filter(|&handle| self.graph.get(handle).is_none());
         for handle in computed.take(OLD_VOTES_PER_BLOCK) {

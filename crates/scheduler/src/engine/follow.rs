@@ -137,8 +137,10 @@ impl<A: Archive> Engine<A> {
             let Some(node) = self.graph.get_mut(computation.result) else { continue };
             node.entries
                 .retain(|entry| !matches!(entry, Entry::Covered { block: of, .. } if *of == block.number));
-            if node.home.number == block.number {
-                self.graph.remove(computation.result);
+            if node.home.number == block.number
+                && self.graph.remove(computation.result).is_some_and(|node| node.requested)
+            {
+                self.remember_demand(computation.result);
             }
         }
         self.forget_promoted(block.number);

@@ -147,3 +147,21 @@ fn a_modest_sum_does_not_wait_for_a_rush_of_payslips_to_end() {
     }
     assert!(rig.engine.awaited_backlog().as_millis() > 100 && rig.has(sum));
 }
+
+#[test]
+fn demand_counts_if_it_comes_before_its_block_and_outlives_a_reorganization() {
+    for is_reorganized in [false, true] {
+        let mut rig = Rig::new(1);
+        rig.products(1, 1000);
+        rig.commit();
+        let wanted = rig.emit(1, Operation::Constant(0));
+        rig.engine.demand(&[wanted]);
+        rig.commit();
+        if is_reorganized {
+            rig.revert();
+            rig.emit(1, Operation::Constant(0));
+            rig.commit();
+        }
+        assert!(rig.work_until(|rig| rig.has(wanted)) < 0.2);
+    }
+}
