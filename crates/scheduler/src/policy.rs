@@ -99,7 +99,7 @@ impl Default for Policy {
             small_sponsors_percent: 25,
             lane_percent: 50,
             unmarked_lane_percent: 5,
-            lane_after_blocks: 2,
+            lane_after_blocks: 3,
             escalate_after_blocks: 85,
             escalate_up_to_ms: 100,
             best_effort_percent: 2,

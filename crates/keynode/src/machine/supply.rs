@@ -98,6 +98,10 @@ impl Supply {
             Some(_) => None,
             None => self.tally.open(handle),
         };
+        // In a rush, each second until operators hear of a payslip is a second that they spend on something else.
+        if accepted.is_none() && interest.is_direct && interest.lane == Lane::Awaited {
+            self.demand.push(handle);
+        }
         let (due_ms, stage) = match accepted {
             Some(accepted) => (now_ms, Stage::Bytes { accepted, tried: Operators::default() }),
             None if interest.is_old => (now_ms, Stage::Digest { round: 0, voters: 0 }),

@@ -5,7 +5,7 @@ use veilpay_protocol::wire::ShareState;
 use veilpay_protocol::{Event, Grantor};
 
 use crate::fairness::{by, handles_sealed_for};
-use crate::world::{Conduct, FIRM, World, grant, grantor, mark, request};
+use crate::world::{Conduct, FIRM, World, grant, grantor, handles, mark, request};
 
 fn poor(number: u64) -> Grantor {
     grantor(2 + (number % 250) as u8, false)
@@ -57,7 +57,12 @@ fn requests_for_junk_that_is_never_computed_cost_a_fixed_number_of_pulls() {
     let mut world = World::new();
     flood(&mut world, poor, false);
     assert!(questions(&world) < 10 * 600 * 20);
-    assert_eq!(world.total(|action| usize::from(matches!(action, Action::Demand(_)))), 0);
+    let payslips = handles(&(0..10).collect::<Vec<_>>());
+    let junk_demanded = |action: &Action| match action {
+        Action::Demand(all) => all.iter().filter(|handle| !payslips.contains(handle)).count(),
+        _ => 0,
+    };
+    assert_eq!(world.total(junk_demanded), 0);
 }
 
 #[test]

@@ -27,8 +27,8 @@ use veilpay_scheduler::{
 
 use crate::load::{Load, Read, serial};
 
-/// From a block until operators hear that people ask for what it holds. Key nodes first wait a second for votes.
-const DEMAND_DELAY_US: u64 = 1_400_000;
+/// From a block until operators hear that people ask for what it holds, by way of a gateway and the key nodes.
+const DEMAND_DELAY_US: u64 = 500_000;
 
 #[derive(Parser)]
 struct Args {
