@@ -1,5 +1,7 @@
 # Which operation goes next
 
+This is the first design. [Marks](payslips-first.md) and [quotas](best-effort.md) came later, and changed some of its numbers.
+
 ## The problem
 
 A payment is 280 ms of pad, of which the payslip needs 205. Payday uses 61% of a 96-slot operator on average, but
