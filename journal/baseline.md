@@ -53,3 +53,46 @@ put totals back too far when they were requested early in a block ([scheduling.m
 
 Chosen before any run or simulation used them: each scenario's own seed, **1104** and **2027** for
 [`results/one-machine.md`](../results/one-machine.md), and **3101**, **3102** and **3103** for the comparison with the baseline.
+
+## The second round's baseline
+
+The tag `round-2-baseline`, which is `f99b099`, has the new scenarios and none of the defences against them. **These are single runs**,
+each on its file's own seed, on a 32-core AMD EPYC with 125 GiB that ran nothing else. All are emulated: the pad waits.
+`results/baseline/` has an extract of each report; that of `payday-wide` is `payday-wide-round-2.json`. To repeat one, check out the tag
+and run `make bench SCENARIO=scenarios/rush.toml`. Waits are in seconds.
+
+| | `hostile-tenants` | `rush` | `outage` | `flood` | `payday-wide` |
+|---|---|---|---|---|---|
+| Payslip p50 | 255.9 | 8.13 | 29.4 | 7.81 | 7.57 |
+| **Payslip p99** | **321.2** | **37.4** | **49.6** | **8.60** | **8.05** |
+| Payslip max | 322.1 | 37.8 | 54.4 | 8.73 | 8.10 |
+| Small-firm payslip p99 | 228.3 | 8.40 | 48.9 | 8.57 | 8.05 |
+| Statement p99 | 319.4 | 37.5 | 50.2 | | |
+| Totals p99 | 319.7 | 40.2 | 51.2 | 8.62 | 8.08 |
+| Flood p99 | | 22.4 | 50.9 | 7.65 | |
+| Old value p99 | | 7.34 | 51.0 | 7.65 | |
+| Inclusion p99 | 1.49 | 1.15 | 1.39 | 1.06 | 1.06 |
+| Drain | over 300 | 7.2 | 17.6 | 8.0 | 7.4 |
+| Recovery | | | 39.1 | | |
+| Decryptions a second | 179 | 1,693 | 2,056 | 2,083 | 120 |
+| Gas for a payment | 1,082,502 | 1,154,311 | 1,082,251 | 1,082,074 | 1,074,330 |
+| Operator's peak memory (MB) | 1,232 | 363 | 460 | 268 | 326 |
+| Violations | 0 | 0 | 0 | 0 | 0 |
+| Errors | 1 | 0 | 0 | 0 | 0 |
+
+**`hostile-tenants`** sent all three attacks in full, 1,944,400 operations in all. Every payslip opened in the end, but the honest work was not
+all recorded on the ledger when the run ended. Its error is that operators paid 12,962 s of pad and owed 13,009 s. With the pad off, all that was left resolved in 49 s.
+
+**`hostile-peers` made no report**, so it has no percentiles, no verdict and no count of what the attackers sent. Its log shows that
+decryption all but stopped. Honest people held 669 plaintexts at 20 s, ten seconds after the greedy reader began, and 674 from 60 s on.
+At 410 s, 6,489 requests were still waiting, though the operators had long had nothing left to compute. The benchmark then began to wind up the attacks,
+which may take ten minutes, and was still at it when we stopped it, 875 s after it began. On average 31 of the 32 cores were busy, so this run cannot tell
+how much of the harm came from the nodes' queues, and how much from their sharing one machine with each other and with the attackers.
+
+Four scenarios could not be played on this commit, whose benchmark refuses them: `failures-at-peak` and `payday-full` for `ledger.nodes = 3`,
+`flood-ledger` for `via`, and `succession` for `[[replace]]`. `payday-full` also needs many machines.
+
+### The seeds of this round's final runs
+
+This round's limits must hold on each scenario's own seed, and on **2701** and **5813**. They are named here before those runs.
+Both have already been used to [simulate `rush`](payslips-first.md), so for the order of work they are not fresh.
