@@ -102,6 +102,14 @@ impl Pool {
         account_nonce + nonces.take_while(|((nonce, _), expected)| *nonce == expected).count() as u64
     }
 
+    /// A sender's transactions in the order of their nonces, as far as they weigh at most `max_bytes`.
+    pub fn sent_by(&self, sender: Address, mut max_bytes: usize) -> impl Iterator<Item = &Arc<Transaction>> {
+        let entries = self.queues.get(&sender).into_iter().flat_map(|queue| queue.by_nonce.values());
+        entries
+            .map(|entry| &entry.tx)
+            .take_while(move |tx| max_bytes.checked_sub(weight(tx)).map(|left| max_bytes = left).is_some())
+    }
+
     pub fn insert(&mut self, tx: Arc<Transaction>, account_nonce: u64) -> Result<(), Rejection> {
         if self.by_hash.contains_key(&tx.hash) {
             return Ok(());

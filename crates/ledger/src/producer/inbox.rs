@@ -14,6 +14,8 @@ use crate::state::State;
 use crate::store::StoreError;
 use crate::transaction::{Rejection, Transaction};
 
+/// Anyone may have a sender's transactions listed, and a sender may hold a large part of the pool.
+const MAX_LISTED_BYTES: usize = 4 << 20;
 const POOL_BYTES: usize = 512 << 20;
 
 pub(super) struct ReorgOrder {
@@ -75,6 +77,15 @@ impl Inbox {
 
     pub fn pending(&self, hash: B256) -> Option<Arc<Transaction>> {
         self.mail.lock().pool.get(hash).cloned()
+    }
+
+    /// A sender's transactions that can run, and those that wait behind a gap in its nonces.
+    pub fn sent_by(&self, sender: Address) -> Result<[Vec<Arc<Transaction>>; 2], StoreError> {
+        let mail = self.mail.lock();
+        let account = State::latest(&self.chain.view()).account(sender)?;
+        let gap = mail.pool.next_nonce(sender, account.nonce);
+        let unsealed = mail.pool.sent_by(sender, MAX_LISTED_BYTES).filter(|tx| tx.nonce() >= account.nonce);
+        Ok(<(Vec<_>, Vec<_>)>::into(unsealed.cloned().partition(|tx| tx.nonce() < gap)))
     }
 
     pub fn pending_count(&self) -> usize {

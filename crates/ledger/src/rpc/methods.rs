@@ -1,5 +1,6 @@
 //! The method table.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
@@ -30,7 +31,8 @@ pub async fn handle(node: Arc<Node>, call: Call) -> Answer {
         (Role::Mirror { producer }, true) => return forward(producer, &call).await,
         (Role::Producer(inbox), true) => {
             let inbox = inbox.clone();
-            lanes.submissions.run(move || use_pool(&inbox, &call)).await
+            let lane = if call.method == "txpool_contentFrom" { &lanes.searches } else { &lanes.submissions };
+            lane.run(move || use_pool(&inbox, &call)).await
         }
         (_, false) => {
             let lane = match call.method.as_str() {
@@ -48,7 +50,7 @@ pub async fn handle(node: Arc<Node>, call: Call) -> Answer {
 
 fn needs_pool(call: &Call) -> bool {
     match call.method.as_str() {
-        "eth_sendRawTransaction" => true,
+        "eth_sendRawTransaction" | "txpool_contentFrom" => true,
         "eth_getTransactionCount" => call.param::<BlockId>(1).is_ok_and(|id| id.is_pending()),
         _ => false,
     }
@@ -57,6 +59,13 @@ fn needs_pool(call: &Call) -> bool {
 fn use_pool(inbox: &Inbox, call: &Call) -> Answer {
     match call.method.as_str() {
         "eth_sendRawTransaction" => answer(inbox.submit(call.param(0)?)??),
+        "txpool_contentFrom" => {
+            let [pending, queued] = inbox.sent_by(call.param(0)?)?.map(|txs| {
+                let by_nonce = txs.iter().map(|tx| (tx.nonce().to_string(), render::pending_transaction(tx)));
+                by_nonce.collect::<BTreeMap<_, _>>()
+            });
+            answer(BTreeMap::from([("pending", pending), ("queued", queued)]))
+        }
         _ => answer(U64::from(inbox.pending_nonce(call.param(0)?)?)),
     }
 }

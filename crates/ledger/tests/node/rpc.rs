@@ -50,6 +50,8 @@ async fn a_transaction_behind_a_gap_waits_and_a_resend_runs_once() {
     assert_eq!(client.nonce(Wallet(0), "pending").await, 0);
     let pending: Value = client.call("eth_getTransactionByHash", json!([late])).await;
     assert_eq!((&pending["nonce"], &pending["blockHash"]), (&json!("0x1"), &Value::Null));
+    let listed: Value = client.call("txpool_contentFrom", json!([Wallet(0).address()])).await;
+    assert_eq!(listed, json!({ "pending": {}, "queued": { "1": pending } }));
 
     client.send(Wallet(0).count(0)).await;
     assert_eq!(client.nonce(Wallet(0), "pending").await, 2);
