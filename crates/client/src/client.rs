@@ -15,8 +15,6 @@ use veilpay_protocol::{Handle, Input, Network, Operation, RequestId};
 use crate::Error;
 use crate::gateways::Gateways;
 
-/// A little more than a request takes with one-second blocks.
-const DEFAULT_PATIENCE: Duration = Duration::from_secs(10);
 /// How long a key node that was caught lying is asked only when the others do not suffice.
 const LIAR_PASSED_OVER: Duration = Duration::from_secs(60);
 
@@ -28,7 +26,6 @@ type OnLie = dyn Fn(RequestId, u8, &Answer) + Send + Sync;
 pub struct Client {
     pub(crate) shared: Arc<Shared>,
     pub(crate) on_lie: Arc<OnLie>,
-    pub(crate) patience: Duration,
     pub(crate) verifiers: Option<Arc<ThreadPool>>,
 }
 
@@ -82,12 +79,7 @@ impl Client {
             network,
             rpc,
         };
-        Ok(Self {
-            shared: Arc::new(shared),
-            on_lie: Arc::new(|_, _, _| {}),
-            patience: DEFAULT_PATIENCE,
-            verifiers: None,
-        })
+        Ok(Self { shared: Arc::new(shared), on_lie: Arc::new(|_, _, _| {}), verifiers: None })
     }
 
     /// A client for another person, who knows nothing of which gateways and key nodes have been slow or have
@@ -109,11 +101,6 @@ impl Client {
     /// Hands over the evidence whenever a key node has signed a wrong answer. `keep` must not block.
     pub fn on_lie(self, keep: impl Fn(RequestId, u8, &Answer) + Send + Sync + 'static) -> Self {
         Self { on_lie: Arc::new(keep), ..self }
-    }
-
-    /// How long a request stays with one gateway before another is tried. Allow for ten blocks or so.
-    pub fn with_patience(self, patience: Duration) -> Self {
-        Self { patience, ..self }
     }
 
     /// Verifies and decodes answers on these threads, instead of on rayon's global pool.

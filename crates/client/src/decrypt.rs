@@ -5,15 +5,15 @@ use std::time::{Duration, SystemTime};
 use futures::future::BoxFuture;
 use tokio::time::Instant;
 use veilpay_cipher::SealingKey;
-use veilpay_protocol::gateway::OpenedShares;
+use veilpay_protocol::gateway::{OpenedShares, Via};
 use veilpay_protocol::{Digest, Handle, Identity, Request, RequestId, SignedRequest, needed_grants};
 
 use crate::collector::Opening;
-use crate::pursuit::{Progress, Pursuit};
+use crate::session::{DecryptSession, Progress, Query};
 use crate::{Client, Error, Waiting};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
-/// How long a signed request may still be put into a block. It also absorbs a wrong clock.
+/// How long a signed request may still be put into a block, or answered directly. It also absorbs a wrong clock.
 const VALIDITY: Duration = Duration::from_secs(3600);
 
 /// Verified plaintext.
@@ -41,15 +41,16 @@ pub struct Opened {
 pub struct Decrypt {
     pub(crate) client: Client,
     pub(crate) timeout: Duration,
-    id: RequestId,
-    signed: SignedRequest,
-    knows_grants: bool,
+    query: Query,
     key: SealingKey,
     on_progress: Option<Progress>,
 }
 
 impl Client {
     /// Asks for 1 to 32 handles under one signature, with a fresh one-time key.
+    ///
+    /// Handles that the reader was granted for ever open as soon as the grant is final. For any others, the request
+    /// is put on the ledger and waits for its own block.
     pub fn decrypt(&self, reader: &Identity, handles: &[Handle]) -> Decrypt {
         let key = SealingKey::generate(&mut rand::thread_rng());
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
@@ -61,15 +62,8 @@ impl Client {
         };
         let id = request.id(self.network());
         let signed = SignedRequest { signature: reader.sign(id), request, grants: Vec::new() };
-        Decrypt {
-            client: self.clone(),
-            timeout: DEFAULT_TIMEOUT,
-            id,
-            signed,
-            knows_grants: false,
-            key,
-            on_progress: None,
-        }
+        let query = Query { id, signed, knows_grants: false, via: None };
+        Decrypt { client: self.clone(), timeout: DEFAULT_TIMEOUT, query, key, on_progress: None }
     }
 }
 
@@ -84,19 +78,26 @@ impl IntoFuture for Decrypt {
 
 impl Decrypt {
     pub fn id(&self) -> RequestId {
-        self.id
+        self.query.id
     }
 
     /// For whoever would rather put the request on the ledger itself. Gateways then find it there.
     pub fn request(&self) -> &SignedRequest {
-        &self.signed
+        &self.query.signed
     }
 
     /// Names lists that the reader was granted for ever. Those that the request does not need are left out.
     /// Unless this is called, a request that is denied looks for its lists on the ledger, and tries again.
     pub fn grants(mut self, lists: impl IntoIterator<Item = Vec<Handle>>) -> Self {
-        self.signed.grants = needed_grants(&self.signed.request.handles, lists);
-        Self { knows_grants: true, ..self }
+        self.query.signed.grants = needed_grants(&self.query.signed.request.handles, lists);
+        self.query.knows_grants = true;
+        self
+    }
+
+    /// Has the request put on the ledger, which keeps a record of it, even if it could be answered directly.
+    pub fn via_ledger(mut self) -> Self {
+        self.query.via = Some(Via::Ledger);
+        self
     }
 
     /// How long to keep trying; two minutes unless set. The error then says what was still awaited.
@@ -110,11 +111,12 @@ impl Decrypt {
     }
 
     pub(crate) async fn run(self) -> Result<(Decrypted, Vec<OpenedShares>), Error> {
-        self.signed.check_sizes()?;
-        let pursuit =
-            Pursuit::new(&self.client, self.id, self.signed, self.on_progress, deadline_in(self.timeout));
-        let Opening { values, shares } = pursuit.run(self.key, self.knows_grants).await?;
-        Ok((Decrypted { id: self.id, values }, shares))
+        self.query.signed.check_sizes()?;
+        let id = self.id();
+        let session =
+            DecryptSession::new(&self.client, self.query, self.on_progress, deadline_in(self.timeout));
+        let Opening { values, shares } = session.run(self.key).await?;
+        Ok((Decrypted { id, values }, shares))
     }
 }
 

@@ -8,10 +8,10 @@ use parking_lot::Mutex;
 use reqwest::RequestBuilder;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 use veilpay_node::{PeerError, http};
 use veilpay_protocol::GatewayInfo;
-use veilpay_protocol::gateway::{Problem, ProblemKind};
+use veilpay_protocol::gateway::{Problem, ProblemKind, REPORTS_PATH, Report};
 
 /// One task drives each HTTP/2 connection, so a few of them spread a flood over several cores.
 const CONNECTIONS: usize = 4;
@@ -20,15 +20,12 @@ const MAX_REPLY_BYTES: usize = 4 << 20;
 pub const FIRST_TURN_TIMEOUT: Duration = Duration::from_secs(4);
 const LONGEST_TURN_TIMEOUT: Duration = Duration::from_secs(16);
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
-/// A gateway that answered any call this recently is busy, and its overdue calls get up to this much longer.
-const SILENCE: Duration = Duration::from_secs(3);
-const BUSY_EXTENSION: Duration = Duration::from_secs(8);
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What is held against a gateway, mildest first. It only orders the choice: none is ever ruled out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Blame {
-    /// It kept a request too long, which may be the network's fault.
+    /// One that was called later served the request, which may be chance.
     Slow,
     Unreachable,
     Lied,
@@ -53,7 +50,6 @@ pub(crate) struct Gateways {
 struct Gateway {
     url: Arc<str>,
     blame: Mutex<Option<(Blame, Instant)>>,
-    last_heard: Mutex<Option<Instant>>,
 }
 
 impl Gateways {
@@ -68,7 +64,7 @@ impl Gateways {
     }
 
     fn untried(urls: impl Iterator<Item = Arc<str>>, connections: Arc<[reqwest::Client]>) -> Self {
-        let gateway = |url| Arc::new(Gateway { url, blame: Mutex::default(), last_heard: Mutex::default() });
+        let gateway = |url| Arc::new(Gateway { url, blame: Mutex::default() });
         Self {
             gateways: urls.map(gateway).collect(),
             connections,
@@ -80,21 +76,17 @@ impl Gateways {
         self.gateways.len()
     }
 
-    /// Takes turns among the least blamed of the gateways that one call's `round` has not tried yet.
-    pub fn pick(&self, round: &mut Vec<usize>) -> Option<usize> {
-        if round.len() == self.len() {
-            round.clear();
-        }
-        let others = (0..self.len()).filter(|index| !round.contains(index));
-        let mut ranked: Vec<_> = others.map(|index| (self.current_blame(index), index)).collect();
-        let least = ranked.iter().min()?.0;
-        ranked.retain(|&(blame, _)| blame == least);
-        round.push(ranked[self.picks.fetch_add(1, Ordering::Relaxed) % ranked.len()].1);
-        round.last().copied()
+    /// Every gateway, the least blamed first. Those that are blamed alike take turns.
+    pub fn ranked(&self) -> Vec<usize> {
+        let mut ranked: Vec<_> = (0..self.len()).map(|index| (self.current_blame(index), index)).collect();
+        ranked.sort_unstable();
+        let turn = self.picks.fetch_add(1, Ordering::Relaxed);
+        ranked.chunk_by_mut(|a, b| a.0 == b.0).for_each(|alike| alike.rotate_left(turn % alike.len()));
+        ranked.into_iter().map(|(_, index)| index).collect()
     }
 
     pub fn turns(&self) -> Turns<'_> {
-        Turns { gateways: self, round: Vec::new(), timeout: FIRST_TURN_TIMEOUT }
+        Turns { gateways: self, round: self.ranked().into_iter(), timeout: FIRST_TURN_TIMEOUT }
     }
 
     pub fn blame(&self, gateway: usize, blame: Blame) {
@@ -135,7 +127,13 @@ impl Gateways {
         timeout: Duration,
     ) -> Result<T, Problem> {
         let gateway = &self.gateways[gateway];
-        gateway.call(self.connection().post(format!("{}{path}", gateway.url)).json(body), timeout).await
+        exchange(self.connection().post(format!("{}{path}", gateway.url)).json(body).timeout(timeout)).await
+    }
+
+    /// Tells a gateway of wrong answers, for the sake of its next callers. Nothing waits for it.
+    pub fn report(&self, gateway: usize, report: &Report) {
+        let request = self.connection().post(format!("{}{REPORTS_PATH}", self.gateways[gateway].url));
+        tokio::spawn(exchange::<()>(request.json(report).timeout(FIRST_TURN_TIMEOUT)));
     }
 
     pub async fn get<T: DeserializeOwned>(
@@ -145,7 +143,7 @@ impl Gateways {
         timeout: Duration,
     ) -> Result<T, Problem> {
         let gateway = &self.gateways[gateway];
-        gateway.call(self.connection().get(format!("{}{path}", gateway.url)), timeout).await
+        exchange(self.connection().get(format!("{}{path}", gateway.url)).timeout(timeout)).await
     }
 
     fn connection(&self) -> &reqwest::Client {
@@ -153,47 +151,22 @@ impl Gateways {
     }
 }
 
-impl Gateway {
-    /// A call that is overdue is still awaited, for a while, as long as the gateway answers others. It is busy and
-    /// not dead then, and giving up would have the next gateway do the same work over.
-    async fn call<T: DeserializeOwned>(
-        &self,
-        request: RequestBuilder,
-        timeout: Duration,
-    ) -> Result<T, Problem> {
-        let mut exchange = std::pin::pin!(exchange(request));
-        let mut deadline = Instant::now() + timeout;
-        let limit = deadline + BUSY_EXTENSION;
-        loop {
-            if let Ok(reply) = timeout_at(deadline, &mut exchange).await {
-                if reply.is_ok() {
-                    *self.last_heard.lock() = Some(Instant::now());
-                }
-                return reply;
-            }
-            let extended = self.last_heard.lock().map(|heard| limit.min(heard + SILENCE));
-            deadline = extended
-                .filter(|&extended| extended > deadline)
-                .ok_or_else(|| Problem::new(ProblemKind::Unavailable, PeerError::Timeout))?;
-        }
-    }
-}
-
-/// Every gateway in turn, round after round, for calls that hold no long poll.
+/// Every gateway in turn, round after round, for looking up handles.
 pub(crate) struct Turns<'a> {
     gateways: &'a Gateways,
-    round: Vec<usize>,
+    round: std::vec::IntoIter<usize>,
     timeout: Duration,
 }
 
 impl Turns<'_> {
     /// A gateway, and how long to give it. That grows with each round, in case all of them are merely slow.
     pub async fn next(&mut self) -> Option<(usize, Duration)> {
-        if self.round.len() == self.gateways.len() {
+        if self.round.len() == 0 {
             self.timeout = (self.timeout * 2).min(LONGEST_TURN_TIMEOUT);
             tokio::time::sleep(ROUND_PAUSE).await;
+            self.round = self.gateways.ranked().into_iter();
         }
-        Some((self.gateways.pick(&mut self.round)?, self.timeout))
+        Some((self.round.next()?, self.timeout))
     }
 }
 

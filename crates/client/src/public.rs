@@ -4,13 +4,18 @@ use std::time::Duration;
 
 use alloy_primitives::{Bytes, FixedBytes, I256};
 use futures::future::BoxFuture;
-use tokio::time::timeout_at;
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use veilpay_protocol::gateway::{CLAIMS_PATH, ClaimCall, ClaimReply, ProblemKind};
 use veilpay_protocol::{Handle, Identity, Network, RequestId, Signature, plaintext_hash};
 
 use crate::decrypt::deadline_in;
 use crate::gateways::Blame;
+use crate::hedge::{Hedge, Outcome};
 use crate::{Client, Decrypt, Decrypted, Error, Opened, Waiting};
+
+/// Longer than a gateway waits for a very slow key node.
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(16);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Attested {
@@ -26,7 +31,9 @@ pub struct DecryptPublic(Decrypt);
 impl Client {
     /// Decrypts handles that a contract has made publicly decryptable. Any others are [`Error::Denied`].
     pub fn decrypt_public(&self, handles: &[Handle]) -> DecryptPublic {
-        DecryptPublic(self.decrypt(&Identity::generate(&mut rand::thread_rng()), handles).grants([]))
+        DecryptPublic(
+            self.decrypt(&Identity::generate(&mut rand::thread_rng()), handles).grants([]).via_ledger(),
+        )
     }
 }
 
@@ -59,26 +66,8 @@ impl DecryptPublic {
             values: decrypted.values.iter().map(|opened| I256::unchecked_from(opened.value)).collect(),
             shares,
         };
-        let (gateways, mut error) = (&client.shared.gateways, Error::TooFewKeyNodes);
-        let gather = async {
-            let mut turns = gateways.turns();
-            while let Some((gateway, timeout)) = turns.next().await {
-                match gateways.post(gateway, CLAIMS_PATH, &claim, timeout).await {
-                    Ok(ClaimReply { signatures })
-                        if attest(client.network(), &decrypted.values, &signatures) =>
-                    {
-                        return Some(signatures);
-                    }
-                    Ok(_) => gateways.blame(gateway, Blame::Lied),
-                    Err(problem) => match problem.error {
-                        ProblemKind::Unavailable => gateways.blame(gateway, Blame::Unreachable),
-                        ProblemKind::RateLimited => error = Error::RateLimited,
-                        _ => error = Error::TooFewKeyNodes,
-                    },
-                }
-            }
-            None
-        };
+        let mut error = Error::TooFewKeyNodes;
+        let gather = gather(&client, &claim, &decrypted.values, &mut error);
         let signatures = timeout_at(deadline, gather).await.ok().flatten().ok_or(error)?;
         Ok(Attested { decrypted, signatures })
     }
@@ -90,6 +79,44 @@ impl IntoFuture for DecryptPublic {
 
     fn into_future(self) -> Self::IntoFuture {
         Box::pin(self.run())
+    }
+}
+
+/// Brings a claim to the gateways, each a moment after the last, until one returns good signatures.
+async fn gather(
+    client: &Client,
+    claim: &ClaimCall,
+    values: &[Opened],
+    error: &mut Error,
+) -> Option<Vec<Bytes>> {
+    let (gateways, started) = (&client.shared.gateways, Instant::now());
+    let (ranked, mut hedge, mut calls) =
+        (gateways.ranked(), Hedge::new(gateways.len()), FuturesUnordered::new());
+    loop {
+        while let Some((rank, _)) = hedge.next_call(started.elapsed()) {
+            let gateway = ranked[rank];
+            calls
+                .push(async move { (rank, gateways.post(gateway, CLAIMS_PATH, claim, CLAIM_TIMEOUT).await) });
+        }
+        let due = hedge.next_due();
+        let (rank, reply) = tokio::select! {
+            biased;
+            Some(ended) = calls.next() => ended,
+            () = sleep_until(started + due.unwrap_or_default()), if due.is_some() => continue,
+            else => return None,
+        };
+        match reply {
+            Ok(ClaimReply { signatures }) if attest(client.network(), values, &signatures) => {
+                return Some(signatures);
+            }
+            Ok(_) => gateways.blame(ranked[rank], Blame::Lied),
+            Err(problem) => match problem.error {
+                ProblemKind::Unavailable => gateways.blame(ranked[rank], Blame::Unreachable),
+                ProblemKind::RateLimited => *error = Error::RateLimited,
+                _ => *error = Error::TooFewKeyNodes,
+            },
+        }
+        hedge.on_outcome(rank, Outcome::Failed, started.elapsed());
     }
 }
 

@@ -5,28 +5,29 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use metrics::counter;
-use tokio::sync::watch;
+use tokio::sync::{Mutex, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tracing::{debug, warn};
-use veilpay_chain::{
-    FollowError, Pending, RpcError, Scope, SendError, Sender, Tag, Tx, Updates, Watcher, follow,
-};
+use veilpay_chain::{FollowError, RpcError, Scope, SendError, Sender, Tag, Tx, Updates, Watcher, follow};
 use veilpay_protocol::abi::{Decryption, Executor};
-use veilpay_protocol::{BlockId, ChainUpdate, RequestId, SignedRequest};
+use veilpay_protocol::{BlockId, ChainUpdate, Grantor};
 
 use crate::Gateway;
-use crate::desk::{Batch, Desk, Screening, Verdict};
+use crate::pending::PendingReader;
+use crate::pool::{Batch, Screening, Verdict, Verdicts};
 
-/// A lone request goes out at once. Those that follow it within these times share a call or a transaction.
-const SCREEN_PACE: Duration = Duration::from_millis(10);
-const SUBMIT_PACE: Duration = Duration::from_millis(25);
-const MAX_SCREENINGS: usize = 8;
-const MAX_UNLANDED_BATCHES: usize = 256;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
+/// The pool's actions that need the ledger.
+pub enum LedgerAction {
+    Screen(Screening),
+    ReadPending,
+    Submit(Batch),
+}
+
 /// Returns only if the ledger breaks finality.
-pub async fn run(gateway: &Arc<Gateway>) -> FollowError {
+pub async fn run(gateway: &Arc<Gateway>, actions: mpsc::UnboundedReceiver<LedgerAction>) -> FollowError {
     let (watcher, finalized) = loop {
         match connect(gateway).await {
             Ok(connected) => break connected,
@@ -34,13 +35,14 @@ pub async fn run(gateway: &Arc<Gateway>) -> FollowError {
         }
         sleep(RETRY_DELAY).await;
     };
-    let updates = follow(gateway.rpc.clone(), &gateway.ctx.network, Scope::WithoutPrograms, Some(finalized));
+    // Programs say which handles are marked as awaited.
+    let updates = follow(gateway.rpc.clone(), &gateway.ctx.network, Scope::All, Some(finalized));
+    gateway.pool(|pool, now_ms| pool.on_chain(&ChainUpdate::Finalize(finalized), now_ms));
     let sender = Sender::new(&watcher, gateway.ctx.identity.clone());
     let head = watch::Sender::new(0);
     tokio::select! {
         fatal = apply(gateway, updates, &head) => fatal,
-        never = screen_forever(gateway) => match never {},
-        never = submit_forever(gateway, sender, &head) => match never {},
+        never = carry_out(gateway, actions, sender, &head) => match never {},
     }
 }
 
@@ -50,13 +52,13 @@ async fn connect(gateway: &Gateway) -> Result<(Watcher, BlockId), RpcError> {
     Ok((watcher, finalized.id()))
 }
 
-async fn apply(gateway: &Gateway, mut updates: Updates, head: &watch::Sender<u64>) -> FollowError {
+async fn apply(gateway: &Arc<Gateway>, mut updates: Updates, head: &watch::Sender<u64>) -> FollowError {
     loop {
         let update = match updates.recv().await.expect("updates end only after an error") {
             Ok(update) => update,
             Err(fatal) => return fatal,
         };
-        gateway.desk(|desk, _| desk.on_chain(&update));
+        gateway.pool(|pool, now_ms| pool.on_chain(&update, now_ms));
         if let ChainUpdate::Commit(block) = update {
             head.send_replace(block.number);
         }
@@ -66,85 +68,83 @@ async fn apply(gateway: &Gateway, mut updates: Updates, head: &watch::Sender<u64
     }
 }
 
-async fn screen_forever(gateway: &Arc<Gateway>) -> Infallible {
-    let mut screenings = JoinSet::new();
+async fn carry_out(
+    gateway: &Arc<Gateway>,
+    mut actions: mpsc::UnboundedReceiver<LedgerAction>,
+    sender: Sender,
+    head: &watch::Sender<u64>,
+) -> Infallible {
+    let (mut tasks, pending) = (JoinSet::new(), Arc::new(Mutex::new(PendingReader::default())));
     loop {
-        make_room(&mut screenings, MAX_SCREENINGS).await;
-        let requests = gateway.desk(|desk, _| desk.take_unscreened());
-        if requests.is_empty() {
-            gateway.screen.notified().await;
-        } else {
-            screenings.spawn(screen(gateway.clone(), requests));
-            sleep(SCREEN_PACE).await;
-        }
-    }
-}
-
-async fn screen(gateway: Arc<Gateway>, requests: Vec<Screening>) {
-    let ids = requests.iter().map(|screening| screening.key);
-    match verdicts(&gateway, &requests).await {
-        Ok(verdicts) => {
-            gateway.desk(|desk, now_ms| {
-                ids.zip(verdicts).for_each(|(id, verdict)| desk.screened(id, verdict, now_ms))
-            });
-        }
-        Err(error) => {
-            debug!(%error, "cannot screen requests");
-            sleep(RETRY_DELAY).await;
-            gateway.desk(|desk, _| desk.screening_failed(ids));
-        }
-    }
-}
-
-async fn verdicts(gateway: &Gateway, requests: &[Screening]) -> Result<Vec<Verdict>, RpcError> {
-    let (rpc, decryption) = (&gateway.rpc, gateway.ctx.network.contracts.decryption);
-    let access = Decryption::mayReadCall { reads: requests.iter().map(|it| it.signed.to_read()).collect() };
-    let lookups: Vec<_> = requests.iter().map(|it| Decryption::requestedAtCall { id: it.id }).collect();
-    let head = rpc.header(Tag::Latest).await?.tag();
-    let (answers, blocks) =
-        tokio::try_join!(rpc.call(decryption, &access, head), rpc.call_each(decryption, &lookups, head))?;
-    if answers.len() != requests.len() {
-        return Err(RpcError::Malformed("mayRead left out some readers".into()));
-    }
-    let verdict = |(access, block): (Executor::Access, u64)| Verdict {
-        requested_at: (block != 0).then_some(block),
-        may_read: access.isAllowed,
-        is_public: access.isPublic,
-    };
-    Ok(answers.into_iter().zip(blocks).map(verdict).collect())
-}
-
-async fn submit_forever(gateway: &Arc<Gateway>, sender: Sender, head: &watch::Sender<u64>) -> Infallible {
-    let mut unlanded = JoinSet::new();
-    loop {
-        make_room(&mut unlanded, MAX_UNLANDED_BATCHES).await;
-        let pace = sleep(SUBMIT_PACE);
-        if let Some(Batch { ids, requests, gas }) = gateway.desk(Desk::take_batch) {
-            let call =
-                Decryption::submitCall { requests: requests.iter().map(SignedRequest::to_abi).collect() };
-            match sender.send(Tx::call(gateway.ctx.network.contracts.decryption, &call).gas(gas)).await {
-                Ok(pending) => {
-                    drop(unlanded.spawn(await_landing(gateway.clone(), ids, pending, head.subscribe())))
-                }
-                Err(error) => {
-                    warn!(%error, account = %sender.address(), "cannot submit requests");
-                    gateway.desk(|desk, _| desk.not_sent(&ids));
-                }
+        let (action, gateway) =
+            (actions.recv().await.expect("the gateway holds the sender"), gateway.clone());
+        match action {
+            LedgerAction::Screen(screening) => tasks.spawn(screen(gateway, screening)),
+            LedgerAction::ReadPending => tasks.spawn(read_pending(gateway, pending.clone())),
+            LedgerAction::Submit(batch) => {
+                tasks.spawn(submit(gateway, sender.clone(), batch, head.subscribe()))
             }
-        } else if !gateway.desk(|desk, _| desk.has_queued()) {
-            gateway.submit.notified().await;
-            continue;
-        }
-        pace.await;
+        };
+        while tasks.try_join_next().is_some() {}
     }
 }
 
-async fn await_landing(
-    gateway: Arc<Gateway>,
-    ids: Vec<RequestId>,
-    pending: Pending,
-    mut head: watch::Receiver<u64>,
-) {
+async fn screen(gateway: Arc<Gateway>, screening: Screening) {
+    let verdicts = verdicts(&gateway, &screening).await;
+    let verdicts = verdicts.inspect_err(|error| debug!(%error, "cannot screen requests")).ok();
+    gateway.pool(|pool, now_ms| pool.on_screened(screening, verdicts, now_ms));
+}
+
+async fn verdicts(gateway: &Gateway, screening: &Screening) -> Result<Verdicts, RpcError> {
+    let (rpc, decryption) = (&gateway.rpc, gateway.ctx.network.contracts.decryption);
+    let reads = screening.requests.iter().map(|(_, signed)| signed.to_read()).collect();
+    let head = rpc.header(Tag::Latest).await?;
+    let answers = rpc.call(decryption, &Decryption::mayReadCall { reads }, head.tag()).await?;
+    let verdict = |access: Executor::Access| Verdict {
+        is_allowed: access.isAllowed,
+        is_permanent: access.isPermanent,
+        is_public: access.isPublic,
+        grantors: access.grantors.into_iter().map(Grantor::from).collect(),
+        requested_at: None,
+    };
+    let mut verdicts: Vec<_> = answers.into_iter().map(verdict).collect();
+
+    // Looking a request up costs more than the access check, and the direct way has no use for it.
+    let (indirect, lookups): (Vec<_>, Vec<_>) = (verdicts.iter_mut().zip(&screening.are_forced))
+        .zip(&screening.requests)
+        .filter(|((verdict, is_forced), _)| **is_forced || !verdict.is_permanent)
+        .map(|((verdict, _), &(id, _))| (verdict, Decryption::requestedAtCall { id }))
+        .unzip();
+    if !lookups.is_empty() {
+        for (verdict, block) in
+            indirect.into_iter().zip(rpc.call_each(decryption, &lookups, head.tag()).await?)
+        {
+            verdict.requested_at = (block != 0).then_some(block);
+        }
+    }
+    Ok(Verdicts { block: head.number, verdicts })
+}
+
+async fn read_pending(gateway: Arc<Gateway>, reader: Arc<Mutex<PendingReader>>) {
+    let pending = reader.lock().await.read(&gateway).await;
+    let pending = pending.inspect_err(|error| debug!(%error, "cannot read the ledger's pool")).ok();
+    let outcome = if pending.is_some() { "shown" } else { "failed" };
+    counter!("veilpay_gateway_pool_readings_total", "outcome" => outcome).increment(1);
+    gateway.pool(|pool, _| pool.on_pending(pending.as_ref()));
+}
+
+async fn submit(gateway: Arc<Gateway>, sender: Sender, batch: Batch, mut head: watch::Receiver<u64>) {
+    let call =
+        Decryption::submitCall { requests: batch.requests.iter().map(|signed| signed.to_abi()).collect() };
+    let pending = sender.send(Tx::call(gateway.ctx.network.contracts.decryption, &call).gas(batch.gas)).await;
+    let pending = match pending {
+        Ok(pending) => pending,
+        Err(error) => {
+            warn!(%error, account = %sender.address(), "cannot submit requests");
+            return gateway.pool(|pool, _| pool.on_not_sent(batch));
+        }
+    };
+    counter!("veilpay_gateway_submitted_total").increment(batch.requests.len() as u64);
     match pending.included().await {
         Ok(receipt) => {
             counter!("veilpay_gateway_gas_total").increment(receipt.gas_used);
@@ -153,17 +153,9 @@ async fn await_landing(
         // Trying again would cost another cancellation, and the client has other gateways.
         Err(error @ (SendError::Refused(_) | SendError::InsufficientFunds { .. })) => {
             warn!(%error, "cannot submit requests");
-            return gateway.desk(|desk, _| desk.not_sent(&ids));
+            return gateway.pool(|pool, _| pool.on_not_sent(batch));
         }
         Err(error) => warn!(%error, "a batch of requests failed"),
     }
-    gateway.desk(|desk, _| desk.landed(&ids));
-}
-
-/// Returns once fewer than `limit` of the tasks are running.
-pub async fn make_room(tasks: &mut JoinSet<()>, limit: usize) {
-    while tasks.try_join_next().is_some() {}
-    if tasks.len() >= limit {
-        tasks.join_next().await;
-    }
+    gateway.pool(|pool, now_ms| pool.on_landed(batch, now_ms));
 }

@@ -1,13 +1,14 @@
-//! Puts readers' requests on the ledger and brings them the key nodes' sealed shares.
+//! Brings readers the key nodes' sealed shares, directly or by putting their requests on the ledger.
 //!
-//! A gateway stores nothing, sees no plaintext and is trusted by no one. The [`desk`] holds its open requests and
-//! makes every decision about them; `ledger`, `key_nodes` and `api` do the IO that it asks for.
+//! A gateway stores nothing, sees no plaintext and is trusted by no one. The [`RequestPool`] holds its open requests
+//! and makes every decision about them; `ledger`, `key_nodes` and `api` do the IO that it asks for.
 
 mod api;
-mod desk;
 mod gateway;
 mod key_nodes;
 mod ledger;
+mod pending;
+pub mod pool;
 mod settings;
 
 use std::sync::Arc;
@@ -16,20 +17,21 @@ use veilpay_chain::{Rpc, wait_until_verified};
 use veilpay_node::Context;
 
 use gateway::Gateway;
+pub use pool::RequestPool;
 pub use settings::Settings;
 
 /// Runs a gateway until shutdown.
 pub async fn run(ctx: Context) -> anyhow::Result<()> {
     let settings = ctx.settings::<Settings>()?;
-    let gateway = Arc::new(Gateway::new(ctx.clone(), Rpc::new(&ctx.ledger_url)?, settings));
-    let _key_node_tasks = key_nodes::spawn_all(&gateway);
+    let (gateway, actions) = Gateway::new(ctx.clone(), Rpc::new(&ctx.ledger_url)?, settings);
+    let gateway = Arc::new(gateway);
+    let _tasks = gateway.spawn_tasks();
     let work = async {
         wait_until_verified(&gateway.rpc, &ctx.network).await?;
-        Err(ctx.halt(ledger::run(&gateway).await).into())
+        Err(ctx.halt(ledger::run(&gateway, actions).await).into())
     };
     tokio::select! {
         served = ctx.serve(api::router(gateway.clone())) => served,
         failed = work => failed,
-        () = gateway.sweep_forever() => Ok(()),
     }
 }

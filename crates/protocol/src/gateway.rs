@@ -5,15 +5,19 @@
 use alloy_primitives::{Bytes, I256};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Handle, Request, RequestId, Signature, checkpoint::InclusionProof};
+use crate::{Digest, Handle, Request, RequestId, Signature, SignedRequest, checkpoint::InclusionProof};
 
 pub const DECRYPT_PATH: &str = "/v1/decrypt";
+pub const REPORTS_PATH: &str = "/v1/reports";
 pub const CLAIMS_PATH: &str = "/v1/claims";
 pub const HANDLES_PATH: &str = "/v1/handles";
 /// The longest that a gateway holds a call.
 pub const MAX_WAIT_MS: u64 = 20_000;
+/// The head start that each gateway has on the next: a client calls them this far apart, and they fetch shares this
+/// far apart once a request is final. So two bad gateways cost twice this.
+pub const STANDBY_STEP_MS: u64 = 300;
 
-/// Submits a request, if the gateway has not got it yet, and waits for its shares. It may be repeated at will.
+/// Opens a request, if the gateway has not got it yet, and waits for its shares. It may be repeated at will.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DecryptCall {
     pub request: Request,
@@ -21,6 +25,13 @@ pub struct DecryptCall {
     /// See [`SignedRequest::grants`](crate::SignedRequest::grants).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub grants: Vec<Vec<Handle>>,
+    /// By default a request goes the direct way if permanent grants cover it, and otherwise by the ledger.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub via: Option<Via>,
+    /// How many gateways the caller has asked before this one and still waits for. This one then does only what
+    /// they turn out not to do.
+    #[serde(default)]
+    pub standby: u8,
     /// Key nodes to leave out, because their shares are already here or were wrong.
     #[serde(default)]
     pub have: Vec<u8>,
@@ -34,12 +45,44 @@ pub struct DecryptCall {
     pub wait_ms: u64,
 }
 
+impl From<SignedRequest> for DecryptCall {
+    /// A first call that does not wait.
+    fn from(SignedRequest { request, signature, grants }: SignedRequest) -> Self {
+        Self {
+            request,
+            signature,
+            grants,
+            via: None,
+            standby: 0,
+            have: Vec::new(),
+            need: None,
+            seen: None,
+            wait_ms: 0,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Via {
+    /// Put the request on the ledger, which keeps a record of it, even if it could go directly.
+    Ledger,
+}
+
+/// Tells the gateway that carried a request's answers which key nodes signed wrong ones. The reply is `null`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub id: RequestId,
+    pub key_nodes: Vec<u8>,
+}
+
 /// What a request is waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
-    /// A place in a block.
+    /// A place in a block, or its turn at the gateway.
     Queued,
+    /// The finality of its block or, on the direct way, of its grant's.
     NotFinal,
     /// The operators' agreement on a ciphertext.
     Computing,
@@ -52,7 +95,7 @@ pub enum Stage {
 pub struct DecryptReply {
     pub id: RequestId,
     pub stage: Stage,
-    /// The block that holds the request.
+    /// The block that holds the request or, on the direct way, its newest grant if that is recent.
     pub block: Option<u64>,
     /// What key nodes have answered so far, at any stage. Honest ones all fall into one group.
     pub answers: Vec<AnswerGroup>,

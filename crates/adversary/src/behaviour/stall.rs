@@ -1,6 +1,5 @@
 //! A gateway that answers every call just inside the client's time-out, and passes nothing on.
 //!
-//! It never says `queued`, because a client leaves a gateway early that has not got its request into a block.
 //! It names a block, waits for that block's finality, and then computes for ever.
 
 use std::num::NonZeroUsize;
@@ -16,7 +15,7 @@ use serde_json::json;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 use veilpay_chain::Rpc;
-use veilpay_client::{FIRST_GRACE, FIRST_TURN_TIMEOUT};
+use veilpay_client::{FIRST_TURN_TIMEOUT, POLL_GRACE};
 use veilpay_protocol::gateway::{
     CLAIMS_PATH, DECRYPT_PATH, DecryptCall, DecryptReply, HANDLES_PATH, HandleStage, HandleStatus,
     MAX_WAIT_MS, Problem, ProblemKind, Stage,
@@ -55,7 +54,7 @@ impl Staller {
         let (timeout, response) = if path == DECRYPT_PATH {
             let call: DecryptCall = serde_json::from_slice(call).ok()?;
             let reply = self.progress(call.request.id(&self.signer.get()?.network)).await;
-            (Duration::from_millis(call.wait_ms.min(MAX_WAIT_MS)) + FIRST_GRACE, Json(reply).into_response())
+            (Duration::from_millis(call.wait_ms.min(MAX_WAIT_MS)) + POLL_GRACE, Json(reply).into_response())
         } else if path == CLAIMS_PATH {
             let problem = Problem::new(ProblemKind::NotFinal, "the request is not final yet");
             (

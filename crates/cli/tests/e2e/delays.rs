@@ -15,7 +15,9 @@ use crate::support::{
 #[tokio::test(flavor = "multi_thread")]
 async fn a_reader_that_asks_too_often_is_told_so_and_served_later() {
     let net = TestNet::start_with(Options { gateways: 1, ..Options::small() }, |plan| {
-        plan.node_mut(NodeId::gateway(0)).settings.insert("reader_handles_per_s".into(), 1.into());
+        let settings = &mut plan.node_mut(NodeId::gateway(0)).settings;
+        settings.insert("reader_handles_per_s".into(), 1.into());
+        settings.insert("best_effort_limbs_per_s".into(), 5.into());
     })
     .await;
     let calculator = Calculator::deploy(&net).await;

@@ -5,6 +5,7 @@ mod alerts;
 mod anvil;
 mod bad_input;
 mod delays;
+mod direct;
 mod employer;
 mod files;
 mod gateways;

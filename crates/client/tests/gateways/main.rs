@@ -12,9 +12,11 @@ use axum::routing::{any, get, post};
 use axum::{Json, Router};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use veilpay_client::{AppCode, Client, Error, HandleStage, HandleStatus, Opened, Waiting};
+use veilpay_client::{AppCode, Client, Error, HandleStage, HandleStatus, Opened, POLL_GRACE, Waiting};
 use veilpay_protocol::checkpoint::{BatchId, InclusionProof};
-use veilpay_protocol::gateway::{CLAIMS_PATH, ClaimReply, ProblemKind, Stage};
+use veilpay_protocol::gateway::{
+    CLAIMS_PATH, ClaimReply, DecryptCall, ProblemKind, REPORTS_PATH, Report, Stage,
+};
 use veilpay_protocol::{Digest, Signature, plaintext_hash};
 use world::{Conduct, Ledger, VALUE, World, reader};
 
@@ -30,7 +32,6 @@ async fn read(client: &Client, world: &World) -> Result<Opened, Error> {
 /// Two requests start at different gateways, so one of them meets the bad one first.
 async fn survives(world: &Arc<World>, bad: Router) -> Client {
     let client = world.client(Ledger::default(), [bad, world.honest_gateway()]).await;
-    let client = client.with_patience(Duration::from_secs(1));
     try_join_all([read(&client, world), read(&client, world)]).await.unwrap();
     client
 }
@@ -99,7 +100,7 @@ async fn a_key_node_that_lied_before_is_asked_again_when_it_is_needed() {
         };
         Ok(world.reply(&call, conduct))
     });
-    let client = world.client(Ledger::default(), [gateway]).await.with_patience(Duration::from_secs(1));
+    let client = world.client(Ledger::default(), [gateway]).await;
     for _ in 0..2 {
         assert!(read(&client, &world).await.unwrap().key_nodes.contains(&0));
     }
@@ -113,7 +114,7 @@ async fn shares_from_different_gateways_add_up() {
         world.gateway(move |world, call| Ok(world.reply(&call, conduct)))
     };
     let client = world.client(Ledger::default(), [reaching(0), reaching(1)]).await;
-    read(&client.with_patience(Duration::from_secs(1)), &world).await.unwrap();
+    read(&client, &world).await.unwrap();
 }
 
 #[tokio::test]
@@ -148,6 +149,39 @@ async fn a_gateway_that_claims_one_stage_for_ever_is_left() {
     for stage in [Stage::Queued, Stage::NotFinal, Stage::Computing, Stage::TooFewKeyNodes, Stage::Ready] {
         survives(&world, world.gateway(move |world, call| Ok(world.at(&call, stage)))).await;
     }
+}
+
+#[tokio::test]
+async fn a_first_request_reaches_the_third_gateway_while_the_other_two_still_hold_it_and_then_hangs_up() {
+    let world = World::new();
+    let (standbys, (alive, mut open_calls)) =
+        (Arc::new(Mutex::new(Vec::new())), tokio::sync::mpsc::channel::<()>(1));
+    let (scripted, seen, alive) = (world.clone(), standbys.clone(), Arc::new(Mutex::new(Some(alive))));
+    let third_one_serves = Router::new().fallback(post(async move |Json(call): Json<DecryptCall>| {
+        seen.lock().push(call.standby);
+        if call.standby < 2 {
+            let _open = alive.lock().clone();
+            std::future::pending::<()>().await;
+        }
+        alive.lock().take();
+        Json(scripted.reply(&call, |_| Conduct::Honest))
+    }));
+    let client = world.client(Ledger::default(), vec![third_one_serves; 3]).await;
+    read(&client, &world).await.unwrap();
+    standbys.lock().sort_unstable();
+    assert_eq!(*standbys.lock(), [0, 1, 2]);
+    tokio::time::timeout(POLL_GRACE, open_calls.recv()).await.expect("both calls were dropped");
+}
+
+#[tokio::test]
+async fn a_signed_lie_is_reported_to_the_gateway_that_carried_it() {
+    let world = World::new();
+    let conduct = |node| if node == 3 { Conduct::WrongShare } else { Conduct::Honest };
+    let (sender, mut reports) = tokio::sync::mpsc::unbounded_channel();
+    let gateway = (world.gateway(move |world, call| Ok(world.reply(&call, conduct))))
+        .route(REPORTS_PATH, post(async move |Json(report): Json<Report>| sender.send(report).unwrap()));
+    read(&world.client(Ledger::default(), [gateway]).await, &world).await.unwrap();
+    assert_eq!(reports.recv().await.unwrap().key_nodes, [3]);
 }
 
 #[tokio::test]

@@ -14,8 +14,8 @@ use veilpay_protocol::{Address, B256, MAX_REQUEST_HANDLES, RequestId, Signature,
 
 use super::malformed;
 use crate::Gateway;
-use crate::desk::{Buckets, Rate, rate_limited};
 use crate::key_nodes::CALL_TIMEOUT;
+use crate::pool::{Buckets, Rate, rate_limited};
 
 /// Every key node verifies a claim's shares, so one request is not claimed over and over. Request ids are
 /// public, so each caller has its own allowance, or a stranger's false claims would keep the true one out.

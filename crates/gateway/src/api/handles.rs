@@ -17,7 +17,7 @@ use veilpay_protocol::wire::{AskCiphertexts, AskHandle, AskProofs, HandleState};
 use veilpay_protocol::{Digest, Handle};
 
 use crate::Gateway;
-use crate::desk::{Bucket, Rate, rate_limited};
+use crate::pool::{Bucket, Rate, rate_limited};
 
 /// Each look-up is a call to every operator.
 const LOOK_UPS: Rate = Rate { per_s: 200, burst_ms: 5000 };

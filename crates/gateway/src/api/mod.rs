@@ -1,7 +1,6 @@
 //! The public API, as `openapi.json` describes it.
 
 mod claims;
-mod decrypt;
 mod handles;
 mod overview;
 
@@ -18,22 +17,35 @@ use axum::{Json, Router, body::Bytes};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tower_http::cors::{Any, CorsLayer};
-use veilpay_protocol::gateway::{CLAIMS_PATH, DECRYPT_PATH, HANDLES_PATH, Problem, ProblemKind};
+use veilpay_protocol::gateway::{
+    CLAIMS_PATH, DECRYPT_PATH, HANDLES_PATH, Problem, ProblemKind, REPORTS_PATH, Report,
+};
 
 use crate::Gateway;
+use crate::pool::Call;
 
 const OPENAPI: &str = include_str!("../../openapi.json");
 /// Room for a request that shows as many lists as it may.
 const MAX_DECRYPT_BYTES: usize = 80 << 10;
+const MAX_REPORT_BYTES: usize = 1 << 10;
 const MAX_CLAIM_BYTES: usize = 1 << 20;
 
 pub fn router(gateway: Arc<Gateway>) -> Router {
     let claims = Arc::new(claims::Claims::new(gateway.clone()));
     let handles = Arc::new(handles::Handles::new(gateway.clone()));
     let overviews = Arc::new(overview::Overviews::new(gateway.clone()));
-    let (network, status) = (gateway.ctx.network.clone(), gateway.clone());
+    let (network, status, reports) = (gateway.ctx.network.clone(), gateway.clone(), gateway.clone());
 
-    let decrypt = async move |body| respond_to(body, |call| decrypt::decrypt(&gateway, call)).await;
+    let decrypt = async move |body| {
+        respond_to(body, async |call| gateway.poll(Call::check(&gateway.ctx.network, call)?).await).await
+    };
+    let report = async move |body| {
+        let note = async |report: Report| {
+            reports.pool(|pool, _| pool.report(&report));
+            Ok(())
+        };
+        respond_to(body, note).await
+    };
     let claim = async move |ConnectInfo(caller): ConnectInfo<SocketAddr>, body| {
         respond_to(body, |call| claims.gather(call, caller.ip())).await
     };
@@ -48,6 +60,7 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
         .max_age(Duration::from_secs(7200));
     Router::new()
         .route(DECRYPT_PATH, post(decrypt).layer(DefaultBodyLimit::max(MAX_DECRYPT_BYTES)))
+        .route(REPORTS_PATH, post(report).layer(DefaultBodyLimit::max(MAX_REPORT_BYTES)))
         .route(CLAIMS_PATH, post(claim).layer(DefaultBodyLimit::max(MAX_CLAIM_BYTES)))
         .route(&format!("{HANDLES_PATH}/{{handle}}"), get(handle))
         .route("/v1/network", get(async move || Json(network)))

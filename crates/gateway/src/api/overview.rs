@@ -12,7 +12,7 @@ use veilpay_node::Peer;
 use veilpay_protocol::Address;
 
 use crate::Gateway;
-use crate::desk::Status;
+use crate::pool::Status;
 
 /// However many dashboards are open, each node is asked at most this often.
 const CACHED_FOR: Duration = Duration::from_millis(900);

@@ -1,4 +1,4 @@
-//! What the desk has seen, for `/v1/status` and `/metrics`.
+//! What the pool has seen, for `/v1/status` and `/metrics`.
 
 use std::collections::VecDeque;
 
@@ -14,7 +14,7 @@ const RECENT_MS: u64 = 60_000;
 pub struct Stats {
     pub finalized: u64,
     pub open_requests: usize,
-    head: u64,
+    pub head: u64,
     reorgs: u64,
     last_reorg_depth: u64,
     is_reverting: bool,

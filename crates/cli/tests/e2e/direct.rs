@@ -1,0 +1,96 @@
+//! The two ways that a request can go, and what the gateways that were not asked first do on each.
+
+use std::time::Duration;
+
+use axum::{Router, routing::any};
+use futures::future::join_all;
+use veilpay_chain::Tag;
+use veilpay_client::Client;
+use veilpay_localnet::{NodeId, Options};
+use veilpay_node::{Peer, http};
+use veilpay_payroll::contract::Payroll;
+use veilpay_protocol::gateway::{DECRYPT_PATH, DecryptCall};
+use veilpay_protocol::{Handle, Operation, RequestId, abi::Decryption};
+
+use crate::support::{
+    calculator::Calculator,
+    firm::TestFirm,
+    network::{PATIENCE, TestNet, eventually},
+};
+
+async fn transactions_by_gateway(net: &TestNet) -> Vec<u64> {
+    let nonce = async |address| net.rpc().nonce(address, Tag::Pending).await.unwrap();
+    join_all(net.network().gateways.iter().map(|gateway| nonce(gateway.address))).await
+}
+
+async fn is_on_ledger(net: &TestNet, id: RequestId) -> bool {
+    let call = Decryption::requestedAtCall { id };
+    net.rpc().call(net.network().contracts.decryption, &call, Tag::Latest).await.unwrap() != 0
+}
+
+/// Gives the URL.
+async fn serve(router: Router) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    url
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payslip_costs_no_gas_and_both_ways_get_past_two_bad_gateways() {
+    let net = TestNet::start(Options { gateways: 3, ..Options::small() }).await;
+    let mut firm = TestFirm::found(&net).await;
+    firm.pay_and_check(1).await;
+    assert_eq!(transactions_by_gateway(&net).await, [0, 0, 0]);
+
+    let worker = &firm.people[0].identity;
+    let record = Payroll::workerOfCall { account: worker.address() };
+    let record = net.rpc().call(firm.employer.firm().address(), &record, Tag::Latest).await.unwrap();
+    let (salary, cents) = ([Handle(record.salary)], i128::from(firm.people[0].salary.0));
+
+    let acknowledgement =
+        format!(r#"{{"id":"{}","stage":"not_final","block":1,"answers":[]}}"#, RequestId::ZERO);
+    let mut network = (**net.network()).clone();
+    network.gateways[0].url = serve(Router::new().fallback(any(std::future::pending::<()>))).await;
+    network.gateways[1].url = serve(Router::new().fallback(any(async || acknowledgement))).await;
+    let client = Client::connect(network).await.unwrap();
+    for is_via_ledger in [false, true] {
+        // A client's requests take turns, so these three meet the gateways in every order.
+        let client = client.separate();
+        let read = async |_| {
+            let request = client.decrypt(worker, &salary).timeout(PATIENCE);
+            let opened = if is_via_ledger { request.via_ledger() } else { request }.await.unwrap();
+            (opened.values[0].value, is_on_ledger(&net, opened.id).await)
+        };
+        assert_eq!(join_all((0..3).map(read)).await, [(cents, is_via_ledger); 3]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gateways_that_stand_by_do_not_submit_what_the_first_has_sent() {
+    let net = TestNet::start(Options { gateways: 3, block_ms: 1000, ..Options::small() }).await;
+    let calculator = Calculator::deploy(&net).await;
+    let (_, handles) = calculator.run(&[Operation::Constant(5)]).await.unwrap();
+    let url = |gateway: usize| net.network().gateways[gateway].url.clone();
+
+    // A block may take the request before the others look, and that would show nothing.
+    eventually("a gateway has seen a request in the ledger's pool", async || {
+        let request = calculator.client.decrypt(&calculator.owner, &handles);
+        let call = async |gateway: usize| {
+            let call = DecryptCall { standby: gateway as u8, ..request.request().clone().into() };
+            http::client().post(url(gateway) + DECRYPT_PATH).json(&call).send().await.unwrap();
+        };
+        let sent_before = transactions_by_gateway(&net).await[0];
+        call(0).await;
+        while transactions_by_gateway(&net).await[0] == sent_before {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        tokio::join!(call(1), call(2));
+        eventually("it is in a block", async || is_on_ledger(&net, request.id()).await.then_some(())).await;
+        let metrics =
+            Peer::new(net.plan().node(NodeId::gateway(1)).direct_url()).get("/metrics", PATIENCE).await;
+        String::from_utf8_lossy(&metrics.unwrap()).contains(r#"outcome="shown""#).then_some(())
+    })
+    .await;
+    assert_eq!(transactions_by_gateway(&net).await[1..], [0, 0]);
+}

@@ -1,0 +1,13 @@
+mod direct;
+mod hedging;
+mod ledger;
+mod serving;
+mod shares;
+mod world;
+
+use veilpay_protocol::gateway::{DecryptCall, ProblemKind, Stage, Via};
+use veilpay_protocol::wire::ShareState;
+use veilpay_protocol::{Address, Grantor};
+
+use super::*;
+use world::*;
