@@ -16,6 +16,9 @@ use crate::{
     rejection::refuse_any,
 };
 
+/// Where the net pay is among a payslip's handles.
+const NET: usize = 5;
+
 #[derive(Clone)]
 pub struct Worker {
     firm: Firm,
@@ -52,16 +55,41 @@ impl Worker {
     ///
     /// The payment need not be final yet: the answer comes only once it is, and this saves a round of waiting.
     pub async fn payslip(&self, run: Option<u32>) -> Result<Payslip, Error> {
-        match self.open_payslip(run).await {
+        self.payslip_net_first(run, |_, _| {}).await
+    }
+
+    /// Like [`payslip`](Self::payslip), and gives `on_net` the run and its net pay as soon as that is verified.
+    /// On a busy payday the net pay is computed and served ahead of the other amounts.
+    pub async fn payslip_net_first(
+        &self,
+        run: Option<u32>,
+        on_net: impl Fn(u32, Micros),
+    ) -> Result<Payslip, Error> {
+        match self.open_payslip(run, &on_net).await {
             // A worker is denied its own payslip only if a reorganization took the payment away meanwhile.
-            Err(Error::Client(ClientError::Denied)) => self.open_payslip(run).await,
+            Err(Error::Client(ClientError::Denied)) => self.open_payslip(run, &on_net).await,
             outcome => outcome,
         }
     }
 
-    async fn open_payslip(&self, run: Option<u32>) -> Result<Payslip, Error> {
+    async fn open_payslip(&self, run: Option<u32>, on_net: impl Fn(u32, Micros)) -> Result<Payslip, Error> {
         let paid = self.find_payment(run).await?;
-        let values = self.firm.decrypt(&self.identity, paid.payslip.handles()).await?;
+        let granted = paid.payslip.handles();
+        let open = async |handles: &[Handle]| {
+            let request = self.firm.client.decrypt(&self.identity, handles).grants([granted.to_vec()]);
+            let opened = request.timeout(self.firm.timeout).await?.values;
+            Ok::<Vec<_>, Error>(opened.into_iter().map(|opened| opened.value).collect())
+        };
+        let net = async {
+            let net = open(&[granted[NET]]).await?[0];
+            on_net(paid.run, Micros(net));
+            Ok(net)
+        };
+        let others = [&granted[..NET], &granted[NET + 1..]].concat();
+        // The net pay is still shown if the other amounts fail first.
+        let (net, values): (Result<_, Error>, _) = tokio::join!(biased; net, open(&others));
+        let (net, mut values) = (net?, values?);
+        values.insert(NET, net);
         let split = |start: usize| Split::new(std::array::from_fn(|index| values[start + index]));
         let (balance, bonus_cents) = (values[6], values[13]);
         Ok(Payslip {

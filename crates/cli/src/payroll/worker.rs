@@ -63,8 +63,9 @@ impl AtFirm {
 
 pub async fn payslip(args: PayslipArgs, output: Output) -> Result<()> {
     let worker = args.at.worker(output).await?;
-    output.progress("Asking the key nodes, who answer once the request is final");
-    output.result(&worker.payslip(args.run).await?)
+    output.progress("Asking the key nodes, who answer once the payment is final");
+    let show_net = |run, net| output.progress(format!("Net pay for run {run}: {net}"));
+    output.result(&worker.payslip_net_first(args.run, show_net).await?)
 }
 
 pub async fn advance(args: AdvanceArgs, output: Output) -> Result<()> {

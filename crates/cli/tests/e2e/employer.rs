@@ -107,7 +107,9 @@ async fn each_party_sees_its_own_part_of_a_payday_and_no_more() {
     assert_eq!(office.run("bob", "payslip").await.json()["amounts"]["net"], "1884.00628");
     let totals = office.run("boss", "payroll totals").await.json();
     assert_eq!((&totals["amounts"]["gross"], &totals["treasury"]), (&json!("8250.01"), &json!("11749.99")));
-    let text = veilpay(office.dir.path(), &office.line("bob", "payslip")).await.succeeded();
+    let ran = veilpay(office.dir.path(), &office.line("bob", "payslip")).await;
+    assert!(ran.stderr.contains("Net pay for run 1: $1,884.00628"), "{ran:?}");
+    let text = ran.succeeded();
     assert!(text.contains("$1,884.00628") && text.contains("not rounded"), "{text}");
     office.run("ann", "payroll totals").await.failed(4, "access list");
 
