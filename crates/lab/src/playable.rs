@@ -9,7 +9,6 @@ pub fn check(scenario: &Scenario) -> Result<()> {
         (scenario.faults.iter()).any(|fault| fault.role == Role::Ledger && fault.nodes != [0]);
     let parts = [
         ("`[[replace]]`", !scenario.replaces.is_empty()),
-        ("`via`", scenario.floods.iter().any(|flood| flood.via.is_some())),
         // A ledger that is wiped or rewound gets two mirrors, but neither can take over from it.
         ("`ledger.nodes = 3`", scenario.ledger.nodes.is_some_and(|nodes| nodes > 1)),
         ("a fault on the ledger's nodes 1 and 2", hits_follower),
@@ -29,7 +28,6 @@ mod tests {
         assert_eq!(check(include_str!("../../../scenarios/storm.toml")), Ok(()));
         for (text, part) in [
             (include_str!("../../../scenarios/succession.toml"), "`[[replace]]`"),
-            (include_str!("../../../scenarios/flood-ledger.toml"), "`via`"),
             (include_str!("../../../scenarios/failures-at-peak.toml"), "`ledger.nodes = 3`"),
         ] {
             assert!(check(text).unwrap_err().contains(part));

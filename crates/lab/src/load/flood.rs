@@ -14,10 +14,11 @@ use veilpay_protocol::{
     Handle, Identity, Request, RequestId, SignedRequest,
     wire::{AskDirect, AskShares, ShareState},
 };
-use veilpay_scenario::Role;
+use veilpay_scenario::{Role, Via};
 
 pub use super::readable::gather;
 use super::readable::{Grant, Readable};
+use super::reading::Person;
 use crate::{measure::Class, stage::Stage};
 
 const STRANGERS_AT_THE_LEDGER: f64 = 0.1;
@@ -52,8 +53,10 @@ async fn offer(stage: Arc<Stage>, readable: Arc<Readable>, index: usize, part: P
         };
         let (of, handle) = (stage.clone(), grant.handle);
         if !rng.gen_bool(flood.forbidden_share) {
-            let is_old = readable.was_recorded_before(&grant, stage.clock().instant(due_s));
-            stage.spawn(read(of, grant, due_s, is_old));
+            let is_via_ledger = flood.via == Some(Via::Ledger);
+            let is_old = !is_via_ledger && readable.was_recorded_before(&grant, stage.clock().instant(due_s));
+            let reader = stage.person(&grant.reader).via_ledger(is_via_ledger);
+            stage.spawn(read(of, reader, grant, due_s, is_old));
             continue;
         }
         let way: f64 = rng.r#gen();
@@ -72,11 +75,9 @@ async fn offer(stage: Arc<Stage>, readable: Arc<Readable>, index: usize, part: P
     Ok(())
 }
 
-async fn read(stage: Arc<Stage>, grant: Grant, due_s: f64, is_old: bool) -> Result<()> {
+async fn read(stage: Arc<Stage>, reader: Person, grant: Grant, due_s: f64, is_old: bool) -> Result<()> {
     let old_value = is_old.then(|| stage.waits.begin(Class::OldValue, due_s));
-    stage
-        .read(Class::Flood, due_s, &stage.person(&grant.reader), grant.list.as_deref(), || vec![grant.handle])
-        .await;
+    stage.read(Class::Flood, due_s, &reader, grant.list.as_deref(), || vec![grant.handle]).await;
     old_value.into_iter().for_each(|wait| stage.waits.end(wait, stage.now_s()));
     Ok(())
 }

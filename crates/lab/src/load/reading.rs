@@ -21,11 +21,19 @@ const SUBMIT_GAS: u64 = 300_000;
 pub struct Person {
     identity: Arc<Identity>,
     client: Client,
+    is_via_ledger: bool,
+}
+
+impl Person {
+    /// Has every request put on the ledger, as an auditor's must be.
+    pub fn via_ledger(self, is_via_ledger: bool) -> Self {
+        Self { is_via_ledger, ..self }
+    }
 }
 
 impl Stage {
     pub fn person(&self, identity: &Arc<Identity>) -> Person {
-        Person { identity: identity.clone(), client: self.client.separate() }
+        Person { identity: identity.clone(), client: self.client.separate(), is_via_ledger: false }
     }
 
     /// Signs a request of someone who has just arrived. `entitled` says that it is owed an answer even if it
@@ -65,16 +73,12 @@ impl Stage {
         handles: impl Fn() -> Vec<Handle>,
     ) {
         let wait = self.waits.begin(class, due_s);
-        while !self
-            .answer(self.request_through(
-                &reader.client,
-                &reader.identity,
-                &handles(),
-                grant.map(<[_]>::to_vec),
-                true,
-            ))
-            .await
-        {
+        loop {
+            let grant = grant.map(<[_]>::to_vec);
+            let request = self.request_through(&reader.client, &reader.identity, &handles(), grant, true);
+            if self.answer(if reader.is_via_ledger { request.via_ledger() } else { request }).await {
+                break;
+            }
             sleep(PAUSE).await;
         }
         self.waits.end(wait, self.now_s());
