@@ -20,6 +20,8 @@ contract Decryption {
         bytes32 publicKey;
         /// @dev The last Unix second at which the request may enter a block.
         uint64 expiry;
+        /// @dev On this request. Or on a `RequestPair`, so that a wallet asks once for two: then it
+        /// is followed by this request's place in the pair (0 or 1) and the other's struct hash.
         bytes signature;
         /// @dev The lists of the permanent grants that the request relies on. They are not signed:
         /// they can only show a right that the reader has.
@@ -43,11 +45,16 @@ contract Decryption {
 
     bytes32 private constant REQUEST_TYPE =
         keccak256("Request(address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry)");
+    bytes32 private constant PAIR_TYPE = keccak256(
+        "RequestPair(Request first,Request second)"
+        "Request(address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry)"
+    );
+    uint256 private constant PAIR_SIGNATURE_LENGTH = Signatures.LENGTH + 1 + 32;
     bytes32 private constant PLAINTEXT_TYPE = keccak256("Plaintext(bytes32 handle,int256 value)");
 
     Executor public immutable executor;
     Committees public immutable committees;
-    /// @notice The block in which a request was allowed, or 0. Its id is the hash that was signed.
+    /// @notice The block in which a request was allowed, or 0. Its id is its EIP-712 hash.
     mapping(bytes32 id => uint64 blockNumber) public requestedAt;
 
     /// @param grantors For each handle, who is charged for the key nodes' work.
@@ -73,7 +80,7 @@ contract Decryption {
     function submit(SignedRequest[] calldata requests) external {
         for (uint256 i; i < requests.length; ++i) {
             SignedRequest calldata request = requests[i];
-            bytes32 id = _idOf(request);
+            bytes32 id = Signatures.digest(_structHash(request));
             if (requestedAt[id] != 0) continue;
 
             (Refusal refusal, ReadAccess.Access memory access) = _judge(id, request);
@@ -115,15 +122,25 @@ contract Decryption {
         committees.checkQuorum(Committees.Role.KeyNode, digest, signatures);
     }
 
-    function _idOf(SignedRequest calldata request) private view returns (bytes32) {
+    function _structHash(SignedRequest calldata request) private pure returns (bytes32) {
         bytes32 handlesHash = keccak256(abi.encodePacked(request.handles));
-        return Signatures.digest(
-            keccak256(
-                abi.encode(
-                    REQUEST_TYPE, request.reader, handlesHash, request.publicKey, request.expiry
-                )
-            )
+        return keccak256(
+            abi.encode(REQUEST_TYPE, request.reader, handlesHash, request.publicKey, request.expiry)
         );
+    }
+
+    /// @dev The zero address if the signature is in no valid form.
+    function _signerOf(bytes32 id, SignedRequest calldata request) private view returns (address) {
+        bytes calldata signature = request.signature;
+        if (signature.length != PAIR_SIGNATURE_LENGTH) return Signatures.signer(id, signature);
+
+        uint8 place = uint8(signature[Signatures.LENGTH]);
+        if (place > 1) return address(0);
+        bytes32[2] memory pair;
+        pair[place] = _structHash(request);
+        pair[1 - place] = bytes32(signature[Signatures.LENGTH + 1:]);
+        bytes32 digest = Signatures.digest(keccak256(abi.encode(PAIR_TYPE, pair)));
+        return Signatures.signer(digest, signature[:Signatures.LENGTH]);
     }
 
     function _judge(bytes32 id, SignedRequest calldata request)
@@ -134,7 +151,7 @@ contract Decryption {
         if (!Reads.isWellFormed(request.handles, request.grants)) {
             return (Refusal.Malformed, access);
         }
-        address signer = Signatures.signer(id, request.signature);
+        address signer = _signerOf(id, request);
         if (signer == address(0) || signer != request.reader) return (Refusal.Forged, access);
         if (block.timestamp > request.expiry) return (Refusal.Expired, access);
         access = executor.accessOf(request.reader, request.handles, request.grants);

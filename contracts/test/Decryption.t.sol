@@ -72,6 +72,37 @@ contract DecryptionTest is Network {
         _assertOutcome(request, Decryption.Refusal.None);
     }
 
+    function test_theSignatureOnAPairAllowsItsTwoRequestsAndNothingElse() public {
+        Decryption.SignedRequest[3] memory requests;
+        for (uint256 i; i < 3; ++i) {
+            requests[i] = _request(READER_KEY, readable, readable);
+            requests[i].publicKey = bytes32(i);
+        }
+        bytes32[2] memory hashes = [_structHash(requests[0]), _structHash(requests[1])];
+        bytes32 pairType = keccak256(
+            "RequestPair(Request first,Request second)"
+            "Request(address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry)"
+        );
+        bytes32 pair = keccak256(abi.encode(pairType, hashes[0], hashes[1]));
+        bytes memory signature = _sign(READER_KEY, _digest(address(decryption), pair));
+
+        for (uint8 i; i < 3; ++i) {
+            requests[i].signature = signature;
+            _assertOutcome(requests[i], Decryption.Refusal.Forged);
+            for (uint8 place; place < 3; ++place) {
+                for (uint8 other; other < 2; ++other) {
+                    if (place == i && other + i == 1) continue;
+                    requests[i].signature = abi.encodePacked(signature, place, hashes[other]);
+                    _assertOutcome(requests[i], Decryption.Refusal.Forged);
+                }
+            }
+        }
+        for (uint8 i; i < 2; ++i) {
+            requests[i].signature = abi.encodePacked(signature, i, hashes[1 - i]);
+            _assertOutcome(requests[i], Decryption.Refusal.None);
+        }
+    }
+
     function test_theMirrorImageOfASignatureIsForged() public {
         Decryption.SignedRequest memory request = _request(READER_KEY, readable, readable);
         (uint8 v, bytes32 r, bytes32 s) = vm.sign(READER_KEY, _id(request));
@@ -208,6 +239,10 @@ contract DecryptionTest is Network {
     }
 
     function _id(Decryption.SignedRequest memory request) private view returns (bytes32) {
+        return _digest(address(decryption), _structHash(request));
+    }
+
+    function _structHash(Decryption.SignedRequest memory request) private pure returns (bytes32) {
         bytes memory message = abi.encode(
             keccak256("Request(address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry)"),
             request.reader,
@@ -215,7 +250,7 @@ contract DecryptionTest is Network {
             request.publicKey,
             request.expiry
         );
-        return _digest(address(decryption), keccak256(message));
+        return keccak256(message);
     }
 
     function _fullLists(uint256 count) private pure returns (bytes32[][] memory lists) {

@@ -123,7 +123,14 @@ contract GasTest is Firm {
             request.expiry
         );
         bytes32 id = _digest(address(decryption), keccak256(message));
-        request.signature = _sign(1, id);
+        // The signature on a pair is the dearer kind.
+        bytes32 pairType = keccak256(
+            "RequestPair(Request first,Request second)"
+            "Request(address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry)"
+        );
+        bytes32 pair = keccak256(abi.encode(pairType, id, keccak256(message)));
+        request.signature =
+            abi.encodePacked(_sign(1, _digest(address(decryption), pair)), uint8(1), id);
         decryption.submit(batch);
 
         (uint256 handles, uint256 lists) = (count, request.grants.length);

@@ -2,7 +2,7 @@
 //!
 //! Variants are stored by position, so new ones go last.
 
-use alloy_primitives::{Address, B256, Bytes, FixedBytes};
+use alloy_primitives::{Address, B256, Bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::Violation;
@@ -110,7 +110,8 @@ pub struct DirectRequest {
     pub handles: Vec<B256>,
     pub public_key: B256,
     pub expiry: u64,
-    pub signature: FixedBytes<65>,
+    /// 65 bytes. For one of a pair, then its place and the other's struct hash.
+    pub signature: Bytes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

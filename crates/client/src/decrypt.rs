@@ -61,7 +61,7 @@ impl Client {
             expiry: (now + VALIDITY).as_secs(),
         };
         let id = request.id(self.network());
-        let signed = SignedRequest { signature: reader.sign(id), request, grants: Vec::new() };
+        let signed = SignedRequest { signature: reader.sign(id).into(), request, grants: Vec::new() };
         let query = Query { id, signed, knows_grants: false, via: None };
         Decrypt { client: self.clone(), timeout: DEFAULT_TIMEOUT, query, key, on_progress: None }
     }

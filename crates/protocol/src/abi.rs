@@ -125,6 +125,11 @@ pub(crate) mod typed {
             uint64 expiry;
         }
 
+        struct RequestPair {
+            Request first;
+            Request second;
+        }
+
         struct Plaintext {
             bytes32 handle;
             int256 value;

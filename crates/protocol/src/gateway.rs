@@ -5,7 +5,9 @@
 use alloy_primitives::{Bytes, I256};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Handle, Request, RequestId, Signature, SignedRequest, checkpoint::InclusionProof};
+use crate::{
+    Approval, Digest, Handle, Request, RequestId, Signature, SignedRequest, checkpoint::InclusionProof,
+};
 
 pub const DECRYPT_PATH: &str = "/v1/decrypt";
 pub const REPORTS_PATH: &str = "/v1/reports";
@@ -21,7 +23,7 @@ pub const STANDBY_STEP_MS: u64 = 300;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DecryptCall {
     pub request: Request,
-    pub signature: Signature,
+    pub signature: Approval,
     /// See [`SignedRequest::grants`](crate::SignedRequest::grants).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub grants: Vec<Vec<Handle>>,

@@ -4,6 +4,7 @@
 //! bytes with a [`Digest`].
 
 pub mod abi;
+mod approval;
 mod block;
 mod bounded;
 pub mod checkpoint;
@@ -21,6 +22,7 @@ mod vote;
 pub mod wire;
 
 pub use alloy_primitives::{Address, B256};
+pub use approval::{Approval, MalformedApproval, Partner};
 pub use block::{Block, BlockId, ChainUpdate, Event, EventError, Requested};
 pub use checkpoint::BatchId;
 pub use credential::{Credential, CredentialError, Seat};

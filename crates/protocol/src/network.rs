@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use alloy_primitives::{Address, B256};
+use alloy_primitives::{Address, B256, keccak256};
 use alloy_sol_types::{Eip712Domain, SolStruct, eip712_domain};
 use serde::{Deserialize, Serialize};
 
@@ -130,13 +130,17 @@ impl Network {
 
     /// The EIP-712 hash of `message`, which is valid for one contract on one chain.
     pub(crate) fn signing_hash(&self, contract: Address, message: &impl SolStruct) -> B256 {
+        self.signing_hash_of(contract, message.eip712_hash_struct())
+    }
+
+    pub(crate) fn signing_hash_of(&self, contract: Address, struct_hash: B256) -> B256 {
         let domain: Eip712Domain = eip712_domain! {
             name: "Veilpay",
             version: "1",
             chain_id: self.chain_id,
             verifying_contract: contract,
         };
-        message.eip712_signing_hash(&domain)
+        keccak256([&[0x19, 0x01], domain.separator().as_slice(), struct_hash.as_slice()].concat())
     }
 }
 

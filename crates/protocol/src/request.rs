@@ -1,17 +1,19 @@
 //! Requests for decryption, as readers sign them.
 
 use alloy_primitives::{Address, B256, I256};
+use alloy_sol_types::SolStruct;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Handle, Identity, MAX_GRANTS, Network, Signature,
+    Approval, Handle, Identity, MAX_GRANTS, Network, Partner,
     abi::{Decryption, typed},
+    approval::pair_hash,
     bounded::at_most,
 };
 
 pub const MAX_REQUEST_HANDLES: usize = 32;
 
-/// The hash that the reader signed, so a replay has the same id and is served once.
+/// The request's EIP-712 hash, so a replay has the same id and is served once.
 pub type RequestId = B256;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,24 +28,40 @@ pub struct Request {
 
 impl Request {
     pub fn id(&self, network: &Network) -> RequestId {
+        digest(network, self.struct_hash())
+    }
+
+    pub fn sign(self, network: &Network, reader: &Identity) -> SignedRequest {
+        SignedRequest { signature: reader.sign(self.id(network)).into(), request: self, grants: Vec::new() }
+    }
+
+    /// One signature for both, as a wallet gives it.
+    pub fn sign_pair([first, second]: [Self; 2], network: &Network, reader: &Identity) -> [SignedRequest; 2] {
+        let (first_hash, second_hash) = (first.struct_hash(), second.struct_hash());
+        let signature = reader.sign(digest(network, pair_hash(first_hash, second_hash)));
+        [(first, Partner::Second(second_hash)), (second, Partner::First(first_hash))].map(
+            |(request, partner)| {
+                let signature = Approval { signature, partner: Some(partner) };
+                SignedRequest { request, signature, grants: Vec::new() }
+            },
+        )
+    }
+
+    fn struct_hash(&self) -> B256 {
         let message = typed::Request {
             reader: self.reader,
             handles: words(&self.handles),
             publicKey: self.public_key,
             expiry: self.expiry,
         };
-        network.signing_hash(network.contracts.decryption, &message)
-    }
-
-    pub fn sign(self, network: &Network, reader: &Identity) -> SignedRequest {
-        SignedRequest { signature: reader.sign(self.id(network)), request: self, grants: Vec::new() }
+        message.eip712_hash_struct()
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedRequest {
     pub request: Request,
-    pub signature: Signature,
+    pub signature: Approval,
     /// The lists of the permanent grants that the request relies on. They are not signed, since they can only
     /// show a right that the reader has. So whoever passes the request on may have changed them.
     #[serde(deserialize_with = "at_most::<MAX_GRANTS, _, _>")]
@@ -64,9 +82,11 @@ impl SignedRequest {
     /// Checks all that needs neither the ledger nor a clock.
     pub fn verify(&self, network: &Network) -> Result<RequestId, RequestError> {
         self.check_sizes()?;
-        let id = self.request.id(network);
-        if self.signature.signer(id) == Some(self.request.reader) {
-            Ok(id)
+        let (approval, hash) = (&self.signature, self.request.struct_hash());
+        if approval.signature.signer(digest(network, approval.signed_struct(hash)))
+            == Some(self.request.reader)
+        {
+            Ok(digest(network, hash))
         } else {
             Err(RequestError::Forged)
         }
@@ -95,10 +115,14 @@ impl SignedRequest {
             handles: words(&self.request.handles),
             publicKey: self.request.public_key,
             expiry: self.request.expiry,
-            signature: self.signature.0.into(),
+            signature: self.signature.to_bytes(),
             grants: self.grants.iter().map(|list| words(list)).collect(),
         }
     }
+}
+
+fn digest(network: &Network, struct_hash: B256) -> B256 {
+    network.signing_hash_of(network.contracts.decryption, struct_hash)
 }
 
 fn words(handles: &[Handle]) -> Vec<B256> {

@@ -2,8 +2,8 @@
 
 use rand::{SeedableRng, rngs::StdRng};
 use veilpay_protocol::{
-    Address, B256, BatchId, Contracts, Credential, Digest, Handle, Identity, KeyNodeInfo, Network,
-    OperatorInfo, Request, Signature, SignedRequest, SignedVotes, Vote, checkpoint::Endorsement,
+    Address, Approval, B256, BatchId, Contracts, Credential, Digest, Handle, Identity, KeyNodeInfo, Network,
+    OperatorInfo, Partner, Request, Signature, SignedRequest, SignedVotes, Vote, checkpoint::Endorsement,
     plaintext_hash, wire::Answer,
 };
 
@@ -44,7 +44,7 @@ fn no_signature_passes_as_another_kind_or_on_another_chain_or_deployment() {
     let signatures = [
         SignedVotes::sign(&home, &signer, votes.clone()).signature,
         Endorsement::sign(&home, &signer, BatchId(2), WORD).signature,
-        request.clone().sign(&home, &signer).signature,
+        request.clone().sign(&home, &signer).signature.signature,
         answer.signature,
         signer.sign(plaintext_hash(&home, handle, 1)),
         Credential::sign(&home, &signer, reader, 1).signature,
@@ -53,7 +53,9 @@ fn no_signature_passes_as_another_kind_or_on_another_chain_or_deployment() {
         [
             SignedVotes { votes: votes.clone(), signature }.voter(network).is_some(),
             Endorsement { batch: BatchId(2), root: WORD, signature }.endorser(network).is_some(),
-            SignedRequest { request: request.clone(), signature, grants: Vec::new() }.verify(network).is_ok(),
+            SignedRequest { request: request.clone(), signature: signature.into(), grants: Vec::new() }
+                .verify(network)
+                .is_ok(),
             Answer { signature, ..answer.clone() }.signer(network, WORD).is_some(),
             signature.signer(plaintext_hash(network, handle, 1)) == Some(reader),
             Credential { expiry: 1, signature }.seat(network, reader).is_some(),
@@ -65,6 +67,48 @@ fn no_signature_passes_as_another_kind_or_on_another_chain_or_deployment() {
             assert_eq!(passes_as(&elsewhere, signature), [false; 6]);
         }
     }
+}
+
+#[test]
+fn the_signature_on_a_pair_allows_its_two_requests_and_nothing_else() {
+    let signer = Identity::generate(&mut StdRng::seed_from_u64(1));
+    let home = network(1, 1, signer.address());
+    let request = |byte| Request {
+        reader: signer.address(),
+        handles: vec![Handle(B256::repeat_byte(byte))],
+        public_key: WORD,
+        expiry: 1,
+    };
+    let [first, second] = Request::sign_pair([request(1), request(2)], &home, &signer);
+    let (Some(Partner::Second(second_hash)), Some(Partner::First(first_hash))) =
+        (first.signature.partner, second.signature.partner)
+    else {
+        panic!("each request names the other");
+    };
+
+    let partners = [first_hash, second_hash].map(|hash| [Partner::First(hash), Partner::Second(hash)]);
+    for partner in partners.into_iter().flatten().map(Some).chain([None]) {
+        for request in [1, 2, 3].map(request) {
+            let signed = SignedRequest {
+                request,
+                signature: Approval { partner, ..first.signature },
+                grants: Vec::new(),
+            };
+            let is_genuine = signed == first || signed == second;
+            assert_eq!(signed.verify(&home).ok(), is_genuine.then(|| signed.request.id(&home)));
+            assert!(signed.verify(&network(2, 1, signer.address())).is_err());
+        }
+    }
+}
+
+#[test]
+fn an_approval_has_one_encoding() {
+    let decode = |tail: &[u8]| {
+        let bytes = alloy_primitives::Bytes::from([&[7; 65], tail].concat());
+        Approval::try_from(bytes.clone()).map(|approval| assert_eq!(approval.to_bytes(), bytes)).is_ok()
+    };
+    assert!(decode(&[]) && decode(&[0; 33]) && decode(&[1; 33]));
+    assert!(!decode(&[2; 33]) && !decode(&[0; 32]) && !decode(&[0; 34]));
 }
 
 #[test]

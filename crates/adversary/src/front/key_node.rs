@@ -86,14 +86,14 @@ impl KeyNodeFront {
     }
 
     fn record_request(&self, id: RequestId, SignedRequest { request, signature, .. }: &SignedRequest) {
-        if self.notebook.direct_requests.lock().is_new((id, signature.0)) {
+        if self.notebook.direct_requests.lock().is_new((id, *signature)) {
             self.notebook.recorder.record(Record::Direct(DirectRequest {
                 id,
                 reader: request.reader,
                 handles: request.handles.iter().map(|handle| handle.0).collect(),
                 public_key: request.public_key,
                 expiry: request.expiry,
-                signature: signature.0,
+                signature: signature.to_bytes(),
             }));
         }
     }

@@ -8,7 +8,6 @@ mod share_log;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 
-use alloy_primitives::FixedBytes;
 use anyhow::Result;
 use axum::Router;
 use axum::extract::{ConnectInfo, State};
@@ -21,8 +20,8 @@ use veilpay_chain::Rpc;
 use veilpay_checker::{Record, Recorder, Watched};
 use veilpay_localnet::{NodeId, Role};
 use veilpay_node::{CancellationToken, Peer, Server, http};
-use veilpay_protocol::RequestId;
 use veilpay_protocol::wire::{self, Call};
+use veilpay_protocol::{Approval, RequestId};
 
 use key_node::KeyNodeFront;
 use operator::OperatorFront;
@@ -59,7 +58,7 @@ impl Guard {
     }
 }
 
-type SignedId = (RequestId, FixedBytes<65>);
+type SignedId = (RequestId, Approval);
 
 /// What the fronts of one process share.
 #[derive(Clone)]

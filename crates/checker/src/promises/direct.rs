@@ -11,6 +11,7 @@ use crate::signature::{Domain, hash_words, signer, word};
 use crate::{DirectRequest, History};
 
 const REQUEST_TYPE: &str = "Request(address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry)";
+const PAIR_TYPE: &str = "RequestPair(Request first,Request second)";
 
 pub struct DirectRule<'a> {
     history: &'a History,
@@ -70,5 +71,13 @@ fn is_signed(request: &DirectRequest, domain: &Domain) -> bool {
     let DirectRequest { id, reader, handles, public_key, expiry, signature } = request;
     let message =
         [keccak256(REQUEST_TYPE), reader.into_word(), hash_words(handles), *public_key, word(*expiry)];
-    domain.hash(&message) == *id && signer(*id, signature) == Some(*reader)
+    let Some((signature, pairing)) = signature.split_first_chunk() else { return false };
+    let pair = |first, second| domain.hash(&[keccak256([PAIR_TYPE, REQUEST_TYPE].concat()), first, second]);
+    let signed = match pairing {
+        [] => *id,
+        [0, other @ ..] if other.len() == 32 => pair(hash_words(&message), B256::from_slice(other)),
+        [1, other @ ..] if other.len() == 32 => pair(B256::from_slice(other), hash_words(&message)),
+        _ => return false,
+    };
+    domain.hash(&message) == *id && signer(signed, signature) == Some(*reader)
 }

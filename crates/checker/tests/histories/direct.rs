@@ -21,7 +21,7 @@ fn signed_by(signer: &Identity, story: &Story) -> DirectRequest {
         (reader().address(), vec![story.net, story.salary], OTHER, 99);
     let request =
         Request { reader, handles: handles.iter().copied().map(Handle).collect(), public_key, expiry };
-    let (id, signature) = (request.id(&network()), request.sign(&network(), signer).signature.0);
+    let (id, signature) = (request.id(&network()), request.sign(&network(), signer).signature.to_bytes());
     DirectRequest { id, reader, handles, public_key, expiry, signature }
 }
 
@@ -114,6 +114,21 @@ fn an_answer_under_a_strangers_signature_is_a_leak_even_beside_the_readers_own()
     let mut story = honest();
     story.add(SHARED_MS, Record::Direct(signed_by(&operator(0), &story)));
     assert_eq!(story.violations(), LEAK);
+}
+
+#[test]
+fn the_signature_on_a_pair_allows_a_request_only_in_its_own_place() {
+    let DirectRequest { reader: address, handles, public_key, expiry, .. } = signed_by(&reader(), &honest());
+    let handles = handles.into_iter().map(Handle).collect();
+    let request = Request { reader: address, handles, public_key, expiry };
+    let other = Request { expiry: 1, ..request.clone() };
+    for (place, pair) in [[request.clone(), other.clone()], [other, request]].into_iter().enumerate() {
+        for (shown, signed) in Request::sign_pair(pair, &network(), &reader()).iter().enumerate() {
+            let mut story = honest();
+            edit!(story, Record::Direct(request) => request.signature = signed.signature.to_bytes());
+            assert_eq!(story.verdict().violations.leaked, u64::from(shown != place));
+        }
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use bytes::Bytes;
 use veilpay_protocol::wire::Answer;
-use veilpay_protocol::{Handle, MAX_REQUEST_HANDLES, RequestId, Requested, Signature};
+use veilpay_protocol::{Approval, Handle, MAX_REQUEST_HANDLES, RequestId, Requested};
 
 use super::Bounds;
 use super::fair::{FairQueue, Holdings};
@@ -53,7 +53,7 @@ pub struct Allowed {
     pub request: Requested,
     pub block: u64,
     /// The reader's signature, if the request came directly.
-    pub signature: Option<Signature>,
+    pub signature: Option<Approval>,
 }
 
 impl Allowed {
