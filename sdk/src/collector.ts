@@ -1,28 +1,26 @@
 /** Gathers key nodes' answers to one request, from any gateways, until enough of them verify. */
 
-import {
-  bytesToHex,
-  concat,
-  type Hex,
-  hexToBytes,
-  isAddressEqual,
-  recoverTypedDataAddress,
-  sha256,
-  size,
-} from 'viem'
+import { bytesToHex, concat, type Hex, hashTypedData, hexToBytes, sha256, size } from 'viem'
 import { at, ELEMENT_BYTES } from './cipher/group.ts'
-import { unsealAnswer } from './cipher/seal.ts'
 import { shareLength } from './cipher/share.ts'
 import type { Context } from './context.ts'
-import { type DecryptReply, GatewayError } from './gateway/api.ts'
+import type { Priority } from './engine.ts'
+import type { DecryptReply } from './gateway/api.ts'
 import { type Shape, shapeOf } from './handle.ts'
 import { decryptionDomain } from './network.ts'
 import type { Request } from './request.ts'
 
 type AnswerGroup = DecryptReply['answers'][number]
 
+/** A gateway, as one request knows it. */
+export type Source = {
+  /** Key nodes in whose name it passed on what they did not sign. That may be the fault of either. */
+  spoiled: Set<number>
+  onLiar: (keyNode: number) => void
+}
+
 /** One key node's share of each handle, for the ciphertexts that it says were accepted. */
-type Answer = { keyNode: number; ciphertexts: Hex[]; shares: Uint8Array[] }
+type Answer = { keyNode: number; ciphertexts: Hex[]; shares: Uint8Array[]; source: Source }
 
 const answerTypes = {
   Answer: [
@@ -40,7 +38,7 @@ export class Collector {
   constructor(
     private readonly context: Context,
     private readonly request: Request,
-    private readonly publicKeys: Uint8Array,
+    private readonly priority?: Priority,
   ) {
     this.#shapes = request.signed.request.handles.map(shapeOf)
   }
@@ -65,41 +63,56 @@ export class Collector {
     return { have: [], need }
   }
 
-  /** Throws a {@link GatewayError} for an answer that its key node did not sign. */
-  async add({ ciphertexts, shares }: AnswerGroup) {
-    for (const answer of shares) {
-      const keyNode = answer.key_node
-      if (this.#answers.has(keyNode) || this.#liars.has(keyNode)) continue
-      if (!(await this.#isSigned(ciphertexts, answer)))
-        throw new GatewayError(`it tampered with the answer of key node ${keyNode}`)
-      try {
-        const shares = this.#unseal(keyNode, ciphertexts, answer.sealed)
-        this.#answers.set(keyNode, { keyNode, ciphertexts, shares })
-      } catch {
-        this.#blame(keyNode, 'its answer is malformed')
-      }
+  /** Whether more was spoiled than all the key nodes that can be bad could account for. */
+  isTampering({ spoiled }: Source) {
+    const { keyNodes, keyThreshold } = this.context.network
+    return spoiled.size > keyNodes.length - keyThreshold
+  }
+
+  /** Looks no further than it must, so that a long reply full of forgeries costs little. */
+  async add({ ciphertexts, shares }: AnswerGroup, source: Source) {
+    if (this.isTampering(source)) return
+    const isNew = (keyNode: number) =>
+      ![this.#answers, this.#liars, source.spoiled].some((heard) => heard.has(keyNode))
+    const byKeyNode = new Map(shares.map((answer) => [answer.key_node, answer]))
+    const fresh = [...byKeyNode.values()].filter(({ key_node }) => isNew(key_node))
+    const digests = fresh.length > 0 ? ciphertexts.map((bytes) => sha256(bytes)) : []
+    const outcomes = await Promise.all(fresh.map((answer) => this.#unseal(digests, answer)))
+
+    for (const [i, { key_node: keyNode }] of fresh.entries()) {
+      const outcome = at(outcomes, i)
+      const shares = typeof outcome === 'string' ? undefined : this.#split(ciphertexts, outcome)
+      if (shares) this.#answers.set(keyNode, { keyNode, ciphertexts, shares, source })
+      else if (outcome === 'unsigned') source.spoiled.add(keyNode)
+      else this.#blame({ keyNode, source }, 'its answer is malformed')
     }
   }
 
   /** Each handle's limbs, or undefined if dropping wrong shares has left too few. */
   async open(): Promise<bigint[][] | undefined> {
+    const publicKeys = await this.context.publicKeys()
     while (this.hasEnough()) {
       const chosen = this.#chosen()
       const outcomes = await Promise.all(
         this.request.signed.request.handles.map((handle, i) =>
-          this.context.engine('openShares', {
-            publicKeys: this.publicKeys,
-            requestId: hexToBytes(this.request.id),
-            handle: hexToBytes(handle),
-            bound: at(this.#shapes, i).bound,
-            ciphertext: hexToBytes(at(at(chosen, 0).ciphertexts, i)),
-            shares: chosen.map(({ keyNode, shares }) => ({ keyNode, bytes: at(shares, i) })),
-          }),
+          this.context.engine(
+            'openShares',
+            {
+              publicKeys,
+              requestId: hexToBytes(this.request.id),
+              handle: hexToBytes(handle),
+              bound: at(this.#shapes, i).bound,
+              ciphertext: hexToBytes(at(at(chosen, 0).ciphertexts, i)),
+              shares: chosen.map(({ keyNode, shares }) => ({ keyNode, bytes: at(shares, i) })),
+            },
+            this.priority,
+          ),
         ),
       )
       if (outcomes.every((outcome) => 'limbs' in outcome)) return outcomes.map(({ limbs }) => limbs)
       const wrong = outcomes.flatMap((outcome) => ('limbs' in outcome ? [] : outcome.wrongKeyNodes))
-      for (const keyNode of new Set(wrong)) this.#blame(keyNode, 'its share is wrong')
+      for (const answer of chosen)
+        if (wrong.includes(answer.keyNode)) this.#blame(answer, 'its share is wrong')
     }
     return undefined
   }
@@ -126,36 +139,45 @@ export class Collector {
     return [...groups.values()].sort((a, b) => b.length - a.length)[0] ?? []
   }
 
-  async #isSigned(ciphertexts: Hex[], answer: AnswerGroup['shares'][number]): Promise<boolean> {
-    const { network } = this.context
-    const contents = sha256(concat([...ciphertexts, answer.sealed].map((part) => sha256(part))))
-    const signer = await recoverTypedDataAddress({
+  async #unseal(digests: Hex[], answer: AnswerGroup['shares'][number]) {
+    const [{ network, engine }, { id, key }] = [this.context, this.request]
+    const member = network.keyNodes[answer.key_node]
+    if (!member) return 'unsigned'
+    const contents = sha256(concat([...digests, sha256(answer.sealed)]))
+    const hash = hashTypedData({
       domain: decryptionDomain(network),
       types: answerTypes,
       primaryType: 'Answer',
-      message: { request: this.request.id, block: BigInt(answer.block), contents },
-      signature: answer.signature,
-    }).catch(() => undefined)
-    const expected = network.keyNodes[answer.key_node]
-    return Boolean(signer && expected && isAddressEqual(signer, expected.address))
+      message: { request: id, block: BigInt(answer.block), contents },
+    })
+    const job = {
+      hash: hexToBytes(hash),
+      signature: hexToBytes(answer.signature),
+      keyNode: answer.key_node,
+      address: hexToBytes(member.address),
+      key,
+      requestId: hexToBytes(id),
+      sealed: hexToBytes(answer.sealed),
+    }
+    return engine('openAnswer', job, this.priority)
   }
 
-  #unseal(keyNode: number, ciphertexts: Hex[], sealed: Hex): Uint8Array[] {
-    const { key, id } = this.request
-    const opened = unsealAnswer(key, hexToBytes(id), keyNode, hexToBytes(sealed))
+  /** A share of each handle, unless the answer has another shape than the request. */
+  #split(ciphertexts: Hex[], opened: Uint8Array): Uint8Array[] | undefined {
     let offset = 0
-    const shares = this.#shapes.map(({ limbs }, i) => {
-      if (size(at(ciphertexts, i)) !== 2 * ELEMENT_BYTES * limbs) throw new Error('wrong width')
+    const shares = this.#shapes.map(({ limbs }) => {
       offset += shareLength(limbs)
       return opened.slice(offset - shareLength(limbs), offset)
     })
-    if (offset !== opened.length) throw new Error('wrong length')
-    return shares
+    const fits = ({ limbs }: Shape, i: number) =>
+      size(ciphertexts[i] ?? '0x') === 2 * ELEMENT_BYTES * limbs
+    return offset === opened.length && this.#shapes.every(fits) ? shares : undefined
   }
 
-  #blame(keyNode: number, reason: string) {
+  #blame({ keyNode, source }: Pick<Answer, 'keyNode' | 'source'>, reason: string) {
     this.#answers.delete(keyNode)
     this.#liars.add(keyNode)
+    source.onLiar(keyNode)
     this.context.onFault?.({ role: 'keyNode', index: keyNode, reason })
   }
 }

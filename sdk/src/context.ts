@@ -5,6 +5,7 @@ import { readContract } from 'viem/actions'
 import { keyGenerationAbi } from './abi.ts'
 import { type Engine, inlineEngine } from './engine.ts'
 import { KeyNotActiveError } from './errors.ts'
+import { GatewayRanking } from './gateway/ranking.ts'
 import type { Network } from './network.ts'
 import { verifyNetwork } from './platform.ts'
 
@@ -28,8 +29,7 @@ export type Context = {
   network: Network
   engine: Engine
   onFault?: (fault: Fault) => void
-  /** The gateway that last gave a right answer. */
-  preferred: { gateway: number }
+  gateways: GatewayRanking
   /** Resolves once the ledger is known to hold the network's genuine contracts. */
   verified: () => Promise<void>
   publicKeys: () => Promise<Uint8Array>
@@ -38,10 +38,13 @@ export type Context = {
 export function createContext(client: Client, config: VeilConfig): Context {
   const { network, engine = inlineEngine, onFault } = config
   const ledger = withoutOffchainLookup(config.ledger ?? client)
-  const gateway = config.firstGateway ?? Math.floor(Math.random() * network.gateways.length)
+  const gateways = new GatewayRanking(
+    network.gateways.map(({ url }) => url),
+    config.firstGateway,
+  )
   const verified = untilSuccess(() => verifyNetwork(ledger, network))
   const publicKeys = untilSuccess(() => readPublicKeys(ledger, network))
-  return { client, ledger, network, engine, onFault, preferred: { gateway }, verified, publicKeys }
+  return { client, ledger, network, engine, onFault, gateways, verified, publicKeys }
 }
 
 /** By default viem lets any contract that it reads send it to a web server of that contract's choice. */

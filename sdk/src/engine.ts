@@ -1,16 +1,22 @@
 /** Where the heavy cryptography runs: on the caller's thread, or on Web Workers. */
 
+import { openAnswer } from './cipher/answer.ts'
 import { encryptInput, verifyInput } from './cipher/input.ts'
 import { openShares } from './cipher/share.ts'
+import { warmUp } from './cipher/warm-up.ts'
 
 /** Pure functions whose arguments and results can be copied between threads. */
-const JOBS = { encryptInput, verifyInput, openShares }
+const JOBS = { encryptInput, verifyInput, openAnswer, openShares, warmUp }
 
 type Jobs = typeof JOBS
+
+/** An urgent job goes ahead of those that have not begun. */
+export type Priority = 'urgent'
 
 export type Engine = <Name extends keyof Jobs>(
   name: Name,
   argument: Parameters<Jobs[Name]>[0],
+  priority?: Priority,
 ) => Promise<ReturnType<Jobs[Name]>>
 
 export const inlineEngine: Engine = async (name, argument) => JOBS[name](argument as never) as never
@@ -33,7 +39,7 @@ export function serveEngine(port: Port) {
   })
 }
 
-const MAX_DEFAULT_THREADS = 4
+export const MAX_DEFAULT_THREADS = 4
 
 class Thread {
   readonly waiting = new Map<number, (reply: Reply) => void>()
@@ -70,13 +76,28 @@ export function workerEngine(
   spawn: () => Worker,
   maxThreads = Math.min(navigator.hardwareConcurrency, MAX_DEFAULT_THREADS),
 ): Engine {
-  const threads: Thread[] = []
-  return (name, argument) => {
-    let [thread] = threads.sort((a, b) => a.waiting.size - b.waiting.size)
-    if (!thread || (thread.waiting.size > 0 && threads.length < maxThreads)) {
-      thread = new Thread(spawn())
-      threads.push(thread)
+  const idle: Thread[] = []
+  const queue: ((thread: Thread) => void)[] = []
+  let started = 0
+
+  const acquire = async (priority?: Priority) => {
+    if (idle.length === 0 && started < maxThreads) {
+      idle.push(new Thread(spawn()))
+      started++
     }
-    return thread.run(name, argument)
+    return idle.pop() ?? new Promise<Thread>((take) => queue[priority ? 'unshift' : 'push'](take))
+  }
+  const release = (thread: Thread) => {
+    const next = queue.shift()
+    if (next) next(thread)
+    else idle.push(thread)
+  }
+  return async (name, argument, priority) => {
+    const thread = await acquire(priority)
+    try {
+      return await thread.run(name, argument)
+    } finally {
+      release(thread)
+    }
   }
 }

@@ -8,7 +8,7 @@ import {
   verifyApp,
   verifyHolding,
 } from './actions/apps.ts'
-import { type DecryptParameters, decrypt } from './actions/decrypt.ts'
+import { type DecryptParameters, decrypt, prepareToDecrypt } from './actions/decrypt.ts'
 import {
   type DecryptPublicParameters,
   decryptPublic,
@@ -71,8 +71,10 @@ export type VeilActions = {
   checkInputs: (parameters: CheckInputsParameters) => Promise<void>
   /** The operators' verdict on each input in a receipt, in the order in which the contract took them. */
   judgeInputs: (parameters: JudgeInputsParameters) => Promise<InputVerdict[]>
-  /** Reads values that the account may read, in order. It signs once for every 32, and needs no gas. */
+  /** Reads values that the account may read, in order. It signs once for every 64, and needs no gas. */
   decrypt: (parameters: DecryptParameters) => Promise<bigint[]>
+  /** Reads the keys and starts the engine's threads, so that the first `decrypt` is as quick as the next. */
+  prepareToDecrypt: () => Promise<void>
   /** Reads a publicly decryptable value, with signatures that a contract can check. */
   decryptPublic: (parameters: DecryptPublicParameters) => Promise<PublicValue>
   /** Waits until a handle's ciphertext can be proved against the ledger, and proves it. */
@@ -112,6 +114,7 @@ export function veilActions(config: VeilConfig) {
       checkInputs: onceVerified(checkInputs),
       judgeInputs: onceVerified(judgeInputs),
       decrypt: onceVerified(decrypt),
+      prepareToDecrypt: () => onceVerified(prepareToDecrypt)(undefined),
       decryptPublic: onceVerified(decryptPublic),
       waitForHandle: onceVerified(waitForHandle),
       proveHandle: onceVerified(proveHandle),

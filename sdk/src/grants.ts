@@ -2,6 +2,7 @@
 
 import { getBlockNumber, getContractEvents, readContract } from 'viem/actions'
 import { decryptionAbi, executorAbi } from './abi.ts'
+import { untilFound } from './blocks.ts'
 import type { Context } from './context.ts'
 import { Gateway, type SignedRequest } from './gateway/api.ts'
 import type { Handle } from './handle.ts'
@@ -37,15 +38,17 @@ export async function findGrants(
   signal: AbortSignal,
 ): Promise<Handle[][] | undefined> {
   const grantedIn = async (fromBlock: bigint, toBlock: bigint) => {
-    const logs = await getContractEvents(ledger, {
-      address: network.contracts.executor,
-      abi: executorAbi,
-      eventName: 'GrantedForever',
-      args: { reader },
-      strict: true,
-      fromBlock,
-      toBlock,
-    })
+    const logs = await untilFound(() =>
+      getContractEvents(ledger, {
+        address: network.contracts.executor,
+        abi: executorAbi,
+        eventName: 'GrantedForever',
+        args: { reader },
+        strict: true,
+        fromBlock,
+        toBlock,
+      }),
+    )
     return logs.map(({ args }) => args.handles)
   }
   // Every gateway is asked, since a wrong block only wastes a call.

@@ -21,7 +21,7 @@ export type Progress = {
 
 const DESCRIPTIONS: Record<Stage, string> = {
   signing: 'Waiting for your signature',
-  queued: 'Waiting to be included in a block',
+  queued: 'Waiting for a turn at a gateway, or a place in a block',
   not_final: 'Waiting for the block to become final',
   computing: 'Waiting for the operators to compute and agree',
   too_few_key_nodes: 'Waiting for more key nodes to answer',

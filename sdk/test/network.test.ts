@@ -10,11 +10,12 @@ import {
   sha256,
   zeroHash,
 } from 'viem'
-import { generatePrivateKey } from 'viem/accounts'
+import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
 import { afterAll, beforeAll, describe, expect, test, vi } from 'vitest'
 import {
   AccessDeniedError,
   BadInputError,
+  decryptionAbi,
   type Fault,
   type Handle,
   InvalidHandleError,
@@ -33,6 +34,7 @@ import {
 } from '../src/index.ts'
 import { decryptionDomain } from '../src/network.ts'
 import {
+  BAD_GATEWAYS,
   type Behaviour,
   DEAD,
   eachGroup,
@@ -54,6 +56,9 @@ let secret: Handle
 /** Publicly decryptable. */
 let total: Handle
 let tally: Address
+/** Granted to the employer for ever, whereas `secret` could be revoked. */
+let salary: Handle
+let salaryCents: bigint
 
 /** A client that tries these gateways in order, and the faults that it noticed. */
 function clientOf(key: Hex, urls = net.network.gateways.map(({ url }) => url)) {
@@ -110,6 +115,15 @@ beforeAll(async () => {
     await send(key, 'Tally', tally, 'contribute', input)
   }
   total = (await send(net.sample.employer.key, 'Tally', tally, 'close'))[0].sealedTotal
+
+  const hired = privateKeyToAddress(generatePrivateKey())
+  const { payroll, employer } = net.sample
+  salaryCents = 412_345n
+  const terms = await owner().encryptInput({ app: payroll, value: salaryCents, limbs: 4 })
+  await send(employer.key, 'Payroll', payroll, 'hire', [
+    { worker: hired, salary: terms.input, limit: '0x' },
+  ])
+  salary = terms.handle
 })
 
 afterAll(() => net?.stop())
@@ -176,6 +190,42 @@ describe('with honest gateways', () => {
     ])
     const values = [...factors.map((factor) => BigInt(factor) * SECRET), -SECRET, SECRET, SECRET]
     expect(await owner().decrypt({ handles: [...handles, secret, secret] })).toEqual(values)
+  })
+
+  test('a read leaves a record on the ledger unless all its grants are permanent', async () => {
+    const fromBlock = await owner().getBlockNumber({ cacheTime: 0 })
+    expect(await owner().decrypt({ handles: [salary] })).toEqual([salaryCents])
+    expect(await owner().decrypt({ handles: [salary, secret] })).toEqual([salaryCents, SECRET])
+    const requests = await owner().getContractEvents({
+      address: net.network.contracts.decryption,
+      abi: decryptionAbi,
+      eventName: 'Requested',
+      fromBlock,
+    })
+    const named = requests.map(({ args }) => args.handles)
+    expect(named.filter((handles) => handles?.includes(salary))).toEqual([[salary, secret]])
+  })
+
+  test('under one signature an urgent value opens while the rest is held up, whichever way each goes', async () => {
+    for (const [urgent, rest] of [
+      [salary, secret],
+      [secret, salary],
+    ] as const) {
+      const opened: Handle[][] = []
+      const holdsUpTheRest = await bad(({ call, reply }) => {
+        if (call.request.handles.includes(rest) && opened.length === 0) reply.answers = []
+      })
+      const client = owner([holdsUpTheRest])
+      const signing = vi.spyOn(client.account, 'signTypedData')
+      const values = await client.decrypt({
+        handles: [salary, secret],
+        urgent: [urgent],
+        onValues: (values) => opened.push([...values.keys()]),
+      })
+      expect(values).toEqual([salaryCents, SECRET])
+      expect(opened).toEqual([[urgent], [rest]])
+      expect(signing).toHaveBeenCalledOnce()
+    }
   })
 
   test('a public value comes with signatures that a contract accepts', async () => {
@@ -286,6 +336,30 @@ describe('a bad gateway costs time, never a right answer', () => {
     expect(client.faults.filter(({ role }) => role === 'keyNode')).toEqual([])
   })
 
+  test.each(Object.entries(BAD_GATEWAYS))(
+    'a first request gets past two of three that are %s, whichever way it goes',
+    async (_, start) => {
+      const last = net.network.gateways[1]?.url as string
+      const urls = [await start(honest()), await start(honest()), last]
+      const read = (handle: Handle) => owner(urls).decrypt({ handles: [handle] })
+      expect(await Promise.all([read(salary), read(secret)])).toEqual([[salaryCents], [SECRET]])
+    },
+  )
+
+  test("one key node's unsigned garbage is not held against the only gateway", async () => {
+    let culprit: number | undefined
+    const relay = await bad(
+      eachGroup(({ shares }) => {
+        culprit ??= shares[0].key_node
+        for (const share of shares)
+          if (share.key_node === culprit) share.sealed = spoil(share.sealed)
+      }),
+    )
+    const client = owner([relay])
+    expect(await client.decrypt({ handles: [salary] })).toEqual([salaryCents])
+    expect(client.faults.filter(({ reason }) => reason !== 'it stalled')).toEqual([])
+  })
+
   test('a dead one is not tried first again', async () => {
     const client = owner([DEAD, honest()])
     expect(await client.decrypt({ handles: [secret] })).toEqual([SECRET])
@@ -365,7 +439,7 @@ describe('with no way to an answer, the error says what is missing', () => {
   })
 })
 
-test('a key node that signs a wrong answer is named, and passed over', async () => {
+test('a key node that signs a wrong answer is named, reported and passed over', async () => {
   let liar: number | undefined
   const lie = eachGroup(async ({ ciphertexts, shares }, { reply }) => {
     liar ??= shares[0].key_node
@@ -386,9 +460,16 @@ test('a key node that signs a wrong answer is named, and passed over', async () 
       message: { request: reply.id, block: BigInt(share.block), contents: sha256(concat(digests)) },
     })
   })
-  const client = owner([await bad(lie)])
+  const reports: Json[] = []
+  const client = owner([
+    await bad((exchange) => {
+      if (exchange.path !== '/v1/reports') return lie(exchange)
+      reports.push([exchange.status, exchange.call.key_nodes])
+    }),
+  ])
   expect(await client.decrypt({ handles: [secret] })).toEqual([SECRET])
   expect(client.faults.filter(({ role }) => role === 'keyNode')).toMatchObject([{ index: liar }])
+  await expect.poll(() => reports).toEqual([[200, [liar]]])
 })
 
 test('a contract pays for itself until the sponsor that it names agrees', async () => {

@@ -29,6 +29,11 @@ export function SignIn({ site, title, accounts, children }: Props) {
     return () => provider?.removeListener?.('accountsChanged', signIn.reset)
   }, [session])
 
+  useEffect(() => {
+    // Whatever fails here fails again, and is shown, when something is opened.
+    session?.wallet.prepareToDecrypt().catch(() => {})
+  }, [session])
+
   if (session) {
     return (
       <>

@@ -14,7 +14,8 @@ const PAGES = [
     path: '#/worker',
     name: 'Worker',
     Page: WorkerPage,
-    pitch: 'Open your payslips, take an advance, and see who has asked to read your data.',
+    pitch:
+      'Open your payslips, take an advance, and see which outsiders have asked to read your data.',
   },
   {
     path: '#/employer',

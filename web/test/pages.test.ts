@@ -1,7 +1,7 @@
 /** One firm's story, told in order through the built pages, in Chromium, on a real network. */
 
 import { readFileSync } from 'node:fs'
-import { veilActions } from '@veilpay/sdk'
+import { decryptionAbi, veilActions } from '@veilpay/sdk'
 import type { Page } from 'playwright-core'
 import { type Hex, parseEther, parseEventLogs } from 'viem'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
@@ -240,7 +240,7 @@ test('an auditor reads the totals only between grant and revocation', async () =
 
 test('a worker opens a payslip on a phone, with one signature from a wallet', async () => {
   const { page, prompts } = await asAnn()
-  const waiting = see(page, 'Waiting to be included in a block')
+  const waiting = see(page, 'Waiting for a turn at a gateway')
   await page.route('**/v1/decrypt', (route) => waiting.then(() => route.continue()))
   await press(page, 'Open payslip')
   await see(page, 'Verified and decrypted on this device')
@@ -250,6 +250,30 @@ test('a worker opens a payslip on a phone, with one signature from a wallet', as
   expect(shown).toEqual(lines.map((line) => [line, line]))
   expect(prompts).toEqual(['eth_requestAccounts', 'eth_signTypedData_v4'])
   expect(await overflow(page)).toBe(0)
+})
+
+test('the net pay shows while the other lines are held up, and does not change when they come', async () => {
+  const { page, prompts } = await asAnn()
+  const payslip = card(page, 'Payslip')
+  let letThrough = () => {}
+  const held = new Promise<void>((resolve) => {
+    letThrough = resolve
+  })
+  await page.route('**/v1/decrypt', async (route) => {
+    if (route.request().postDataJSON().request.handles.length > 1) await held
+    await route.continue()
+  })
+  await press(page, 'Open payslip')
+  await see(payslip, 'The other lines are still encrypted')
+
+  const netPay = asShown(split(ANN.salary + ANN.bonus)).at(-1)
+  const figure = () => payslip.locator('.figure').innerText()
+  expect(await figure()).toBe(netPay)
+  expect(await payslip.getByRole('img', { name: 'encrypted' }).count()).toBe(11)
+  letThrough()
+  await see(payslip, 'Verified and decrypted on this device')
+  expect([await figure(), (await tableOf(payslip))['Net pay']]).toEqual([netPay, [netPay, netPay]])
+  expect(prompts).toEqual(['eth_requestAccounts', 'eth_signTypedData_v4'])
 })
 
 test('an advance over the limit is refused, and one within it lowers the headroom', async () => {
@@ -320,12 +344,26 @@ test("the employer reads a dismissed worker's debt, and closes it", async () => 
   await debts.waitFor({ state: 'detached' })
 })
 
-test('a worker sees that the employer has read a salary', async () => {
+test("people's own reads leave no record, and the worker's page says so", async () => {
   const [person] = net.sample.workers as [Person]
+  const employer = await asEmployer()
+  await press(employer, `Show the salary of ${person.name}`)
+  await see(card(employer, 'Staff'), '$')
+
+  // So far the story has opened totals, payslips, headroom, debts and a salary.
+  const requests = await ledger().getContractEvents({
+    address: net.network.contracts.decryption,
+    abi: decryptionAbi,
+    eventName: 'Requested',
+    fromBlock: net.network.deployedAt,
+  })
+  const readers = requests.filter(({ args }) => !args.isPublic).map(({ args }) => args.reader)
+  expect([...new Set(readers)]).toEqual([privateKeyToAddress(net.sample.auditor.key)])
+
   const worker = await signIn(await browser.newPage(), '/#/worker', person)
-  await press(await asEmployer(), `Show the salary of ${person.name}`)
-  const readers = card(worker, 'Who has asked to read my data').getByRole('listitem')
-  await see(readers.filter({ hasText: net.sample.employer.name }), 'salary')
+  const record = card(worker, 'Who has asked to read my data')
+  await see(record, 'No request is on record')
+  await see(record, /Your own reads are not recorded.*employer.*salary/)
 })
 
 test('a worker sees that a tax authority has read a copy of the taxes', async () => {

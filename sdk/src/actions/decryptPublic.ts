@@ -6,10 +6,13 @@ import { valueOfLimbs } from '../cipher/carries.ts'
 import { at } from '../cipher/group.ts'
 import type { Context } from '../context.ts'
 import { AccessDeniedError, NotPublicError } from '../errors.ts'
-import { GatewayError } from '../gateway/api.ts'
-import { Wait, type WaitOptions } from '../gateway/failover.ts'
+import { type Gateway, GatewayError } from '../gateway/api.ts'
+import { hedge } from '../gateway/hedge.ts'
+import { Wait, type WaitOptions } from '../gateway/wait.ts'
 import { type Handle, shapeOf } from '../handle.ts'
-import { resolveRequest, signRequest } from '../request.ts'
+import type { Progress } from '../progress.ts'
+import { signRequests } from '../request.ts'
+import { DecryptSession } from '../session.ts'
 
 export type DecryptPublicParameters = WaitOptions & { handle: Handle }
 
@@ -26,23 +29,22 @@ export async function decryptPublic(
   shapeOf(handle)
   // A throwaway reader needs no wallet. It also holds no grant, so the shares that are revealed
   // below cannot be those of a private value.
-  const request = await signRequest(
-    context,
-    privateKeyToAccount(generatePrivateKey()),
-    [handle],
-    [],
-  )
+  const reader = privateKeyToAccount(generatePrivateKey())
+  const request = at(await signRequests(context, reader, [[handle]], []), 0)
+  await context.publicKeys()
 
-  return Wait.run(context, options, async (wait) => {
-    const { limbs, collector } = await resolveRequest(context, wait, request).catch((error) => {
+  return Wait.run(options, async (wait) => {
+    const report = (progress: Progress) => wait.report(progress)
+    // Key nodes sign only the values of a request that is on the ledger.
+    const session = new DecryptSession(context, wait, request, { report, via: 'ledger' })
+    const limbs = await session.run().catch((error) => {
       throw error instanceof AccessDeniedError ? new NotPublicError(handle) : error
     })
     const value = valueOfLimbs(at(limbs, 0))
     const claim = { id: request.id, handles: [handle], values: [`${value}`] }
 
-    wait.report({ stage: 'attesting' })
-    return wait.until(async (gateway) => {
-      const reply = await gateway.claim({ ...claim, shares: collector.reveal() })
+    const step = async (gateway: Gateway) => {
+      const reply = await gateway.claim({ ...claim, shares: session.collector.reveal() })
       const [signatures = '0x'] = reply.signatures
       // The check that the caller's contract will make.
       await readContract(context.ledger, {
@@ -53,7 +55,9 @@ export async function decryptPublic(
       }).catch(() => {
         throw new GatewayError('the ledger did not accept its signatures')
       })
-      return { value, signatures }
-    })
+      return { result: { value, signatures } }
+    }
+    report({ stage: 'attesting' })
+    return hedge(context, { step, signal: wait.signal, onStage: (stage) => report({ stage }) })
   })
 }

@@ -7,7 +7,8 @@ import { checkpointRoot } from '../checkpoint.ts'
 import type { Context } from '../context.ts'
 import { NotRecordedError } from '../errors.ts'
 import { Gateway, GatewayError, type HandleStage, type HandleStatus } from '../gateway/api.ts'
-import { Wait, type WaitOptions } from '../gateway/failover.ts'
+import { type Errand, hedge } from '../gateway/hedge.ts'
+import { Wait, type WaitOptions } from '../gateway/wait.ts'
 import { type Handle, INPUT_BOUND, shapeOf } from '../handle.ts'
 import type { Stage } from '../progress.ts'
 
@@ -39,26 +40,29 @@ const WAITING_FOR: Record<HandleStage, Stage> = {
   recorded: 'checkpointing',
 }
 
+const ask = <T>(context: Context, options: WaitOptions, step: Errand<T>['step']) =>
+  Wait.run(options, (wait) =>
+    hedge(context, { step, signal: wait.signal, onStage: (stage) => wait.report({ stage }) }),
+  )
+
 export async function getHandleStatus(context: Context, { handle, ...options }: HandleParameters) {
   shapeOf(handle)
-  return Wait.run(context, options, (wait) => wait.until((gateway) => gateway.handle(handle)))
+  return ask(context, options, async (gateway) => ({ result: await gateway.handle(handle) }))
 }
 
 export async function waitForHandle(context: Context, { handle, ...options }: HandleParameters) {
   shapeOf(handle)
-  return Wait.run(context, options, (wait) =>
-    wait.until(async (gateway) => {
-      const status = await gateway.handle(handle)
-      wait.report({ stage: WAITING_FOR[status.stage] })
-      return verify(context, handle, status)
-    }),
-  )
+  return ask<HandleProof>(context, options, async (gateway) => {
+    const status = await gateway.handle(handle)
+    const result = await verify(context, handle, status)
+    return result ? { result } : { stage: WAITING_FOR[status.stage] }
+  })
 }
 
 export async function proveHandle(context: Context, { handle, ...options }: HandleParameters) {
   shapeOf(handle)
   // One gateway's "not yet" may be a lie, so all are asked.
-  return Wait.run(context, options, async ({ signal }) => {
+  return Wait.run(options, async ({ signal }) => {
     const attempts = context.network.gateways.map(async ({ url }) => {
       const proof = await verify(context, handle, await new Gateway(url, signal).handle(handle))
       if (!proof) throw new GatewayError('it has no proof yet')

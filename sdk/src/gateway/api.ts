@@ -18,10 +18,10 @@ import {
   truth,
 } from './shape.ts'
 
-/** How long a gateway is asked to hold a call. */
-const WAIT_MS = 3000
-/** Beyond that, so that a slow gateway is still of use when the others are down. */
-const GRACE_MS = 9000
+/** How much longer than its long poll a call may take. Others are open meanwhile. */
+const POLL_GRACE_MS = 2000
+/** For other calls. It is longer than a gateway waits for a very slow key node. */
+const CALL_TIMEOUT_MS = 16_000
 /** Twice the shares of every key node for a full request of the widest handles. */
 const MAX_REPLY_BYTES = 4 << 20
 
@@ -31,6 +31,7 @@ export class GatewayError extends Error {
   constructor(
     message: string,
     readonly problem?: string,
+    readonly retryAfterMs?: number,
   ) {
     super(message)
   }
@@ -38,6 +39,7 @@ export class GatewayError extends Error {
 
 export type SignedRequest = {
   request: { reader: Address; handles: Handle[]; public_key: Hex; expiry: number }
+  /** For one of a pair, it is followed by the request's place and the other's struct hash. */
   signature: Hex
   /** The lists of the permanent grants that the request relies on. They are not signed. */
   grants: Handle[][]
@@ -53,6 +55,18 @@ const decryptReply = object({
   ),
 })
 export type DecryptReply = ReturnType<typeof decryptReply>
+
+export type DecryptCall = SignedRequest & {
+  via?: 'ledger'
+  /** How many gateways were asked before this one, and are still waited for. */
+  standby: number
+  have: number[]
+  need: number
+  seen?: DecryptReply['stage']
+  wait_ms: number
+}
+
+const problem = object({ error: text, message: text, retry_after_ms: nullable(number) })
 
 /** In the order in which a handle passes through them. */
 const HANDLE_STAGES = [
@@ -93,8 +107,14 @@ export class Gateway {
     private readonly signal: AbortSignal,
   ) {}
 
-  decrypt(call: SignedRequest & { have: number[]; need: number; seen: DecryptReply['stage'] }) {
-    return this.#call('/v1/decrypt', decryptReply, { ...call, wait_ms: WAIT_MS })
+  decrypt(call: DecryptCall) {
+    return this.#call('/v1/decrypt', decryptReply, call, call.wait_ms + POLL_GRACE_MS)
+  }
+
+  /** Names key nodes that signed wrong answers, for the next reader's sake. It outlives the request. */
+  report(report: { id: Hex; key_nodes: number[] }) {
+    const detached = new Gateway(this.url, new AbortController().signal)
+    detached.#call('/v1/reports', () => null, report, POLL_GRACE_MS).catch(() => {})
   }
 
   claim(claim: Claim) {
@@ -105,9 +125,9 @@ export class Gateway {
     return this.#call(`/v1/handles/${handle}`, handleStatus)
   }
 
-  async #call<T>(path: string, read: Reader<T>, body?: object): Promise<T> {
+  async #call<T>(path: string, read: Reader<T>, body?: object, timeoutMs = CALL_TIMEOUT_MS) {
     const timeout = new AbortController()
-    const timer = setTimeout(() => timeout.abort(new Error('it stalled')), WAIT_MS + GRACE_MS)
+    const timer = setTimeout(() => timeout.abort(new Error('it stalled')), timeoutMs)
     try {
       const response = await fetch(this.url + path, {
         redirect: 'error',
@@ -120,8 +140,8 @@ export class Gateway {
       })
       const json: unknown = JSON.parse(await readBounded(response))
       if (response.ok) return read(json)
-      const { error, message } = object({ error: text, message: text })(json)
-      throw new GatewayError(message, error)
+      const { error, message, retry_after_ms } = problem(json)
+      throw new GatewayError(message, error, retry_after_ms ?? undefined)
     } catch (error) {
       this.signal.throwIfAborted()
       throw error instanceof GatewayError ? error : new GatewayError((error as Error).message)

@@ -4,6 +4,7 @@ import { once } from 'node:events'
 import { createServer } from 'node:http'
 import type { AddressInfo } from 'node:net'
 import { text } from 'node:stream/consumers'
+import { setTimeout } from 'node:timers/promises'
 import { onTestFinished } from 'vitest'
 
 // biome-ignore lint/suspicious/noExplicitAny: an adversary is not bound by the API's types
@@ -14,13 +15,18 @@ export type Exchange = { path: string; call: Json; status: number; reply: Json }
 /** Changes the exchange in place. One that never returns is a gateway that hangs. */
 export type Behaviour = (exchange: Exchange) => void | Promise<void>
 
-/** Starts a front that lasts as long as the test, and returns its address. */
-export async function front(upstream: string, behave: Behaviour): Promise<string> {
+/**
+ * Starts a front that lasts as long as the test, and returns its address. Without an `upstream`,
+ * no real gateway ever hears of its calls.
+ */
+export async function front(upstream: string | undefined, behave: Behaviour): Promise<string> {
   const server = createServer(async (request, response) => {
     try {
       const [path, body] = [request.url ?? '', await text(request)]
       const headers = { 'content-type': 'application/json' }
-      const real = await fetch(upstream + path, body ? { method: 'POST', headers, body } : {})
+      const real = upstream
+        ? await fetch(upstream + path, body ? { method: 'POST', headers, body } : {})
+        : Response.json({})
       const call = body && JSON.parse(body)
       const exchange = { path, call, status: real.status, reply: await real.json() }
       await behave(exchange)
@@ -55,3 +61,25 @@ export const eachGroup =
   async (exchange) => {
     for (const group of exchange.reply.answers ?? []) await change(group, exchange)
   }
+
+/** Holds every call for as long as it may, and then says that all is on its way. */
+const notYet =
+  (stage: string): Behaviour =>
+  async (exchange) => {
+    await setTimeout(exchange.call.wait_ms, undefined, { ref: false })
+    exchange.reply = { ...exchange.reply, stage, answers: [] }
+  }
+
+/** The ways to waste a reader's time. Each starts a front in a real gateway's place. */
+export const BAD_GATEWAYS: Record<string, (upstream: string) => Promise<string>> = {
+  silent: () => front(undefined, hang),
+  stalling: (upstream) => front(upstream, notYet('computing')),
+  lying: (upstream) =>
+    front(
+      upstream,
+      eachGroup(({ shares }) => {
+        for (const share of shares) share.sealed = spoil(share.sealed)
+      }),
+    ),
+  'acknowledging and never submitting': () => front(undefined, notYet('not_final')),
+}

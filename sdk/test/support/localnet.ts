@@ -25,13 +25,13 @@ type Sample = { payroll: Address; employer: Person; auditor: Person; workers: Pe
 export type Localnet = Awaited<ReturnType<typeof startLocalnet>>
 
 /** Three of four operators make a quorum, and so do three of four key nodes. */
-const SHAPE = '--operators 4 --key-nodes 4 --gateways 2 --block-ms 250 --pad-scale 0'.split(' ')
+const SHAPE = '--operators 4 --key-nodes 4 --gateways 2 --block-ms 250 --pad-scale 0'
 
-export async function startLocalnet() {
+export async function startLocalnet(shape = SHAPE) {
   const dir = mkdtempSync(join(tmpdir(), 'veilpay-'))
   const binary = process.env.VEILPAY_BIN ?? inRepository('target/debug/veilpay')
   const flags = ['--foreground', '--sample', '--json', '--pages', inRepository('web/dist')]
-  const supervisor = spawn(binary, ['up', '--dir', dir, ...flags, ...SHAPE], {
+  const supervisor = spawn(binary, ['up', '--dir', dir, ...flags, ...shape.split(' ')], {
     stdio: ['ignore', 'pipe', 'inherit'],
   })
   const exited = once(supervisor, 'exit')

@@ -1,5 +1,5 @@
 import type { Progress, Quota } from '@veilpay/sdk'
-import { plural, shortHex } from '../format.ts'
+import { plural } from '../format.ts'
 import { complete, hiring, type Tally } from '../payroll/batches.ts'
 import { HIRE_LAYOUT, type Problem, parseCsv, type Row } from '../payroll/csv.ts'
 import type { Firm } from '../payroll/firm.ts'
@@ -35,7 +35,6 @@ export function StaffCard({ session, firm, vault, quota }: Props) {
                 type="button"
                 class="quiet"
                 aria-label={`Show the salary of ${session.nameOf(worker)}`}
-                title={`${shortHex(worker)} will see that you asked`}
                 onClick={() => opener.open([salary])}
               >
                 Show salary
@@ -120,7 +119,7 @@ function Hiring({ session, quota }: Pick<Props, 'session' | 'quota'>) {
   )
 }
 
-/** Comparing takes a signature for every 32 amounts, so it waits to be asked. */
+/** Comparing takes a signature for every 64 amounts, so it waits to be asked. */
 function PresentTerms({ session, fileName, employed }: HirePlan & { session: Session }) {
   const comparison = useTask<Problem[], Progress>()
   const compare = () =>

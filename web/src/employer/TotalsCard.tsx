@@ -56,7 +56,7 @@ export function TotalsCard({ session, firm: { runs }, vault }: Props) {
           type="button"
           class="primary"
           disabled={opener.busy}
-          onClick={() => opener.open(handles, [handles])}
+          onClick={() => opener.open(handles, { grants: [handles] })}
         >
           Open totals
         </button>

@@ -1,9 +1,10 @@
 import { describeProgress, type Progress, type Stage } from '@veilpay/sdk'
 import { Steps } from './parts.tsx'
 
+/** True of a direct read, where key nodes look up a grant, and of a request on the ledger. */
 const STEPS = [
   'Sign the request',
-  'The ledger checks your access',
+  'A final block confirms your access',
   'Operators agree on the result',
   'Key nodes send their shares',
   'Decrypt on this device',

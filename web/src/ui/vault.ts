@@ -1,6 +1,6 @@
 /** The values that were decrypted on this page. They are kept in memory, and nowhere else. */
 
-import type { Handle, Progress } from '@veilpay/sdk'
+import type { DecryptParameters, Handle, Progress } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
 import type { Session } from '../session.ts'
 import { useTask } from './hooks.ts'
@@ -8,7 +8,7 @@ import { useTask } from './hooks.ts'
 export type Vault = {
   get: (handle: Handle) => bigint | undefined
   hasAll: (handles: Handle[]) => boolean
-  put: (entries: [Handle, bigint][]) => void
+  put: (entries: Iterable<[Handle, bigint]>) => void
 }
 
 export function useVault(): Vault {
@@ -20,14 +20,13 @@ export function useVault(): Vault {
   }
 }
 
-/** A task that decrypts, into the vault, those of some handles that are not there yet. */
+/** A task that decrypts, into the vault, those of some handles that are not there yet. Each goes in as it opens. */
 export function useOpener({ wallet }: Session, vault: Vault) {
   const task = useTask<void, Progress>()
-  const open = (wanted: Handle[], grants?: Handle[][]) =>
+  const open = (wanted: Handle[], how?: Pick<DecryptParameters, 'grants' | 'urgent'>) =>
     task.start(async (onProgress, signal) => {
       const handles = wanted.filter((handle) => vault.get(handle) === undefined)
-      const values = await wallet.decrypt({ handles, grants, onProgress, signal })
-      vault.put(values.map((value, i) => [handles[i] as Handle, value]))
+      await wallet.decrypt({ handles, ...how, onValues: vault.put, onProgress, signal })
     })
   return { ...task, open }
 }

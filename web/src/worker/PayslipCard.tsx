@@ -1,6 +1,5 @@
 import { useState } from 'preact/hooks'
 import { lookUpLink } from '../network/HandleCard.tsx'
-import { isSet } from '../payroll/contract.ts'
 import { linesOf } from '../payroll/statement.ts'
 import { grantOf, type Payslip, type WorkerRecord } from '../payroll/worker.ts'
 import type { Session } from '../session.ts'
@@ -15,7 +14,7 @@ type Props = { session: Session; worker: WorkerRecord; vault: Vault }
 const dateOf = ({ paidAt }: Payslip) =>
   paidAt.toLocaleDateString(undefined, { dateStyle: 'medium' })
 
-export function PayslipCard({ session, worker: { payslips, credit }, vault }: Props) {
+export function PayslipCard({ session, worker: { payslips }, vault }: Props) {
   const [chosenRun, setChosenRun] = useState<number>()
   const opener = useOpener(session, vault)
   const payslip = payslips.find(({ run }) => run === chosenRun) ?? payslips[0]
@@ -28,11 +27,11 @@ export function PayslipCard({ session, worker: { payslips, credit }, vault }: Pr
   }
 
   const handles = [payslip.amounts, payslip.yearToDate].flatMap((column) => Object.values(column))
+  const net = vault.get(payslip.amounts.net)
   const isOpen = vault.hasAll(handles)
   const open = () => {
     setChosenRun(payslip.run)
-    // The credit comes along, which saves a second signature and a second wait.
-    opener.open([...handles, ...[credit.headroom, credit.limit].filter(isSet)], [grantOf(payslip)])
+    opener.open(handles, { urgent: [payslip.amounts.net], grants: [grantOf(payslip)] })
   }
   const chooser = (
     <select
@@ -54,15 +53,19 @@ export function PayslipCard({ session, worker: { payslips, credit }, vault }: Pr
         <div>
           <div>Net pay</div>
           <div class="figure">
-            <Amount micros={vault.get(payslip.amounts.net)} />
+            <Amount micros={net} />
           </div>
           <small>
-            {isOpen ? 'Verified and decrypted on this device' : 'Encrypted until you open it'}
+            {net === undefined
+              ? 'Encrypted until you open it'
+              : isOpen
+                ? 'Verified and decrypted on this device'
+                : 'Verified. The other lines are still encrypted'}
           </small>
         </div>
         {!isOpen && !opener.busy && (
           <button type="button" onClick={open}>
-            Open payslip
+            {net === undefined ? 'Open payslip' : 'Open the other lines'}
           </button>
         )}
       </div>

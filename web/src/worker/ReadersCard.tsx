@@ -27,7 +27,7 @@ export function ReadersCard({ session, worker }: { session: Session; worker: Wor
   return (
     <Card title="Who has asked to read my data">
       <Failure error={error} />
-      {data?.readings.length === 0 && <p>Nobody has.</p>}
+      {data?.readings.length === 0 && <p>No request is on record.</p>}
       <ul class="list scroll">
         {data?.readings.map(({ id, reader, isMine, at, what }) => (
           <li key={id}>
@@ -44,8 +44,10 @@ export function ReadersCard({ session, worker }: { session: Session; worker: Wor
         ))}
       </ul>
       <p class="muted">
-        Nothing is decrypted without a request on the ledger. Refused requests get nothing, and are
-        not listed.
+        Your own reads are not recorded, so neither are those of anyone who has your key. Nor are
+        your employer's reads of what it holds for good: your salary, your limit, any debt, and the
+        taxes that it reports. Anyone else must make a request on the ledger, and is listed here if
+        it is allowed.
       </p>
       {data && data.start > session.network.deployedAt && (
         <button type="button" onClick={() => setLookBack(4n * lookBack)}>
