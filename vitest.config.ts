@@ -1,13 +1,14 @@
 import { defineConfig } from 'vitest/config'
 
 // No test asserts a speed. These limits only end one that hangs, even on two busy cores.
-export default defineConfig({
+export default defineConfig(({ mode }) => ({
   test: {
-    include: ['{sdk,web}/test/*.test.ts'],
+    // The mode is `test`, unless `npm run measure` or `npm run pictures` gives its own.
+    include: [`{sdk,web}/test/*.${mode}.ts`],
     testTimeout: 300_000,
     hookTimeout: 300_000,
     expect: { poll: { timeout: 120_000, interval: 100 } },
     // Some files start a network of their own.
     fileParallelism: false,
   },
-})
+}))
