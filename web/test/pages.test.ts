@@ -3,7 +3,7 @@
 import { readFileSync } from 'node:fs'
 import { decryptionAbi, veilActions } from '@veilpay/sdk'
 import type { Page } from 'playwright-core'
-import { type Hex, parseEther, parseEventLogs } from 'viem'
+import { createWalletClient, type Hex, http, parseEther, parseEventLogs } from 'viem'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
 import { afterAll, beforeAll, expect, test } from 'vitest'
 import { decryptLimbs } from '../../sdk/src/actions/decrypt.ts'
@@ -584,6 +584,38 @@ test('a wallet whose signatures are random draws an equal advance again only on 
   expect(await advance.innerText()).toContain('cannot tell whether')
   await press(advance, 'Take another')
   await see(advance, formatMicros((LIMIT - 200n) * 10_000n))
+})
+
+test('an employer sees the quota, is warned before a file that it would not cover, and may go on', async () => {
+  const page = await asEmployer()
+  await see(card(page, 'Quota'), 'of 600 core-seconds')
+  const lines = net.sample.workers.slice(0, 2).map(({ key }) => `${privateKeyToAddress(key)},1.23`)
+  const file = ['address,bonus', ...lines].join('\n')
+  await upload(card(page, 'Pay run'), 'two.csv', file)
+  await see(page, 'two.csv has 2 workers')
+  expect(await page.getByText('Nothing is refused').count()).toBe(0)
+
+  const registrar = createWalletClient({
+    account: net.identityOf('registrar'),
+    chain: ledger().chain,
+    transport: http(),
+  })
+  await registrar.writeContract({
+    address: net.network.contracts.executor,
+    abi: artifact('Executor').abi,
+    functionName: 'setQuota',
+    args: [ledger().account.address, 300n, 0n],
+  })
+  await see(card(page, 'Quota'), 'Covers 1 payment now')
+  await see(card(page, 'Pay run'), 'This takes 0.56 core-seconds, and the quota has 0.3.')
+  await page.getByLabel(/Start run/).check()
+  await press(page, 'Encrypt and pay 2 workers')
+  await see(page, "The file's 2 workers can open a payslip")
+  await see(card(page, 'Quota'), 'Covers 0 payments now')
+
+  const stranger = privateKeyToAddress(generatePrivateKey())
+  await upload(card(page, 'Staff'), 'one.csv', `address,salary,limit\n${stranger},4321.09,123.45`)
+  await see(card(page, 'Staff'), 'This takes 0.1 core-seconds')
 })
 
 test('in all of that, no amount and no key left the browser or was stored', () => {
