@@ -11,8 +11,8 @@ honest operator. The votes are asked for before the meters are read, so that wor
 **Attackers verify on threads of their own, at the lowest priority.** One answer to a `reader` holds 256 limbs from nine key nodes.
 On the pool that honest people use, 600 of those a second would put every payslip in a queue that no real network has.
 
-**Stuffing burns gas and no CPU.** A billion gas of real computation would also hold the ledger's one thread, and probably do more
-harm. That was not tried: it tests how an EVM prices its instructions, where this attack tests who gets a place in a block.
+**The first forms were made for a network without quotas.** Stuffing then burned gas and no CPU, and every request went over the ledger.
+[The last section](#against-quotas) says what replaced them.
 
 ## First runs
 
@@ -27,3 +27,40 @@ that the attacks can be sent, and say little about waits.
 | `stuffing`, 3 a second, for 5 s | 15 of 15 | A billion gas each |
 
 The ledger's limits did not have to change. With the pad off, the 411,100 operations of the first run were recorded in 53 s.
+
+## Against quotas
+
+With quotas, an outsider's pad delays nobody. So each form was chosen again, by someone who had not written the defences, for what it costs
+elsewhere: in the ledger's time, in every follower's reading, and in the operators' memory and disk. These are single runs of 15 to 18 s at the scenarios'
+rates, with 1,500 workers and a pad that waits. The machine was overloaded by builds, so compare the costs and not the waits.
+
+**Small programs do more harm than large ones.** The same attacks of `hostile-tenants` ran twice on all 37 processes, with no violation.
+
+| Links in a program | Gas for a link | The ledger's CPU | Key nodes' CPU | Operators' CPU |
+|---|---|---|---|---|
+| 256 | 3,000 | 24 s | 76 s | 254 s |
+| 1 (chosen) | 20,000 | 40 s | 101 s | 309 s |
+
+In both runs the ledger's producer was short of CPU, and pay transactions waited 20 s for a block. The likely reason is that the ledger serves the smaller
+transaction first, and each of 2,000 junk accounts sends a smaller one than a pay batch. Quotas do nothing about that. With junk alone, and a ledger that kept up, inclusion
+took at most 1.2 s.
+
+**Large inputs cost operators memory and disk.** Junk alone, 3,000 inputs a second for 15 s, on four operators:
+
+| Bytes in an input | Payslip p99 | Inclusion p99 | An operator's peak memory | Its disk |
+|---|---|---|---|---|
+| 0 | 8.07 s | 1.2 s | 306 MB | 62 MB |
+| 8,192 | 8.14 s | 1.9 s | 971 MB | 451 MB |
+
+So the worst junk for memory is not the one that buys the most pad. It is `--junk-input-bytes` and not the default, since a whole scenario of it needs
+about 40 GB on one machine. A limit on memory that holds for empty inputs says nothing about it.
+
+**An insider got five times its quota with folds.** A fold has a multiplication's pad, and the executor priced it as an addition. That was fixed.
+An insider whose work is one chain also holds its block's covered checkpoint for Q seconds, not Q / slots. That was not measured, and
+[the page on quotas](../docs/quotas.md#for-registrars) states it.
+
+**Stuffing stays under the ledger's limit on time.** A transaction that overran would take the producer's time for free, but would be dropped and burn no gas,
+which is not what the scenario asks for. At 60% of the limit all 18 were included, and the inclusion p99 of pay transactions was 1.2 s.
+
+**Set-up has quotas of its own.** Adding its cost to the run's quota would need a second model of every contract, and a mistake in it would pass as slack. So the
+registrar gives everyone an endless bucket, and replaces it when set-up is accepted. That costs seven more blocks.

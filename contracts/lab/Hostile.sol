@@ -43,24 +43,26 @@ contract Hostile {
         _executor = IExecutor(IDecryption(decryption).executor());
         _owner = msg.sender;
         _executor.nameSponsor(sponsor);
-        _keep(_run(abi.encodePacked(Op.Constant, start), "", 0));
+        _keep(_run(abi.encodePacked(Op.Constant, start), ""));
     }
 
     /// @notice Emits `count` distinct operations that do not wait for each other, and sums them.
     /// After every 50 the owner may read the sum and its negation.
-    function junk(Junk kind, uint64 count) external onlyOwner {
+    function junk(Junk kind, uint64 count, uint16 inputBytes) external onlyOwner {
+        bytes[] memory inputs = new bytes[](kind == Junk.Input ? 1 : 0);
+        if (kind == Junk.Input) inputs[0] = _noise(inputBytes);
         (eint sum, uint64 number) = (_tip, _junkCount);
         bytes memory factor;
         if (kind == Junk.Mul) {
-            factor = abi.encode(_run(abi.encodePacked(Op.Constant, number), "", 0));
+            factor = abi.encode(_run(abi.encodePacked(Op.Constant, number), ""));
         }
         for (uint16 i; i < count; ++i) {
-            eint term = _run(_junkStep(kind, ++number, i), factor, kind == Junk.Input ? 1 : 0);
-            sum = _run(abi.encodePacked(Op.Add, FIRST, SECOND), abi.encode(sum, term), 0);
+            eint term = _run(_junkStep(kind, ++number, i), factor, inputs);
+            sum = _run(abi.encodePacked(Op.Add, FIRST, SECOND), abi.encode(sum, term));
             if (number % JUNK_PER_SUM == 0) {
                 eint[] memory both = new eint[](2);
                 both[0] = sum;
-                both[1] = _run(abi.encodePacked(Op.Neg, FIRST), abi.encode(sum), 0);
+                both[1] = _run(abi.encodePacked(Op.Neg, FIRST), abi.encode(sum));
                 _show(both);
             }
         }
@@ -103,7 +105,7 @@ contract Hostile {
         eint[] memory sums = new eint[](count);
         for (uint256 i; i < count; ++i) {
             bytes memory both = abi.encode(terms[i / terms.length], terms[i % terms.length]);
-            sums[i] = _run(abi.encodePacked(Op.Add, FIRST, SECOND), both, 0);
+            sums[i] = _run(abi.encodePacked(Op.Add, FIRST, SECOND), both);
         }
         _show(sums);
     }
@@ -129,21 +131,38 @@ contract Hostile {
         }
     }
 
+    function _run(bytes memory step, bytes memory operands) private returns (eint) {
+        return _run(step, operands, new bytes[](0));
+    }
+
     /// @dev A program of one operation, and its mark.
-    function _run(bytes memory step, bytes memory operands, uint256 emptyInputs)
+    function _run(bytes memory step, bytes memory operands, bytes[] memory inputs)
         private
         returns (eint result)
     {
         uint256 free = _freeMemory();
         bytes memory code = abi.encodePacked(VERSION, step, Op.Mark, uint16(0));
-        result = eint.wrap(bytes32(_executor.run(code, operands, new bytes[](emptyInputs), true)));
+        result = eint.wrap(bytes32(_executor.run(code, operands, inputs, true)));
         _release(free);
+    }
+
+    /// @dev Bytes that do not compress. They are made here, which costs less than sending them.
+    function _noise(uint256 length) private view returns (bytes memory noise) {
+        noise = new bytes(length);
+        bytes32 word = keccak256(abi.encode(address(this), _junkCount));
+        assembly ("memory-safe") {
+            for { let offset := 0 } lt(offset, length) { offset := add(offset, 32) } {
+                mstore(0, word)
+                word := keccak256(0, 32)
+                mstore(add(add(noise, 32), offset), word)
+            }
+        }
     }
 
     function _junkStep(Junk kind, uint64 number, uint16 place) private pure returns (bytes memory) {
         if (kind == Junk.Mul) return abi.encodePacked(Op.Mul, FIRST, place);
         if (kind == Junk.Constant) return abi.encodePacked(Op.Constant, number);
-        // An empty input is rejected, but only after its pad is paid.
+        // Such an input is rejected, but only after its pad is paid.
         return abi.encodePacked(Op.Input, uint8(1), uint160(number));
     }
 

@@ -40,6 +40,9 @@ pub struct BenchArgs {
     /// Keep the history and the nodes' logs in this new folder. Otherwise they are kept only after a failure
     #[arg(long, value_name = "DIR")]
     pub history: Option<PathBuf>,
+    /// Give each of a `junk` attack's inputs this many random bytes, which every operator has to keep on its disk
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=8192))]
+    pub junk_input_bytes: u16,
     #[command(flatten)]
     pub start: StartArgs,
     #[command(flatten, next_help_heading = "A network that was started elsewhere")]

@@ -190,7 +190,7 @@ async fn set_up(
         let (accepted, load, attacks) = tokio::join!(
             finalizing.accepted(&chronicle),
             Load::prepare(stage, Arc::new(venue)),
-            Attacks::prepare(stage, &chronicle, &prover)
+            Attacks::prepare(stage, &chronicle, &prover, args.junk_input_bytes)
         );
         let attacks = accepted.and(attacks)?;
         if let Some(registrar) = registrar {

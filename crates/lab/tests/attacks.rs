@@ -44,7 +44,7 @@ async fn every_attack_reaches_the_ledger_is_checked_and_stays_out_of_the_honest_
     fs::write(dir.join("scenario.toml"), SCENARIO).unwrap();
 
     let args = "bench --scenario scenario.toml --report report.json --network net/network.toml --funder funder.key \
-                --registrar registrar.key";
+                --registrar registrar.key --junk-input-bytes 100";
     let mut command = Command::new(env!("CARGO_BIN_EXE_veilpay-lab"));
     command.current_dir(dir).args(args.split(' ')).stderr(Stdio::piped()).kill_on_drop(true);
     let mut bench = command.spawn().unwrap();

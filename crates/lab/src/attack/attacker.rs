@@ -173,7 +173,8 @@ impl Attacker {
                 Event::decode(&self.stage.network.contracts, log.address, log.topics(), &log.data.data)?;
             let Some(Event::Program(program)) = event else { continue };
             for Computation { result, operation } in program.computations {
-                if matches!(operation, Operation::Input(input) if input.bytes.is_empty()) {
+                // Only set-up sends real ones.
+                if matches!(operation, Operation::Input(_)) {
                     self.stage.recorder.record(Record::Input { handle: result.0, value: 0 });
                 }
             }

@@ -15,29 +15,37 @@ const MOST_SUMS_IN_A_TURN: usize = 10;
 const BASE_GAS: u64 = 300_000;
 /// With its addition.
 const GAS_PER_OPERATION: u64 = 60_000;
+const GAS_PER_INPUT_BYTE: u64 = 16;
+
+pub struct Junk {
+    kind: Kind,
+    input_bytes: u16,
+}
 
 /// In the order of `Hostile.Junk`.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Junk {
+enum Kind {
     Input,
     Mul,
     Constant,
 }
 
 impl Junk {
-    pub fn new(pad: &Pad) -> Self {
+    pub fn new(pad: &Pad, input_bytes: u16) -> Self {
         // All three cost about the same gas, so the pad decides.
-        let costs = [(Self::Constant, pad.add_ms), (Self::Mul, pad.mul_ms), (Self::Input, pad.input_ms)];
-        costs.into_iter().max_by(|a, b| a.1.total_cmp(&b.1)).map_or(Self::Input, |(junk, _)| junk)
+        let costs = [(Kind::Constant, pad.add_ms), (Kind::Mul, pad.mul_ms), (Kind::Input, pad.input_ms)];
+        let kind = costs.into_iter().max_by(|a, b| a.1.total_cmp(&b.1)).map_or(Kind::Input, |(kind, _)| kind);
+        Self { kind, input_bytes }
     }
 }
 
 impl Form for Junk {
     fn describe(&self) -> String {
-        let what = match self {
-            Self::Input => "empty inputs",
-            Self::Mul => "multiplications",
-            Self::Constant => "constants",
+        let what = match self.kind {
+            Kind::Input if self.input_bytes == 0 => "empty inputs",
+            Kind::Input => &format!("inputs of {} random bytes", self.input_bytes),
+            Kind::Mul => "multiplications",
+            Kind::Constant => "constants",
         };
         format!(
             "{what}, from each account in turn, added to its running sum; each operation is a program of its own \
@@ -57,11 +65,12 @@ impl Form for Junk {
             for batch in batches {
                 attacker.stage.clock().until(stream.at_s + batch.start as f64 / stream.per_s).await;
                 let (account, count) = (batch.start / turn % attacker.accounts.len(), batch.len() as u64);
-                let call = Hostile::junkCall { kind: *self as u8, count };
+                let call = Hostile::junkCall { kind: self.kind as u8, count, inputBytes: self.input_bytes };
+                let gas =
+                    BASE_GAS + (GAS_PER_OPERATION + GAS_PER_INPUT_BYTE * u64::from(self.input_bytes)) * count;
                 let tx = Tx::call(attacker.accounts[account].contract, &call);
                 attacker.spawn(async move |attacker| {
-                    let sums =
-                        attacker.emit(account, tx.gas(BASE_GAS + GAS_PER_OPERATION * count), count).await?;
+                    let sums = attacker.emit(account, tx.gas(gas), count).await?;
                     attacker.request_on_ledger(account, &sums, &[]).await
                 });
             }

@@ -40,9 +40,9 @@ trait Form: Send + Sync {
     fn play(self: Arc<Self>, attacker: Arc<Attacker>) -> BoxFuture<'static, ()>;
 }
 
-async fn prepare_form(attacker: &Attacker, prover: &Prover) -> Result<Arc<dyn Form>> {
+async fn prepare_form(attacker: &Attacker, prover: &Prover, junk_input_bytes: u16) -> Result<Arc<dyn Form>> {
     Ok(match attacker.attack.kind {
-        AttackKind::Junk => Arc::new(junk::Junk::new(&attacker.stage.cast.scenario.pad)),
+        AttackKind::Junk => Arc::new(junk::Junk::new(&attacker.stage.cast.scenario.pad, junk_input_bytes)),
         AttackKind::Chain => Arc::new(chain::Chain),
         AttackKind::Reader => Arc::new(reader::Reader::prepare(attacker, prover).await?),
         AttackKind::Stuffing => Arc::new(stuffing::Stuffing::prepare(attacker).await?),
@@ -55,7 +55,12 @@ pub struct Attacks(Vec<(Arc<Attacker>, Arc<dyn Form>)>);
 
 impl Attacks {
     /// Returns once all that the attacks need is final, and a checkpoint is recorded for it.
-    pub async fn prepare(stage: &Arc<Stage>, chronicle: &Chronicle, prover: &Prover) -> Result<Self> {
+    pub async fn prepare(
+        stage: &Arc<Stage>,
+        chronicle: &Chronicle,
+        prover: &Prover,
+        junk_input_bytes: u16,
+    ) -> Result<Self> {
         let count = stage.cast.scenario.attacks.len();
         if count == 0 {
             return Ok(Self::default());
@@ -63,7 +68,7 @@ impl Attacks {
         let means = Means::connect(stage).await?;
         let prepare = async |index| -> Result<_> {
             let attacker = Attacker::open(stage.clone(), means.clone(), index).await?;
-            let form = prepare_form(&attacker, prover).await?;
+            let form = prepare_form(&attacker, prover, junk_input_bytes).await?;
             Ok((Arc::new(attacker), form))
         };
         let attacks = try_join_all((0..count).map(prepare)).await.context("cannot set up an attack")?;
