@@ -41,6 +41,4 @@ Both were found by reading it as an attacker would, not by a failure.
 - **Proofs let an operator spend the ledger's time.** Each made-up block number cost a read, up to 2,560 a second for each liar and key node. Now a reply causes at most 64,
   and an operator whose proofs fail is asked again only after 2 s.
 
-## Left open
-
-Callers are not authenticated, so anyone can use up the rate at which old blocks are reloaded. Giving each gateway its own share of that rate would need signed calls.
+The second round, which authenticates callers and adds direct reads, is in [direct-reads.md](direct-reads.md).

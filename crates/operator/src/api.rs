@@ -1,14 +1,14 @@
 //! The calls that an operator answers. All that it gives out is public; what it guards is its own time.
 
-use std::{collections::HashMap, io, sync::Arc};
+use std::{io, sync::Arc, time::Instant};
 
 use axum::{Json, Router, routing::get};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use veilpay_node::{Account, Paid, Refusal, RouterExt, TimeShare};
 use veilpay_protocol::{
-    BatchId, Digest, Handle, Seat, SignedVotes, Tier, Vote,
-    checkpoint::{Endorsement, InclusionProof, Tree},
+    Digest, Seat, SignedVotes, Vote,
+    checkpoint::Endorsement,
     wire::{
         AskCiphertexts, AskEndorsements, AskFeed, AskHandle, AskManifest, AskProofs, AskVotes, Call, Demand,
         MAX_ASK,
@@ -18,10 +18,8 @@ use veilpay_scheduler::{Archive, MANIFESTS, ROOTS};
 
 use crate::{Operator, Status, coordinator::Command, demand::DemandTally};
 
-/// Each batch's tree is built anew, so a call ends after this many blocks, or once it has hashed this many leaves.
-/// The caller asks again for the rest, and others have their turn in between.
-const MAX_PROOF_BLOCKS: usize = 64;
-const MAX_PROOF_LEAVES: usize = 1 << 14;
+/// Some seconds of direct reads, for each of which every key node pulls a vote.
+pub const KEPT_DIGESTS: usize = 1 << 16;
 const MAX_ENDORSEMENTS: usize = 256;
 
 /// Each kind of call has its own threads and accounts, so a caller that has overdrawn one is still served the others.
@@ -41,7 +39,11 @@ pub fn router(operator: Arc<Operator>) -> Router {
     Router::new()
         .merge(api.reading(&lookups, |ask: &AskVotes| ask.0.len(), votes))
         .merge(api.reading(&lookups, |ask: &AskCiphertexts| ask.0.len(), ciphertexts))
-        .merge(api.reading(&checkpoints, |ask: &AskProofs| ask.0.len(), proofs))
+        .merge(api.reading(
+            &checkpoints,
+            |ask: &AskProofs| ask.0.len(),
+            |operator, AskProofs(handles)| operator.prover.prove(&operator.store, &handles),
+        ))
         .merge(api.reading(&checkpoints, |ask: &AskEndorsements| ask.0.len(), endorsements))
         .merge(api.reading(
             &checkpoints,
@@ -135,11 +137,10 @@ fn current_status(operator: &Operator) -> Status {
 }
 
 fn votes(operator: &Operator, AskVotes(handles): AskVotes) -> io::Result<SignedVotes> {
-    let mut votes = Vec::new();
+    let (mut votes, now) = (Vec::new(), Instant::now());
     for handle in handles {
-        votes.extend(
-            operator.store.row(handle)?.map(|row| Vote { handle, digest: Digest::of(&row.ciphertext) }),
-        );
+        let read = || Ok(operator.store.row(handle)?.map(|row| Digest::of(&row.ciphertext)));
+        votes.extend(operator.digests.get(handle, now, read)?.map(|digest| Vote { handle, digest }));
     }
     Ok(SignedVotes::sign(&operator.ctx.network, &operator.ctx.identity, votes))
 }
@@ -149,47 +150,6 @@ fn ciphertexts(
     AskCiphertexts(handles): AskCiphertexts,
 ) -> io::Result<<AskCiphertexts as Call>::Reply> {
     handles.into_iter().map(|handle| Ok(operator.store.row(handle)?.map(|row| row.ciphertext))).collect()
-}
-
-fn proofs(operator: &Operator, AskProofs(handles): AskProofs) -> io::Result<Vec<Option<InclusionProof>>> {
-    let mut blocks = Vec::new();
-    for &handle in &handles {
-        if let Some(block) = operator.store.row(handle)?.map(|row| row.home.number)
-            && blocks.len() < MAX_PROOF_BLOCKS
-            && !blocks.contains(&block)
-        {
-            blocks.push(block);
-        }
-    }
-    let mut found: HashMap<Handle, Option<InclusionProof>> =
-        handles.iter().map(|&handle| (handle, None)).collect();
-    let batches = |block| [Tier::Covered, Tier::BestEffort].map(|tier| BatchId::new(block, tier));
-    let mut leaves = 0;
-    for batch in blocks.into_iter().flat_map(batches) {
-        // Only between blocks, or a handle in the second batch of a full block would never be reached.
-        if batch.tier() == Tier::Covered && leaves >= MAX_PROOF_LEAVES {
-            break;
-        }
-        if batch.tier() == Tier::BestEffort && found.values().all(Option::is_some) {
-            continue;
-        }
-        let manifest = MANIFESTS.get(&operator.store, batch)?.unwrap_or_default();
-        leaves += manifest.len();
-        if !manifest.iter().any(|entry| found.contains_key(&entry.handle)) {
-            continue;
-        }
-        let tree = Tree::new(&manifest);
-        for (index, entry) in manifest.iter().enumerate() {
-            if let Some(proof) = found.get_mut(&entry.handle) {
-                proof.get_or_insert_with(|| InclusionProof {
-                    batch,
-                    digest: entry.digest,
-                    path: tree.path(index),
-                });
-            }
-        }
-    }
-    Ok(handles.iter().map(|handle| found[handle].clone()).collect())
 }
 
 fn endorsements(

@@ -15,6 +15,8 @@ mod api;
 mod coordinator;
 mod demand;
 mod feed;
+mod memo;
+mod proofs;
 mod recorder;
 mod settings;
 mod status;
@@ -35,12 +37,14 @@ use tokio::{
 };
 use veilpay_chain::{Rpc, Tag, wait_until_verified};
 use veilpay_node::{Context, Peer};
-use veilpay_protocol::abi::KeyGeneration;
+use veilpay_protocol::{Digest, Handle, abi::KeyGeneration};
 use veilpay_scheduler::{Recording, SETTLED};
 
 use crate::{
     coordinator::{Command, Coordinator},
     feed::VoteFeed,
+    memo::Memo,
+    proofs::Prover,
     store::Store,
 };
 pub use crate::{
@@ -61,6 +65,8 @@ struct Operator {
     peers: Vec<Peer>,
     store: Store,
     feed: VoteFeed,
+    digests: Memo<Handle, Digest>,
+    prover: Prover,
     recording: Mutex<Recording>,
     /// The coordinator is at the ledger's head, or has taken in as large a backlog as it may.
     has_read_all: AtomicBool,
@@ -82,6 +88,8 @@ pub async fn run(ctx: Context) -> Result<()> {
         rpc: Rpc::new(&ctx.ledger_url)?,
         peers: ctx.operators(),
         feed: VoteFeed::new(),
+        digests: Memo::new(api::KEPT_DIGESTS, |_| 1),
+        prover: Prover::new(),
         recording: Mutex::new(Recording::new(&ctx.network, index, SETTLED.get(&store, ())?)),
         status: Mutex::new(Status::new(index, &settings)),
         has_read_all: AtomicBool::new(false),
