@@ -41,9 +41,10 @@ share a machine. The reader attack asks for 194,000 limbs a second, about ten co
 
 ## Why an outage lasted so long
 
-These causes were found by reading the code, and are arithmetic, not measurement. Twenty seconds of `outage` leave over 24,000 requests, of which one in twenty is a payslip.
+Twenty seconds of `outage` leave over 24,000 requests, of which one in twenty is a payslip. The [baseline](baseline.md) made 2,056 decryptions a second while about 1,250 more
+arrived, so that backlog takes 30 s to clear, close to the 39 s that were measured. Payslips stood in the same queue. The causes below come from reading the code.
 
-- A restarted node took old requests back at 4,000 handles a second, in the order in which they were asked for. A payslip waited behind the whole flood.
+- A restarted node took old requests back in the order in which they were asked for, and at 4,000 handles a second at most.
 - The five restarted nodes each got the backlog in their own order, and a request needs two of them. So early on, most of their work completed nothing.
 - A node that starts at the finalized block cannot know which handles were marked while it was away.
 
