@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use veilpay_protocol::{
-    B256, BatchId, BlockId, Digest, Handle, RequestId, Signature, Tier,
+    B256, BatchId, BlockId, Digest, Handle, RequestId, Signature, SignedRequest, Tier,
     abi::Checkpoints::SignedCheckpoint,
     checkpoint::{Endorsement, Tree},
     wire::Answer,
@@ -41,10 +41,30 @@ impl World {
     }
 
     pub fn check_release(&self, id: RequestId, answer: &Answer) {
-        let mut requests = self.ledger.final_blocks().iter().flat_map(|block| block.requests());
-        let request =
-            requests.find(|request| request.id == id).expect("a request was answered that is not final");
-        let right: Vec<_> = request.handles.iter().map(|&handle| self.ledger.ciphertext(handle)).collect();
+        let block = self.ledger.final_blocks().get(answer.block as usize);
+        let request = block.and_then(|block| block.requests().find(|request| request.id == id));
+        let request = request.expect("a request was answered that is not final in the block that was named");
+        self.check_ciphertexts(&request.handles, answer);
+    }
+
+    /// From the events of the final blocks, and not from the access list that key nodes ask.
+    pub fn check_direct_release(&self, id: RequestId, answer: &Answer) {
+        let (SignedRequest { request, .. }, is_genuine) = &self.bad_gateway.signed[&id];
+        assert!(is_genuine, "a forged request was answered");
+        let blocks = self.ledger.final_blocks().get(..=answer.block as usize);
+        let blocks = blocks.expect("a direct answer names a block that is not final");
+        for handle in &request.handles {
+            let mut grants = blocks.iter().flat_map(|block| block.permanent_grants());
+            let is_granted =
+                grants.any(|grant| grant.reader == request.reader && grant.handles.contains(handle));
+            assert!(is_granted, "{handle} was released with no permanent grant by block {}", answer.block);
+        }
+        assert!(blocks[blocks.len() - 1].timestamp <= request.expiry, "an expired request was answered");
+        self.check_ciphertexts(&request.handles, answer);
+    }
+
+    fn check_ciphertexts(&self, handles: &[Handle], answer: &Answer) {
+        let right: Vec<_> = handles.iter().map(|&handle| self.ledger.ciphertext(handle)).collect();
         assert_eq!(answer.ciphertexts, right, "a wrong ciphertext was accepted");
     }
 
@@ -74,7 +94,26 @@ impl World {
         let mut requests = chain.iter().flat_map(|block| block.requests());
         let unanswered =
             requests.find(|request| self.key_nodes.iter().any(|node| !node.answered.contains(&request.id)));
-        unanswered.map(|request| format!("request {} is unanswered", request.id))
+        unanswered.map(|request| format!("request {} is unanswered", request.id)).or_else(|| self.unserved())
+    }
+
+    /// A signed request that the ledger allows, and that still lacks an answer.
+    fn unserved(&self) -> Option<String> {
+        let list = self.ledger.access_at(self.ledger.tips().head.hash);
+        let access =
+            |signed: &SignedRequest| list.may_read(signed).filter(|_| signed.request.expiry == u64::MAX);
+        for read in &self.readers.reads {
+            let is_owed = access(&read.signed).is_some() || list.requested_at.contains_key(&read.id);
+            if is_owed && read.have.len() < self.network.key_threshold {
+                return Some(format!("no gateway has served request {}", read.id));
+            }
+        }
+        let owed = self.bad_gateway.signed.iter().filter(|(_, (signed, is_genuine))| {
+            *is_genuine && access(signed).is_some_and(|access| access.is_permanent)
+        });
+        let is_unanswered =
+            |id: &&RequestId| self.key_nodes.iter().any(|node| !node.answered_directly.contains(*id));
+        owed.map(|(id, _)| id).find(is_unanswered).map(|id| format!("request {id} has no direct answer"))
     }
 
     /// Every operator holds every finalized handle, and nothing else.

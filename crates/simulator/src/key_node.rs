@@ -1,15 +1,16 @@
-//! A key node's shell, and the gateway that keeps asking it.
+//! A key node's shell.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{HashMap, HashSet};
 
 use bytes::Bytes;
 use rand::Rng;
 use veilpay_chain::Want;
-use veilpay_keynode::{Action, Asker, Bounds, CheckedVotes, KeyNode};
+use veilpay_gateway::pool::AskCall;
+use veilpay_keynode::{Action, Asker, Bounds, CheckedRequest, CheckedVotes, KeyNode};
 use veilpay_protocol::{
-    BatchId, Digest, Handle, Network, RequestId, Signature, Vote,
+    BatchId, Digest, Handle, Network, RequestId, Signature, SignedRequest, Vote,
     checkpoint::{InclusionProof, Tree},
-    wire::{Answer, ShareState},
+    wire::{Answer, AskDirect, AskShares, ShareState},
 };
 
 use veilpay_scheduler::MANIFESTS;
@@ -25,10 +26,14 @@ use crate::{
 pub struct SimKeyNode {
     pub view: View,
     pub machine: KeyNode,
+    /// What the bad gateway has got from it, each way.
     pub answered: HashSet<RequestId>,
+    pub answered_directly: HashSet<RequestId>,
     bounds: Bounds,
-    /// Every request on any fork that the gateway has seen, and where it saw it last.
-    seen: BTreeMap<RequestId, u64>,
+    /// Until then it hears of no block, and goes on answering.
+    frozen_until_ms: u64,
+    /// By id and lists. Checking a signature at every ask would be most of a run's time.
+    checked: HashMap<(RequestId, Vec<Vec<Handle>>), Option<CheckedRequest>>,
 }
 
 impl SimKeyNode {
@@ -49,7 +54,9 @@ impl SimKeyNode {
             machine,
             answered: HashSet::new(),
             bounds,
-            seen: BTreeMap::new(),
+            answered_directly: HashSet::new(),
+            frozen_until_ms: 0,
+            checked: HashMap::new(),
         }
     }
 }
@@ -62,16 +69,23 @@ impl World {
             if self.rng.gen_bool(0.5) {
                 self.counts.add(Counted::Crashes, 1);
                 let (key_node, finalized) = (&mut self.key_nodes[index], self.ledger.tips().finalized);
+                let timestamp = self.ledger.chain[self.ledger.finalized].timestamp;
                 key_node.view.restart(finalized);
-                key_node.machine = KeyNode::new(&self.network, index, key_node.bounds, finalized, 0);
+                key_node.machine = KeyNode::new(&self.network, index, key_node.bounds, finalized, timestamp);
             }
         }
         if self.is_away(node) {
             return;
         }
-        self.poll_ledger(node);
-        if self.rng.gen_bool(0.5) {
-            self.key_nodes[index].machine.on_ledger_finalized(self.ledger.finalized as u64);
+        if self.strikes(0.008) {
+            self.counts.add(Counted::Freezes, 1);
+            self.key_nodes[index].frozen_until_ms = self.now_ms + self.rng.gen_range(0..20_000);
+        }
+        if self.now_ms >= self.key_nodes[index].frozen_until_ms {
+            self.poll_ledger(node);
+            if self.rng.gen_bool(0.5) {
+                self.key_nodes[index].machine.on_ledger_finalized(self.ledger.finalized as u64);
+            }
         }
         for action in self.key_nodes[index].machine.poll(self.now_ms) {
             self.perform(index, action);
@@ -88,26 +102,64 @@ impl World {
         });
     }
 
-    /// The gateway is not trusted: it asks before finality, for abandoned requests, and with false block numbers.
-    fn ask_for_everything(&mut self, index: usize) {
-        let placed = self
-            .ledger
-            .chain
-            .iter()
-            .flat_map(|block| block.requests().map(|request| (request.id, block.number)));
-        self.key_nodes[index].seen.extend(placed);
-        for (id, block) in self.key_nodes[index].seen.clone() {
-            let block = if self.strikes(0.05) { self.rng.gen_range(0..=block) } else { block };
-            let key_node = &mut self.key_nodes[index];
-            if !key_node.answered.contains(&id)
-                && let ShareState::Ready(answer) =
-                    key_node.machine.ask(id, block, Asker::Gateway(0), self.now_ms)
-            {
-                key_node.answered.insert(id);
-                self.check_release(id, &answer);
-                self.counts.add(Counted::Answers, 1);
-            }
+    /// Every answer to a request on the ledger leaves through here.
+    pub fn ask(&mut self, index: usize, id: RequestId, block: u64, asker: Asker) -> ShareState {
+        let state = self.key_nodes[index].machine.ask(id, block, asker, self.now_ms);
+        if let ShareState::Ready(answer) = &state {
+            self.check_release(id, answer);
         }
+        state
+    }
+
+    /// Every direct answer leaves through here.
+    pub fn ask_direct(
+        &mut self,
+        index: usize,
+        id: RequestId,
+        signed: &SignedRequest,
+        asker: Asker,
+    ) -> ShareState {
+        let SimKeyNode { machine, checked, .. } = &mut self.key_nodes[index];
+        let state = machine.ask_direct_again(id, signed).unwrap_or_else(|| {
+            let check = || CheckedRequest::check(&self.network, signed.clone());
+            let request = checked.entry((id, signed.grants.clone())).or_insert_with(check).as_ref();
+            request.map_or(ShareState::NotAllowed, |request| machine.ask_direct(request, asker, self.now_ms))
+        });
+        if let ShareState::Ready(answer) = &state {
+            self.check_direct_release(id, answer);
+        }
+        state
+    }
+
+    /// An honest gateway's long poll. If nothing is ready, the key node looks once more when the wait is over.
+    pub fn hold_call(
+        &mut self,
+        index: usize,
+        gateway: usize,
+        call: AskCall,
+        reply: impl FnOnce(&mut World, Vec<ShareState>) + 'static,
+    ) {
+        if self.is_away(Node::Key(index)) {
+            return;
+        }
+        let (AskCall::Direct(AskDirect { wait_ms, .. }) | AskCall::Ledger(AskShares { wait_ms, .. })) = call;
+        let look = move |world: &mut World| -> Vec<_> {
+            let asker = Asker::Gateway(gateway);
+            match &call {
+                AskCall::Ledger(call) => {
+                    call.requests.iter().map(|&(id, block)| world.ask(index, id, block, asker)).collect()
+                }
+                AskCall::Direct(call) => (call.requests.iter())
+                    .map(|signed| world.ask_direct(index, signed.request.id(&world.network), signed, asker))
+                    .collect(),
+            }
+        };
+        let is_waiting = |state: &_| matches!(state, ShareState::NotFinal | ShareState::Computing);
+        let wait_ms = if look(self).iter().all(is_waiting) { wait_ms } else { 0 };
+        self.for_process(Node::Key(index), wait_ms, move |world| {
+            let states = look(world);
+            reply(world, states);
+        });
     }
 
     fn perform(&mut self, index: usize, action: Action) {
@@ -151,8 +203,26 @@ impl World {
                     world.key_nodes[index].machine.on_prepared(job.ticket, answer)
                 });
             }
-            // Every request here is on the ledger, and the gateway asks at every tick.
-            Action::Demand(_) | Action::CheckAccess(_) | Action::Wake(_) => {}
+            Action::CheckAccess(check) => {
+                self.check_final(check.block);
+                let list = self.ledger.access_at(check.block.hash);
+                let permanent =
+                    |signed| list.may_read(signed).filter(|it| it.is_permanent).map(|it| it.grantors);
+                let verdicts: Vec<_> = check.requests().map(permanent).collect();
+                self.send(node, move |world| {
+                    world.key_nodes[index].machine.on_access(&check, verdicts, world.now_ms)
+                });
+            }
+            Action::Demand(handles) => {
+                for operator in 0..self.operators.len() {
+                    let handles = handles.clone();
+                    self.send(Node::Operator(operator), move |world| {
+                        world.operators[operator].engine.demand(&handles)
+                    });
+                }
+            }
+            // Held calls are looked at again when their wait is over.
+            Action::Wake(_) => {}
             Action::Keep(evidence) => self.check_blame(evidence.operator),
         }
     }

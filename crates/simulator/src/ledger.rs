@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
+    rc::Rc,
     sync::Arc,
 };
 
@@ -9,18 +10,33 @@ use alloy_primitives::keccak256;
 use bytes::Bytes;
 use rand::{Rng, seq::SliceRandom};
 use veilpay_chain::Tips;
-use veilpay_protocol::{B256, BatchId, Block, Digest, Event, Handle, Vote};
+use veilpay_protocol::{
+    Address, B256, BatchId, Block, Digest, Event, Handle, RequestId, SignedRequest, Vote,
+};
 use veilpay_scheduler::plain;
 
 use crate::{
+    access::AccessList,
     quotas::Quotas,
     world::{Counted, World},
 };
 
 pub const FINALITY_BLOCKS: usize = 6;
 
-/// A transaction is the events that it emits, if it does not revert.
-pub type Transaction = Vec<Event>;
+pub enum Transaction {
+    /// Emits these events, if it does not revert.
+    Emit(Vec<Event>),
+    Grant {
+        reader: Address,
+        handle: Handle,
+    },
+    Revoke {
+        reader: Address,
+        handle: Handle,
+    },
+    /// A gateway's batch of requests, whose signatures it has checked.
+    Submit(Vec<(RequestId, Arc<SignedRequest>)>),
+}
 
 pub struct Ledger {
     pub chain: Vec<Arc<Block>>,
@@ -35,6 +51,8 @@ pub struct Ledger {
     pub records: BTreeMap<BatchId, (B256, u64)>,
     transactions: Vec<Vec<Transaction>>,
     by_hash: HashMap<B256, Arc<Block>>,
+    /// After each block of any fork, by its hash.
+    access: HashMap<B256, Rc<AccessList>>,
     quotas: Quotas,
 }
 
@@ -55,6 +73,7 @@ impl Ledger {
             records,
             transactions,
             by_hash,
+            access: HashMap::from([(B256::ZERO, Rc::default())]),
             quotas: Quotas::new(seed),
         }
     }
@@ -66,6 +85,10 @@ impl Ledger {
     /// Of any fork.
     pub fn block(&self, hash: B256) -> Option<Arc<Block>> {
         self.by_hash.get(&hash).cloned()
+    }
+
+    pub fn access_at(&self, hash: B256) -> &AccessList {
+        &self.access[&hash]
     }
 
     pub fn final_blocks(&self) -> &[Arc<Block>] {
@@ -88,7 +111,12 @@ impl Ledger {
     fn produce(&mut self, mut transactions: Vec<Transaction>, now_ms: u64) {
         let number = self.chain.len() as u64;
         let mut exist: HashSet<_> = self.handles.iter().copied().collect();
-        transactions.retain(|events| {
+        transactions.retain(|transaction| {
+            let events = match transaction {
+                Transaction::Emit(events) => events,
+                Transaction::Grant { handle, .. } => return exist.contains(handle),
+                Transaction::Revoke { .. } | Transaction::Submit(_) => return true,
+            };
             let mut minted = HashSet::new();
             let succeeds = events.iter().all(|event| match event {
                 Event::Program(program) => program.computations.iter().all(|it| {
@@ -100,6 +128,9 @@ impl Ledger {
                     allowed
                 }),
                 Event::Requested(request) => request.handles.iter().all(|handle| exist.contains(handle)),
+                Event::GrantedForever(grant) => {
+                    grant.handles.iter().all(|handle| exist.contains(handle) || minted.contains(handle))
+                }
                 Event::Recorded { batch, root } => {
                     self.records.entry(*batch).or_insert((*root, number)).1 == number
                 }
@@ -109,8 +140,12 @@ impl Ledger {
             succeeds
         });
         let (parent, hash) = (self.tips().head.hash, keccak256(self.by_hash.len().to_be_bytes()));
-        let mut block =
-            Block { number, hash, parent, timestamp: now_ms / 1000, events: transactions.concat() };
+        let mut block = Block { number, hash, parent, timestamp: now_ms / 1000, events: Vec::new() };
+        let mut access = self.access[&parent].clone();
+        transactions
+            .iter()
+            .for_each(|transaction| execute(transaction, Rc::make_mut(&mut access), &mut block));
+        self.access.insert(hash, access);
         self.quotas.assign(self.chain.iter().map(Arc::as_ref), &mut block);
         let block = Arc::new(block);
         self.by_hash.insert(hash, block.clone());
@@ -133,6 +168,26 @@ impl Ledger {
         let mut seen = HashSet::new();
         let emitted = self.chain.iter().flat_map(|block| block.computations()).map(|it| it.result);
         self.handles = emitted.filter(|&handle| seen.insert(handle)).collect();
+    }
+}
+
+fn execute(transaction: &Transaction, access: &mut AccessList, block: &mut Block) {
+    match transaction {
+        Transaction::Emit(events) => {
+            for event in events {
+                if let Event::GrantedForever(grant) = event {
+                    access.grant_forever(grant);
+                }
+                block.events.push(event.clone());
+            }
+        }
+        &Transaction::Grant { reader, handle } => _ = access.revocable.insert((reader, handle)),
+        &Transaction::Revoke { reader, handle } => _ = access.revocable.remove(&(reader, handle)),
+        Transaction::Submit(requests) => {
+            for (id, signed) in requests {
+                block.events.extend(access.submit(*id, signed, block.number, block.timestamp));
+            }
+        }
     }
 }
 

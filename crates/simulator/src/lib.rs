@@ -1,4 +1,4 @@
-//! Drives the real follower, scheduler, checkpoint turns, adoption, tally and key node on a virtual clock.
+//! Drives the real follower, scheduler, checkpoint turns, adoption, tally, key node and gateway on a virtual clock.
 //!
 //! A seed fixes everything: the committee, the liars, the graphs, the reorganizations, each message's delay,
 //! loss or repetition, and each crash. A run is a storm followed by a calm. Safety is asserted throughout, and
@@ -6,14 +6,18 @@
 //!
 //! Ciphertexts are plain integers and answers are not sealed: the cipher has tests of its own.
 
+mod access;
 mod adopter;
+mod bad_gateway;
 mod endpoint;
+mod gateway;
 mod invariants;
 mod key_node;
 mod ledger;
 mod load;
 mod operator;
 mod quotas;
+mod readers;
 mod view;
 mod world;
 

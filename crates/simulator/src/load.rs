@@ -9,9 +9,11 @@ use crate::{ledger::Transaction, world::World};
 impl World {
     pub fn offer_load(&mut self) {
         for _ in 0..self.rng.gen_range(0..4) {
-            let transaction = if self.rng.gen_bool(0.1) { self.lone_mark() } else { self.random_graph() };
-            self.ledger.mempool.push(transaction);
+            let mut events = if self.rng.gen_bool(0.1) { self.lone_mark() } else { self.random_graph() };
+            events.extend(self.maybe_pay_out(&events));
+            self.ledger.mempool.push(Transaction::Emit(events));
         }
+        self.offer_grants();
         for _ in 0..self.rng.gen_range(0..4) {
             let handles: Vec<_> = (0..self.rng.gen_range(1..4)).filter_map(|_| self.some_handle()).collect();
             if !handles.is_empty() {
@@ -21,7 +23,7 @@ impl World {
     }
 
     /// A program may do nothing but mark, and is still given a tier.
-    fn lone_mark(&mut self) -> Transaction {
+    fn lone_mark(&mut self) -> Vec<Event> {
         vec![Event::Program(Program {
             awaited: self.some_handle().into_iter().collect(),
             ..Program::default()
@@ -29,7 +31,7 @@ impl World {
     }
 
     /// Constants come from a small set, so that the same handle is often emitted again.
-    fn random_graph(&mut self) -> Transaction {
+    fn random_graph(&mut self) -> Vec<Event> {
         let app = Address::repeat_byte(self.rng.gen_range(0..4));
         let is_chain = self.rng.gen_bool(0.08);
         let (mut computations, mut last) = (Vec::new(), self.some_handle());
@@ -78,12 +80,12 @@ impl World {
 fn request(id: [u8; 32], handles: Vec<Handle>) -> Transaction {
     let (reader, public_key) = (Address::ZERO, B256::ZERO);
     let grantors = vec![Default::default(); handles.len()];
-    vec![Event::Requested(Requested {
+    Transaction::Emit(vec![Event::Requested(Requested {
         id: id.into(),
         reader,
         public_key,
         is_public: false,
         handles,
         grantors,
-    })]
+    })])
 }

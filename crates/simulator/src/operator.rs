@@ -10,6 +10,7 @@ use veilpay_scheduler::{Capacity, Costs, Engine, MemoryArchive, Policy, ROOTS, R
 
 use crate::{
     adopter::Adopter,
+    ledger::Transaction,
     view::View,
     world::{Conduct, Counted, Node, World},
 };
@@ -220,9 +221,10 @@ impl World {
         for checkpoint in self.operators[index].recording.take_submissions(&self.network, 4) {
             self.check_quorum(&checkpoint);
             if submits && !self.strikes(0.1) {
-                self.ledger
-                    .mempool
-                    .push(vec![Event::Recorded { batch: BatchId(checkpoint.batch), root: checkpoint.root }]);
+                self.ledger.mempool.push(Transaction::Emit(vec![Event::Recorded {
+                    batch: BatchId(checkpoint.batch),
+                    root: checkpoint.root,
+                }]));
             }
         }
         for (liar, _) in self.operators[index].recording.take_evidence() {

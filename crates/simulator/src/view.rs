@@ -28,6 +28,7 @@ impl World {
         match node {
             Node::Operator(index) => &mut self.operators[index].view,
             Node::Key(index) => &mut self.key_nodes[index].view,
+            Node::Gateway(index) => &mut self.gateways[index].view,
         }
     }
 
@@ -58,6 +59,7 @@ impl World {
             match node {
                 Node::Operator(index) => self.operator_follows(index, &update),
                 Node::Key(index) => self.key_nodes[index].machine.on_chain(&update, self.now_ms),
+                Node::Gateway(index) => self.gateways[index].follow(&update, self.now_ms),
             }
         }
     }

@@ -4,21 +4,27 @@ use std::{collections::BTreeMap, iter::Sum, rc::Rc};
 
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
-use veilpay_protocol::{Contracts, Identity, Network, OperatorInfo};
+use veilpay_protocol::{Address, B256, Contracts, Identity, KeyNodeInfo, Network, OperatorInfo};
 
 use crate::{
+    bad_gateway::BadGateway,
     endpoint::{Calls, Endpoint},
+    gateway::SimGateway,
     key_node::SimKeyNode,
     ledger::Ledger,
     operator::SimOperator,
+    readers::Readers,
 };
 
 const BLOCK_MS: u64 = 1000;
 const TICK_MS: u64 = 250;
+const GATEWAY_TICK_MS: u64 = 50;
 const STORM_MS: u64 = 40_000;
 const CALM_MS: u64 = 200_000;
 /// They never hear from each other, so two show as much as thirteen.
 const KEY_NODES: usize = 2;
+/// Readers ask the first first, and the second stands by.
+pub const GATEWAYS: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Counted {
@@ -34,6 +40,14 @@ pub enum Counted {
     Answers,
     LiesCaught,
     StaleCalls,
+    Freezes,
+    ServedDirectly,
+    ServedByLedger,
+    /// Direct asks that got no answer, by the reason that alone stood in the way.
+    RefusedAsNotFinal,
+    RefusedAsRevocable,
+    /// The key node's own finalized block allowed it, by a grant that a later final block had revoked.
+    RefusedAsRevokedSince,
 }
 
 /// What happened, to show that runs reach what they are meant to test.
@@ -58,6 +72,7 @@ impl Sum for Counts {
 pub enum Node {
     Operator(usize),
     Key(usize),
+    Gateway(usize),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,6 +95,9 @@ pub struct World {
     pub endpoint: Endpoint,
     pub operators: Vec<SimOperator>,
     pub key_nodes: Vec<SimKeyNode>,
+    pub gateways: Vec<SimGateway>,
+    pub bad_gateway: BadGateway,
+    pub readers: Readers,
     pub counts: Counts,
     loss: f64,
     agenda: BTreeMap<(u64, u64), Happening>,
@@ -94,6 +112,15 @@ pub fn run(seed: u64) -> Counts {
     }
     for index in 0..KEY_NODES {
         world.every(TICK_MS, Rc::new(move |world| world.key_node_tick(index)));
+    }
+    for index in 0..GATEWAYS {
+        world.every(TICK_MS, Rc::new(move |world| world.gateway_follows_ledger(index)));
+        world.every(GATEWAY_TICK_MS, Rc::new(move |world| world.gateway_tick(index)));
+    }
+    world.every(TICK_MS, Rc::new(World::readers_tick));
+    if world.rng.gen_bool(0.3) {
+        // The first gateway never answers, so the one that stands by has to do it all.
+        world.gateways[0].view.away_until_ms = u64::MAX;
     }
     for deadline_ms in (STORM_MS + 20 * BLOCK_MS..STORM_MS + CALM_MS).step_by(5000) {
         world.run_until(deadline_ms);
@@ -127,7 +154,14 @@ impl World {
                 .iter()
                 .map(|it| OperatorInfo { address: it.address(), url: String::new() })
                 .collect(),
-            key_nodes: Vec::new(),
+            key_nodes: vec![
+                KeyNodeInfo {
+                    address: Address::ZERO,
+                    sealing_key: B256::ZERO,
+                    url: String::new()
+                };
+                KEY_NODES
+            ],
             gateways: Vec::new(),
         });
 
@@ -152,6 +186,9 @@ impl World {
             key_nodes: (0..KEY_NODES)
                 .map(|index| SimKeyNode::new(&network, index, &ledger, &mut rng))
                 .collect(),
+            gateways: (0..GATEWAYS).map(|_| SimGateway::new(&network, ledger.tips().finalized, 0)).collect(),
+            bad_gateway: BadGateway::default(),
+            readers: Readers::new(&mut rng),
             loss: [0.0, 0.05, 0.3][rng.gen_range(0..3)],
             counts: Counts::default(),
             endpoint: Endpoint::new(seed),

@@ -16,6 +16,12 @@ fn three_hundred_seeds_keep_every_invariant_and_reach_every_hazard() {
         Counted::Promoted,
         Counted::LiesCaught,
         Counted::StaleCalls,
+        Counted::Freezes,
+        Counted::ServedDirectly,
+        Counted::ServedByLedger,
+        Counted::RefusedAsNotFinal,
+        Counted::RefusedAsRevocable,
+        Counted::RefusedAsRevokedSince,
     ] {
         assert!(counts.0[&hazard] > 300, "too few of {hazard:?}: {counts:?}");
     }

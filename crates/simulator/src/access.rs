@@ -1,0 +1,58 @@
+//! The contracts' access list, and the requests that they have taken, as of one block.
+
+use std::collections::{HashMap, HashSet};
+
+use veilpay_protocol::{
+    Address, Event, Grantor, Handle, PermanentGrant, RequestId, Requested, SignedRequest,
+};
+
+const REVOCABLE_GRANTOR: Grantor = Grantor { account: Address::repeat_byte(9), has_quota: true };
+
+#[derive(Clone, Default)]
+pub struct AccessList {
+    pub revocable: HashSet<(Address, Handle)>,
+    pub requested_at: HashMap<RequestId, u64>,
+    /// By reader and list, so that only a request that shows the list can use the grant.
+    permanent: HashMap<(Address, Vec<Handle>), Grantor>,
+}
+
+/// What allows a request.
+pub struct Access {
+    pub is_permanent: bool,
+    pub grantors: Vec<Grantor>,
+}
+
+impl AccessList {
+    pub fn grant_forever(&mut self, grant: &PermanentGrant) {
+        self.permanent.insert((grant.reader, grant.handles.clone()), grant.grantor);
+    }
+
+    pub fn may_read(&self, SignedRequest { request, grants, .. }: &SignedRequest) -> Option<Access> {
+        let mut access = Access { is_permanent: true, grantors: Vec::new() };
+        for &handle in &request.handles {
+            let shown = grants.iter().chain([&request.handles]).filter(|list| list.contains(&handle));
+            let mut lists = shown.cloned().chain([vec![handle]]);
+            let permanent = lists.find_map(|list| self.permanent.get(&(request.reader, list)).copied());
+            let revocable = self.revocable.contains(&(request.reader, handle)).then_some(REVOCABLE_GRANTOR);
+            access.is_permanent &= permanent.is_some();
+            access.grantors.push(permanent.or(revocable)?);
+        }
+        Some(access)
+    }
+
+    /// Takes a request into block `number`, if it is new and allowed.
+    pub fn submit(
+        &mut self,
+        id: RequestId,
+        signed: &SignedRequest,
+        number: u64,
+        timestamp: u64,
+    ) -> Option<Event> {
+        let request = &signed.request;
+        let is_open = timestamp <= request.expiry && !self.requested_at.contains_key(&id);
+        let Access { grantors, .. } = self.may_read(signed).filter(|_| is_open)?;
+        self.requested_at.insert(id, number);
+        let (reader, public_key, handles) = (request.reader, request.public_key, request.handles.clone());
+        Some(Event::Requested(Requested { id, reader, public_key, is_public: false, handles, grantors }))
+    }
+}

@@ -1,0 +1,199 @@
+//! People who are granted handles and read them through the gateways, rightly or not.
+
+use std::collections::BTreeSet;
+
+use rand::{Rng, seq::SliceRandom};
+use veilpay_protocol::gateway::{DecryptCall, DecryptReply, Problem, Via};
+use veilpay_protocol::{
+    Address, Event, Grantor, Handle, Identity, PermanentGrant, Request, RequestId, SignedRequest,
+    needed_grants,
+};
+
+use crate::{
+    ledger::Transaction,
+    world::{Counted, GATEWAYS, World},
+};
+
+const PEOPLE: usize = 3;
+const POLL_MS: u64 = 4000;
+/// After a poll's own wait, until it is taken as lost.
+const GRACE_MS: u64 = 1000;
+const PAUSE_AFTER_REFUSAL_MS: u64 = 2000;
+
+pub struct Read {
+    pub id: RequestId,
+    pub signed: SignedRequest,
+    /// The key nodes whose answers a gateway has brought.
+    pub have: BTreeSet<u8>,
+    via: Option<Via>,
+    next_call_ms: [u64; GATEWAYS],
+}
+
+pub struct Readers {
+    pub reads: Vec<Read>,
+    people: Vec<Identity>,
+    /// What each person has been sent, on any fork or none: lists for ever, and single handles for a while.
+    lists: Vec<Vec<Vec<Handle>>>,
+    loans: Vec<Vec<Handle>>,
+}
+
+impl Readers {
+    pub fn new(rng: &mut (impl Rng + rand::CryptoRng)) -> Self {
+        Self {
+            reads: Vec::new(),
+            people: (0..PEOPLE).map(|_| Identity::generate(rng)).collect(),
+            lists: vec![Vec::new(); PEOPLE],
+            loans: vec![Vec::new(); PEOPLE],
+        }
+    }
+}
+
+impl World {
+    /// Grants some of a transaction's results for ever, as a payment does.
+    pub fn maybe_pay_out(&mut self, events: &[Event]) -> Option<Event> {
+        let Some(Event::Program(program)) = events.last().filter(|_| self.rng.gen_bool(0.4)) else {
+            return None;
+        };
+        let count = self.rng.gen_range(1..4);
+        let results = program.computations.choose_multiple(&mut self.rng, count);
+        let list: Vec<_> = results.map(|it| it.result).collect();
+        let person = self.rng.gen_range(0..PEOPLE);
+        (!list.is_empty()).then(|| self.grant_forever(person, list))
+    }
+
+    /// Grants of handles that exist already: revocable ones, and permanent ones that may have been made before.
+    pub fn offer_grants(&mut self) {
+        let person = self.rng.gen_range(0..PEOPLE);
+        let reader = self.readers.people[person].address();
+        let Some(handle) = self.some_handle() else { return };
+        let transaction = match self.rng.gen_range(0..6) {
+            0 => Transaction::Emit(vec![self.grant_forever(person, vec![handle])]),
+            1 => {
+                let Some(list) = self.readers.lists[person].choose(&mut self.rng).cloned() else { return };
+                Transaction::Emit(vec![self.grant_forever(person, list)])
+            }
+            2..=4 => {
+                self.readers.loans[person].push(handle);
+                self.read_later(person, vec![handle]);
+                if self.rng.gen_bool(0.5) {
+                    let delay_ms = self.rng.gen_range(0..12_000);
+                    self.after(delay_ms, move |world| {
+                        world.ledger.mempool.push(Transaction::Revoke { reader, handle })
+                    });
+                }
+                Transaction::Grant { reader, handle }
+            }
+            _ => return,
+        };
+        self.ledger.mempool.push(transaction);
+    }
+
+    /// Everyone who lacks an answer has a call open at each gateway, and asks again after a refusal.
+    pub fn readers_tick(&mut self) {
+        for index in 0..self.readers.reads.len() {
+            for gateway in 0..GATEWAYS {
+                let read = &mut self.readers.reads[index];
+                if read.have.len() >= self.network.key_threshold || self.now_ms < read.next_call_ms[gateway] {
+                    continue;
+                }
+                read.next_call_ms[gateway] = self.now_ms + POLL_MS + GRACE_MS;
+                let call = DecryptCall {
+                    via: read.via,
+                    standby: gateway as u8,
+                    have: read.have.iter().copied().collect(),
+                    wait_ms: POLL_MS,
+                    ..read.signed.clone().into()
+                };
+                if self.strikes(0.05) {
+                    self.meddle(gateway, call.clone());
+                }
+                self.call_gateway(gateway, Some(index), call);
+            }
+        }
+    }
+
+    pub fn on_gateway_reply(&mut self, index: usize, gateway: usize, reply: Result<DecryptReply, Problem>) {
+        let read = &mut self.readers.reads[index];
+        read.next_call_ms[gateway] = self.now_ms + if reply.is_ok() { 0 } else { PAUSE_AFTER_REFUSAL_MS };
+        let Ok(reply) = reply else { return };
+        assert_eq!(reply.id, read.id, "a gateway replied about another request");
+        let was_served = read.have.len() >= self.network.key_threshold;
+        for group in reply.answers {
+            let right = read.signed.request.handles.iter().map(|&handle| self.ledger.ciphertext(handle));
+            assert!(right.eq(group.ciphertexts.iter().map(|it| it.0.clone())), "a gateway mixed up answers");
+            read.have.extend(group.shares.iter().map(|shares| shares.key_node));
+        }
+        if !was_served && read.have.len() >= self.network.key_threshold {
+            let is_on_ledger =
+                self.ledger.access_at(self.ledger.tips().head.hash).requested_at.contains_key(&read.id);
+            self.counts.add(if is_on_ledger { Counted::ServedByLedger } else { Counted::ServedDirectly }, 1);
+            (0..GATEWAYS).for_each(|gateway| self.hang_up(gateway, index));
+        }
+    }
+
+    /// Neither a call's lists nor its way are signed, so whoever has seen it can bring it first with others.
+    fn meddle(&mut self, gateway: usize, mut call: DecryptCall) {
+        match self.rng.gen_range(0..3) {
+            0 => call.grants.clear(),
+            1 => call.via = Some(Via::Ledger),
+            _ => (call.have, call.standby) = (vec![0], 8),
+        }
+        self.call_gateway(gateway, None, call);
+    }
+
+    fn grant_forever(&mut self, person: usize, handles: Vec<Handle>) -> Event {
+        self.readers.lists[person].push(handles.clone());
+        let count = self.rng.gen_range(1..=handles.len());
+        self.read_later(person, handles[..count].to_vec());
+        let account = Address::repeat_byte(self.rng.gen_range(0..3));
+        let grantor = Grantor { account, has_quota: self.rng.gen_bool(0.8) };
+        Event::GrantedForever(PermanentGrant {
+            reader: self.readers.people[person].address(),
+            grantor,
+            handles,
+        })
+    }
+
+    /// Most people ask before their grant is final, and some before it is in a block.
+    fn read_later(&mut self, person: usize, handles: Vec<Handle>) {
+        let longest_ms = if self.rng.gen_bool(0.7) { 3000 } else { 15_000 };
+        let delay_ms = self.rng.gen_range(0..longest_ms);
+        self.after(delay_ms, move |world| world.read(person, handles));
+    }
+
+    fn read(&mut self, person: usize, mut handles: Vec<Handle>) {
+        // One more handle: of a revocable grant, of another permanent one, or of none.
+        let (lists, loans) = (self.readers.lists[person].clone(), &self.readers.loans[person]);
+        handles.extend(match self.rng.gen_range(0..8) {
+            0 | 1 => loans.choose(&mut self.rng).copied(),
+            2 => lists.choose(&mut self.rng).map(|list| list[0]),
+            3 => self.some_handle(),
+            _ => None,
+        });
+        let grants: Vec<_> =
+            lists.into_iter().filter(|list| list.iter().any(|it| handles.contains(it))).take(8).collect();
+        let expiry =
+            if self.rng.gen_bool(0.1) { self.now_ms / 1000 + self.rng.gen_range(0..8) } else { u64::MAX };
+        let (reader, other) = (&self.readers.people[person], &self.readers.people[(person + 1) % PEOPLE]);
+        let mut sign = |name: &Identity, signer: &Identity| {
+            let public_key = self.rng.r#gen::<[u8; 32]>().into();
+            let request = Request { reader: name.address(), handles: handles.clone(), public_key, expiry };
+            SignedRequest { grants: grants.clone(), ..request.sign(&self.network, signer) }
+        };
+        let (signed, borrowed, forged) = (sign(reader, reader), sign(other, other), sign(reader, other));
+        self.overhear(signed.clone(), true);
+        match self.rng.gen_range(0..6) {
+            0 => self.overhear(borrowed, true),
+            1 => self.overhear(forged, false),
+            _ => {}
+        }
+        self.readers.reads.push(Read {
+            id: signed.request.id(&self.network),
+            // As real clients do. The bad gateway shows every list.
+            signed: SignedRequest { grants: needed_grants(&handles, grants), ..signed },
+            have: BTreeSet::new(),
+            via: self.rng.gen_bool(0.1).then_some(Via::Ledger),
+            next_call_ms: [0; GATEWAYS],
+        });
+    }
+}
