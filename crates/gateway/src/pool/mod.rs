@@ -230,7 +230,7 @@ impl RequestPool {
         expired.sort_unstable();
         polled.sort_unstable();
         unwanted.into_iter().for_each(|id| drop(self.close(id)));
-        expired.into_iter().for_each(|id| self.refuse(id, &expired_problem()));
+        expired.into_iter().for_each(|id| self.start_over(id, now_ms));
         // A stage also changes when a key node goes down.
         polled.into_iter().for_each(|id| self.review(id, now_ms));
 
@@ -274,8 +274,4 @@ impl RequestPool {
 
 pub(crate) fn rate_limited(message: &str, retry_after_ms: u64) -> Problem {
     Problem { retry_after_ms: Some(retry_after_ms), ..Problem::new(ProblemKind::RateLimited, message) }
-}
-
-fn expired_problem() -> Problem {
-    Problem::new(ProblemKind::Expired, "the request has expired")
 }

@@ -9,7 +9,7 @@ use veilpay_protocol::gateway::{Problem, ProblemKind};
 use veilpay_protocol::{Address, Grantor, RequestId, SignedRequest};
 
 use super::fair::FairQueue;
-use super::{Action, EntryId, PollId, RequestPool, Way, expired_problem, rate_limited};
+use super::{Action, EntryId, PollId, RequestPool, Way, rate_limited};
 
 /// Calls that nothing is known of but that their signature is good. They have no grantor yet.
 const MAX_UNSCREENED: usize = 32_768;
@@ -85,6 +85,8 @@ impl RequestPool {
     pub(super) fn arrive(&mut self, poll_id: PollId, now_ms: u64) {
         let Some(poll) = self.polls.get_mut(&poll_id) else { return };
         poll.entry = None;
+        // Only the ledger can still allow an expired request, by having taken it in time.
+        poll.is_forced |= poll.signed.request.expiry < self.head_timestamp;
         let (reader, listed) =
             (poll.signed.request.reader, poll.signed.grants.iter().map(Vec::len).sum::<usize>());
         let handles = poll.signed.request.handles.len() + listed.div_ceil(LISTED_PER_HANDLE);
@@ -141,7 +143,7 @@ impl RequestPool {
         let problem = if verdict.requested_at.is_some() {
             None
         } else if poll.signed.request.expiry < self.head_timestamp {
-            Some(expired_problem())
+            Some(Problem::new(ProblemKind::Expired, "the request has expired"))
         } else if !verdict.is_allowed {
             let message = "the access list does not let the reader read every handle";
             Some(Problem::new(ProblemKind::Denied, message))

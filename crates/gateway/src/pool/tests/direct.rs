@@ -132,5 +132,17 @@ fn a_direct_request_that_expires_while_it_waits_is_refused() {
     let (_, poll) = world.open(permanent(FIRM));
     (0..1001).for_each(|_| drop(world.commit(Vec::new())));
     world.pass(SWEEP_INTERVAL_MS);
+    world.screen(permanent(FIRM));
     assert_eq!(world.refusal(poll), Some(ProblemKind::Expired));
+}
+
+#[test]
+fn an_expired_request_that_the_ledger_took_in_time_is_served_though_its_grants_are_permanent() {
+    let mut world = World::new();
+    (0..1001).for_each(|_| drop(world.commit(Vec::new())));
+    world.finalize(995);
+    let (_, poll) = world.open(Verdict { requested_at: Some(3), ..permanent(FIRM) });
+    assert_eq!(world.refusal(poll), None);
+    world.answer(0..13, &ready());
+    assert!(world.served(poll).is_some());
 }
