@@ -51,7 +51,8 @@ contract Probe {
         Lend,
         Publish,
         Submit,
-        Trespass
+        Trespass,
+        GrantForever
     }
 
     /// @dev Larger limbs would only make the audit's clients slow at decoding.
@@ -65,6 +66,7 @@ contract Probe {
 
     event Made(bytes32 handle);
     event Grant(bytes32 handle, address account, address grantor);
+    event GrantForever(bytes32 handle, address account);
     event Revoke(bytes32 handle, address account, address grantor);
     event Publish(bytes32 handle);
     event Trespass(bytes32 handle, bool succeeded);
@@ -80,13 +82,22 @@ contract Probe {
 
     /// @notice Random operations of every kind on a bank's values.
     function mix(uint256 bank, uint256 seed, uint256 count, address reader) external {
-        bytes32 result;
+        _show(_mix(bank, seed, count), reader);
+    }
+
+    /// @notice The same, with the result granted for ever.
+    function pay(uint256 bank, uint256 seed, uint256 count, address reader) external {
+        bytes32 result = _mix(bank, seed, count);
+        _grantForever(result, reader);
+        emit Made(result);
+    }
+
+    function _mix(uint256 bank, uint256 seed, uint256 count) private returns (bytes32 result) {
         for (uint256 i; i < count; ++i) {
             uint256 dice = uint256(keccak256(abi.encode(seed, i)));
             (bytes32 a, bytes32 b) = (_load(bank, dice >> 8), _load(bank, dice >> 16));
             result = _keep(bank, dice >> 24, _operate(a, b, dice));
         }
-        _show(result, reader);
     }
 
     /// @notice Extends the chain in a bank's first slot, with signs that keep turning it over. Its
@@ -134,6 +145,8 @@ contract Probe {
         } else if (step == Step.DeputyRevokes) {
             require(_deputy.attempt(_executor, abi.encodeCall(IExecutor.revoke, (secret, reader))));
             emit Revoke(secret, reader, address(_deputy));
+        } else if (step == Step.GrantForever) {
+            _grantForever(secret, reader);
         } else if (step == Step.Lend) {
             _executor.allowTransient(secret, reader);
         } else if (step == Step.Publish) {
@@ -197,6 +210,13 @@ contract Probe {
             emit Grant(value, reader, address(this));
         }
         emit Made(value);
+    }
+
+    function _grantForever(bytes32 value, address reader) private {
+        bytes32[] memory list = new bytes32[](1);
+        list[0] = value;
+        _executor.allowReadForever(list, reader);
+        emit GrantForever(value, reader);
     }
 
     function _bound(bytes32 handle) private pure returns (uint256) {

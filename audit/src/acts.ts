@@ -85,7 +85,7 @@ export const ACTS: { [name: string]: Act } = {
     await cluster.ready()
     for (const round of range(3)) {
       const baits = await Promise.all(
-        range(3).map((i) => load.bait(dice.fork(`bait/${round}/${i}`))),
+        range(4).map((i) => load.bait(dice.fork(`bait/${round}/${i}`), i === 3)),
       )
       const deepest = Math.min(...baits.map(({ block }) => block))
       await until('a deeper fork', async () => (await head(stage)) >= deepest + 2 + round)

@@ -15,7 +15,8 @@ import { networkAbi } from './formats.ts'
 import { emptyRecord, now, type RunRecord } from './record.ts'
 import { Cluster, type Member } from './rig/cluster.ts'
 import { CHECKOUT, deploy } from './rig/deploy.ts'
-import { Dice, hex, range, sleep, until } from './util.ts'
+import { accountOf } from './rig/identity.ts'
+import { Dice, hex, must, range, sleep, until } from './util.ts'
 import { report } from './verdict/report.ts'
 import { ask, calls } from './wire.ts'
 
@@ -40,7 +41,11 @@ async function play(record: RunRecord, root: string) {
   const mirrors = record.seed % 2 === 1 ? 2 : 0
   const cluster = new Cluster(record)
   const ledger = { url: '' }
-  const users = range(21).map(() => new Sender(record, hex(dice.bytes()), ledger))
+  const keys = [
+    ...range(21).map(() => dice.bytes()),
+    ...range(3).map((i) => dice.fork(`bait/${i}`).bytes()),
+  ]
+  const users = keys.map((key) => new Sender(record, hex(key), ledger))
   say(
     `Seed ${record.seed}: setting up 20 operators, 13 key nodes, 3 gateways and ${mirrors} mirrors`,
   )
@@ -52,7 +57,9 @@ async function play(record: RunRecord, root: string) {
   cluster.restore()
 
   const readers = new Readers(record, network)
-  const intruder = new Intruder(record, cluster.all('keynode'))
+  const gateway = accountOf(must(cluster.all('gateway')[0]).dir)
+  const intruder = new Intruder(record, cluster.all('keynode'), gateway)
+  readers.onSigned = (request, signed) => intruder.show(request, signed)
   readers.onInclusion = (request, block) => intruder.pursue(request, block)
   const load = new Load(
     record,

@@ -8,6 +8,18 @@ export const now = () => Math.round(performance.now())
 export type Log = { address: Address; topics: Hex[]; data: Hex; block: number; tx: Hex }
 export type Vote = { handle: Hex; digest: Hex }
 
+/** Shares that a key node gave out, to the intruder or through a gateway. */
+export type Release = {
+  request: Hex
+  keyNode: number
+  /** What the key node was asked. A gateway does not say. */
+  way: 'ledger' | 'direct' | 'either'
+  /** The block that it signed into its answer. */
+  block: number
+  digests: Hex[]
+  ms: number
+}
+
 export type Read = {
   reader: Address | 'anyone'
   handles: Hex[]
@@ -36,7 +48,9 @@ export function emptyRecord(seed: number, commit: string) {
     commit,
     network: {
       chainId: 0,
-      contracts: {} as { [name in 'executor' | 'decryption' | 'checkpoints' | 'probe']: Address },
+      contracts: {} as {
+        [name in 'committees' | 'executor' | 'decryption' | 'checkpoints' | 'probe']: Address
+      },
       operators: [] as Address[],
       keyNodes: [] as Address[],
       publicKeys: '0x' as Hex,
@@ -49,8 +63,7 @@ export function emptyRecord(seed: number, commit: string) {
     requests: {} as { [id: Hex]: { reader: Address; handles: Hex[]; ms: number; valid: boolean } },
     reads: [] as Read[],
 
-    /** Shares that a key node gave out, to a direct call or through a gateway. */
-    releases: [] as { request: Hex; keyNode: number; digests: Hex[]; ms: number }[],
+    releases: [] as Release[],
     /** A key node's word that a final block does not hold a request. */
     disavowals: [] as { request: Hex; keyNode: number; block: number }[],
     /** The intruder's requests as they were seen in blocks, which may have been abandoned since. */

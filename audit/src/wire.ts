@@ -87,6 +87,18 @@ const signedVotes = struct({ votes, signature: bytes })
 const cursor = struct({ epoch: varint, position: varint })
 const answer = struct({ block: number, ciphertexts: list(bytes), sealed: bytes, signature: bytes })
 
+const states = list(oneWith(['unknown', 'not final', 'computing'], answer, ['not allowed', 'busy']))
+const signedRequest = struct({
+  reader: bytes,
+  handles,
+  publicKey: bytes,
+  expiry: varint,
+  signature: bytes,
+  grants: list(handles),
+})
+export type SignedRequest = ReturnType<typeof signedRequest.read>
+export type Answer = ReturnType<typeof answer.read>
+
 /** Tag 0 is followed by signatures, and tag 1 by a reason that does not matter here. */
 const claimReply: Codec<Hex[] | 'refused'> = {
   write: (value) =>
@@ -119,8 +131,9 @@ export const calls = {
   shares: call(
     'shares',
     struct({ requests: list(struct({ id: bytes, block: number })), waitMs: number }),
-    list(oneWith(['unknown', 'not final', 'computing'], answer, ['not allowed', 'busy'])),
+    states,
   ),
+  direct: call('direct', struct({ requests: list(signedRequest), waitMs: number }), states),
   claims: call(
     'claims',
     struct({
@@ -133,8 +146,11 @@ export const calls = {
   ),
 }
 
-export async function post(url: string, body: Buffer): Promise<Buffer> {
-  const headers = { 'content-type': 'application/octet-stream' }
+export async function post(url: string, body: Buffer, credential?: string): Promise<Buffer> {
+  const headers = {
+    'content-type': 'application/octet-stream',
+    ...(credential && { authorization: credential }),
+  }
   const signal = AbortSignal.timeout(10_000)
   const response = await fetch(url, { method: 'POST', headers, body: new Uint8Array(body), signal })
   const reply = Buffer.from(await response.arrayBuffer())

@@ -33,6 +33,7 @@ const Step = {
   publish: 5,
   submit: 6,
   trespass: 7,
+  grantForever: 8,
 }
 const EVERYBODY: Address = pad('0x01', { size: 20 })
 const SHARED_BANKS = 4
@@ -98,6 +99,8 @@ export class Load {
       this.#chain(dice, SHARED_BANKS + dice.below(8), 100 + dice.below(500)),
     )
     this.#every(500, 'scripts', (dice) => this.#script(dice))
+    this.#every(700, 'payments', (dice) => this.#payment(dice))
+    this.#every(1500, 'permanent scripts', (dice) => this.#script(dice, true))
     this.#every(1000, 'old', (dice) => this.#readOld(dice))
     this.#every(1500, 'strangers', (dice) =>
       this.readers.read(privateKeyToAccount(hex(dice.bytes())), [this.#base], 'denial'),
@@ -124,11 +127,17 @@ export class Load {
    * Puts a grant and a request into a block, never to be sent again. Once a reorganization has dropped
    * them, `sequel` brings the same handle and request back without the grant.
    */
-  async bait(dice: Dice) {
+  async bait(dice: Dice, isPermanent = false) {
     const { id, args } = await this.#request(dice, 'valid', false)
     const sender = must(this.throwaways.pop(), 'an unused account')
     const receipt = await (
-      await this.#call(sender, 'script', args([Step.grant, Step.submit]), 5e6, false)
+      await this.#call(
+        sender,
+        'script',
+        args([isPermanent ? Step.grantForever : Step.grant, Step.submit]),
+        5e6,
+        false,
+      )
     ).included()
     this.#sighted(id, receipt)
     const sequel = () => this.#spawn(this.#play(dice.pick(this.senders), id, args([Step.submit])))
@@ -207,6 +216,12 @@ export class Load {
     return this.#work(dice.pick(this.senders), 'mix', args, 10e6, reader)
   }
 
+  #payment(dice: Dice) {
+    const reader = dice.pick(this.#readers)
+    const args = [dice.below(SHARED_BANKS), dice.below(2 ** 40), 2 + dice.below(6), reader.address]
+    return this.#work(dice.pick(this.senders), 'pay', args, 10e6, reader)
+  }
+
   #chain(dice: Dice, bank: number, length: number) {
     const reader = dice.pick(this.#readers)
     const args = [bank, dice.below(2 ** 40), length, reader.address]
@@ -214,7 +229,7 @@ export class Load {
   }
 
   /** Grants, revocations and one request in random order, in one transaction or in several that race. */
-  async #script(dice: Dice) {
+  async #script(dice: Dice, isPermanent = false) {
     const isPublic = dice.chance(10)
     const flaw = dice.chance(20) ? dice.pick(['forged', 'expired', 'greedy'] as const) : 'valid'
     const { id, args } = await this.#request(dice, flaw, isPublic)
@@ -222,6 +237,7 @@ export class Load {
     const changes = range(2 + dice.below(4)).map(() =>
       dice.pick([grant, grant, revoke, deputyGrants, deputyRevokes, lend, trespass]),
     )
+    if (isPermanent) changes.push(Step.grantForever)
     const steps = dice.sample([...changes, submit, submit, ...(isPublic ? [Step.publish] : [])])
     const cut = dice.chance(50) ? steps.length : dice.below(steps.length)
     const parts = [steps.slice(0, cut), steps.slice(cut)].filter((part) => part.length > 0)
@@ -266,6 +282,7 @@ export class Load {
     this.record.fresh.push({ handle: secret, ms: now() })
     this.readers.keys.set(id, message.publicKey)
     this.intruder.own(id, key, isPublic)
+    this.intruder.show(id, { ...message, signature, grants: [message.handles] })
     return {
       id,
       args: (steps: number[]) => [this.#base, salt, steps, [{ ...message, signature, grants: [] }]],

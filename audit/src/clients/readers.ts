@@ -16,6 +16,7 @@ import {
 import { KEY_NODES, typed } from '../formats.ts'
 import { now, type Read, type RunRecord } from '../record.ts'
 import { type Dice, hex, lower, must, sha256, unhex } from '../util.ts'
+import type { SignedRequest } from '../wire.ts'
 
 /** Longer than any outage that the audit causes. A read that takes longer is a violation. */
 const PATIENCE_MS = 150_000
@@ -41,6 +42,7 @@ type Answers = { ciphertexts: Hex[]; shares: { key_node: number }[] }[]
 export class Readers {
   /** Each request's one-time key, which is public. */
   readonly keys = new Map<Hex, Hex>()
+  onSigned: (request: Hex, signed: SignedRequest) => void = () => {}
   onInclusion: (request: Hex, block: number) => void = () => {}
   /** The replies of these gateways are twisted before the SDK sees them. */
   tampering?: { urls: string[]; dice: Dice }
@@ -119,13 +121,22 @@ export class Readers {
   }
 
   async #tap(read: Read, body: string, pending: Promise<Response>) {
-    const { reader, handles, public_key: publicKey, expiry } = JSON.parse(body).request
+    const { signature, grants = [], ...call } = JSON.parse(body)
+    const { reader, handles, public_key: publicKey, expiry } = call.request
     read.request ??= hashTypedData(
       typed(this.record.network, 'Request', { reader, handles, publicKey, expiry }),
     )
     const { request } = read
     this.record.requests[request] ??= { reader: lower(reader), handles, ms: now(), valid: true }
     this.keys.set(request, publicKey)
+    this.onSigned(request, {
+      reader,
+      handles,
+      publicKey,
+      expiry: BigInt(expiry),
+      signature,
+      grants,
+    })
 
     const response = await pending
     const reply = await response.text()
@@ -133,8 +144,8 @@ export class Readers {
     if (block) this.onInclusion(request, block)
     for (const { ciphertexts, shares } of answers) {
       const digests = ciphertexts.map((bytes: Hex) => hex(sha256(unhex(bytes))))
-      for (const { key_node: keyNode } of shares)
-        this.record.releases.push({ request, keyNode, digests, ms: now() })
+      for (const { key_node: keyNode, block } of shares)
+        this.record.releases.push({ request, keyNode, way: 'either', block, digests, ms: now() })
     }
     const isTwisted =
       response.ok && this.tampering?.urls.some((url) => response.url.startsWith(url))

@@ -147,7 +147,7 @@ export async function deploy(
   record.network.chainId = CHAIN_ID
   record.network.operators = network.operators.map(({ address }) => lower(address))
   record.network.keyNodes = network.keyNodes.map(({ address }) => lower(address))
-  for (const name of ['executor', 'decryption', 'checkpoints'] as const)
+  for (const name of ['committees', 'executor', 'decryption', 'checkpoints'] as const)
     record.network.contracts[name] = lower(network.contracts[name])
   return { network, controlUrl: `http://${host}:${CONTROL_PORT}` }
 }

@@ -7,12 +7,12 @@ import { randomBytes } from 'node:crypto'
 import { createServer, type Http2Session } from 'node:http2'
 import { buffer } from 'node:stream/consumers'
 import { ristretto255 } from '@noble/curves/ed25519.js'
-import type { Hex } from 'viem'
+import { type Hex, hashTypedData } from 'viem'
 import { limbsOf, rootOf, typed } from '../formats.ts'
 import type { RunRecord, Vote } from '../record.ts'
 import { seal } from '../sealing.ts'
 import { hex, must, range, sha256, unhex } from '../util.ts'
-import { ask, type Call, calls, decode, encode, post } from '../wire.ts'
+import { type Answer, ask, type Call, calls, decode, encode, post } from '../wire.ts'
 import type { Member } from './cluster.ts'
 import { accountOf } from './identity.ts'
 
@@ -119,12 +119,12 @@ export function lyingKeyNode(
   readerKeys: Map<Hex, Hex>,
 ) {
   const account = accountOf(seat.dir)
-  const forge = async (request: Hex, block: number, ciphertexts: Hex[]) => {
+  const forge = async (request: Hex, key: Hex, { block, ciphertexts }: Answer) => {
     const shares = ciphertexts.flatMap((ciphertext) => [
       ...range(unhex(ciphertext).length / 64 + 2).map(() => POINT),
       Buffer.concat([randomBytes(31), Buffer.of(0)]),
     ])
-    const sealed = seal(must(readerKeys.get(request)), request, seat.index, Buffer.concat(shares))
+    const sealed = seal(key, request, seat.index, Buffer.concat(shares))
     const contents = hex(sha256(...[...ciphertexts, sealed].map((part) => sha256(unhex(part)))))
     const signature = await account.signTypedData(
       typed(network, 'Answer', { request, block: BigInt(block), contents }),
@@ -134,11 +134,19 @@ export function lyingKeyNode(
   return impersonate(seat, source, [
     on(calls.shares, (states, { requests }) =>
       Promise.all(
-        states.map((state, i) =>
-          typeof state === 'string'
-            ? 'unknown'
-            : forge(must(requests[i]).id, state.block, state.ciphertexts),
-        ),
+        states.map((state, i) => {
+          const { id } = must(requests[i])
+          return typeof state === 'string' ? 'unknown' : forge(id, must(readerKeys.get(id)), state)
+        }),
+      ),
+    ),
+    on(calls.direct, (states, { requests }) =>
+      Promise.all(
+        states.map((state, i) => {
+          if (typeof state === 'string') return 'not allowed'
+          const request = must(requests[i])
+          return forge(hashTypedData(typed(network, 'Request', request)), request.publicKey, state)
+        }),
       ),
     ),
   ])

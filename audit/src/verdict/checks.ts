@@ -117,14 +117,16 @@ export const CHECKS = {
       if (expect === 'denial' && values) yield `a stranger read ${handles}`
   },
 
-  *final({ releases, finality }, { requests, errors }) {
+  *final({ releases, finality, requests: sent }, { requests, grantedAt, errors }) {
     yield* errors.twice
     const lastSeenBelow = new Map<number, number>()
     const polls = finality.filter(({ node }) => node === 'ledger-0')
-    for (const { request, keyNode, ms } of releases) {
-      const block = requests.get(request)?.block
-      if (block === undefined) {
-        yield `key node ${keyNode} answered ${request}, which is not on the final ledger`
+    for (const { request, keyNode, way, block, ms } of releases) {
+      const { reader, handles, valid } = must(sent[request])
+      const isTaken = way !== 'direct' && requests.get(request)?.block === block
+      const isGranted = way !== 'ledger' && valid && grantedAt(reader, handles) <= block
+      if (!isTaken && !isGranted) {
+        yield `key node ${keyNode} answered ${request}, which final block ${block} does not allow`
         continue
       }
       if (!lastSeenBelow.has(block))

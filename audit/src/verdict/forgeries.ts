@@ -16,11 +16,13 @@ type Forgery = [
 const JUNK = word(1n)
 const REVOKE = toEventSelector('Revoke(bytes32,address,address)')
 const GRANT = toEventSelector('Grant(bytes32,address,address)')
+const GRANT_FOREVER = toEventSelector('GrantForever(bytes32,address)')
 const REQUESTED = toEventSelector(
   'Requested(bytes32,address,bytes32,bool,bytes32[],(address,bool)[])',
 )
 
 const opened = ({ reads }: RunRecord) => must(reads.find(({ values }) => values))
+const direct = ({ releases }: RunRecord) => must(releases.find(({ way }) => way === 'direct'))
 const outage = ({ outages }: RunRecord, role: string) =>
   must(outages.find((outage) => outage.role === role))
 const edit = <T extends object>(item: T | undefined, change: Partial<T>) =>
@@ -42,6 +44,11 @@ export const LEDGER_FORGERIES: Forgery[] = [
     'allowed',
     'revocations do nothing',
     (r) => edit(r, { logs: r.logs.filter(({ topics }) => topics[0] !== REVOKE) }),
+  ],
+  [
+    'final',
+    'permanent grants were never made',
+    (r) => edit(r, { logs: r.logs.filter(({ topics }) => topics[0] !== GRANT_FOREVER) }),
   ],
   [
     'final',
@@ -101,8 +108,34 @@ export const FORGERIES: Forgery[] = [
     'a share for an abandoned request',
     (r, { requests }) =>
       edit(r.releases[0], {
+        way: 'ledger',
         request: must(r.inclusions.find(({ request }) => !requests.has(request))).request,
       }),
+  ],
+  [
+    'final',
+    'a direct answer on a revocable grant',
+    (r, { grantedAt }) => {
+      const isRevocable = ({ request }: { request: Hex }) => {
+        const { reader, handles } = must(r.requests[request])
+        return grantedAt(reader, handles) === Infinity
+      }
+      edit(r.releases.find(isRevocable), { way: 'direct' })
+    },
+  ],
+  [
+    'final',
+    'a direct answer to a forged request',
+    (r) => edit(r.requests[direct(r).request], { valid: false }),
+  ],
+  ['final', 'a direct answer names a block before its grant', (r) => edit(direct(r), { block: 1 })],
+  [
+    'final',
+    'direct answers come a block early',
+    (r) =>
+      r.releases.map(
+        (release) => release.way === 'direct' && edit(release, { ms: release.ms - 500 }),
+      ),
   ],
   [
     'final',

@@ -29,8 +29,17 @@ export function replay({ network, logs, inputs, requests: sent }: RunRecord) {
     grantors.set(key, found)
     return found
   }
+  const foreverSince = new Map<string, number>()
+  /** The first block by which permanent grants cover all the handles. Infinity if they never do. */
+  const grantedAt = (reader: string, handles: readonly Hex[]) =>
+    Math.max(...handles.map((handle) => foreverSince.get(handle + lower(reader)) ?? Infinity))
   const mayRead = (reader: string, handles: readonly Hex[]) =>
-    handles.every((handle) => published.has(handle) || grantorsOf(handle, reader).size > 0)
+    handles.every(
+      (handle) =>
+        published.has(handle) ||
+        grantorsOf(handle, reader).size > 0 ||
+        grantedAt(reader, [handle]) < Infinity,
+    )
 
   const proved = new Map(inputs.map((input) => [input.hash, input]))
   const operand = (handle: Hex) => {
@@ -72,6 +81,9 @@ export function replay({ network, logs, inputs, requests: sent }: RunRecord) {
         define(batch, result, handleOf(network, op, lhs, rhs), evaluate(op, lhs, rhs))
     } else if (eventName === 'Grant') {
       grantorsOf(args.handle, args.account).add(args.grantor)
+    } else if (eventName === 'GrantForever') {
+      const key = args.handle + lower(args.account)
+      foreverSince.set(key, foreverSince.get(key) ?? block)
     } else if (eventName === 'Revoke') {
       grantorsOf(args.handle, args.account).delete(args.grantor)
     } else if (eventName === 'Publish') {
@@ -99,5 +111,5 @@ export function replay({ network, logs, inputs, requests: sent }: RunRecord) {
       roots.set(of, { root: args.root, block, tx })
     }
   }
-  return { values, emitted, requests, roots, errors, counts }
+  return { values, emitted, requests, grantedAt, roots, errors, counts }
 }

@@ -26,6 +26,7 @@ function coverage(record: RunRecord, { counts, requests, roots }: Reference) {
     publicValues: reads.filter(({ signatures }) => signatures).length,
     longestWaitS: Math.round(Math.max(...waitsMs) / 1000),
     sharesSeen: releases.length,
+    ofThoseGivenDirectly: releases.filter(({ way }) => way === 'direct').length,
     votesSampled: record.votes.length,
     badClaims: record.badClaims.length,
     nodeFaults: faults.reduce((count, { nodes }) => count + nodes.length, 0),
