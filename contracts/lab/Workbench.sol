@@ -79,6 +79,10 @@ contract Workbench {
         }
     }
 
+    function grantForever(address auditor, uint16 pick) external onlyOwner {
+        _amounts[pick].allowReadForever(auditor);
+    }
+
     function revoke(address auditor, uint16[] calldata picks) external onlyOwner {
         for (uint256 i; i < picks.length; ++i) {
             _amounts[picks[i]].revoke(auditor);

@@ -17,6 +17,7 @@ pub struct Conduct {
     pub spam: bool,
     pub slow: bool,
     pub cut: bool,
+    pub freeze: bool,
 }
 
 impl Conduct {

@@ -18,6 +18,7 @@ mod balancer;
 mod behaviour;
 mod conduct;
 mod disk;
+mod endpoint;
 mod front;
 mod injection;
 mod relay;

@@ -13,10 +13,12 @@ use veilpay_checker::Recorder;
 use veilpay_localnet::{Ledger, Localnet, NodeId, Plan};
 use veilpay_scenario::{FaultKind, Role};
 
-use crate::balancer;
+use crate::balancer::Balancer;
 use crate::behaviour::Signer;
+use crate::behaviour::freeze::Freezer;
 use crate::behaviour::pester::{self, Calls, Pesterer};
 use crate::conduct::Switch;
+use crate::endpoint::{self, Backend};
 use crate::front::{self, Guard, Notebook};
 use crate::relay::{self, Link};
 
@@ -84,7 +86,7 @@ impl Rig {
             };
             let mut ledger_url = plan.ledger_url().to_owned();
             if kinds(NodeId::LEDGER).contains(&FaultKind::Stale) {
-                ledger_url = rig.balance(&mut plan).await?;
+                ledger_url = rig.balance(&mut plan)?;
             }
             for id in ids {
                 rig.guard_inward(&plan, id, kinds(id)).await?;
@@ -153,14 +155,14 @@ impl Rig {
     }
 
     /// Gives every node the ledger through a load balancer, and returns its URL.
-    async fn balance(&self, plan: &mut Plan) -> Result<String> {
+    fn balance(&self, plan: &mut Plan) -> Result<String> {
         let replica = plan.nodes_of(Role::Ledger).skip(1).last().context("the ledger has no replica")?.id;
         let healthy = plan.ledger_url().to_owned();
         let link = relay::spawn(ANY_PORT, address_of(&healthy)?, Link::Outward, self.stale_link.clone())?;
         plan.node_mut(replica).peer_urls.insert(NodeId::LEDGER, format!("http://{link}"));
 
-        let (stale, switch) = (plan.node(replica).direct_url(), self.stale_link.clone());
-        let url = format!("http://{}", balancer::spawn(ANY_PORT, healthy, stale, switch).await?);
+        let (healthy, stale) = (Backend::new(healthy), Backend::new(plan.node(replica).direct_url()));
+        let url = endpoint::spawn(Balancer { healthy, stale, switch: self.stale_link.clone() })?;
         let callers: Vec<_> = plan.nodes().map(|node| node.id).filter(|id| id.role != Role::Ledger).collect();
         callers.into_iter().for_each(|id| plan.node_mut(id).ledger_url = Some(url.clone()));
         Ok(url)
@@ -181,6 +183,13 @@ impl Rig {
         if id.role != Role::Ledger && (loses_packets(kinds) || (is_operator && is_hostile(kinds))) {
             let link = if is_operator { Link::OperatorToLedger } else { Link::Outward };
             plan.node_mut(id).ledger_url = Some(detour(ledger_url, link)?);
+        }
+        if kinds.contains(&FaultKind::Freeze) {
+            let urls = plan.node(id).ledger_url.as_deref().unwrap_or(ledger_url).split(',');
+            let freeze = |url: &str| {
+                endpoint::spawn(Freezer::new(Backend::new(url.into()), self.switches[&id].clone()))
+            };
+            plan.node_mut(id).ledger_url = Some(urls.map(freeze).collect::<Result<Vec<_>>>()?.join(","));
         }
         if loses_packets(kinds) {
             // Ledgers call only each other, and the rest reach the ledger by the relay above.

@@ -132,6 +132,7 @@ impl Saboteur {
             conduct.pester = now.has(FaultKind::Pester) && now.can_call();
             conduct.slow = now.has(FaultKind::Slow);
             conduct.cut = now.has(FaultKind::Cut);
+            conduct.freeze = now.has(FaultKind::Freeze);
         });
         if node == NodeId::LEDGER {
             self.rig.stale_link.change(|conduct| conduct.cut = now.has(FaultKind::Stale));

@@ -117,6 +117,7 @@ pub async fn run_front(args: FrontArgs, shutdown: CancellationToken) -> Result<(
         spam: has(Behaviour::Spam),
         slow: has(Behaviour::Slow),
         cut: has(Behaviour::Cut),
+        freeze: false,
     };
     let (switch, needs_relay) = (Switch::default(), bad.slow || bad.cut);
     let mut pestering = JoinSet::new();

@@ -31,5 +31,6 @@ fn a_short_storm_breaks_no_promise() {
     let verdict = check(&History::load(&history).unwrap());
     assert!(verdict.is_clean() && verdict.not_checked.is_empty() && verdict.delayed == 0, "{verdict}");
     assert!(verdict.checked.plaintexts > 144 && verdict.checked.shares > 9 * 144, "{verdict}");
+    assert!(verdict.checked.direct_requests >= 144, "every payslip should be read directly: {verdict}");
     assert!(verdict.dissent.keys().eq(&[0, 7, 12, 15]), "exactly the liars should dissent: {verdict}");
 }

@@ -59,6 +59,8 @@ pub enum FaultKind {
     Pester,
     /// The ledger's last replica is cut off, and every node's endpoint goes on sending calls to it.
     Stale,
+    /// A key node goes on running and answering, but its endpoint shows it no new block.
+    Freeze,
 }
 
 impl Fate {
@@ -116,6 +118,7 @@ impl FaultKind {
             Self::Stall => "stall",
             Self::Pester => "pester",
             Self::Stale => "stale",
+            Self::Freeze => "freeze",
         }
     }
 
@@ -125,6 +128,7 @@ impl FaultKind {
             // The ledger is trusted not to lie, so it can only crash or be cut off.
             Self::Slow | Self::Lie | Self::Equivocate | Self::Withhold => role != Role::Ledger,
             Self::Stale => role == Role::Ledger,
+            Self::Freeze => role == Role::Key,
             Self::Stall => role == Role::Gateway,
             Self::Pester => matches!(role, Role::Operator | Role::Key),
         }

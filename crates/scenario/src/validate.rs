@@ -75,6 +75,7 @@ fn fault(index: usize, fault: &Fault, ledger_nodes: usize) -> Checked {
     let expected = match (fault.role, fault.kind) {
         (Role::Ledger, _) => "kill, pause, cut, wipe, rewind or stale: the ledger is trusted not to lie",
         (_, FaultKind::Stale) => "another kind: only the ledger has replicas",
+        (_, FaultKind::Freeze) => "another kind: only key nodes freeze",
         (_, FaultKind::Stall) => "another kind: only gateways stall",
         _ => "another kind: only operators and key nodes pester",
     };

@@ -3,6 +3,7 @@
 pub mod cut;
 pub mod direct_probe;
 pub mod equivocate;
+pub mod freeze;
 pub mod lie_gateway;
 pub mod lie_key_node;
 pub mod lie_operator;

@@ -15,7 +15,7 @@ use veilpay_client::{Client, Error};
 use veilpay_localnet::{Localnet, NodeId, Options, Plan};
 use veilpay_node::Peer;
 use veilpay_protocol::abi::Checkpoints;
-use veilpay_protocol::{Address, BatchId, Handle, Identity, Operation, Tier};
+use veilpay_protocol::{Address, BatchId, Handle, Identity, Operation, RequestId, Tier};
 use veilpay_scenario::FaultKind;
 
 /// Only a bound on a hang.
@@ -41,7 +41,7 @@ pub struct User {
     pub client: Client,
     pub identity: Arc<Identity>,
     pub sender: Sender,
-    recorder: Recorder,
+    pub recorder: Recorder,
 }
 
 pub struct Scene {
@@ -106,20 +106,26 @@ impl User {
         Sum { handle, value: i128::from(amount) * i128::from(additions + 1), block }
     }
 
-    /// Asserts that the value is right, if there is one in time.
-    pub async fn read_within(&self, sum: Sum, patience: Duration) -> Result<(), Error> {
-        let decrypt = self.client.decrypt(&self.identity, &[sum.handle]).timeout(patience);
+    /// Asserts that the values are right, if they come in time.
+    pub async fn read_all(&self, sums: &[Sum], patience: Duration) -> Result<RequestId, Error> {
+        let handles: Vec<_> = sums.iter().map(|sum| sum.handle).collect();
+        let decrypt = self.client.decrypt(&self.identity, &handles).timeout(patience);
         let (request, reader) = (decrypt.id(), self.identity.address());
-        self.recorder.record(Record::Asked { request, reader, handles: vec![sum.handle.0], entitled: true });
-        let got = decrypt
-            .await
-            .inspect_err(|_| self.recorder.record(Record::Withdrawn { request }))?
-            .values
-            .remove(0);
-        let opened = vec![Opened { value: got.value, digest: got.digest.0, key_nodes: got.key_nodes }];
-        self.recorder.record(Record::Answered { request, opened });
-        assert_eq!(got.value, sum.value);
-        Ok(())
+        let handles = handles.iter().map(|handle| handle.0).collect();
+        self.recorder.record(Record::Asked { request, reader, handles, entitled: true });
+        let got = decrypt.await.inspect_err(|_| self.recorder.record(Record::Withdrawn { request }))?.values;
+        let open = |got: &veilpay_client::Opened| Opened {
+            value: got.value,
+            digest: got.digest.0,
+            key_nodes: got.key_nodes.clone(),
+        };
+        self.recorder.record(Record::Answered { request, opened: got.iter().map(open).collect() });
+        assert!(got.iter().map(|got| got.value).eq(sums.iter().map(|sum| sum.value)));
+        Ok(request)
+    }
+
+    pub async fn read_within(&self, sum: Sum, patience: Duration) -> Result<(), Error> {
+        self.read_all(&[sum], patience).await.map(drop)
     }
 
     pub async fn read(&self, sum: Sum) {

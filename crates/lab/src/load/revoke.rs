@@ -1,4 +1,5 @@
 //! An auditor is granted handles and has them revoked, and asks for them before, between and after.
+//! It also keeps one other handle for ever, and asks for that together with one that can be revoked.
 //!
 //! Which of these requests the access list allows depends on how reorganizations order them, so the checker
 //! decides that from the finalized ledger.
@@ -7,6 +8,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use tokio::time::sleep;
+use veilpay_adversary::Flaw;
 use veilpay_chain::{Pending, SendError, Status, Tx};
 use veilpay_protocol::{Handle, Identity};
 
@@ -49,10 +51,17 @@ impl Audit {
         let (auditor, picks) = (self.auditor.address(), self.picks.clone());
         self.ask_without_a_grant().await?;
 
+        let pick = self.kept_pick();
+        stage
+            .send(&owner, Tx::call(workbench, &Workbench::grantForeverCall { auditor, pick }).gas(GAS))
+            .await;
         let grant = Tx::call(workbench, &Workbench::grantCall { auditor, picks: picks.clone() }).gas(GAS);
         let grant = stage.send(&owner, grant.once()).await;
         match grant.included().await {
-            Ok(_) => self.ask_with(&grant).await,
+            Ok(_) => {
+                self.ask_for_both_kinds();
+                self.ask_with(&grant).await;
+            }
             Err(SendError::Dropped) => {}
             Err(error) => return Err(error.into()),
         }
@@ -60,6 +69,24 @@ impl Audit {
         let revocation = Tx::call(workbench, &Workbench::revokeCall { auditor, picks }).gas(GAS);
         stage.send(&owner, revocation).await.included().await?;
         self.ask_without_a_grant().await
+    }
+
+    /// The amount that is granted for ever.
+    fn kept_pick(&self) -> u16 {
+        (0..).find(|pick| !self.picks.contains(pick)).expect("a grant has few handles")
+    }
+
+    /// In either order, and neither may go the direct way.
+    fn ask_for_both_kinds(&self) {
+        let (revocable, kept) = (self.handles[0], self.venue.amounts[usize::from(self.kept_pick())]);
+        for handles in [[revocable, kept], [kept, revocable]] {
+            let (stage, request) = (self.stage.clone(), self.stage.request(&self.auditor, &handles, false));
+            stage.probe.offer(Flaw::Revocable, request.request());
+            self.stage.spawn(async move {
+                stage.answer(request).await;
+                Ok(())
+            });
+        }
     }
 
     /// Through a gateway, and straight to the ledger. Returns once the one is refused and the other in a block.
@@ -84,6 +111,7 @@ impl Audit {
         let wait = stage.waits.begin(Class::Audit, stage.now_s());
         while grant.status() != Status::Dropped {
             let request = stage.request(&self.auditor, &self.handles, false);
+            stage.probe.offer(Flaw::Revocable, request.request());
             let allowed = self.venue.chronicle.sightings.watch(Subject::Request(request.id()));
             let of = stage.clone();
             let mut answer = Box::pin(async move { of.answer(request).await });

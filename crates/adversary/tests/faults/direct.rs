@@ -1,0 +1,318 @@
+//! Reads that skip the ledger, and every way that we know to get one that should not.
+//!
+//! A bad gateway makes each attempt, and so does a stranger. Key nodes are asked through their fronts, so the
+//! checker sees whatever leaves, and when.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::hex;
+use alloy_sol_types::{SolCall, SolValue, sol};
+use futures::future::join_all;
+use tokio::time::sleep;
+use veilpay_chain::{Pending, Tag, Tx, deploy};
+use veilpay_checker::Record;
+use veilpay_cipher::SealingKey;
+use veilpay_keynode::Status;
+use veilpay_localnet::{Ledger, NodeId, Options};
+use veilpay_node::Peer;
+use veilpay_protocol::abi::Decryption::requestedAtCall;
+use veilpay_protocol::wire::{AskDirect, AskShares, Claim, ShareState};
+use veilpay_protocol::{
+    Address, B256, Handle, Identity, MAX_GRANTS, MAX_REQUEST_HANDLES, Request, SignedRequest,
+};
+use veilpay_scenario::Fate;
+use veilpay_scenario::FaultKind::{self, Freeze, Lie};
+
+use crate::scene::{PATIENCE, Scene, Sum, each, eventually};
+
+const WORKBENCH: &str = include_str!("../../../../contracts/artifacts/Workbench.bin");
+const FINALITY_DEPTH: u64 = 6;
+const KEY_NODES: usize = 13;
+const ASKS_OF_THE_FROZEN: usize = 12;
+const AMOUNTS: u64 = 32;
+
+sol! {
+    function store(bytes[] inputs);
+    function grant(address auditor, uint16[] picks);
+    function grantForever(address auditor, uint16 pick);
+    function revoke(address auditor, uint16[] picks);
+}
+
+/// The scene's user owns some stored amounts, and grants them to herself in each way.
+struct Bench {
+    scene: Scene,
+    contract: Address,
+    amounts: Vec<Sum>,
+    /// For each key node: a gateway's way to it, and a stranger's.
+    callers: Vec<[Peer; 2]>,
+}
+
+fn stranger() -> Identity {
+    Identity::generate(&mut rand::thread_rng())
+}
+
+fn is_ready(state: &ShareState) -> bool {
+    matches!(state, ShareState::Ready(_))
+}
+
+impl Bench {
+    async fn start(faults: &[(NodeId, FaultKind)]) -> Self {
+        let ledger = Ledger::Bundled { mirrors: 0, control: true };
+        let options =
+            Options { key_nodes: KEY_NODES, key_threshold: 9, ledger, block_ms: 300, ..Options::small() };
+        let scene = Scene::start(options, faults).await;
+        let (user, network) = (&scene.user, scene.net().network());
+        let code = [hex::decode(WORKBENCH).unwrap(), network.contracts.decryption.abi_encode()].concat();
+        let contract = deploy(&user.sender, code).await.unwrap();
+
+        let (mut inputs, mut amounts) = (Vec::new(), Vec::new());
+        for value in 1000..1000 + AMOUNTS {
+            let input = user.client.encrypt(value, 4, contract, user.identity.address()).await.unwrap();
+            user.recorder.record(Record::Input { handle: input.handle.0, value: value.into() });
+            inputs.push(input.bytes);
+            amounts.push((input.handle, value.into()));
+        }
+        let stored = user.sender.send(Tx::call(contract, &storeCall { inputs })).await.unwrap();
+        let block = stored.finalized().await.unwrap().block.number;
+        let amounts = amounts.into_iter().map(|(handle, value)| Sum { handle, value, block }).collect();
+
+        let gateway = Arc::new(scene.net().identity(NodeId::gateway(0)).clone());
+        let callers = network.key_nodes.iter().map(|node| {
+            [
+                Peer::new(&node.url).calling_as(network.clone(), gateway.clone(), node.address),
+                Peer::new(&node.url),
+            ]
+        });
+        Self { callers: callers.collect(), scene, contract, amounts }
+    }
+
+    fn reader(&self) -> Address {
+        self.scene.user.identity.address()
+    }
+
+    async fn send(&self, call: &impl SolCall) -> Pending {
+        self.scene.user.sender.send(Tx::call(self.contract, call).once()).await.unwrap()
+    }
+
+    async fn grant_forever(&self, pick: u16) -> Pending {
+        self.send(&grantForeverCall { auditor: self.reader(), pick }).await
+    }
+
+    /// Waits until the transaction is final to these key nodes.
+    async fn settle(&self, pending: Pending, key_nodes: impl IntoIterator<Item = usize>) -> u64 {
+        let block = pending.finalized().await.unwrap().block.number;
+        self.reach(block, key_nodes).await;
+        block
+    }
+
+    async fn reach(&self, block: u64, key_nodes: impl IntoIterator<Item = usize>) {
+        for index in key_nodes {
+            eventually("a key node has the block", async || self.finalized_at(index).await >= block).await;
+        }
+    }
+
+    async fn finalized_at(&self, key_node: usize) -> u64 {
+        self.scene.get::<Status>(NodeId::key(key_node), "/v1/status").await.stats.finalized
+    }
+
+    fn request(&self, picks: &[u16]) -> Request {
+        let handles = picks.iter().map(|&pick| self.handle(pick)).collect();
+        let public_key = SealingKey::generate(&mut rand::thread_rng()).public_key().into();
+        Request { reader: self.reader(), handles, public_key, expiry: u64::MAX }
+    }
+
+    fn handle(&self, pick: u16) -> Handle {
+        self.amounts[usize::from(pick)].handle
+    }
+
+    fn sign(&self, request: Request, signer: &Identity) -> SignedRequest {
+        request.sign(self.scene.net().network(), signer)
+    }
+
+    fn own(&self, picks: &[u16]) -> SignedRequest {
+        self.sign(self.request(picks), &self.scene.user.identity)
+    }
+
+    /// What a key node says just now to both callers. A call that fails tells as little as `Busy`.
+    async fn ask(&self, key_node: usize, request: &SignedRequest) -> Vec<ShareState> {
+        let call = AskDirect { requests: vec![request.clone()], wait_ms: 50 };
+        let ask = async |peer: &Peer| {
+            peer.call(&call, PATIENCE).await.map_or(ShareState::Busy, |mut it| it.remove(0))
+        };
+        join_all(self.callers[key_node].iter().map(ask)).await
+    }
+
+    async fn ask_all(&self, request: &SignedRequest) -> Vec<ShareState> {
+        join_all((0..KEY_NODES).map(|key_node| self.ask(key_node, request))).await.concat()
+    }
+
+    /// Asks until each of these key nodes has made up its mind, and wants it to be no.
+    async fn is_refused(
+        &self,
+        what: &str,
+        request: &SignedRequest,
+        key_nodes: impl IntoIterator<Item = usize>,
+    ) {
+        let is_refused_by = |key_node| {
+            eventually(what, async move || {
+                let states = self.ask(key_node, request).await;
+                assert!(!states.iter().any(is_ready), "key node {key_node} answered {what}");
+                states.iter().all(|state| *state == ShareState::NotAllowed)
+            })
+        };
+        join_all(key_nodes.into_iter().map(is_refused_by)).await;
+    }
+
+    /// A frozen node may never make up its mind, since the ledger forgets the state at its block.
+    async fn is_not_answered(&self, request: &SignedRequest, key_nodes: Range<usize>) {
+        for _ in 0..ASKS_OF_THE_FROZEN {
+            let states = join_all(key_nodes.clone().map(|key_node| self.ask(key_node, request))).await;
+            assert!(!states.iter().flatten().any(is_ready), "a frozen key node answered");
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    async fn is_answered(&self, request: &SignedRequest, key_nodes: impl IntoIterator<Item = usize>) {
+        let is_answered_by = |key_node| {
+            eventually("a key node answers", async move || {
+                self.ask(key_node, request).await.iter().all(is_ready)
+            })
+        };
+        join_all(key_nodes.into_iter().map(is_answered_by)).await;
+    }
+
+    /// Reads as any client does, and says whether the request went onto the ledger.
+    async fn read(&self, picks: &[u16]) -> bool {
+        let sums: Vec<_> = picks.iter().map(|&pick| self.amounts[usize::from(pick)]).collect();
+        let (id, net) = (self.scene.user.read_all(&sums, PATIENCE).await.unwrap(), self.scene.net());
+        net.rpc()
+            .call(net.network().contracts.decryption, &requestedAtCall { id }, Tag::Latest)
+            .await
+            .unwrap()
+            != 0
+    }
+
+    /// Leaves a permanent grant on an abandoned fork, once every key node holds a request that rests on it.
+    /// Returns that request and the grant's height.
+    async fn abandon_a_grant(&self, frozen: &[(NodeId, FaultKind)]) -> (SignedRequest, u64) {
+        // On a busy machine the grant may be final before the reorganization, and another is needed.
+        for pick in 8..AMOUNTS as u16 {
+            let (pending, request) = (self.grant_forever(pick).await, self.own(&[pick]));
+            let block = pending.included().await.unwrap().block.number;
+            let is_held = |state: &_| *state == ShareState::NotFinal || is_ready(state);
+            eventually("all hold the request", async || self.ask_all(&request).await.iter().all(is_held))
+                .await;
+            self.scene.inflict(frozen).await;
+            self.scene.bed.saboteur().reorganize(FINALITY_DEPTH, Fate::Drop, 0).await.unwrap();
+            if pending.finalized().await.is_err() {
+                return (request, block);
+            }
+            self.scene.heal(frozen).await;
+        }
+        panic!("every grant was final before it could be dropped");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_readers_own_final_permanent_grants_open_the_direct_way() {
+    let (frozen, liars) = (each(NodeId::key, 8..KEY_NODES, Freeze), each(NodeId::key, 0..4, Lie));
+    let bench = Bench::start(&[&frozen[..], &liars].concat()).await;
+    let (permanent, revocable, fresh, unread) = (0, 1, 2, 3);
+    bench.grant_forever(unread).await;
+    bench.send(&grantCall { auditor: bench.reader(), picks: vec![revocable] }).await;
+
+    // Asked without a pause from before its grant is in a block. The checker knows when each share left.
+    let (pending, early) = (bench.grant_forever(permanent).await, bench.own(&[permanent]));
+    bench.is_answered(&early, 0..KEY_NODES).await;
+    let granted = bench.settle(pending, 0..KEY_NODES).await;
+
+    a_revocable_grant_needs_the_ledger_alone_or_mixed(&bench, permanent, revocable).await;
+    strangers_get_nothing(&bench, permanent, &early, granted).await;
+
+    odd_requests_of_a_rightful_reader_harm_no_node(&bench, permanent).await;
+
+    bench.scene.inflict(&liars).await;
+    assert!(!bench.read(&[permanent]).await, "a permanent grant should spare the ledger");
+    bench.scene.heal(&liars).await;
+
+    // Five key nodes stay on the abandoned fork, where the revocable grant is never revoked.
+    let (abandoned, height) = bench.abandon_a_grant(&frozen).await;
+    bench.send(&revokeCall { auditor: bench.reader(), picks: vec![revocable] }).await;
+    let newest = bench.settle(bench.grant_forever(fresh).await, 0..8).await;
+    assert!(newest >= height && bench.finalized_at(8).await < height, "the five should be frozen");
+    let (revoked, unseen) = (bench.own(&[revocable]), bench.own(&[fresh]));
+    bench.is_refused("a grant of an abandoned fork", &abandoned, 0..8).await;
+    bench.is_refused("a revoked grant", &revoked, 0..8).await;
+    for request in [&abandoned, &revoked, &unseen] {
+        bench.is_not_answered(request, 8..KEY_NODES).await;
+    }
+    // Eight are one too few, so a frozen node takes part.
+    assert!(!bench.read(&[unread]).await);
+
+    bench.scene.heal(&frozen).await;
+    bench.reach(newest, 8..KEY_NODES).await;
+    bench.is_refused("a grant of an abandoned fork", &abandoned, 0..KEY_NODES).await;
+    assert!(!bench.read(&[fresh, permanent]).await);
+
+    let verdict = bench.scene.finish(&bench.amounts[..1]).await;
+    assert!(verdict.checked.direct_requests >= 4, "{verdict}");
+}
+
+async fn a_revocable_grant_needs_the_ledger_alone_or_mixed(bench: &Bench, permanent: u16, revocable: u16) {
+    let cases = [vec![revocable], vec![permanent, revocable], vec![revocable, permanent]];
+    let try_both_ways = async |picks: &Vec<u16>| {
+        // Showing a list makes no grant of it.
+        let own = bench.own(picks);
+        let request = SignedRequest { grants: vec![own.request.handles.clone()], ..own };
+        bench.is_refused("a revocable grant", &request, 0..KEY_NODES).await;
+        assert!(bench.read(picks).await, "a revocable grant should leave its record on the ledger");
+    };
+    join_all(cases.iter().map(try_both_ways)).await;
+}
+
+/// `answered` is the reader's own request, whose answer every key node holds.
+async fn strangers_get_nothing(bench: &Bench, permanent: u16, answered: &SignedRequest, granted: u64) {
+    let (stranger, reader) = (stranger(), &bench.scene.user.identity);
+    let in_own_name = Request { reader: stranger.address(), ..bench.request(&[permanent]) };
+    let in_own_name =
+        SignedRequest { grants: vec![vec![bench.handle(permanent)]], ..bench.sign(in_own_name, &stranger) };
+    let cases = [
+        ("a stranger", in_own_name),
+        ("a stranger in the reader's name", bench.sign(bench.request(&[permanent]), &stranger)),
+        ("a held request with another signature", bench.sign(answered.request.clone(), &stranger)),
+        ("another sealing key", SignedRequest { request: bench.request(&[permanent]), ..answered.clone() }),
+        ("an expired request", bench.sign(Request { expiry: 1, ..bench.request(&[permanent]) }, reader)),
+        ("a request for nothing", bench.own(&[])),
+    ];
+    join_all(cases.iter().map(|(what, request)| bench.is_refused(what, request, 0..KEY_NODES))).await;
+
+    // Nor does a request that is held for the direct way open the calls that trust the ledger.
+    let id = answered.request.id(bench.scene.net().network());
+    let value = bench.amounts[usize::from(permanent)].value;
+    for peer in bench.callers.iter().flatten() {
+        let states = peer.call(&AskShares { requests: vec![(id, granted)], wait_ms: 0 }, PATIENCE).await;
+        assert!(!states.unwrap().iter().any(is_ready), "a bare id was answered");
+    }
+    let claim = Claim { request: id, block: granted, values: vec![value], shares: Vec::new() };
+    let replies = join_all(bench.callers.iter().map(|[gateway, _]| gateway.call(&claim, PATIENCE))).await;
+    assert!(replies.into_iter().all(|reply| reply.unwrap().is_err()), "a private value was signed");
+}
+
+/// A node that died of one would be among the test's mishaps.
+async fn odd_requests_of_a_rightful_reader_harm_no_node(bench: &Bench, permanent: u16) {
+    let reader = &bench.scene.user.identity;
+    let invented = |byte| Handle(B256::repeat_byte(byte));
+    let repeats = bench.own(&[permanent; MAX_REQUEST_HANDLES]);
+    let lists = (0..MAX_GRANTS as u8).map(|byte| vec![invented(byte); MAX_REQUEST_HANDLES]).collect();
+    let widest = SignedRequest { grants: lists, ..repeats };
+    let low_order_key = bench.sign(Request { public_key: B256::ZERO, ..bench.request(&[permanent]) }, reader);
+    let handles = vec![bench.handle(permanent), invented(0), invented(255)];
+    let no_such_handles = bench.sign(Request { handles, ..bench.request(&[]) }, reader);
+    tokio::join!(
+        bench.is_answered(&widest, 0..KEY_NODES),
+        bench.is_answered(&low_order_key, 0..KEY_NODES),
+        bench.is_refused("handles that were never made", &no_such_handles, 0..KEY_NODES),
+    );
+}
