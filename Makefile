@@ -34,6 +34,7 @@ test: lint test-contracts test-rust test-web
 lint:
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets -- -D warnings
+	mutants/run.sh --check
 
 test-contracts: tools
 	contracts/check.sh

@@ -4,6 +4,7 @@
 # copy must come out clean.
 #
 #   mutants/run.sh [name...]      all of them, if none is named; JOBS runs at once
+#   mutants/run.sh --check        only that every patch still applies
 set -euo pipefail
 cd "$(dirname "$0")/.."
 root=$PWD
@@ -13,7 +14,10 @@ names=("$@")
 ((${#names[@]})) || names=(unpatched $(basename -s .patch mutants/*.patch))
 
 # Before the first long build: a patch that the source has outgrown must be written anew.
-for patch in mutants/*.patch; do git apply --check "$patch"; done
+for patch in mutants/*.patch; do
+    git apply --check "$patch" || { echo "$patch no longer applies: plant its bug again" >&2 && exit 1; }
+done
+[[ ${1:-} == --check ]] && exit
 
 tools/install.sh
 rm -rf "$work/source"
