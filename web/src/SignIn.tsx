@@ -49,7 +49,7 @@ export function SignIn({ site, title, accounts, children }: Props) {
         </header>
         {/* Anyone can create a genuine payroll, and hire anyone. */}
         <p class="muted">
-          This is the payroll of the employer <code>{session.payroll.creator}</code>.
+          This is the payroll of the employer <code>{session.payroll.creator}</code>
         </p>
         {children(session)}
       </>

@@ -54,7 +54,6 @@ test('a payday with two operators and two key nodes down', async () => {
 
   await press(worker, 'Open payslip')
   await see(worker, 'Verified and decrypted on this device')
-  await press(worker, 'Show headroom')
   await see(worker, 'Take advance')
   await shoot(worker, 'worker')
 
