@@ -52,6 +52,7 @@ impl Program {
                 program.computations.push(Computation { result: Handle(results[index].into()), operation });
             }
         }
+        program.awaited.shrink_to_fit();
         if reader.results.len() == results.len() { Ok(program) } else { Err(ProgramError::Malformed) }
     }
 

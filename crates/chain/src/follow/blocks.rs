@@ -69,6 +69,7 @@ impl Rpc {
                     }
                 }
             }
+            events.shrink_to_fit();
             let Header { number, hash, parent, timestamp, .. } = header;
             Ok(Block { number, hash, parent, timestamp, events })
         })

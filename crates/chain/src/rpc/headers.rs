@@ -29,6 +29,8 @@ pub struct Header {
     pub receipts_root: B256,
     #[serde(default, deserialize_with = "quantity")]
     pub base_fee_per_gas: u64,
+    #[serde(default, deserialize_with = "quantity")]
+    pub gas_used: u64,
     /// Transaction hashes, in the order of the block's receipts.
     pub transactions: Vec<B256>,
 }

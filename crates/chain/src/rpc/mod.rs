@@ -235,8 +235,9 @@ fn parse<T: DeserializeOwned>(bytes: &[u8], compressed: bool) -> Result<T, RpcEr
     if !compressed {
         return serde_json::from_slice(bytes).map_err(RpcError::malformed);
     }
-    // Hex shrinks to a half at least, and the blooms and padding in receipts shrink further.
-    let mut plain = Vec::with_capacity(bytes.len().saturating_mul(6).min(MAX_REPLY_BYTES));
+    // A frame usually states its size. Growing into it instead would hold a full block's receipts three times over.
+    let stated = zstd::zstd_safe::get_frame_content_size(bytes).ok().flatten().unwrap_or(0);
+    let mut plain = Vec::with_capacity(stated.min(MAX_REPLY_BYTES as u64) as usize);
     zstd::Decoder::with_buffer(bytes)
         .and_then(|decoder| decoder.take(MAX_REPLY_BYTES as u64).read_to_end(&mut plain))
         .map_err(RpcError::malformed)?;
