@@ -28,7 +28,8 @@ const SYNC_EVERY: Duration = Duration::from_secs(5);
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
 /// What an entry takes in memory beside its value.
 const ENTRY_BYTES: usize = 128;
-const CACHE_BYTES: u64 = 128 << 20;
+/// The kernel caches the same files, so a miss here seldom reaches the disk.
+const CACHE_BYTES: u64 = 64 << 20;
 const MEMTABLE_BYTES: u64 = 16 << 20;
 /// Raise it with any change to what a row or a table holds.
 const FORMAT: u8 = 2;
