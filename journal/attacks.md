@@ -54,6 +54,7 @@ took at most 1.2 s.
 
 So the worst junk for memory is not the one that buys the most pad. It is `--junk-input-bytes` and not the default, since a whole scenario of it needs
 about 40 GB on one machine. A limit on memory that holds for empty inputs says nothing about it.
+The executor has since stopped taking inputs above 1,536 bytes, since no valid one is longer than 1,312. That form has not been measured again.
 
 **An insider got five times its quota with folds.** A fold has a multiplication's pad, and the executor priced it as an addition. That was fixed.
 An insider whose work is one chain also holds its block's covered checkpoint for Q seconds, not Q / slots. That was not measured, and

@@ -97,7 +97,7 @@ contract ExecutorTest {
 
     function test_anOversizedInputIsRefused() public {
         vm.expectPartialRevert(Interpreter.InputTooLong.selector);
-        executor.input(new bytes(8193), address(this), 4);
+        executor.input(new bytes(1537), address(this), 4);
     }
 
     /// @dev Multiplies until refused: the refusal must come exactly when decoding would fail.

@@ -33,8 +33,8 @@ library Interpreter {
     /// @notice The most operations in a program, and the most marks.
     uint256 internal constant MAX_OPERATIONS = 256;
     uint256 internal constant MAX_OPERANDS = 512;
-    /// @notice Well above the size of any valid input. Every operator has to hold what is sent.
-    uint256 internal constant MAX_INPUT_BYTES = 8192;
+    /// @notice The widest valid input has 1,312 bytes. Every operator has to hold what is sent.
+    uint256 internal constant MAX_INPUT_BYTES = 1536;
 
     error UnknownVersion(uint256 version);
     error MalformedProgram();

@@ -41,7 +41,7 @@ pub struct BenchArgs {
     #[arg(long, value_name = "DIR")]
     pub history: Option<PathBuf>,
     /// Give each of a `junk` attack's inputs this many random bytes, which every operator has to keep on its disk
-    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=8192))]
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=1536))]
     pub junk_input_bytes: u16,
     #[command(flatten)]
     pub start: StartArgs,
