@@ -119,6 +119,7 @@ impl RequestPool {
             answers: Answers::default(),
             polls: Vec::new(),
             opened_ms: now_ms,
+            asked_ms: now_ms,
             polled_ms: now_ms,
             is_done: false,
             is_served: false,

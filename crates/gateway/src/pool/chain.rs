@@ -3,6 +3,7 @@
 use veilpay_protocol::ChainUpdate;
 use veilpay_protocol::gateway::STANDBY_STEP_MS;
 
+use super::admission::Class;
 use super::{EntryId, Phase, RequestPool, Timer, Way};
 
 impl RequestPool {
@@ -44,8 +45,12 @@ impl RequestPool {
                 entry.phase = Phase::NotFinal;
                 self.by_block.entry(block).or_default().push(id);
             }
-            // A caller that comes after finality has itself given the other gateways their time.
-            None => entry.phase = Phase::Serving,
+            // A caller that comes after finality has itself given the other gateways their usual time.
+            None => {
+                let may_wait = entry.standby > 0 && entry.charge.class == Class::Covered;
+                let delay_ms = if may_wait { self.congestion.standby_delay_ms(now_ms) } else { 0 };
+                return self.stand_by(id, delay_ms, now_ms);
+            }
         }
         self.ask_missing(id);
         self.review(id, now_ms);
@@ -53,7 +58,7 @@ impl RequestPool {
 
     pub(super) fn end_standby(&mut self, id: EntryId, now_ms: u64) {
         if let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.phase == Phase::StandingBy) {
-            entry.phase = Phase::Serving;
+            (entry.phase, entry.asked_ms) = (Phase::Serving, now_ms);
             self.ask_missing(id);
             self.review(id, now_ms);
         }
@@ -69,13 +74,17 @@ impl RequestPool {
     }
 
     fn on_final(&mut self, id: EntryId, block: u64, now_ms: u64) {
-        let Some(entry) = self.entries.get_mut(&id) else { return };
+        let Some(entry) = self.entries.get(&id) else { return };
         if entry.phase == Phase::NotFinal && entry.block == Some(block) {
-            entry.phase = Phase::StandingBy;
-            match u64::from(entry.standby) * STANDBY_STEP_MS {
-                0 => self.end_standby(id, now_ms),
-                delay_ms => self.timers.entry(now_ms + delay_ms).or_default().push(Timer::StandbyEnds(id)),
-            }
+            self.stand_by(id, u64::from(entry.standby) * STANDBY_STEP_MS, now_ms);
+        }
+    }
+
+    fn stand_by(&mut self, id: EntryId, delay_ms: u64, now_ms: u64) {
+        self.entries.get_mut(&id).expect("only an open entry becomes final").phase = Phase::StandingBy;
+        match delay_ms {
+            0 => self.end_standby(id, now_ms),
+            _ => self.timers.entry(now_ms + delay_ms).or_default().push(Timer::StandbyEnds(id)),
         }
     }
 }

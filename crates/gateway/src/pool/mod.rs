@@ -15,6 +15,7 @@ mod admission;
 mod answers;
 mod bucket;
 mod chain;
+mod congestion;
 mod fair;
 mod key_node;
 mod places;
@@ -36,6 +37,7 @@ use veilpay_protocol::{Network, RequestId, SignedRequest};
 use admission::{Admission, Charge};
 use answers::{Answers, Nodes};
 pub(crate) use bucket::{Bucket, Buckets, Rate};
+use congestion::Congestion;
 use key_node::KeyNode;
 pub use key_node::{Ask, AskCall};
 use places::Places;
@@ -113,6 +115,8 @@ struct Entry {
     answers: Answers,
     polls: Vec<PollId>,
     opened_ms: u64,
+    /// When key nodes were first asked for their final answers.
+    asked_ms: u64,
     polled_ms: u64,
     /// Its last caller hung up, or left with all that it needed.
     is_done: bool,
@@ -148,6 +152,7 @@ pub struct RequestPool {
     places: Places,
     submitter: Submitter,
     key_nodes: Vec<KeyNode>,
+    congestion: Congestion,
     stats: Stats,
     actions: Vec<Action>,
     last_id: u64,
@@ -171,6 +176,7 @@ impl RequestPool {
             places: Places::new(settings),
             submitter: Submitter::new(settings),
             key_nodes: network.key_nodes.iter().map(|_| KeyNode::default()).collect(),
+            congestion: Congestion::default(),
             stats: Stats::default(),
             actions: Vec::new(),
             last_id: 0,

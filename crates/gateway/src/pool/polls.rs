@@ -201,6 +201,10 @@ impl RequestPool {
             (entry.is_done, entry.polled_ms) = (reply.stage == Stage::Ready, now_ms);
             if entry.is_done && !std::mem::replace(&mut entry.is_served, true) {
                 self.stats.served(now_ms - entry.opened_ms, now_ms);
+                // Any other request may have waited for the operators.
+                if entry.block.is_none() && entry.charge.class == Class::Covered {
+                    self.congestion.record(now_ms - entry.asked_ms, now_ms);
+                }
             }
         } else {
             (poll.has_ended, poll.deadline_ms) = (true, now_ms + SCREENING_OVERTIME_MS);

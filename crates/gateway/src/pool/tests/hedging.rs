@@ -40,6 +40,28 @@ fn it_fetches_nothing_for_a_reader_who_has_hung_up() {
 }
 
 #[test]
+fn it_fetches_an_old_value_at_once_unless_its_own_reads_show_that_the_key_nodes_are_slow() {
+    for (took_ms, is_held_back) in [(0, false), (500, true)] {
+        let mut world = World::new();
+        for _ in 0..40 {
+            let call = world.request();
+            world.call(&call);
+        }
+        world.screen(permanent(FIRM));
+        world.pass(took_ms);
+        world.answer(0..13, &ready());
+
+        let (first, second) = (world.request(), DecryptCall { standby: 1, ..world.request() });
+        [&first, &second].into_iter().for_each(|call| _ = world.call(call));
+        world.screen(permanent(FIRM));
+        assert!(world.asked_of(0).contains(&world.id(&first)));
+        assert_eq!(world.asked_of(0).contains(&world.id(&second)), !is_held_back);
+        world.pass(1500);
+        assert!(world.asked_of(0).contains(&world.id(&second)));
+    }
+}
+
+#[test]
 fn it_spends_no_gas_on_a_request_that_another_gateway_has_sent() {
     let mut world = World::new();
     let call = on_the_ledger_way(&mut world, 1);
