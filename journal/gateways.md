@@ -1,7 +1,8 @@
 # Gateways and the client
 
 A gateway must carry 2,000 requests a second at the finality floor, spend no gas on strangers, and be trusted with nothing.
-[docs/gateways.md](../docs/gateways.md) describes the result.
+[docs/gateways.md](../docs/gateways.md) describes the result. This page is about the first design, in which every request went by the ledger and a client
+used one gateway at a time. [hedged-reads.md](hedged-reads.md) says what replaced the time-outs and the limits by reader.
 
 ## One way to settle doubt
 
