@@ -36,6 +36,11 @@ groups:
         labels: { severity: page }
         annotations:
           summary: No operator has seen a block become final for a minute.
+      - alert: LedgerReplicaOutOfTouch
+        expr: ledger_out_of_touch_seconds > 60
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has not been level with a leader for a minute. Its /readyz says why. Restart no other replica."
       - alert: OperatorBehindLedger
         expr: scalar(max(veilpay_operator_finalized)) - veilpay_operator_finalized > 30
         for: 2m

@@ -35,6 +35,8 @@ def toml(table):
 
 
 def plan(args):
+    if tomllib.loads(args.scenario.read_text())["ledger"].get("nodes", 1) > 1:
+        raise SystemExit("this script starts one ledger node, and the scenario asks for replicas")
     folder = args.folder
     folder.mkdir(parents=True)
     for program in args.programs:

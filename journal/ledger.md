@@ -13,6 +13,8 @@ so compare only runs that were made side by side.
 | Flat out for 70 s: 134,000 payments, 4.4 million slots, first version | 49 | 2,390 payments/s at first (the gas limit), about 1,650 at the end; 1.4 GB resident; 4.5 KB of log and 2.4 KB of index for a payment; ready 3.2 s after `kill -9` |
 | Flat out: 150,000 payments, 5 million slots, with the slot filter | 139 | 79 s; 2,243 payments/s in the first tenth and 1,856 in the last (83%), with a low of 1,481; 1.3 GB resident; 1.05 GB of disk; ready 3.8 s after `kill -9` |
 
+The mirrors that are described below have since been [replaced by Raft](replicating-the-ledger.md).
+
 ## Decisions
 
 **State in an LSM tree, not in memory with snapshots.** A map of 50 million slots would be faster, but needs gigabytes, and a snapshot that grows with

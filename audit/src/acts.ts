@@ -15,7 +15,6 @@ export type Stage = {
   cluster: Cluster
   load: Load
   readers: Readers
-  controlUrl: string
 }
 export type Act = (stage: Stage, dice: Dice) => Promise<void>
 
@@ -35,7 +34,10 @@ export async function reorg(
   const seed = dice.below(2 ** 31)
   await until(
     'a reorganization',
-    () => rpc(stage.controlUrl, 'ledger_reorg', depth, fate, seed),
+    async () => {
+      const [[leader]] = await stage.cluster.ledgers()
+      return rpc(must(leader).controlUrl, 'ledger_reorg', depth, fate, seed)
+    },
     60_000,
   )
   stage.cluster.note(`reorganization ${depth} ${fate}`)
@@ -121,9 +123,9 @@ export const ACTS: { [name: string]: Act } = {
 
   async 'a power loss that rewinds every disk'(stage, dice) {
     const { cluster } = stage
-    // Without mirrors the ledger's disk is the only copy, and is promised to survive only a crash.
+    // Without replicas the ledger's disk is the only copy, and is promised to survive only a crash.
     const ledgers =
-      cluster.all('mirror').length > 0 ? [dice.pick(cluster.all('ledger', 'mirror'))] : []
+      cluster.all('replica').length > 0 ? [dice.pick(cluster.all('ledger', 'replica'))] : []
     const rewound = [...cluster.all('operator', 'keynode', 'gateway'), ...ledgers]
     await cluster.photograph(rewound)
     await reorg(stage, dice, 6, 'shuffle')
@@ -221,28 +223,27 @@ export const ACTS: { [name: string]: Act } = {
 
   async 'the ledger dies in the middle of reorganizations'(stage, dice) {
     const { cluster } = stage
-    const [producer, mirrors] = [cluster.all('ledger'), cluster.all('mirror')]
+    const ledgers = cluster.all('ledger', 'replica')
     for (const round of range(4)) {
-      await cluster.ready(producer)
+      await cluster.ready(ledgers)
       await sleep(1500)
+      const [leader, followers] = await cluster.ledgers()
       await reorg(stage, dice, 6)
       await sleep(dice.below(30))
-      await (mirrors.length > 0 && round % 2 === 0
-        ? cluster.wipe(producer)
-        : cluster.kill(producer))
-      if (mirrors.length > 0 && round === 1) await cluster.wipe([dice.pick(mirrors)])
-      if (round === 2) await cluster.kill(mirrors)
+      await (followers.length > 0 && round % 2 === 0 ? cluster.wipe(leader) : cluster.kill(leader))
+      if (followers.length > 0 && round === 1) await cluster.wipe([dice.pick(followers)])
+      if (round === 2) await cluster.kill(followers)
       cluster.restore()
       await sleep(dice.below(300))
-      await cluster.kill(producer)
+      await cluster.kill(leader)
       cluster.restore()
-      await cluster.ready(mirrors)
     }
-    // A starting producer must hear from every mirror, and would refuse the reorganization below.
-    await cluster.ready(producer)
-    await cluster.kill(mirrors)
-    await sleep(mirrors.length > 0 ? 5000 : 0)
-    await reorg(stage, dice, 6)
+    // A leader on its own can propose a reorganization, but nothing comes of it until the others are back.
+    await cluster.ready(ledgers)
+    const [, followers] = await cluster.ledgers()
+    await cluster.kill(followers)
+    const back = sleep(followers.length > 0 ? 5000 : 0).then(() => cluster.restore(followers))
+    await Promise.all([reorg(stage, dice, 6), back])
   },
 
   async 'anything, all at once'(stage, dice) {

@@ -9,8 +9,8 @@ import { Relay } from './rig/relay.ts'
 import { must, range, sleep, until } from './util.ts'
 import { ask, calls } from './wire.ts'
 
-/** A mirror may be this far behind the producer, and so may a key node that reads it. */
-const MIRROR_LAG_BLOCKS = 4
+/** A replica may be this far behind the leader, and so may a key node that reads it. */
+const REPLICA_LAG_BLOCKS = 4
 const CROSSING_PORTS = 2000
 
 /** Asks a node about the past from before it listens, and records the first reply that is no refusal. */
@@ -59,7 +59,7 @@ export const ENCORES: { [name: string]: Act } = {
 
     const old = load.settled.filter(({ block }) => block <= recorded)
     const handles = [...new Set([...old.slice(0, 20), ...old.slice(-100)].map((it) => it.handle))]
-    const finalized = must(record.finality.at(-1)).block - MIRROR_LAG_BLOCKS
+    const finalized = must(record.finality.at(-1)).block - REPLICA_LAG_BLOCKS
     const requests = record.inclusions
       .filter(({ block }) => block <= finalized)
       .slice(-20)
@@ -114,10 +114,9 @@ export const ENCORES: { [name: string]: Act } = {
 
   async 'the ledger is paused, torn, and left with one true copy'(stage, dice) {
     const { cluster } = stage
-    const [producer, mirrors] = [cluster.all('ledger'), dice.sample(cluster.all('mirror'))]
-    const ledgers = [...producer, ...mirrors]
+    const ledgers = cluster.all('ledger', 'replica')
     await cluster.ready(ledgers)
-    cluster.pause(producer)
+    cluster.pause((await cluster.ledgers())[0])
     await sleep(4000)
     cluster.restore()
     await sleep(2000)
@@ -130,23 +129,26 @@ export const ENCORES: { [name: string]: Act } = {
     }
     cluster.restore()
     await cluster.ready(ledgers)
-    if (mirrors.length === 0) return
+    if (ledgers.length === 1) return
 
-    // Whatever the producer calls final meanwhile is lost, unless a mirror really has it.
+    // Whatever the leader calls final meanwhile is lost, unless a follower really has it.
     await sleep(2000)
-    cluster.pause(mirrors)
+    const [first, paused] = await cluster.ledgers()
+    cluster.pause(paused)
     await sleep(5000)
-    await cluster.wipe(producer)
-    await cluster.kill(mirrors)
+    await cluster.wipe(first)
+    await cluster.kill(paused)
     cluster.restore()
     await cluster.ready(ledgers)
 
-    // The mirror that is behind comes back first.
-    await cluster.kill(mirrors.slice(0, 1))
+    // The follower that is behind comes back first.
+    const [leader, others] = await cluster.ledgers()
+    const followers = dice.sample(others)
+    await cluster.kill(followers.slice(0, 1))
     await sleep(5000)
-    await cluster.wipe(producer)
-    await cluster.kill(mirrors.slice(1))
-    cluster.restore([...producer, ...mirrors.slice(0, 1)])
+    await cluster.wipe(leader)
+    await cluster.kill(followers.slice(1))
+    cluster.restore([...leader, ...followers.slice(0, 1)])
     await sleep(5000)
   },
 

@@ -38,7 +38,7 @@ async function sampleVotes(record: RunRecord, operators: Member[], load: Load, d
 
 async function play(record: RunRecord, root: string) {
   const dice = new Dice(`${record.seed}`)
-  const mirrors = record.seed % 2 === 1 ? 2 : 0
+  const ledgerNodes = record.seed % 2 === 1 ? 3 : 1
   const cluster = new Cluster(record)
   const ledger = { url: '' }
   const keys = [
@@ -47,12 +47,12 @@ async function play(record: RunRecord, root: string) {
   ]
   const users = keys.map((key) => new Sender(record, hex(key), ledger))
   say(
-    `Seed ${record.seed}: setting up 20 operators, 13 key nodes, 3 gateways and ${mirrors} mirrors`,
+    `Seed ${record.seed}: setting up 20 operators, 13 key nodes, 3 gateways and ${ledgerNodes} ledger nodes`,
   )
   const addresses = users.map(({ account }) => account.address)
-  const { network, controlUrl } = await deploy(cluster, record, root, mirrors, addresses)
+  const network = await deploy(cluster, record, root, ledgerNodes, addresses)
   ledger.url = network.ledger
-  for (const member of cluster.all('ledger', 'mirror')) watchFinality(record, member)
+  for (const member of cluster.all('ledger', 'replica')) watchFinality(record, member)
   for (const user of users) user.keepResending()
   cluster.restore()
 
@@ -88,7 +88,7 @@ async function play(record: RunRecord, root: string) {
     .concat(dice.sample(Object.entries(ENCORES)))) {
     say(name)
     cluster.note(name)
-    await attempt(name, act({ record, cluster, load, readers, controlUrl }, dice.fork(name)))
+    await attempt(name, act({ record, cluster, load, readers }, dice.fork(name)))
     cluster.restore()
   }
 

@@ -89,7 +89,7 @@ export type VeilActions = {
  * Adds Veilpay's actions to a viem client.
  *
  * @example
- * const client = createWalletClient({ account, chain: ledgerChain(network), transport: http() })
+ * const client = createWalletClient({ account, chain: ledgerChain(network), transport: ledgerTransport(network) })
  *   .extend(veilActions({ network }))
  */
 export function veilActions(config: VeilConfig) {

@@ -103,13 +103,17 @@ export function parseNetwork(json: unknown): Network {
   return network
 }
 
+/** The ledger's endpoints: one, or one for each replica. */
+export const ledgerUrls = ({ ledger }: Pick<Network, 'ledger'>) =>
+  ledger.split(',').map((url) => url.trim())
+
 /** The network's ledger as a viem chain. */
 export function ledgerChain(network: Network): Chain {
   return defineChain({
     id: network.chainId,
     name: 'Veilpay ledger',
     nativeCurrency: { name: 'Ether', symbol: 'ETH', decimals: 18 },
-    rpcUrls: { default: { http: [network.ledger] } },
+    rpcUrls: { default: { http: ledgerUrls(network) } },
     blockTime: 1000,
   })
 }

@@ -1,6 +1,6 @@
 /** The content security policy, which the pages carry themselves so that it holds on any host. */
 
-import type { Network } from '@veilpay/sdk'
+import { ledgerUrls, type Network } from '@veilpay/sdk'
 
 /** Built into index.html. It cannot know the network, so `restrictConnections` completes it. */
 export const BUILT_IN_POLICY = [
@@ -15,8 +15,9 @@ export const BUILT_IN_POLICY = [
 ].join('; ')
 
 /** From now on the page can call its own server, the ledger and the gateways, and nobody else. */
-export function restrictConnections({ ledger, gateways }: Network) {
-  const origins = [ledger, ...gateways.map(({ url }) => url)].map((url) => new URL(url).origin)
+export function restrictConnections(network: Network) {
+  const urls = [...ledgerUrls(network), ...network.gateways.map(({ url }) => url)]
+  const origins = urls.map((url) => new URL(url).origin)
   // A browser enforces every policy that it is given, so this one can only narrow the first.
   const policy = document.createElement('meta')
   policy.httpEquiv = 'Content-Security-Policy'

@@ -1,6 +1,6 @@
 /** Who is using the page: a browser wallet, or a sample account whose key stays in memory. */
 
-import { veilActions, workerEngine } from '@veilpay/sdk'
+import { ledgerTransport, veilActions, workerEngine } from '@veilpay/sdk'
 import {
   type Account,
   type Address,
@@ -9,7 +9,6 @@ import {
   custom,
   type EIP1193Provider,
   type EstimateGasParameters,
-  http,
   type Transport,
 } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
@@ -49,7 +48,12 @@ function createSession(
 }
 
 export const sampleSession = async (site: Site, firm: Address, { key }: SampleAccount) =>
-  createSession(site, await verifyPayroll(site, firm), privateKeyToAccount(key), http())
+  createSession(
+    site,
+    await verifyPayroll(site, firm),
+    privateKeyToAccount(key),
+    ledgerTransport(site.network),
+  )
 
 export const browserWallet = () => (window as { ethereum?: EIP1193Provider }).ethereum
 

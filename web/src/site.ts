@@ -1,7 +1,7 @@
 /** What the server of these pages says about its network. It is asked once, and told nothing. */
 
-import { ledgerChain, type Network, parseNetwork, veilActions } from '@veilpay/sdk'
-import { type Address, createPublicClient, type Hex, http, isAddressEqual } from 'viem'
+import { ledgerChain, ledgerTransport, type Network, parseNetwork, veilActions } from '@veilpay/sdk'
+import { type Address, createPublicClient, type Hex, isAddressEqual } from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
 import { shortHex } from './format.ts'
 import { refuseFrames, restrictConnections } from './policy.ts'
@@ -27,7 +27,7 @@ function createSite(network: Network, sample?: Sample) {
     sample,
     ledger: createPublicClient({
       chain: ledgerChain(network),
-      transport: http(undefined, { batch: { batchSize: 100 } }),
+      transport: ledgerTransport(network, { batch: { batchSize: 100 } }),
       pollingInterval: POLL_MS / 2,
       cacheTime: 0,
       // Or any contract could have the browser call a web server of its choice.

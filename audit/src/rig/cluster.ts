@@ -9,16 +9,18 @@ import { now, type RunRecord } from '../record.ts'
 import { must, sleep, until } from '../util.ts'
 import type { Relay } from './relay.ts'
 
-export type Role = 'ledger' | 'mirror' | 'operator' | 'keynode' | 'gateway' | 'nats' | 'worker'
+/** `ledger` is the ledger node in seat 0, and `replica` any other. Any of them may lead. */
+export type Role = 'ledger' | 'replica' | 'operator' | 'keynode' | 'gateway' | 'nats' | 'worker'
 
 export class Member {
   readonly name: string
   readonly dir: string
   readonly url: string
   command: string[] = []
+  controlUrl = ''
   link?: Relay
-  /** Its ledger endpoint is a mirror, which may be behind. */
-  readsMirror = false
+  /** Its ledger endpoint is another replica than seat 0, and may be behind it. */
+  readsOtherSeat = false
   process?: ChildProcess
 
   constructor(
@@ -54,6 +56,18 @@ export class Cluster {
     return this.members.filter(({ role }) => roles.includes(role))
   }
 
+  /** The ledger's leader, and the other replicas. */
+  async ledgers(): Promise<[Member[], Member[]]> {
+    const all = this.all('ledger', 'replica')
+    const leads = async (member: Member) => {
+      const reply = await fetch(`${member.url}/leader`, { signal: AbortSignal.timeout(5000) })
+      if (!reply.ok) throw new Error(`${member.name} does not lead`)
+      return member
+    }
+    const leader = await until('a leader', () => Promise.any(all.map(leads)))
+    return [[leader], all.filter((member) => member !== leader)]
+  }
+
   note(what: string, members: Member[] = []) {
     this.record.faults.push({ ms: now(), what, nodes: members.map(({ name }) => name) })
   }
@@ -67,7 +81,7 @@ export class Cluster {
     }
   }
 
-  async ready(members = this.all('ledger', 'mirror', 'operator', 'keynode', 'gateway')) {
+  async ready(members = this.all('ledger', 'replica', 'operator', 'keynode', 'gateway')) {
     await Promise.all(members.map((member) => until(member.name, () => member.isReady())))
   }
 
@@ -138,7 +152,7 @@ export class Cluster {
       member.process = undefined
       this.record.mishaps.push(`${member.name} ended by itself at ${now()} ms (${code ?? signal})`)
     })
-    if ((member.role === 'operator' || member.role === 'keynode') && !member.readsMirror)
+    if ((member.role === 'operator' || member.role === 'keynode') && !member.readsOtherSeat)
       this.#watchReturn(member, child).catch(() => {})
   }
 

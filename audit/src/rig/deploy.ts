@@ -1,7 +1,7 @@
 /** Sets up the full network by hand, in the steps of docs/operating.md. */
 
 import { execFile } from 'node:child_process'
-import { randomInt } from 'node:crypto'
+import { randomInt, randomUUID } from 'node:crypto'
 import { writeFileSync } from 'node:fs'
 import { join } from 'node:path'
 import { fileURLToPath } from 'node:url'
@@ -33,7 +33,7 @@ export async function deploy(
   cluster: Cluster,
   record: RunRecord,
   root: string,
-  mirrors: number,
+  ledgerNodes: number,
   users: Address[],
 ) {
   // An address of its own keeps ports free while their nodes are down.
@@ -44,7 +44,7 @@ export async function deploy(
     cluster.members.push(...members)
     return members
   }
-  const ledgers = [...add('ledger', 1), ...add('mirror', mirrors)]
+  const ledgers = [...add('ledger', 1), ...add('replica', ledgerNodes - 1)]
   const committees = {
     operators: add('operator', OPERATORS),
     key_nodes: add('keynode', KEY_NODES),
@@ -57,16 +57,17 @@ export async function deploy(
   const keygen = async (dir: string) =>
     JSON.parse(await run('keygen', join(dir, 'identity.key'), '--json'))
 
-  const producer = must(ledgers[0])
+  const firstSeat = must(ledgers[0])
   const funded = [(await keygen(root)).address, ...users].join()
-  for (const ledger of ledgers) {
-    const peers =
-      ledger === producer
-        ? [
-            `--control=${host}:${CONTROL_PORT}`,
-            ...ledgers.slice(1).map(({ url }) => `--mirror=${url}`),
-          ]
-        : [`--follow=${producer.url}`]
+  writeFileSync(join(root, 'ledger-secret'), randomUUID())
+  for (const [seat, ledger] of ledgers.entries()) {
+    const control = `${host}:${CONTROL_PORT - seat}`
+    ledger.controlUrl = `http://${control}`
+    const peers = [
+      `--replicas=${ledgers.map(({ url }) => url)}`,
+      `--seat=${seat}`,
+      '--secret-file=../ledger-secret',
+    ]
     const genesis = [`--chain-id=${CHAIN_ID}`, `--block-ms=${BLOCK_MS}`, `--fund=${funded}`]
     ledger.command = [
       VEILPAY,
@@ -74,7 +75,8 @@ export async function deploy(
       '--data=data',
       `--listen=${host}:${ledger.port}`,
       ...genesis,
-      ...peers,
+      `--control=${control}`,
+      ...(ledgers.length > 1 ? peers : []),
     ]
   }
   cluster.restore(ledgers)
@@ -93,15 +95,16 @@ export async function deploy(
   const deployed = await run(
     'deploy',
     '--committee=committee.toml',
-    `--ledger=${producer.url}`,
+    `--ledger=${firstSeat.url}`,
     funder,
     '--json',
   )
   await run('fund', '--network=network.toml', funder)
 
   for (const node of Object.values(committees).flat()) {
-    const endpoint = node.role === 'keynode' ? must(ledgers[node.index % ledgers.length]) : producer
-    node.readsMirror = endpoint !== producer
+    const endpoint =
+      node.role === 'keynode' ? must(ledgers[node.index % ledgers.length]) : firstSeat
+    node.readsOtherSeat = endpoint !== firstSeat
     node.link = new Relay({ host, port: node.port + 1000, targetPort: endpoint.port })
     let config = table({
       network: '../network.toml',
@@ -135,7 +138,7 @@ export async function deploy(
     }))
   const network = parseNetwork({
     chain_id: CHAIN_ID,
-    ledger: producer.url,
+    ledger: firstSeat.url,
     deployed_at: 0,
     operator_quorum: QUORUM,
     key_threshold: THRESHOLD,
@@ -149,5 +152,5 @@ export async function deploy(
   record.network.keyNodes = network.keyNodes.map(({ address }) => lower(address))
   for (const name of ['committees', 'executor', 'decryption', 'checkpoints'] as const)
     record.network.contracts[name] = lower(network.contracts[name])
-  return { network, controlUrl: `http://${host}:${CONTROL_PORT}` }
+  return network
 }

@@ -21,6 +21,7 @@ mod disk;
 mod endpoint;
 mod front;
 mod injection;
+mod leader;
 mod relay;
 mod rig;
 mod saboteur;

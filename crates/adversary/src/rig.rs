@@ -10,7 +10,7 @@ use tokio::runtime::{self, Runtime};
 use tokio::sync::watch;
 use veilpay_chain::Rpc;
 use veilpay_checker::Recorder;
-use veilpay_localnet::{Ledger, Localnet, NodeId, Plan};
+use veilpay_localnet::{Localnet, NodeId, NodePlan, Plan};
 use veilpay_scenario::{FaultKind, Role};
 
 use crate::balancer::Balancer;
@@ -72,10 +72,7 @@ impl Rig {
             for &id in ids.iter().filter(|&&id| has_front(id, kinds(id)) || loses_packets(kinds(id))) {
                 plan.node_mut(id).listen = plan.free_address()?;
             }
-            let ledger = Rpc::new(match &plan.options().ledger {
-                Ledger::Bundled { .. } => plan.node(NodeId::LEDGER).direct_url(),
-                Ledger::External { url, .. } => url.clone(),
-            })?;
+            let ledger = Rpc::new(plan.direct_ledger_url())?;
             let rig = Self {
                 switches: ids.iter().map(|&id| (id, Switch::default())).collect(),
                 signers: ids.iter().map(|&id| (id, Arc::default())).collect(),
@@ -84,7 +81,7 @@ impl Rig {
                 _threads: threads,
                 pesterers: Mutex::default(),
             };
-            let mut ledger_url = plan.ledger_url().to_owned();
+            let mut ledger_url = plan.ledger_url();
             if kinds(NodeId::LEDGER).contains(&FaultKind::Stale) {
                 ledger_url = rig.balance(&mut plan)?;
             }
@@ -154,15 +151,23 @@ impl Rig {
         Ok(())
     }
 
-    /// Gives every node the ledger through a load balancer, and returns its URL.
+    /// Gives every node the ledger through load balancers, and returns their URLs. Each has one healthy
+    /// replica, and the last one, whose links to the others can be cut.
     fn balance(&self, plan: &mut Plan) -> Result<String> {
-        let replica = plan.nodes_of(Role::Ledger).skip(1).last().context("the ledger has no replica")?.id;
-        let healthy = plan.ledger_url().to_owned();
-        let link = relay::spawn(ANY_PORT, address_of(&healthy)?, Link::Outward, self.stale_link.clone())?;
-        plan.node_mut(replica).peer_urls.insert(NodeId::LEDGER, format!("http://{link}"));
-
-        let (healthy, stale) = (Backend::new(healthy), Backend::new(plan.node(replica).direct_url()));
-        let url = endpoint::spawn(Balancer { healthy, stale, switch: self.stale_link.clone() })?;
+        let healthy: Vec<_> = plan.nodes_of(Role::Ledger).cloned().collect();
+        let (stale, healthy) =
+            healthy.split_last().filter(|_| healthy.len() > 1).context("the ledger has no replica")?;
+        let mut urls = Vec::new();
+        for other in healthy {
+            for (from, to) in [(stale, other), (other, stale)] {
+                let link =
+                    relay::spawn(ANY_PORT, address_of(&to.url)?, Link::Outward, self.stale_link.clone())?;
+                plan.node_mut(from.id).peer_urls.insert(to.id, format!("http://{link}"));
+            }
+            let (healthy, stale) = (Backend::new(other.url.clone()), Backend::new(stale.direct_url()));
+            urls.push(endpoint::spawn(Balancer { healthy, stale, switch: self.stale_link.clone() })?);
+        }
+        let url = urls.join(",");
         let callers: Vec<_> = plan.nodes().map(|node| node.id).filter(|id| id.role != Role::Ledger).collect();
         callers.into_iter().for_each(|id| plan.node_mut(id).ledger_url = Some(url.clone()));
         Ok(url)
@@ -182,7 +187,8 @@ impl Rig {
         let is_operator = id.role == Role::Operator;
         if id.role != Role::Ledger && (loses_packets(kinds) || (is_operator && is_hostile(kinds))) {
             let link = if is_operator { Link::OperatorToLedger } else { Link::Outward };
-            plan.node_mut(id).ledger_url = Some(detour(ledger_url, link)?);
+            let detours = ledger_url.split(',').map(|url| detour(url, link)).collect::<Result<Vec<_>>>()?;
+            plan.node_mut(id).ledger_url = Some(detours.join(","));
         }
         if kinds.contains(&FaultKind::Freeze) {
             let urls = plan.node(id).ledger_url.as_deref().unwrap_or(ledger_url).split(',');
@@ -195,7 +201,8 @@ impl Rig {
             // Ledgers call only each other, and the rest reach the ledger by the relay above.
             let peers =
                 plan.nodes().filter(|peer| (peer.id.role == Role::Ledger) == (id.role == Role::Ledger));
-            let detours = peers.map(|peer| Ok((peer.id, detour(&peer.url, Link::Outward)?)));
+            let way_to = |peer: &NodePlan| plan.node(id).peer_urls.get(&peer.id).unwrap_or(&peer.url).clone();
+            let detours = peers.map(|peer| Ok((peer.id, detour(&way_to(peer), Link::Outward)?)));
             plan.node_mut(id).peer_urls = detours.collect::<Result<_>>()?;
         }
         Ok(())

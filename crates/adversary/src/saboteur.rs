@@ -1,6 +1,6 @@
 //! Inflicts and heals faults on a running network.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ use crate::ailments::Ailments;
 use crate::behaviour::slow;
 use crate::disk;
 use crate::injection::{Injected, InjectionLog};
+use crate::leader::LeaderFinder;
 use crate::rig::{Exposure, Rig};
 
 /// SIGSTOP takes hold once each thread is out of its current system call.
@@ -34,22 +35,32 @@ pub struct Saboteur {
     recorder: Recorder,
     pub(crate) injections: InjectionLog,
     ailments: BTreeMap<NodeId, Mutex<Ailments>>,
+    leader: LeaderFinder,
+    /// The replicas that faults on the ledger's nodes really hit, oldest first.
+    victims: parking_lot::Mutex<BTreeMap<(NodeId, FaultKind), VecDeque<NodeId>>>,
 }
 
 impl Saboteur {
     pub(crate) fn new(net: Localnet, rig: Rig, exposure: Exposure, pad: Pad, recorder: Recorder) -> Self {
         let ailments = net.plan().nodes().map(|node| (node.id, Mutex::default())).collect();
-        Self { net, rig, exposure, pad, recorder, injections: InjectionLog::default(), ailments }
+        let (injections, leader, victims) = Default::default();
+        Self { net, rig, exposure, pad, recorder, injections, ailments, leader, victims }
     }
 
-    /// Begins a fault. The network must have been started ready for it.
-    pub async fn inflict(&self, node: NodeId, kind: FaultKind) -> Result<()> {
+    /// Begins a fault. The network must have been started ready for it. The ledger's node 0 is its leader.
+    pub async fn inflict(&self, named: NodeId, kind: FaultKind) -> Result<()> {
+        let node = match (named.role, kind) {
+            (Role::Ledger, FaultKind::Stale) => NodeId::LEDGER,
+            (Role::Ledger, _) => self.leader.replica(self.net.plan(), named.index).await,
+            _ => named,
+        };
+        self.victims.lock().entry((named, kind)).or_default().push_back(node);
         let planned = self.exposure.get(&node).is_some_and(|kinds| kinds.contains(&kind));
         ensure!(planned, "{node} was not made ready for `{}`", kind.name());
         self.recorder.record(Record::Note { text: format!("{node}: {} begins", kind.name()) });
         let mut ailments = self.ailments[&node].lock().await;
         self.change(node, &mut ailments, |ailments| ailments.begin(kind))?;
-        self.injections.begin(Injected::fault(node, kind));
+        self.injections.begin(Injected::fault(named, kind));
         match kind {
             FaultKind::Wipe => self.net.wipe(node),
             FaultKind::Rewind => disk::mirror(&self.old_copy(node), &self.net.plan().node(node).data_dir())
@@ -60,10 +71,11 @@ impl Saboteur {
     }
 
     /// Ends a fault. A node that is restarted is not waited for.
-    pub async fn heal(&self, node: NodeId, kind: FaultKind) -> Result<()> {
+    pub async fn heal(&self, named: NodeId, kind: FaultKind) -> Result<()> {
+        let node = self.victims.lock().get_mut(&(named, kind)).and_then(VecDeque::pop_front).unwrap_or(named);
         self.recorder.record(Record::Note { text: format!("{node}: {} ends", kind.name()) });
         self.change(node, &mut *self.ailments[&node].lock().await, |ailments| ailments.end(kind))?;
-        self.injections.heal(Injected::fault(node, kind));
+        self.injections.heal(Injected::fault(named, kind));
         Ok(())
     }
 
@@ -74,12 +86,15 @@ impl Saboteur {
 
     /// Replaces the newest `depth` blocks. If the ledger is down, that happens when it is back.
     pub async fn reorganize(&self, depth: u64, fate: Fate, seed: u64) -> Result<()> {
-        let url = self.net.plan().control_url().context("the ledger has no control port")?;
-        let control = Rpc::new(url)?.with_timeout(REORG_TIMEOUT);
         let params = json!([depth, fate.name(), seed]);
         loop {
+            let leader = self.leader.replica(self.net.plan(), 0).await;
+            let url = self.net.plan().control_url_of(leader).context("the ledger has no control port")?;
+            let control = Rpc::new(url)?.with_timeout(REORG_TIMEOUT);
             match control.request_optional::<Value>("ledger_reorg", params.clone()).await {
-                Err(RpcError::Unreachable(_)) => sleep(RETRY_AFTER).await,
+                Err(error @ (RpcError::Unreachable(_) | RpcError::Rejected(_))) if error.is_transient() => {
+                    sleep(RETRY_AFTER).await
+                }
                 outcome => {
                     let text = format!("reorganization of {depth} blocks, {}", fate.name());
                     let reply = outcome.with_context(|| format!("the ledger refused a {text}"))?;

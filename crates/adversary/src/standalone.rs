@@ -141,7 +141,8 @@ pub async fn run_front(args: FrontArgs, shutdown: CancellationToken) -> Result<(
     }
     if let Some(listen) = args.ledger_listen {
         let link = if id.role == Role::Operator { Link::OperatorToLedger } else { Link::Outward };
-        relay::spawn(listen, address_of(&ledger_url)?, link, switch.clone())?;
+        let first_endpoint = ledger_url.split(',').next().unwrap_or_default();
+        relay::spawn(listen, address_of(first_endpoint)?, link, switch.clone())?;
     }
     tracing::info!("standing before {id} on {}", args.listen);
 

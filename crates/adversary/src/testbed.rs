@@ -17,7 +17,6 @@ use crate::behaviour::{Signer, prowl};
 use crate::rig::{Exposure, Rig};
 use crate::{DirectProbe, InjectionLog, Saboteur, Witness, schedule};
 
-const MIRRORS: usize = 2;
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Dropping it kills every node. The folder stays.
@@ -31,7 +30,7 @@ pub struct Testbed {
 impl Testbed {
     /// Starts a network in `dir` that is ready for all of a scenario's faults.
     ///
-    /// The scenario decides the block interval and the ledger's mirrors and control port. Operators start at
+    /// The scenario decides the block interval and the ledger's nodes and control port. Operators start at
     /// `options.pad`, so that set-up can run unpadded.
     pub async fn start(
         dir: &Path,
@@ -40,9 +39,9 @@ impl Testbed {
         recorder: Recorder,
     ) -> Result<Self> {
         options.block_ms = scenario.ledger.block_ms;
-        if let Ledger::Bundled { mirrors, control } = &mut options.ledger {
+        if let Ledger::Bundled { nodes, control } = &mut options.ledger {
             *control |= !scenario.reorgs.is_empty();
-            *mirrors = if scenario.needs_mirrors() { MIRRORS } else { *mirrors };
+            *nodes = scenario.ledger_nodes().max(*nodes);
         }
         let mut exposure = Exposure::new();
         for fault in &scenario.faults {
@@ -55,7 +54,11 @@ impl Testbed {
 
     /// Starts any planned network, for faults that are inflicted by hand through the [`Saboteur`].
     /// `pad` is what operations will cost on an operator that is not slow.
-    pub async fn launch(plan: Plan, exposure: Exposure, pad: Pad, recorder: Recorder) -> Result<Self> {
+    pub async fn launch(plan: Plan, mut exposure: Exposure, pad: Pad, recorder: Recorder) -> Result<Self> {
+        // Any replica may be the one that leads when a fault begins.
+        let replicas: Vec<_> = plan.nodes_of(Role::Ledger).map(|node| node.id).collect();
+        let kinds: Vec<_> = replicas.iter().filter_map(|id| exposure.get(id)).flatten().copied().collect();
+        exposure.extend(replicas.into_iter().map(|id| (id, kinds.clone())));
         let (rig, plan) = Rig::build(plan, exposure.clone(), recorder.clone()).await?;
         let net = plan.start().await?;
         rig.arm(&net);
@@ -113,7 +116,9 @@ impl Testbed {
         mishaps.extend(self.saboteur.casualties());
         mishaps.iter().for_each(|text| self.recorder.record(Record::Note { text: text.clone() }));
 
-        self.saboteur.heal_all(NodeId::LEDGER).await?;
+        for replica in self.net().plan().nodes_of(Role::Ledger) {
+            self.saboteur.heal_all(replica.id).await?;
+        }
         let witness = self.witness.lock().take().context("the history is finished already")?;
         let operators = self.net().plan().nodes_of(Role::Operator).map(|node| node.direct_url());
         witness.finish_asking(operators.collect()).await?;

@@ -1,5 +1,6 @@
 //! The ledger's side of a history: what it called final along the way, and what it holds in the end.
 
+use std::collections::BTreeMap;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use alloy_primitives::{Bytes, U64};
 use alloy_sol_types::SolEvent;
 use anyhow::{Context, Result};
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
@@ -55,7 +57,10 @@ impl Witness {
             key_threshold: network.key_threshold as u8,
         }));
         let mut watching = JoinSet::new();
-        watching.spawn(watch(ledger.clone(), recorder.clone()));
+        let recorded = Arc::default();
+        for replica in ledger.each_endpoint() {
+            watching.spawn(watch(replica, recorder.clone(), Arc::clone(&recorded)));
+        }
         Self { network, ledger, recorder, watching }
     }
 
@@ -155,13 +160,20 @@ impl Witness {
     }
 }
 
-async fn watch(ledger: Rpc, recorder: Recorder) {
+/// Watches one replica. It may lag behind another, which is all that goes unrecorded: it may neither fall
+/// back nor name another block.
+async fn watch(replica: Rpc, recorder: Recorder, recorded: Arc<Mutex<BTreeMap<u64, B256>>>) {
     let mut last = None;
     loop {
-        if let Ok(header) = unchecked_header(&ledger, json!(Tag::Finalized)).await
-            && last.replace(header.hash) != Some(header.hash)
+        if let Ok(Header { number, hash, .. }) = unchecked_header(&replica, json!(Tag::Finalized)).await
+            && last != Some((number, hash))
         {
-            recorder.record(Record::Finalized { number: header.number, hash: header.hash });
+            let mut recorded = recorded.lock();
+            let is_highest = recorded.last_key_value().is_none_or(|(highest, _)| number > *highest);
+            let has_fallen = last.replace((number, hash)).is_some_and(|(before, _)| number < before);
+            if *recorded.entry(number).or_insert(hash) != hash || is_highest || has_fallen {
+                recorder.record(Record::Finalized { number, hash });
+            }
         }
         sleep(POLL_EVERY).await;
     }

@@ -23,7 +23,7 @@ pub enum Command {
     Gateway(RoleArgs),
     /// Run a registrar that gives a quota to whoever asks
     Registrar(RoleArgs),
-    /// Run the bundled EVM ledger, or a mirror of it
+    /// Run the bundled EVM ledger, or one of its replicas
     Ledger(Box<veilpay_ledger::Args>),
 }
 
@@ -36,7 +36,7 @@ pub struct RoleArgs {
 
 impl Command {
     pub fn run(self) -> Result<()> {
-        veilpay_node::init_logs("info,fjall=warn,lsm_tree=warn");
+        veilpay_node::init_logs("info,fjall=warn,lsm_tree=warn,openraft=off");
         match self {
             Self::Operator(args) => run_role(args, "operator", veilpay_operator::run),
             Self::Keynode(args) => run_role(args, "keynode", veilpay_keynode::run),

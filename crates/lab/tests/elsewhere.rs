@@ -45,7 +45,7 @@ async fn ready(dir: &Path, args: &str) -> Child {
 async fn a_run_and_its_flood_helpers_merge_into_one_clean_report() {
     let folder = tempfile::tempdir().unwrap();
     let dir = folder.path();
-    let options = Options { ledger: Ledger::Bundled { mirrors: 0, control: true }, ..Options::small() };
+    let options = Options { ledger: Ledger::Bundled { nodes: 1, control: true }, ..Options::small() };
     let net = Plan::new(dir.join("net"), options).unwrap().start().await.unwrap();
     identity_file::write(&dir.join("funder.key"), net.plan().funder()).unwrap();
     fs::write(dir.join("scenario.toml"), SCENARIO).unwrap();

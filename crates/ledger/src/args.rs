@@ -12,7 +12,7 @@ const DEFAULT_CHAIN_ID: u64 = 31_337;
 const DEFAULT_FINALITY_DEPTH: u64 = 6;
 const DEFAULT_MIN_FREE_MB: u64 = 256;
 
-/// Run a ledger node: the block producer, or one of its mirrors.
+/// Run a ledger node: alone, or as one of three replicas.
 #[derive(Clone, Debug, Parser)]
 pub struct Args {
     /// Folder for the block log and its index.
@@ -52,24 +52,28 @@ pub struct Args {
     pub finality_depth: u64,
 
     /// Serve `ledger_reorg` on this loopback address. For fault tests only.
-    #[arg(long, value_name = "ADDR", conflicts_with = "follow")]
+    #[arg(long, value_name = "ADDR")]
     pub control: Option<SocketAddr>,
 
-    /// A mirror of this producer. Blocks become final only once some mirror has them on disk.
-    #[arg(long = "mirror", value_name = "URL", conflicts_with = "follow")]
-    pub mirrors: Vec<Url>,
+    /// Be one of these replicas. All must have the same list, and the same genesis options.
+    #[arg(long, value_name = "URL,URL,URL", value_delimiter = ',', requires_all = ["seat", "secret_file"])]
+    pub replicas: Vec<Url>,
 
-    /// Be a mirror of the producer at this URL. The genesis options must equal the producer's.
-    #[arg(long, value_name = "URL")]
-    pub follow: Option<Url>,
+    /// Which of the replicas this is, counting from 0.
+    #[arg(long, requires = "replicas")]
+    pub seat: Option<u64>,
 
-    /// Pause writing, and so producing, while the disk has less room than this.
+    /// A file with a secret that only the replicas know. Whoever has it can write blocks.
+    #[arg(long, value_name = "FILE", requires = "replicas")]
+    pub secret_file: Option<PathBuf>,
+
+    /// Write nothing while the disk has less room than this. A lone node pauses, and a replica exits.
     #[arg(long, default_value_t = DEFAULT_MIN_FREE_MB)]
     pub min_free_mb: u64,
 }
 
 impl Args {
-    /// A lone producer on a free loopback port, with every default.
+    /// A lone node on a free loopback port, with every default.
     pub fn local(data: impl Into<PathBuf>) -> Self {
         Self {
             data: data.into(),
@@ -82,8 +86,9 @@ impl Args {
             fund: Vec::new(),
             finality_depth: DEFAULT_FINALITY_DEPTH,
             control: None,
-            mirrors: Vec::new(),
-            follow: None,
+            replicas: Vec::new(),
+            seat: None,
+            secret_file: None,
             min_free_mb: DEFAULT_MIN_FREE_MB,
         }
     }

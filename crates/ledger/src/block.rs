@@ -1,4 +1,4 @@
-//! A sealed block: all that it did, in the form in which it is stored, mirrored and served.
+//! A sealed block: all that it did, in the form in which it is stored, replicated and served.
 
 use std::sync::{Arc, OnceLock};
 
@@ -156,6 +156,10 @@ impl Block {
         let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL)?;
         compressor.include_checksum(true)?;
         Ok(compressor.compress(&plain)?)
+    }
+
+    pub fn decode_all(records: &[impl AsRef<[u8]>]) -> Result<Vec<Arc<Self>>, StoreError> {
+        records.iter().map(|record| Self::decode(record.as_ref()).map(Arc::new)).collect()
     }
 
     pub fn decode(record: &[u8]) -> Result<Self, StoreError> {

@@ -15,9 +15,9 @@ use veilpay_node::{Server, TlsFiles};
 
 use crate::chain::Chain;
 use crate::finality::Rules;
-use crate::mirror::{self, Peer};
-use crate::node::{Node, Role, Stage};
-use crate::producer::{self, Fate, Inbox, Reorg};
+use crate::node::Node;
+use crate::producer::{self, Fate, Reorg};
+use crate::replica::{self, Replica};
 use crate::{Args, genesis, rpc, store};
 
 /// How long a stopping node waits for its last blocks to be written, and then for its files to close.
@@ -35,27 +35,28 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     ledger.stop().await
 }
 
-/// Starts a node in this process. A lone producer is ready when this returns; a mirror, or a producer
-/// that has mirrors, depends on other nodes, so wait for [`Ledger::ready`].
+/// Starts a node in this process. A lone node is ready when this returns; a replica depends on the
+/// others, so wait for [`Ledger::ready`].
 pub async fn start(args: Args) -> anyhow::Result<Ledger> {
     ensure!(args.block_ms > 0 && args.finality_depth > 0, "block_ms and finality_depth must be positive");
     ensure!(args.control.is_none_or(|addr| addr.ip().is_loopback()), "the control port must be on loopback");
-    let mirrors = args.mirrors.iter().cloned().map(Peer::new).collect::<anyhow::Result<Vec<_>>>()?;
-    let alone = mirrors.is_empty() && args.follow.is_none();
+    let alone = args.replicas.is_empty();
 
-    let rules =
-        Rules { chain_id: args.chain_id, depth: args.finality_depth, needs_mirror: !mirrors.is_empty() };
+    let rules = Rules { chain_id: args.chain_id, depth: args.finality_depth };
     let (genesis, folder) = (genesis::block(&args)?, args.data.clone());
     let min_free_bytes = args.min_free_mb.saturating_mul(1 << 20);
     let (view, disk, index) = spawn_blocking(move || store::recover(&folder, genesis, rules, min_free_bytes))
         .await?
         .with_context(|| format!("opening {}", args.data.display()))?;
+    replica::check_folder(&args, &view).with_context(|| format!("opening {}", args.data.display()))?;
     let chain = Chain::new(view);
-    let role = match args.follow {
-        Some(url) => Role::Mirror { producer: Peer::new(url)? },
-        None => Role::Producer(Arc::new(Inbox::new(chain.clone()))),
-    };
-    let node = Arc::new(Node::new(chain.clone(), role));
+    let (mut node, mut tasks) = (Node::new(chain.clone()), JoinSet::new());
+    if !alone {
+        let (replica, log_writer) = Replica::open(&args, &node)?;
+        node.replica = Some(replica);
+        tasks.spawn(log_writer.run(chain.clone()));
+    }
+    let node = Arc::new(node);
 
     let mut server = Server::bind(args.listen).await?;
     if let Some((certificate, key)) = args.tls_certificate.zip(args.tls_key) {
@@ -65,18 +66,17 @@ pub async fn start(args: Args) -> anyhow::Result<Ledger> {
     let (addr, control_addr) = (server.address(), control.as_ref().map(Server::address));
     tracing::info!(%addr, head = chain.view().head().number(), "ledger listening");
 
-    let mut tasks = JoinSet::new();
-    tasks.spawn(store::keep_written(chain.clone(), disk));
+    tasks.spawn(store::keep_written(chain.clone(), disk, alone));
     tasks.spawn(store::keep_indexed(chain.clone(), index, node.shutdown.clone()));
-    tasks.spawn(serve(server, rpc::routes().merge(mirror::routes()), node.clone()));
+    let replica_routes = node.replica.clone().map(replica::routes).unwrap_or_default();
+    tasks.spawn(serve(server, rpc::routes().merge(replica_routes), node.clone()));
     if let Some(control) = control {
         tasks.spawn(serve(control, rpc::control_routes(), node.clone()));
     }
-    match &node.role {
-        Role::Mirror { producer } => tasks.spawn(mirror::follow(node.clone(), producer.clone())),
-        Role::Producer(inbox) => {
-            tasks.spawn(lead(node.clone(), inbox.clone(), mirrors, Duration::from_millis(args.block_ms)))
-        }
+    let interval = Duration::from_millis(args.block_ms);
+    match node.replica.clone() {
+        Some(replica) => tasks.spawn(replica.run(node.clone(), interval)),
+        None => tasks.spawn(run_alone(node.clone(), interval)),
     };
 
     let supervisor = tokio::spawn(supervise(node.clone(), tasks));
@@ -114,15 +114,15 @@ impl Ledger {
 
     /// Waits until the node answers clients. Fails if it stops first; [`Self::stop`] then says why.
     pub async fn ready(&self) -> anyhow::Result<()> {
-        let mut stage = self.node.stage.subscribe();
-        let ready = self.node.shutdown.run_until_cancelled(stage.wait_for(|stage| *stage == Stage::Ready));
+        let mut ready = self.node.ready.subscribe();
+        let ready = self.node.shutdown.run_until_cancelled(ready.wait_for(|ready| *ready));
         ready.await.context("the ledger has stopped")??;
         Ok(())
     }
 
     /// What `ledger_reorg` does: replaces the newest `depth` blocks at once by as many others.
     pub async fn reorg(&self, depth: u64, fate: Fate, seed: u64) -> anyhow::Result<Reorg> {
-        self.node.inbox().context("a mirror cannot reorganize")?.reorg(depth, fate, seed).await
+        self.node.inbox.reorg(depth, fate, seed).await
     }
 
     /// Stops the node and frees its port and folder. Returns the error that stopped it, if one did.
@@ -141,49 +141,34 @@ impl Ledger {
     }
 }
 
-/// A producer's life: restore, seal one block, and only then answer clients (see `finality`).
-async fn lead(
-    node: Arc<Node>,
-    inbox: Arc<Inbox>,
-    mirrors: Vec<Peer>,
-    interval: Duration,
-) -> anyhow::Result<()> {
-    let chain = &node.chain;
-    mirror::restore(chain, &mirrors).await?;
-    node.stage.send_replace(Stage::CatchingUp);
-
-    let restart_height = chain.view().head().number();
+/// A lone node seals one block, and only then answers clients (see `finality`).
+async fn run_alone(node: Arc<Node>, interval: Duration) -> anyhow::Result<()> {
+    let restart_height = node.chain.view().head().number();
+    let shared = node.clone();
+    let producer = spawn_blocking(move || {
+        let Node { inbox, metrics, shutdown, .. } = &*shared;
+        producer::produce(inbox, metrics, interval, shutdown, &|blocks| Ok(inbox.adopt(blocks)?))
+    });
     let become_ready = async {
-        chain.when(|view| view.progress().durable() > restart_height).await;
-        node.stage.send_replace(Stage::Ready);
-        tracing::info!(finalized = chain.view().finalized(), "ledger ready");
+        node.chain.when(|view| view.progress().written > restart_height).await;
+        node.mark_ready();
         Ok(())
     };
-    let track = mirrors.into_iter().map(|mirror| mirror::track(chain.clone(), mirror));
-    let shared = node.clone();
-    let produce =
-        async { spawn_blocking(move || producer::produce(&inbox, &shared.metrics, interval)).await? };
-    tokio::try_join!(produce, become_ready, futures::future::try_join_all(track)).map(drop)
+    tokio::try_join!(async { producer.await? }, become_ready).map(drop)
 }
 
 /// Stops everything when asked to, or when any one task ends.
 async fn supervise(node: Arc<Node>, mut tasks: JoinSet<anyhow::Result<()>>) -> anyhow::Result<()> {
     // As a guard, this also frees the producer's thread when the runtime is dropped under the node.
-    let closer = CloseInbox(node.inbox().cloned());
+    let stop = node.shutdown.clone().drop_guard();
     let ended = node.shutdown.run_until_cancelled(tasks.join_next()).await.flatten();
-    node.shutdown.cancel();
-    drop(closer);
+    drop(stop);
+    if let Some(replica) = &node.replica {
+        timeout(STOP_TIMEOUT, replica.stop()).await.ok();
+    }
     timeout(STOP_TIMEOUT, node.chain.when(|view| view.unwritten().next().is_none())).await.ok();
     tasks.shutdown().await;
     ended.unwrap_or(Ok(Ok(())))?.inspect_err(|error| tracing::error!("the ledger halted: {error:#}"))
-}
-
-struct CloseInbox(Option<Arc<Inbox>>);
-
-impl Drop for CloseInbox {
-    fn drop(&mut self) {
-        self.0.iter().for_each(|inbox| inbox.close());
-    }
 }
 
 async fn serve(server: Server, routes: Router<Arc<Node>>, node: Arc<Node>) -> anyhow::Result<()> {

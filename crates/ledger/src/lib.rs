@@ -1,10 +1,10 @@
 //! A small, durable EVM node. It stands in for the chain that an application's users already have, so it
-//! has one block producer, finality at a fixed depth, no consensus and no state trie.
+//! has finality at a fixed depth and no state trie. It runs alone, or as one of three replicas.
 //!
 //! ```text
-//! rpc -> pool -> producer -> view -> store: log, then index
-//!  ^                          |  \-> mirror
-//!  +--------------------------+
+//! rpc -> pool -> producer -> (replica) -> view -> store: log, then index
+//!  ^                                       |
+//!  +---------------------------------------+
 //! ```
 //!
 //! `docs/ledger.md` describes the guarantees and the limits.
@@ -19,10 +19,10 @@ mod json;
 mod launch;
 mod limits;
 mod metrics;
-mod mirror;
 mod node;
 mod pool;
 mod producer;
+mod replica;
 mod rpc;
 mod state;
 mod store;

@@ -4,7 +4,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use crate::block::Block;
-use crate::view::View;
+use crate::node::Node;
+use crate::replica::Replica;
 
 #[derive(Default)]
 pub struct Metrics {
@@ -44,16 +45,33 @@ impl Metrics {
         self.sent_bytes.fetch_add(bytes as u64, Relaxed);
     }
 
-    pub fn render(&self, view: &View, pooled: usize) -> String {
+    pub fn render(&self, node: &Node) -> String {
+        let (view, pooled, replica) =
+            (node.chain.view(), node.inbox.pending_count(), node.replica.as_deref());
         let count = |counter: &AtomicU64| counter.load(Relaxed) as f64;
         let progress = view.progress();
         let rows = [
             ("head", "Height of the newest block", view.head().number() as f64),
             ("finalized", "Height of the newest final block", progress.finalized as f64),
             ("written", "Height synced to this node's log", progress.written as f64),
-            ("durable", "Height synced here and, with mirrors, on one of them", progress.durable() as f64),
             ("indexed", "Height merged into the index", view.indexed() as f64),
             ("pool_transactions", "Transactions in no sealed block", pooled as f64),
+            ("leading", "Whether this node produces the blocks", u8::from(node.inbox.is_producing()).into()),
+            (
+                "term",
+                "The replicas' term, which rises with each election",
+                replica.map_or(0, Replica::term) as f64,
+            ),
+            (
+                "consensus_log_entries",
+                "Entries in the engine's log",
+                replica.map_or(0, Replica::log_entries) as f64,
+            ),
+            (
+                "out_of_touch_seconds",
+                "Time since this node had all that was committed",
+                node.out_of_touch_for().as_secs_f64(),
+            ),
             ("blocks_total", "Blocks sealed on a tick", count(&self.blocks)),
             ("transactions_total", "Transactions in those blocks", count(&self.transactions)),
             ("gas_total", "Gas used in those blocks", count(&self.gas)),

@@ -1,46 +1,30 @@
 //! What the tasks of a running node share.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinError;
 use tokio_util::sync::CancellationToken;
 
 use crate::chain::Chain;
 use crate::metrics::Metrics;
-use crate::mirror::Peer;
 use crate::producer::Inbox;
+use crate::replica::Replica;
 
 const MAX_REQUEST_BYTES_IN_FLIGHT: usize = 1 << 30;
 const MAX_REPLY_BYTES_IN_THE_MAKING: usize = 1 << 30;
 const MAX_WEBSOCKETS: usize = 4_096;
-/// A mirror in good health hears from its producer at least every two seconds.
-const STALE_AFTER: Duration = Duration::from_secs(5);
-
-pub enum Role {
-    Producer(Arc<Inbox>),
-    Mirror { producer: Peer },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Stage {
-    /// A producer that has not yet heard from all its mirrors. It serves no blocks.
-    Restoring,
-    /// It serves other ledger nodes, but no clients: it might show them less than it once did.
-    CatchingUp,
-    Ready,
-}
 
 pub struct Node {
     pub chain: Chain,
-    pub role: Role,
-    pub stage: watch::Sender<Stage>,
-    /// When a mirror last knew that it had all that the producer had.
-    pub level_at: Mutex<Instant>,
+    pub inbox: Arc<Inbox>,
+    /// `None` on a lone node.
+    pub replica: Option<Arc<Replica>>,
+    /// Until this is set the node answers no client: it might show them less than it once did.
+    pub ready: watch::Sender<bool>,
     pub metrics: Metrics,
-    pub lanes: Lanes,
+    pub lanes: Arc<Lanes>,
     pub request_bytes: Semaphore,
     pub reply_bytes: Semaphore,
     pub websockets: Arc<Semaphore>,
@@ -48,18 +32,14 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(chain: Chain, role: Role) -> Self {
-        let stage = match role {
-            Role::Producer(_) => Stage::Restoring,
-            Role::Mirror { .. } => Stage::CatchingUp,
-        };
+    pub fn new(chain: Chain) -> Self {
         Self {
+            inbox: Arc::new(Inbox::new(chain.clone())),
             chain,
-            role,
-            stage: watch::Sender::new(stage),
-            level_at: Mutex::new(Instant::now()),
+            replica: None,
+            ready: watch::Sender::new(false),
             metrics: Metrics::default(),
-            lanes: Lanes::new(),
+            lanes: Arc::new(Lanes::new()),
             request_bytes: Semaphore::new(MAX_REQUEST_BYTES_IN_FLIGHT),
             reply_bytes: Semaphore::new(MAX_REPLY_BYTES_IN_THE_MAKING),
             websockets: Arc::new(Semaphore::new(MAX_WEBSOCKETS)),
@@ -67,20 +47,18 @@ impl Node {
         }
     }
 
-    pub fn stage(&self) -> Stage {
-        *self.stage.borrow()
+    pub fn is_ready(&self) -> bool {
+        *self.ready.borrow()
     }
 
-    /// Whether the chain may have moved on, or to another fork, without this node.
-    pub fn is_stale(&self) -> bool {
-        self.inbox().is_none() && self.level_at.lock().elapsed() > STALE_AFTER
-    }
-
-    pub fn inbox(&self) -> Option<&Arc<Inbox>> {
-        match &self.role {
-            Role::Producer(inbox) => Some(inbox),
-            Role::Mirror { .. } => None,
+    pub fn mark_ready(&self) {
+        if !self.ready.send_replace(true) {
+            tracing::info!(finalized = self.chain.view().finalized(), "ledger ready");
         }
+    }
+
+    pub fn out_of_touch_for(&self) -> Duration {
+        self.replica.as_deref().map_or(Duration::ZERO, Replica::out_of_touch_for)
     }
 }
 
@@ -91,7 +69,7 @@ pub struct Lanes {
     pub raw_receipts: Lane,
     pub simulations: Lane,
     pub searches: Lane,
-    pub mirrors: Lane,
+    pub transfers: Lane,
 }
 
 impl Lanes {
@@ -104,7 +82,7 @@ impl Lanes {
             raw_receipts: lane(64),
             simulations: lane(cores),
             searches: lane(cores / 2),
-            mirrors: lane(8),
+            transfers: lane(8),
         }
     }
 }

@@ -21,7 +21,7 @@ pub struct Transaction {
 }
 
 /// Why a transaction was turned away. Client libraries match on geth's wording, so it is kept.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, thiserror::Error)]
 pub enum Rejection {
     #[error("oversized data")]
     Oversized,

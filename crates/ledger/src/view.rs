@@ -145,7 +145,7 @@ impl View {
     }
 
     /// Makes consecutive `blocks` the end of the chain, in place of any at their heights or above. Every
-    /// new block and every reorganization comes through here, on producers and mirrors alike.
+    /// new block and every reorganization comes through here, on every replica alike.
     pub fn extend(&mut self, blocks: Vec<Arc<Block>>) -> Result<(), ExtendError> {
         let Some(first) = blocks.first().map(|block| block.number()) else { return Ok(()) };
         if first <= self.finalized() {
@@ -184,19 +184,6 @@ impl View {
         }
     }
 
-    /// Ignored if the mirror is on another fork.
-    pub fn mark_mirrored(&mut self, number: u64, hash: B256) {
-        if self.is_recent(number, hash) {
-            self.progress.mirrored = self.progress.mirrored.max(number);
-            self.advance_finality();
-        }
-    }
-
-    /// Forgets which blocks that are not final the mirrors have, until they say so again.
-    pub fn doubt_mirrors(&mut self) {
-        self.progress.mirrored = self.finalized();
-    }
-
     /// `index` must include the block that [`Self::next_to_index`] named, and no later one.
     pub fn mark_indexed(&mut self, index: IndexSnapshot) {
         self.recent.pop_front();
@@ -208,7 +195,7 @@ impl View {
     }
 
     fn advance_finality(&mut self) {
-        let stored_floor = self.recent_block(self.progress.durable()).map_or(0, |block| block.stamp.floor);
+        let stored_floor = self.recent_block(self.progress.written).map_or(0, |block| block.stamp.floor);
         self.progress.advance(self.head().number(), stored_floor);
     }
 }

@@ -6,7 +6,8 @@ use anyhow::Result;
 use veilpay_node::{NodeConfig, network_file};
 use veilpay_protocol::Network;
 
-use crate::{NodeId, NodePlan, Pad, Plan, Role, plan::RegistrarPlan};
+use crate::plan::{REPLICAS_SECRET, RegistrarPlan};
+use crate::{NodeId, NodePlan, Pad, Plan, Role};
 
 const CHAIN_ID: u64 = 31_415;
 
@@ -35,11 +36,12 @@ pub(crate) fn command(plan: &Plan, node: &NodePlan) -> Command {
     flag("--block-ms", &plan.options().block_ms);
     flag("--fund", &plan.funder().address());
     let url_of = |peer: &NodePlan| node.peer_urls.get(&peer.id).unwrap_or(&peer.url).clone();
-    if node.id == NodeId::LEDGER {
-        plan.control.inspect(|address| flag("--control", address));
-        plan.nodes_of(Role::Ledger).skip(1).for_each(|mirror| flag("--mirror", &url_of(mirror)));
-    } else {
-        flag("--follow", &url_of(plan.node(NodeId::LEDGER)));
+    plan.controls.get(node.id.index).inspect(|address| flag("--control", address));
+    let replicas: Vec<_> = plan.nodes_of(Role::Ledger).map(url_of).collect();
+    if replicas.len() > 1 {
+        flag("--replicas", &replicas.join(","));
+        flag("--seat", &node.id.index);
+        flag("--secret-file", &plan.dir().join(REPLICAS_SECRET).display());
     }
     command
 }

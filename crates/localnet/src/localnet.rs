@@ -12,7 +12,7 @@ use veilpay_node::network_file;
 use veilpay_protocol::{Identity, Network};
 
 use crate::{
-    Ledger, NodeId, NodePlan, Pad, Plan, Role,
+    NodeId, NodePlan, Pad, Plan, Role,
     deployment::{self, Deployment},
     launch,
     nodes::Nodes,
@@ -37,10 +37,7 @@ impl Localnet {
         start_all(&nodes, plan.nodes_of(Role::Ledger)).await?;
 
         // Not the advertised URL: set-up must work whatever a test puts in front of the ledger.
-        let rpc = Rpc::new(&match &plan.options().ledger {
-            Ledger::Bundled { .. } => plan.node(NodeId::LEDGER).direct_url(),
-            Ledger::External { url, .. } => url.clone(),
-        })?;
+        let rpc = Rpc::new(plan.direct_ledger_url())?;
         let watcher = Watcher::start(rpc.clone()).await.context("cannot reach the ledger")?;
         let funder = Sender::new(&watcher, Arc::new(plan.funder().clone()));
 
@@ -57,7 +54,7 @@ impl Localnet {
                 deployment::deploy(&funder, &committee).await?
             }
         };
-        let network = committee.on(plan.ledger_url(), deployment);
+        let network = committee.on(&plan.ledger_url(), deployment);
         network_file::write(&plan.network_file(), &network)?;
 
         tracing::info!("starting {} nodes, and waiting for the key", members().count());

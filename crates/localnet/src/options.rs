@@ -38,7 +38,7 @@ pub enum Registrar {
 #[derive(Clone, Debug)]
 pub enum Ledger {
     /// `control` opens the port through which the ledger can be told to reorganize.
-    Bundled { mirrors: usize, control: bool },
+    Bundled { nodes: usize, control: bool },
     /// Any EVM chain with a `finalized` tag, and an account on it that pays for everything.
     External { url: String, funder: Identity },
 }
@@ -54,7 +54,7 @@ impl Default for Options {
             gateways: 3,
             registrar: Registrar::None,
             pad: Pad { mode: PadMode::Cpu, slots: 2, add_ms: 0.0, mul_ms: 0.0, input_ms: 0.0 },
-            ledger: Ledger::Bundled { mirrors: 0, control: false },
+            ledger: Ledger::Bundled { nodes: 1, control: false },
             block_ms: 1000,
         }
     }
@@ -78,6 +78,9 @@ impl Options {
     pub fn validate(&self) -> Result<()> {
         Network::check_committee("operators", self.operator_quorum, self.operators)?;
         Network::check_committee("key nodes", self.key_threshold, self.key_nodes)?;
+        if let Ledger::Bundled { nodes, .. } = self.ledger {
+            ensure!(nodes == 1 || nodes == 3, "the ledger runs as 1 node or as 3");
+        }
         ensure!(self.gateways > 0, "a network needs a gateway");
         Ok(())
     }

@@ -14,7 +14,10 @@ use veilpay_protocol::{Address, GatewayInfo, Identity, KeyNodeInfo, OperatorInfo
 
 use crate::{Ledger, Localnet, Options, Ports, Registrar, Role, deployment::Committee};
 
-/// Ledger 0 produces the blocks, and further ledgers are its mirrors.
+/// What the ledger's replicas know each other by.
+pub(crate) const REPLICAS_SECRET: &str = "ledger-secret.key";
+
+/// A ledger node's index is its seat among the replicas, whichever of them leads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct NodeId {
     pub role: Role,
@@ -97,7 +100,8 @@ pub struct Plan {
     options: Options,
     nodes: BTreeMap<NodeId, NodePlan>,
     funder: Identity,
-    pub(crate) control: Option<SocketAddr>,
+    /// One for each ledger node, or none.
+    pub(crate) controls: Vec<SocketAddr>,
     pub(crate) registrar: Option<RegistrarPlan>,
     ports: Mutex<Ports>,
 }
@@ -109,9 +113,7 @@ impl Plan {
         let dir = std::path::absolute(dir)?;
         let mut ports = Ports::new(&dir);
         let (ledgers, control, funder) = match &options.ledger {
-            Ledger::Bundled { mirrors, control } => {
-                (1 + mirrors, *control, keep_identity(&dir, "funder.key")?)
-            }
+            Ledger::Bundled { nodes, control } => (*nodes, *control, keep_identity(&dir, "funder.key")?),
             Ledger::External { funder, .. } => (0, false, funder.clone()),
         };
         let counts = [
@@ -138,14 +140,17 @@ impl Plan {
             };
             nodes.insert(id, node);
         }
-        let control = control.then(|| ports.take()).transpose()?;
+        let controls = (0..ledgers).filter(|_| control).map(|_| ports.take()).collect::<Result<_>>()?;
+        if ledgers > 1 {
+            keep_identity(&dir, REPLICAS_SECRET)?;
+        }
         let mut registrar = None;
         if options.registrar == Registrar::OnRequest {
             let dir = dir.join("registrar");
             let account = keep_identity(&dir, "identity.key")?.address();
             registrar = Some(RegistrarPlan { dir, account, listen: ports.take()? });
         }
-        Ok(Self { dir, options, nodes, funder, control, registrar, ports: Mutex::new(ports) })
+        Ok(Self { dir, options, nodes, funder, controls, registrar, ports: Mutex::new(ports) })
     }
 
     /// Starts the ledger, deploys the contracts unless they are there, starts every other node, and waits
@@ -201,17 +206,32 @@ impl Plan {
         self.ports.lock().take()
     }
 
-    /// The ledger's endpoint, as the network file gives it.
-    pub fn ledger_url(&self) -> &str {
+    /// The ledger's endpoints, as the network file gives them.
+    pub fn ledger_url(&self) -> String {
+        self.ledger_urls(|node| node.url.clone())
+    }
+
+    /// The same, past whatever stands in front of them.
+    pub fn direct_ledger_url(&self) -> String {
+        self.ledger_urls(NodePlan::direct_url)
+    }
+
+    fn ledger_urls(&self, url_of: impl Fn(&NodePlan) -> String) -> String {
         match &self.options.ledger {
-            Ledger::Bundled { .. } => &self.node(NodeId::LEDGER).url,
-            Ledger::External { url, .. } => url,
+            Ledger::Bundled { .. } => self.nodes_of(Role::Ledger).map(url_of).collect::<Vec<_>>().join(","),
+            Ledger::External { url, .. } => url.clone(),
         }
     }
 
-    /// The bundled ledger's control port, if it was asked for.
+    /// A ledger node's control port, if it was asked for. Only the leader's takes orders.
+    pub fn control_url_of(&self, node: NodeId) -> Option<String> {
+        self.controls.get(node.index).map(|address| format!("http://{address}"))
+    }
+
+    /// Every ledger node's control port.
     pub fn control_url(&self) -> Option<String> {
-        self.control.map(|address| format!("http://{address}"))
+        let urls = self.nodes_of(Role::Ledger).filter_map(|node| self.control_url_of(node.id));
+        urls.reduce(|list, url| format!("{list},{url}"))
     }
 
     /// The members at their advertised URLs, or at those that `detours` gives.

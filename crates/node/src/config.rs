@@ -19,7 +19,7 @@ pub struct NodeConfig {
     /// The data folder. It is created if it is missing.
     pub data: PathBuf,
     pub listen: SocketAddr,
-    /// This party's own ledger endpoint, in place of the one in the network file.
+    /// This party's own ledger endpoints, with commas between them, in place of those in the network file.
     pub ledger: Option<String>,
     /// Threads for network IO. Roles run their heavy work on threads of their own.
     pub io_threads: Option<usize>,

@@ -15,7 +15,8 @@ pub(crate) const MAX_COMMITTEE: usize = 64;
 #[serde(deny_unknown_fields)]
 pub struct Network {
     pub chain_id: u64,
-    /// The JSON-RPC endpoint for those who have none of their own.
+    /// The JSON-RPC endpoint for those who have none of their own. A ledger with replicas has several, with
+    /// commas between them.
     pub ledger: String,
     /// No block before this one holds an event of the contracts.
     pub deployed_at: u64,

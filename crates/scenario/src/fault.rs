@@ -163,15 +163,15 @@ impl Scenario {
         all
     }
 
-    /// Whether the ledger loses its disk or has a stale replica, and so must run with its two mirrors.
-    pub fn needs_mirrors(&self) -> bool {
+    /// Whether the ledger loses its disk or has a stale replica, and so must run as three replicas.
+    pub fn needs_replicas(&self) -> bool {
         let needs_one = |kind| matches!(kind, FaultKind::Wipe | FaultKind::Rewind | FaultKind::Stale);
         self.faults.iter().any(|fault| fault.role == Role::Ledger && needs_one(fault.kind))
     }
 
     /// How many nodes the ledger has: what the file says, or else the fewest that its faults need.
     pub fn ledger_nodes(&self) -> usize {
-        self.ledger.nodes.unwrap_or(if self.needs_mirrors() { LEDGER_REPLICAS } else { 1 })
+        self.ledger.nodes.unwrap_or(if self.needs_replicas() { LEDGER_REPLICAS } else { 1 })
     }
 
     /// The nodes of a role that no fault ever touches.

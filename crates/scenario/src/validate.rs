@@ -109,7 +109,7 @@ impl Scenario {
         let ledger_nodes = self.ledger_nodes();
         require([1, LEDGER_REPLICAS].contains(&ledger_nodes), "ledger.nodes", ledger_nodes, "1 or 3")?;
         let expected = "3, since a fault wipes or rewinds the ledger, or makes a replica stale";
-        require(ledger_nodes > 1 || !self.needs_mirrors(), "ledger.nodes", ledger_nodes, expected)?;
+        require(ledger_nodes > 1 || !self.needs_replicas(), "ledger.nodes", ledger_nodes, expected)?;
         positive("pad.slots", self.pad.slots as f64)?;
         not_negative("pad.add_ms", self.pad.add_ms)?;
         not_negative("pad.mul_ms", self.pad.mul_ms)?;

@@ -25,7 +25,7 @@ type Sample = { payroll: Address; employer: Person; auditor: Person; workers: Pe
 export type Localnet = Awaited<ReturnType<typeof startLocalnet>>
 
 /** Three of four operators make a quorum, and so do three of four key nodes. */
-const SHAPE = '--operators 4 --key-nodes 4 --gateways 2 --block-ms 250 --pad-scale 0'
+export const SHAPE = '--operators 4 --key-nodes 4 --gateways 2 --block-ms 250 --pad-scale 0'
 
 export async function startLocalnet(shape = SHAPE) {
   const dir = mkdtempSync(join(tmpdir(), 'veilpay-'))

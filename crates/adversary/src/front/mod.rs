@@ -1,5 +1,6 @@
 //! An HTTP proxy before one node, which sees every reply before it leaves.
 
+mod finality;
 mod key_node;
 mod operator;
 mod seen;

@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
-use veilpay_chain::{Rpc, Tag};
+use veilpay_chain::Rpc;
 use veilpay_checker::{Record, Recorder, Released};
+
+use super::finality::Finality;
 
 const QUEUE_REPLIES: usize = 1 << 16;
 const ASK_EVERY: Duration = Duration::from_millis(20);
@@ -42,12 +44,12 @@ impl ShareLog {
 }
 
 async fn stamp(mut items: mpsc::Receiver<Item>, ledger: Rpc, recorder: Recorder) {
-    let mut gathered = Vec::new();
+    let (mut gathered, mut finality) = (Vec::new(), Finality::new(&ledger));
     while items.recv_many(&mut gathered, QUEUE_REPLIES).await > 0 {
         let finalized = loop {
-            match ledger.header(Tag::Finalized).await {
-                Ok(header) => break header.number,
-                Err(_) => sleep(ASK_EVERY).await,
+            match finality.highest().await {
+                Some(number) => break number,
+                None => sleep(ASK_EVERY).await,
             }
         };
         for item in gathered.drain(..) {

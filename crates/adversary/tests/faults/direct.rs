@@ -59,7 +59,7 @@ fn is_ready(state: &ShareState) -> bool {
 
 impl Bench {
     async fn start(faults: &[(NodeId, FaultKind)]) -> Self {
-        let ledger = Ledger::Bundled { mirrors: 0, control: true };
+        let ledger = Ledger::Bundled { nodes: 1, control: true };
         let options =
             Options { key_nodes: KEY_NODES, key_threshold: 9, ledger, block_ms: 300, ..Options::small() };
         let scene = Scene::start(options, faults).await;

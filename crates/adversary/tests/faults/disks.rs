@@ -7,7 +7,7 @@ use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tokio::time::sleep;
 use veilpay_chain::Tag;
 use veilpay_localnet::{Ledger, NodeId, Options, Role};
-use veilpay_scenario::FaultKind::{Kill, Rewind, Wipe};
+use veilpay_scenario::FaultKind::{Cut, Kill, Pause, Rewind, Wipe};
 
 use crate::scene::{A_WHILE, Scene, each, eventually, full};
 
@@ -66,9 +66,9 @@ async fn operators_that_all_lost_their_disks_compute_again_what_none_can_adopt()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_ledger_with_mirrors_loses_its_disk_and_no_finalized_block() {
+async fn a_ledger_with_replicas_loses_its_leaders_disk_and_no_finalized_block() {
     let faults = [Wipe, Rewind].map(|kind| (NodeId::LEDGER, kind));
-    let options = Options { ledger: Ledger::Bundled { mirrors: 2, control: false }, ..Options::small() };
+    let options = Options { ledger: Ledger::Bundled { nodes: 3, control: false }, ..Options::small() };
     let scene = Scene::start(options, &faults).await;
     scene.bed.prepare().await.unwrap();
     let mut sums = Vec::new();
@@ -82,8 +82,26 @@ async fn a_ledger_with_mirrors_loses_its_disk_and_no_finalized_block() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn values_are_computed_and_read_while_the_ledgers_leader_is_dead_frozen_or_cut_off() {
+    let faults = [Kill, Pause, Cut].map(|kind| (NodeId::LEDGER, kind));
+    let options = Options { ledger: Ledger::Bundled { nodes: 3, control: false }, ..Options::small() };
+    let scene = Scene::start(options, &faults).await;
+    let mut sums = Vec::new();
+    for fault in faults {
+        scene.inflict(&[fault]).await;
+        sums.push(scene.user.compute(100, 5).await);
+        scene.user.read(sums[sums.len() - 1]).await;
+        scene.heal(&[fault]).await;
+        for replica in scene.net().plan().nodes_of(Role::Ledger) {
+            scene.net().wait_ready(replica.id).await.unwrap();
+        }
+    }
+    scene.finish(&sums).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_ledger_that_rewrites_finalized_blocks_makes_every_node_halt_with_an_alarm() {
-    // Without mirrors, a ledger that is given an old disk makes other blocks at the same heights.
+    // Without replicas, a ledger that is given an old disk makes other blocks at the same heights.
     let fault = (NodeId::LEDGER, Rewind);
     let scene = Scene::start(Options::small(), &[fault]).await;
     scene.bed.prepare().await.unwrap();

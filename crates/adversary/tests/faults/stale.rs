@@ -63,7 +63,7 @@ async fn ask_after_flushing(key_node: &Peer, id: RequestId, block: u64) -> Share
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stale_backend_gets_no_shares_released_for_an_abandoned_request_and_halts_no_key_node() {
-    let options = Options { ledger: Ledger::Bundled { mirrors: 2, control: true }, ..Options::small() };
+    let options = Options { ledger: Ledger::Bundled { nodes: 3, control: true }, ..Options::small() };
     let crashes = each(NodeId::key, 0..options.key_nodes, Kill);
     let scene = Scene::start(options, &[&STALE[..], &crashes].concat()).await;
     let old = scene.user.compute(100, 5).await;

@@ -19,7 +19,7 @@ const TRIES: u8 = 12;
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stale_backend_hides_no_run_from_an_employer_and_no_grant_from_a_revocation() {
     let stale = [(NodeId::LEDGER, Stale)];
-    let options = Options { ledger: Ledger::Bundled { mirrors: 2, control: true }, ..Options::small() };
+    let options = Options { ledger: Ledger::Bundled { nodes: 3, control: true }, ..Options::small() };
     let scene = Scene::start(options, &stale).await;
     let (net, identity) = (scene.net(), scene.user.identity.clone());
     let balancer = Rpc::new(net.plan().node(NodeId::key(0)).ledger_url.as_ref().unwrap()).unwrap();

@@ -61,13 +61,15 @@ async fn poll(rpc: &Rpc, new_head: &Notify, tips: &watch::Sender<Option<Tips>>) 
 }
 
 async fn subscribe(rpc: &Rpc, new_head: &Notify) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
-    let url = rpc.url().as_str().replacen("http", "ws", 1);
+    let endpoint = rpc.url();
+    let url = endpoint.as_str().replacen("http", "ws", 1);
     let tls = Connector::Rustls(veilpay_node::tls::client_config());
     let connect = tokio_tungstenite::connect_async_tls_with_config(url, None, true, Some(tls));
     let (mut socket, _) = timeout(SUBSCRIPTION_SILENCE, connect).await??;
     let call = json!({ "jsonrpc": "2.0", "id": 0, "method": "eth_subscribe", "params": ["newHeads"] });
     socket.send(Message::text(call.to_string())).await?;
-    loop {
+    // Another replica may announce a block before the one that is polled has it.
+    while rpc.url() == endpoint {
         let message = match timeout(SUBSCRIPTION_SILENCE, socket.next()).await {
             Ok(message) => message,
             Err(_) => {
@@ -78,4 +80,5 @@ async fn subscribe(rpc: &Rpc, new_head: &Notify) -> Result<(), Box<dyn std::erro
         message.ok_or("the ledger closed it")??;
         new_head.notify_one();
     }
+    Ok(())
 }

@@ -3,25 +3,26 @@
 mod error;
 mod eth;
 mod headers;
+mod replicas;
 
 use std::io::Read;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use reqwest::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
-use reqwest::{Response, Url};
+use reqwest::Url;
+use reqwest::header::CONTENT_ENCODING;
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 pub use error::{Rejection, Revert, RpcError};
 pub use eth::Tag;
 use headers::Furthest;
 pub use headers::Header;
+use replicas::Replicas;
 
 use crate::{FinalHashes, MAX_FORK_BLOCKS};
 
@@ -40,7 +41,7 @@ const INLINE_PARSE_BYTES: usize = 16 << 10;
 const RETRIES_WHILE_MISSING: u32 = 24;
 const RETRY_PAUSE_STEP: Duration = Duration::from_micros(500);
 
-/// A ledger endpoint. Clones share their connections.
+/// A ledger's endpoint, or those of its replicas. Clones share their connections.
 #[derive(Clone, Debug)]
 pub struct Rpc {
     endpoint: Arc<Endpoint>,
@@ -49,7 +50,7 @@ pub struct Rpc {
 
 #[derive(Debug)]
 struct Endpoint {
-    url: Url,
+    replicas: Replicas,
     http: reqwest::Client,
     /// Cleared once the endpoint turns out not to serve `debug_getRawReceipts`.
     has_raw_receipts: AtomicBool,
@@ -79,18 +80,16 @@ impl<T> Envelope<T> {
 }
 
 impl Rpc {
-    /// Makes no connection yet, so it fails only on a malformed URL.
+    /// Takes one URL, or several with commas between them. Makes no connection yet, so it fails only on a malformed URL.
     pub fn new(url: impl AsRef<str>) -> Result<Self, RpcError> {
-        let url = url.as_ref();
-        let url =
-            Url::parse(url).map_err(|error| RpcError::Unreachable(format!("bad URL {url}: {error}")))?;
+        let replicas = Replicas::parse(url.as_ref())?;
         let http = veilpay_node::http::builder()
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS)
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build()?;
         let endpoint = Endpoint {
-            url,
+            replicas,
             http,
             has_raw_receipts: AtomicBool::new(true),
             has_final_hashes: AtomicBool::new(true),
@@ -106,8 +105,9 @@ impl Rpc {
         Self { endpoint: self.endpoint.clone(), timeout }
     }
 
+    /// The endpoint that is in use now.
     pub fn url(&self) -> &Url {
-        &self.endpoint.url
+        self.endpoint.replicas.url(self.endpoint.replicas.current())
     }
 
     /// Calls any method. A `null` result, or a block that the backend lacks, is `None`.
@@ -149,37 +149,12 @@ impl Rpc {
         MIN_PATIENCE + 2 * Duration::from_millis(self.endpoint.latency_ms.load(Ordering::Relaxed))
     }
 
-    /// A slow endpoint and a connection that has silently died look alike. So a read that gets no reply is
-    /// repeated on another connection while the first is still awaited, and whichever ends first counts.
-    async fn send(&self, method: &str, body: &Value) -> Result<Response, RpcError> {
-        let attempt = async || {
-            let (request, started) = (self.endpoint.http.post(self.endpoint.url.clone()), Instant::now());
-            let response = self.in_time(request.header(ACCEPT_ENCODING, "zstd").json(body).send()).await?;
-            self.endpoint.latency_ms.store(started.elapsed().as_millis() as u64, Ordering::Relaxed);
-            Ok(response)
-        };
-        if !is_read(method) {
-            return attempt().await;
-        }
-        let (mut attempts, mut patience) = (FuturesUnordered::new(), self.patience());
-        loop {
-            attempts.push(attempt());
-            if let Ok(Some(outcome)) = timeout(patience, attempts.next()).await {
-                return outcome;
-            }
-            // Headers are cheap, and are how a healed link is noticed. Other reads could add to an overload.
-            if !method.starts_with("eth_getBlockBy") {
-                patience *= 2;
-            }
-        }
-    }
-
     async fn post<T: DeserializeOwned + Send + 'static>(
         &self,
         method: &str,
         body: &Value,
     ) -> Result<T, RpcError> {
-        let mut response = self.send(method, body).await?;
+        let (mut response, was_repeated) = self.send(method, body).await?;
         let status = response.status();
         let compressed = response.headers().get(CONTENT_ENCODING).is_some_and(|encoding| encoding == "zstd");
         let mut bytes = Vec::new();
@@ -188,6 +163,12 @@ impl Rpc {
                 return Err(RpcError::malformed("the reply is too long"));
             }
             bytes.extend_from_slice(&chunk);
+        }
+        // An earlier endpoint may have taken the transaction, so a later one's refusal proves nothing.
+        let is_refusal =
+            || parse::<Envelope<IgnoredAny>>(&bytes, compressed).is_ok_and(|reply| reply.error.is_some());
+        if was_repeated && !is_read(method) && is_refusal() {
+            return Err(RpcError::TimedOut);
         }
         let parsed = if bytes.len() <= INLINE_PARSE_BYTES {
             parse(&bytes, compressed)

@@ -40,11 +40,11 @@ pub struct Shape {
     /// The bundled ledger's block interval
     #[arg(long, default_value_t = 1000, value_name = "MS")]
     block_ms: u64,
-    /// Mirrors of the bundled ledger
-    #[arg(long, default_value_t = 0, value_name = "COUNT")]
-    mirrors: usize,
+    /// Nodes of the bundled ledger: 1, or 3 replicas that survive the loss of one
+    #[arg(long, default_value_t = 1, value_name = "COUNT")]
+    ledger_nodes: usize,
     /// Use this EVM chain instead of the bundled ledger
-    #[arg(long, requires = "funder", conflicts_with_all = ["block_ms", "mirrors"], value_name = "URL")]
+    #[arg(long, requires = "funder", conflicts_with_all = ["block_ms", "ledger_nodes"], value_name = "URL")]
     ledger: Option<String>,
     /// The key of an account on that chain, which pays for deployment and every node's gas
     #[arg(long, requires = "ledger", value_name = "FILE")]
@@ -87,7 +87,7 @@ impl Shape {
             },
             ledger: match self.ledger.clone().zip(self.funder.as_ref()) {
                 Some((url, funder)) => Ledger::External { url, funder: identity_file::read(funder)? },
-                None => Ledger::Bundled { mirrors: self.mirrors, control: false },
+                None => Ledger::Bundled { nodes: self.ledger_nodes, control: false },
             },
             block_ms: self.block_ms,
         };

@@ -9,7 +9,7 @@ use crate::support::network::{TestNet, eventually};
 #[tokio::test(flavor = "multi_thread")]
 async fn a_ledger_that_rewrites_finalized_blocks_halts_every_node_with_an_alarm() {
     let net = TestNet::start(Options::small()).await;
-    // With no mirror to restore from, it starts a different chain under the same name.
+    // With no other replica to restore from, it starts a different chain under the same name.
     net.wipe(NodeId::LEDGER).unwrap();
     net.start(NodeId::LEDGER).unwrap();
 

@@ -31,7 +31,7 @@ pub struct Office {
 
 impl Office {
     pub async fn open() -> Self {
-        let ledger = Ledger::Bundled { mirrors: 0, control: true };
+        let ledger = Ledger::Bundled { nodes: 1, control: true };
         let net = TestNet::start(Options { ledger, ..Options::small() }).await;
         let mut office = Self { net, dir: tempfile::tempdir().unwrap(), payroll: String::new() };
         office.net.fund(&[office.party("boss")]).await.unwrap();

@@ -36,7 +36,7 @@ async fn a_gateway_spends_no_gas_on_strangers_or_on_a_request_that_is_already_on
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_largest_requests_are_served_through_reorganizations_and_the_restart_of_their_only_gateway() {
-    let ledger = Ledger::Bundled { mirrors: 0, control: true };
+    let ledger = Ledger::Bundled { nodes: 1, control: true };
     let net = TestNet::start(Options { gateways: 1, ledger, block_ms: 500, ..Options::small() }).await;
     let control = Rpc::new(net.plan().control_url().unwrap()).unwrap();
     let calculator = Calculator::deploy(&net).await;

@@ -275,6 +275,15 @@ impl Pool {
         self.turns.next_block();
     }
 
+    /// For a pool from which nothing is taken, whose line of senders would only grow. [`Self::reopen`] undoes it.
+    pub fn forget_turns(&mut self) {
+        self.turns = Turns::default();
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self::new(self.capacity_bytes, self.head);
+    }
+
     /// The open block was thrown away, and account nonces may have changed: everyone gets another turn.
     pub fn reopen(&mut self) {
         self.turns.next_block();

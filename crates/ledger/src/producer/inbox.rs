@@ -1,18 +1,21 @@
-//! How other threads reach the producer: the pool, and requests to reorganize or stop.
+//! How other threads reach the producer: the pool, and requests to reorganize. New blocks come through here too.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use alloy_primitives::{Address, B256, Bytes};
-use anyhow::Context;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
+use super::Deposed;
 use super::reorg::{Fate, Reorg};
+use crate::block::Block;
 use crate::chain::Chain;
 use crate::pool::Pool;
 use crate::state::State;
 use crate::store::StoreError;
 use crate::transaction::{Rejection, Transaction};
+use crate::view::ExtendError;
 
 /// Anyone may have a sender's transactions listed, and a sender may hold a large part of the pool.
 const MAX_LISTED_BYTES: usize = 4 << 20;
@@ -28,14 +31,15 @@ pub(super) struct ReorgOrder {
 pub(super) struct Mail {
     pub pool: Pool,
     pub reorg: Option<ReorgOrder>,
-    pub closed: bool,
 }
 
-/// The producer changes the head only while it holds `mail`. Whoever holds it therefore finds each
+/// The head changes only while `mail` is held. Whoever holds it therefore finds each
 /// transaction either in the pool or in the chain, never between the two.
 pub struct Inbox {
     pub(super) chain: Chain,
     pub(super) mail: Mutex<Mail>,
+    /// Changes only while `mail` is held, and can be read without waiting for that.
+    pub(super) is_producing: AtomicBool,
     pub(super) bell: Condvar,
     one_reorg_at_a_time: tokio::sync::Mutex<()>,
 }
@@ -43,30 +47,64 @@ pub struct Inbox {
 impl Inbox {
     pub fn new(chain: Chain) -> Self {
         let pool = Pool::new(POOL_BYTES, chain.view().head().number());
-        let mail = Mutex::new(Mail { pool, reorg: None, closed: false });
-        Self { chain, mail, bell: Condvar::new(), one_reorg_at_a_time: tokio::sync::Mutex::new(()) }
+        let mail = Mutex::new(Mail { pool, reorg: None });
+        Self {
+            chain,
+            mail,
+            is_producing: false.into(),
+            bell: Condvar::new(),
+            one_reorg_at_a_time: tokio::sync::Mutex::new(()),
+        }
+    }
+
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    pub fn is_producing(&self) -> bool {
+        self.is_producing.load(Relaxed)
     }
 
     /// Sending a known transaction again succeeds, so a client may retry blindly. The signature is
     /// checked on the caller's thread.
-    pub fn submit(&self, raw: Bytes) -> Result<Result<B256, Rejection>, StoreError> {
-        let tx = match Transaction::verify(raw, self.chain.view().rules().chain_id) {
-            Ok(tx) => tx,
-            Err(rejection) => return Ok(Err(rejection)),
-        };
-        let hash = tx.hash;
+    pub fn submit(&self, raw: Bytes) -> Result<Result<Arc<Transaction>, Rejection>, StoreError> {
+        match Transaction::verify(raw, self.chain.view().rules().chain_id).map(Arc::new) {
+            Ok(tx) => Ok(self.admit(&tx)?.map(|()| tx)),
+            Err(rejection) => Ok(Err(rejection)),
+        }
+    }
+
+    pub fn admit(&self, tx: &Arc<Transaction>) -> Result<Result<(), Rejection>, StoreError> {
         let mut mail = self.mail.lock();
         let view = self.chain.view();
         let account = State::latest(&view).account(tx.sender)?;
-        if tx.nonce() < account.nonce && view.block_with_transaction(hash)?.is_some() {
-            return Ok(Ok(hash));
+        if tx.nonce() < account.nonce && view.block_with_transaction(tx.hash)?.is_some() {
+            return Ok(Ok(()));
         }
         if tx.nonce() >= account.nonce && tx.max_cost_wei() > account.balance {
             return Ok(Err(Rejection::InsufficientFunds));
         }
-        let admitted = mail.pool.insert(Arc::new(tx), account.nonce);
+        let admitted = mail.pool.insert(tx.clone(), account.nonce);
         self.bell.notify_one();
-        Ok(admitted.map(|()| hash))
+        Ok(admitted)
+    }
+
+    /// Puts consecutive blocks on the chain, and takes their transactions out of the pool. Those that are
+    /// no later than the head are skipped: a replica can get the same blocks twice.
+    pub fn adopt(&self, mut blocks: Vec<Arc<Block>>) -> Result<(), ExtendError> {
+        let mut mail = self.mail.lock();
+        let head = self.chain.view().head().clone();
+        blocks.retain(|block| block.stamp.sequence > head.stamp.sequence);
+        self.chain.try_update(|view| view.extend(blocks.clone()))?;
+        blocks.iter().for_each(|block| mail.pool.sealed(block.number(), block.state.nonces()));
+        if !self.is_producing() {
+            mail.pool.forget_turns();
+            // Only the leader knows which transactions a reorganization was meant to drop.
+            if blocks.first().is_some_and(|first| first.number() <= head.number()) {
+                mail.pool.clear();
+            }
+        }
+        Ok(())
     }
 
     pub fn pending_nonce(&self, sender: Address) -> Result<u64, StoreError> {
@@ -97,18 +135,10 @@ impl Inbox {
         let (reply, outcome) = oneshot::channel();
         {
             let mut mail = self.mail.lock();
-            anyhow::ensure!(!mail.closed, "the producer has stopped");
+            anyhow::ensure!(self.is_producing(), Deposed);
             mail.reorg = Some(ReorgOrder { depth, fate, seed, reply });
         }
         self.bell.notify_one();
-        outcome.await.context("the producer has stopped")?
-    }
-
-    /// Tells the producer to stop.
-    pub fn close(&self) {
-        let mut mail = self.mail.lock();
-        mail.closed = true;
-        mail.reorg = None;
-        self.bell.notify_one();
+        outcome.await.map_err(|_| Deposed)?
     }
 }

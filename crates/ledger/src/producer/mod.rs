@@ -7,12 +7,16 @@ mod room;
 mod ticks;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
+
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
 
 pub use inbox::Inbox;
 pub use reorg::{Fate, Reorg};
 
-use crate::block::Stamp;
+use crate::block::{Block, Stamp};
 use crate::evm::{Failure, Stopwatch};
 use crate::limits::Cost;
 use crate::metrics::Metrics;
@@ -22,11 +26,21 @@ use crate::transaction::Transaction;
 use crate::view::View;
 use builder::OpenBlock;
 use inbox::ReorgOrder;
+use reorg::PendingFork;
 use room::Room;
 use ticks::Ticks;
 
 /// How often a producer that waits for the disks looks again.
 const STALL_POLL: Duration = Duration::from_millis(2);
+/// How soon an idle producer notices that it should stop.
+const STOP_POLL: Duration = Duration::from_millis(20);
+
+/// Returns once the blocks are on the chain, which with replicas takes a majority's disks.
+pub type Publish<'a> = &'a dyn Fn(Vec<Arc<Block>>) -> anyhow::Result<()>;
+
+#[derive(Debug, thiserror::Error)]
+#[error("this node is not producing blocks")]
+pub struct Deposed;
 
 enum Work {
     Execute(Attempt),
@@ -38,26 +52,35 @@ enum Work {
 struct Producer<'a> {
     inbox: &'a Inbox,
     metrics: &'a Metrics,
+    stop: &'a CancellationToken,
+    publish: Publish<'a>,
     ticks: Ticks,
     open: OpenBlock,
     room: Room,
+    fork: Option<(PendingFork, Fate, oneshot::Sender<anyhow::Result<Reorg>>)>,
 }
 
-/// Seals a block at once, and then one each `interval`, until the inbox is closed.
-pub fn produce(inbox: &Inbox, metrics: &Metrics, interval: Duration) -> anyhow::Result<()> {
+/// Seals a block at once, and then one each `interval`, until it is stopped or `publish` says [`Deposed`].
+pub fn produce(
+    inbox: &Inbox,
+    metrics: &Metrics,
+    interval: Duration,
+    stop: &CancellationToken,
+    publish: Publish<'_>,
+) -> anyhow::Result<()> {
+    {
+        let mut mail = inbox.mail.lock();
+        inbox.is_producing.store(true, Relaxed);
+        mail.pool.reopen();
+    }
     let ticks = Ticks::new(interval, Instant::now());
     let open = open_block(&inbox.chain.view(), &ticks);
-    let mut producer = Producer { inbox, metrics, ticks, open, room: Room::default() };
-    loop {
-        match producer.wait_for_work()? {
-            Work::Execute(attempt) => producer.execute(&attempt)?,
-            Work::Seal => producer = producer.seal()?,
-            Work::Reorg(ReorgOrder { depth, fate, seed, reply }) => {
-                reply.send(producer.reorg(depth, fate, seed)).ok();
-            }
-            Work::Stop => return Ok(()),
-        }
-    }
+    let ended =
+        Producer { inbox, metrics, stop, publish, ticks, open, room: Room::default(), fork: None }.run();
+    let mut mail = inbox.mail.lock();
+    inbox.is_producing.store(false, Relaxed);
+    mail.reorg = None;
+    ended.or_else(|error| error.downcast::<Deposed>().map(drop))
 }
 
 /// Contracts see the timestamp before the block is sealed, so it is the time at which it is due.
@@ -70,13 +93,34 @@ fn open_block(view: &View, ticks: &Ticks) -> OpenBlock {
 }
 
 impl Producer<'_> {
+    fn run(mut self) -> anyhow::Result<()> {
+        loop {
+            match self.wait_for_work()? {
+                Work::Execute(attempt) => self.execute(&attempt)?,
+                Work::Seal => self = self.seal()?,
+                Work::Reorg(ReorgOrder { depth, fate, seed, reply }) => {
+                    match PendingFork::start(&self.inbox.chain.view(), depth, fate, seed) {
+                        Ok(fork) => self.fork = Some((fork, fate, reply)),
+                        Err(error) => _ = reply.send(Err(error)),
+                    }
+                }
+                Work::Stop => return Ok(()),
+            }
+            let is_due =
+                |(fork, ..): &mut (PendingFork, _, _)| self.inbox.chain.view().head().number() >= fork.last;
+            if let Some((fork, fate, reply)) = self.fork.take_if(is_due) {
+                reply.send(Ok(self.switch_to(fork, fate)?)).ok();
+            }
+        }
+    }
+
     fn wait_for_work(&mut self) -> anyhow::Result<Work> {
         let mut mail = self.inbox.mail.lock();
         loop {
-            if mail.closed {
+            if self.stop.is_cancelled() {
                 return Ok(Work::Stop);
             }
-            if let Some(order) = mail.reorg.take() {
+            if let Some(order) = mail.reorg.take_if(|_| self.fork.is_none()) {
                 return Ok(Work::Reorg(order));
             }
             let (now, view) = (Instant::now(), self.inbox.chain.view());
@@ -95,9 +139,10 @@ impl Producer<'_> {
                 None if can_seal => return Ok(Work::Seal),
                 None => {
                     drop(view);
-                    self.inbox
-                        .bell
-                        .wait_until(&mut mail, if due { now + STALL_POLL } else { self.ticks.due() });
+                    self.inbox.bell.wait_until(
+                        &mut mail,
+                        if due { now + STALL_POLL } else { self.ticks.due().min(now + STOP_POLL) },
+                    );
                 }
             }
         }
@@ -123,19 +168,17 @@ impl Producer<'_> {
 
     fn seal(mut self) -> anyhow::Result<Self> {
         let block = Arc::new(self.open.seal());
-        let mut mail = self.inbox.mail.lock();
-        self.inbox.chain.try_update(|view| view.extend(vec![block.clone()]))?;
+        (self.publish)(vec![block.clone()])?;
         self.metrics.sealed(&block, self.ticks.due().elapsed());
-        mail.pool.sealed(block.number(), block.state.nonces());
-        drop(mail);
+        self.fork.iter().for_each(|(fork, ..)| fork.sealed(block.clone()));
 
         self.ticks.advance(Instant::now());
         let open = open_block(&self.inbox.chain.view(), &self.ticks);
         Ok(Self { open, room: Room::default(), ..self })
     }
 
-    fn reorg(&mut self, depth: u64, fate: Fate, seed: u64) -> anyhow::Result<Reorg> {
-        let fork = reorg::build_fork(&self.inbox.chain.view(), depth, fate, seed)?;
+    fn switch_to(&mut self, fork: PendingFork, fate: Fate) -> anyhow::Result<Reorg> {
+        let fork = fork.finish()?;
         let mut report = Reorg {
             first: fork.blocks[0].number(),
             replaced: fork.replaced.iter().map(|block| block.hash).collect(),
@@ -143,8 +186,8 @@ impl Producer<'_> {
             ..Reorg::default()
         };
 
+        (self.publish)(fork.blocks)?;
         let pool = &mut self.inbox.mail.lock().pool;
-        self.inbox.chain.try_update(|view| view.extend(fork.blocks))?;
         let view = self.inbox.chain.view();
         (self.open, self.room) = (open_block(&view, &self.ticks), Room::default());
         pool.reopen();
@@ -159,6 +202,7 @@ impl Producer<'_> {
             }
         }
         self.metrics.reorganized();
+        let depth = report.replaced.len();
         tracing::warn!(first = report.first, depth, ?fate, dropped = report.dropped.len(), "reorganized");
         Ok(report)
     }

@@ -1,11 +1,17 @@
-//! Reorganizations on request. A chain with one producer has none of its own, but its followers must
-//! survive those of the chains that it stands in for.
+//! Reorganizations on request. This chain has none of its own, but its followers must survive those of the
+//! chains that it stands in for.
+//!
+//! Running six full blocks again takes seconds, and the clock cannot run meanwhile without making them final.
+//! So a large fork starts from a later block, and is built on a thread of its own while the blocks that it
+//! will replace are still being sealed.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
 
 use alloy_primitives::B256;
 use alloy_primitives::map::AddressMap;
+use anyhow::anyhow;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
@@ -16,6 +22,9 @@ use crate::block::{Block, Stamp};
 use crate::limits::MAX_RUN_TIME;
 use crate::transaction::Transaction;
 use crate::view::View;
+
+/// A fork is given one block's time for each this much gas that it has to run again.
+const GAS_PER_BLOCK_OF_NOTICE: u64 = 200_000_000;
 
 /// What becomes of the transactions in replaced blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +51,7 @@ pub struct Reorg {
     pub requeued: Vec<B256>,
 }
 
+#[derive(Default)]
 pub struct Fork {
     pub replaced: Vec<Arc<Block>>,
     pub blocks: Vec<Arc<Block>>,
@@ -49,52 +59,97 @@ pub struct Fork {
     pub left_out: Vec<Transaction>,
 }
 
-/// Builds replacements for the newest `depth` blocks, without publishing them.
-pub fn build_fork(view: &View, depth: u64, fate: Fate, seed: u64) -> anyhow::Result<Fork> {
-    let Stamp { mut sequence, floor } = view.head().stamp;
-    let replaceable = view.head().number() - floor;
-    anyhow::ensure!(
-        (1..=replaceable).contains(&depth),
-        "depth must be 1 to {replaceable}: the rest is final"
-    );
+pub struct PendingFork {
+    /// The height of the newest block that it replaces.
+    pub last: u64,
+    to_replace: mpsc::Sender<Vec<Arc<Block>>>,
+    builder: JoinHandle<anyhow::Result<Fork>>,
+}
 
-    let ancestor = view.head().number() - depth;
-    let replaced: Vec<_> = view.recent().filter(|block| block.number() > ancestor).cloned().collect();
-    // Running six full blocks again would stop the clock for two seconds.
-    if fate == Fate::Replay && replaced.iter().all(|block| block.is_portable) {
-        let (mut parent, mut blocks) = (view.rewound_to(ancestor).head().clone(), Vec::new());
-        for old in &replaced {
-            sequence += 1;
-            parent = Arc::new(old.moved_onto(&parent, Stamp { sequence, floor }));
-            blocks.push(parent.clone());
-        }
-        return Ok(Fork { replaced, blocks, left_out: Vec::new() });
+impl PendingFork {
+    pub fn start(view: &View, depth: u64, fate: Fate, seed: u64) -> anyhow::Result<Self> {
+        let (head, Stamp { sequence, floor }) = (view.head().number(), view.head().stamp);
+        let replaceable = head - floor;
+        anyhow::ensure!(
+            (1..=replaceable).contains(&depth),
+            "depth must be 1 to {replaceable}: the rest is final"
+        );
+
+        let after = |ancestor| view.recent().filter(move |block| block.number() > ancestor);
+        let runs_again =
+            |block: &&Arc<Block>| fate == Fate::Shuffle || (fate == Fate::Replay && !block.is_portable);
+        let gas: u64 = after(head - depth).filter(runs_again).map(|block| block.header.gas_used).sum();
+        let notice = (gas / GAS_PER_BLOCK_OF_NOTICE).min(depth - 1);
+        let last = head + notice;
+
+        let stamp =
+            Stamp { sequence: sequence + notice, floor: floor.max(last.saturating_sub(view.rules().depth)) };
+        let mut builder =
+            ForkBuilder { view: view.rewound_to(last - depth), stamp, fate, seed, fork: Fork::default() };
+        let (to_replace, batches) = mpsc::channel();
+        to_replace.send(after(last - depth).cloned().collect())?;
+        let build =
+            move || batches.iter().try_for_each(|batch| builder.replace(batch)).map(|()| builder.fork);
+        Ok(Self { last, to_replace, builder: thread::Builder::new().name("fork".into()).spawn(build)? })
     }
 
-    let executed = replaced.iter().flat_map(|block| &block.body);
-    let transactions = executed.map(|executed| executed.transaction()).collect::<Result<Vec<_>, _>>()?;
-    let (to_run, mut left_out) = match fate {
-        Fate::Replay => (transactions, Vec::new()),
-        Fate::Shuffle => (shuffle(transactions, seed), Vec::new()),
-        Fate::Drop => (Vec::new(), transactions),
-    };
+    pub fn sealed(&self, block: Arc<Block>) {
+        // If the builder has failed, `finish` says why.
+        self.to_replace.send(vec![block]).ok();
+    }
 
-    let mut to_run = to_run.into_iter();
-    let mut fork = view.rewound_to(ancestor);
-    let mut blocks = Vec::new();
-    for old in &replaced {
-        sequence += 1;
-        let mut open = OpenBlock::new(fork.head(), Stamp { sequence, floor }, old.header.timestamp);
-        for tx in to_run.by_ref().take(old.body.len()) {
-            if open.push(&fork, &tx, MAX_RUN_TIME)?.is_err() {
-                left_out.push(tx);
+    pub fn finish(self) -> anyhow::Result<Fork> {
+        drop(self.to_replace);
+        self.builder.join().map_err(|_| anyhow!("building the fork panicked"))?
+    }
+}
+
+struct ForkBuilder {
+    view: View,
+    stamp: Stamp,
+    fate: Fate,
+    seed: u64,
+    fork: Fork,
+}
+
+impl ForkBuilder {
+    fn replace(&mut self, batch: Vec<Arc<Block>>) -> anyhow::Result<()> {
+        let executed = batch.iter().flat_map(|block| &block.body);
+        let transactions = executed.map(|executed| executed.transaction()).collect::<Result<Vec<_>, _>>()?;
+        let mut to_run = match self.fate {
+            Fate::Replay => transactions,
+            Fate::Shuffle => shuffle(transactions, self.seed),
+            Fate::Drop => {
+                self.fork.left_out.extend(transactions);
+                Vec::new()
             }
         }
-        let block = Arc::new(open.seal());
-        fork.extend(vec![block.clone()])?;
-        blocks.push(block);
+        .into_iter();
+
+        for old in batch {
+            self.stamp.sequence += 1;
+            self.fork.replaced.push(old.clone());
+            let transactions: Vec<_> = to_run.by_ref().take(old.body.len()).collect();
+            // While no block has read a hash, the state is the old fork's, and so are the results.
+            let block = if self.fate == Fate::Replay && self.fork.replaced.iter().all(|old| old.is_portable) {
+                old.moved_onto(self.view.head(), self.stamp)
+            } else {
+                self.run(transactions, old.header.timestamp)?
+            };
+            self.view.extend(vec![self.fork.blocks.push_mut(Arc::new(block)).clone()])?;
+        }
+        Ok(())
     }
-    Ok(Fork { replaced, blocks, left_out })
+
+    fn run(&mut self, transactions: Vec<Transaction>, timestamp_s: u64) -> anyhow::Result<Block> {
+        let mut open = OpenBlock::new(self.view.head(), self.stamp, timestamp_s);
+        for tx in transactions {
+            if open.push(&self.view, &tx, MAX_RUN_TIME)?.is_err() {
+                self.fork.left_out.push(tx);
+            }
+        }
+        Ok(open.seal())
+    }
 }
 
 /// Shuffles whose turn each position is, then lets each sender fill its positions in order.

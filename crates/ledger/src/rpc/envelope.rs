@@ -42,10 +42,6 @@ impl Call {
         serde_json::from_str(text)
             .map_err(|error| RpcError::invalid_params(format!("parameter {position}: {error}")))
     }
-
-    pub fn to_json(&self) -> serde_json::Result<Vec<u8>> {
-        serde_json::to_vec(&json!({"jsonrpc": "2.0", "id": 0, "method": self.method, "params": self.params}))
-    }
 }
 
 /// The text of a reply, in pieces, so that a large cached result is neither copied nor compressed again.

@@ -4,10 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
-use alloy_primitives::{Address, B256, U64, U256};
+use alloy_primitives::{Address, B256, Bytes, U64, U256};
 use alloy_rpc_types_eth::FeeHistory;
-use serde::Deserialize;
-use serde_json::Value;
 
 use super::envelope::{Answer, Call, answer};
 use super::error::RpcError;
@@ -16,9 +14,9 @@ use super::{logs, render, tags};
 use crate::block::Block;
 use crate::evm::BASE_FEE_WEI;
 use crate::limits::BLOCK_GAS;
-use crate::mirror::Peer;
-use crate::node::{Node, Role};
+use crate::node::Node;
 use crate::producer::Inbox;
+use crate::replica::Replica;
 use crate::view::View;
 
 const MAX_FEE_HISTORY_BLOCKS: u64 = 1_024;
@@ -27,17 +25,16 @@ const MAX_FEE_PERCENTILES: usize = 100;
 pub async fn handle(node: Arc<Node>, call: Call) -> Answer {
     node.metrics.called();
     let lanes = &node.lanes;
-    let outcome = match (&node.role, needs_pool(&call)) {
-        (Role::Mirror { producer }, true) => return forward(producer, &call).await,
-        (Role::Producer(inbox), true) => {
-            let inbox = inbox.clone();
-            let lane = if call.method == "txpool_contentFrom" { &lanes.searches } else { &lanes.submissions };
-            lane.run(move || use_pool(&inbox, &call)).await
+    let outcome = match (&node.replica, needs_pool(&call)) {
+        (Some(replica), true) => return use_leaders_pool(replica, &call).await,
+        (None, true) => {
+            let inbox = node.inbox.clone();
+            lanes.submissions.run(move || use_pool(&inbox, &call)).await
         }
         (_, false) => {
             let lane = match call.method.as_str() {
                 "eth_call" | "eth_estimateGas" => &lanes.simulations,
-                "eth_getLogs" | "eth_getBlockReceipts" => &lanes.searches,
+                "eth_getLogs" | "eth_getBlockReceipts" | "txpool_contentFrom" => &lanes.searches,
                 "debug_getRawReceipts" => &lanes.raw_receipts,
                 _ => &lanes.reads,
             };
@@ -50,7 +47,7 @@ pub async fn handle(node: Arc<Node>, call: Call) -> Answer {
 
 fn needs_pool(call: &Call) -> bool {
     match call.method.as_str() {
-        "eth_sendRawTransaction" | "txpool_contentFrom" => true,
+        "eth_sendRawTransaction" => true,
         "eth_getTransactionCount" => call.param::<BlockId>(1).is_ok_and(|id| id.is_pending()),
         _ => false,
     }
@@ -58,31 +55,20 @@ fn needs_pool(call: &Call) -> bool {
 
 fn use_pool(inbox: &Inbox, call: &Call) -> Answer {
     match call.method.as_str() {
-        "eth_sendRawTransaction" => answer(inbox.submit(call.param(0)?)??),
-        "txpool_contentFrom" => {
-            let [pending, queued] = inbox.sent_by(call.param(0)?)?.map(|txs| {
-                let by_nonce = txs.iter().map(|tx| (tx.nonce().to_string(), render::pending_transaction(tx)));
-                by_nonce.collect::<BTreeMap<_, _>>()
-            });
-            answer(BTreeMap::from([("pending", pending), ("queued", queued)]))
-        }
+        "eth_sendRawTransaction" => answer(inbox.submit(call.param(0)?)??.hash),
         _ => answer(U64::from(inbox.pending_nonce(call.param(0)?)?)),
     }
 }
 
-async fn forward(producer: &Peer, call: &Call) -> Answer {
-    #[derive(Deserialize)]
-    struct Forwarded {
-        #[serde(default)]
-        result: Value,
-        error: Option<RpcError>,
-    }
-    let reply = producer.forward(call.to_json().map_err(RpcError::internal)?).await;
+async fn use_leaders_pool(replica: &Replica, call: &Call) -> Answer {
     // It may be the reply that was lost, so this must not read like a refusal.
-    let reply =
-        reply.map_err(|_| RpcError::internal("the block producer did not answer; the outcome is unknown"))?;
-    let Forwarded { result, error } = serde_json::from_slice(&reply).map_err(RpcError::internal)?;
-    error.map_or_else(|| answer(result), Err)
+    let unknown = |error| RpcError::internal(format!("{error}; the outcome is unknown"));
+    match call.method.as_str() {
+        "eth_sendRawTransaction" => {
+            answer(replica.submit(call.param::<Bytes>(0)?.0).await.map_err(unknown)??)
+        }
+        _ => answer(U64::from(replica.pending_nonce(call.param(0)?).await.map_err(RpcError::internal)?)),
+    }
 }
 
 fn read(node: &Node, call: &Call) -> Answer {
@@ -139,6 +125,13 @@ fn read(node: &Node, call: &Call) -> Answer {
         "debug_getRawReceipts" => Ok(named_block()?.ok_or_else(RpcError::unknown_block)?.raw_receipts()),
         "eth_getLogs" => answer(logs::search(view, &call.param(0)?)?),
 
+        "txpool_contentFrom" => {
+            let [pending, queued] = node.inbox.sent_by(call.param(0)?)?.map(|txs| {
+                let by_nonce = txs.iter().map(|tx| (tx.nonce().to_string(), render::pending_transaction(tx)));
+                by_nonce.collect::<BTreeMap<_, _>>()
+            });
+            answer(BTreeMap::from([("pending", pending), ("queued", queued)]))
+        }
         "eth_getTransactionByHash" => transaction(node, call.param(0)?),
         "eth_getTransactionByBlockNumberAndIndex" | "eth_getTransactionByBlockHashAndIndex" => {
             let position: usize = call.param::<U64>(1)?.saturating_to();
@@ -159,7 +152,7 @@ fn locate(view: &View, transaction: B256) -> Result<Option<(Arc<Block>, usize)>,
 
 /// Looks in the pool first and takes its view after: that is the way in which transactions move.
 fn transaction(node: &Node, hash: B256) -> Answer {
-    if let Some(pending) = node.inbox().and_then(|inbox| inbox.pending(hash)) {
+    if let Some(pending) = node.inbox.pending(hash) {
         return answer(render::pending_transaction(&pending));
     }
     let found = locate(&node.chain.view(), hash)?;

@@ -26,7 +26,8 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 use tower_http::cors::CorsLayer;
 
-use crate::node::{Node, Stage};
+use crate::node::Node;
+use crate::producer::Deposed;
 use envelope::{Answer, Call, Reply, answer, respond};
 use error::RpcError;
 
@@ -35,12 +36,20 @@ const MAX_REQUEST_BYTES: usize = 32 << 20;
 const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 const PREFLIGHT_LIFETIME: Duration = Duration::from_secs(7_200);
+/// A replica that has been out of touch this long marks its replies, so that clients move to another.
+const STALE_AFTER: Duration = Duration::from_millis(1_500);
+const STALE_HEADER: &str = "ledger-stale";
+/// Longer than an election, during which a load balancer should not drop every replica.
+const UNREADY_AFTER: Duration = Duration::from_secs(5);
+/// Shorter than an election, so that two replicas do not both claim to lead.
+const LEADS_FOR: Duration = Duration::from_millis(1_200);
 
 pub fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/", post(call).get(socket::upgrade))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(readiness))
+        .route("/leader", get(leader))
         .route("/metrics", get(metrics))
         .layer(CorsLayer::permissive().max_age(PREFLIGHT_LIFETIME))
 }
@@ -80,7 +89,7 @@ async fn receive(budget: &Semaphore, body: Body) -> Result<(Vec<u8>, SemaphorePe
 }
 
 fn require_ready(node: &Node) -> Result<(), StatusCode> {
-    if node.stage() == Stage::Ready { Ok(()) } else { Err(StatusCode::SERVICE_UNAVAILABLE) }
+    if node.is_ready() { Ok(()) } else { Err(StatusCode::SERVICE_UNAVAILABLE) }
 }
 
 fn accepts_zstd(headers: &HeaderMap) -> bool {
@@ -91,6 +100,9 @@ fn accepts_zstd(headers: &HeaderMap) -> bool {
 async fn send(node: &Node, reply: Reply, zstd: bool) -> Result<Response, StatusCode> {
     let pieces = reply.into_pieces();
     let mut response = Response::builder().header(CONTENT_TYPE, "application/json");
+    if node.out_of_touch_for() > STALE_AFTER {
+        response = response.header(STALE_HEADER, "1");
+    }
     let chunks: Vec<Bytes> = if zstd && pieces.len() > 1 {
         response = response.header(CONTENT_ENCODING, "zstd");
         let compress = move || pieces.iter().map(|piece| piece.zstd_frame().ok()).collect::<Option<_>>();
@@ -106,20 +118,30 @@ async fn send(node: &Node, reply: Reply, zstd: bool) -> Result<Response, StatusC
 
 async fn readiness(State(node): State<Arc<Node>>) -> (StatusCode, &'static str) {
     let view = node.chain.view();
-    let stalled = node.inbox().is_some() && !view.progress().may_seal(view.head().number() + 1);
-    match node.stage() {
-        Stage::Restoring => (StatusCode::SERVICE_UNAVAILABLE, "waiting to hear from every mirror\n"),
-        Stage::CatchingUp => (StatusCode::SERVICE_UNAVAILABLE, "catching up\n"),
-        Stage::Ready if stalled => (StatusCode::SERVICE_UNAVAILABLE, "waiting for the disk or a mirror\n"),
-        Stage::Ready if node.is_stale() => {
-            (StatusCode::SERVICE_UNAVAILABLE, "out of touch with the producer\n")
-        }
-        Stage::Ready => (StatusCode::OK, "ready\n"),
+    let trouble = if node.replica.as_ref().is_some_and(|replica| !replica.has_joined()) {
+        "waiting to hear from every replica\n"
+    } else if !node.is_ready() {
+        "catching up\n"
+    } else if !view.progress().may_seal(view.head().number() + 1) && node.replica.is_none() {
+        "waiting for the disk\n"
+    } else if node.out_of_touch_for() > UNREADY_AFTER {
+        "out of touch with the leader\n"
+    } else {
+        return (StatusCode::OK, "ready\n");
+    };
+    (StatusCode::SERVICE_UNAVAILABLE, trouble)
+}
+
+async fn leader(State(node): State<Arc<Node>>) -> (StatusCode, &'static str) {
+    if node.is_ready() && node.inbox.is_producing() && node.out_of_touch_for() < LEADS_FOR {
+        (StatusCode::OK, "leading\n")
+    } else {
+        (StatusCode::SERVICE_UNAVAILABLE, "not leading\n")
     }
 }
 
 async fn metrics(State(node): State<Arc<Node>>) -> String {
-    node.metrics.render(&node.chain.view(), node.inbox().map_or(0, |inbox| inbox.pending_count()))
+    node.metrics.render(&node)
 }
 
 async fn control(
@@ -128,6 +150,9 @@ async fn control(
     body: Bytes,
 ) -> Result<Response, StatusCode> {
     require_ready(&node)?;
+    if !node.inbox.is_producing() {
+        return Err(StatusCode::SERVICE_UNAVAILABLE);
+    }
     // A web page can post to loopback, but its browser says so.
     if headers.contains_key(axum::http::header::ORIGIN) {
         return Err(StatusCode::FORBIDDEN);
@@ -136,10 +161,13 @@ async fn control(
 }
 
 async fn reorg(node: &Node, call: Call) -> Answer {
-    let Some(inbox) = node.inbox().filter(|_| call.method == "ledger_reorg") else {
+    if call.method != "ledger_reorg" {
         return Err(RpcError::unknown_method(&call.method));
-    };
+    }
     // Signed and unsigned seeds are both welcome: only the bits matter.
     let seed = call.param::<Option<i128>>(2)?.unwrap_or(0) as u64;
-    answer(inbox.reorg(call.param(0)?, call.param(1)?, seed).await.map_err(RpcError::refused)?)
+    let failed = |error: anyhow::Error| {
+        if error.is::<Deposed>() { RpcError::internal(error) } else { RpcError::refused(error) }
+    };
+    answer(node.inbox.reorg(call.param(0)?, call.param(1)?, seed).await.map_err(failed)?)
 }

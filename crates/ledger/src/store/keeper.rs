@@ -77,7 +77,6 @@ pub fn recover(
         let block = located(location, &record)?;
         view.extend(vec![block.clone()]).context("replaying the block log")?;
         view.mark_written(&block);
-        view.mark_mirrored(block.number(), block.hash);
         while let Some(old) = view.next_to_index().cloned() {
             index.apply(&old)?;
             view.mark_indexed(index.snapshot());
@@ -92,9 +91,9 @@ fn located(location: Location, record: &[u8]) -> Result<Arc<Block>, StoreError> 
     Ok(Arc::new(block))
 }
 
-/// Appends new blocks to the log. A failed write is retried for as long as it takes; meanwhile nothing
-/// more becomes final, and the producer soon pauses.
-pub async fn keep_written(chain: Chain, mut disk: Disk) -> anyhow::Result<()> {
+/// Appends new blocks to the log. A lone node retries a failed write for as long as it takes; meanwhile
+/// nothing more becomes final, and the producer soon pauses. A replica stops, so that another can lead.
+pub async fn keep_written(chain: Chain, mut disk: Disk, is_alone: bool) -> anyhow::Result<()> {
     loop {
         let blocks: Vec<_> =
             chain.when(|view| view.unwritten().next().is_some()).await.unwritten().cloned().collect();
@@ -109,6 +108,7 @@ pub async fn keep_written(chain: Chain, mut disk: Disk) -> anyhow::Result<()> {
         let written;
         (disk, written) = spawn_blocking(write).await?;
         if let Err(error) = written {
+            ensure!(is_alone, "cannot write the block log: {error:#}");
             tracing::error!(%error, "cannot write the block log; finality is on hold");
             tokio::time::sleep(RETRY_PAUSE).await;
         }

@@ -3,8 +3,8 @@
 mod durability;
 mod harness;
 mod malformed;
-mod mirrors;
 mod reorgs;
+mod replicas;
 mod rpc;
 mod stuffing;
 mod tools;

@@ -92,12 +92,6 @@ async fn no_mix_of_parameters_or_bytes_causes_an_internal_error() {
         for reply in replies.as_array().unwrap() {
             assert_ne!(reply["error"]["code"], -32603, "{reply}");
         }
-        for path in ["/mirror/tip", "/mirror/blocks"] {
-            let noise: Vec<u8> = (0..rng.gen_range(0..200)).map(|_| rng.gen_range(0..40)).collect();
-            let response =
-                client.http.post(format!("{}{path}", client.url)).body(noise).send().await.unwrap();
-            assert!(!response.status().is_server_error());
-        }
     }
     client.included(client.send(Wallet(0).count(1)).await).await;
 }

@@ -90,6 +90,30 @@ async fn a_shuffle_reorders_transactions_but_not_those_of_one_sender() {
 }
 
 #[tokio::test]
+async fn blocks_are_sealed_while_a_large_fork_is_built_and_it_still_replaces_the_newest() {
+    let site = Site::new();
+    let (ledger, client) = site.start(100).await;
+    client.reach("finalized", 1).await;
+    // Each uses up half a block's gas, so there is one in every block for as long as the test lasts.
+    for nonce in 0..300 {
+        let tx =
+            TxEip1559 { to: TxKind::Create, input: bytes!("fe"), gas_limit: 1_000_000_000, ..count(nonce) };
+        client.send(Wallet(0).sign(tx)).await;
+    }
+    eventually("full blocks", async || (client.nonce(Wallet(0), "finalized").await > 0).then_some(())).await;
+
+    let ordered_at = client.height("latest").await;
+    let reorg = ledger.reorg(DEPTH, Fate::Shuffle, 7).await.unwrap();
+    assert!(reorg.first >= ordered_at && reorg.dropped.is_empty() && reorg.requeued.is_empty());
+    assert_eq!([reorg.replaced.len(), reorg.replacements.len()], [DEPTH as usize; 2]);
+    client.reach("finalized", reorg.first + DEPTH).await;
+    for (number, hash) in (reorg.first..).zip(reorg.replacements) {
+        let block = client.block(U64::from(number)).await;
+        assert_eq!((block.header.hash, block.transactions.len()), (hash, 1));
+    }
+}
+
+#[tokio::test]
 async fn dropped_transactions_are_undone_and_return_only_if_sent_again() {
     let site = Site::new();
     let (ledger, client) = start_deep(&site).await;

@@ -1,0 +1,60 @@
+//! A client that is given several endpoints.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use serde_json::json;
+use veilpay_chain::{Rpc, RpcError};
+
+/// `None` never answers.
+type Behaviour = fn() -> Option<Response>;
+
+const SEVEN: &str = r#"{"id":0,"result":"0x7"}"#;
+const HEALTHY: Behaviour = || Some(SEVEN.into_response());
+const NOT_READY: Behaviour = || Some(StatusCode::SERVICE_UNAVAILABLE.into_response());
+const STALE: Behaviour = || Some(([("ledger-stale", "1")], SEVEN).into_response());
+const SILENT: Behaviour = || None;
+const REFUSING: Behaviour =
+    || Some(r#"{"id":0,"error":{"code":-32000,"message":"nonce too low"}}"#.into_response());
+
+/// A client that starts at `first`, and the count of that endpoint's calls.
+async fn connect(first: Behaviour, second: Behaviour) -> (Rpc, Arc<AtomicUsize>) {
+    let (calls, mut urls) = (Arc::new(AtomicUsize::new(0)), Vec::new());
+    for (behave, calls) in [(first, calls.clone()), (second, Arc::default())] {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        urls.push(format!("http://{}/", listener.local_addr().unwrap()));
+        let answer = async move || {
+            calls.fetch_add(1, Relaxed);
+            match behave() {
+                Some(response) => response,
+                None => std::future::pending().await,
+            }
+        };
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    }
+    let mut clients = (0..100).map(|_| Rpc::new(urls.join(",")).unwrap());
+    assert!(clients.any(|rpc| rpc.url().as_str() == urls[1]), "clients do not spread over the endpoints");
+    (clients.find(|rpc| rpc.url().as_str() == urls[0]).unwrap(), calls)
+}
+
+#[tokio::test]
+async fn an_endpoint_that_is_not_ready_stale_or_silent_is_called_once_and_then_left() {
+    for behaviour in [NOT_READY, STALE, SILENT] {
+        let (rpc, calls) = connect(behaviour, HEALTHY).await;
+        for _ in 0..3 {
+            assert_eq!(rpc.chain_id().await, Ok(7));
+        }
+        assert_eq!(calls.load(Relaxed), 1);
+    }
+}
+
+#[tokio::test]
+async fn a_refusal_does_not_count_if_an_earlier_endpoint_may_have_taken_the_transaction() {
+    let send = async |first| {
+        connect(first, REFUSING).await.0.request::<String>("eth_sendRawTransaction", json!(["0x00"])).await
+    };
+    assert!(matches!(send(NOT_READY).await, Err(RpcError::Rejected(_))));
+    assert_eq!(send(SILENT).await, Err(RpcError::TimedOut));
+}

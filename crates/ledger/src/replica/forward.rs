@@ -1,0 +1,104 @@
+//! Any replica takes transactions, and the leader alone judges them. It copies those that it admits to the
+//! others' pools, so that the next leader has them at once.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::{Address, B256};
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use futures::future::select_ok;
+use openraft::async_runtime::WatchReceiver;
+use serde::de::DeserializeOwned;
+use tokio::time::timeout;
+
+use super::Replica;
+use super::peer::{BULKY, QUICK, Request};
+use crate::transaction::{Rejection, Transaction};
+
+/// Long enough for an election.
+const WAIT_FOR_LEADER: Duration = Duration::from_secs(3);
+/// It doubles, so that hundreds of waiting senders do not bury the leader that they are waiting for.
+const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+impl Replica {
+    /// An error means that the outcome is unknown.
+    pub async fn submit(&self, raw: Bytes) -> anyhow::Result<Result<B256, Rejection>> {
+        let (verdict, was_repeated) =
+            self.ask_leader(Request::Submit(raw.clone()), || self.submit_here(raw.clone())).await?;
+        // A former leader may hold it, and may lead again.
+        ensure!(verdict.is_ok() || !was_repeated, "the leader changed");
+        Ok(verdict)
+    }
+
+    pub async fn pending_nonce(&self, sender: Address) -> anyhow::Result<u64> {
+        Ok(self.ask_leader(Request::PendingNonce(sender), || self.pending_nonce_here(sender)).await?.0)
+    }
+
+    /// Succeeds only once another replica has the transaction, which a leader that is cut off cannot bring about.
+    pub(super) async fn submit_here(&self, raw: Bytes) -> anyhow::Result<Result<B256, Rejection>> {
+        ensure!(self.inbox.is_producing(), "not the leader");
+        let inbox = self.inbox.clone();
+        let tx = match self.lanes.submissions.run(move || inbox.submit(raw.into())).await?? {
+            Ok(tx) => tx,
+            Err(rejection) => return Ok(Err(rejection)),
+        };
+        let copy = Arc::new(Request::Copy(tx.raw.0.clone(), tx.sender));
+        let copies = self.peers.0.iter().cloned().map(|peer| {
+            let copy = copy.clone();
+            // Spawned, so that the slower replica gets its copy too.
+            let sent = tokio::spawn(timeout(QUICK, async move {
+                let _slot = peer.copies.acquire().await?;
+                peer.call::<()>(&copy, QUICK).await
+            }));
+            Box::pin(async move { sent.await?? })
+        });
+        select_ok(copies).await?;
+        Ok(Ok(tx.hash))
+    }
+
+    /// A replica that is a block behind may refuse the copy. Its sender would then send it again.
+    pub(super) async fn keep_copy(&self, raw: Bytes, sender: Address) -> anyhow::Result<()> {
+        let inbox = self.inbox.clone();
+        let keep = move || anyhow::Ok(inbox.admit(&Arc::new(Transaction::trusted(raw.into(), sender)?))?);
+        self.lanes.submissions.run(keep).await?.map(drop)
+    }
+
+    pub(super) async fn pending_nonce_here(&self, sender: Address) -> anyhow::Result<u64> {
+        ensure!(self.inbox.is_producing(), "not the leader");
+        let inbox = self.inbox.clone();
+        Ok(self.lanes.submissions.run(move || inbox.pending_nonce(sender)).await??)
+    }
+
+    /// Sends `request` to whichever replica leads, or runs `here`. Also says whether it took several tries.
+    pub(super) async fn ask_leader<T: DeserializeOwned, F: Future<Output = anyhow::Result<T>>>(
+        &self,
+        request: Request,
+        here: impl Fn() -> F,
+    ) -> anyhow::Result<(T, bool)> {
+        let mut metrics = self.engine()?.server_metrics();
+        let until_answered = async {
+            let (mut was_repeated, mut pause) = (false, FIRST_RETRY_PAUSE);
+            loop {
+                let leader = metrics.borrow_watched().current_leader;
+                if let Some(seat) = leader {
+                    let ask = async {
+                        match self.peers.in_seat(seat) {
+                            Some(peer) => peer.call(&request, BULKY).await,
+                            None => here().await,
+                        }
+                    };
+                    tokio::select! {
+                        reply = ask => if let Ok(reply) = reply { return (reply, was_repeated) },
+                        _ = metrics.wait_until(|now| now.current_leader != leader) => {}
+                    }
+                    was_repeated = true;
+                }
+                // A new leader is ready within a round trip, so it gets short pauses again.
+                let changed = timeout(pause, metrics.wait_until(|now| now.current_leader != leader)).await;
+                pause = if changed.is_ok() { FIRST_RETRY_PAUSE } else { 2 * pause };
+            }
+        };
+        timeout(WAIT_FOR_LEADER, until_answered).await.context("no leader answered")
+    }
+}

@@ -1,0 +1,78 @@
+//! Runs the producer while this replica leads.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Instant, ReadPolicy, ServerState};
+use tokio::runtime::Handle;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use super::Replica;
+use super::peer::BULKY;
+use super::types::Proposal;
+use crate::block::Block;
+use crate::node::Node;
+use crate::producer::{self, Deposed};
+
+/// A leader that has heard from no follower for this long gives up on the block that it proposed.
+const CUT_OFF_AFTER: Duration = Duration::from_millis(10_000);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+impl Replica {
+    pub(super) async fn lead(self: &Arc<Self>, node: &Arc<Node>, interval: Duration) -> anyhow::Result<()> {
+        let mut metrics = self.engine()?.metrics();
+        loop {
+            let vote = metrics.wait_until(|now| now.state == ServerState::Leader).await?.vote;
+            if self.confirm_leadership().await.is_ok() {
+                tracing::info!(term = vote.leader_id.term, "leading");
+                let term_over = self.shutdown.child_token();
+                let _also_when_dropped = term_over.clone().drop_guard();
+                let (this, node, over) = (self.clone(), node.clone(), term_over.clone());
+                let publish = move |blocks| this.commit(blocks, &over);
+                let over = term_over.clone();
+                let mut producer = spawn_blocking(move || {
+                    producer::produce(&node.inbox, &node.metrics, interval, &over, &publish)
+                });
+                tokio::select! {
+                    ended = &mut producer => ended??,
+                    _ = metrics.wait_until(|now| now.vote != vote || now.last_quorum_acked.is_some_and(|at| at.elapsed() > CUT_OFF_AFTER)) => {
+                        term_over.cancel();
+                        producer.await??;
+                    }
+                }
+                tracing::info!(term = vote.leader_id.term, "no longer leading");
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Returns once a majority has confirmed that this replica leads, and it has applied all that is committed.
+    pub(super) async fn confirm_leadership(&self) -> anyhow::Result<()> {
+        timeout(BULKY, self.engine()?.ensure_linearizable(ReadPolicy::ReadIndex)).await??;
+        Ok(())
+    }
+
+    /// Blocks the producer's thread until a majority has `blocks` on disk and they are on this chain.
+    fn commit(&self, blocks: Vec<Arc<Block>>, term_over: &CancellationToken) -> anyhow::Result<()> {
+        let (chain, last) = (self.inbox.chain(), blocks.last().map(|block| block.hash));
+        let after = chain.view().head().clone();
+        // Every block follows the head in sequence. If these do not, another leader has moved it meanwhile.
+        if blocks.first().is_none_or(|first| first.stamp.sequence != after.stamp.sequence + 1) {
+            return Err(Deposed.into());
+        }
+        let proposal = Proposal::new(&after, &blocks)?;
+        *self.proposed.lock() = blocks;
+        let raft = self.engine()?;
+        // The engine turns proposals away while its followers are late, which on a busy machine soon passes.
+        let propose = async {
+            while raft.client_write(proposal.clone()).await.is_err() {
+                sleep(RETRY_PAUSE).await;
+            }
+        };
+        Handle::current().block_on(term_over.run_until_cancelled(propose));
+        if Some(chain.view().head().hash) == last { Ok(()) } else { Err(Deposed.into()) }
+    }
+}

@@ -1,0 +1,170 @@
+//! The engine's log. It is short, so it is read from memory. One task writes it, in order, so that a slow
+//! disk does not hold up heartbeats.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Context;
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{LogState, RaftLogReader};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_blocking;
+
+use super::log_files::{Change, HardState, LogFiles};
+use super::types::{Entry, LogId, Snapshot, Types, Vote};
+use crate::chain::Chain;
+
+type Write = (Vec<Change>, Box<dyn FnOnce() + Send>);
+
+struct Memory {
+    state: HardState,
+    entries: BTreeMap<u64, Entry>,
+}
+
+#[derive(Clone)]
+pub struct LogStore {
+    memory: Arc<Mutex<Memory>>,
+    /// Bounded by the engine, which sends little more until it hears that the last was written.
+    writes: mpsc::UnboundedSender<Write>,
+}
+
+pub struct LogWriter {
+    files: Arc<LogFiles>,
+    writes: mpsc::UnboundedReceiver<Write>,
+}
+
+impl LogWriter {
+    /// A failed write stops the replica. The others go on without it, which they could not if it led.
+    pub async fn run(mut self, chain: Chain) -> anyhow::Result<()> {
+        while let Some((changes, done)) = self.writes.recv().await {
+            // The handle on the chain makes a stopping node wait for the write before it frees its folder.
+            let (files, chain) = (self.files.clone(), chain.clone());
+            let write = move || (changes.iter().try_for_each(|change| files.apply(change)), chain).0;
+            spawn_blocking(write).await?.context("writing the consensus log")?;
+            done();
+        }
+        Ok(())
+    }
+}
+
+impl LogStore {
+    pub fn open(folder: &Path) -> io::Result<(Self, LogWriter)> {
+        let (files, state, entries) = LogFiles::open(folder)?;
+        let (sender, writes) = mpsc::unbounded_channel();
+        let store = Self { memory: Arc::new(Mutex::new(Memory { state, entries })), writes: sender };
+        Ok((store, LogWriter { files: Arc::new(files), writes }))
+    }
+
+    pub fn state(&self) -> HardState {
+        self.memory.lock().state
+    }
+
+    pub fn last_log_id(&self) -> LogId {
+        let memory = self.memory.lock();
+        memory.entries.values().next_back().map_or(memory.state.purged, |entry| entry.log_id)
+    }
+
+    pub fn len(&self) -> usize {
+        self.memory.lock().entries.len()
+    }
+
+    /// Snapshots are built in the background, so an older one may finish after a newer was installed.
+    pub async fn save_snapshot(&self, snapshot: Snapshot) -> io::Result<()> {
+        self.change_durably(|Memory { state, .. }| {
+            if snapshot.last_applied > state.snapshot.last_applied {
+                state.snapshot = snapshot;
+            }
+            vec![Change::State(*state)]
+        })
+        .await
+    }
+
+    /// The lock is held while the write is queued, so the disk sees changes in the order that memory did.
+    fn change(
+        &self,
+        change: impl FnOnce(&mut Memory) -> Vec<Change>,
+        done: impl FnOnce() + Send + 'static,
+    ) -> io::Result<()> {
+        let mut memory = self.memory.lock();
+        self.writes.send((change(&mut memory), Box::new(done))).map_err(|_| stopped())
+    }
+
+    async fn change_durably(&self, change: impl FnOnce(&mut Memory) -> Vec<Change>) -> io::Result<()> {
+        let (done, written) = oneshot::channel();
+        self.change(change, move || _ = done.send(()))?;
+        written.await.map_err(|_| stopped())
+    }
+}
+
+fn stopped() -> io::Error {
+    io::Error::other("the consensus log is closed")
+}
+
+impl RaftLogReader<Types> for LogStore {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        Ok(self.memory.lock().entries.range(range).map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(Some(self.state().vote))
+    }
+}
+
+impl RaftLogStorage<Types> for LogStore {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        Ok(LogState { last_purged_log_id: Some(self.state().purged), last_log_id: Some(self.last_log_id()) })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.change_durably(|Memory { state, .. }| {
+            state.vote = *vote;
+            vec![Change::State(*state)]
+        })
+        .await
+    }
+
+    async fn append<I>(&mut self, new: I, flushed: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let append = |Memory { entries, .. }: &mut Memory| {
+            let keep = |entry: &Entry| _ = entries.insert(entry.log_id.index, entry.clone());
+            new.into_iter().inspect(keep).map(Change::Append).collect()
+        };
+        self.change(append, move || flushed.io_completed(Ok(())))
+    }
+
+    async fn truncate_after(&mut self, last_kept: Option<LogId>) -> io::Result<()> {
+        let first = last_kept.map_or(0, |id| id.index + 1);
+        self.change_durably(|memory| {
+            memory.entries.split_off(&first).into_keys().rev().map(Change::Remove).collect()
+        })
+        .await
+    }
+
+    async fn purge(&mut self, last_purged: LogId) -> io::Result<()> {
+        let purge = |Memory { state, entries }: &mut Memory| {
+            state.purged = last_purged;
+            let purged = entries.extract_if(..=last_purged.index, |_, _| true);
+            [Change::State(*state)]
+                .into_iter()
+                .chain(purged.map(|(index, _)| Change::Discard(index)))
+                .collect()
+        };
+        self.change(purge, || {})
+    }
+}

@@ -1,0 +1,218 @@
+//! Replication, by Raft as `openraft` implements it.
+//!
+//! The leader executes transactions and proposes each block with its results. A block is on no replica's
+//! chain until a majority has it on disk, so a change of leader never replaces one.
+
+mod forward;
+mod lead;
+mod log_files;
+mod log_store;
+mod peer;
+mod rejoin;
+mod serve;
+mod state_machine;
+mod transfer;
+mod types;
+
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use alloy_primitives::{B256, keccak256};
+use anyhow::{Context, bail, ensure};
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Config, SnapshotPolicy};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+pub use log_store::LogWriter;
+pub use serve::routes;
+
+use crate::Args;
+use crate::node::{Lanes, Node};
+use crate::producer::Inbox;
+use crate::view::View;
+use log_store::LogStore;
+use peer::{Peer, Peers, Request};
+use state_machine::{Proposed, StateMachine};
+use types::{LogId, Raft, Types};
+
+/// The engine's folder within the data folder.
+const FOLDER: &str = "raft";
+const MIN_SECRET_BYTES: usize = 16;
+const HEARTBEAT_MS: u64 = 100;
+/// A follower waits for the longest of these, which is the leader's lease, and then for a random one.
+const ELECTION_TIMEOUT_MS: (u64, u64) = (500, 1_000);
+/// The log keeps between one and two times this many entries. A replica that is further behind copies blocks.
+const ENTRIES_KEPT: u64 = 16;
+const CHECK_LEVEL_EVERY: Duration = Duration::from_millis(200);
+/// A replica that takes longer than this to reach the leader's head is behind again by then.
+const LEVEL_WITHIN: Duration = Duration::from_secs(2);
+
+pub struct Replica {
+    seat: u64,
+    peers: Peers,
+    secret: B256,
+    inbox: Arc<Inbox>,
+    lanes: Arc<Lanes>,
+    store: LogStore,
+    proposed: Proposed,
+    /// The engine, and the log that a candidate must have. Both are known only after [`Self::rejoin`].
+    joined: OnceLock<(Raft, LogId)>,
+    /// When this replica last had all that was committed.
+    level_at: Mutex<Instant>,
+    fetching: tokio::sync::Mutex<()>,
+    shutdown: CancellationToken,
+}
+
+/// A replica's folder that ran alone would fork the chain, and a lone node's blocks were agreed on by nobody.
+pub fn check_folder(args: &Args, view: &View) -> anyhow::Result<()> {
+    match (args.replicas.is_empty(), args.data.join(FOLDER).exists()) {
+        (true, true) => bail!("it is a replica's folder, and cannot run alone"),
+        (false, false) if view.head().number() > 0 => {
+            bail!("it is a lone node's folder, and cannot join replicas")
+        }
+        _ => Ok(()),
+    }
+}
+
+impl Replica {
+    pub fn open(args: &Args, node: &Node) -> anyhow::Result<(Arc<Self>, LogWriter)> {
+        let (inbox, lanes, shutdown) = (node.inbox.clone(), node.lanes.clone(), node.shutdown.clone());
+        let (seat, secret) =
+            args.seat.zip(args.secret_file.as_deref()).context("a replica needs a seat and a secret")?;
+        ensure!(args.replicas.len() >= 3, "it takes three replicas to survive the loss of one");
+        ensure!(seat < args.replicas.len() as u64, "the seat is not in the list of replicas");
+        let secret = read_secret(secret)?;
+        let others = (0..).zip(&args.replicas).filter(|(other, _)| *other != seat);
+        let peers = Peers(others.map(|(seat, url)| Peer::new(seat, url, secret)).collect::<Result<_, _>>()?);
+
+        let (store, writer) = LogStore::open(&args.data.join(FOLDER)).context("opening the consensus log")?;
+        ensure!(
+            inbox.chain().view().head().stamp.sequence >= store.state().snapshot.head_sequence,
+            "the block log has lost blocks; start this replica on an empty folder"
+        );
+        let (proposed, joined, fetching) = Default::default();
+        let level_at = Mutex::new(Instant::now());
+        let replica =
+            Self { seat, peers, secret, inbox, lanes, store, proposed, joined, level_at, fetching, shutdown };
+        Ok((Arc::new(replica), writer))
+    }
+
+    pub async fn run(self: Arc<Self>, node: Arc<Node>, interval: Duration) -> anyhow::Result<()> {
+        let longest_log = self.rejoin().await?;
+        let machine =
+            StateMachine::new(self.inbox.clone(), self.store.clone(), self.proposed.clone(), self.count());
+        let raft = Raft::new(self.seat, Arc::new(config()?), self.peers.clone(), self.store.clone(), machine)
+            .await?;
+        let (raft, _) = self.joined.get_or_init(|| (raft, longest_log));
+
+        let watch_engine = async {
+            let mut metrics = raft.metrics();
+            loop {
+                metrics.borrow_watched().running_state.clone()?;
+                raft.runtime_config().elect(self.may_elect(Some(self.store.last_log_id())));
+                metrics.changed().await.context("the consensus engine has stopped")?;
+            }
+        };
+        tokio::select! {
+            ended = watch_engine => ended,
+            ended = self.lead(&node, interval) => ended,
+            ended = self.keep_level(&node) => ended,
+        }
+    }
+
+    pub async fn stop(&self) {
+        if let Ok(raft) = self.engine() {
+            raft.shutdown().await.ok();
+        }
+    }
+
+    /// Opens the node to clients once it shows all that any replica showed before, and keeps checking.
+    async fn keep_level(&self, node: &Node) -> anyhow::Result<()> {
+        loop {
+            let asked_at = Instant::now();
+            if let Ok(((sequence, number), _)) = self.ask_leader(Request::Head, || self.head_here()).await
+                && sequence > 0
+            {
+                let is_level = |view: &View| {
+                    view.head().stamp.sequence >= sequence && view.finalized() + view.rules().depth >= number
+                };
+                self.inbox.chain().when(is_level).await;
+                *self.level_at.lock() = asked_at;
+                if asked_at.elapsed() < LEVEL_WITHIN {
+                    node.mark_ready();
+                }
+            }
+            sleep(CHECK_LEVEL_EVERY).await;
+        }
+    }
+
+    /// The sequence and height of a head that includes all that was committed before the call.
+    async fn head_here(&self) -> anyhow::Result<(u64, u64)> {
+        self.confirm_leadership().await?;
+        let view = self.inbox.chain().view();
+        Ok((view.head().stamp.sequence, view.head().number()))
+    }
+
+    /// For how long the chain may have been moving on, or to another fork, without this replica.
+    pub fn out_of_touch_for(&self) -> Duration {
+        self.level_at.lock().elapsed()
+    }
+
+    pub fn has_joined(&self) -> bool {
+        self.joined.get().is_some()
+    }
+
+    pub fn term(&self) -> u64 {
+        self.store.state().vote.leader_id.term
+    }
+
+    pub fn log_entries(&self) -> usize {
+        self.store.len()
+    }
+
+    fn may_elect(&self, last_log_id: Option<LogId>) -> bool {
+        self.joined.get().is_some_and(|(_, longest_log)| last_log_id >= Some(*longest_log))
+    }
+
+    fn engine(&self) -> anyhow::Result<&Raft> {
+        self.joined.get().map(|(raft, _)| raft).context("waiting to hear from every replica")
+    }
+
+    fn count(&self) -> u64 {
+        self.peers.0.len() as u64 + 1
+    }
+}
+
+fn config() -> anyhow::Result<Config> {
+    let config = Config {
+        heartbeat_interval: HEARTBEAT_MS,
+        election_timeout_min: ELECTION_TIMEOUT_MS.0,
+        election_timeout_max: ELECTION_TIMEOUT_MS.1,
+        // A replica that comes back must not depose a healthy leader.
+        enable_pre_vote: Some(true),
+        // These three go with `rejoin`.
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        allow_log_reversion: Some(true),
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(ENTRIES_KEPT),
+        max_in_snapshot_log_to_keep: ENTRIES_KEPT,
+        max_payload_entries: 4,
+        backoff: Some("50ms 100ms 200ms 200ms 200ms".into()),
+        ..Config::default()
+    };
+    Ok(config.validate()?)
+}
+
+fn read_secret(path: &Path) -> anyhow::Result<B256> {
+    let text = std::fs::read(path).with_context(|| format!("reading {}", path.display()))?;
+    let secret = text.trim_ascii();
+    ensure!(
+        secret.len() >= MIN_SECRET_BYTES,
+        "{} must hold at least {MIN_SECRET_BYTES} bytes",
+        path.display()
+    );
+    Ok(keccak256(secret))
+}

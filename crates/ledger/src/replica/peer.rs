@@ -1,0 +1,173 @@
+//! Calling another replica.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::{Address, B256};
+use bytes::Bytes;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse,
+};
+use openraft::type_config::alias::SnapshotOf;
+use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use reqwest::{Client, Url};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use super::types::{LogId, Snapshot, Types, Vote};
+
+pub const PATH: &str = "/replica/v1";
+/// For a call that carries little and waits for no disk.
+pub const QUICK: Duration = Duration::from_secs(2);
+/// For a call that carries blocks. A longer wait would delay the return of a link that was cut.
+pub const BULKY: Duration = Duration::from_secs(5);
+const SLOWEST_BYTES_PER_S: u64 = 2 << 20;
+const MAX_COPIES_IN_FLIGHT: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    Append(AppendEntriesRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    Snapshot(Vote, Snapshot),
+    /// From a replica that is starting, with the height of its finalized block.
+    Status(u64),
+    /// For what follows the newest of these blocks that is on the chain.
+    Blocks(Vec<(u64, B256)>),
+    /// Only a leader answers this and the next two.
+    Head,
+    Submit(Bytes),
+    PendingNonce(Address),
+    /// A transaction that the leader has admitted, and its sender.
+    Copy(Bytes, Address),
+}
+
+/// The engine's own type has no wire format.
+#[derive(Serialize, Deserialize)]
+pub enum Appended {
+    Through(Option<LogId>),
+    Conflict(LogId),
+    HigherVote(Vote),
+}
+
+impl From<AppendResult<Types>> for Appended {
+    fn from(result: AppendResult<Types>) -> Self {
+        match result {
+            Ok(last) => Self::Through(last),
+            Err(AppendError::Conflict { log_id, .. }) => Self::Conflict(log_id),
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Peer {
+    pub seat: u64,
+    pub url: Url,
+    /// Bounds the connections that wait on a replica that has gone silent.
+    pub copies: Arc<Semaphore>,
+    secret: B256,
+    client: Client,
+}
+
+impl Peer {
+    pub fn new(seat: u64, url: &Url, secret: B256) -> anyhow::Result<Self> {
+        let client = veilpay_node::http::builder().connect_timeout(QUICK).build()?;
+        Ok(Self {
+            seat,
+            url: url.join(PATH)?,
+            copies: Arc::new(Semaphore::new(MAX_COPIES_IN_FLIGHT)),
+            secret,
+            client,
+        })
+    }
+
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        request: &Request,
+        patience: Duration,
+    ) -> anyhow::Result<T> {
+        let body = postcard::to_stdvec(request)?;
+        let timeout = patience + Duration::from_secs(body.len() as u64 / SLOWEST_BYTES_PER_S);
+        let call = self.client.post(self.url.clone()).bearer_auth(self.secret).timeout(timeout).body(body);
+        Ok(postcard::from_bytes(&call.send().await?.error_for_status()?.bytes().await?)?)
+    }
+
+    async fn engine_call<T: DeserializeOwned>(
+        &self,
+        request: Request,
+        patience: Duration,
+    ) -> Result<T, Unreachable<Types>> {
+        self.call(&request, patience)
+            .await
+            .map_err(|error| Unreachable::new(&AnyError::error(format!("{error:#}"))))
+    }
+}
+
+impl RaftNetworkV2<Types> for Peer {
+    type SnapshotData = Snapshot;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let patience = if request.entries.is_empty() { QUICK } else { BULKY };
+        Ok(match self.engine_call(Request::Append(request), patience).await? {
+            Appended::Through(last) => Ok(last),
+            Appended::Conflict(log_id) => Err(AppendError::Conflict { log_id, hint: None }),
+            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        })
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.engine_call(Request::PreVote(request), QUICK).await?)
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.engine_call(Request::Vote(request), BULKY).await?)
+    }
+
+    /// A long copy outlasts this call, and the engine calls again.
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: SnapshotOf<Types, Snapshot>,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            reply = self.engine_call(Request::Snapshot(vote, snapshot.snapshot), BULKY) => Ok(reply?),
+            closed = cancel => Err(closed.into()),
+        }
+    }
+}
+
+/// The other replicas.
+#[derive(Clone)]
+pub struct Peers(pub Vec<Peer>);
+
+impl Peers {
+    pub fn in_seat(&self, seat: u64) -> Option<&Peer> {
+        self.0.iter().find(|peer| peer.seat == seat)
+    }
+}
+
+impl RaftNetworkFactory<Types> for Peers {
+    type Network = Peer;
+
+    async fn new_client(&mut self, seat: u64, _: &EmptyNode) -> Peer {
+        self.in_seat(seat).expect("the engine calls only the seats that it was given").clone()
+    }
+}

@@ -1,0 +1,76 @@
+//! The endpoint at which replicas call each other. It answers only those who know their secret.
+
+use std::sync::Arc;
+
+use alloy_primitives::{B256, keccak256};
+use anyhow::Context;
+use axum::Router;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::AUTHORIZATION;
+use axum::routing::post;
+use openraft::raft::VoteResponse;
+use serde::Serialize;
+
+use super::peer::{Appended, PATH, Request};
+use super::{Replica, transfer};
+
+/// Several entries, each of which may be a reorganization of full blocks.
+const MAX_REQUEST_BYTES: usize = 1 << 30;
+
+pub fn routes<S>(replica: Arc<Replica>) -> Router<S> {
+    Router::new().route(PATH, post(call)).with_state(replica)
+}
+
+async fn call(
+    State(replica): State<Arc<Replica>>,
+    request: axum::extract::Request,
+) -> Result<Vec<u8>, StatusCode> {
+    let shown = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let shown = shown.and_then(|value| value.strip_prefix("Bearer ")?.parse::<B256>().ok());
+    // Hashes are compared, so that the time taken says nothing of the secret.
+    if shown.map(keccak256) != Some(keccak256(replica.secret)) {
+        return Err(StatusCode::UNAUTHORIZED);
+    }
+    let body = axum::body::to_bytes(request.into_body(), MAX_REQUEST_BYTES).await;
+    let request =
+        body.ok().and_then(|body| postcard::from_bytes(&body).ok()).ok_or(StatusCode::BAD_REQUEST)?;
+    answer(replica, request).await.map_err(|error| {
+        tracing::debug!("cannot answer a replica: {error:#}");
+        StatusCode::SERVICE_UNAVAILABLE
+    })
+}
+
+async fn answer(replica: Arc<Replica>, request: Request) -> anyhow::Result<Vec<u8>> {
+    match request {
+        Request::Append(request) => encode(Appended::from(replica.engine()?.append_entries(request).await?)),
+        Request::PreVote(request) | Request::Vote(request) if !replica.may_elect(request.last_log_id) => {
+            encode(VoteResponse::<super::Types>::new(replica.store.state().vote, None, false))
+        }
+        Request::PreVote(request) => encode(replica.engine()?.pre_vote(request).await?),
+        Request::Vote(request) => encode(replica.engine()?.vote(request).await?),
+        Request::Snapshot(vote, snapshot) => {
+            let raft = replica.engine()?;
+            let leader = replica.peers.in_seat(vote.leader_id.node_id).context("not a replica's vote")?;
+            // Spawned, so that the copy goes on when the leader's call times out.
+            let fetch = replica.clone().fetch_through(snapshot.head_sequence, leader.clone());
+            tokio::spawn(replica.shutdown.clone().run_until_cancelled_owned(fetch))
+                .await?
+                .context("stopping")??;
+            encode(raft.install_full_snapshot(vote, snapshot.for_engine(replica.count())).await?)
+        }
+        Request::Status(finalized) => encode(replica.status(finalized)?),
+        Request::Blocks(have) => {
+            let view = replica.inbox.chain().view();
+            encode(replica.lanes.transfers.run(move || transfer::records_after(&view, &have)).await??)
+        }
+        Request::Head => encode(replica.head_here().await?),
+        Request::Submit(raw) => encode(replica.submit_here(raw).await?),
+        Request::PendingNonce(sender) => encode(replica.pending_nonce_here(sender).await?),
+        Request::Copy(raw, sender) => encode(replica.keep_copy(raw, sender).await?),
+    }
+}
+
+fn encode(reply: impl Serialize) -> anyhow::Result<Vec<u8>> {
+    Ok(postcard::to_stdvec(&reply)?)
+}

@@ -1,0 +1,341 @@
+//! Three replicas keep all that they called final, whichever one disk is lost, and outlive their leader.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use alloy_primitives::U64;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tokio::time::sleep;
+use veilpay_ledger::Args;
+
+use crate::harness::*;
+use crate::witness::Witness;
+
+/// Long enough for many ticks and for an election, when a test has to see that nothing happens.
+const A_WHILE: Duration = Duration::from_secs(2);
+
+struct Network {
+    processes: [Option<Process>; 3],
+    site: Site,
+    addrs: [SocketAddr; 3],
+    controls: [SocketAddr; 3],
+    clients: [Client; 3],
+    block_ms: u64,
+}
+
+impl Network {
+    async fn new() -> Self {
+        let [addrs, controls] = [(); 2].map(|()| [(); 3].map(|()| free_addr()));
+        let (site, clients) = (Site::new(), addrs.map(Client::new));
+        std::fs::write(site.path("secret"), "what only the replicas know").unwrap();
+        let mut network =
+            Self { processes: Default::default(), site, addrs, controls, clients, block_ms: 20 };
+        (0..3).for_each(|seat| network.start(seat));
+        network.ready().await;
+        network
+    }
+
+    async fn ready(&self) {
+        for client in &self.clients {
+            client.ready().await;
+        }
+    }
+
+    fn start(&mut self, seat: usize) {
+        let flags = [
+            format!("--replicas={}", self.clients.clone().map(|client| client.url).join(",")),
+            format!("--seat={seat}"),
+            format!("--secret-file={}", self.site.path("secret").display()),
+            format!("--control={}", self.controls[seat]),
+            "--block-ms".into(),
+            self.block_ms.to_string(),
+        ];
+        self.processes[seat] = Some(self.site.spawn_limitable(&seat.to_string(), self.addrs[seat], &flags));
+    }
+
+    fn args(&self, seat: usize) -> Args {
+        Args {
+            listen: self.addrs[seat],
+            replicas: self.clients.iter().map(|client| client.url.parse().unwrap()).collect(),
+            seat: Some(seat as u64),
+            secret_file: Some(self.site.path("secret")),
+            ..self.site.args(&seat.to_string(), self.block_ms)
+        }
+    }
+
+    /// The leader's seat, and then the others'.
+    async fn seats(&self) -> [usize; 3] {
+        let leads = async |seat: usize| {
+            let reply = tokio::time::timeout(A_WHILE, self.clients[seat].get("/leader")).await;
+            reply.ok().flatten().is_some_and(|reply| reply.status().is_success())
+        };
+        let find =
+            async || futures::future::join_all([0, 1, 2].map(leads)).await.iter().position(|leads| *leads);
+        let leader = eventually("a leader", find).await;
+        [0, 1, 2].map(|offset| (leader + offset) % 3)
+    }
+
+    fn signal(&self, seat: usize, signal: Signal) {
+        kill_process(Pid::from_child(&self.processes[seat].as_ref().unwrap().0), signal).unwrap();
+    }
+
+    fn kill(&mut self, seat: usize) {
+        self.processes[seat] = None;
+    }
+
+    fn wipe(&mut self, seat: usize) {
+        self.kill(seat);
+        std::fs::remove_dir_all(self.site.path(&seat.to_string())).unwrap();
+    }
+
+    async fn copy_disks(&mut self) {
+        for seat in 0..3 {
+            self.kill(seat);
+            copy_folder(&self.site.path(&seat.to_string()), &self.site.path(&format!("old{seat}")));
+            self.start(seat);
+        }
+        self.ready().await;
+    }
+
+    fn rewind(&mut self, seat: usize) {
+        self.wipe(seat);
+        copy_folder(&self.site.path(&format!("old{seat}")), &self.site.path(&seat.to_string()));
+    }
+
+    /// From now on there is a block only when a replica begins to lead.
+    async fn stop_the_clock(&mut self) {
+        self.block_ms = 3_600_000;
+        (0..3).for_each(|seat| self.kill(seat));
+        (0..3).for_each(|seat| self.start(seat));
+        self.ready().await;
+    }
+}
+
+async fn answers(client: &Client) -> bool {
+    client.try_call::<Value>("eth_blockNumber", json!([])).await.is_ok()
+}
+
+#[tokio::test]
+async fn finality_survives_killed_wiped_and_rewound_nodes_under_load_and_reorganizations() {
+    let mut network = Network::new().await;
+    let mut witness = Witness::start(&network.clients);
+    network.controls.into_iter().for_each(|control| witness.reorganize(Client::new(control)));
+    witness.see_progress(5).await;
+    network.copy_disks().await;
+
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for (round, rank) in (0..18).zip([0, 1, 0, 2].into_iter().cycle()) {
+        // One disk at a time: the last victim has its copy back before the next loses its own.
+        network.ready().await;
+        witness.see_progress(DEPTH + 2).await;
+        let seat = network.seats().await[rank];
+        sleep(Duration::from_millis(rng.gen_range(0..60))).await;
+        match round % 3 {
+            0 => network.wipe(seat),
+            1 => network.rewind(seat),
+            _ => network.kill(seat),
+        }
+        network.start(seat);
+    }
+    witness.see_progress(DEPTH).await;
+    witness.check(&network.clients).await;
+}
+
+#[tokio::test]
+async fn blocks_go_on_without_a_leader_that_is_dead_frozen_or_out_of_disk_and_it_comes_back() {
+    let mut network = Network::new().await;
+    let witness = Witness::start(&network.clients);
+    for fault in ["kill", "pause", "full disk"] {
+        network.ready().await;
+        let [leader, follower, _] = network.seats().await;
+        let (follower, head) =
+            (network.clients[follower].clone(), network.clients[leader].block("latest").await);
+        match fault {
+            "kill" => network.kill(leader),
+            "pause" => network.signal(leader, Signal::STOP),
+            #[cfg(target_os = "linux")]
+            _ => network.processes[leader].as_ref().unwrap().limit_files(Some(0)),
+            #[cfg(not(target_os = "linux"))]
+            _ => network.kill(leader),
+        }
+        // Far enough that the engine's log no longer reaches back to the old leader's.
+        follower.reach("finalized", follower.height("latest").await + 60).await;
+        let kept = follower.block(U64::from(head.header.number)).await;
+        assert_eq!(kept.header.hash, head.header.hash, "a change of leader replaced a block, after {fault}");
+        if fault == "pause" {
+            network.signal(leader, Signal::CONT);
+        } else {
+            network.kill(leader);
+            network.start(leader);
+        }
+    }
+    witness.check(&network.clients).await;
+    for seat in 0..3 {
+        let files = || std::fs::read_dir(network.site.path(&format!("{seat}/raft"))).unwrap().count();
+        eventually("the engine's log to be trimmed", async || (files() < 40).then_some(())).await;
+    }
+}
+
+#[tokio::test]
+async fn two_replicas_are_enough_for_finality_and_one_is_not() {
+    let mut network = Network::new().await;
+    let [leader, first, second] = network.seats().await;
+    let leader = network.clients[leader].clone();
+    network.kill(first);
+    leader.reach("finalized", leader.height("latest").await + DEPTH).await;
+
+    network.signal(second, Signal::STOP);
+    let last_shared = leader.height("latest").await;
+    sleep(A_WHILE).await;
+    assert!(leader.height("finalized").await <= last_shared + 1 - DEPTH);
+    assert!(leader.height("latest").await <= last_shared + 1);
+    let unknown = leader.error("eth_sendRawTransaction", json!([Wallet(0).count(0)])).await;
+    assert_eq!(unknown["code"], -32603, "a transaction on one replica alone is neither taken nor refused");
+    network.signal(second, Signal::CONT);
+    leader.reach("finalized", last_shared + DEPTH).await;
+
+    // With the second gone for good, the first cannot know that its disk is not old, until that seat is filled.
+    network.wipe(second);
+    let last_shared = leader.height("latest").await;
+    network.start(first);
+    sleep(A_WHILE).await;
+    assert!(leader.height("latest").await <= last_shared + 1);
+    network.start(second);
+    leader.reach("finalized", last_shared + DEPTH).await;
+}
+
+#[tokio::test]
+async fn a_wiped_or_rewound_leader_waits_for_the_replica_that_alone_has_the_newest_blocks() {
+    let mut network = Network::new().await;
+    network.copy_disks().await;
+    for (nonce, lose_disk) in (0..).zip([Network::wipe, Network::rewind]) {
+        let [leader, behind, holder] = network.seats().await;
+        let client = network.clients[leader].clone();
+        network.kill(behind);
+        let receipt = client.included(client.send(Wallet(0).count(nonce)).await).await;
+        client.reach("finalized", receipt.block_number.unwrap()).await;
+        network.kill(holder);
+        lose_disk(&mut network, leader);
+
+        network.start(behind);
+        network.start(leader);
+        eventually("the port to open", async || client.get("/healthz").await).await;
+        sleep(A_WHILE).await;
+        for seat in [leader, behind] {
+            assert!(!answers(&network.clients[seat]).await, "it answered too early");
+        }
+
+        // The two hear from the holder, which then freezes before it can be elected. They are a majority.
+        network.start(holder);
+        for seat in [leader, behind] {
+            let joined = async || {
+                let reason = network.clients[seat].get("/readyz").await?.text().await.ok()?;
+                (!reason.contains("every replica")).then_some(())
+            };
+            eventually("a replica to hear from all", joined).await;
+        }
+        network.signal(holder, Signal::STOP);
+        sleep(A_WHILE).await;
+        network.signal(holder, Signal::CONT);
+
+        for client in &network.clients {
+            client.ready().await;
+            client.reach("finalized", receipt.block_number.unwrap()).await;
+            assert_eq!(client.receipt(receipt.transaction_hash).await.as_ref(), Some(&receipt));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_replica_that_is_wiped_during_a_reorganization_does_not_take_its_ancestor_for_the_head() {
+    let mut network = Network::new().await;
+    network.clients[0].reach("finalized", 60).await;
+    network.stop_the_clock().await;
+    for _ in 0..3 {
+        let [leader, follower, _] = network.seats().await;
+        let client = network.clients[follower].clone();
+        let finalized = client.height("finalized").await;
+        network.wipe(follower);
+        network.start(follower);
+        let reorganize_until_it_answers = async || {
+            let reorg = json!([DEPTH, "replay", 0]);
+            Client::new(network.controls[leader]).try_call::<Value>("ledger_reorg", reorg).await.ok();
+            answers(&client).await.then_some(())
+        };
+        eventually("the replica to answer", reorganize_until_it_answers).await;
+        assert!(client.height("finalized").await >= finalized);
+    }
+}
+
+#[tokio::test]
+async fn any_replica_takes_transactions_and_the_next_leader_has_them() {
+    let mut network = Network::new().await;
+    network.stop_the_clock().await;
+    let [leader, follower, _] = network.seats().await;
+    let client = network.clients[follower].clone();
+    let hash = client.send(Wallet(0).count(0)).await;
+    assert_eq!(client.nonce(Wallet(0), "pending").await, 1);
+    let refusal = client.error("eth_sendRawTransaction", json!([Wallet(WALLETS).count(0)])).await;
+    assert!(refusal["message"].as_str().unwrap().contains("insufficient funds"));
+
+    for client in &network.clients {
+        let copy = async || client.call::<Option<Value>>("eth_getTransactionByHash", json!([hash])).await;
+        eventually("each replica to have a copy", copy).await;
+    }
+    network.kill(leader);
+    assert!(client.included(hash).await.status());
+}
+
+#[tokio::test]
+async fn a_replica_halts_rather_than_join_others_that_lost_its_final_blocks() {
+    let mut network = Network::new().await;
+    let client = network.clients[0].clone();
+    let number = client.included(client.send(Wallet(0).count(0)).await).await.block_number.unwrap();
+    client.reach("finalized", number).await;
+    network.copy_disks().await;
+    (0..3).for_each(|seat| network.wipe(seat));
+    (0..3).for_each(|seat| network.start(seat));
+    network.ready().await;
+    network.clients[1].reach("finalized", number).await;
+
+    network.rewind(0);
+    let (replica, _) = start(network.args(0)).await;
+    assert!(replica.ready().await.is_err());
+    assert!(replica.stop().await.unwrap_err().to_string().contains("finalized block"));
+}
+
+#[tokio::test]
+async fn a_replica_that_has_lost_the_others_says_so_until_it_is_level_again() {
+    let mut network = Network::new().await;
+    let client = network.clients[0].clone();
+    [1, 2].into_iter().for_each(|seat| network.kill(seat));
+    eventually("the replica to say so", async || (!client.is_ready().await).then_some(())).await;
+    // What it holds final is still true, and it goes on serving it.
+    client.block("finalized").await;
+    let reply = client.http.post(&client.url).body("[]").send().await.unwrap();
+    assert!(reply.headers().contains_key("ledger-stale"));
+
+    [1, 2].into_iter().for_each(|seat| network.start(seat));
+    client.ready().await;
+}
+
+#[tokio::test]
+async fn replicas_answer_no_stranger_and_trade_no_folder_with_a_lone_node() {
+    let mut network = Network::new().await;
+    let (client, mut rng) = (network.clients[0].clone(), ChaCha8Rng::seed_from_u64(1));
+    for _ in 0..60 {
+        let noise: Vec<u8> = (0..rng.gen_range(0..200)).map(|_| rng.gen_range(0..40)).collect();
+        let call = client.http.post(format!("{}/replica/v1", client.url)).body(noise);
+        assert_eq!(call.bearer_auth(alloy_primitives::B256::ZERO).send().await.unwrap().status(), 401);
+    }
+
+    let refusal = async |args| format!("{:#}", veilpay_ledger::start(args).await.err().unwrap());
+    network.kill(0);
+    assert!(refusal(network.site.args("0", 20)).await.contains("cannot run alone"));
+    network.wipe(0);
+    start(network.site.args("0", 20)).await.0.stop().await.unwrap();
+    assert!(refusal(network.args(0)).await.contains("cannot join"));
+}

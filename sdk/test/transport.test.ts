@@ -1,0 +1,65 @@
+import { once } from 'node:events'
+import { createServer, type ServerResponse } from 'node:http'
+import type { AddressInfo } from 'node:net'
+import { createPublicClient, TimeoutError } from 'viem'
+import { afterEach, expect, onTestFinished, test, vi } from 'vitest'
+import { ledgerTransport } from '../src/transport.ts'
+
+type Behaviour = (response: ServerResponse) => void
+
+const reply =
+  (body: object, headers = {}): Behaviour =>
+  (response) =>
+    response
+      .writeHead(200, { 'content-type': 'application/json', ...headers })
+      .end(JSON.stringify({ jsonrpc: '2.0', id: 0, ...body }))
+const healthy = reply({ result: '0x7' })
+const broken: Behaviour = (response) => response.destroy()
+const refusing = reply({ error: { code: -32000, message: 'nonce too low' } })
+
+/** A client that starts at the first of these endpoints, and how often each was called. */
+async function connect(...behaviours: Behaviour[]) {
+  const calls: number[] = []
+  const urls = behaviours.map(async (behave, index) => {
+    const server = createServer((_, response) => {
+      calls.push(index)
+      behave(response)
+    }).listen(0, '127.0.0.1')
+    onTestFinished(() => server.close().closeAllConnections())
+    await once(server, 'listening')
+    return `http://127.0.0.1:${(server.address() as AddressInfo).port}`
+  })
+  const ledger = (await Promise.all(urls)).join()
+  vi.spyOn(Math, 'random').mockReturnValueOnce(0)
+  const transport = ledgerTransport({ ledger }, { retryCount: 0 })
+  return { client: createPublicClient({ transport, cacheTime: 0 }), calls }
+}
+
+afterEach(() => vi.restoreAllMocks())
+
+test.each<[string, Behaviour]>([
+  ['broken', broken],
+  ['not ready', (response) => response.writeHead(503).end()],
+  ['silent', () => {}],
+  ['stale', reply({ result: '0x7' }, { 'ledger-stale': '1' })],
+])('an endpoint that is %s is called once, and then left', async (_, behaviour) => {
+  const { client, calls } = await connect(behaviour, healthy)
+  for (let call = 0; call < 3; call++) expect(await client.getBlockNumber()).toBe(7n)
+  expect(calls.filter((index) => index === 0)).toHaveLength(1)
+})
+
+test('a refusal counts only from the first endpoint that was sent the transaction', async () => {
+  const send = async (...behaviours: Behaviour[]) =>
+    (await connect(...behaviours)).client.request({
+      method: 'eth_sendRawTransaction',
+      params: ['0x00'],
+    })
+  await expect(send(refusing, healthy)).rejects.toThrow('nonce too low')
+  await expect(send(broken, refusing)).rejects.toThrow(TimeoutError)
+})
+
+test('a call fails when every endpoint has', async () => {
+  const { client, calls } = await connect(broken, broken, broken)
+  await expect(client.getBlockNumber()).rejects.toThrow('HTTP request failed')
+  expect(calls).toEqual([0, 1, 2])
+})

@@ -1,0 +1,34 @@
+/** The pages, in Chromium, on a ledger of three replicas. */
+
+import { expect, onTestFinished, test } from 'vitest'
+import { ledgerUrls } from '../../sdk/src/network.ts'
+import { SHAPE, startLocalnet } from '../../sdk/test/support/localnet.ts'
+import { launch, press, see } from './support/browser.ts'
+
+test('a worker reads a payslip after the replica that the page chose has frozen', async () => {
+  const net = await startLocalnet(`${SHAPE} --ledger-nodes 3`)
+  onTestFinished(() => net.stop())
+  let wake = () => {}
+  onTestFinished(() => wake())
+  const browser = await launch(net)
+  onTestFinished(() => browser.close())
+
+  const page = await browser.newPage()
+  const origins = ledgerUrls(net.network)
+  // The page's first call is held back until the replica that it chose is frozen.
+  let isFrozen = false
+  await page.route(
+    ({ origin }) => origins.includes(origin),
+    (route) => {
+      const seat = origins.indexOf(new URL(route.request().url()).origin)
+      if (!isFrozen) wake = net.pause(`ledger-0${seat}`)
+      isFrozen = true
+      return route.continue()
+    },
+  )
+  await page.goto('/#/worker')
+  await press(page, `Continue as ${net.sample.workers[0]?.name}`)
+  await press(page, 'Open payslip')
+  await see(page, 'Verified and decrypted on this device')
+  expect(isFrozen).toBe(true)
+})
