@@ -13,6 +13,9 @@ use crate::Computed;
 const PER_ROUND: Duration = Duration::from_secs(1);
 const PER_HANDLE: Duration = Duration::from_micros(50);
 
+/// A peer gives each caller only a small share of its time, and lets it save up about this much.
+const HANDLES_PER_TURN: usize = 50_000;
+
 /// What an operator lacks of a batch whose checkpoint is on the ledger.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Gap {
@@ -51,6 +54,10 @@ pub struct Round {
 pub struct Sources {
     peers: usize,
     favourite: usize,
+    /// From the favourite, since its turn began.
+    taken: usize,
+    /// By peer: its last round failed, or was slow.
+    disappointed: Vec<bool>,
     failures_in_a_row: usize,
     lacked_nothing: bool,
 }
@@ -58,7 +65,14 @@ pub struct Sources {
 impl Sources {
     /// Each operator starts with its neighbour, so that those who catch up together spread out.
     pub fn new(own_index: usize, peers: usize) -> Self {
-        Self { peers, favourite: (own_index + 1) % peers, failures_in_a_row: 0, lacked_nothing: false }
+        Self {
+            peers,
+            favourite: (own_index + 1) % peers,
+            taken: 0,
+            disappointed: vec![false; peers],
+            failures_in_a_row: 0,
+            lacked_nothing: false,
+        }
     }
 
     pub fn favourite(&self) -> usize {
@@ -74,8 +88,14 @@ impl Sources {
     /// from ever catching up.
     pub fn note(&mut self, Round { adopted, failed, took }: Round) {
         let was_slow = took > PER_ROUND + PER_HANDLE * adopted as u32;
+        self.disappointed[self.favourite] = failed || was_slow;
+        self.taken += adopted;
+        let mut next = (1..=self.peers).map(|step| (self.favourite + step) % self.peers);
         if failed || was_slow {
-            self.favourite = (self.favourite + 1) % self.peers;
+            (self.favourite, self.taken) = ((self.favourite + 1) % self.peers, 0);
+        } else if self.taken >= HANDLES_PER_TURN {
+            (self.favourite, self.taken) =
+                (next.find(|&peer| !self.disappointed[peer]).unwrap_or(self.favourite), 0);
         }
         self.failures_in_a_row = if failed && adopted == 0 { self.failures_in_a_row + 1 } else { 0 };
         self.lacked_nothing = !failed && adopted == 0;
@@ -97,6 +117,17 @@ mod tests {
         assert_eq!(sources.favourite(), 1);
         sources.note(Round { took: Duration::from_secs(8), ..PROMPT });
         assert_eq!(sources.favourite(), 2);
+    }
+
+    #[test]
+    fn a_long_history_is_spread_over_the_peers_that_deliver() {
+        let (mut sources, mut rounds) = (Sources::new(0, 4), [0; 4]);
+        for _ in 0..42 {
+            let peer = sources.favourite();
+            rounds[peer] += 1;
+            sources.note(if peer.is_multiple_of(2) { FAILED } else { PROMPT });
+        }
+        assert_eq!(rounds, [1, 20, 1, 20]);
     }
 
     #[test]
