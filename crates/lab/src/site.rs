@@ -94,10 +94,20 @@ impl Site {
 
     pub fn probes(&self, operators: impl IntoIterator<Item = usize>) -> Vec<Probe> {
         let probe = |index: usize| {
-            let advertised = &self.network.operators.get(index)?.url;
+            let operator = self.network.operators.get(index)?;
             let (id, net) = (NodeId::operator(index), self.testbed().map(Testbed::net));
-            let url = net.map_or_else(|| advertised.clone(), |net| net.plan().node(id).direct_url());
-            Some(Probe { index, peer: Peer::new(&url), pid: net.and_then(|net| net.pid(id)) })
+            let peer =
+                Peer::new(net.map_or_else(|| operator.url.clone(), |net| net.plan().node(id).direct_url()));
+            let nodes = net.into_iter().flat_map(|net| net.plan().nodes());
+            let seats = nodes.filter(|node| node.id.role == Role::Key).map(|node| {
+                peer.clone().calling_as(
+                    self.network.clone(),
+                    Arc::new(node.identity.clone()),
+                    operator.address,
+                )
+            });
+            let callers = seats.chain([peer.clone()]).collect();
+            Some(Probe { index, peer, callers, pid: net.and_then(|net| net.pid(id)) })
         };
         operators.into_iter().filter_map(probe).collect()
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use alloy_primitives::map::HashMap;
 use futures::{StreamExt, future::join_all, stream};
 use tokio::time::timeout;
+use veilpay_node::Peer;
 use veilpay_protocol::{
     Handle,
     wire::{AskVotes, MAX_ASK},
@@ -31,13 +32,15 @@ pub async fn census(chronicle: &Chronicle, probes: &[Probe], notes: &mut Vec<Str
 }
 
 async fn computed_by(probe: &Probe, operations: &[(Handle, Cost)]) -> (Operations, bool) {
-    let ask = async |part: &[(Handle, Cost)]| {
+    let ask = async |(part, caller): (&[(Handle, Cost)], &Peer)| {
         let handles = part.iter().map(|&(handle, _)| handle).collect();
-        let signed = probe.peer.call(&AskVotes(handles), CALL_TIMEOUT).await.ok()?;
+        let signed = caller.call(&AskVotes(handles), CALL_TIMEOUT).await.ok()?;
         let mut costs: HashMap<_, _> = part.iter().copied().collect();
         Some(signed.votes.iter().filter_map(|vote| costs.remove(&vote.handle)).collect::<Vec<_>>())
     };
-    let mut replies = stream::iter(operations.chunks(MAX_ASK)).map(ask).buffer_unordered(CALLS_AT_ONCE);
+    let mut replies = stream::iter(operations.chunks(MAX_ASK).zip(probe.callers.iter().cycle()))
+        .map(ask)
+        .buffer_unordered(CALLS_AT_ONCE);
     let (mut computed, mut answered) = (Operations::default(), 0);
     let count = async {
         while let Some(reply) = replies.next().await {

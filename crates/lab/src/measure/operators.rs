@@ -72,6 +72,8 @@ impl Reading {
 pub struct Probe {
     pub index: usize,
     pub peer: Peer,
+    /// The same operator under each credential at hand. It gives any one caller too little time for a long census.
+    pub callers: Vec<Peer>,
     /// Known if it runs on this machine. Then CPU and memory are the operating system's word, not its own.
     pub pid: Option<u32>,
 }
