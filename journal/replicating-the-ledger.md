@@ -65,6 +65,8 @@ After a cut to two or three, blocks resumed in 2.8 to 7.1 s. **This was one mach
 - The table's time-outs were too short for a starved machine. At a load average of 670, `failures-at-peak` broke no promise, but went through 15 terms, and its payslip p99 was 79 s.
   The leader threw its block away whenever its followers were 600 ms late, and waiting senders asked it again every 20 ms. It now keeps the block, senders back off, and the lease is 1 s,
   with 500 to 1,000 ms after it, which adds about 0.7 s to each gap in the table. While a round trip takes longer than the lease, no block is committed.
+  At a load average of 800 to 900, with the backing off not yet in place, the replicas sealed almost nothing for minutes, and the run was stopped.
+  With it, at about 300, the payslip p99 was 21 s and inclusion 14 s, with no violation. The target of 11 s has yet to be measured on a quiet machine.
 - Catching up is slower than expected, because it waits for the index. On the overloaded machine a wiped replica took 19 s for 130 full blocks, and 50 s for 200.
   At that pace, one that is wiped late in a payday needs many minutes, during which the ledger cannot spare another.
 
