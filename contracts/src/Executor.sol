@@ -45,7 +45,8 @@ contract Executor is ReadAccess {
         Debt[] memory parents = _requireUseOfAll(operands);
         Frame memory frame = Interpreter.interpret(code, operands, inputs);
         address sponsor = isSponsored ? sponsorOf(msg.sender) : msg.sender;
-        uint256 costMs = _costOf(frame.results.length / 32, frame.multiplications, inputs.length);
+        uint256 costMs =
+            _costOf(frame.results.length / 32, frame.multiplications, inputs.length, frame.marks);
         Debt debt = _charge(sponsor, isSponsored, costMs, parents);
         Loans.setAll(frame.results, msg.sender, Loans.create(debt, Loans.nextSerial()));
         _announce(sponsor, debt.programId(), parents, code, frame);

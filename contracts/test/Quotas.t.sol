@@ -46,6 +46,14 @@ contract QuotasTest is Network {
         vm.assertEq(_available(), 895 - 111);
     }
 
+    function test_eachMarkBeyondAProgramsOperationsCostsAnAddition() public {
+        _setQuota(address(this), 1_000, 0);
+        _run(bytes.concat(CONSTANT, hex"070000"), true);
+        vm.assertEq(_available(), 995);
+        _run(bytes.concat(CONSTANT, hex"070000070000070000"), true);
+        vm.assertEq(_available(), 995 - 15);
+    }
+
     function test_aProgramIsCoveredAsAWholeOrPaysNothing() public {
         _setQuota(address(this), 9, 0);
         _run(bytes.concat(CONSTANT, hex"040000"), true);

@@ -125,14 +125,15 @@ abstract contract Quotas {
         return Grantor(hasQuota ? sponsor : app, hasQuota);
     }
 
-    /// @dev Even a program that only marks costs an addition.
-    function _costOf(uint256 operations, uint256 multiplications, uint256 inputs)
+    /// @dev A mark puts reads ahead at every key node, so each beyond one for an operation costs an
+    /// addition.
+    function _costOf(uint256 operations, uint256 multiplications, uint256 inputs, uint256 marks)
         internal
         view
         returns (uint256)
     {
         Prices memory price = prices;
-        uint256 additions = operations == 0 ? 1 : operations - multiplications - inputs;
+        uint256 additions = (marks > operations ? marks : operations) - multiplications - inputs;
         return additions * price.addMs + multiplications * price.mulMs + inputs * price.inputMs;
     }
 
