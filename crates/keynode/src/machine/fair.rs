@@ -7,13 +7,20 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use veilpay_protocol::Address;
 
+/// An account. Anyone may ask for a grantor's public handles, so these are kept apart from its readers' requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Share {
+    pub grantor: Address,
+    pub is_public: bool,
+}
+
 /// Start-time fair queuing: the account that has been served least goes next, with its lowest key.
 pub struct FairQueue<K> {
-    accounts: HashMap<Address, Account<K>>,
+    accounts: HashMap<Share, Account<K>>,
     /// Each account's usage and lowest key.
-    turns: BTreeSet<(u64, K, Address)>,
+    turns: BTreeSet<(u64, K, Share)>,
     /// Accounts with nothing queued, by usage. They are kept while ahead, or a pause would wipe out what they used.
-    idle: BTreeSet<(u64, Address)>,
+    idle: BTreeSet<(u64, Share)>,
     /// The usage of the account that was served last. An idle account saves up nothing below it.
     level: u64,
 }
@@ -33,11 +40,11 @@ impl<K> Default for FairQueue<K> {
 }
 
 impl<K: Copy + Ord> FairQueue<K> {
-    pub fn push(&mut self, account: Address, key: K, cost: u64) {
+    pub fn push(&mut self, account: Share, key: K, cost: u64) {
         self.change(account, |queued| _ = queued.costs.insert(key, cost));
     }
 
-    pub fn remove(&mut self, account: Address, key: K) {
+    pub fn remove(&mut self, account: Share, key: K) {
         if self.accounts.get(&account).is_some_and(|queued| queued.costs.contains_key(&key)) {
             self.change(account, |queued| _ = queued.costs.remove(&key));
         }
@@ -55,17 +62,17 @@ impl<K: Copy + Ord> FairQueue<K> {
         Some((key, cost))
     }
 
-    fn change(&mut self, address: Address, change: impl FnOnce(&mut Account<K>)) {
-        let account = self.accounts.entry(address).or_insert(Account { usage: 0, costs: BTreeMap::new() });
+    fn change(&mut self, share: Share, change: impl FnOnce(&mut Account<K>)) {
+        let account = self.accounts.entry(share).or_insert(Account { usage: 0, costs: BTreeMap::new() });
         match account.costs.keys().next() {
-            Some(&first) => self.turns.remove(&(account.usage, first, address)),
-            None => self.idle.remove(&(account.usage, address)),
+            Some(&first) => self.turns.remove(&(account.usage, first, share)),
+            None => self.idle.remove(&(account.usage, share)),
         };
         account.usage = account.usage.max(self.level);
         change(account);
         match account.costs.keys().next() {
-            Some(&first) => self.turns.insert((account.usage, first, address)),
-            None => self.idle.insert((account.usage, address)),
+            Some(&first) => self.turns.insert((account.usage, first, share)),
+            None => self.idle.insert((account.usage, share)),
         };
         while let Some(&(usage, idle)) = self.idle.first()
             && (usage <= self.level || self.idle.len() > MAX_IDLE_ACCOUNTS)
@@ -78,7 +85,7 @@ impl<K: Copy + Ord> FairQueue<K> {
 
 /// What each account holds of a bounded store.
 pub struct Holdings<K> {
-    accounts: HashMap<Address, (usize, BTreeSet<K>)>,
+    accounts: HashMap<Share, (usize, BTreeSet<K>)>,
     /// Each account's total and highest key.
     ranking: BTreeSet<(usize, K)>,
     total: usize,
@@ -95,7 +102,7 @@ impl<K: Copy + Ord> Holdings<K> {
         self.total
     }
 
-    pub fn of(&self, account: Address) -> usize {
+    pub fn of(&self, account: Share) -> usize {
         self.accounts.get(&account).map_or(0, |&(held, _)| held)
     }
 
@@ -104,15 +111,15 @@ impl<K: Copy + Ord> Holdings<K> {
         self.ranking.last().map(|&(_, key)| key)
     }
 
-    pub fn insert(&mut self, account: Address, key: K, size: usize) {
+    pub fn insert(&mut self, account: Share, key: K, size: usize) {
         self.change(account, |held, keys| *held += if keys.insert(key) { size } else { 0 });
     }
 
-    pub fn remove(&mut self, account: Address, key: K, size: usize) {
+    pub fn remove(&mut self, account: Share, key: K, size: usize) {
         self.change(account, |held, keys| *held -= if keys.remove(&key) { size } else { 0 });
     }
 
-    fn change(&mut self, account: Address, change: impl FnOnce(&mut usize, &mut BTreeSet<K>)) {
+    fn change(&mut self, account: Share, change: impl FnOnce(&mut usize, &mut BTreeSet<K>)) {
         let (held, keys) = self.accounts.entry(account).or_default();
         if let Some(&last) = keys.last() {
             self.ranking.remove(&(*held, last));
@@ -131,8 +138,8 @@ impl<K: Copy + Ord> Holdings<K> {
 mod tests {
     use super::*;
 
-    const A: Address = Address::repeat_byte(1);
-    const B: Address = Address::repeat_byte(2);
+    const A: Share = Share { grantor: Address::repeat_byte(1), is_public: false };
+    const B: Share = Share { grantor: Address::repeat_byte(2), is_public: false };
 
     fn pop(queue: &mut FairQueue<u32>, count: usize) -> Vec<u32> {
         (0..count).map_while(|_| Some(queue.pop()?.0)).collect()

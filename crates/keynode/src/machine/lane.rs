@@ -6,6 +6,8 @@ use std::ops::{Index, IndexMut};
 use lru::LruCache;
 use veilpay_protocol::{Address, Block, Grantor, Handle, Requested, Tier};
 
+use super::fair::Share;
+
 /// Some minutes of payments at payday's peak.
 const MARKS: NonZeroUsize = NonZeroUsize::new(1 << 17).unwrap();
 /// A person may lose a reply or reload a page. A script that reads one payslip for ever is not waiting for it.
@@ -58,8 +60,8 @@ impl<T> IndexMut<Lane> for PerLane<T> {
 #[derive(Clone, Copy, Debug)]
 pub struct Charge {
     pub lane: Lane,
-    /// The grantor with most of the request's limbs.
-    pub account: Address,
+    /// That of the grantor with most of the request's limbs.
+    pub account: Share,
     pub cost_limbs: u64,
 }
 
@@ -98,7 +100,8 @@ impl Marks {
         } else {
             Lane::Covered
         };
-        let account = costs.into_iter().max().unwrap_or_default().1;
+        let grantor = costs.into_iter().max().unwrap_or_default().1;
+        let account = Share { grantor, is_public: request.is_public };
         Charge { lane, account, cost_limbs: LIMBS_PER_ANSWER + request.handles.iter().map(cost).sum::<u64>() }
     }
 

@@ -3,10 +3,10 @@
 //! A request can name handles that will not be computed for hours. So each lane has a budget of questions, which
 //! grantors share equally, and asking again costs more than asking for the first time.
 
-use veilpay_protocol::{Address, Handle, RequestId};
+use veilpay_protocol::{Handle, RequestId};
 
 use super::bucket::Bucket;
-use super::fair::FairQueue;
+use super::fair::{FairQueue, Share};
 use super::lane::{Lane, PerLane};
 
 /// Above the most decryptions that a key node can make in a second.
@@ -21,7 +21,7 @@ const REPEAT_COST: u64 = 4;
 #[derive(Clone, Copy, Debug)]
 pub struct Interest {
     pub lane: Lane,
-    pub account: Address,
+    pub account: Share,
     pub request: RequestId,
     /// Operators cannot see the request.
     pub is_direct: bool,

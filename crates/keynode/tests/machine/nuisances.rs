@@ -2,7 +2,7 @@
 
 use veilpay_keynode::{Action, Asker, Bounds};
 use veilpay_protocol::wire::ShareState;
-use veilpay_protocol::{Event, Grantor};
+use veilpay_protocol::{Event, Grantor, Requested};
 
 use crate::fairness::{by, handles_sealed_for};
 use crate::world::{Conduct, FIRM, World, grant, grantor, handles, mark, request};
@@ -136,4 +136,15 @@ fn strangers_who_replay_old_requests_get_a_small_allowance_and_use_up_no_gateway
     assert!((500..800).contains(&world.node.stats().prepared));
     world.asker = Asker::Gateway(0);
     assert!(world.is_answered_within(5_000, 202, 200));
+}
+
+#[test]
+fn strangers_who_ask_for_a_firms_public_handle_do_not_hold_up_its_workers_statements() {
+    let mut world = World::new();
+    world.answers_per_tick = Some(10);
+    world.commit_events([grant(FIRM, &[11])]);
+    world.commit_final((0..8_000).map(|id| Requested { is_public: true, ..request(id << 8, &[10; 32]) }));
+    world.compute([10, 11]);
+    world.run_ms(100);
+    assert!(world.read_within(&world.direct(0, &[11], &[]), 400).is_some());
 }
