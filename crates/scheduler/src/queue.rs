@@ -22,6 +22,8 @@ use crate::{
 const LANE_BURST_US: u64 = 2_000_000;
 /// Best effort saves up next to nothing, or it would take its savings at the start of a rush.
 const BEST_EFFORT_BURST_US: u64 = 10_000;
+/// What reading an operation that is known already counts as. At 2% of 96 slots, that allows 10,000 a second.
+const REPEAT_US: u64 = 200;
 const LEAST_ENTRIES_TO_PRUNE: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +41,7 @@ struct Shares {
     awaited_lane: Share,
     requested_lane: Share,
     best_effort: Share,
+    repeats: Share,
 }
 
 impl Shares {
@@ -47,6 +50,7 @@ impl Shares {
             awaited_lane: Share::new(policy.lane_percent, slots * LANE_BURST_US),
             requested_lane: Share::new(policy.unmarked_lane_percent, slots * LANE_BURST_US / 10),
             best_effort: Share::new(policy.best_effort_percent, BEST_EFFORT_BURST_US),
+            repeats: Share::new(policy.best_effort_percent.max(1), BEST_EFFORT_BURST_US),
         }
     }
 }
@@ -128,6 +132,10 @@ impl Queue {
         }
     }
 
+    pub fn has_covered(&mut self, graph: &Graph) -> bool {
+        head(&mut self.main, graph).is_some()
+    }
+
     pub fn has_best_effort(&mut self, graph: &Graph) -> bool {
         head(&mut self.best_effort, graph).is_some()
     }
@@ -142,11 +150,20 @@ impl Queue {
 
     /// Accounts for a job that was handed out.
     pub fn spend(&mut self, line: Line, work_us: u64) {
-        let Shares { awaited_lane, requested_lane, best_effort } = &mut self.shares;
+        let Shares { awaited_lane, requested_lane, best_effort, repeats } = &mut self.shares;
+        repeats.account(work_us, false);
         awaited_lane.account(work_us, line == Line::Lane(Priority::Awaited));
         requested_lane.account(work_us, line == Line::Lane(Priority::Requested));
         // Without credit, best effort has taken a slot that was idle anyway.
         best_effort.account(work_us, line == Line::BestEffort && best_effort.has_credit());
+    }
+
+    pub fn may_read_repeats(&self) -> bool {
+        self.shares.repeats.has_credit()
+    }
+
+    pub fn spend_on_repeats(&mut self, operations: u64) {
+        self.shares.repeats.account(operations * REPEAT_US, true);
     }
 
     fn entries(&self) -> usize {

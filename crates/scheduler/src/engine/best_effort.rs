@@ -16,14 +16,25 @@ const OPERATIONS_PER_GAP_SEARCH: usize = 16_384;
 
 impl<A: Archive> Engine<A> {
     /// Brings programs into the graph until a best-effort operation can start.
+    ///
+    /// An operation that is known already takes no slot, so no share of the slots limits how many are read. While
+    /// there is covered work, they are charged to a share of their own.
     pub(super) fn fill_window(&mut self) -> io::Result<()> {
-        let mut read = 0;
+        // Credit comes only from jobs, so covered work that can give none must not stop the reading.
+        let has_jobs = !self.jobs.is_empty() || self.queue.has_covered(&self.graph);
+        let (mut read, is_busy) = (0, has_jobs && self.graph.covered_len() > 0);
         while read < OPERATIONS_PER_FILL
+            && (!is_busy || self.queue.may_read_repeats())
             && !self.queue.has_best_effort(&self.graph)
             && let Some((id, program)) = self.backlog.next(&self.archive)?
         {
             read += 1 + program.computations.len();
+            let first_position = self.next_position;
             self.start(id, &program)?;
+            if is_busy {
+                let added = self.next_position - first_position;
+                self.queue.spend_on_repeats(program.computations.len().max(1) as u64 - added);
+            }
         }
         Ok(())
     }

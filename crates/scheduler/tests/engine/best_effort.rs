@@ -160,3 +160,23 @@ fn recorded_junk_that_covered_work_builds_on_is_copied_and_not_computed() {
     assert_eq!(rig.take_complete().len(), 3);
     assert_eq!(rig.engine.archive().temporary_entries(), 0);
 }
+
+#[test]
+fn junk_that_repeats_computed_operations_is_not_read_again_for_every_covered_job() {
+    let mut rig = Rig::new(8);
+    let computed = rig.fresh(1);
+    let repeated = rig.emit(1, Mul(computed, 2));
+    commit_final(&mut rig);
+    rig.drain();
+    rig.tier = Tier::BestEffort;
+    (0..100_000).for_each(|_| _ = rig.emit(1, Mul(computed, 2)));
+    rig.tier = Tier::Covered;
+    let payslips = rig.products(2, 200);
+    commit_final(&mut rig);
+
+    rig.work_until(|rig| payslips.iter().all(|&handle| rig.has(handle)));
+    let read = 100_000 - rig.engine.backlog(Tier::BestEffort);
+    assert!(read < 4_000, "{read} operations were read from disk while 400 were waiting for a slot");
+    (0..100).for_each(|_| assert!(rig.next_job().is_none()));
+    assert!(rig.backlog() == 0 && rig.has(repeated));
+}
