@@ -62,15 +62,18 @@ fn a_node_with_no_memory_answers_a_request_from_before_it_started() {
 
 #[test]
 fn asking_about_every_old_block_makes_only_a_bounded_stream_of_ledger_reads() {
-    let mut world = World::new();
-    (0..500).for_each(|_| world.commit_final([]));
-    world.restart();
-    world.asker = Asker::Other;
-    for _ in 0..200 {
-        (0..1_000).for_each(|block| drop(world.ask(1, block)));
-        world.run_ms(10);
+    // Each asker gets its rate, and a burst of eight seconds' worth.
+    for (asker, ticks, blocks) in [(Asker::Other, 200, 20), (Asker::Gateway(0), 500, 416)] {
+        let mut world = World::new();
+        (0..500).for_each(|_| world.commit_final([]));
+        world.restart();
+        world.asker = asker;
+        for _ in 0..ticks {
+            (0..1_000).for_each(|block| drop(world.ask(1, block)));
+            world.run_ms(10);
+        }
+        assert_eq!(world.total(|action| usize::from(matches!(action, Action::Reload { .. }))), blocks);
     }
-    assert_eq!(world.log.iter().filter(|action| matches!(action, Action::Reload { .. })).count(), 20);
 }
 
 #[test]

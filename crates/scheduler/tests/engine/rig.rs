@@ -173,7 +173,8 @@ impl Rig {
             let jobs: Vec<_> = (0..self.slots).map_while(|_| self.next_job()).collect();
             // Each call reads only so much of the backlog, and after a restart all that it read may be done.
             idle_rounds = if jobs.is_empty() { idle_rounds + 1 } else { 0 };
-            assert!(idle_rounds < 10, "the engine is stuck");
+            let may_be_reading = self.engine.backlog(Tier::BestEffort) > 0 && idle_rounds < 10;
+            assert!(idle_rounds == 0 || may_be_reading || done(self), "the engine is stuck");
             elapsed_us += jobs.iter().map(Job::pad_us).max().unwrap_or(0);
             jobs.into_iter().for_each(|job| self.finish(job));
         }

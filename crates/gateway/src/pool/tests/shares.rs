@@ -128,7 +128,9 @@ fn gas_stays_within_its_budget_and_another_grantor_is_in_the_very_next_batch() {
     flood(&mut world, 200, revocable(FIRM));
     world.pass(10_000);
     let gas: u64 = world.batches.drain(..).map(|batch| batch.gas).sum();
-    assert!((10 * gas_per_s..=12 * gas_per_s).contains(&gas), "{gas} gas in ten seconds and a burst");
+    // The last request may overdraw the budget.
+    let most_gas = 11 * gas_per_s + 50_000 + 32 * 20_000;
+    assert!((10 * gas_per_s..=most_gas).contains(&gas), "{gas} gas in ten seconds and a burst");
 
     let (call, _) = world.open(revocable(OTHER_FIRM));
     world.pass(1000);
@@ -155,4 +157,49 @@ fn what_one_reader_asks_beyond_its_allowance_is_best_effort() {
     world.screen(permanent(FIRM));
     assert_eq!(limited(&mut world, &polls[..300]), 0);
     assert!(limited(&mut world, &polls) > 500);
+}
+
+/// Best effort gets nothing, so whatever is submitted was covered.
+fn without_best_effort() -> World {
+    World::with(Settings { best_effort_limbs_per_s: NonZeroU64::MIN, ..Settings::default() })
+}
+
+#[test]
+fn a_reader_who_asks_for_seven_handles_forty_times_a_second_is_never_limited() {
+    let (mut world, busy) = (without_best_effort(), reader());
+    for second in 1..=120 {
+        let calls: Vec<_> = (0..40).map(|_| world.request_of(&busy, &[handle(1); 7])).collect();
+        calls.iter().for_each(|call| _ = world.call(call));
+        world.screen(revocable(FIRM));
+        assert_eq!(world.submitted().len(), 40);
+        world.pass(1000 * second - world.now_ms);
+    }
+}
+
+#[test]
+fn fresh_accounts_cannot_multiply_the_allowance_of_a_public_handle() {
+    let (mut world, public) = (without_best_effort(), Verdict { is_public: true, ..revocable(FIRM) });
+    let calls: Vec<_> = (0..250).map(|_| world.request_of(&reader(), &[handle(9); 4])).collect();
+    calls.iter().for_each(|call| _ = world.call(call));
+    world.screen(public.clone());
+    world.pass(500);
+    assert_eq!(world.submitted().len(), 200);
+
+    let (other, _) = world.open(public);
+    assert_eq!(world.submitted(), [world.id(&other)]);
+}
+
+#[test]
+fn replaying_a_readers_requests_does_not_use_up_its_allowance() {
+    let (mut world, victim) = (without_best_effort(), reader());
+    let replays: Vec<_> = (0..400).map(|_| world.request_of(&victim, &[handle(9); 32])).collect();
+    world.commit(replays.iter().map(|call| world.requested(call)).collect());
+    let forced = |call| DecryptCall { via: Some(Via::Ledger), ..call };
+    let polls: Vec<_> = replays.into_iter().map(|call| world.call(&forced(call))).collect();
+    assert!(limited(&mut world, &polls) > 0);
+
+    let call = world.request_of(&victim, &[handle(9); 32]);
+    world.call(&call);
+    world.screen(revocable(FIRM));
+    assert_eq!(world.submitted(), [world.id(&call)]);
 }
