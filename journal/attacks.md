@@ -65,3 +65,34 @@ which is not what the scenario asks for. At 60% of the limit all 18 were include
 
 **Set-up has quotas of its own.** Adding its cost to the run's quota would need a second model of every contract, and a mistake in it would pass as slack. So the
 registrar gives everyone an endless bucket, and replaces it when set-up is accepted. That costs seven more blocks.
+
+## New attacks on the defences
+
+An independent review started from each party in turn. Each finding was shown on the real state machine or contract, with a virtual clock.
+None was played on running processes, so the waits compare orders of work and are not measurements.
+
+| Who | Attack | What it did | Now |
+|---|---|---|---|
+| Anyone with gas | Requests a firm's public handle on the ledger. Every advance publishes one. | Key nodes charged it to the firm, as covered. A worker's statement was sealed after all 8,000 such requests. | Fixed: public handles have a share of their own, as at gateways. It is sealed after 113. |
+| A contract without quota | Emits operations that are computed already. | They take no slot, so the 2% share was never spent, and the operator read 2,048 from disk before every covered job. All 100,000 were read during 400 covered operations. | Fixed: while covered work runs, repeats have a share of their own, about 10,000 a second on 96 slots. |
+| An insider | Marks 256 old handles in one program, for 5 core-milliseconds. | For 2.6 core-seconds, 512 programs pushed every mark out of a key node's memory. A payslip then waited 10 s behind its firm's other reads, and not 20 ms. | Priced: each mark beyond a program's operations costs an addition, so this takes 655 core-seconds. |
+| An insider | Reads each of its marked handles four times. | The awaited lane goes before all other reads. With 2,048 marks, another firm's statement waited for all 8,192 reads, 20.5 s, and 0.9 s without the marks. | **Open.** It now costs 10 core-seconds and not 0.04. The covered lane needs a guaranteed share. |
+| An insider that refills by more than 1 | Keeps one slot busy with a chain, and hangs the rest of its refill on the chain's end. Then it marks and requests all of that. | With Q = 10, a refill of 3 and 8 slots, 327 core-seconds came due at once. A payslip outside the small sponsors' lane waited 41 s, where Q / slots is 1.25. With a refill of 1 it waited 1.1 s. | **Open,** and stated for registrars. A due time could count from when an operation became ready. |
+| A bad gateway | Keeps 2,048 copies of a reader's request waiting to be screened at an honest gateway. | That reader's own request for an old value is refused as `rate_limited`. New payslips skip screening. | **Open.** The limit for each reader should shed copies of one request first. |
+
+The first fix leaves strangers able to delay a firm's public decryptions, and so its advances, and gives them one share for each firm that has a public handle.
+
+**Tried by reading, and nothing found.**
+
+- Shedding a debt: through unused operands, programs that only mark, one handle from two programs, loans, kept lists, and a parent that is paid or recorded.
+- A worker who makes the firm's next pay dear or best effort. A pay builds on the last advance alone.
+- Making shortcuts multiply an insider's work. A link is bypassed once, and only while slots are idle.
+- Raising best-effort work by a mark, a request, demand or escalation, and faking demand with four key nodes.
+- Using up a payslip's four awaited reads with another's signed request. A replay has the same id.
+
+**Not tried:** bad operators, the ledger, and the nodes' HTTP servers.
+
+**A pair of requests gives no new right.** The contract, the protocol's crate, the checker and the SDK hash a pair alike. Each takes the request's own hash from its
+fields, holds the signer against that request's reader, and refuses any place but 0 and 1 and any length but 65 and 98. The pair's type hash keeps it apart from
+every other message, and the id does not depend on the signature, so neither form can be replayed as the other. A key node skips the check only for an equal
+signature and partner. A reader who signs a pair approves both halves, and each has its own key and expiry.

@@ -269,3 +269,18 @@ and those up to `5a875cd` in their assertions and their load.
 
 This review changed one expectation itself. In `a_repeated_command_says_that_it_is_done_and_changes_nothing`, a restart that is repeated after a pay must now be refused,
 where it had to succeed. The treasury that the test asserts is the same.
+
+**Were they loosened since?** In four small places, which are restored. A fourth review, by somebody who wrote none of the changes, read those from `5a875cd` to `be866b6`.
+
+| Change | Verdict |
+|---|---|
+| `repeats.rs` and `files.rs` | Not loosened. The late restart must now fail with a given code and text, the figures are the same, and the rest are new assertions. |
+| The demand in `nuisances.rs` | Not loosened. It exempts exactly the ten payslips, and still allows no junk. |
+| The key node's `memory.rs` | The bound on reading old blocks had come to hold only for strangers. **Restored** for gateways, at their own rate. The other counts are still exact. |
+| The scheduler's tests | One test pins `patience` to the 40 that it always ran with. The rig had come to allow nine idle rounds in every test. **Restored:** it allows them only while best-effort work waits. |
+| The gateway's tests | The gas budget's bound had grown from 11 seconds' worth to 12, and is **restored** to 11 and one request. Three tests of allowances had gone, and are **restored**: a busy reader is never limited, fresh accounts share a public handle's allowance, and replays do not use up their reader's. |
+| The client's tests | They lost only a setting that is gone. Hedging has tests in place of those for leaving a gateway. |
+| The page's test that an employer's read is on record | The promise changed, since a direct read leaves no record. Its successor asserts exactly who is on record, and the tax authority's test remains. |
+| `crates/adversary/tests`, `crates/lab/tests`, `squall.toml` | Faults and assertions were only added, and no limit, time or seed changed. Six firms are now short of quota. `gauntlet.toml` is unchanged. |
+| `audit/` | A release must now name the block that allows it, `not allowed` counts as a disavowal, and five forgeries test the new rule. |
+| The simulator | New load changes what each seed plays. Every invariant and hazard count remains, and a release must name its block. |
