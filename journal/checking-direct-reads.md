@@ -46,6 +46,10 @@ and so denies what the ledger would allow. Our clients drop the second list them
 **A wrong guess.** The test on real processes first expected a frozen key node to refuse what it could not find. It never makes up its mind: the bundled ledger keeps state for only 8 blocks before the finalized one,
 so the node's question about its own block fails. It goes on answering for the grants that it has cached. So a key node that is further behind than that serves only recent grants. That is a delay, which the promises allow.
 
+**The audit starved itself.** Its first run with direct reads, seed 4100 at `6a1e545`, failed: 2,069 reads timed out, and so no reader named a lying key node in time. Nothing leaked or was wrong.
+At a load average of 200 to 400, most reads had nine answers within 5 s, and then waited 145 s for one of the four threads on which all its users decode. The new load had added to that queue.
+With sixteen threads, and the same nodes, seed, load and limits, it passed: 3,125 requests, 6,952 shares on the direct call, and all 29 doctored records caught. The machine was also less busy by then.
+
 ## What was tried, and held
 
 On 13 running key nodes, as a gateway and as a stranger ([direct.rs](../crates/adversary/tests/faults/direct.rs)): another reader's list; the reader's name with another signature; a held request with another signature;
