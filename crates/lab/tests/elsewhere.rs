@@ -79,7 +79,8 @@ async fn a_run_and_its_flood_helpers_merge_into_one_clean_report() {
     let measured: Value = serde_json::from_slice(&fs::read(dir.join("history/bench.json")).unwrap()).unwrap();
     let gas = |part: &str| measured["gas"][part].as_f64().unwrap();
     assert_eq!(gas("payments"), 14.0);
-    assert!(gas("requests") > 28.0 * 20_000.0, "each request fills a storage slot");
+    assert_eq!(gas("requests"), 0.0, "payslips and statements skip the ledger");
+    assert!(gas("pay_transactions") > 14.0 * 200_000.0, "a payment alone takes more");
     assert_eq!(report["gas_per_payment"], ((gas("pay_transactions") + gas("requests")) / 14.0).round());
     assert_eq!(report["operations"], 14 * 27);
     assert_eq!(report["checked"]["plaintexts"], 14 * 14 + 6 * 7 + 21);
