@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use veilpay_cipher::{Ciphertext, Error, Working};
 use veilpay_protocol::Handle;
 
-/// About 2 KB each, and six seconds' worth at the full rate.
-const CAPACITY: NonZeroUsize = NonZeroUsize::new(32_768).unwrap();
+/// About 2 KB each, and three seconds' worth at the full rate.
+const CAPACITY: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
 
 #[derive(Clone)]
 pub struct Decoded(Arc<Mutex<LruCache<Handle, Entry>>>);
