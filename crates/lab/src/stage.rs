@@ -30,6 +30,8 @@ pub struct Stage {
     pub network: Arc<Network>,
     /// For encrypting. People read through clients of their own; see [`Stage::person`].
     pub client: Client,
+    /// People have devices of their own. With one queue for all, a payslip would be verified after a whole flood.
+    pub flood_verifiers: Arc<rayon::ThreadPool>,
     pub recorder: Recorder,
     /// When answers stop counting.
     pub deadline_s: f64,
@@ -55,6 +57,7 @@ impl Stage {
             deadline_s: cast.scenario.last_due_s() + cast.scenario.drain_s,
             cast: Arc::new(cast),
             client: Client::connect(network.clone()).await?,
+            flood_verifiers: Arc::new(rayon::ThreadPoolBuilder::new().build()?),
             network,
             recorder,
             waits: Waits::default(),

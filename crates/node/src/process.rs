@@ -28,3 +28,11 @@ pub fn raise_open_file_limit() {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
 }
+
+/// Makes the calling thread give way to others when the machine is short of cores, by `niceness` from 1 to 19.
+/// Only Linux gives each thread a priority of its own, so elsewhere this does nothing.
+pub fn give_way(niceness: i32) {
+    if cfg!(target_os = "linux") {
+        _ = rustix::process::nice(niceness);
+    }
+}

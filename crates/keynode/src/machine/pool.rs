@@ -38,6 +38,13 @@ pub struct Ticket {
     pub(super) cost_limbs: u64,
 }
 
+impl Ticket {
+    /// Whether its request is for a marked value, such as a payslip.
+    pub fn is_awaited(self) -> bool {
+        self.lane == Lane::Awaited
+    }
+}
+
 /// A request, with the accepted ciphertext of each of its handles.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Job {

@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tracing::{debug, warn};
 use veilpay_chain::{Header, Rpc, Scope, Tag, follow};
+use veilpay_node::process::give_way;
 use veilpay_node::{Context, Peer};
 use veilpay_protocol::abi::Checkpoints::rootOfCall;
 use veilpay_protocol::abi::{Decryption::mayReadCall, Executor::Access};
@@ -35,6 +36,7 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 /// Reads of the ledger that one reply of an operator may cause.
 const MAX_ROOTS_PER_REPLY: usize = 64;
 const MAX_SEALING_THREADS: usize = 4;
+const SEALING_NICENESS: i32 = 5;
 /// Nobody waits for an operator to take in demand, and calls to a silent one should not pile up.
 const DEMAND_TIMEOUT: Duration = Duration::from_secs(2);
 /// At the start, a node reads this many blocks from before its finalized one, or as many as it can in time.
@@ -50,7 +52,9 @@ pub struct Service {
     rpc: Rpc,
     operators: Vec<Peer>,
     disk: Arc<Disk>,
-    workers: rayon::ThreadPool,
+    /// Payslips have threads of their own, so that they pass all else even when the machine is short of cores.
+    awaited_workers: rayon::ThreadPool,
+    other_workers: rayon::ThreadPool,
     started: Instant,
 }
 
@@ -65,15 +69,15 @@ impl Service {
         finalized: &Header,
     ) -> Result<Self> {
         let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_SEALING_THREADS);
+        let workers =
+            || rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(|i| format!("seal-{i}"));
         Ok(Self {
             node: Mutex::new(KeyNode::new(&ctx.network, index, bounds, finalized.id(), finalized.timestamp)),
             sealer,
             waiters: Arc::default(),
             operators: ctx.operators(),
-            workers: rayon::ThreadPoolBuilder::new()
-                .num_threads(threads)
-                .thread_name(|i| format!("seal-{i}"))
-                .build()?,
+            awaited_workers: workers().build()?,
+            other_workers: workers().start_handler(|_| give_way(SEALING_NICENESS)).build()?,
             started: Instant::now(),
             ctx,
             rpc,
@@ -180,9 +184,11 @@ impl Service {
     }
 
     fn prepare(self: Arc<Self>, job: Job) {
-        self.clone().workers.spawn_fifo(move || {
-            let (ticket, answer) = (job.ticket, self.sealer.answer(job, &mut rand::thread_rng()));
-            self.node.lock().on_prepared(ticket, answer);
+        let (workers, service) =
+            (if job.ticket.is_awaited() { &self.awaited_workers } else { &self.other_workers }, self.clone());
+        workers.spawn_fifo(move || {
+            let (ticket, answer) = (job.ticket, service.sealer.answer(job, &mut rand::thread_rng()));
+            service.node.lock().on_prepared(ticket, answer);
         });
     }
 

@@ -58,9 +58,7 @@ impl Means {
 /// A real attacker has machines of its own, or does not verify at all.
 fn idle_cores() -> Result<Arc<ThreadPool>> {
     let threads = ThreadPoolBuilder::new().thread_name(|_| ATTACKER_THREADS.into());
-    // Only Linux gives each thread a priority of its own.
-    let give_way = |_| _ = cfg!(target_os = "linux").then(|| rustix::process::nice(LOWEST_PRIORITY));
-    Ok(Arc::new(threads.start_handler(give_way).build()?))
+    Ok(Arc::new(threads.start_handler(|_| veilpay_node::process::give_way(LOWEST_PRIORITY)).build()?))
 }
 
 pub struct Account {

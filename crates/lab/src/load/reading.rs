@@ -73,9 +73,10 @@ impl Stage {
         handles: impl Fn() -> Vec<Handle>,
     ) {
         let wait = self.waits.begin(class, due_s);
+        let client = reader.client.clone().verifying_on(self.flood_verifiers.clone());
         loop {
             let grant = grant.map(<[_]>::to_vec);
-            let request = self.request_through(&reader.client, &reader.identity, &handles(), grant, true);
+            let request = self.request_through(&client, &reader.identity, &handles(), grant, true);
             if self.answer(if reader.is_via_ledger { request.via_ledger() } else { request }).await {
                 break;
             }

@@ -4,15 +4,17 @@ use std::{io, time::Duration};
 
 use crossbeam_channel::{Receiver, Sender};
 
+use veilpay_node::process::give_way;
+
 use super::{Report, Task, decoded::Decoded, evaluate::Evaluator, pad};
 use crate::PadMode;
 
-/// Workers yield to everything else on their machine, since a late block or vote delays more than a late job.
-#[cfg(target_os = "linux")]
+/// Workers yield to everything else on their machine, since a late block or vote delays more than a late job. A
+/// slot whose pad only waits does not: it stands for a core elsewhere, and waking late would lengthen its pad.
 const NICENESS: i32 = 10;
 const AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// A slot whose pad only waits needs a core for about a hundredth of its time. If all such slots compute at
-/// once, as when a block arrives, their number outweighs their niceness.
+/// once, as when a block arrives, they crowd out everything else.
 const WAITING_SLOTS_PER_TURN: usize = 16;
 const LEAST_TURNS: usize = 4;
 
@@ -28,10 +30,11 @@ pub fn spawn<Label: Send + 'static>(
         let mut evaluator = Evaluator::new(decoded.clone());
         let (tasks, turns, on_report) = (tasks.clone(), turns.clone(), on_report.clone());
         std::thread::Builder::new().name("slot".into()).spawn(move || {
-            // Only on Linux is niceness the thread's own.
-            #[cfg(target_os = "linux")]
-            let _ = rustix::process::nice(NICENESS);
+            let mut gives_way = false;
             for (label, Task { job, mode, rules }) in tasks {
+                if mode == PadMode::Cpu && !std::mem::replace(&mut gives_way, true) {
+                    give_way(NICENESS);
+                }
                 let cost = Duration::from_micros(job.pad_us());
                 let mut evaluate = || evaluator.run(&job, &rules);
                 let waits = mode == PadMode::Wait && !cost.is_zero();
