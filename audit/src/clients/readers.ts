@@ -20,8 +20,6 @@ import type { SignedRequest } from '../wire.ts'
 
 /** Longer than any outage that the audit causes. A read that takes longer is a violation. */
 const PATIENCE_MS = 150_000
-/** All users share these. With too few on a busy machine, reads time out with their shares in hand. */
-const CIPHER_THREADS = 16
 
 export const engine = workerEngine(() => {
   const { port1, port2: port } = new MessageChannel()
@@ -30,7 +28,7 @@ export const engine = workerEngine(() => {
     transferList: [port],
   })
   return port1 as never
-}, CIPHER_THREADS)
+}, 4)
 
 function plusOne(ciphertext: Hex) {
   const { Point } = ristretto255
