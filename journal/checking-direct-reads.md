@@ -33,7 +33,7 @@ So every benchmark has a bad gateway that shows key nodes early, revocable, mixe
 | `direct-anyones-grant` | 254 | 99 |
 | `direct-signature-unchecked` | 122 | 94 |
 
-These are single runs, on a machine that was ten times oversubscribed. The unpatched storm is clean, and so are seeds 0 to 1,999 of the simulator.
+These are single runs, on a machine that was ten times oversubscribed. The unpatched storm is clean, and so are seeds 0 to 1,999 of the simulator, once its readers [trim their lists](#the-check-of-the-changed-tests).
 
 ## What was found
 
@@ -41,17 +41,57 @@ These are single runs, on a machine that was ten times oversubscribed. The unpat
 was also covered by permanent grants. The gateway chose the direct way, never looked the request up, and called it expired. An expired request now always goes by the ledger. Without that line, 2 seeds of 100 fail.
 
 **A gateway drops lists that it takes to be needless.** In the other seeds, a reader showed two lists for one handle, and the first was granted only on an abandoned fork. The gateway keeps the first, to save gas,
-and so denies what the ledger would allow. Our clients drop the second list themselves, and the simulator's readers now do too. Another client must show one list for each handle.
+and so denies what the ledger would allow. Our clients drop the second list themselves, and the simulator's readers now do too. That [does not help a reader](#the-check-of-the-changed-tests), since the clients drop the same good list.
 
 **A wrong guess.** The test on real processes first expected a frozen key node to refuse what it could not find. It never makes up its mind: the bundled ledger keeps state for only 8 blocks before the finalized one,
 so the node's question about its own block fails. It goes on answering for the grants that it has cached. So a key node that is further behind than that serves only recent grants. That is a delay, which the promises allow.
 
-**The audit starved itself.** Its first run with direct reads, seed 4100 at `6a1e545`, failed: 2,069 reads timed out, and so no reader named a lying key node in time. Nothing leaked or was wrong.
-At a load average of 200 to 400, most reads had nine answers within 5 s, and then waited 145 s for one of the four threads on which all its users decode. The new load had added to that queue.
-With sixteen threads, and the same nodes, seed, load and limits, it passed: 3,125 requests, 6,952 shares on the direct call, and all 29 doctored records caught. The machine was also less busy by then.
+**The audit failed.** In its first run with direct reads, [seed 4100 at `6a1e545`](../results/audit/6a1e545-4100.txt), 2,069 reads timed out and 1,501 opened, and no reader named a lying key node. Nothing leaked or was wrong.
+The developer reported a load average of 200 to 400, and that most reads had nine answers within 5 s, and then waited 145 s for one of the four threads on which all the audit's users decode.
+The developer raised the threads to sixteen (`7eee1a8`), and ran the seed once more, on a less busy machine. [That run](../results/audit/6a1e545-4100-16-threads.txt) passed: 3,125 requests, 6,952 shares on the direct call,
+and all 29 doctored records caught. Its verdict names `81a361b`, the checkout of the moment, but it played the earlier build, from before the ledger had replicas.
 
 ## What was tried, and held
 
 On 13 running key nodes, as a gateway and as a stranger ([direct.rs](../crates/adversary/tests/faults/direct.rs)): another reader's list; the reader's name with another signature; a held request with another signature;
 the reader's signature with another sealing key; an expired request; an empty one; a revocable grant passed off as a list; the id of a held direct request on the call for ledger requests, and in a claim; handles that were never made;
 32 repeats of a handle with 32 invented lists; and a sealing key of low order.
+
+## The check of the changed tests
+
+Three fault tests were changed after they had failed. An independent review judged each, by reading the commits and the runs' printed output. It ran nothing.
+
+### The audit's threads: not shown to be wrong, not as strict, and undone
+
+The explanation is plausible. The four timeouts that the verdict prints all ended at "Checking the shares and decoding", so those reads had their shares, and real users do not share four threads. But it is not shown:
+
+- The record of the failed run was deleted. The stage of the other 2,065 reads, and the 5 s and 145 s, cannot be checked.
+- That stage is the SDK's own code, and covers both waiting for a thread and working on one. A slower SDK would look the same. Since the audited commit, the SDK also checks each answer's signature on those threads,
+  and its queue has never dropped the jobs of a read that has timed out.
+- The rerun changed two things, the threads and the machine's load. Its faults took 326 s, against 718 s. Nobody ran four threads on the quieter machine, or sixteen on the busy one.
+- Four threads passed before, at peak load averages of 608 and 1,554, though with fewer requests.
+
+The seed, the 150 s of patience, the acts and the checks were the same. But four times the threads for the same deadline is a looser limit on the SDK, so the replacement was not as strict.
+The audit has four threads again. **The failure stands, and the rerun does not count as a pass.** The next run should keep its record, and time the wait for a thread apart from the work on it.
+
+### The frozen key nodes: the old test was wrong, and the new one is a little weaker
+
+The old test wanted `NotAllowed` from a frozen key node. Nothing promises that: `ShareState` calls it "no verdict", the promises allow delay, and the ledger is [documented](../docs/ledger.md) to forget the state that the node asks about.
+
+The new test (`cf2b1d4`) forbids the same shares, and asks about the abandoned grant twelve times where the old one asked once. The checker still sees every share that leaves. But "never answers" means twelve asks, 100 ms apart,
+and a failed call counts as no answer. The old test also heard all 13 refuse the revoked grant, and the new one hears only eight. To be as strict, it should ask all 13 about `revoked` after the thaw, as it does about `abandoned`. **That is not done yet.**
+
+### The simulator's lists: the test was right, and the change hides a fault
+
+The simulator owes a reader an answer if the ledger allows the request as it was sent. Since `b409abc` the lists are trimmed before that, with the function that the gateway uses. The reads that failed are still denied, and are no longer owed.
+
+In seed 142, a reader of handle A showed `[A]` and `[A, B]`. The ledger allowed that request. `needed_grants` let `[A]` cover the handle without knowing whether it was granted, and dropped `[A, B]`, so the gateway denied it for ever.
+
+| Client | What it meets |
+|---|---|
+| Ours, given both lists in `grants` | It drops the good list itself, is denied, and does not search, since it was given lists. |
+| Ours, given no lists | It finds its lists on the ledger, and puts those first. It is not affected. |
+| Another, which sends both | The gateway denies what the ledger allows. The documents of the gateway do not warn of that. |
+
+It takes two lists that share a handle, of which the first was never granted or was abandoned. Nothing leaks, and a new request with the right list is served. The pages pass one list, so they do not meet it.
+**The fault is open.** Gateways and clients should drop a list only for one that is known to be granted, and the simulator's readers should then show every list again. Until then, its clean seeds say nothing of this case.
