@@ -50,6 +50,9 @@ pub use tally::{CheckedVotes, Evidence};
 
 /// Keeps four workers busy for a few polls. The rest stays in the pool, where a payslip can pass it.
 const MAX_PREPARING_LIMBS: u64 = 4_096;
+/// What the covered lane may have with the workers however many payslips wait, since an insider can make any of
+/// its reads look like one. Workers take jobs in turn, so this is also its share of their time.
+const RESERVED_COVERED_LIMBS: u64 = MAX_PREPARING_LIMBS / 16;
 /// Votes on a handle that was granted this many blocks ago have been on the feeds, if they ever will be.
 const FEED_BLOCKS: u64 = 2;
 
@@ -244,7 +247,9 @@ impl KeyNode {
         let (own_limbs, awaited_limbs) = (self.preparing_limbs[lane], self.preparing_limbs[Lane::Awaited]);
         match lane {
             Lane::Awaited => own_limbs < MAX_PREPARING_LIMBS,
-            Lane::Covered => own_limbs + awaited_limbs < MAX_PREPARING_LIMBS,
+            Lane::Covered => {
+                own_limbs < RESERVED_COVERED_LIMBS || own_limbs + awaited_limbs < MAX_PREPARING_LIMBS
+            }
             Lane::BestEffort => own_limbs < MAX_PREPARING_LIMBS / 8 && self.best_effort_limbs.has_any(now_ms),
         }
     }

@@ -75,6 +75,37 @@ fn neither_reading_a_payslip_over_and_over_nor_a_best_effort_mark_gets_ahead_of_
     assert!(world.is_answered_within(u64::MAX, 5, 400));
 }
 
+/// Another firm marks 2,048 handles and reads each four times, on a node that seals 400 answers a second.
+fn flooded_with_marked_reads() -> World {
+    let (mut world, marked) = (World::new(), (1_000..3_048).collect::<Vec<u64>>());
+    world.answers_per_tick = Some(4);
+    world.commit_events([grant(FIRM, &[11])]);
+    world.commit_events(marked.chunks(256).map(mark));
+    world.commit((0..4 * 2_048).map(|id| by(grantor(2, true), id, &[1_000 + id / 4])));
+    world.finalize(3);
+    world.compute(marked.into_iter().chain([11]));
+    world.run_ms(100);
+    world
+}
+
+#[test]
+fn a_flood_of_marked_reads_does_not_starve_another_firms_statement() {
+    let mut world = flooded_with_marked_reads();
+    assert!(world.read_within(&world.direct(0, &[11], &[]), 60_000).is_some());
+    assert!(world.now_ms < 1_200, "it took until {} ms", world.now_ms);
+}
+
+#[test]
+fn a_covered_flood_gets_a_sixteenth_of_the_workers_while_marked_reads_wait() {
+    let mut world = flooded_with_marked_reads();
+    world.commit_final((10_000..20_000).map(|id| request(id, &[11])));
+    world.run_ms(2_000);
+    world.log.clear();
+    world.run_ms(10_000);
+    let [covered, awaited] = [FIRM, grantor(2, true)].map(|grantor| handles_sealed_for(&world, grantor));
+    assert!(covered > 0 && (15..=16).contains(&(awaited / covered)), "{covered} beside {awaited}");
+}
+
 #[test]
 fn grantors_get_equal_work_however_many_and_however_wide_their_requests() {
     let (mut world, wide) = (slow(Bounds::default()), grantor(2, true));
