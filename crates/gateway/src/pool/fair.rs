@@ -12,22 +12,17 @@ pub struct FairQueue<K, T> {
     turns: BTreeMap<(u64, u64), K>,
     virtual_time: u64,
     turns_given: u64,
-    len: usize,
 }
 
 impl<K, T> Default for FairQueue<K, T> {
     fn default() -> Self {
-        Self { queues: HashMap::new(), turns: BTreeMap::new(), virtual_time: 0, turns_given: 0, len: 0 }
+        Self { queues: HashMap::new(), turns: BTreeMap::new(), virtual_time: 0, turns_given: 0 }
     }
 }
 
 impl<K: Hash + Eq + Copy, T> FairQueue<K, T> {
-    pub fn len(&self) -> usize {
-        self.len
-    }
-
     pub fn is_empty(&self) -> bool {
-        self.len == 0
+        self.queues.is_empty()
     }
 
     pub fn len_of(&self, key: K) -> usize {
@@ -40,7 +35,6 @@ impl<K: Hash + Eq + Copy, T> FairQueue<K, T> {
         if queue.len() == 1 {
             self.give_turn(key, cost);
         }
-        self.len += 1;
     }
 
     pub fn peek(&self) -> Option<&(T, u64)> {
@@ -53,7 +47,7 @@ impl<K: Hash + Eq + Copy, T> FairQueue<K, T> {
             unreachable!("a key has a turn only while it has a queue");
         };
         let item = queue.get_mut().pop_front();
-        (self.virtual_time, self.len) = (due, self.len - 1);
+        self.virtual_time = due;
         match queue.get().front() {
             Some(&(_, cost)) => self.give_turn(key, cost),
             None => drop(queue.remove()),
@@ -67,7 +61,6 @@ impl<K: Hash + Eq + Copy, T> FairQueue<K, T> {
             !queue.is_empty()
         });
         self.turns.retain(|_, key| self.queues.contains_key(key));
-        self.len = self.queues.values().map(VecDeque::len).sum();
     }
 
     fn give_turn(&mut self, key: K, cost: u64) {

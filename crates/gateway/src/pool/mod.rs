@@ -27,6 +27,7 @@ mod stats;
 mod submission;
 #[cfg(test)]
 mod tests;
+mod unscreened;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;

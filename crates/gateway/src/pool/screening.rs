@@ -6,14 +6,11 @@
 use std::sync::Arc;
 
 use veilpay_protocol::gateway::{Problem, ProblemKind};
-use veilpay_protocol::{Address, Grantor, RequestId, SignedRequest};
+use veilpay_protocol::{Grantor, RequestId, SignedRequest};
 
-use super::fair::FairQueue;
+use super::unscreened::Unscreened;
 use super::{Action, EntryId, PollId, RequestPool, Way, rate_limited};
 
-/// Calls that nothing is known of but that their signature is good. They have no grantor yet.
-const MAX_UNSCREENED: usize = 32_768;
-const MAX_UNSCREENED_PER_READER: usize = 2048;
 /// Keeps one screening within what public endpoints allow.
 const MAX_SCREENED_REQUESTS: usize = 256;
 const MAX_SCREENED_HANDLES: u64 = 1024;
@@ -55,7 +52,7 @@ pub struct Verdict {
 
 #[derive(Debug, Default)]
 pub struct Screener {
-    queue: FairQueue<Address, PollId>,
+    queue: Unscreened,
     under_way: usize,
     next_ms: u64,
     /// Verdicts from a block that has not come yet, and until when they wait for it.
@@ -87,19 +84,16 @@ impl RequestPool {
         poll.entry = None;
         // Only the ledger can still allow an expired request, by having taken it in time.
         poll.is_forced |= poll.signed.request.expiry < self.head_timestamp;
-        let (reader, listed) =
-            (poll.signed.request.reader, poll.signed.grants.iter().map(Vec::len).sum::<usize>());
+        let (reader, id) = (poll.signed.request.reader, poll.id);
+        let listed: usize = poll.signed.grants.iter().map(Vec::len).sum();
         let handles = poll.signed.request.handles.len() + listed.div_ceil(LISTED_PER_HANDLE);
         if self.take_shortcut(poll_id, now_ms) {
             return;
         }
-        let queue = &mut self.screener.queue;
         if let Some(wait_ms) = self.admission.cooling_off_ms(reader, now_ms) {
             self.refuse_poll(poll_id, rate_limited("too many requests without a quota are waiting", wait_ms));
-        } else if queue.len() >= MAX_UNSCREENED || queue.len_of(reader) >= MAX_UNSCREENED_PER_READER {
-            self.refuse_poll(poll_id, rate_limited("too many requests are waiting to be checked", 500));
-        } else {
-            queue.push(reader, poll_id, handles as u64);
+        } else if let Some(shed) = self.screener.queue.push(reader, id, poll_id, handles as u64) {
+            self.refuse_poll(shed, rate_limited("too many requests are waiting to be checked", 500));
         }
     }
 

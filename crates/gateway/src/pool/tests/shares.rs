@@ -59,6 +59,41 @@ fn a_payslip_gets_in_while_strangers_fill_the_queue_for_screening() {
     assert!(world.served(poll).is_some());
 }
 
+/// What a bad gateway can do with a request that it was sent: more copies than may wait, with a false list.
+fn copy(world: &mut World, call: &DecryptCall) -> Vec<PollId> {
+    let copy = DecryptCall { grants: vec![vec![handle(1), handle(7)]], ..call.clone() };
+    (0..2100).map(|_| world.call(&copy)).collect()
+}
+
+#[test]
+fn copies_of_a_request_neither_keep_out_nor_hold_up_its_readers_other_requests() {
+    let (mut world, worker) = (World::new(), reader());
+    let [overheard, call] = [1, 2].map(|n| world.request_of(&worker, &[handle(n)]));
+    copy(&mut world, &overheard);
+    let poll = world.call(&call);
+    assert_eq!(world.refusal(poll), None);
+    world.pass(20);
+    let screened = world.screenings.iter().flat_map(|screening| &screening.requests);
+    assert!(screened.take(3).any(|(id, _)| *id == world.id(&call)));
+}
+
+#[test]
+fn a_readers_own_call_is_served_whether_it_comes_before_the_copies_or_after_them() {
+    for is_first in [true, false] {
+        let mut world = World::new();
+        let call = world.request_of(&reader(), &[handle(1)]);
+        let first = is_first.then(|| world.call(&call));
+        let copies = copy(&mut world, &call);
+        let poll = first.unwrap_or_else(|| world.call(&call));
+        assert!(limited(&mut world, &copies) > 0);
+        for _ in 0..20 {
+            world.screen_by(|signed| if signed.grants.is_empty() { permanent(FIRM) } else { stranger() });
+            world.answer(0..13, &ready());
+        }
+        assert!(world.served(poll).is_some());
+    }
+}
+
 #[test]
 fn grantors_without_a_quota_share_a_small_rate_and_delay_nobody_who_has_one() {
     let mut world = World::new();
