@@ -76,11 +76,19 @@ None was played on running processes, so the waits compare orders of work and ar
 | Anyone with gas | Requests a firm's public handle on the ledger. Every advance publishes one. | Key nodes charged it to the firm, as covered. A worker's statement was sealed after all 8,000 such requests. | Fixed: public handles have a share of their own, as at gateways. It is sealed after 113. |
 | A contract without quota | Emits operations that are computed already. | They take no slot, so the 2% share was never spent, and the operator read 2,048 from disk before every covered job. All 100,000 were read during 400 covered operations. | Fixed: while covered work runs, repeats have a share of their own, about 10,000 a second on 96 slots. |
 | An insider | Marks 256 old handles in one program, for 5 core-milliseconds. | For 2.6 core-seconds, 512 programs pushed every mark out of a key node's memory. A payslip then waited 10 s behind its firm's other reads, and not 20 ms. | Priced: each mark beyond a program's operations costs an addition, so this takes 655 core-seconds. |
-| An insider | Reads each of its marked handles four times. | The awaited lane goes before all other reads. With 2,048 marks, another firm's statement waited for all 8,192 reads, 20.5 s, and 0.9 s without the marks. | **Open.** It now costs 10 core-seconds and not 0.04. The covered lane needs a guaranteed share. |
+| An insider | Reads each of its marked handles four times. | The awaited lane goes before all other reads. With 2,048 marks, another firm's statement waited for all 8,192 reads, 20.5 s, and 0.9 s without the marks. | Fixed: the covered lane may always have 256 limbs with the workers, beside 4,096 of awaited reads. The statement takes 0.9 s. With both lanes flooded, covered reads got 240 of 4,000 answers. |
 | An insider that refills by more than 1 | Keeps one slot busy with a chain, and hangs the rest of its refill on the chain's end. Then it marks and requests all of that. | With Q = 10, a refill of 3 and 8 slots, 327 core-seconds came due at once. A payslip outside the small sponsors' lane waited 41 s, where Q / slots is 1.25. With a refill of 1 it waited 1.1 s. | **Open,** and stated for registrars. A due time could count from when an operation became ready. |
-| A bad gateway | Keeps 2,048 copies of a reader's request waiting to be screened at an honest gateway. | That reader's own request for an old value is refused as `rate_limited`. New payslips skip screening. | **Open.** The limit for each reader should shed copies of one request first. |
+| A bad gateway | Keeps 2,048 copies of a reader's request waiting to be screened at an honest gateway. | That reader's own request for an old value is refused as `rate_limited`. New payslips skip screening. | Fixed: all copies of a request have one place in their reader's queue. The reader's other request is among the first three screened. |
 
 The first fix leaves strangers able to delay a firm's public decryptions, and so its advances, and gives them one share for each firm that has a public handle.
+
+The covered lane's share is a number of limbs with the workers, and not a rate. So it needs no setting for the machine's speed, and the order within each lane is
+still common to all key nodes. A backlog of payslips drains 6% more slowly under a covered flood, and by arithmetic 12% at worst, with the widest requests.
+Gateways do not have this fault: each class has its own calls to key nodes, and gas and memory are shared by grantor.
+
+A small limit on the copies of one request was rejected. A bad gateway that is called first knows the request 300 ms before the next gateway does, and could fill
+that limit for nothing. So a newcomer pushes out an old copy. What remains is that the reader's call waits behind up to 2,047 copies of that same request, and that
+a stream of them that outruns screening can push it out. Closing that needs the reader to sign its lists of grants.
 
 **Tried by reading, and nothing found.**
 

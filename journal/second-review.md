@@ -284,3 +284,15 @@ where it had to succeed. The treasury that the test asserts is the same.
 | `crates/adversary/tests`, `crates/lab/tests`, `squall.toml` | Faults and assertions were only added, and no limit, time or seed changed. Six firms are now short of quota. `gauntlet.toml` is unchanged. |
 | `audit/` | A release must now name the block that allows it, `not allowed` counts as a disavowal, and five forgeries test the new rule. |
 | The simulator | New load changes what each seed plays. Every invariant and hazard count remains, and a release must name its block. |
+
+**Two later changes** were read by somebody who wrote neither. The weaker places are **not yet restored**.
+
+| Change | Verdict |
+|---|---|
+| No gas for payslip requests, in `crates/lab/tests/elsewhere.rs` | Right, and stricter on the system: exactly zero, and a new floor for pay transactions. **Weaker on the meter:** no test now shows that it finds a request's gas on the ledger, so one that always said zero would pass. |
+| Raft for mirrors (`33444ac`): `replicas.rs` | All seven tests have successors. Five are as strict or stricter, and the storm of lost disks keeps its 18 rounds and its seed. The next two rows are the others. |
+| A replica that is wiped during a reorganization | **Weaker.** The old test held the fork unwritten, and asserted silence and then an equal finalized height. The new one races three times, accepts a greater height, and ignores refusals, so it passes even if no reorganization happens. |
+| Two replicas are enough for finality | **The promise shrank.** With two down, restarting one used to bring finality back, and the test now asserts that it does not. [The journal](replicating-the-ledger.md) says why. The bound on the head is tighter. |
+| Noise for the mirrors' routes, in `malformed.rs` | **Narrower.** The noise now stops at the check of the secret, so it no longer reaches a decoder. |
+| The record of when shares leave (`front/finality.rs`) | **Weaker by one block** just after a replica stops answering: the highest finalized block is then taken to be one more than any replica said. |
+| `squall.toml`, `gauntlet.toml`, `crates/adversary/tests`, `crates/chain/tests` | No limit, time, load or seed changed, and tests were only added. A fault on the ledger now hits a leader that is replaced, so these storms stop blocks only for an election. `outages.rs` still stops a lone ledger. |
