@@ -28,6 +28,13 @@ contract PermanentGrantsTest is Network {
         vm.assertTrue(_access(_listOf(b)).isPermanent && _access(_listOf(b, a)).isPermanent);
     }
 
+    function test_listsThatWereNeverGrantedDoNotHideTheOneThatWas() public {
+        shown.push(_listOf(a));
+        shown.push(_listOf(a, secret));
+        shown.push(_listOf(a, b));
+        vm.assertTrue(_access(_listOf(a)).isPermanent);
+    }
+
     function test_aReadsOwnListAndAListOfOneNeedNotBeShown() public {
         vm.assertTrue(_access(_listOf(a, b)).isPermanent);
         executor.allowReadForever(_listOf(a), READER);

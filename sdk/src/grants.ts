@@ -10,21 +10,34 @@ import type { Handle } from './handle.ts'
 /** Operators may not have heard of a handle this new, so these blocks are searched without asking. */
 const RECENT_BLOCKS = 16n
 const STATUS_TIMEOUT_MS = 2000
+/** The most lists that a request shows. */
+const MAX_GRANTS = 32
 
 type List = readonly Handle[]
 
 /**
- * Those of `lists` that a request for `handles` has to show. The ledger looks up the request's own
- * list, and lists of one handle, by itself.
+ * Those of `lists` that could help to allow a request for `handles`. Any list may be one that was
+ * never granted, so none stands in for another. The ledger looks up the request's own list, and lists
+ * of one handle, by itself. If too many are left, those that add no handle give way, the last first.
  */
 export function neededGrants(handles: List, lists: readonly List[]): Handle[][] {
-  const uncovered = new Set(handles.map((handle) => handle.toLowerCase()))
-  const isNeeded = (list: List) => {
+  const lower = (list: List) => list.map((handle) => handle.toLowerCase())
+  const own = lower(handles)
+  const uncovered = new Set(own)
+  const seen = new Set([`${own}`])
+  const needed: Handle[][] = []
+  const spares: number[] = []
+  for (const list of lists) {
+    const listed = lower(list)
+    if (list.length < 2 || seen.has(`${listed}`) || !listed.some((it) => own.includes(it))) continue
+    seen.add(`${listed}`)
     const before = uncovered.size
-    for (const handle of list) uncovered.delete(handle.toLowerCase())
-    return uncovered.size < before && list.length > 1 && `${list}` !== `${handles}`
+    for (const handle of listed) uncovered.delete(handle)
+    if (uncovered.size === before) spares.push(needed.length)
+    needed.push([...list])
+    if (needed.length > MAX_GRANTS) needed.splice(spares.pop() ?? MAX_GRANTS, 1)
   }
-  return lists.filter(isNeeded).map((list) => [...list])
+  return needed
 }
 
 /**

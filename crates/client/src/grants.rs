@@ -43,7 +43,7 @@ impl Client {
                 return Ok(None);
             }
         }
-        // What was found is known to be granted, so it goes first: a list that was not could crowd it out.
+        // What was found is known to be granted, so it goes first, in case there are too many lists.
         Ok(Some(needed_grants(handles, lists.into_iter().chain(signed.grants.iter().cloned()))))
     }
 

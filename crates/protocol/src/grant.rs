@@ -38,18 +38,32 @@ impl From<Executor::GrantedForever> for PermanentGrant {
     }
 }
 
-/// Those of `lists` that a request for `handles` has to show, if all were granted to its reader.
+/// Those of `lists` that could help to allow a request for `handles`.
 ///
-/// Each that is kept has a handle that none before it has. The ledger looks up the request's own list, and
-/// lists of one handle, by itself.
+/// Any list may be one that was never granted, so none stands in for another. The ledger looks up the request's
+/// own list, and lists of one handle, by itself. If more than [`MAX_GRANTS`] are left, those that add no handle
+/// to the ones before them give way, the last first.
 pub fn needed_grants(handles: &[Handle], lists: impl IntoIterator<Item = Vec<Handle>>) -> Vec<Vec<Handle>> {
-    let mut uncovered = handles.to_vec();
-    let is_needed = |list: &Vec<Handle>| {
+    let (mut needed, mut uncovered) = (Vec::new(), handles.to_vec());
+    let mut spares = Vec::new();
+    for list in lists {
+        let could_help = list.len() > 1 && list != handles && list.iter().any(|it| handles.contains(it));
+        if !could_help || needed.contains(&list) {
+            continue;
+        }
         let before = uncovered.len();
         uncovered.retain(|handle| !list.contains(handle));
-        uncovered.len() < before && list.len() > 1 && list != handles
-    };
-    lists.into_iter().filter(is_needed).collect()
+        if uncovered.len() == before {
+            spares.push(needed.len());
+        }
+        needed.push(list);
+        if needed.len() > MAX_GRANTS
+            && let Some(spare) = spares.pop()
+        {
+            needed.remove(spare);
+        }
+    }
+    needed
 }
 
 #[cfg(test)]
@@ -63,9 +77,24 @@ mod tests {
     }
 
     #[test]
-    fn a_request_shows_only_the_lists_that_cover_something_new_and_that_the_ledger_cannot_guess() {
-        let lists = [list(&[8, 9]), list(&[1, 7]), list(&[1, 6]), list(&[2]), list(&[2, 5]), list(&[4, 3])];
+    fn a_request_leaves_out_repeats_and_lists_that_are_of_no_use_or_that_the_ledger_can_guess() {
+        let lists = [list(&[8, 9]), list(&[1, 7]), list(&[1, 7]), list(&[2]), list(&[4, 3])];
         assert_eq!(needed_grants(&list(&[1, 2, 3]), lists), [list(&[1, 7]), list(&[4, 3])]);
         assert!(needed_grants(&list(&[1, 2]), [list(&[1, 2])]).is_empty());
+    }
+
+    #[test]
+    fn a_list_that_may_never_have_been_granted_does_not_crowd_out_another() {
+        assert_eq!(needed_grants(&list(&[1]), [list(&[1]), list(&[1, 2])]), [list(&[1, 2])]);
+        let lists = [list(&[1, 7]), list(&[1, 6])];
+        assert_eq!(needed_grants(&list(&[1]), lists.clone()), lists);
+    }
+
+    #[test]
+    fn too_many_lists_for_one_handle_leave_room_for_another_handles() {
+        let mut lists: Vec<_> = (10..50).map(|other| list(&[1, other])).collect();
+        lists.push(list(&[2, 3]));
+        let kept = [&lists[..MAX_GRANTS - 1], &[list(&[2, 3])]].concat();
+        assert_eq!(needed_grants(&list(&[1, 2]), lists), kept);
     }
 }

@@ -6,7 +6,6 @@ use rand::{Rng, seq::SliceRandom};
 use veilpay_protocol::gateway::{DecryptCall, DecryptReply, Problem, Via};
 use veilpay_protocol::{
     Address, Event, Grantor, Handle, Identity, PermanentGrant, Request, RequestId, SignedRequest,
-    needed_grants,
 };
 
 use crate::{
@@ -189,8 +188,7 @@ impl World {
         }
         self.readers.reads.push(Read {
             id: signed.request.id(&self.network),
-            // As real clients do. The bad gateway shows every list.
-            signed: SignedRequest { grants: needed_grants(&handles, grants), ..signed },
+            signed,
             have: BTreeSet::new(),
             via: self.rng.gen_bool(0.1).then_some(Via::Ledger),
             next_call_ms: [0; GATEWAYS],

@@ -254,6 +254,7 @@ async fn only_the_readers_own_final_permanent_grants_open_the_direct_way() {
     bench.scene.heal(&frozen).await;
     bench.reach(newest, 8..KEY_NODES).await;
     bench.is_refused("a grant of an abandoned fork", &abandoned, 0..KEY_NODES).await;
+    bench.is_refused("a revoked grant", &revoked, 0..KEY_NODES).await;
     assert!(!bench.read(&[fresh, permanent]).await);
 
     let verdict = bench.scene.finish(&bench.amounts[..1]).await;

@@ -67,6 +67,17 @@ fn an_old_value_is_read_in_under_a_second_whatever_six_operators_do() {
 }
 
 #[test]
+fn lists_that_were_never_granted_do_not_hide_the_one_that_was() {
+    let mut world = with_old([grant(FIRM, &[10, 11])]);
+    // The ledger is asked about the first, and the cache answers the second.
+    for nonce in 0..2 {
+        let request = world.direct(nonce, &[10], &[&[10], &[10, 12], &[10, 11]]);
+        assert!(world.read_within(&request, 500).is_some());
+    }
+    assert_eq!(checks(&world), 1);
+}
+
+#[test]
 fn the_ledger_is_asked_once_about_an_old_grant() {
     let mut world = with_old([grant(FIRM, &[10, 11])]);
     assert!(

@@ -87,6 +87,18 @@ fn a_recent_grant_lets_in_only_its_own_reader_and_only_for_its_own_handles() {
 }
 
 #[test]
+fn lists_that_were_never_granted_do_not_hide_the_one_that_was() {
+    let mut world = World::new();
+    let granted = vec![handle(0), handle(1)];
+    let grants = vec![vec![handle(1)], vec![handle(1), handle(2)], granted.clone()];
+    let call = DecryptCall { grants, ..world.request_of(&reader(), &[handle(1)]) };
+    let poll = world.call(&call);
+    world.screen_by(|signed| if signed.grants.contains(&granted) { permanent(FIRM) } else { stranger() });
+    world.answer(0..13, &ready());
+    assert!(world.served(poll).is_some());
+}
+
+#[test]
 fn a_copy_without_its_grants_does_not_get_the_reader_refused() {
     let mut world = World::new();
     let call = DecryptCall { grants: vec![vec![handle(0), handle(1)]], ..world.request() };
