@@ -33,15 +33,15 @@ So every benchmark has a bad gateway that shows key nodes early, revocable, mixe
 | `direct-anyones-grant` | 254 | 99 |
 | `direct-signature-unchecked` | 122 | 94 |
 
-These are single runs, on a machine that was ten times oversubscribed. The unpatched storm is clean, and so are seeds 0 to 1,999 of the simulator, once its readers [trim their lists](#the-check-of-the-changed-tests).
+These are single runs, on a machine that was ten times oversubscribed. The unpatched storm is clean, and so are seeds 0 to 1,999 of the simulator, once its readers trimmed their lists. They [no longer do](#the-check-of-the-changed-tests).
 
 ## What was found
 
 **A request that was owed its answer was refused for ever.** The gateway failed 9 of the simulator's first 300 seeds. In some, a request had reached the ledger in time, had since expired, and
 was also covered by permanent grants. The gateway chose the direct way, never looked the request up, and called it expired. An expired request now always goes by the ledger. Without that line, 2 seeds of 100 fail.
 
-**A gateway drops lists that it takes to be needless.** In the other seeds, a reader showed two lists for one handle, and the first was granted only on an abandoned fork. The gateway keeps the first, to save gas,
-and so denies what the ledger would allow. Our clients drop the second list themselves, and the simulator's readers now do too. That [does not help a reader](#the-check-of-the-changed-tests), since the clients drop the same good list.
+**A gateway dropped lists that it took to be needless.** In the other seeds, a reader showed two lists for one handle, and the first was granted only on an abandoned fork. The gateway kept the first, to save gas,
+and so denied what the ledger would allow. At first the simulator's readers were made to drop the second list too, as our clients did. That hid the fault, which has [since been fixed](#the-check-of-the-changed-tests).
 
 **A wrong guess.** The test on real processes first expected a frozen key node to refuse what it could not find. It never makes up its mind: the bundled ledger keeps state for only 8 blocks before the finalized one,
 so the node's question about its own block fails. It goes on answering for the grants that it has cached. So a key node that is further behind than that serves only recent grants. That is a delay, which the promises allow.
@@ -74,24 +74,31 @@ The explanation is plausible. The four timeouts that the verdict prints all ende
 The seed, the 150 s of patience, the acts and the checks were the same. But four times the threads for the same deadline is a looser limit on the SDK, so the replacement was not as strict.
 The audit has four threads again. **The failure stands, and the rerun does not count as a pass.** The next run should keep its record, and time the wait for a thread apart from the work on it.
 
-### The frozen key nodes: the old test was wrong, and the new one is a little weaker
+### The frozen key nodes: the old test was wrong, and the new one was a little weaker
 
 The old test wanted `NotAllowed` from a frozen key node. Nothing promises that: `ShareState` calls it "no verdict", the promises allow delay, and the ledger is [documented](../docs/ledger.md) to forget the state that the node asks about.
 
 The new test (`cf2b1d4`) forbids the same shares, and asks about the abandoned grant twelve times where the old one asked once. The checker still sees every share that leaves. But "never answers" means twelve asks, 100 ms apart,
-and a failed call counts as no answer. The old test also heard all 13 refuse the revoked grant, and the new one hears only eight. To be as strict, it should ask all 13 about `revoked` after the thaw, as it does about `abandoned`. **That is not done yet.**
+and a failed call counts as no answer. The old test also heard all 13 refuse the revoked grant, and the new one hears only eight. To be as strict, it should ask all 13 about `revoked` after the thaw, as it does about `abandoned`.
 
-### The simulator's lists: the test was right, and the change hides a fault
+**That has been restored.** After the thaw, all 13 must refuse the revoked grant. The test passes with that line.
 
-The simulator owes a reader an answer if the ledger allows the request as it was sent. Since `b409abc` the lists are trimmed before that, with the function that the gateway uses. The reads that failed are still denied, and are no longer owed.
+### The simulator's lists: the test was right, and the change hid a fault
+
+The simulator owes a reader an answer if the ledger allows the request as it was sent. `b409abc` trimmed the lists before that, with the function that the gateway uses. The reads that failed were still denied, and were no longer owed.
 
 In seed 142, a reader of handle A showed `[A]` and `[A, B]`. The ledger allowed that request. `needed_grants` let `[A]` cover the handle without knowing whether it was granted, and dropped `[A, B]`, so the gateway denied it for ever.
 
-| Client | What it meets |
+| Client | What it met, before the fix |
 |---|---|
 | Ours, given both lists in `grants` | It drops the good list itself, is denied, and does not search, since it was given lists. |
 | Ours, given no lists | It finds its lists on the ledger, and puts those first. It is not affected. |
 | Another, which sends both | The gateway denies what the ledger allows. The documents of the gateway do not warn of that. |
 
 It takes two lists that share a handle, of which the first was never granted or was abandoned. Nothing leaks, and a new request with the right list is served. The pages pass one list, so they do not meet it.
-**The fault is open.** Gateways and clients should drop a list only for one that is known to be granted, and the simulator's readers should then show every list again. Until then, its clean seeds say nothing of this case.
+
+**The fault is fixed, and the test is restored.** Gateways and clients now drop a list only if that cannot change the verdict: a repeat, a list without any of the request's handles, or one that the ledger looks up by itself.
+The simulator's readers show every list again, and seeds 0 to 999 pass. The contract and the key nodes needed no change, and each now has a test of such a request.
+
+A request still shows at most 32 lists of 32 handles, and its gas is still counted against its grantor's share. The widest request costs what it did, but a narrow one can now be padded:
+`gas_of` allows 1.9 million gas for one handle with 32 full lists, against 0.13 million with one. A client that is given more than 32 useful lists still has to choose, and gives up first those that add no handle.
