@@ -28,6 +28,8 @@ struct Held {
     answer: SealedShares,
     /// One for each handle, once unsealed.
     shares: Option<Vec<Share>>,
+    /// Its signature has been checked. In an outage a request holds too few answers over many replies.
+    is_signed: bool,
 }
 
 /// What one reply came to.
@@ -77,7 +79,7 @@ impl Collector {
                 if usize::from(answer.key_node) < network.key_nodes.len()
                     && self.have().all(|node| node != answer.key_node)
                 {
-                    self.groups[index].held.push(Held { answer, shares: None });
+                    self.groups[index].held.push(Held { answer, shares: None, is_signed: false });
                 }
             }
         }
@@ -139,7 +141,7 @@ impl Collector {
         ciphertexts: &[Bytes],
         combiner: &Combiner,
     ) -> Result<Opening, Error> {
-        for Held { answer, shares } in chosen.iter_mut().filter(|held| held.shares.is_none()) {
+        for Held { answer, shares, .. } in chosen.iter_mut().filter(|held| held.shares.is_none()) {
             *shares = Some(self.key.open_answer(&self.id.0, answer.key_node, &answer.sealed, subjects)?);
         }
         let by_node: Vec<&Vec<Share>> = chosen.iter().filter_map(|held| held.shares.as_ref()).collect();
@@ -182,8 +184,10 @@ impl Judge<'_> {
 
     /// A forgery that was kept would take the place of its key node's real answer.
     fn drop_unsigned(&mut self, group: &mut Group) {
-        let unsigned =
-            group.held.extract_if(.., |held| self.signed(&group.ciphertexts, &held.answer).is_none());
+        let unsigned = group.held.extract_if(.., |held| {
+            held.is_signed = held.is_signed || self.signed(&group.ciphertexts, &held.answer).is_some();
+            !held.is_signed
+        });
         let unsigned: Vec<u8> = unsigned.map(|held| held.answer.key_node).collect();
         self.findings.spoiled.extend(unsigned);
     }

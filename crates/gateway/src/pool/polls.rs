@@ -174,7 +174,9 @@ impl RequestPool {
         let (answered, left_out) = (entry.answers.answered, poll.have.or(self.suspects()));
         let may_get_more = !self.responsive(now_ms).without(left_out.or(answered)).is_empty();
         match answered.without(left_out).len().cmp(&poll.need) {
-            Ordering::Less if may_get_more => SUSPECT_LINGER_MS,
+            Ordering::Less if may_get_more && entry.charge.class == Class::Awaited => SUSPECT_LINGER_MS,
+            // A wrong answer triples a reader's work, and in a backlog the next right one is seconds away.
+            Ordering::Less if may_get_more => SUSPECT_LINGER_MS.max((now_ms - entry.asked_ms) / 8),
             Ordering::Equal if may_get_more => LINGER_MS,
             _ => 0,
         }
