@@ -260,13 +260,17 @@ async fn a_replica_that_is_wiped_during_a_reorganization_does_not_take_its_ances
         let finalized = client.height("finalized").await;
         network.wipe(follower);
         network.start(follower);
+        let reorganizations = std::cell::Cell::new(0);
         let reorganize_until_it_answers = async || {
             let reorg = json!([DEPTH, "replay", 0]);
-            Client::new(network.controls[leader]).try_call::<Value>("ledger_reorg", reorg).await.ok();
+            let outcome =
+                Client::new(network.controls[leader]).try_call::<Value>("ledger_reorg", reorg).await;
+            reorganizations.set(reorganizations.get() + u32::from(outcome.is_ok()));
             answers(&client).await.then_some(())
         };
         eventually("the replica to answer", reorganize_until_it_answers).await;
-        assert!(client.height("finalized").await >= finalized);
+        assert!(reorganizations.get() > 0, "it caught up beside no reorganization");
+        assert_eq!(client.height("finalized").await, finalized);
     }
 }
 
