@@ -13,7 +13,11 @@ who must verify nine shares for each of 2,000 answers a second. [The figures](..
 | A slot whose pad only waits is no longer niced. | It stands for a core elsewhere, and waking late lengthened its pad. |
 | A reader in a backlog remembers the signatures it has checked, and does not try a suspect's share again. | Each retry cost CPU when there was least of it. This came after the runs below, and has not been measured. |
 
-**Wrong guess.** We expected the first three to repair `outage` on one machine. It still had a p99 of 84 s, with other work on that machine too, and a `flood` during the work had one of 85 s.
+**What the first three gave.** On a quiet machine the payslip p99 of `flood` fell to 7.29 s, and that of old values from 6.0 to 2.1 s. Some of that is the fairer measurement; we did not
+separate the two. Slots in `rush` are now held 2% too long, not 15%. But its payslip p99 went from 10.7 to 11.3 s and its statements' from 60 to 85 s, so the late slots were not what held it back.
+Key nodes keep 11 cores busy there, and payslips wait up to 4.4 s after finality at p99.
+
+**Wrong guess.** We expected them to repair `outage` on one machine too. It still had a p99 of 84 s, with other work on that machine too, and a `flood` during the work had one of 85 s.
 The wiped operator took 40 s to return. Some payslips that were due between 60 and 95 s waited until the end of the run, and we have not found why.
 
 **The test that told cause from effect.** The same commit, `8b13dbf`, on 13 machines with 104 cores: `flood` had a payslip p99 of 7.04 s and opened old values in 0.29 s. In `outage` the
