@@ -1,5 +1,6 @@
 /** The faults. A seed gives the order of the acts, their victims and their timing. */
 
+import { type Hex, toEventSelector, toHex } from 'viem'
 import { rpc } from './clients/ledger.ts'
 import type { Load } from './clients/load.ts'
 import type { Readers } from './clients/readers.ts'
@@ -25,6 +26,17 @@ const head = ({ cluster }: Stage) =>
     Number(await rpc(must(cluster.all('ledger')[0]).url, 'eth_blockNumber')),
   )
 
+const RECORDED = toEventSelector('Recorded(uint64,bytes32)')
+
+/** The batches whose checkpoints are in the blocks up to `last` at this moment. */
+const recordedBatches = ({ cluster }: Stage, last: number) =>
+  until('the checkpoints', async () => {
+    const filter = { fromBlock: toHex(0), toBlock: toHex(last), topics: [RECORDED] }
+    const url = must(cluster.all('ledger')[0]).url
+    const logs = (await rpc(url, 'eth_getLogs', filter)) as { topics: Hex[] }[]
+    return logs.map(({ topics }) => Number(topics[1]))
+  })
+
 export async function reorg(
   stage: Stage,
   dice: Dice,
@@ -47,7 +59,9 @@ export async function reorg(
 export async function outage(stage: Stage, role: Outage['role'], during: () => Promise<unknown>) {
   const [fromMs, firstBlock] = [now(), await head(stage)]
   await during()
-  stage.record.outages.push({ role, fromMs, firstBlock, lastBlock: await head(stage), toMs: now() })
+  const [lastBlock, toMs] = [await head(stage), now()]
+  const recorded = await recordedBatches(stage, lastBlock)
+  stage.record.outages.push({ role, fromMs, toMs, firstBlock, lastBlock, recorded })
 }
 
 export async function unmask(

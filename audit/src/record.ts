@@ -40,6 +40,8 @@ export type Outage = {
   toMs: number
   firstBlock: number
   lastBlock: number
+  /** The batches that had checkpoints as it ended. The final ledger cannot tell: a reorganization may move a later one into its blocks. */
+  recorded: number[]
 }
 
 export function emptyRecord(seed: number, commit: string) {

@@ -82,16 +82,14 @@ export const CHECKS = {
       if ((await countSigners(hash, signatures, network.operators)) < QUORUM)
         yield `too few signed batch ${batch}`
     }
-    for (const { fromMs, toMs, lastBlock } of outages.filter(({ role }) => role === 'operators')) {
+    for (const { fromMs, toMs, recorded } of outages.filter(({ role }) => role === 'operators')) {
       const isNew = new Set(fresh.filter(({ ms }) => ms > fromMs).map(({ handle }) => handle))
       for (const { request, ms } of releases)
         if (ms < toMs && requests[request]?.handles.some((handle) => isNew.has(handle)))
           yield `${request} got shares with 13 operators alive`
+      if (recorded.length === 0) yield 'an outage saw none of the checkpoints before it'
       for (const [batch, handles] of emitted)
-        if (
-          [...handles].some((handle) => isNew.has(handle)) &&
-          (roots.get(batch)?.block ?? Infinity) <= lastBlock
-        )
+        if ([...handles].some((handle) => isNew.has(handle)) && recorded.includes(batch))
           yield `batch ${batch} was recorded with 13 operators alive`
     }
   },

@@ -91,6 +91,11 @@ export const FORGERIES: Forgery[] = [
     (r) => edit(outage(r, 'operators'), { toMs: Infinity }),
   ],
   [
+    'operatorQuorum',
+    'checkpoints go on through the outage',
+    (r, { roots }) => edit(outage(r, 'operators'), { recorded: [...roots.keys()] }),
+  ],
+  [
     'right',
     'a value is off by one',
     (r) => edit(opened(r), { values: opened(r).values?.map((v) => `${BigInt(v) + 1n}`) }),
