@@ -4,7 +4,7 @@ A second independent review broke promises that the first audit had passed. Each
 
 | # | What was wrong | Fixed in | Test that failed before |
 |---|---|---|---|
-| 1 | A key node asked whether a height was final in one call, and read that block in another. A load balancer could hand it an abandoned fork, and it released shares for a request there. | `ed7dcfd`, `7ec1cc5`, `0e8c80a`, `f99b099` | `a_stale_backend_gets_no_shares_released_for_an_abandoned_request_and_halts_no_key_node`, `a_mirror_that_has_lost_its_producer_says_that_it_is_not_ready_until_it_is_level_again`, and in the pages `a transaction is not called final on the receipt of an abandoned fork` |
+| 1 | A key node asked whether a height was final in one call, and read that block in another. A load balancer could hand it an abandoned fork, and it released shares for a request there. | `ed7dcfd`, `7ec1cc5`, `0e8c80a`, `f99b099` | `a_stale_backend_gets_no_shares_released_for_an_abandoned_request_and_halts_no_key_node`, `a_replica_that_has_lost_the_others_says_so_until_it_is_level_again` (which was a test of a mirror until `33444ac`), and in the pages `a transaction is not called final on the receipt of an abandoned fork` |
 | 2 | Any contract could pose as a payroll, be handed an employer's file, and learn a worker's salary at another firm by naming it as the headroom. | `933f67a` | `nothing_is_encrypted_or_decrypted_for_a_contract_that_poses_as_a_payroll`, and in the browser `a link to a contract that poses as a payroll opens no page, for worker or employer` |
 | 3 | Nothing verified the network's contracts, so a deployer could read everything, and a swapped member in the network file went unnoticed. | `933f67a` | `nodes_and_clients_refuse_a_network_whose_deployer_kept_power`, and in TypeScript `nothing is encrypted on a network whose deployer kept power` |
 | 4 | Auditors and tax authorities opened limb sums, which gave away a worker's exact salary and bonus. | `a95fd94` | `test_aTaxAuthorityCannotTellTheSalaryFromTheBonus`, `testFuzz_anAuditorSeesLimbsThatFollowFromTheValuesAlone` |
@@ -285,13 +285,13 @@ where it had to succeed. The treasury that the test asserts is the same.
 | `audit/` | A release must now name the block that allows it, `not allowed` counts as a disavowal, and five forgeries test the new rule. |
 | The simulator | New load changes what each seed plays. Every invariant and hazard count remains, and a release must name its block. |
 
-**Two later changes** were read by somebody who wrote neither. The weaker places are **not yet restored**.
+**Two later changes** were read by somebody who wrote neither. The weaker places are **not yet restored**, except where a row says so.
 
 | Change | Verdict |
 |---|---|
 | No gas for payslip requests, in `crates/lab/tests/elsewhere.rs` | Right, and stricter on the system: exactly zero, and a new floor for pay transactions. **Weaker on the meter:** no test now shows that it finds a request's gas on the ledger, so one that always said zero would pass. |
 | Raft for mirrors (`33444ac`): `replicas.rs` | All seven tests have successors. Five are as strict or stricter, and the storm of lost disks keeps its 18 rounds and its seed. The next two rows are the others. |
-| A replica that is wiped during a reorganization | **Weaker.** The old test held the fork unwritten, and asserted silence and then an equal finalized height. The new one races three times, accepts a greater height, and ignores refusals, so it passes even if no reorganization happens. |
+| A replica that is wiped during a reorganization | **Weaker.** The old test held the fork unwritten, and asserted silence and then an equal finalized height. The new one races three times, accepts a greater height, and ignores refusals, so it passed even if no reorganization happened. Since `ec05263` it again requires a reorganization and an equal height, though it still races; nobody else has checked that change. |
 | Two replicas are enough for finality | **The promise shrank.** With two down, restarting one used to bring finality back, and the test now asserts that it does not. [The journal](replicating-the-ledger.md) says why. The bound on the head is tighter. |
 | Noise for the mirrors' routes, in `malformed.rs` | **Narrower.** The noise now stops at the check of the secret, so it no longer reaches a decoder. |
 | The record of when shares leave (`front/finality.rs`) | **Weaker by one block** just after a replica stops answering: the highest finalized block is then taken to be one more than any replica said. |
