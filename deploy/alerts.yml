@@ -60,6 +60,16 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} seconds of awaited work. It needs more workers."
+      - alert: OperatorStalled
+        # Any backlog counts here. Idle slots take best-effort work, so it must shrink or keep a job running.
+        expr: >-
+          min_over_time(veilpay_operator_backlog[5m]) > 0
+          and max_over_time(veilpay_operator_running_jobs[5m]) == 0
+          and resets(veilpay_operator_backlog[5m]) == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} operations to do and runs no job. Check its workers and its disk."
       - alert: CheckpointsLagging
         expr: max(veilpay_operator_finalized) - max(veilpay_operator_recorded_through) > 120
         for: 5m

@@ -82,6 +82,7 @@ impl Status {
         gauge!("veilpay_operator_best_effort_backlog").set(self.best_effort_backlog as f64);
         gauge!("veilpay_operator_awaited_backlog_seconds").set(self.awaited_backlog_s);
         gauge!("veilpay_operator_slots").set(self.slots as f64);
+        gauge!("veilpay_operator_running_jobs").set(self.running_jobs as f64);
         gauge!("veilpay_operator_pad_seconds").set(self.pad_s);
         counter!("veilpay_operator_evaluated_total").absolute(self.evaluated);
         counter!("veilpay_operator_extra_adds_total").absolute(self.extra_adds);

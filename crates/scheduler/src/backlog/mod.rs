@@ -1,8 +1,11 @@
 //! Best-effort programs, which wait on disk from when their block is final until their batch is complete.
 //!
-//! Memory holds one bit for each program, and a window of programs that are being computed. The window is filled
-//! from two sources in turn. The oldest program can always start, so every handle resolves in the end. The
-//! [`Rotation`] gives each contract a turn, so that one contract's long chain does not hold up all the others.
+//! Memory holds one bit for each program, and a window of programs that are being computed. Half of the window
+//! is filled in ledger order. The [`Rotation`] fills the other half, giving each contract a turn, so that one
+//! contract's long chain does not hold up all the others.
+//!
+//! A program in the window may wait for one on disk, by way of covered work, but only for an older one. The half
+//! that is filled in order has no older one on disk. So it always drains, and every handle resolves in the end.
 
 mod batch;
 mod rotation;
@@ -27,9 +30,18 @@ use crate::{
 /// After a restart the rotation is rebuilt from disk, this much with each block.
 const RESCAN_BYTES_PER_BLOCK: u64 = 16 << 20;
 
+/// The halves of the window. Neither can borrow from the other.
+#[derive(Clone, Copy)]
+enum Half {
+    /// Every older program had been started.
+    InOrder,
+    InTurn,
+}
+
 /// A program whose operations are in the graph.
 struct Running {
     app: Address,
+    half: Half,
     bytes: u64,
     results: PartialManifest,
 }
@@ -51,7 +63,8 @@ pub struct Backlog {
     rescan: Option<ProgramId>,
     oldest_goes_next: bool,
     running: HashMap<ProgramId, Running>,
-    running_bytes: u64,
+    /// By [`Half`].
+    running_bytes: [u64; 2],
     window_bytes: u64,
     /// Batches whose last program has finished, and which have not been handed over yet.
     complete: BTreeSet<u64>,
@@ -85,7 +98,7 @@ impl Backlog {
             rotation: Rotation::default(),
             oldest_goes_next: true,
             running: HashMap::default(),
-            running_bytes: 0,
+            running_bytes: [0; 2],
             window_bytes,
         })
     }
@@ -183,8 +196,12 @@ impl Backlog {
         Ok(None)
     }
 
+    fn has_room(&self, half: Half) -> bool {
+        self.running_bytes[half as usize] < self.window_bytes.div_ceil(2)
+    }
+
     fn next_oldest(&mut self, archive: &impl Archive) -> io::Result<Option<(ProgramId, Program)>> {
-        if self.running_bytes >= self.window_bytes / 2 {
+        if !self.has_room(Half::InOrder) {
             return Ok(None);
         }
         let id = self.waiting_from(self.oldest);
@@ -193,11 +210,12 @@ impl Backlog {
     }
 
     fn next_in_turn(&mut self, archive: &impl Archive) -> io::Result<Option<(ProgramId, Program)>> {
+        if !self.has_room(Half::InTurn) {
+            return Ok(None);
+        }
         let is_waiting =
             |id: ProgramId| self.batches.get(&id.block).is_some_and(|it| !it.is_started(id.index));
-        while self.running_bytes < self.window_bytes
-            && let Some(id) = self.rotation.next(is_waiting)
-        {
+        while let Some(id) = self.rotation.next(is_waiting) {
             let program = PROGRAMS.require(archive, id)?;
             if !program.builds_on.iter().copied().any(is_waiting) {
                 return Ok(Some((id, program)));
@@ -221,9 +239,10 @@ impl Backlog {
     ) {
         let bytes = program_bytes(program);
         self.batch_mut(id).start(id.index);
-        self.running_bytes += bytes;
+        let half = if id == self.oldest { Half::InOrder } else { Half::InTurn };
+        self.running_bytes[half as usize] += bytes;
         self.rotation.on_started(program.app, bytes);
-        self.running.insert(id, Running { app: program.app, bytes, results });
+        self.running.insert(id, Running { app: program.app, half, bytes, results });
         self.finish_if_done(archive, id);
     }
 
@@ -266,9 +285,9 @@ impl Backlog {
         if !self.running[&id].results.is_complete() {
             return;
         }
-        let Some(Running { app, bytes, results }) = self.running.remove(&id) else { return };
+        let Some(Running { app, half, bytes, results }) = self.running.remove(&id) else { return };
         RESULTS.put(archive, id, &results.votes);
-        self.running_bytes -= bytes;
+        self.running_bytes[half as usize] -= bytes;
         self.operations -= results.votes.len() as u64;
         self.rotation.on_finished(app, bytes);
         if self.batch_mut(id).finish_one() {

@@ -1,5 +1,11 @@
-use veilpay_protocol::{B256, BatchId, Handle, Operation::Mul, Tier};
-use veilpay_scheduler::{Computed, Policy};
+use std::collections::BTreeSet;
+
+use veilpay_protocol::{
+    B256, BatchId, Handle,
+    Operation::{Mul, Neg},
+    Tier,
+};
+use veilpay_scheduler::{Computed, MemoryArchive, Policy};
 
 use crate::rig::Rig;
 
@@ -179,4 +185,28 @@ fn junk_that_repeats_computed_operations_is_not_read_again_for_every_covered_job
     assert!(read < 4_000, "{read} operations were read from disk while 400 were waiting for a slot");
     (0..100).for_each(|_| assert!(rig.next_job().is_none()));
     assert!(rig.backlog() == 0 && rig.has(repeated));
+}
+
+#[test]
+fn programs_that_wait_for_an_older_one_cannot_keep_it_out_of_the_window() {
+    let mut rig = Rig::new(8);
+    rig.tier = Tier::BestEffort;
+    let last = (0..400).map(|_| rig.fresh(0)).last().unwrap();
+    commit_final(&mut rig);
+    rig.record(BatchId::new(1, Tier::BestEffort), B256::ZERO);
+    rig.tier = Tier::Covered;
+    let covered = rig.emit(0, Neg(last));
+    commit_final(&mut rig);
+    rig.tier = Tier::BestEffort;
+    for account in (1..=64).cycle().take(5 * 64) {
+        rig.run(account, vec![Neg(covered); 256], BTreeSet::new());
+    }
+    commit_final(&mut rig);
+
+    // As when every operator has lost its disk, so that there is nobody to copy from.
+    rig.replay(MemoryArchive::default(), 0);
+    // Many of these calls only read repeats, and give no job.
+    (0..1000).for_each(|_| _ = rig.next_job().map(|job| rig.finish(job)));
+    assert!(rig.has(covered), "{} operations are stuck", rig.backlog());
+    assert_eq!(rig.backlog(), 0);
 }

@@ -3,6 +3,7 @@
 mod adoption;
 mod best_effort;
 mod order;
+mod random;
 mod reorganizations;
 mod rig;
 mod shortcuts;

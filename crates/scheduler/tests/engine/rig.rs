@@ -17,11 +17,11 @@ const COSTS: Costs = Costs { add_us: 5000, mul_us: 25_000, input_us: 50_000 };
 pub struct Rig {
     pub engine: Engine<MemoryArchive>,
     pub chain: Vec<Arc<Block>>,
+    pub finalized: usize,
     /// Of the operations that are emitted from now on.
     pub tier: Tier,
     slots: u64,
     policy: Policy,
-    finalized: usize,
     events: Vec<Event>,
     next_best_effort: u32,
     /// The best-effort program that last emitted each handle.
@@ -55,25 +55,37 @@ impl Rig {
 
     /// Puts a program of one operation into the next block.
     pub fn emit(&mut self, sponsor: u8, operation: Operation) -> Handle {
-        let (result, sponsor) = (plain::handle(&operation), Address::repeat_byte(sponsor));
-        self.truth.insert(result, plain::evaluate(&operation, &self.truth));
-        let builds_on: BTreeSet<_> =
-            operation.operands().filter_map(|it| self.origins.get(&it).copied()).collect();
-        let id = (self.tier == Tier::BestEffort).then(|| {
-            let id = ProgramId { block: self.chain.len() as u64 + 1, index: self.next_best_effort };
-            self.next_best_effort += 1;
-            self.origins.insert(result, id);
-            id
-        });
-        self.events.push(Event::Program(Program {
+        let builds_on = operation.operands().filter_map(|it| self.origins.get(&it).copied()).collect();
+        self.run(sponsor, vec![operation], builds_on).computations[0].result
+    }
+
+    /// Puts a program into the next block.
+    pub fn run(
+        &mut self,
+        sponsor: u8,
+        operations: Vec<Operation>,
+        builds_on: BTreeSet<ProgramId>,
+    ) -> Program {
+        let id = (self.tier == Tier::BestEffort)
+            .then_some(ProgramId { block: self.chain.len() as u64 + 1, index: self.next_best_effort });
+        self.next_best_effort += u32::from(id.is_some());
+        let compute = |operation| {
+            let result = plain::handle(&operation);
+            self.truth.insert(result, plain::evaluate(&operation, &self.truth));
+            self.origins.extend(id.map(|id| (result, id)));
+            Computation { result, operation }
+        };
+        let sponsor = Address::repeat_byte(sponsor);
+        let program = Program {
             app: sponsor,
             sponsor,
             id,
             builds_on: builds_on.into_iter().collect(),
-            computations: vec![Computation { result, operation }],
+            computations: operations.into_iter().map(compute).collect(),
             awaited: Vec::new(),
-        }));
-        result
+        };
+        self.events.push(Event::Program(program.clone()));
+        program
     }
 
     /// A handle that nothing has emitted before.
@@ -144,10 +156,14 @@ impl Rig {
     }
 
     pub fn finalize(&mut self) {
-        for position in self.finalized..self.chain.len() {
+        self.finalize_through(self.chain.len());
+    }
+
+    pub fn finalize_through(&mut self, number: usize) {
+        for position in self.finalized..number {
             self.apply(ChainUpdate::Finalize(self.chain[position].id()));
         }
-        self.finalized = self.chain.len();
+        self.finalized = number;
     }
 
     /// A new engine on the same archive, which has seen only the finalized blocks.
@@ -156,6 +172,18 @@ impl Rig {
         self.engine =
             Engine::new(self.engine.archive().clone(), self.finalized as u64, capacity, self.policy).unwrap();
         self.chain.truncate(self.finalized);
+    }
+
+    /// A new engine on `archive`, which reads the whole chain again from after block `settled`.
+    pub fn replay(&mut self, archive: MemoryArchive, settled: usize) {
+        let capacity = Capacity { slots: self.slots, costs: COSTS };
+        self.engine = Engine::new(archive, settled as u64, capacity, self.policy).unwrap();
+        for position in settled..self.chain.len() {
+            self.apply(ChainUpdate::Commit(self.chain[position].clone()));
+            if position < self.finalized {
+                self.apply(ChainUpdate::Finalize(self.chain[position].id()));
+            }
+        }
     }
 
     pub fn next_job(&mut self) -> Option<Job> {

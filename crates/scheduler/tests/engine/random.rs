@@ -1,0 +1,149 @@
+//! Random histories for an operator that has a tiny window and no peer to copy from.
+//!
+//! The ledger records best-effort batches whenever it likes, as if the others had finished them and then lost
+//! their disks. `HISTORIES=100000` plays more of them.
+
+use std::collections::BTreeSet;
+
+use rand::{Rng, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+use veilpay_protocol::{B256, BatchId, Event, Handle, Operation, Program, Tier};
+use veilpay_scheduler::{Job, MemoryArchive, Policy, ROOTS, plain};
+
+use crate::rig::Rig;
+
+const TIERS: [Tier; 2] = [Tier::Covered, Tier::BestEffort];
+
+#[test]
+fn every_final_handle_resolves_with_a_tiny_window_and_no_peer() {
+    let histories = std::env::var("HISTORIES").map_or(1500, |count| count.parse().unwrap());
+    let fails = |&seed: &u64| std::panic::catch_unwind(|| History::new(seed).play()).is_err();
+    let failed: Vec<_> = (0..histories).filter(fails).collect();
+    assert!(failed.is_empty(), "{} of {histories} histories failed: {failed:?}", failed.len());
+}
+
+struct History {
+    rig: Rig,
+    rng: ChaCha8Rng,
+    jobs: Vec<Job>,
+}
+
+impl History {
+    fn new(seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let policy = Policy {
+            best_effort_window_bytes: rng.gen_range(1000..8000),
+            long_chain_ms: 50,
+            ..Policy::default()
+        };
+        Self { rig: Rig::with_policy([1, 4, 64][rng.gen_range(0..3)], policy), rng, jobs: Vec::new() }
+    }
+
+    fn play(mut self) {
+        for _ in 0..60 {
+            let (finalized, head) = (self.rig.finalized, self.rig.chain.len());
+            match self.rng.gen_range(0..20) {
+                0..7 => self.commit(),
+                7..10 => self.rig.finalize_through(self.rng.gen_range(finalized..=head)),
+                10..13 if head > finalized => self.rig.revert(),
+                13 => self.restart(),
+                14 => _ = self.rig.engine.best_effort_gaps().unwrap(),
+                _ => self.work(),
+            }
+            self.take_complete();
+        }
+        self.rig.finalize();
+        self.jobs.drain(..).for_each(|job| self.rig.finish(job));
+        self.rig.drain();
+        self.take_complete();
+        for batch in self.batches(self.rig.chain.len()) {
+            assert!(self.is_complete(batch), "{batch} is not complete");
+            assert!(self.handles(batch).all(|handle| self.rig.has(handle)));
+        }
+    }
+
+    fn commit(&mut self) {
+        for batch in self.batches(self.rig.finalized) {
+            let is_its_record =
+                |event: &Event| matches!(event, Event::Recorded { batch: it, .. } if *it == batch);
+            let is_recorded = self.rig.chain.iter().flat_map(|block| &block.events).any(is_its_record);
+            if batch.tier() == Tier::BestEffort && !is_recorded && self.rng.gen_bool(0.5) {
+                self.rig.record(batch, B256::ZERO);
+            }
+        }
+        let mut earlier: Vec<_> = self.rig.chain.iter().flat_map(|block| block.programs()).cloned().collect();
+        for _ in 0..self.rng.gen_range(0..6) {
+            let program = self.program(&earlier);
+            if self.rng.gen_bool(0.3) {
+                self.rig.request(last_result(earlier.choose(&mut self.rng).unwrap_or(&program)));
+            }
+            earlier.push(program);
+        }
+        self.rig.commit();
+    }
+
+    /// A constant, a repeat of an earlier program, or a chain of additions on the results of two.
+    fn program(&mut self, earlier: &[Program]) -> Program {
+        let rng = &mut self.rng;
+        let recent = &earlier[earlier.len().saturating_sub(8)..];
+        let (operations, builds_on) = match (rng.gen_range(0..8), recent.choose(rng), earlier.choose(rng)) {
+            (1..3, _, Some(repeated)) => (
+                repeated.computations.iter().map(|it| it.operation.clone()).collect(),
+                repeated.builds_on.iter().copied().collect(),
+            ),
+            (3.., Some(base), Some(term)) => {
+                let first = Operation::Add(last_result(base), last_result(term));
+                let next = |link: &Operation| Some(Operation::Add(plain::handle(link), last_result(term)));
+                let links = [1, 1, 2, 12, 25][rng.gen_range(0..5)];
+                let chain = std::iter::successors(Some(first), next).take(links);
+                (chain.collect(), base.id.into_iter().chain(term.id).collect())
+            }
+            _ => (vec![Operation::Constant(rng.gen_range(0..30))], BTreeSet::new()),
+        };
+        self.rig.tier = TIERS[usize::from(rng.gen_bool(0.6))];
+        self.rig.run(rng.gen_range(0..8), operations, builds_on)
+    }
+
+    fn work(&mut self) {
+        if self.jobs.len() < 3 {
+            self.jobs.extend(self.rig.next_job());
+        }
+        self.jobs.shuffle(&mut self.rng);
+        if let Some(job) = self.jobs.pop_if(|_| self.rng.gen_bool(0.6)) {
+            self.rig.finish(job);
+        }
+    }
+
+    /// On an empty disk or on its own, from any block that it could have settled.
+    fn restart(&mut self) {
+        self.jobs.clear();
+        if self.rng.gen_bool(0.5) {
+            return self.rig.replay(MemoryArchive::default(), 0);
+        }
+        let mut batches = self.batches(self.rig.finalized).into_iter();
+        let open = batches.find(|&batch| batch.tier() == Tier::Covered && !self.is_complete(batch));
+        let settled = open.map_or(self.rig.finalized, |batch| batch.block() as usize - 1);
+        self.rig.replay(self.rig.engine.archive().clone(), settled);
+    }
+
+    fn take_complete(&mut self) {
+        self.rig.take_complete();
+    }
+
+    fn batches(&self, through: usize) -> Vec<BatchId> {
+        let all = (1..=through as u64).flat_map(|block| TIERS.map(|tier| BatchId::new(block, tier)));
+        all.filter(|&batch| self.handles(batch).next().is_some()).collect()
+    }
+
+    fn handles(&self, batch: BatchId) -> impl Iterator<Item = Handle> {
+        self.rig.chain[batch.block() as usize - 1].batch(batch.tier()).map(|it| it.result)
+    }
+
+    fn is_complete(&self, batch: BatchId) -> bool {
+        ROOTS.get(self.rig.engine.archive(), batch).unwrap().is_some()
+    }
+}
+
+fn last_result(program: &Program) -> Handle {
+    program.computations.last().unwrap().result
+}
