@@ -125,6 +125,13 @@ impl Graph {
         self.nodes.contains_key(&handle) || self.expected.contains_key(&handle)
     }
 
+    /// The nodes that were waiting for this handle when they were added.
+    pub fn dependents(&self, handle: Handle) -> impl Iterator<Item = &Node> {
+        let of_node = self.get(handle).into_iter().flat_map(|node| &node.dependents);
+        let of_expected = self.expected.get(&handle).into_iter().flat_map(|expected| &expected.dependents);
+        of_node.chain(of_expected).filter_map(|&dependent| self.get(dependent))
+    }
+
     pub fn is_running(&self, handle: Handle) -> bool {
         self.running.contains(&handle)
     }

@@ -122,6 +122,16 @@ impl<A: Archive> Engine<A> {
         raised
     }
 
+    /// Work that has just been paid for may lie beneath a request already, whose walk could not raise it then.
+    pub(super) fn inherit_urgency(&mut self, handle: Handle) {
+        let waiting = self.graph.dependents(handle).filter(|node| node.priority > Priority::Covered);
+        let urgency = waiting.map(|node| (node.priority, node.rank.due_s));
+        if let Some((priority, due_s)) = urgency.reduce(|a, b| (a.0.max(b.0), a.1.min(b.1))) {
+            let raised = self.graph.raise_with_operands(handle, priority);
+            self.make_due(&raised, due_s);
+        }
+    }
+
     /// In a long rush payslips take every slot. A firm's totals are one wait for a whole run, so those that cost
     /// little are let through after a while, where a statement for each worker could not be.
     fn escalate(&mut self) {

@@ -108,6 +108,7 @@ impl<A: Archive> Engine<A> {
             (node.sponsor, node.covered_at_s) = (sponsor, self.now_s);
             node.rank.due_s = self.now_s + self.policy.ageing_s;
             may_be_ready = true;
+            self.inherit_urgency(handle);
         }
         if may_be_ready {
             self.queue.offer(&self.graph, handle);
@@ -143,7 +144,8 @@ impl<A: Archive> Engine<A> {
                 self.remember_demand(computation.result);
             }
         }
-        self.forget_promoted(block.number);
+        // The block may have held a checkpoint, without which work that was to be copied is paid for instead.
+        self.promoted.clear();
         if let Some(open) = self.blocks.revert(block.number) {
             self.discard(&open.partial_sums);
         }

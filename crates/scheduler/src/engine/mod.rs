@@ -55,7 +55,8 @@ pub struct Engine<A> {
     queue: Queue,
     blocks: Blocks,
     backlog: Backlog,
-    /// Best-effort programs that covered work builds on, and whose handles are therefore in the graph or done.
+    /// Best-effort programs that covered work builds on, and whose handles are therefore pending or done. It only
+    /// saves reading them again.
     promoted: BTreeSet<ProgramId>,
     jobs: HashMap<JobId, Vec<Handle>>,
     partial_sums: HashMap<Handle, Bytes>,

@@ -210,3 +210,33 @@ fn programs_that_wait_for_an_older_one_cannot_keep_it_out_of_the_window() {
     assert!(rig.has(covered), "{} operations are stuck", rig.backlog());
     assert_eq!(rig.backlog(), 0);
 }
+
+#[test]
+fn work_that_is_paid_for_after_its_checkpoint_was_reverted_goes_ahead() {
+    // With two links, the second is paid for both times, and only the first is recorded in between.
+    for links in [1, 2] {
+        let mut rig = Rig::new(1);
+        junk(&mut rig, 1, 2000);
+        rig.tier = Tier::BestEffort;
+        let mut last = rig.fresh(1);
+        commit_final(&mut rig);
+        for _ in 1..links {
+            last = rig.emit(1, Neg(last));
+            commit_final(&mut rig);
+        }
+        rig.tier = Tier::Covered;
+        rig.products(2, 2000);
+        commit_final(&mut rig);
+
+        rig.record(BatchId::new(1, Tier::BestEffort), B256::ZERO);
+        let payslip = rig.emit(1, Mul(last, 2));
+        rig.request(payslip);
+        rig.commit();
+        rig.revert();
+        rig.emit(1, Mul(last, 2));
+        rig.request(payslip);
+        rig.commit();
+        let took_s = rig.work_until(|rig| rig.has(payslip));
+        assert!(took_s < 0.3, "the payslip took {took_s} s on {links} links");
+    }
+}
