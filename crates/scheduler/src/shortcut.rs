@@ -50,7 +50,9 @@ impl Chain {
         while let Some((handle, node)) = next.and_then(link).filter(|_| links.len() < MAX_CHAIN_LINKS) {
             links.push(handle);
             serial_us += node.work_us;
-            next = deeper(node);
+            // A newer block may repeat what this link waits to copy. A shortcut would outlive that block's nodes.
+            next =
+                deeper(node).filter(|&it| graph.get(it).is_some_and(|it| it.home.number <= node.home.number));
         }
         links.reverse();
         Self { links, serial_us }

@@ -1,6 +1,6 @@
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use veilpay_protocol::{Handle, Operation};
+use veilpay_protocol::{B256, BatchId, Handle, Operation, ProgramId, Tier};
 
 use crate::rig::Rig;
 
@@ -86,4 +86,36 @@ fn requesting_every_link_of_a_chain_does_not_walk_it_once_for_each() {
     assert!(rig.engine.counters().walked_links < 150_000);
     rig.drain();
     assert!(rig.has(link));
+}
+
+#[test]
+fn a_shortcut_does_not_rest_on_a_block_that_is_newer_than_its_links() {
+    let mut rig = Rig::new(32);
+    let term = rig.fresh(1);
+    let extend = |rig: &mut Rig, from, links| -> Vec<Handle> {
+        let add = |sum: &mut Handle, _| {
+            *sum = rig.emit(1, Operation::Add(*sum, term));
+            Some(*sum)
+        };
+        (0..links).scan(from, add).collect()
+    };
+    rig.tier = Tier::BestEffort;
+    // These keep the chain on disk for a while.
+    rig.products(1, 1000);
+    let recorded = extend(&mut rig, term, 1000);
+    rig.commit();
+    rig.finalize();
+    rig.record(BatchId::new(1, Tier::BestEffort), B256::ZERO);
+    rig.tier = Tier::Covered;
+    let tip = extend(&mut rig, recorded[999], 1000)[999];
+    rig.commit();
+
+    // One program, so that only its first operand is to be copied.
+    let repeats = recorded[499..999].iter().map(|&sum| Operation::Add(sum, term)).collect();
+    rig.run(1, repeats, [ProgramId { block: 1, index: 2000 + 499 }].into());
+    rig.request(tip);
+    rig.commit();
+    rig.revert();
+    rig.drain();
+    assert!(rig.has(tip));
 }
