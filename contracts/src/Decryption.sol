@@ -9,8 +9,10 @@ import {Reads} from "./lib/Reads.sol";
 import {Signatures} from "./lib/Signatures.sol";
 
 /// @title Decryption requests, and the check of public decryptions
-/// @notice Key nodes release shares only for a finalized `Requested` event, which is emitted only
-/// if the access list allows the reader at that very position. The events are the audit trail.
+/// @notice Key nodes release shares in two cases. One is a finalized `Requested` event, which is
+/// emitted only if the access list allows the reader at that very position. The other is a signed
+/// request that permanent grants alone allow at a finalized block. Such a direct read never comes
+/// here, so the events are the audit trail of revocable grants and public values only.
 contract Decryption {
     /// @dev Signed by the reader and brought by anyone, so that readers need no gas.
     struct SignedRequest {

@@ -13,7 +13,8 @@ import {Holding, Right} from "./RevocableGrants.sol";
 /// @dev A right of use is a loan, a lasting grant or a place in a kept list. Each carries a debt,
 /// and each is made from the debt that `_requireUse` returns, or from that of a program.
 abstract contract AccessList {
-    /// @dev One slot. Its hash is longer than an address, so no easier to collide.
+    /// @dev One slot, which leaves the hash 176 bits. Whoever spends about 2^88 hashes on two lists
+    /// that collide can keep one and recall the other, and so use any handles that it chose beforehand.
     struct KeptList {
         bytes22 hash;
         Debt debt;
