@@ -10,9 +10,11 @@ trap 'rm -rf "$fresh"' EXIT
 sources=$(find src lab -name '*.sol' | sort)
 # shellcheck disable=SC2086
 ../.tools/bin/forge build --quiet $sources
+FOUNDRY_PROFILE=ir ../.tools/bin/forge build --quiet src/apps/Payroll.sol
 
 for source in $sources; do
     for name in $(sed -nE 's/^contract ([A-Za-z0-9_]+).*/\1/p' "$source"); do
+        out=$([[ $name == Payroll ]] && echo out/ir || echo out)
         node -e '
             const fs = require("fs"), [from, to] = process.argv.slice(1);
             const { abi, bytecode } = JSON.parse(fs.readFileSync(from));
@@ -20,7 +22,7 @@ for source in $sources; do
             const lines = abi.map((item) => JSON.stringify(item).replaceAll(`:"eint`, `:"bytes32`));
             fs.writeFileSync(`${to}.abi.json`, `[\n${lines.join(",\n")}\n]\n`);
             fs.writeFileSync(`${to}.bin`, bytecode.object.slice(2));
-        ' "out/$(basename "$source")/$name.json" "$fresh/$name"
+        ' "$out/$(basename "$source")/$name.json" "$fresh/$name"
     done
 done
 

@@ -41,7 +41,7 @@ operations cost more than that. Solidity spends about 100 gas on each item of an
 | 10,000 optimizer runs in place of 200 | 1,800 less | Payroll grows by 2.7 KB. |
 | `via_ir` | 4,000 less, and Payroll 3.8 KB smaller | Solidity then compiles four times as slowly. |
 
-Payroll is 22.8 KB of the 24.6 KB that a contract may have. `via_ir` is the reserve for when it outgrows that.
+Payroll is 22.8 KB of the 24.6 KB that a contract may have. `via_ir` is the reserve for when it outgrows that. (It has since: see [debts and runs](debts-and-runs.md).)
 
 ## Debts travel with rights
 

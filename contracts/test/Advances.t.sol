@@ -78,10 +78,12 @@ contract AdvancesTest is Firm {
         payroll.dismiss(ANN);
         _assertUnsettled(pending, Advances.StaleHeadroom.selector);
 
+        vm.assertEq(_open(payroll.workerOf(ANN).owed, ANN), 60_000 * 10_000);
+
+        payroll.closeDebt(ANN);
         _hire(ANN, SALARY, _encrypt(LIMIT));
-        vm.assertEq(_headroom(), 40_000);
-        (PayRuns.Payslip memory slip,) = _pay(1, ANN, 0);
-        vm.assertEq(_open(slip.amounts.net, ANN), 500_000 * NET_RATE - 60_000 * 10_000);
+        _assertUnsettled(pending, Advances.StaleHeadroom.selector);
+        vm.assertEq(_headroom(), int256(LIMIT));
     }
 
     function test_aPayWithNothingToRepayLeavesADrawPending() public {

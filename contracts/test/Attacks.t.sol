@@ -35,6 +35,8 @@ contract AttacksTest is Firm {
                 payroll.setLimit(ANN, abi.encode(limit = halves));
             } else if (move == 15) {
                 payroll.dismiss(ANN);
+                if (payroll.workerOf(ANN).advances != 0) payroll.closeDebt(ANN);
+                drawn = 0;
                 _hire(ANN, SALARY, abi.encode(limit = halves));
             }
             (, eint headroom) = payroll.creditOf(ANN);

@@ -4,6 +4,7 @@ pragma solidity ^0.8.28;
 import {eint} from "../src/Veil.sol";
 import {Advances} from "../src/apps/payroll/Advances.sol";
 import {PayRuns} from "../src/apps/payroll/PayRuns.sol";
+import {Staff} from "../src/apps/payroll/Staff.sol";
 import {Firm} from "./support/Firm.sol";
 import {vm} from "./support/Test.sol";
 
@@ -11,6 +12,12 @@ import {vm} from "./support/Test.sol";
 /// forge-config: default.isolate = true
 /// forge-config: default.fuzz.runs = 64
 contract DebtsTest is Firm {
+    // The books of the random history, in plaintext.
+    uint256 private _salary = SALARY;
+    int256 private _netRate = NET_RATE;
+    int256 private _owed;
+    int256 private _withheld;
+
     function test_aDismissedWorkersAdvanceIsChargedToTheTreasury() public {
         _advance(60_000, 40_000);
         payroll.dismiss(ANN);
@@ -35,41 +42,97 @@ contract DebtsTest is Firm {
         vm.assertEq(keccak256(abi.encode(twice)), keccak256(abi.encode(once)));
     }
 
-    /// @dev Whatever left the treasury is with Ann or was withheld, but for the advances that her
-    /// next pay will repay. Her salary is at times too small to repay them.
+    /// @dev Whatever left the treasury is with Ann or was withheld, but for the advances that later
+    /// pays will repay. Her salary and the rates change under her debt. The employer keeps her limit
+    /// within her net salary, and at times forgets to schedule a repayment.
     function testFuzz_everyAdvanceLeavesTheTreasuryExactlyOnce(uint256 seed) public {
-        int256 withheld;
-        uint256 drawn;
-        bool isEmployed = true;
         _pay(0, ANN, 0);
-        withheld += int256(SALARY) * (10_000 - NET_RATE);
-        for (uint32 step = 1; step < 24; ++step) {
+        _withheld = int256(SALARY) * (10_000 - NET_RATE);
+        for (uint32 step = 1; step < 32; ++step) {
             seed = uint256(keccak256(abi.encode(seed)));
-            (uint256 move, uint256 pick) = (seed % 4, seed >> 8);
-            if (!isEmployed && move == 0 && drawn != 0) {
-                payroll.closeDebt(ANN);
-                drawn = 0;
-            } else if (!isEmployed) {
-                _hire(ANN, pick % 2 == 0 ? SALARY : 100, _encrypt(LIMIT));
-                isEmployed = true;
+            (uint256 move, uint256 pick) = (seed % 8, seed >> 8);
+            Staff.Worker memory ann = payroll.workerOf(ANN);
+            if (!ann.employed) {
+                if (ann.advances != 0) payroll.closeDebt(ANN);
+                _owed = 0;
+                _hire(ANN, _salary, _encrypt(_netCents()));
             } else if (move == 0) {
                 payroll.dismiss(ANN);
-                isEmployed = false;
-            } else if (move == 1) {
-                (PayRuns.Payslip memory slip,) = _pay(step, ANN, 0);
-                int256 cents = _open(slip.amounts.gross, ANN) / 10_000;
-                vm.assertEq(_open(slip.amounts.net, ANN), cents * NET_RATE - int256(drawn) * 10_000);
-                withheld += cents * (10_000 - NET_RATE);
-                drawn = 0;
-            } else {
-                uint256 draw = pick % (LIMIT - drawn + 1);
-                drawn += draw;
-                _advance(draw, LIMIT - drawn);
+            } else if (move < 3) {
+                _changeTerms(move == 1, pick);
+            } else if (move < 6) {
+                _payAndCount(step);
+            } else if (
+                ann.advances == 0 || ann.isBalanceAdvanced && ann.repayment.sharePerPay == 1e4
+            ) {
+                int256 headroom = int256(_netCents()) - _owed / 10_000;
+                if (headroom < 0) continue;
+                uint256 draw = pick % uint256(headroom + 1);
+                payroll.setLimit(ANN, _encrypt(_netCents()));
+                _advance(draw, uint256(headroom) - draw);
+                _owed += int256(draw) * 10_000;
             }
-            int256 toRepay = isEmployed ? int256(drawn) * 10_000 : int256(0);
-            int256 balance = _open(payroll.workerOf(ANN).balance, ANN);
-            vm.assertEq(-_treasury(), balance + withheld - toRepay);
+            ann = payroll.workerOf(ANN);
+            vm.assertEq(ann.advances == 0 ? int256(0) : _open(ann.owed, ANN), _owed);
+            int256 toRepay = ann.employed ? _owed : int256(0);
+            vm.assertEq(-_treasury(), _open(ann.balance, ANN) + _withheld - toRepay);
         }
+    }
+
+    function test_aDebtIsRepaidInTheInstalmentsThatTheEmployerSchedules() public {
+        _advance(LIMIT, 0);
+        eint oldSalary = payroll.workerOf(ANN).salary;
+        payroll.setSalary(ANN, _encrypt(80_000));
+        vm.expectPartialRevert(Advances.StaleSalary.selector);
+        payroll.scheduleRepayment(ANN, oldSalary, 10_000);
+        payroll.scheduleRepayment(ANN, payroll.workerOf(ANN).salary, 4_000);
+
+        uint16[4] memory shares = [4_000, 4_000, 2_000, 0];
+        for (uint32 run; run < shares.length; ++run) {
+            (uint64 version, eint headroom) = payroll.creditOf(ANN);
+            if (shares[run] != 0) vm.expectPartialRevert(Advances.DebtInInstalments.selector);
+            vm.prank(ANN);
+            payroll.requestAdvance(_newKey(), version, headroom, "", "");
+            (PayRuns.Payslip memory slip,) = _pay(run, ANN, 0);
+            int256 repaid = int256(LIMIT * shares[run]);
+            vm.assertEq(_open(slip.amounts.net, ANN), 80_000 * NET_RATE - repaid);
+        }
+    }
+
+    function test_aPendingDrawDoesNotPutADebtOnASalaryThatChangedUnderIt() public {
+        _advance(60_000, 40_000);
+        eint pending = _requestAdvance(0, 40_000);
+        bytes memory signatures = _attest(pending);
+        payroll.setSalary(ANN, _encrypt(1));
+        vm.expectPartialRevert(Advances.StaleHeadroom.selector);
+        payroll.settleAdvance(pending, signatures);
+    }
+
+    function test_aPaySmallerThanTheDebtIsNotNegativeAndErasesNothing() public {
+        _advance(LIMIT, 0);
+        payroll.setSalary(ANN, _encrypt(42_000));
+        (PayRuns.Payslip memory slip,) = _pay(1, ANN, 0);
+        vm.assertEq(_open(slip.amounts.net, ANN), 42_000 * NET_RATE);
+        payroll.dismiss(ANN);
+        vm.assertEq(_open(payroll.workerOf(ANN).owed, address(this)), int256(LIMIT) * 10_000);
+        vm.assertEq(_treasury(), -int256(42_000 + LIMIT) * 10_000);
+    }
+
+    function test_higherRatesMakeNoPayNegativeAndEraseNoDebt() public {
+        _advance(LIMIT, 0);
+        payroll.setRates(PayRuns.Rates(9_000, 0, 0, 0));
+        (PayRuns.Payslip memory slip,) = _pay(1, ANN, 0);
+        int256 net = _open(slip.amounts.net, ANN);
+        vm.assertTrue(net >= 0);
+        int256 repaid = int256(SALARY) * 1_000 - net;
+        vm.assertEq(_open(payroll.workerOf(ANN).owed, ANN), int256(LIMIT) * 10_000 - repaid);
+    }
+
+    function test_anEmployerCannotReadADebtAndThenCollectIt() public {
+        _advance(60_000, 40_000);
+        payroll.dismiss(ANN);
+        vm.expectPartialRevert(Staff.StillOwes.selector);
+        _hire(ANN, SALARY, _encrypt(LIMIT));
     }
 
     function test_onlyTheDebtOfADismissedWorkerIsClosedAndOnlyOnce() public {
@@ -80,6 +143,32 @@ contract DebtsTest is Firm {
         payroll.closeDebt(ANN);
         vm.expectPartialRevert(Advances.NoDebt.selector);
         payroll.closeDebt(ANN);
+    }
+
+    function _changeTerms(bool isSalary, uint256 pick) private {
+        if (isSalary) {
+            payroll.setSalary(ANN, _encrypt(_salary = pick % SALARY));
+        } else {
+            payroll.setRates(PayRuns.Rates(uint16(pick % 10_001), 0, 0, 0));
+            _netRate = 10_000 - int256(pick % 10_001);
+        }
+        Staff.Worker memory ann = payroll.workerOf(ANN);
+        if (ann.advances == 0 || pick >> 128 & 1 == 0) return;
+        uint256 share = _netCents() * 10_000 / uint256(_open(ann.drawnUnder, address(this)) + 1);
+        payroll.scheduleRepayment(ANN, ann.salary, uint16(share < 10_000 ? share : 10_000));
+    }
+
+    function _payAndCount(uint32 run) private {
+        (PayRuns.Payslip memory slip,) = _pay(run, ANN, 0);
+        int256 net = _open(slip.amounts.net, ANN);
+        int256 repaid = int256(_salary) * _netRate - net;
+        vm.assertTrue(net >= 0 && repaid >= 0 && repaid <= _owed);
+        _owed -= repaid;
+        _withheld += int256(_salary) * (10_000 - _netRate);
+    }
+
+    function _netCents() private view returns (uint256) {
+        return _salary * uint256(_netRate) / 10_000;
     }
 
     function _treasury() private returns (int256) {

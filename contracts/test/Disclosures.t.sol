@@ -77,7 +77,7 @@ contract DisclosuresTest is Firm {
         vm.expectPartialRevert(Payroll.NotPaidInYear.selector);
         payroll.prepareTaxes(2028, _only(ANN));
         vm.expectPartialRevert(Payroll.NotPaidInYear.selector);
-        payroll.grantTaxAuthority(OUTSIDER, 2027, _only(BOB), new Payroll.Carries[](4));
+        payroll.grantTaxAuthority(OUTSIDER, 0, 2027, _only(BOB), new Payroll.Carries[](4));
     }
 
     function testFuzz_noCarriesLetTheEmployerChangeAFigure(uint256 seed) public {
@@ -87,7 +87,7 @@ contract DisclosuresTest is Firm {
         for (uint256 i; i < carries[1].inputs.length; ++i) {
             carries[1].inputs[i] = _encrypt(uint32(seed >> 32 * i));
         }
-        payroll.grantTaxAuthority(OUTSIDER, 2027, _only(ANN), carries);
+        payroll.grantTaxAuthority(OUTSIDER, 0, 2027, _only(ANN), carries);
         (, eint[4] memory figures) = abi.decode(_lastEvent(), (uint16, eint[4]));
         vm.assertEq(_open(figures[1], OUTSIDER), 1_000_007 * 2_200);
     }
@@ -97,12 +97,24 @@ contract DisclosuresTest is Firm {
         Payroll.Carries[] memory carries = _runCarries(1);
         _pay(1, BOB, 0);
         vm.expectPartialRevert(Payroll.StaleCarries.selector);
-        payroll.grantAuditor(OUTSIDER, 1, carries);
+        payroll.grantAuditor(OUTSIDER, 0, 1, carries);
 
         carries = _runCarries(1);
         carries[0].inputs = new bytes[](0);
         vm.expectPartialRevert(Veil.WrongCarryCount.selector);
-        payroll.grantAuditor(OUTSIDER, 1, carries);
+        payroll.grantAuditor(OUTSIDER, 0, 1, carries);
+    }
+
+    function test_aGrantThatWasMadeBeforeARevocationDoesNotLandAfterIt() public {
+        _pay(1, ANN, 0);
+        Payroll.Carries[] memory totals = _runCarries(1);
+        Payroll.Carries[] memory taxes = _taxCarries(ANN, 2027);
+        payroll.revokeAccess(OUTSIDER);
+        vm.expectPartialRevert(Payroll.RevokedMeanwhile.selector);
+        payroll.grantAuditor(OUTSIDER, 0, 1, totals);
+        vm.expectPartialRevert(Payroll.RevokedMeanwhile.selector);
+        payroll.grantTaxAuthority(OUTSIDER, 0, 2027, _only(ANN), taxes);
+        vm.assertTrue(_canRead(_showRun(1)[0], OUTSIDER));
     }
 
     /// @dev Every limb but the last is a byte, and a value can be written so in only one way.

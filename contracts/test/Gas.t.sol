@@ -3,6 +3,7 @@ pragma solidity ^0.8.28;
 
 import {Decryption} from "../src/Decryption.sol";
 import {eint} from "../src/Veil.sol";
+import {PayRuns} from "../src/apps/payroll/PayRuns.sol";
 import {Staff} from "../src/apps/payroll/Staff.sol";
 import {Firm} from "./support/Firm.sol";
 import {vm} from "./support/Test.sol";
@@ -99,6 +100,19 @@ contract GasTest is Firm {
         eint check = _requestAdvance(1, LIMIT - 1);
         payroll.settleAdvance(check, _attest(check));
         vm.assertLe(_used("settling it"), 600_000);
+    }
+
+    /// @dev The client allows a payment 600,000, which is this much more than a year's first takes.
+    function test_anInstalmentFitsTheClientsLimit() public {
+        _setQuota(address(this), AMPLE_MS, 0);
+        workers.push(ANN);
+        _payAll(1);
+        uint256 plain = _payAll(2);
+        _advance(1, LIMIT - 1);
+        payroll.setRates(PayRuns.Rates(9_000, 0, 0, 0));
+        uint256 extra = _payAll(3) - plain;
+        emit log_named_uint("an instalment adds", extra);
+        vm.assertLe(extra, 600_000 - FIRST_PAYMENT_GAS - 25_000);
     }
 
     /// @dev `gas_of` in `crates/gateway/src/desk/limits.rs` is this sum. Each handle is from another

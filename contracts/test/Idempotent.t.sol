@@ -16,6 +16,13 @@ contract IdempotentTest is Firm {
         payroll.fund("february", again);
     }
 
+    function test_aReferenceTakesOneAmount() public {
+        payroll.fund(bytes32(bytes.concat(bytes16("january"), bytes16("$100"))), _encrypt(100));
+        bytes memory other = _encrypt(250);
+        vm.expectRevert(abi.encodeWithSignature("ReferenceUsed(uint64)", block.number));
+        payroll.fund(bytes32(bytes.concat(bytes16("january"), bytes16("$250"))), other);
+    }
+
     function test_aRepeatedRestartDoesNotUndoWhatCameBetween() public {
         payroll.restartTreasury("statement", _encrypt(100));
         _pay(1, ANN, 0);

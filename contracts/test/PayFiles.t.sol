@@ -29,11 +29,34 @@ contract PayFilesTest is Firm {
         _payFrom(1, "january", BOB);
     }
 
-    function test_aLaterRunEndsAnUnfinishedOne() public {
+    function test_anAbandonedRunPaysNobodyMoreAndLetsTheNextBegin() public {
         _payFrom(1, "january", ANN);
+        payroll.abandonRun(1);
+        vm.expectRevert(abi.encodeWithSelector(PayRuns.RunWasAbandoned.selector, 1));
+        _payFrom(1, "january", BOB);
         _payFrom(2, "the rest", BOB);
         vm.expectRevert(abi.encodeWithSelector(PayRuns.RunSuperseded.selector, 2));
         _payFrom(1, "january", BOB);
+    }
+
+    function test_onlyAnUnfinishedRunIsAbandoned() public {
+        vm.expectPartialRevert(PayRuns.RunNotUnfinished.selector);
+        payroll.abandonRun(1);
+        _payFrom(1, "january", ANN);
+        _payFrom(1, "january", BOB);
+        vm.expectPartialRevert(PayRuns.RunNotUnfinished.selector);
+        payroll.abandonRun(1);
+    }
+
+    function test_noOtherRunIsPaidWhileOneIsUnfinished() public {
+        _payFrom(2, "january", ANN);
+        bytes memory refusal = abi.encodeWithSignature("RunUnfinished(uint32)", 2);
+        vm.expectRevert(refusal);
+        _payFrom(3, "one line", BOB);
+        vm.expectRevert(refusal);
+        _send(1, _only(BOB), 0);
+        _payFrom(2, "january", BOB);
+        _payFrom(3, "one line", BOB);
     }
 
     function test_onlyTheEmployerPaysFromAFile() public {

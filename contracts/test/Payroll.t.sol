@@ -201,7 +201,7 @@ contract PayrollTest is Firm {
         Payroll.Carries[] memory carries = _taxCarries(ANN, 2027);
         for (uint256 i; i < insiders.length; ++i) {
             vm.expectPartialRevert(Payroll.NotAnOutsider.selector);
-            payroll.grantTaxAuthority(insiders[i], 2027, _only(ANN), carries);
+            payroll.grantTaxAuthority(insiders[i], 0, 2027, _only(ANN), carries);
             payroll.revokeAccess(insiders[i]);
         }
         vm.assertTrue(_canRead(slip.yearToDate.gross, ANN));
@@ -210,7 +210,7 @@ contract PayrollTest is Firm {
 
     function test_onlyTheEmployerRunsTheFirm() public {
         Payroll.Carries[] memory none;
-        bytes[14] memory calls = [
+        bytes[16] memory calls = [
             abi.encodeCall(Staff.hire, (new Staff.Hire[](1))),
             abi.encodeCall(Staff.setSalary, (ANN, "")),
             abi.encodeCall(Staff.setLimit, (ANN, "")),
@@ -220,10 +220,12 @@ contract PayrollTest is Firm {
             abi.encodeCall(PayRuns.setRates, (PayRuns.Rates(0, 0, 0, 0))),
             abi.encodeCall(PayRuns.startYear, (3000)),
             abi.encodeCall(PayRuns.pay, (1, _only(ANN), new bytes[](1))),
-            abi.encodeCall(Payroll.grantAuditor, (OUTSIDER, 1, none)),
+            abi.encodeCall(Payroll.grantAuditor, (OUTSIDER, 0, 1, none)),
             abi.encodeCall(Payroll.prepareTaxes, (2027, _only(BOB))),
+            abi.encodeCall(PayRuns.abandonRun, (1)),
+            abi.encodeCall(Advances.scheduleRepayment, (BOB, eint.wrap(0), 1)),
             abi.encodeCall(Advances.closeDebt, (BOB)),
-            abi.encodeCall(Payroll.grantTaxAuthority, (OUTSIDER, 2027, _only(BOB), none)),
+            abi.encodeCall(Payroll.grantTaxAuthority, (OUTSIDER, 0, 2027, _only(BOB), none)),
             abi.encodeCall(Payroll.revokeAccess, (OUTSIDER))
         ];
         for (uint256 i; i < calls.length; ++i) {

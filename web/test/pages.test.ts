@@ -38,7 +38,7 @@ const STAFF = Array.from({ length: 45 }, (_, i) => {
   return { key, address: privateKeyToAddress(key), salary, bonus }
 })
 const [ANN, BEN] = STAFF as [(typeof STAFF)[number], (typeof STAFF)[number]]
-const [LIMIT, DRAW] = [2_950_077n, 1_234_519n]
+const [LIMIT, DRAW] = [2_050_077n, 1_234_519n]
 
 const dollars = (cents: bigint) => exactDollars(cents * 10_000n)
 const csv = (header: string, line: (worker: typeof ANN) => string) =>
@@ -337,7 +337,8 @@ test("the employer reads a dismissed worker's debt, and closes it", async () => 
   const debts = card(page, 'Owed by former staff')
   await press(debts, 'Open debts')
   await see(debts, formatMicros(owed))
-  await see(debts, formatMicros(before - owed))
+  await press(page, 'Open treasury')
+  await see(card(page, 'Treasury'), formatMicros(before - owed))
 
   page.once('dialog', (dialog) => dialog.accept())
   await press(debts, 'Close debt')
@@ -392,6 +393,11 @@ test('a worker sees that a tax authority has read a copy of the taxes', async ()
   const carries = await employer.encryptCarries({ app, handles: sums as Hex[] })
   const { logs } = await send('grantTaxAuthority', [
     authority.account.address,
+    await employer.readContract({
+      ...firm,
+      functionName: 'revocationsOf',
+      args: [authority.account.address],
+    }),
     year,
     [address],
     carries,
@@ -465,6 +471,7 @@ test("next month's file starts a new run after a hire, and no browser pays it ag
   const other = await asEmployer()
   await upload(card(other, 'Pay run'), 'february.csv', february)
   await see(other, 'has already paid this very file')
+  await other.getByLabel('Confirm run 3').check()
   await card(other, 'Pay run').locator('button.primary').click()
   await see(other, 'Run 3 is final')
   expect(await runsPaid(newcomer)).toEqual([3])
@@ -504,7 +511,7 @@ test('a rejected bonus stops the run and is named, and only the same file goes o
   const other = card(await asEmployer(), 'Pay run')
   await see(other, 'Run 4 was interrupted')
   await upload(other, 'changed.csv', march.replace(dollars(BEN.bonus), '1'))
-  await see(other, 'paid 15 workers of this file (lines 2–16). It is unfinished')
+  await see(other, 'has paid only 15 of its 16 workers')
   expect(await other.locator('button.primary').isDisabled()).toBe(true)
   await press(other, 'Cancel')
   await upload(other, 'march.csv', march)

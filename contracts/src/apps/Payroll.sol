@@ -27,6 +27,10 @@ contract Payroll is PayRuns {
     mapping(address authority => mapping(address worker => mapping(uint16 year => uint256))) public
         taxesDisclosedAt;
 
+    /// @notice How often a reader was revoked. A grant names this, so one that was signed before a
+    /// revocation and held up on its way cannot land after it.
+    mapping(address reader => uint256) public revocationsOf;
+
     /// @dev The employer never chooses the handles to revoke. It could otherwise revoke a worker's
     /// payslip, or the rights that this contract needs to go on paying.
     mapping(address reader => eint[]) private _disclosed;
@@ -46,6 +50,7 @@ contract Payroll is PayRuns {
     error EmptyRun(uint32 run);
     error NotPaidInYear(address worker, uint16 year);
     error StaleCarries();
+    error RevokedMeanwhile();
 
     /// @param decryption The network's Decryption contract.
     constructor(address decryption, Rates memory rates_, uint16 year_)
@@ -54,11 +59,13 @@ contract Payroll is PayRuns {
 
     /// @notice Lets an auditor read a run's six totals and the treasury after it, as they now stand.
     /// @param carries For those seven, in that order.
-    function grantAuditor(address auditor, uint32 run, Carries[] calldata carries)
-        external
-        onlyEmployer
-    {
-        _checkOutsider(auditor);
+    function grantAuditor(
+        address auditor,
+        uint256 revocations,
+        uint32 run,
+        Carries[] calldata carries
+    ) external onlyEmployer {
+        _checkGrant(auditor, revocations);
         uint32 workersPaid = _runs[run].workersPaid;
         require(workersPaid != 0, EmptyRun(run));
         eint[] memory sums = _recallRun(run);
@@ -85,11 +92,12 @@ contract Payroll is PayRuns {
     /// @param carries Four for each worker, in the order of `taxesOf`.
     function grantTaxAuthority(
         address authority,
+        uint256 revocations,
         uint16 year_,
         address[] calldata workers,
         Carries[] calldata carries
     ) external onlyEmployer {
-        _checkOutsider(authority);
+        _checkGrant(authority, revocations);
         _checkBatch(workers.length);
         require(carries.length == 4 * workers.length, LengthMismatch());
         for (uint256 i; i < workers.length; ++i) {
@@ -103,8 +111,9 @@ contract Payroll is PayRuns {
         }
     }
 
-    /// @notice Withdraws what an auditor or a tax authority was granted.
+    /// @notice Withdraws what an auditor or a tax authority was granted, and voids grants on their way.
     function revokeAccess(address reader) external onlyEmployer {
+        ++revocationsOf[reader];
         eint[] storage handles = _disclosed[reader];
         for (uint256 i; i < MAX_REVOKED_AT_ONCE && handles.length != 0; ++i) {
             handles[handles.length - 1].revoke(reader);
@@ -137,7 +146,8 @@ contract Payroll is PayRuns {
     }
 
     /// @dev What insiders may read is granted for ever, so a revocation would only seem to work.
-    function _checkOutsider(address reader) private view {
+    function _checkGrant(address reader, uint256 revocations) private view {
+        require(revocations == revocationsOf[reader], RevokedMeanwhile());
         bool isInsider = reader == employer || reader == address(this)
             || _workers[reader].salary.isInitialized();
         require(!isInsider, NotAnOutsider(reader));

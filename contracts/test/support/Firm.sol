@@ -24,7 +24,9 @@ abstract contract Firm is Network {
     function setUp() public {
         vm.recordLogs();
         bytes memory arguments = abi.encode(decryption, PayRuns.Rates(2_200, 500, 620, 400), 2027);
-        payroll = Payroll(appRegistry.create(type(Payroll).creationCode, arguments, 0));
+        // The bytes that ship, which `artifacts.sh` compiles with other settings than the tests have.
+        bytes memory code = vm.parseBytes(vm.readFile("artifacts/Payroll.bin"));
+        payroll = Payroll(appRegistry.create(code, arguments, 0));
         executor.setSponsorship(address(payroll), true);
         _hire(ANN, SALARY, _encrypt(LIMIT));
         _hire(BOB, SALARY, "");
@@ -62,7 +64,7 @@ abstract contract Firm is Network {
     }
 
     function _newKey() internal returns (bytes32) {
-        return bytes32(++_keysUsed);
+        return keccak256(abi.encode(++_keysUsed));
     }
 
     function _requestAdvance(uint256 draw, uint256 remainder) internal returns (eint) {
@@ -82,13 +84,19 @@ abstract contract Firm is Network {
 
     /// @dev Discloses a run to the outsider, and returns the seven figures that it may open.
     function _showRun(uint32 run) internal returns (eint[7] memory figures) {
-        payroll.grantAuditor(OUTSIDER, run, _runCarries(run));
+        payroll.grantAuditor(OUTSIDER, payroll.revocationsOf(OUTSIDER), run, _runCarries(run));
         (, figures) = abi.decode(_lastEvent(), (uint32, eint[7]));
     }
 
     /// @dev Discloses a worker's year to the outsider, and returns the four figures.
     function _showTaxes(address worker, uint16 year) internal returns (eint[4] memory figures) {
-        payroll.grantTaxAuthority(OUTSIDER, year, _only(worker), _taxCarries(worker, year));
+        payroll.grantTaxAuthority(
+            OUTSIDER,
+            payroll.revocationsOf(OUTSIDER),
+            year,
+            _only(worker),
+            _taxCarries(worker, year)
+        );
         (, figures) = abi.decode(_lastEvent(), (uint16, eint[4]));
     }
 

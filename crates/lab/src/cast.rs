@@ -114,7 +114,10 @@ impl Cast {
         borrowers.shuffle(&mut rng(&scenario, "borrowers"));
         borrowers.truncate(scenario.credits.iter().map(|credit| credit.stream().count()).sum());
         for &borrower in &borrowers {
-            workers[borrower].limit_cents = Some(workers[borrower].salary_cents / 2);
+            let worker = &mut workers[borrower];
+            // Half the salary, or the net salary if that is less, since one pay must cover the debt.
+            let net_rate = 10_000 - u64::from(firms[worker.firm].rates.iter().sum::<u16>());
+            worker.limit_cents = Some(worker.salary_cents * net_rate.min(5_000) / 10_000);
         }
         let worker_at = workers.iter().map(|worker| worker.identity.address()).zip(0..).collect();
         let firm_at = firms.iter().map(|firm| firm.employer.address()).zip(0..).collect();

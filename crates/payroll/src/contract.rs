@@ -11,6 +11,8 @@ use veilpay_chain::Tx;
 use veilpay_client::{AppCode, Work};
 use veilpay_protocol::{Contracts, Handle};
 
+use crate::{Cents, Micros, Rate};
+
 #[allow(clippy::too_many_arguments)]
 mod generated {
     alloy_sol_types::sol!(
@@ -44,7 +46,6 @@ pub const ADVANCE_SETTLEMENT: Work = Work { adds: 2, muls: 1, inputs: 0 };
 const DEPLOY_GAS: u64 = 1_400_000;
 const GAS_PER_CODE_BYTE: u64 = 245;
 const BATCH_GAS: u64 = 700_000;
-/// For the dearest case, a worker who comes back with a debt.
 const GAS_PER_HIRE: u64 = 600_000;
 /// For the first payment of a year, which repays an advance and builds on best-effort work of several blocks.
 const GAS_PER_PAYMENT: u64 = 600_000;
@@ -133,7 +134,30 @@ impl Amounts {
     }
 }
 
+impl Rates {
+    /// What they leave of a pay, in basis points.
+    pub fn net(&self) -> u16 {
+        [self.federal, self.state, self.social, self.retirement]
+            .into_iter()
+            .fold(Rate::WHOLE.0, u16::saturating_sub)
+    }
+
+    pub fn net_of(&self, pay: Cents) -> Micros {
+        Micros(i128::from(pay.0) * i128::from(self.net()))
+    }
+}
+
 impl Run {
+    /// How many workers of its file it has not paid.
+    pub fn unpaid(&self) -> u32 {
+        self.size.saturating_sub(self.workersPaid)
+    }
+
+    /// No other run can be paid while one is.
+    pub fn is_unfinished(&self) -> bool {
+        self.unpaid() != 0 && !self.isAbandoned
+    }
+
     /// The six totals, then the treasury: the list that the employer was granted.
     pub fn handles(&self) -> [Handle; 7] {
         let totals = self.totals.handles();

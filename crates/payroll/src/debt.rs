@@ -25,15 +25,12 @@ impl Employer {
     /// Opens what a dismissed worker owes.
     pub async fn debt(&self, worker: Address) -> Result<Debt, Error> {
         let owed = self.debt_handle(worker).await?.ok_or(Error::NoDebt(worker))?;
-        let (firm, treasury) = (self.firm(), Handle(self.firm().view(Payroll::treasuryCall {}).await?));
-        // A pay batch grants the treasury in a list with its totals, which the client finds by itself.
-        let opened =
-            firm.client.decrypt(&self.identity, &[owed, treasury]).timeout(firm.timeout).await?.values;
-        let [owed, treasury] = [0, 1].map(|index| Micros(opened[index].value));
-        Ok(Debt { worker, owed, treasury })
+        let ([owed], treasury) =
+            tokio::try_join!(self.firm().decrypt(&self.identity, [owed]), self.treasury())?;
+        Ok(Debt { worker, owed: Micros(owed), treasury })
     }
 
-    /// Ends a debt that was written off or handed back, so that no later pay repays it.
+    /// Ends a debt that was written off or handed back, as it must be before the worker is hired again.
     pub async fn close_debt(&self, account: Address) -> Result<(), Error> {
         let is_done = || async {
             let record = self.firm().view_final(Payroll::workerOfCall { account }).await?;

@@ -21,12 +21,13 @@ const WORKERS_PER_TAX_GRANT: usize = 24;
 impl Employer {
     /// Lets an auditor read a run's totals as they now stand.
     pub async fn grant_auditor(&self, auditor: Address, run: u32) -> Result<(), Error> {
+        let revocations = self.firm().view(Payroll::revocationsOfCall { reader: auditor }).await?;
         let record = self.firm().view(Payroll::runOfCall { run }).await?;
         if record.workersPaid == 0 {
             return Err(Error::EmptyRun);
         }
         let carries = self.carries(&[record.handles()]).await?;
-        self.transact(Payroll::grantAuditorCall { auditor, run, carries }).await
+        self.transact(Payroll::grantAuditorCall { auditor, revocations, run, carries }).await
     }
 
     /// Lets a tax authority read these workers' taxes for a year, past or present, as they now stand.
@@ -36,6 +37,7 @@ impl Employer {
         year: u16,
         workers: &[Address],
     ) -> Result<(), Error> {
+        let revocations = self.firm().view(Payroll::revocationsOfCall { reader: authority }).await?;
         // All are prepared first, so that a worker who was not paid in that year stops the whole grant.
         let mut prepared = Vec::new();
         for workers in workers.chunks(self.batch_size) {
@@ -45,7 +47,8 @@ impl Employer {
         try_join_all(prepared.iter().map(|pending| self.finalized(pending))).await?;
 
         let batches = workers.chunks(self.batch_size.min(WORKERS_PER_TAX_GRANT));
-        let grants: Vec<_> = batches.map(|workers| self.grant_taxes(authority, year, workers)).collect();
+        let grants: Vec<_> =
+            batches.map(|workers| self.grant_taxes(authority, revocations, year, workers)).collect();
         let sent: Vec<Pending> = stream::iter(grants).buffered(BATCHES_IN_FLIGHT).try_collect().await?;
         try_join_all(sent.iter().map(|pending| self.finalized(pending))).await?;
         Ok(())
@@ -54,6 +57,7 @@ impl Employer {
     async fn grant_taxes(
         &self,
         authority: Address,
+        revocations: U256,
         year: u16,
         workers: &[Address],
     ) -> Result<Pending, Error> {
@@ -61,8 +65,13 @@ impl Employer {
             workers.iter().map(|&account| self.firm().view(Payroll::taxesOfCall { account, year_: year }));
         let sums: Vec<_> = try_join_all(sums).await?.into_iter().map(|sums| sums.map(Handle)).collect();
         let carries = self.carries(&sums).await?;
-        let grant =
-            Payroll::grantTaxAuthorityCall { authority, year_: year, workers: workers.to_vec(), carries };
+        let grant = Payroll::grantTaxAuthorityCall {
+            authority,
+            revocations,
+            year_: year,
+            workers: workers.to_vec(),
+            carries,
+        };
         self.include(Tx::call(self.firm().address(), &grant)).await
     }
 

@@ -4,6 +4,7 @@
 //! already paid in it, so sending again is harmless. And only what is final counts as done, so nobody is left
 //! out on the word of a block that a reorganization then replaces.
 
+mod credit;
 mod quota;
 mod runs;
 mod terms;
@@ -22,7 +23,7 @@ use veilpay_client::Client;
 use veilpay_protocol::Identity;
 
 use crate::{
-    Cents, Error, Firm, Founding, Rejection, Totals, When,
+    Cents, Error, Firm, Founding, Micros, Rejection, Totals, When,
     contract::{self, AMOUNT_LIMBS, FUNDING_LIMBS, Hire, MAX_BATCH, PayFile, Payroll, Rates},
     firm::DEFAULT_TIMEOUT,
     idempotency::Intent,
@@ -102,6 +103,8 @@ impl Employer {
         self.wait_for_earlier_transactions().await?;
         let (employed, new) = self.partition(rows, |accounts| Payroll::areEmployedCall { accounts }).await?;
         self.refuse_other_terms(&employed).await?;
+        self.refuse_debtors(&new).await?;
+        self.refuse_uncovered_hires(&new).await?;
         let batches = new.chunks(self.batch_size).map(|rows| (rows.len(), self.hire_tx(rows))).collect();
         let (now, rejections) = self.send_batches::<Payroll::Hired>(batches, report).await?;
         refuse_any(rejections)?;
@@ -136,14 +139,9 @@ impl Employer {
         self.firm.totals(&self.identity, run).await
     }
 
-    pub async fn set_salary(&self, account: Address, salary: Cents) -> Result<(), Error> {
-        self.transact(Payroll::setSalaryCall { account, salary: self.encrypt(salary, AMOUNT_LIMBS).await? })
-            .await
-    }
-
-    pub async fn set_limit(&self, account: Address, limit: Cents) -> Result<(), Error> {
-        self.transact(Payroll::setLimitCall { account, limit: self.encrypt(limit, AMOUNT_LIMBS).await? })
-            .await
+    /// Opens the treasury as it stands, with every deposit and payment that is in a block.
+    pub async fn treasury(&self) -> Result<Micros, Error> {
+        self.firm.treasury(&self.identity).await
     }
 
     pub async fn dismiss(&self, account: Address) -> Result<(), Error> {
@@ -152,10 +150,6 @@ impl Employer {
             Ok(!worker.employed && !worker.salary.is_zero())
         };
         self.transact_unless(is_done, Payroll::dismissCall { account }).await.map(drop)
-    }
-
-    pub async fn set_rates(&self, rates: Rates) -> Result<(), Error> {
-        self.transact(Payroll::setRatesCall { rates_: rates }).await
     }
 
     pub async fn start_year(&self, year: u16) -> Result<(), Error> {
@@ -171,14 +165,20 @@ impl Employer {
     }
 
     /// Withdraws all that an auditor or a tax authority was granted, and says whether there was anything.
+    ///
+    /// It is sent even if there is nothing, since it also voids a grant that is held up on its way to the ledger.
     pub async fn revoke(&self, reader: Address) -> Result<bool, Error> {
         self.wait_for_earlier_transactions().await?;
-        let mut had_access = false;
-        while self.firm.view_final(Payroll::disclosedToCall { reader }).await? != U256::ZERO {
-            had_access = true;
+        let has_access = async || {
+            Ok::<_, Error>(self.firm.view_final(Payroll::disclosedToCall { reader }).await? != U256::ZERO)
+        };
+        let had_access = has_access().await?;
+        loop {
             self.transact(Payroll::revokeAccessCall { reader }).await?;
+            if !has_access().await? {
+                return Ok(had_access);
+            }
         }
-        Ok(had_access)
     }
 
     async fn change_treasury<C: SolCall>(

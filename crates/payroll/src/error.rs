@@ -18,14 +18,21 @@ pub enum Error {
     NotEmployer { account: Address, employer: Address },
     #[error(
         "nothing was sent: run {0} was begun with another file, and whoever it paid cannot be paid otherwise in it. \
-         Finish it with that file, or put what is still owed into a new run"
+         Finish it with that file, or abandon it and put what is still owed into a new run"
     )]
     RunOfAnotherFile(u32),
     #[error("nothing was sent: run {latest} has begun, so run {run} can pay nobody more")]
     RunSuperseded { run: u32, latest: u32 },
     #[error(
+        "nothing was sent: run {run} has paid only {paid} of its {size} workers. Finish it with its file and \
+         `--run {run}`, or end it with `veilpay payroll abandon --run {run}`"
+    )]
+    RunUnfinished { run: u32, paid: u32, size: u32 },
+    #[error("nothing was sent: run {0} was abandoned. Put those whom it did not pay into a new run")]
+    RunAbandoned(u32),
+    #[error(
         "nothing was sent: run {run} has paid {paid} of the {size} workers of this very file. \
-         `--run {run}` finishes or confirms that run, and `--again` pays them all once more"
+         `--run {run}` confirms that run, and `--again` pays them all once more"
     )]
     FileOfRun { run: u32, paid: u32, size: u32 },
     #[error("{0}\nRemove these lines to pay only the others, or give `--again` to pay these once more")]
@@ -41,6 +48,12 @@ pub enum Error {
          hour has passed since. If you mean another, give a new --reference"
     )]
     DoneLongAgo { action: &'static str, amount: Cents, block: u64 },
+    #[error("nothing was sent: a pay could not repay a full advance, so lower these limits first{}", lines(.0))]
+    LimitAbovePay(Vec<String>),
+    #[error("{0} does not work for this firm")]
+    NotEmployed(Address),
+    #[error("{0} left a debt, and can be hired again once `veilpay payroll close-debt` has closed it")]
+    StillOwes(Address),
     #[error("the network rejected these amounts, and counts each as $0.00{}", lines(.0))]
     Rejected(Vec<Rejection>),
     #[error("there is no such payslip: {0} was not paid in that run, or not yet at all")]
@@ -95,15 +108,30 @@ impl From<SendError> for Error {
 }
 
 /// All of them, since each is somebody's money.
-fn lines(rejections: &[Rejection]) -> String {
-    rejections.iter().map(|rejection| format!("\n  {rejection}")).collect()
+fn lines(items: &[impl std::fmt::Display]) -> String {
+    items.iter().map(|item| format!("\n  {item}")).collect()
 }
 
 fn explain(revert: &Revert) -> String {
     let Some(error) = revert.decode() else { return revert.to_string() };
     match error {
         PayrollErrors::NotEmployer(error) => format!("{} is not the employer", error.account),
-        PayrollErrors::NotEmployed(error) => format!("{} does not work for this firm", error.account),
+        PayrollErrors::NotEmployed(error) => Error::NotEmployed(error.account).to_string(),
+        PayrollErrors::StillOwes(error) => Error::StillOwes(error.account).to_string(),
+        PayrollErrors::DebtInInstalments(_) => {
+            "there can be no more advances until the debt is repaid".into()
+        }
+        PayrollErrors::StaleSalary(_) => "the salary changed meanwhile; set it again".into(),
+        PayrollErrors::RevokedMeanwhile(_) => {
+            "the reader was revoked meanwhile, and nothing was granted".into()
+        }
+        PayrollErrors::RunUnfinished(error) => format!("run {} is unfinished", error.run),
+        PayrollErrors::RunNotUnfinished(error) => format!("run {} is not unfinished", error.run),
+        PayrollErrors::RunWasAbandoned(error) => format!("run {} was abandoned", error.run),
+        PayrollErrors::ReferenceUsed(error) => format!(
+            "this reference was used for another amount, in block {}. If you mean both, give a new --reference",
+            error.blockNumber
+        ),
         PayrollErrors::AlreadyEmployed(error) => format!("{} already works for this firm", error.account),
         PayrollErrors::NoCredit(error) => format!("{} has no credit with this firm", error.worker),
         PayrollErrors::NoDebt(error) => Error::NoDebt(error.worker).to_string(),

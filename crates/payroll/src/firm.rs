@@ -53,6 +53,7 @@ impl Firm {
         let Payroll::ratesReturn { federal, state, social, retirement } =
             self.view(Payroll::ratesCall {}).await?;
         let latest_run = self.view(Payroll::latestRunCall {}).await?;
+        let record = self.view(Payroll::runOfCall { run: latest_run }).await?;
         Ok(Summary {
             payroll: self.address(),
             employer: self.employer(),
@@ -62,7 +63,9 @@ impl Firm {
             retirement: Rate(retirement),
             year: self.view(Payroll::yearCall {}).await?,
             latest_run,
-            paid_in_latest_run: self.view(Payroll::runOfCall { run: latest_run }).await?.workersPaid,
+            paid_in_latest_run: record.workersPaid,
+            unpaid_in_latest_run: record.unpaid(),
+            is_latest_run_abandoned: record.isAbandoned,
         })
     }
 
@@ -81,8 +84,25 @@ impl Firm {
             Some(copy) => (copy.workersPaid, copy.figures.map(Handle)),
             None => (record.workersPaid, record.handles()),
         };
-        let [amounts @ .., treasury] = self.decrypt(reader, handles).await?;
-        Ok(Totals { run, workers_paid, amounts: Split::new(amounts), treasury: Micros(treasury) })
+        let now = async {
+            if reader.address() == self.employer() { self.treasury(reader).await.map(Some) } else { Ok(None) }
+        };
+        let ([amounts @ .., treasury], treasury_now) = tokio::try_join!(self.decrypt(reader, handles), now)?;
+        Ok(Totals {
+            run,
+            workers_paid,
+            workers_unpaid: record.size.saturating_sub(workers_paid),
+            amounts: Split::new(amounts),
+            treasury: Micros(treasury),
+            treasury_now,
+        })
+    }
+
+    pub(crate) async fn treasury(&self, employer: &Identity) -> Result<Micros, Error> {
+        let treasury = Handle(self.view(Payroll::treasuryCall {}).await?);
+        // A pay batch grants the treasury in a list with its totals, which the client finds by itself.
+        let opened = self.client.decrypt(employer, &[treasury]).timeout(self.timeout).await?.values;
+        Ok(Micros(opened[0].value))
     }
 
     pub(crate) fn rpc(&self) -> &Rpc {

@@ -27,14 +27,23 @@ pub(crate) struct Intent<'a> {
 }
 
 impl Intent<'_> {
+    /// The first half stands for the reference and the second for the amount, so the contract can refuse a second
+    /// amount under one reference. Without a reference, each amount is its own.
+    ///
     /// The key is public, and a plain hash would let anyone guess the amount. A signature is secret and the same
     /// each time, and a browser's wallet can make it too, so the pages derive the same keys.
     pub fn key(&self, identity: &Identity, chain_id: u64, firm: Address) -> B256 {
         let Self { action, amount: Cents(cents), reference } = self;
-        let message = format!(
-            "Veilpay idempotency key, version 1\n{action} of {cents} cents\nat {firm} on chain {chain_id}"
-        );
-        keccak256([&identity.sign(eip191_hash_message(message)).0[..64], reference.as_bytes()].concat())
+        let mac = |what: &str| {
+            let message =
+                format!("Veilpay idempotency key, version 1\n{what}\nat {firm} on chain {chain_id}");
+            keccak256([&identity.sign(eip191_hash_message(message)).0[..64], reference.as_bytes()].concat())
+        };
+        let mut key = mac(&format!("{action} of {cents} cents"));
+        if !reference.is_empty() {
+            key[..16].copy_from_slice(&mac(action)[..16]);
+        }
+        key
     }
 
     /// Without a reference, next month's money is asked for in the same words as a repeat.
@@ -92,6 +101,15 @@ mod tests {
     }
 
     #[test]
+    fn two_amounts_share_the_first_half_of_their_keys_only_under_one_reference() {
+        let half = |cents, reference| key(1, 1, 1, "deposit", cents, reference)[..16].to_vec();
+        assert_eq!(half(100, "march"), half(250, "march"));
+        assert_ne!(key(1, 1, 1, "deposit", 100, "march"), key(1, 1, 1, "deposit", 250, "march"));
+        assert_ne!(half(100, "march"), half(100, "april"));
+        assert_ne!(half(100, ""), half(250, ""));
+    }
+
+    #[test]
     fn tomorrows_equal_amount_is_not_taken_for_a_repeat_unless_a_reference_says_so() {
         let intent = |reference| Intent { action: "deposit", amount: Cents(100), reference };
         assert!(intent("").is_repeat(600, false));
@@ -103,8 +121,8 @@ mod tests {
     #[test]
     fn a_key_is_the_same_on_every_machine() {
         assert_eq!(
-            key(1, 7, 0xab, "advance", 15_000, "2").to_string(),
-            "0x039a300a3276cf13e71de643c2a115a53345f1e3a706a0fbde2595f4e9f8fc30"
+            key(1, 7, 0xab, "advance", 15_000, "").to_string(),
+            "0x75e69aaf304826c1022a5721b6a57f25edd9a4a6f68cb37117a6131d1df42e21"
         );
     }
 }

@@ -68,9 +68,14 @@ pub struct Payslip {
 pub struct Totals {
     pub run: u32,
     pub workers_paid: u32,
+    /// Those of the run's file whom these totals do not cover.
+    pub workers_unpaid: u32,
     pub amounts: Split,
     /// After the run's latest batch.
     pub treasury: Micros,
+    /// With later deposits and payments. Only the employer may read it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub treasury_now: Option<Micros>,
 }
 
 /// One worker's year, as a tax authority sees it.
@@ -96,6 +101,8 @@ pub struct Summary {
     pub retirement: Rate,
     pub latest_run: u32,
     pub paid_in_latest_run: u32,
+    pub unpaid_in_latest_run: u32,
+    pub is_latest_run_abandoned: bool,
 }
 
 fn write_row(
@@ -140,8 +147,12 @@ impl fmt::Display for Totals {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write_row(f, "Totals", [format!("Run {}", self.run)])?;
         write_row(f, "Workers paid", [self.workers_paid])?;
+        if self.workers_unpaid != 0 {
+            write_row(f, "Workers NOT paid", [self.workers_unpaid])?;
+        }
         write_splits(f, &[self.amounts])?;
-        write_row(f, "Treasury", [self.treasury])?;
+        write_row(f, "Treasury after it", [self.treasury])?;
+        self.treasury_now.map_or(Ok(()), |now| write_row(f, "Treasury now", [now]))?;
         note_fractions(f, &[self.amounts])
     }
 }
@@ -154,9 +165,14 @@ impl fmt::Display for Summary {
             f,
             "Withholds   federal {federal}%, state {state}%, social {social}%, retirement {retirement}%"
         )?;
-        match self.paid_in_latest_run {
-            0 => writeln!(f, "Latest run  none yet"),
-            paid => writeln!(f, "Latest run  {}, with {paid} paid", self.latest_run),
+        let (run, paid) = (self.latest_run, self.paid_in_latest_run);
+        match self.unpaid_in_latest_run {
+            _ if paid == 0 => writeln!(f, "Latest run  none yet"),
+            0 => writeln!(f, "Latest run  {run}, with {paid} paid"),
+            unpaid => {
+                let state = if self.is_latest_run_abandoned { "abandoned" } else { "UNFINISHED" };
+                writeln!(f, "Latest run  {run}, {state}, with {paid} paid and {unpaid} not")
+            }
         }
     }
 }

@@ -1,4 +1,4 @@
-import { type Progress, shapeOf } from '@veilpay/sdk'
+import { type Progress, readNewest, shapeOf } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
 import { type Address, isAddress, parseEventLogs } from 'viem'
 import { payrollAbi } from '../payroll/abi.ts'
@@ -7,7 +7,7 @@ import type { Firm } from '../payroll/firm.ts'
 import type { Session } from '../session.ts'
 import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
 import { useTask } from '../ui/hooks.ts'
-import { Avatar, Card, Failure } from '../ui/parts.tsx'
+import { Avatar, Card, Failure, Notice } from '../ui/parts.tsx'
 
 type Props = { session: Session; firm: Firm; onChange: () => void }
 
@@ -17,8 +17,8 @@ const SPOILED =
 export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Props) {
   const [address, setAddress] = useState<string>(session.sample?.auditor.address ?? '')
   const [chosenRun, setChosenRun] = useState<number>()
-  const change = useTask<void, Progress | undefined>()
-  const { write } = payrollOf(session)
+  const change = useTask<string | undefined, Progress | undefined>()
+  const { read, write } = payrollOf(session)
   const run = chosenRun ?? runs[0]?.run
 
   // One transaction revokes only so many grants. A stale backend could say that there are none.
@@ -35,6 +35,9 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
       const chosen = runs.find((other) => other.run === run)
       if (!chosen) throw new Error('There is no run to show yet.')
       if (!isAddress(address)) throw new Error("Enter the auditor's address.")
+      const revocations = await readNewest(session.ledger, 'latest', (at) =>
+        read.revocationsOf([address], at),
+      )
       const handles = [...AMOUNT_NAMES.map((name) => chosen.totals[name]), chosen.treasury]
       const carries = await session.wallet.encryptCarries({
         app: session.payroll,
@@ -51,7 +54,10 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
           inputs,
         })
       onProgress(undefined)
-      const receipt = await included(session, write.grantAuditor([address, chosen.run, carries]))
+      const receipt = await included(
+        session,
+        write.grantAuditor([address, revocations, chosen.run, carries]),
+      )
       onChange()
       if ((await session.wallet.judgeInputs(receipt)).some(({ rejected }) => rejected)) {
         await revokeAll(address).catch((cause: unknown) => {
@@ -60,9 +66,15 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
         throw new Error(`${SPOILED} So all of this auditor's grants were revoked.`)
       }
       await finalized(session, receipt)
+      return undefined
     })
   }
-  const revoke = (auditor: Address) => change.start(() => revokeAll(auditor))
+  const revoke = (auditor: string) =>
+    change.start(async () => {
+      if (!isAddress(auditor)) throw new Error("Enter the auditor's address.")
+      await revokeAll(auditor)
+      return `${session.nameOf(auditor)} may not read, and any grant that was on its way is void.`
+    })
 
   return (
     <Card title="Auditors">
@@ -108,6 +120,13 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
           Grant
         </button>
       </form>
+      <p class="muted">
+        A grant whose outcome is unknown may still land.{' '}
+        <button type="button" class="quiet" disabled={change.busy} onClick={() => revoke(address)}>
+          Take back all from this address
+        </button>
+      </p>
+      {change.result && <Notice tone="good">{change.result}</Notice>}
       {change.status && <DecryptionSteps progress={change.status} />}
       {change.busy && !change.status && (
         <p class="muted">Waiting for the change to become final…</p>

@@ -10,12 +10,12 @@ import { useOpener, type Vault } from '../ui/vault.ts'
 
 type Props = { session: Session; firm: Firm; vault: Vault }
 
-export function DebtsCard({ session, firm: { debts, treasury }, vault }: Props) {
+export function DebtsCard({ session, firm: { debts }, vault }: Props) {
   const opener = useOpener(session, vault)
   const closing = useTask<unknown>()
   if (debts.size === 0) return null
 
-  const handles = [...debts.values(), treasury]
+  const handles = [...debts.values()]
   const close = (worker: Address) => {
     const question = `Close the debt of ${session.nameOf(worker)}? This cannot be undone.`
     if (!confirm(question)) return
@@ -32,8 +32,8 @@ export function DebtsCard({ session, firm: { debts, treasury }, vault }: Props) 
   return (
     <Card title="Owed by former staff" aside={open}>
       <p class="muted">
-        These advances are charged to the treasury. A worker who comes back repays them from the
-        next pay, unless you close the debt.
+        These advances are charged to the treasury. Close a debt when it is handed back or written
+        off. Until then its worker cannot be hired again.
       </p>
       {opener.busy && <DecryptionSteps progress={opener.status} />}
       <Failure error={opener.error ?? closing.error} />
@@ -54,10 +54,6 @@ export function DebtsCard({ session, firm: { debts, treasury }, vault }: Props) 
             </button>
           </li>
         ))}
-        <li>
-          <span class="grow">Treasury now</span>
-          <Amount micros={vault.get(treasury)} />
-        </li>
       </ul>
     </Card>
   )

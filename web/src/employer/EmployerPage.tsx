@@ -13,6 +13,7 @@ import { PayRunCard } from './PayRunCard.tsx'
 import { QuotaCard } from './QuotaCard.tsx'
 import { StaffCard } from './StaffCard.tsx'
 import { TotalsCard } from './TotalsCard.tsx'
+import { TreasuryCard } from './TreasuryCard.tsx'
 
 export function EmployerPage({ site }: { site: Site }) {
   const accounts = site.sample ? [site.sample.employer, site.sample.auditor] : []
@@ -55,6 +56,7 @@ function Books({ session }: { session: Session }) {
           {totals}
         </div>
         <div class="stack">
+          <TreasuryCard session={session} firm={firm} vault={vault} />
           <StaffCard session={session} firm={firm} vault={vault} quota={quota} />
           <QuotaCard quota={quota} />
           <DebtsCard session={session} firm={firm} vault={vault} />

@@ -2,9 +2,10 @@ import type { Quota } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
 import { formatCents, plural } from '../format.ts'
 import { completeRun, type Tally } from '../payroll/batches.ts'
+import { finalized, included, payrollOf } from '../payroll/contract.ts'
 import { downloadCsv } from '../payroll/csv.ts'
 import type { Firm } from '../payroll/firm.ts'
-import { type Choice, type PayPlan, planPay, recentRuns } from '../payroll/plan.ts'
+import { type Choice, isUnfinished, type PayPlan, planPay, recentRuns } from '../payroll/plan.ts'
 import type { Session } from '../session.ts'
 import { POLL_MS } from '../site.ts'
 import { usePoll, useTask } from '../ui/hooks.ts'
@@ -17,6 +18,7 @@ type Props = { session: Session; firm: Firm; quota?: Quota }
 export function PayRunCard({ session, firm, quota }: Props) {
   const review = useTask<PayPlan & { fileName: string }>()
   const payment = useTask<string, Tally>()
+  const abandoning = useTask<unknown>()
   const [latest] = usePoll(() => recentRuns(session, 1), POLL_MS, [session]).data ?? []
   const plan = review.result
 
@@ -31,8 +33,18 @@ export function PayRunCard({ session, firm, quota }: Props) {
     review.reset()
     payment.start(async (report, signal) => {
       await completeRun(session, choice, rows, report, signal)
+      if (choice.kind === 'confirm')
+        return `Nobody was paid now. Run ${choice.run} is final, and had paid this file before.`
       return `Run ${choice.run} is final. The file's ${plural(rows.length, 'worker')} can open a payslip.`
     })
+  }
+  const abandon = (run: number, unpaid: number) => {
+    const question = `Abandon run ${run}, with ${plural(unpaid, 'worker')} unpaid? This cannot be undone.`
+    if (!confirm(question)) return
+    payment.reset()
+    abandoning.start(async () =>
+      finalized(session, await included(session, payrollOf(session).write.abandonRun([run]))),
+    )
   }
   const downloadTemplate = () =>
     downloadCsv('pay.csv', [
@@ -54,12 +66,28 @@ export function PayRunCard({ session, firm, quota }: Props) {
   }
   return (
     <Card title="Pay run" aside={template}>
-      <Failure error={review.error ?? payment.error} />
+      <Failure error={review.error ?? payment.error ?? abandoning.error} />
       {payment.result && <Notice tone="good">{payment.result}</Notice>}
-      {latest && latest.workersPaid < latest.size && !plan && !payment.result && (
+      {latest && isUnfinished(latest) && !plan && !payment.result && (
         <Notice tone="warn">
-          Run {latest.run} was interrupted, or is still being sent: {latest.workersPaid} of{' '}
-          {latest.size} are paid. Choose its file again to finish it. Nobody will be paid twice.
+          <p>
+            Run {latest.run} was interrupted, or is still being sent: {latest.workersPaid} of{' '}
+            {latest.size} are paid. Choose its file again to finish it. Nobody will be paid twice.
+            No other run can begin until this one is finished or abandoned.
+          </p>
+          <button
+            type="button"
+            disabled={abandoning.busy}
+            onClick={() => abandon(latest.run, latest.size - latest.workersPaid)}
+          >
+            Abandon run {latest.run}
+          </button>
+        </Notice>
+      )}
+      {latest?.isAbandoned && !plan && !payment.result && (
+        <Notice tone="warn">
+          Run {latest.run} was abandoned, with {latest.size - latest.workersPaid} of its{' '}
+          {latest.size} workers unpaid. Put them into a new file.
         </Notice>
       )}
       {plan && plan.problems.length > 0 && <Problems {...plan} />}
@@ -77,8 +105,11 @@ export function PayRunCard({ session, firm, quota }: Props) {
   )
 }
 
+const VERBS = { start: 'Start', repeat: 'Start', resume: 'Finish', confirm: 'Confirm' }
+
 function describe({ kind, unpaid }: Choice, total: number): string {
   if (kind === 'start') return `Pays ${plural(total, 'worker')} a salary and a bonus.`
+  if (kind === 'confirm') return 'Pays nobody. It checks that the earlier payments are final.'
   if (kind === 'repeat') return 'Pays everyone in the file, even those who were paid before.'
   return `${total - unpaid.length} of ${total} are already paid in it, and will be skipped.`
 }
@@ -91,9 +122,11 @@ type ReviewProps = {
 }
 
 function Review({ plan: { fileName, rows, choices, note }, quota, onPay, onCancel }: ReviewProps) {
-  const [chosen, setChosen] = useState(choices.find(({ kind }) => kind !== 'repeat'))
+  const [chosen, setChosen] = useState(
+    choices.find(({ kind }) => kind === 'start' || kind === 'resume'),
+  )
   const bonuses = rows.reduce((sum, { cents }) => sum + (cents.bonus ?? 0n), 0n)
-  const mayRepeat = choices.some(({ kind }) => kind === 'repeat')
+  const isInDoubt = choices.length === 0 || choices.some(({ kind }) => kind === 'repeat')
   const unpaid = (chosen?.unpaid ?? rows).length
   return (
     <>
@@ -101,7 +134,7 @@ function Review({ plan: { fileName, rows, choices, note }, quota, onPay, onCance
         <strong>{fileName}</strong> has {plural(rows.length, 'worker')}, and {formatCents(bonuses)}{' '}
         in bonuses.
       </p>
-      {note && <Notice tone={mayRepeat ? 'warn' : 'info'}>{note}</Notice>}
+      {note && <Notice tone={isInDoubt ? 'warn' : 'info'}>{note}</Notice>}
       {choices.map((choice) => (
         <label key={choice.run} class="choice">
           <input
@@ -112,7 +145,7 @@ function Review({ plan: { fileName, rows, choices, note }, quota, onPay, onCance
           />
           <span>
             <strong>
-              {choice.kind === 'resume' ? 'Finish' : 'Start'} run {choice.run}
+              {VERBS[choice.kind]} run {choice.run}
             </strong>
             <span class="muted"> {describe(choice, rows.length)}</span>
           </span>

@@ -53,7 +53,7 @@ export function StaffCard({ session, firm, vault, quota }: Props) {
   )
 }
 
-type HirePlan = { fileName: string; rows: Row[]; problems: Problem[] } & Roster
+type HirePlan = { fileName: string; rows: Row[] } & Roster
 
 function Hiring({ session, quota }: Pick<Props, 'session' | 'quota'>) {
   const review = useTask<HirePlan>()
@@ -64,7 +64,8 @@ function Hiring({ session, quota }: Pick<Props, 'session' | 'quota'>) {
     hire.reset()
     review.start(async () => {
       const { rows, problems } = parseCsv(await file.text(), HIRE_LAYOUT)
-      return { fileName: file.name, rows, problems, ...(await sortWorkers(session, rows)) }
+      const roster = await sortWorkers(session, rows)
+      return { fileName: file.name, rows, ...roster, problems: [...problems, ...roster.problems] }
     })
   }
   const start = ({ rows, newcomers, employed }: HirePlan) => {

@@ -50,7 +50,7 @@ export class RepeatedAdvanceError extends Error {
   }
 }
 
-/** Equal advances have the references '', '2', '3' and so on, as `veilpay advance` can give them. */
+/** Equal advances are numbered '', '2', '3' and so on. The first has the key of `veilpay advance`. */
 async function unusedKey(session: Session, { credit, drawCents, equalBefore }: Advance) {
   const { address, firm, network, wallet } = session
   const intent = { chainId: network.chainId, firm, action: 'advance', cents: drawCents } as const

@@ -5,7 +5,7 @@ import { type Address, concat, getAddress, type Hex, keccak256, slice, stringToH
 type Intent = { chainId: number; firm: Address; action: 'advance'; cents: bigint }
 
 /**
- * Gives the idempotency key for each reference. Keys are public, and a plain hash would let anyone
+ * Gives the idempotency key for each repeat of an amount. Keys are public, and a plain hash would let anyone
  * guess the amount. A signature is secret, and the same each time.
  */
 export async function idempotencyKeys(
@@ -15,5 +15,5 @@ export async function idempotencyKeys(
   const signature = await sign({
     message: `Veilpay idempotency key, version 1\n${action} of ${cents} cents\nat ${getAddress(firm)} on chain ${chainId}`,
   })
-  return (reference: string) => keccak256(concat([slice(signature, 0, 64), stringToHex(reference)]))
+  return (repeat: string) => keccak256(concat([slice(signature, 0, 64), stringToHex(repeat)]))
 }

@@ -13,8 +13,11 @@ import { rejectedSalaries } from './terms.ts'
 const RUNS_SEARCHED = 104
 
 export type Choice = {
-  /** `repeat` starts a run that may pay somebody twice, so it is never chosen for the employer. */
-  kind: 'start' | 'resume' | 'repeat'
+  /**
+   * `repeat` starts a run that may pay somebody twice, and `confirm` pays nobody. Only the employer
+   * knows which is meant, so neither is ever chosen for it.
+   */
+  kind: 'start' | 'resume' | 'repeat' | 'confirm'
   run: number
   file: PayFile
   unpaid: Row[]
@@ -42,6 +45,12 @@ export async function recentRuns(session: Session, count: number) {
   return runs.filter(({ workersPaid }) => workersPaid > 0)
 }
 
+type RunRecord = Awaited<ReturnType<typeof recentRuns>>[number]
+
+/** No other run can be paid while one is. */
+export const isUnfinished = ({ workersPaid, size, isAbandoned }: RunRecord) =>
+  workersPaid < size && !isAbandoned
+
 export async function planPay(session: Session, csv: string): Promise<PayPlan> {
   const { rows, problems } = parseCsv(csv, PAY_LAYOUT)
   const strangers = new Set(await remaining(session, hiring(session), rows, 'latest'))
@@ -55,7 +64,8 @@ export async function planPay(session: Session, csv: string): Promise<PayPlan> {
   const plan = await chooseRun(session, rows)
   // Somebody who was paid and then dismissed must not keep the run from being finished.
   const choices = plan.choices.filter(({ unpaid }) => !unpaid.some((row) => strangers.has(row)))
-  if (choices.length === 0) return refuse(plan.choices[0]?.unpaid ?? rows)
+  const [first] = plan.choices
+  if (first && choices.length === 0) return refuse(first.unpaid)
   const due = new Set(choices.flatMap(({ unpaid }) => unpaid))
   problems.push(...(await rejectedSalaries(session, [...due])))
   return { rows, problems, choices, note: plan.note }
@@ -76,47 +86,76 @@ async function chooseRun(
   })
   if (!latest) return { choices: [choice('start')] }
 
-  const own = runs.find(({ run, fingerprint }) => fingerprint === fileOf(run).fingerprint)
-  const { run, workersPaid, size, fingerprint, startedAt } = own ?? latest
-  const { read } = payrollOf(session)
-  const unpaid = await remaining(
+  const own = runs.find(
+    ({ run, fingerprint, isAbandoned }) => !isAbandoned && fingerprint === fileOf(run).fingerprint,
+  )
+  if (isUnfinished(latest)) {
+    const earlier = await describeRun(session, latest)
+    if (own !== latest) {
+      const note = `${earlier} has paid only ${latest.workersPaid} of its ${latest.size} workers. Finish it with the file that began it, or abandon it, before you pay this one.`
+      return { note, choices: [] }
+    }
+    const unpaid = await unpaidIn(session, latest, rows)
+    const note = `${earlier} was begun with this very file.`
+    return { note, choices: [choice('resume', latest.run, unpaid)] }
+  }
+  if (own) {
+    const note = `${await describeRun(session, own)} has already paid this very file. To pay a new period with it, start a new run.`
+    return { note, choices: [choice('confirm', own.run, []), choice('repeat')] }
+  }
+
+  const doubts = await doubtfulPayments(session, key, runs, rows)
+  if (doubts.length > 0) {
+    const note = `${doubts.join(' ')} To pay only the others, remove those lines.`
+    return { note, choices: [choice('repeat')] }
+  }
+  const paid = rows.length - (await unpaidIn(session, latest, rows)).length
+  if (paid === 0) return { choices: [choice('start')] }
+  const note = `${await describeRun(session, latest)} paid ${paid} of them from another file. A new run pays them their salary again.`
+  return { note, choices: [choice('start')] }
+}
+
+/** A sentence for each run that paid some of `rows` last, and that this file may be meant to finish. */
+async function doubtfulPayments(
+  session: Session,
+  key: FingerprintKey,
+  runs: RunRecord[],
+  rows: Row[],
+) {
+  const doubtOf = (record: RunRecord) => {
+    if (record.isAbandoned) return 'It was abandoned.'
+    const isForeign = record === runs[0] && !key.made(record.run, record.fingerprint)
+    return isForeign ? 'This wallet cannot tell from which file.' : undefined
+  }
+  const sentences: string[] = []
+  let rest = rows
+  for (const record of runs.slice(0, runs.findLastIndex(doubtOf) + 1)) {
+    const unpaid = new Set(await unpaidIn(session, record, rest))
+    const [paid, doubt] = [rest.filter((row) => !unpaid.has(row)), doubtOf(record)]
+    if (doubt && paid.length > 0) {
+      const whom = `${plural(paid.length, 'worker')} of this file (${listLines(paid)})`
+      sentences.push(`${await describeRun(session, record)} paid ${whom}. ${doubt}`)
+    }
+    rest = [...unpaid]
+  }
+  return sentences
+}
+
+const unpaidIn = (session: Session, { run }: RunRecord, rows: Row[]) =>
+  remaining(
     session,
-    { areDone: (workers, at) => read.arePaid([run, workers], at) },
+    { areDone: (workers, at) => payrollOf(session).read.arePaid([run, workers], at) },
     rows,
     'latest',
   )
-  const paid = rows.length - unpaid.length
-  if (!own && paid === 0) return { choices: [choice('start')] }
 
-  const { timestamp } = await session.ledger.getBlock({ blockNumber: startedAt })
+async function describeRun({ ledger }: Session, { run, startedAt }: RunRecord) {
+  const { timestamp } = await ledger.getBlock({ blockNumber: startedAt })
   const began = new Date(Number(timestamp) * 1000).toLocaleString(undefined, {
     dateStyle: 'medium',
     timeStyle: 'short',
   })
-  const earlier = `Run ${run}, of ${began},`
-  if (own && unpaid.length === 0) {
-    const note = `${earlier} has already paid this very file.`
-    return { note, choices: [choice('resume', run, unpaid), choice('repeat')] }
-  }
-  if (own === latest) {
-    const note = `${earlier} was begun with this very file.`
-    return { note, choices: [choice('resume', run, unpaid)] }
-  }
-
-  const unpaidRows = new Set(unpaid)
-  const lines = listLines(rows.filter((row) => !unpaidRows.has(row)))
-  const doubt = (why: string) => ({
-    note: `${earlier} paid ${plural(paid, 'worker')} of this file (${lines}). ${why} To pay only the others, remove those lines.`,
-    choices: [choice('repeat')],
-  })
-  if (own) return doubt('It was left unfinished, and a later run has ended it.')
-  if (workersPaid < size)
-    return doubt(
-      'It is unfinished, and only the file that began it can finish it. This is another.',
-    )
-  if (!key.made(run, fingerprint)) return doubt('This wallet cannot tell from which file.')
-  const note = `${earlier} paid ${paid} of them from another file. A new run pays them their salary again.`
-  return { note, choices: [choice('start')] }
+  return `Run ${run}, of ${began},`
 }
 
 /** Such as `lines 2–16, 20`. */

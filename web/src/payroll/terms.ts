@@ -2,7 +2,7 @@
 
 import { readNewest, type WaitOptions } from '@veilpay/sdk'
 import { getAbiItem, type Hash } from 'viem'
-import { formatCents } from '../format.ts'
+import { formatCents, formatMicros } from '../format.ts'
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
 import { isSet, payrollOf } from './contract.ts'
@@ -17,18 +17,36 @@ const recordsOf = (session: Session, rows: Row[]) =>
     )
   })
 
-export type Roster = { newcomers: Row[]; employed: Row[]; dismissed: Row[] }
+export type Roster = { newcomers: Row[]; employed: Row[]; dismissed: Row[]; problems: Problem[] }
 
 /** The dismissed are among the newcomers too: an old file would take them back. */
 export async function sortWorkers(session: Session, rows: Row[]): Promise<Roster> {
-  const records = await recordsOf(session, rows)
+  const [records, rates] = await Promise.all([
+    recordsOf(session, rows),
+    readNewest(session.ledger, 'latest', (at) => payrollOf(session).read.rates(at)),
+  ])
   const where = (test: (record: (typeof records)[number]) => boolean) =>
     records.filter(test).map(({ row }) => row)
+  const newcomers = where(({ employed }) => !employed)
+  const debtors = where(({ employed, advances }) => !employed && advances > 0)
+  const message = 'This worker left a debt, and can be hired again once it is closed.'
   return {
-    newcomers: where(({ employed }) => !employed),
+    newcomers,
     employed: where(({ employed }) => employed),
     dismissed: where(({ employed, salary }) => !employed && isSet(salary)),
+    problems: [
+      ...debtors.map(({ line }) => ({ line, message })),
+      ...newcomers.flatMap((row) => limitAbovePay(row, rates)),
+    ],
   }
+}
+
+/** The contract cannot compare a debt with a pay. It relies on the next pay covering the limit. */
+function limitAbovePay({ line, cents }: Row, rates: readonly number[]): Problem[] {
+  const netRate = rates.reduce((rest, rate) => rest - rate, 10_000)
+  const netMicros = (cents.salary ?? 0n) * BigInt(netRate)
+  const message = `The limit is more than the ${formatMicros(netMicros)} that the salary leaves after withholding.`
+  return (cents.limit ?? 0n) * 10_000n > netMicros ? [{ line, message }] : []
 }
 
 /** Opens the salaries and limits of those who work here, and lists where the file differs. */

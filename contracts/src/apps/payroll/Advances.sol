@@ -9,6 +9,10 @@ import {Staff} from "./Staff.sol";
 /// @notice The cipher cannot compare, but inputs are proved to be unsigned. So a worker splits the
 /// headroom into a `draw` and a `remainder`, and the key nodes publish what is left over. If that
 /// is zero the draw was within the limit, and a zero is all that anyone has learned.
+///
+/// The employer keeps each limit within the worker's net salary, so that the next pay covers the
+/// debt. If the salary or the rates change first, a pay repays only the share that it is known to
+/// cover, and the rest stays owed.
 abstract contract Advances is Staff, Idempotent {
     struct Advance {
         address worker;
@@ -29,6 +33,7 @@ abstract contract Advances is Staff, Idempotent {
     /// @param check Publicly decryptable. Settling needs the key nodes' word that it is zero.
     event AdvanceRequested(address indexed worker, eint indexed check, uint64 creditVersion);
     event AdvanceSettled(address indexed worker, eint indexed check, eint draw, eint headroom);
+    event RepaymentScheduled(address indexed worker, uint16 sharePerPay);
     event DebtClosed(address indexed worker);
 
     error NoCredit(address worker);
@@ -36,6 +41,8 @@ abstract contract Advances is Staff, Idempotent {
     error StaleHeadroom(uint64 currentVersion);
     error TooManyAdvances();
     error UnknownAdvance(eint check);
+    error DebtInInstalments();
+    error StaleSalary();
 
     /// @notice Asks for `draw` cents, leaving `remainder`. The key is used up by settling.
     /// @dev The worker names the headroom that was split. Were it stale, the check would publish
@@ -57,6 +64,12 @@ abstract contract Advances is Staff, Idempotent {
             StaleHeadroom(worker.creditVersion)
         );
         require(worker.advances < MAX_ADVANCES_BETWEEN_PAYS, TooManyAdvances());
+        // A debt grows only until the next pay, and only while that is known to cover it.
+        require(
+            worker.advances == 0 || worker.isBalanceAdvanced
+                && worker.repayment.sharePerPay == WHOLE,
+            DebtInInstalments()
+        );
 
         Advance memory advance;
         (advance.worker, advance.creditVersion) = (msg.sender, creditVersion);
@@ -98,18 +111,33 @@ abstract contract Advances is Staff, Idempotent {
         worker.balance = _keep(p.valueOf(balance), advance.worker);
         worker.isBalanceAdvanced = true;
         worker.headroom = advance.remainder;
+        worker.drawnUnder = worker.limit;
+        worker.repayment = Repayment(WHOLE, WHOLE, _netRate());
         ++worker.advances;
         ++worker.creditVersion;
         _markDone(advance.worker, advance.idempotencyKey);
         emit AdvanceSettled(advance.worker, check, advance.draw, advance.remainder);
     }
 
-    /// @notice Ends a dismissed worker's debt, so that no later pay repays it. The treasury stays
+    /// @notice Has each pay repay `sharePerPay` basis points of what a worker drew. It is the
+    /// employer's word that the net of `salary` covers that share of `drawnUnder`.
+    function scheduleRepayment(address account, eint salary, uint16 sharePerPay)
+        external
+        onlyEmployer
+    {
+        Worker storage worker = _employed(account);
+        require(eint.unwrap(salary) == eint.unwrap(worker.salary), StaleSalary());
+        (worker.repayment.sharePerPay, worker.repayment.netRate) = (sharePerPay, _netRate());
+        ++worker.creditVersion;
+        emit RepaymentScheduled(account, sharePerPay);
+    }
+
+    /// @notice Ends a dismissed worker's debt, as it must before a new hire. The treasury stays
     /// charged: money that the worker handed back is a deposit like any other.
     function closeDebt(address account) external onlyEmployer {
         Worker storage worker = _workers[account];
         require(!worker.employed && worker.advances != 0, NoDebt(account));
-        _repay(worker);
+        _clearDebt(worker);
         emit DebtClosed(account);
     }
 
@@ -119,11 +147,32 @@ abstract contract Advances is Staff, Idempotent {
         return (worker.creditVersion, _headroom(worker));
     }
 
-    /// @dev Clears the debt of a worker who has one, which brings the headroom back to the limit.
-    function _repay(Worker storage worker) internal returns (eint owed) {
+    /// @dev What the rates leave of a pay, in basis points.
+    function _netRate() internal view virtual returns (uint16);
+
+    /// @dev Takes from a debt what one pay is known to cover, and returns that.
+    function _repay(Worker storage worker, address account) internal returns (eint) {
+        Repayment memory plan = worker.repayment;
+        (uint256 share, uint256 netRate) = (plan.sharePerPay, _netRate());
+        if (netRate < plan.netRate) share = share * netRate / plan.netRate;
+        if (share >= plan.shareOwed) {
+            _clearDebt(worker);
+            return worker.owed;
+        }
+        // Cents times basis points are micro-dollars, so the parts add up exactly.
+        Program memory p;
+        Term drawn = p.sub(p.load(worker.limit), p.load(worker.headroom));
+        Term instalment = p.mul(drawn, uint16(share));
+        Term rest = p.mul(drawn, worker.repayment.shareOwed = plan.shareOwed - uint16(share));
+        worker.owed = _keep(p.runFor(rest), account);
+        ++worker.creditVersion;
+        return p.valueOf(instalment);
+    }
+
+    /// @dev Brings the headroom back to the limit.
+    function _clearDebt(Worker storage worker) private {
         worker.advances = 0;
         ++worker.creditVersion;
-        return worker.owed;
     }
 
     /// @dev A program of its own, so that the remainder builds on no earlier advance.

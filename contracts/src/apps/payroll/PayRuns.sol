@@ -46,6 +46,8 @@ abstract contract PayRuns is Advances {
         /// @dev As it stood after the run's latest batch. The employer is granted the totals and
         /// this for ever, as one list. They are also a kept list, which `_recallRun` names.
         eint treasury;
+        /// @dev The employer has said that the rest of its file will not be paid in it.
+        bool isAbandoned;
     }
 
     /// @notice The width of a deposit: up to $2.8 trillion.
@@ -78,10 +80,10 @@ abstract contract PayRuns is Advances {
     event Paid(uint32 indexed run, address indexed worker, uint64 previousPaidAt, Payslip payslip);
     event Skipped(uint32 indexed run, address indexed worker);
     event BatchPaid(uint32 indexed run, uint32 workersPaid, Amounts totals, eint treasury);
+    event RunAbandoned(uint32 indexed run, uint32 workersUnpaid);
     event Funded(eint treasury);
     event TreasuryRestarted(eint treasury);
     event DebtCharged(address indexed worker, eint owed, eint treasury);
-    event DebtResumed(address indexed worker, eint treasury);
     event RatesChanged(Rates rates);
     event YearStarted(uint16 year);
 
@@ -90,6 +92,9 @@ abstract contract PayRuns is Advances {
     error LengthMismatch();
     error RunOfAnotherFile(uint32 run);
     error RunSuperseded(uint32 latest);
+    error RunUnfinished(uint32 run);
+    error RunNotUnfinished(uint32 run);
+    error RunWasAbandoned(uint32 run);
 
     constructor(address decryption, Rates memory rates_, uint16 year_) {
         Veil.connect(decryption);
@@ -137,7 +142,7 @@ abstract contract PayRuns is Advances {
 
     /// @notice Like `pay`, but the first batch ties the run to `file`, and a batch of any other
     /// file reverts. So whoever is skipped was paid what this very file says.
-    /// @dev A later run may have paid those whom this one left out, so only the latest can go on.
+    /// No other run is paid until all of the file is, or this run is abandoned.
     function payFromFile(
         uint32 run,
         PayFile calldata file,
@@ -145,7 +150,16 @@ abstract contract PayRuns is Advances {
         bytes[] calldata bonuses
     ) external onlyEmployer {
         require(run >= latestRun, RunSuperseded(latestRun));
+        require(!_runs[run].isAbandoned, RunWasAbandoned(run));
         _pay(run, file, workers, bonuses);
+    }
+
+    /// @notice Ends an unfinished run for good. Whoever it has not paid can be paid in a later one.
+    function abandonRun(uint32 run) external onlyEmployer {
+        Run storage record = _runs[run];
+        require(_isUnfinished(record), RunNotUnfinished(run));
+        record.isAbandoned = true;
+        emit RunAbandoned(run, record.size - record.workersPaid);
     }
 
     function _pay(
@@ -156,6 +170,7 @@ abstract contract PayRuns is Advances {
     ) private {
         _checkBatch(workers.length);
         require(workers.length == bonuses.length, LengthMismatch());
+        require(run == latestRun || !_isUnfinished(_runs[latestRun]), RunUnfinished(latestRun));
 
         Run storage record = _runs[run];
         uint32 workersPaid = record.workersPaid;
@@ -213,10 +228,12 @@ abstract contract PayRuns is Advances {
         emit DebtCharged(account, worker.owed.allowReadForever(employer), treasury);
     }
 
-    /// @dev The next pay charges its whole gross, the advance included, so the charge is undone.
-    function _resumeDebt(Worker storage worker, address account) internal override {
-        Program memory p;
-        emit DebtResumed(account, _setTreasury(p, p.add(p.load(treasury), p.load(worker.owed))));
+    function _netRate() internal view override returns (uint16) {
+        return uint16(WHOLE - _withheld(rates));
+    }
+
+    function _isUnfinished(Run storage record) private view returns (bool) {
+        return record.workersPaid < record.size && !record.isAbandoned;
     }
 
     function _markPaid(uint32 run, address account) private returns (bool isFirstTime) {
@@ -250,7 +267,8 @@ abstract contract PayRuns is Advances {
     {
         Worker storage worker = _employed(account);
         eint[] memory terms = new eint[](2);
-        (terms[0], terms[1]) = (worker.salary, worker.advances == 0 ? _zero : _repay(worker));
+        (terms[0], terms[1]) =
+        (worker.salary, worker.advances == 0 ? _zero : _repay(worker, account));
         Program memory p = recipe.program;
         p.bind(recipe.salaryAndOwed, terms);
         p.bind(recipe.sumsBefore, _takeSums(worker, account));
@@ -340,10 +358,15 @@ abstract contract PayRuns is Advances {
     }
 
     function _setRates(Rates memory next) private {
-        uint256 total = uint256(next.federal) + next.state + next.social + next.retirement;
-        require(total <= MICROS_PER_CENT, RatesAboveWholePay());
+        require(_withheld(next) <= WHOLE, RatesAboveWholePay());
         rates = next;
         emit RatesChanged(next);
+    }
+
+    function _withheld(Rates memory rate) private pure returns (uint256) {
+        unchecked {
+            return uint256(rate.federal) + rate.state + rate.social + rate.retirement;
+        }
     }
 
     /// @dev Years start above zero, which is the year of a worker who was never paid.

@@ -22,7 +22,7 @@ abstract contract Staff {
         bool employed;
         /// @dev The year of the latest payslip.
         uint16 year;
-        /// @dev Advances settled since the last pay.
+        /// @dev The advances that make up the debt. Zero if there is none.
         uint16 advances;
         /// @dev Requests for an advance that the firm's quota has paid for since the last pay.
         uint8 sponsoredRequests;
@@ -47,6 +47,29 @@ abstract contract Staff {
         eint balanceBefore;
         /// @dev Stored here only while `isBalanceAdvanced`. Otherwise it is one of `_sums`.
         eint balance;
+        /// @dev The limit under which the last advance was drawn. It bounds the debt, and the
+        /// employer can read it.
+        eint drawnUnder;
+        Repayment repayment;
+    }
+
+    /// @notice How a debt is being repaid. Shares are in basis points of all that was drawn.
+    struct Repayment {
+        uint16 shareOwed;
+        /// @dev What one pay is known to cover. Zero after a change of salary, until the employer
+        /// schedules the repayment anew.
+        uint16 sharePerPay;
+        /// @dev What the rates left of a pay when that was known.
+        uint16 netRate;
+    }
+
+    /// @notice Somebody who was ever hired.
+    struct Member {
+        address account;
+        /// @dev Unset for a worker who was dismissed.
+        eint salary;
+        /// @dev Set only for a dismissed worker who left a debt.
+        eint owed;
     }
 
     /// @notice The terms of a new worker. An empty `limit` gives no credit.
@@ -60,11 +83,13 @@ abstract contract Staff {
     uint8 public constant AMOUNT_LIMBS = 4;
     uint256 public constant MAX_BATCH = 200;
     uint16 internal constant MICROS_PER_CENT = 10_000;
+    uint16 internal constant WHOLE = 10_000;
     uint256 internal constant SUMS = 8;
     uint256 internal constant BALANCE = 0;
 
     address public immutable employer;
 
+    address[] private _members;
     mapping(address account => Worker) internal _workers;
     /// @dev How the year's latest payslip ends: the balance, the six amounts to date and the bonuses
     /// to date. They are also a kept list, so a payment takes no new slot for the right to them.
@@ -78,6 +103,7 @@ abstract contract Staff {
     error NotEmployer(address account);
     error NotEmployed(address account);
     error AlreadyEmployed(address account);
+    error StillOwes(address account);
     error BatchOutOfRange(uint256 size);
 
     modifier onlyEmployer() {
@@ -89,15 +115,18 @@ abstract contract Staff {
         employer = Veil.creator();
     }
 
-    /// @notice Hires workers. One who comes back keeps the balance, and the debt, of before.
+    /// @notice Hires workers. One who comes back keeps the balance of before.
+    /// @dev A debt must be closed first. A dismissal shows it to the employer, who could otherwise
+    /// read every advance at no cost, by dismissing and hiring in one block.
     function hire(Hire[] calldata hires) external onlyEmployer {
         _checkBatch(hires.length);
         for (uint256 i; i < hires.length; ++i) {
             address account = hires[i].worker;
             Worker storage worker = _workers[account];
             require(!worker.employed, AlreadyEmployed(account));
+            require(worker.advances == 0, StillOwes(account));
+            if (!worker.salary.isInitialized()) _members.push(account);
             worker.employed = true;
-            if (worker.advances != 0) _resumeDebt(worker, account);
             worker.salary = _takeTerm(hires[i].salary, account);
             if (hires[i].limit.length != 0 || worker.limit.isInitialized()) {
                 _setLimit(worker, account, hires[i].limit);
@@ -106,8 +135,14 @@ abstract contract Staff {
         }
     }
 
+    /// @notice Changes a salary. It may now be too small for the worker's debt, so no pay repays any
+    /// of that until `scheduleRepayment`.
     function setSalary(address account, bytes calldata salary) external onlyEmployer {
         Worker storage worker = _employed(account);
+        if (worker.advances != 0) {
+            worker.repayment.sharePerPay = 0;
+            ++worker.creditVersion;
+        }
         worker.salary = _takeTerm(salary, account);
         emit SalaryChanged(account, worker.salary);
     }
@@ -141,11 +176,20 @@ abstract contract Staff {
         }
     }
 
+    /// @notice At most `count` of those who were ever hired, in that order, from position `first`.
+    function members(uint256 first, uint256 count) external view returns (Member[] memory page) {
+        uint256 left = _members.length - first;
+        page = new Member[](count < left ? count : left);
+        for (uint256 i; i < page.length; ++i) {
+            Member memory member = page[i];
+            Worker storage worker = _workers[member.account = _members[first + i]];
+            if (worker.employed) member.salary = worker.salary;
+            else if (worker.advances != 0) member.owed = worker.owed;
+        }
+    }
+
     /// @dev A worker who owes advances has left.
     function _chargeDebt(Worker storage worker, address account) internal virtual;
-
-    /// @dev A worker who owes advances is back.
-    function _resumeDebt(Worker storage worker, address account) internal virtual;
 
     function _employed(address account) internal view returns (Worker storage worker) {
         worker = _workers[account];

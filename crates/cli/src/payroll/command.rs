@@ -45,6 +45,11 @@ pub enum Command {
         #[command(flatten)]
         at: AtFirm,
     },
+    /// Open the treasury as it stands now
+    Treasury {
+        #[command(flatten)]
+        at: AtFirm,
+    },
     /// Hire the workers of a CSV file. If interrupted, run it again
     Hire {
         /// With the columns address, salary and optionally limit, in dollars for each run
@@ -66,7 +71,7 @@ pub enum Command {
         /// The number of this pay run. The same number and file resume it
         #[arg(long)]
         run: u32,
-        /// Begin this run although an earlier one paid the same file, or was left unfinished
+        /// Begin this run although an earlier one paid the same file, or an abandoned one paid some of its workers
         #[arg(long)]
         again: bool,
         #[command(flatten)]
@@ -107,9 +112,17 @@ pub enum Command {
 /// Commands that make one change and have nothing to show but that it is final.
 #[derive(Subcommand)]
 pub enum Change {
-    /// Change a worker's salary
+    /// End an unfinished run for good, so that another can begin. Whoever it paid stays paid
+    Abandon {
+        /// The pay run
+        #[arg(long)]
+        run: u32,
+        #[command(flatten)]
+        at: AtFirm,
+    },
+    /// Change a worker's salary. A debt that one pay no longer covers is spread over several
     Salary(TermArgs),
-    /// Change a worker's credit limit
+    /// Change a worker's credit limit, to at most the net salary
     Limit(TermArgs),
     /// End a worker's pay and credit. Advances that are still owed are charged to the treasury
     Dismiss {
@@ -118,7 +131,7 @@ pub enum Change {
         #[command(flatten)]
         at: AtFirm,
     },
-    /// End a dismissed worker's debt, so that no later pay repays it. If it was handed back, `fund` that too
+    /// End a dismissed worker's debt, as it must be before a new hire. If it was handed back, `fund` that too
     CloseDebt {
         /// The worker's address
         worker: Address,
@@ -160,7 +173,7 @@ pub enum Change {
         #[command(flatten)]
         at: AtFirm,
     },
-    /// Withdraw all that an auditor or a tax authority was granted
+    /// Withdraw all that an auditor or a tax authority was granted, and void any grant that is on its way
     Revoke {
         /// Their address
         reader: Address,

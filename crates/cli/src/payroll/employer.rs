@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use veilpay_client::{Error as ClientError, Shortfall};
 use veilpay_payroll::{
-    Employer, Error, Founding, Outcome, Progress, When,
+    Employer, Error, Founding, Micros, Outcome, Progress, Rate, When,
     sheet::{self, SheetError},
 };
 
@@ -52,7 +52,9 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             };
             let done = match (restart, when) {
                 (true, When::Now) => format!("The treasury is now {amount}."),
-                (false, When::Now) => format!("Deposited {amount}."),
+                (false, When::Now) => {
+                    format!("Deposited {amount}. `veilpay payroll treasury` shows the sum.")
+                }
                 (true, When::Before) => format!(
                     "The treasury was restarted at {amount} before, and is left as it is. {HOW_TO_REPEAT}"
                 ),
@@ -61,6 +63,9 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
                 }
             };
             output.result(&Done { done, when: Some(when) })
+        }
+        Command::Treasury { at } => {
+            output.result(&Treasury { treasury: at.employer().await?.treasury().await? })
         }
         Command::Hire { file, rehire, quota, batch, at } => {
             let rows = read(&file, sheet::hires)?;
@@ -114,8 +119,23 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
 async fn apply(change: Change) -> Result<String> {
     Ok(match change {
         Change::Salary(TermArgs { worker, amount, at }) => {
-            at.employer().await?.set_salary(worker, amount).await?;
-            format!("The salary of {worker} is now {amount}.")
+            let debt = match at.employer().await?.set_salary(worker, amount).await? {
+                None | Some(Rate::WHOLE) => String::new(),
+                Some(Rate(0)) => {
+                    " It is too small to repay any of the worker's advances, which stay owed.".into()
+                }
+                Some(share) => {
+                    format!(" Each pay repays {share}% of the worker's advances, until they are repaid.")
+                }
+            };
+            format!("The salary of {worker} is now {amount}.{debt}")
+        }
+        Change::Abandon { run, at } => {
+            let record = at.employer().await?.abandon(run).await?;
+            let (unpaid, size) = (record.unpaid(), record.size);
+            format!(
+                "Run {run} is abandoned. {unpaid} of its {size} workers were not paid: put them into a new run."
+            )
         }
         Change::Limit(TermArgs { worker, amount, at }) => {
             at.employer().await?.set_limit(worker, amount).await?;
@@ -158,7 +178,7 @@ async fn apply(change: Change) -> Result<String> {
         }
         Change::Revoke { reader, at } => match at.employer().await?.revoke(reader).await? {
             true => format!("{reader} may no longer read."),
-            false => format!("{reader} holds no grant as an auditor or a tax authority."),
+            false => format!("{reader} held no grant, and any that was on its way is void."),
         },
     })
 }
@@ -201,6 +221,17 @@ impl Done {
 impl fmt::Display for Done {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&self.done)
+    }
+}
+
+#[derive(Serialize)]
+struct Treasury {
+    treasury: Micros,
+}
+
+impl fmt::Display for Treasury {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "The treasury is {}.", self.treasury)
     }
 }
 

@@ -105,7 +105,7 @@ async fn each_party_sees_its_own_part_of_a_payday_and_no_more() {
     office.run("boss", "payroll pay pay.csv --run 1").await.succeeded();
 
     assert_eq!(office.run("bob", "payslip").await.json()["amounts"]["net"], "1884.00628");
-    let totals = office.run("boss", "payroll totals").await.json();
+    let mut totals = office.run("boss", "payroll totals").await.json();
     assert_eq!((&totals["amounts"]["gross"], &totals["treasury"]), (&json!("8250.01"), &json!("11749.99")));
     let ran = veilpay(office.dir.path(), &office.line("bob", "payslip")).await;
     assert!(ran.stderr.contains("Net pay for run 1: $1,884.00628"), "{ran:?}");
@@ -132,6 +132,7 @@ async fn each_party_sees_its_own_part_of_a_payday_and_no_more() {
     assert_eq!(office.run("ann", "advance").await.json()["headroom"], "800.00");
 
     office.run("boss", &format!("payroll grant-auditor {auditor} --run 1")).await.succeeded();
+    totals.as_object_mut().unwrap().remove("treasury_now");
     assert_eq!(office.run("auditor", "payroll totals --run 1").await.json(), totals);
     office.run("auditor", "payroll totals --run 2").await.failed(4, "grant-auditor`): the access list");
     office.run("boss", &format!("payroll revoke {auditor}")).await.succeeded();
@@ -140,18 +141,20 @@ async fn each_party_sees_its_own_part_of_a_payday_and_no_more() {
     office.run("boss", &format!("payroll grant-tax {taxman} pay.csv")).await.succeeded();
     assert_eq!(office.run("taxman", &format!("payroll taxes {ann}")).await.json()["federal"], "2310.00");
 
-    // Ann leaves with an advance, and comes back in a new year to a pay that is too small to repay it.
+    // Ann leaves with an advance, and comes back in a new year once that is written off.
     office.run("ann", "advance 700").await.succeeded();
     office.run("boss", &format!("payroll debt {ann}")).await.failed(4, "not a dismissed worker");
     office.run("boss", &format!("payroll dismiss {ann}")).await.succeeded();
     let debt = office.run("boss", &format!("payroll debt {ann}")).await.json();
     assert_eq!((&debt["owed"], &debt["treasury"]), (&json!("700.00"), &json!("2799.98")));
-    office.write("back.csv", format!("address,salary,limit,bonus\n{ann},100,800,\n"));
+    office.write("back.csv", format!("address,salary,limit,bonus\n{ann},100,60,\n"));
     office.run("boss", "payroll year 2028").await.succeeded();
+    office.run("boss", "payroll hire back.csv --rehire").await.failed(3, "left a debt");
+    office.run("boss", &format!("payroll close-debt {ann}")).await.succeeded();
     office.run("boss", "payroll hire back.csv --rehire").await.succeeded();
     office.run("boss", "payroll pay back.csv --run 3").await.succeeded();
     let third = office.run("boss", "payroll totals").await.json();
-    assert_eq!((&third["amounts"]["net"], &third["treasury"]), (&json!("-637.20"), &json!("3399.98")));
+    assert_eq!((&third["amounts"]["net"], &third["treasury"]), (&json!("62.80"), &json!("2699.98")));
 
     // Another authority asks for the year that has ended.
     office.run("boss", &format!("payroll grant-tax {auditor} pay.csv")).await.failed(4, "not paid in 2028");
@@ -229,4 +232,29 @@ async fn the_gas_formulas_cover_the_largest_batch_and_the_smallest() {
     let office = Office::open().await;
     office.hire_many(201).await;
     assert_eq!(office.run("boss", "payroll pay all.csv --run 1").await.json()["now"], 201);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_debt_that_is_larger_than_the_pay_is_repaid_in_instalments() {
+    let office = Office::open().await;
+    let ann = office.party("ann");
+    office.net.fund(&[ann]).await.unwrap();
+    let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
+    office.write("greedy.csv", format!("address,salary,limit\n{ann},420,263.77\n"));
+    boss("hire greedy.csv").await.failed(3, "line 2: the limit $263.77 is more than the $263.76");
+    office.write("staff.csv", format!("address,salary,limit,bonus\n{ann},4200,2000,\n"));
+    boss("hire staff.csv").await.succeeded();
+    office.run("ann", "advance 2000").await.succeeded();
+
+    for change in [format!("salary {ann} 420"), format!("limit {ann} 3000")] {
+        boss(&change).await.failed(3, "is more than the");
+    }
+    boss("rates --federal 60 --state 0 --social 0 --retirement 0").await.failed(3, &format!("{ann}"));
+    boss(&format!("limit {ann} 200")).await.succeeded();
+    assert!(boss(&format!("salary {ann} 420")).await.succeeded().contains("repays 13%"));
+    boss("pay staff.csv --run 1").await.succeeded();
+    assert_eq!(office.run("ann", "payslip").await.json()["amounts"]["net"], "3.76");
+    boss(&format!("dismiss {ann}")).await.succeeded();
+    let debt = boss(&format!("debt {ann}")).await.json();
+    assert_eq!((&debt["owed"], &debt["treasury"]), (&json!("1740.00"), &json!("-2160.00")));
 }

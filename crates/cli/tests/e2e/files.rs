@@ -96,8 +96,7 @@ async fn every_rejected_amount_is_named_with_its_worker() {
     let file = fingerprints.pay_file(1, &sheet::bonuses(text.as_bytes()).unwrap());
     send("boss", contract::pay_from_file(payroll, 1, file, [(ann, good), (bob, bad)])).await;
     office.write("changed.csv", format!("address,bonus\n{cy},5\n{bob},1000\n"));
-    let unfinished = format!("line 3: {bob} was paid in run 1, which is unfinished");
-    office.run("boss", "payroll pay changed.csv --run 2").await.failed(3, &unfinished);
+    office.run("boss", "payroll pay changed.csv --run 2").await.failed(3, "run 1 has paid only 2 of its 3");
     office.write("pay.csv", text);
     let unpaid = format!("each as $0.00\\n  the salary of {cy}: set it again");
     office.run("boss", "payroll pay pay.csv --run 1").await.failed(4, &unpaid);
@@ -106,4 +105,41 @@ async fn every_rejected_amount_is_named_with_its_worker() {
     let named = format!("each as $0.00\\n  the bonus of {bob}: run 1 paid the salary alone");
     office.run("boss", "payroll pay pay.csv --run 1").await.failed(4, &named);
     assert_eq!(office.run("boss", "payroll show").await.json()["paid_in_latest_run"], 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_half_paid_run_must_be_finished_or_abandoned_and_is_not_paid_twice_unasked() {
+    let office = Office::open().await;
+    let [ann, bob, cy] = ["ann", "bob", "cy"].map(|name| office.party(name));
+    let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
+    let text = format!("address,salary,bonus\n{ann},1000,\n{bob},1000,\n{cy},1000,\n");
+    office.write("all.csv", text.clone());
+    boss("hire all.csv").await.succeeded();
+
+    // The first batch of run 1, from a program that then dies.
+    let (payroll, key) = (office.payroll.parse().unwrap(), office.dir.path().join("boss"));
+    let key = Arc::new(identity_file::read(&key).unwrap());
+    let client = Client::connect(office.net.network().clone()).await.unwrap();
+    let bonus = client.encrypt(0, AMOUNT_LIMBS, payroll, key.address()).await.unwrap().bytes;
+    let file = FingerprintKey::new(&key, client.network().chain_id, payroll)
+        .pay_file(1, &sheet::bonuses(text.as_bytes()).unwrap());
+    let batch = contract::pay_from_file(payroll, 1, file, [(ann, bonus)]);
+    Sender::new(office.net.watcher(), key).send(batch).await.unwrap().included().await.unwrap();
+
+    office.write("one.csv", format!("address,bonus\n{cy},\n"));
+    for again in ["", "--again"] {
+        boss(&format!("pay one.csv --run 2 {again}")).await.failed(3, "run 1 has paid only 1 of its 3");
+    }
+    assert_eq!(boss("show").await.json()["unpaid_in_latest_run"], 2);
+    assert!(boss("abandon --run 1").await.succeeded().contains("2 of its 3 workers were not paid"));
+    boss("pay all.csv --run 1").await.failed(3, "run 1 was abandoned");
+    boss("pay one.csv --run 2").await.succeeded();
+    boss("abandon --run 2").await.failed(4, "not unfinished");
+
+    office.write("most.csv", format!("address,bonus\n{ann},\n{bob},\n"));
+    boss("pay most.csv --run 3")
+        .await
+        .failed(3, &format!("line 2: {ann} was paid in run 1, which was abandoned"));
+    boss("pay most.csv --run 3 --again").await.succeeded();
+    boss("pay all.csv --run 4").await.succeeded();
 }

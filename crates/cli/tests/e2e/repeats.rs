@@ -1,19 +1,22 @@
 //! Every command can be run again, whatever became of its first try.
 
 use std::sync::{
-    Arc,
+    Arc, OnceLock,
     atomic::{AtomicBool, Ordering::SeqCst},
 };
 
 use serde_json::json;
 use veilpay_chain::Tag;
 use veilpay_node::network_file;
-use veilpay_protocol::Network;
+use veilpay_protocol::{B256, Network};
 
 use crate::{
     employer::Office,
     proxy::{self, Handling},
-    support::command::{Ran, veilpay},
+    support::{
+        command::{Ran, veilpay},
+        network::eventually,
+    },
 };
 
 /// Writes `name`, a network file whose ledger is behind `decide`.
@@ -37,7 +40,7 @@ async fn money_moves_once_however_often_a_command_is_repeated() {
     let office = Office::open().await;
     let ann = office.party("ann");
     office.net.fund(&[ann]).await.unwrap();
-    office.write("staff.csv", format!("address,salary,limit,bonus\n{ann},1000,800,\n"));
+    office.write("staff.csv", format!("address,salary,limit,bonus\n{ann},2000,800,\n"));
     route(&office, "lossy.toml", |method, _| match method {
         "eth_sendRawTransaction" => Handling::ForwardThenFail(-32603, "the block producer cannot be reached"),
         _ => Handling::Forward,
@@ -59,7 +62,7 @@ async fn money_moves_once_however_often_a_command_is_repeated() {
     office.run("boss", "payroll fund 100000").await.succeeded();
     office.run("boss", "payroll hire staff.csv").await.succeeded();
     office.run("boss", "payroll pay staff.csv --run 1").await.succeeded();
-    assert_eq!(office.run("boss", "payroll totals").await.json()["treasury"], "99000.00");
+    assert_eq!(office.run("boss", "payroll totals").await.json()["treasury"], "98000.00");
     assert_eq!(first.json()["when"], "now");
 
     let second = "payroll fund 100000 --reference february";
@@ -79,7 +82,7 @@ async fn money_moves_once_however_often_a_command_is_repeated() {
         json!({ "drawn": "300.00", "when": "before", "headroom": "200.00" })
     );
     office.run("boss", "payroll pay staff.csv --run 2 --again").await.succeeded();
-    assert_eq!(office.run("boss", "payroll totals").await.json()["treasury"], "198000.00");
+    assert_eq!(office.run("boss", "payroll totals").await.json()["treasury"], "196000.00");
 
     // Once a pay has followed, the same words may as well mean next month's money.
     office.run("ann", "advance 300").await.failed(3, "--reference");
@@ -165,4 +168,46 @@ async fn a_run_that_fails_half_way_waits_for_what_it_has_sent_and_says_that_some
     assert_eq!(nonce(Tag::Finalized).await.unwrap(), nonce(Tag::Pending).await.unwrap());
     stopped.failed(4, "some workers may be done");
     assert_eq!(office.run("boss", pay).await.json(), json!({ "now": 2, "before": 1 }));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_grant_that_is_held_up_does_not_outlive_a_revocation() {
+    let office = Office::open().await;
+    office.hire_many(1).await;
+    office.run("boss", "payroll pay all.csv --run 1").await.succeeded();
+    let auditor = office.party("auditor");
+    let held = Arc::new(OnceLock::new());
+    let holder = held.clone();
+    route(&office, "holding.toml", move |method, params| match method {
+        "eth_sendRawTransaction" => {
+            holder.get_or_init(|| params.clone());
+            Handling::Answer(json!(B256::ZERO))
+        }
+        _ => Handling::Forward,
+    })
+    .await;
+
+    let grant = format!("payroll grant-auditor {auditor} --run 1");
+    tokio::select! {
+        ran = run_on(&office, "holding.toml", "boss", &grant) => panic!("{ran:?}"),
+        _ = eventually("the grant is sent", async || held.get().cloned()) => {}
+    }
+    office.run("boss", &format!("payroll revoke {auditor}")).await.succeeded();
+    let release = office.net.rpc().request::<B256>("eth_sendRawTransaction", held.get().unwrap().clone());
+    drop(release.await);
+    // Whatever the employer sends next comes after the grant, if that can still land.
+    office.run("boss", "payroll year 2028").await.succeeded();
+    office.run("auditor", "payroll totals --run 1").await.failed(4, "access list");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_employer_sees_a_deposit_at_once_and_a_reference_takes_one_amount() {
+    let office = Office::open().await;
+    office.hire_many(1).await;
+    office.run("boss", "payroll pay all.csv --run 1").await.succeeded();
+    office.run("boss", "payroll fund 250000 --reference march").await.succeeded();
+    office.run("boss", "payroll fund 25000 --reference march").await.failed(4, "another amount");
+    let totals = office.run("boss", "payroll totals").await.json();
+    assert_eq!((&totals["treasury"], &totals["treasury_now"]), (&json!("-1001.00"), &json!("248999.00")));
+    assert_eq!(office.run("boss", "payroll treasury").await.json()["treasury"], "248999.00");
 }

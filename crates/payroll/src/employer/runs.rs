@@ -10,7 +10,7 @@ use crate::{
     Cents, Error, FingerprintKey, Rejection,
     contract::{self, PayFile, Payroll, Run},
     rejection::BLOCKS_PER_QUERY,
-    sheet::{Row, SheetError},
+    sheet::{Problem, Row, SheetError},
 };
 
 /// How many run numbers, down from the latest, are searched for a file. Two years of weekly pay.
@@ -29,35 +29,61 @@ impl Employer {
         let numbers: Vec<u32> = (latest.saturating_sub(RUNS_SEARCHED - 1)..=latest).rev().collect();
         let calls: Vec<_> = numbers.iter().map(|&run| Payroll::runOfCall { run }).collect();
         let records = self.firm.rpc().call_each(self.firm.address(), &calls, Tag::Finalized).await?;
-        for (&earlier, record) in numbers.iter().zip(&records).filter(|(_, record)| record.workersPaid != 0) {
-            if record.fingerprint == key.pay_file(earlier, rows).fingerprint {
-                return Err(Error::FileOfRun { run: earlier, paid: record.workersPaid, size: record.size });
+        refuse_unfinished(latest, &records[0])?;
+        let runs: Vec<_> =
+            numbers.into_iter().zip(records).filter(|(_, record)| record.workersPaid != 0).collect();
+        for (earlier, record) in runs.iter().filter(|(_, record)| !record.isAbandoned) {
+            if record.fingerprint == key.pay_file(*earlier, rows).fingerprint {
+                return Err(Error::FileOfRun { run: *earlier, paid: record.workersPaid, size: record.size });
             }
         }
 
-        let last = &records[0];
-        let doubt = if last.workersPaid < last.size {
-            "which is unfinished and was begun with another file"
-        } else if !key.made(latest, last.fingerprint) {
-            "whose file this key cannot recognize"
-        } else {
-            return Ok(());
+        // What is left of an abandoned run is paid from another file, which must not name those whom it paid last.
+        let doubt = |&(run, ref record): &(u32, Run)| match record.isAbandoned {
+            true => Some("which was abandoned"),
+            false => (run == latest && !key.made(run, record.fingerprint))
+                .then_some("whose file this key cannot recognize"),
         };
-        let (paid, _) = self.partition(rows, |workers| Payroll::arePaidCall { run: latest, workers }).await?;
-        SheetError::of_all(&paid, |row| format!("{} was paid in run {latest}, {doubt}", row.worker))
-            .map_err(Error::PaidBefore)
+        let searched = runs.iter().rposition(|run| doubt(run).is_some()).map_or(0, |oldest| oldest + 1);
+        let (mut rest, mut problems) = (rows.to_vec(), Vec::new());
+        for earlier @ &(run, _) in &runs[..searched] {
+            let (paid, others) =
+                self.partition(&rest, |workers| Payroll::arePaidCall { run, workers }).await?;
+            rest = others;
+            let Some(doubt) = doubt(earlier) else { continue };
+            let problem = |row: &Row<Cents>| Problem {
+                line: row.line,
+                reason: format!("{} was paid in run {run}, {doubt}", row.worker),
+            };
+            problems.extend(paid.iter().map(problem));
+        }
+        problems.sort_by_key(|problem| problem.line);
+        if problems.is_empty() { Ok(()) } else { Err(Error::PaidBefore(SheetError(problems))) }
+    }
+
+    /// Ends an unfinished run for good, so that another can begin. Gives the run as it was left.
+    pub async fn abandon(&self, run: u32) -> Result<Run, Error> {
+        let record = || self.firm.view_final(Payroll::runOfCall { run });
+        let is_done = || async { Ok(record().await?.isAbandoned) };
+        self.transact_unless(is_done, Payroll::abandonRunCall { run }).await?;
+        record().await
     }
 
     /// The run as it stands, unless `file` may not go on with it. The contract checks the same for each batch.
     pub(super) async fn run_to_pay(&self, run: u32, file: &PayFile) -> Result<Run, Error> {
-        let record =
-            self.firm.rpc().call(self.firm.address(), &Payroll::runOfCall { run }, Tag::Finalized).await?;
+        let record = self.firm.view_final(Payroll::runOfCall { run }).await?;
         if record.workersPaid != 0 && record.fingerprint != file.fingerprint {
             return Err(Error::RunOfAnotherFile(run));
+        }
+        if record.isAbandoned {
+            return Err(Error::RunAbandoned(run));
         }
         let latest = self.latest_run().await?;
         if run < latest && record.workersPaid < file.size {
             return Err(Error::RunSuperseded { run, latest });
+        }
+        if run > latest {
+            refuse_unfinished(latest, &self.firm.view_final(Payroll::runOfCall { run: latest }).await?)?;
         }
         Ok(record)
     }
@@ -87,7 +113,7 @@ impl Employer {
     /// starting over, to finish it.
     pub(super) async fn start_of_finished_run(&self) -> Result<u64, Error> {
         let record = self.firm.view_final(Payroll::runOfCall { run: self.latest_run().await? }).await?;
-        Ok(if record.workersPaid < record.size { 0 } else { record.startedAt })
+        Ok(if record.is_unfinished() { 0 } else { record.startedAt })
     }
 
     pub(super) fn fingerprint_key(&self) -> FingerprintKey {
@@ -96,5 +122,12 @@ impl Employer {
 
     async fn latest_run(&self) -> Result<u32, Error> {
         Ok(self.firm.rpc().call(self.firm.address(), &Payroll::latestRunCall {}, Tag::Finalized).await?)
+    }
+}
+
+fn refuse_unfinished(run: u32, record: &Run) -> Result<(), Error> {
+    match record.is_unfinished() {
+        true => Err(Error::RunUnfinished { run, paid: record.workersPaid, size: record.size }),
+        false => Ok(()),
     }
 }

@@ -7,20 +7,20 @@ use alloy_sol_types::SolEvent;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 use veilpay_chain::{RpcError, Tag};
-use veilpay_protocol::{Handle, MAX_REQUEST_HANDLES};
+use veilpay_protocol::MAX_REQUEST_HANDLES;
 
 use super::Employer;
 use crate::{
-    Error, Micros, Rejection,
+    Error, Rejection,
     contract::{Payroll, WorkerRecord},
     rejection::BLOCKS_PER_QUERY,
     sheet::{Problem, Row, SheetError, Terms},
 };
 
 /// A salary and a limit for each.
-const WORKERS_PER_REQUEST: usize = MAX_REQUEST_HANDLES / 2;
-const RECORDS_PER_QUERY: usize = 64;
-const REQUESTS_IN_FLIGHT: usize = 32;
+pub(super) const WORKERS_PER_REQUEST: usize = MAX_REQUEST_HANDLES / 2;
+pub(super) const RECORDS_PER_QUERY: usize = 64;
+pub(super) const REQUESTS_IN_FLIGHT: usize = 32;
 
 impl Employer {
     /// Fails if a file would take back a worker who was dismissed, as an old file does by accident.
@@ -34,6 +34,16 @@ impl Employer {
         }
         SheetError::of_all(&dismissed, |row| format!("{} was dismissed", row.worker))
             .map_err(Error::Dismissed)
+    }
+
+    /// The contract takes nobody back who still owes, and would refuse the whole batch.
+    pub(super) async fn refuse_debtors(&self, new: &[Row<Terms>]) -> Result<(), Error> {
+        let mut debtors = Vec::new();
+        for rows in new.chunks(RECORDS_PER_QUERY) {
+            let records = rows.iter().zip(self.records(rows).await?);
+            debtors.extend(records.filter(|(_, record)| record.advances != 0).map(|(row, _)| row.clone()));
+        }
+        Ok(SheetError::of_all(&debtors, |row| Error::StillOwes(row.worker).to_string())?)
     }
 
     /// Hiring skips those who work here, which is right only if they have the terms that the file gives them.
@@ -82,14 +92,7 @@ impl Employer {
     async fn differences(&self, rows: &[Row<Terms>]) -> Result<Vec<Problem>, Error> {
         let records = self.records(rows).await?;
         let terms = records.iter().flat_map(|record| [record.salary, record.limit]);
-        let mut handles: Vec<Handle> = terms.filter(|handle| !handle.is_zero()).map(Handle).collect();
-        handles.sort_unstable();
-        handles.dedup();
-        let opened = self.firm.client.decrypt(&self.identity, &handles).timeout(self.firm.timeout).await?;
-        let value_of = |handle| {
-            let cents = handles.binary_search(&Handle(handle)).map_or(0, |index| opened.values[index].value);
-            Micros::from_cents(cents)
-        };
+        let cents_of = self.open_each(terms.collect()).await?;
 
         let mut problems = Vec::new();
         for (Row { line, worker, value: terms }, record) in rows.iter().zip(records) {
@@ -98,8 +101,8 @@ impl Employer {
                 ("limit", record.limit, terms.limit.unwrap_or_default()),
             ];
             for (name, handle, given) in pairs {
-                let present = value_of(handle);
-                if present != given.into() {
+                let present = cents_of(handle);
+                if present != given {
                     let reason = format!("{worker} has a {name} of {present}, and the file says {given}");
                     problems.push(Problem { line: *line, reason });
                 }

@@ -24,7 +24,8 @@ pub fn command(dir: &Path, arguments: &str) -> Command {
 }
 
 pub async fn veilpay(dir: &Path, arguments: &str) -> Ran {
-    let output = tokio::process::Command::from(command(dir, arguments)).output().await.unwrap();
+    let output =
+        tokio::process::Command::from(command(dir, arguments)).kill_on_drop(true).output().await.unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();
     Ran { code: output.status.code().unwrap(), stdout: text(output.stdout), stderr: text(output.stderr) }
 }
