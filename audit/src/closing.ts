@@ -9,7 +9,7 @@ import type { RunRecord } from './record.ts'
 import type { Member } from './rig/cluster.ts'
 import { hex, lower, must, sha256, unhex, until } from './util.ts'
 import { replay } from './verdict/reference.ts'
-import { ask, calls } from './wire.ts'
+import { ask, askManifest, calls } from './wire.ts'
 
 /** Continues from where the last call stopped. */
 export async function copyLedger(record: RunRecord, url: string) {
@@ -39,7 +39,7 @@ export async function inspectOperators(record: RunRecord, operators: Member[]) {
     for (const batch of batches) {
       const manifest = await until(
         `${name}'s manifest of ${batch}`,
-        () => ask(url, calls.manifest, batch),
+        () => askManifest(url, batch),
         30_000,
       )
       record.manifests[batch] ??= manifest

@@ -127,7 +127,11 @@ export const calls = {
     list(number),
     list(struct({ batch: number, root: bytes, signature: bytes })),
   ),
-  manifest: call('manifest', number, option(votes)),
+  manifest: call(
+    'manifest',
+    struct({ page: number, batch: number }),
+    option(struct({ votes, path: handles, isLast: byte })),
+  ),
   shares: call(
     'shares',
     struct({ requests: list(struct({ id: bytes, block: number })), waitMs: number }),
@@ -159,4 +163,15 @@ export async function post(url: string, body: Buffer, credential?: string): Prom
 
 export async function ask<A, R>(url: string, { path, ask, reply }: Call<A, R>, question: A) {
   return decode(reply, await post(url + path, encode(ask, question)))
+}
+
+/** All pages of a batch's manifest, or null if the operator has not completed the batch. */
+export async function askManifest(url: string, batch: number) {
+  const manifest: ReturnType<typeof votes.read> = []
+  for (let page = 0; ; page++) {
+    const reply = await ask(url, calls.manifest, { batch, page })
+    if (!reply) return null
+    manifest.push(...reply.votes)
+    if (reply.isLast) return manifest
+  }
 }

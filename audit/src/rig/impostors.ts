@@ -12,7 +12,7 @@ import { limbsOf, rootOf, typed } from '../formats.ts'
 import type { RunRecord, Vote } from '../record.ts'
 import { seal } from '../sealing.ts'
 import { hex, must, range, sha256, unhex } from '../util.ts'
-import { type Answer, ask, type Call, calls, decode, encode, post } from '../wire.ts'
+import { type Answer, askManifest, type Call, calls, decode, encode, post } from '../wire.ts'
 import type { Member } from './cluster.ts'
 import { accountOf } from './identity.ts'
 
@@ -85,7 +85,7 @@ export function lyingOperator(
     return { votes, signature: await account.signTypedData(typed(network, 'Votes', { hash })) }
   }
   const endorse = async ({ batch }: { batch: number }) => {
-    const root = rootOf(must(await ask(source.url, calls.manifest, batch)).map(falseVote))
+    const root = rootOf(must(await askManifest(source.url, batch)).map(falseVote))
     const message = typed(network, 'Checkpoint', { batch: BigInt(batch), root })
     return { batch, root, signature: await account.signTypedData(message) }
   }
@@ -101,7 +101,7 @@ export function lyingOperator(
     })),
     on(calls.votes, sign),
     on(calls.ciphertexts, (_, handles) => handles.map((handle) => hex(falseBytes(handle)))),
-    on(calls.manifest, (manifest) => manifest?.map(falseVote) ?? null),
+    on(calls.manifest, (page) => page && { ...page, votes: page.votes.map(falseVote) }),
     on(calls.endorsements, (truth) => Promise.all(truth.map(endorseOnce))),
     on(calls.proofs, (proofs, handles) =>
       proofs.map(

@@ -22,6 +22,7 @@ mod endpoint;
 mod front;
 mod injection;
 mod leader;
+mod manifest;
 mod relay;
 mod rig;
 mod saboteur;

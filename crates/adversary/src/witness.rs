@@ -19,8 +19,9 @@ use veilpay_checker::{FinalBlock, Log, Record, Recorder, Setup, checkpoint_root}
 use veilpay_node::Peer;
 use veilpay_protocol::BatchId;
 use veilpay_protocol::abi::Checkpoints::Recorded;
-use veilpay_protocol::wire::AskManifest;
 use veilpay_protocol::{B256, Network};
+
+use crate::manifest;
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 /// How long the ledger may be away, or take to finalize its head, before the witness goes on without.
@@ -144,7 +145,7 @@ impl Witness {
         for (batch, root) in roots {
             for _ in 0..operators.len() {
                 let Some(operator) = operators.pop_front() else { return };
-                let Ok(manifest) = operator.call(&AskManifest(BatchId(batch)), MANIFEST_TIMEOUT).await else {
+                let Ok(manifest) = manifest::fetch(&operator, BatchId(batch), MANIFEST_TIMEOUT).await else {
                     continue;
                 };
                 let pairs = manifest.iter().flatten().map(|vote| (vote.handle.0, vote.digest.0));

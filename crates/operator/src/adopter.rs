@@ -9,10 +9,13 @@ use std::{
 
 use anyhow::{Context as _, Result, ensure};
 use futures::future::join_all;
-use tokio::{sync::oneshot, time::sleep};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::sleep,
+};
 use veilpay_node::Peer;
-use veilpay_protocol::wire::{AskCiphertexts, AskManifest, MAX_ASK};
-use veilpay_scheduler::{Accepted, Gap, Round, Sources};
+use veilpay_protocol::wire::{AskCiphertexts, MAX_ASK};
+use veilpay_scheduler::{Gap, PageSearch, Round, Sources};
 
 use crate::{Operator, coordinator::Command};
 
@@ -29,7 +32,9 @@ pub async fn run(operator: &Operator) -> Infallible {
             continue;
         };
         let (peer, start) = (&operator.peers[sources.favourite()], Instant::now());
-        let outcomes = join_all(gaps.into_iter().map(|gap| adopt(operator, peer, gap))).await;
+        let mut searches: Vec<_> = gaps.into_iter().map(|gap| sources.begin_search(gap)).collect();
+        let outcomes = join_all(searches.iter_mut().map(|it| adopt(&operator.commands, peer, it))).await;
+        searches.into_iter().for_each(|search| sources.end_search(search));
         let failure = outcomes.iter().find_map(|outcome| outcome.as_ref().err());
         if let Some(error) = failure {
             tracing::debug!(peer = peer.url(), "cannot adopt: {error:#}");
@@ -54,17 +59,64 @@ async fn gaps(operator: &Operator) -> Option<Vec<Gap>> {
 }
 
 /// Returns how many handles it adopted.
-async fn adopt(operator: &Operator, peer: &Peer, Gap { batch, root, missing }: Gap) -> Result<usize> {
-    let manifest =
-        peer.call(&AskManifest(batch), CALL_TIMEOUT).await?.context("it has not completed the batch")?;
-    let accepted = Accepted::check(&manifest, root).context("its manifest is not the recorded one")?;
-
-    for handles in missing.chunks(MAX_ASK) {
-        let given = peer.call(&AskCiphertexts(handles.to_vec()), CALL_TIMEOUT).await?;
-        let right = accepted.sift(handles, given);
-        let complete = right.len() == handles.len();
-        _ = operator.commands.send(Command::Adopt(right)).await;
-        ensure!(complete, "some of its ciphertexts are missing or wrong");
+async fn adopt(commands: &mpsc::Sender<Command>, peer: &Peer, search: &mut PageSearch) -> Result<usize> {
+    let mut adopted = 0;
+    while let Some(call) = search.next_call() {
+        let page = peer.call(&call, CALL_TIMEOUT).await?;
+        let accepted = search.take(page).context("its manifest is missing, or not the recorded one")?;
+        for handles in accepted.handles().chunks(MAX_ASK) {
+            let given = peer.call(&AskCiphertexts(handles.to_vec()), CALL_TIMEOUT).await?;
+            let right = accepted.sift(handles, given);
+            let complete = right.len() == handles.len();
+            _ = commands.send(Command::Adopt(right)).await;
+            ensure!(complete, "some of its ciphertexts are missing or wrong");
+            adopted += handles.len();
+        }
     }
-    Ok(missing.len())
+    Ok(adopted)
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::Router;
+    use bytes::Bytes;
+    use tokio_util::sync::CancellationToken;
+    use veilpay_node::{RouterExt, Server};
+    use veilpay_protocol::{B256, BatchId, Digest, Handle, Vote, checkpoint::Tree, wire::AskManifest};
+
+    use super::*;
+
+    fn ciphertext(handle: Handle) -> Bytes {
+        handle.0.to_vec().into()
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_batch_whose_manifest_exceeds_one_reply_is_copied() {
+        let handles = (0..516_096u64).map(|serial| Handle(B256::left_padding_from(&serial.to_be_bytes())));
+        let manifest: Vec<_> =
+            handles.map(|handle| Vote { handle, digest: Digest::of(&ciphertext(handle)) }).collect();
+        let missing = [0, 4095, 4096, 300_000, 516_095].map(|index| manifest[index].handle).to_vec();
+        let tree = Tree::new(&manifest);
+        let gap = Gap { batch: BatchId(3), root: tree.root(), missing: missing.clone() };
+        let pages: Vec<_> = tree.pages(&manifest).collect();
+
+        let router = Router::new()
+            .answer(move |call: AskManifest| std::future::ready(Ok(pages.get(call.page as usize).cloned())))
+            .answer(async |AskCiphertexts(handles)| {
+                Ok(handles.into_iter().map(ciphertext).map(Some).collect())
+            });
+        let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap();
+        let peer = Peer::new(format!("http://{}", server.address()));
+        tokio::spawn(server.run(router, CancellationToken::new()));
+
+        let (commands, mut inbox) = mpsc::channel(8);
+        let mut search = Sources::new(0, 1).begin_search(gap);
+        assert_eq!(adopt(&commands, &peer, &mut search).await.unwrap(), missing.len());
+        let mut adopted = Vec::new();
+        while let Ok(Command::Adopt(copies)) = inbox.try_recv() {
+            adopted.extend(copies.into_iter().map(|copy| copy.handle));
+        }
+        adopted.sort();
+        assert_eq!(adopted, missing);
+    }
 }

@@ -48,7 +48,7 @@ pub fn router(operator: Arc<Operator>) -> Router {
         .merge(api.reading(
             &checkpoints,
             |_| 1,
-            |operator, AskManifest(batch)| MANIFESTS.get(&operator.store, batch),
+            |operator, AskManifest { batch, page }| MANIFESTS.get(&operator.store, (batch, page)),
         ))
         .answer_metered(&feed, move |account, call| for_feed.clone().feed(account, call))
         .answer_metered(&commands, move |account, call| for_demand.clone().demand(account, call))

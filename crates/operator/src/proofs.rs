@@ -6,7 +6,7 @@ use veilpay_protocol::{
     BatchId, Digest, Handle, Tier, Vote,
     checkpoint::{InclusionProof, Tree},
 };
-use veilpay_scheduler::{Archive, MANIFESTS};
+use veilpay_scheduler::{Archive, whole_manifest};
 
 use crate::{memo::Memo, store::Store};
 
@@ -58,7 +58,7 @@ impl Prover {
                     break;
                 }
                 let build = || {
-                    let manifest = MANIFESTS.get(store, batch)?;
+                    let manifest = whole_manifest(store, batch)?;
                     hashed_leaves += manifest.as_ref().map_or(0, Vec::len);
                     Ok(manifest.map(|manifest| Arc::new(IndexedTree::new(&manifest))))
                 };

@@ -32,7 +32,7 @@ const ENTRY_BYTES: usize = 128;
 const CACHE_BYTES: u64 = 64 << 20;
 const MEMTABLE_BYTES: u64 = 16 << 20;
 /// Raise it with any change to what a row or a table holds.
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 /// No table has this prefix.
 const FORMAT_KEY: [u8; 1] = [u8::MAX];
 

@@ -13,6 +13,9 @@ use crate::{Digest, Handle, Identity, Network, Signature, Tier, Vote, abi::typed
 
 const LEAF: u8 = 0;
 const BRANCH: u8 = 1;
+const PAGE_HEIGHT: usize = 12;
+/// The entries on each page of a manifest but its last.
+pub const PAGE_ENTRIES: usize = 1 << PAGE_HEIGHT;
 
 /// Names a batch: one block's operations of one tier. Each batch has its own checkpoint, so that covered work is
 /// recorded without waiting for best-effort work. The number is twice the block's, plus one for best effort.
@@ -69,10 +72,24 @@ impl Tree {
 
     /// The siblings from the manifest's entry at `index` up to the root.
     pub fn path(&self, index: usize) -> Vec<B256> {
+        self.path_from(0, index)
+    }
+
+    /// Cuts the manifest that this tree was made of into pages.
+    pub fn pages(&self, manifest: &[Vote]) -> impl Iterator<Item = ManifestPage> {
+        manifest.chunks(PAGE_ENTRIES).enumerate().map(|(index, votes)| ManifestPage {
+            votes: votes.to_vec(),
+            path: self.path_from(PAGE_HEIGHT, index),
+            is_last: (index + 1) * PAGE_ENTRIES >= manifest.len(),
+        })
+    }
+
+    fn path_from(&self, height: usize, index: usize) -> Vec<B256> {
         self.levels
             .iter()
+            .skip(height)
             .enumerate()
-            .filter_map(|(height, level)| level.get((index >> height) ^ 1))
+            .filter_map(|(above, level)| level.get((index >> above) ^ 1))
             .copied()
             .collect()
     }
@@ -88,6 +105,24 @@ fn branch(a: B256, b: B256) -> B256 {
 
 fn hash(kind: u8, left: B256, right: B256) -> B256 {
     B256::new(Sha256::new_with_prefix([kind]).chain_update(left).chain_update(right).finalize().into())
+}
+
+/// A run of a manifest's entries. It is a whole subtree, so it can be checked without the rest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ManifestPage {
+    pub votes: Vec<Vote>,
+    /// The siblings from the subtree up to the root.
+    pub path: Vec<B256>,
+    /// The root does not vouch for this, nor for which page it is.
+    pub is_last: bool,
+}
+
+impl ManifestPage {
+    /// The hash of its subtree, if the page lies under `root`.
+    pub fn check(&self, root: B256) -> Option<B256> {
+        let subtree = Tree::new(&self.votes).root();
+        (self.path.iter().fold(subtree, |below, &sibling| branch(below, sibling)) == root).then_some(subtree)
+    }
 }
 
 /// Shows that a handle has `digest` in the checkpoint of `batch`.
@@ -131,6 +166,23 @@ fn signing_hash(network: &Network, batch: BatchId, root: B256) -> B256 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn every_page_is_checked_on_its_own() {
+        for size in [1, PAGE_ENTRIES, PAGE_ENTRIES + 1, 2 * PAGE_ENTRIES, 4 * PAGE_ENTRIES + 3] {
+            let vote = |n: usize| Vote { handle: Handle(B256::ZERO), digest: Digest::of(&n.to_be_bytes()) };
+            let manifest: Vec<_> = (0..size).map(vote).collect();
+            let (tree, mut joined) = (Tree::new(&manifest), Vec::new());
+            for mut page in tree.pages(&manifest) {
+                joined.extend_from_slice(&page.votes);
+                assert_eq!(page.is_last, joined.len() == size);
+                assert!(page.check(tree.root()).is_some());
+                page.votes[0].digest = Digest::of(b"other");
+                assert!(page.check(tree.root()).is_none());
+            }
+            assert_eq!(joined, manifest);
+        }
+    }
 
     #[test]
     fn every_entry_proves_its_own_digest_and_no_other() {

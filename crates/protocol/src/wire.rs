@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     BatchId, Digest, Handle, Identity, MAX_REQUEST_HANDLES, Network, RequestId, Signature, SignedRequest,
-    SignedVotes, Vote,
+    SignedVotes,
     abi::typed,
     bounded::at_most,
-    checkpoint::{Endorsement, InclusionProof},
+    checkpoint::{Endorsement, InclusionProof, ManifestPage},
     network::MAX_COMMITTEE,
 };
 
@@ -52,7 +52,7 @@ calls! {
     AskCiphertexts => "/v1/ciphertexts" -> Vec<Option<Bytes>>, by decode_list;
     AskProofs => "/v1/proofs" -> Vec<Option<InclusionProof>>, by decode_list;
     AskEndorsements => "/v1/endorsements" -> Vec<Endorsement>;
-    AskManifest => "/v1/manifest" -> Option<Vec<Vote>>;
+    AskManifest => "/v1/manifest" -> Option<ManifestPage>;
     AskHandle => "/v1/handle" -> HandleState;
     Demand => "/v1/demand" -> ();
     AskShares => "/v1/shares" -> Vec<ShareState>, by decode_list;
@@ -109,9 +109,12 @@ pub struct AskProofs(pub Vec<Handle>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AskEndorsements(pub Vec<BatchId>);
 
-/// To an operator: the leaves of this finalized batch's checkpoint.
+/// To an operator: one page of the leaves of this finalized batch's checkpoint, counted from zero.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AskManifest(pub BatchId);
+pub struct AskManifest {
+    pub page: u32,
+    pub batch: BatchId,
+}
 
 /// To an operator: how far it is with this handle. The reply is for display, and proves nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]

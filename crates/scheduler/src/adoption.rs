@@ -1,12 +1,11 @@
-//! Catching up by copying: what to take from a peer, which peer to ask, and when to give up on them all.
+//! Catching up by copying: which peer to ask, and when to give up on them all.
 
 use std::time::Duration;
 
 use alloy_primitives::map::HashMap;
-use bytes::Bytes;
-use veilpay_protocol::{B256, BatchId, Digest, Handle, Vote, checkpoint::Tree};
+use veilpay_protocol::BatchId;
 
-use crate::Computed;
+use crate::{Gap, PageSearch};
 
 /// A peer keeps its place only if a round takes no longer than this, and that for each handle. The ledger
 /// grows more slowly even at the full rate.
@@ -15,32 +14,6 @@ const PER_HANDLE: Duration = Duration::from_micros(50);
 
 /// A peer gives each caller only a small share of its time, and lets it save up about this much.
 const HANDLES_PER_TURN: usize = 50_000;
-
-/// What an operator lacks of a batch whose checkpoint is on the ledger.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Gap {
-    pub batch: BatchId,
-    pub root: B256,
-    pub missing: Vec<Handle>,
-}
-
-/// The digests of a batch whose checkpoint is on the ledger.
-pub struct Accepted(HashMap<Handle, Digest>);
-
-impl Accepted {
-    /// `None` unless a peer's manifest is the recorded one.
-    pub fn check(manifest: &[Vote], root: B256) -> Option<Self> {
-        let digests = manifest.iter().map(|entry| (entry.handle, entry.digest));
-        (Tree::new(manifest).root() == root).then(|| Self(digests.collect()))
-    }
-
-    /// Keeps what is right of the bytes that a peer gave for these handles.
-    pub fn sift(&self, handles: &[Handle], given: impl IntoIterator<Item = Option<Bytes>>) -> Vec<Computed> {
-        let given = handles.iter().zip(given);
-        let given = given.filter_map(|(&handle, bytes)| Some(Computed { handle, ciphertext: bytes? }));
-        given.filter(|it| self.0.get(&it.handle) == Some(&Digest::of(&it.ciphertext))).collect()
-    }
-}
 
 /// What came of asking one peer for a few batches.
 #[derive(Clone, Copy)]
@@ -60,6 +33,8 @@ pub struct Sources {
     disappointed: Vec<bool>,
     failures_in_a_row: usize,
     lacked_nothing: bool,
+    /// The page at which each batch's last search ended. A large batch takes many rounds, and its gaps come in order.
+    bookmarks: HashMap<BatchId, u32>,
 }
 
 impl Sources {
@@ -72,11 +47,21 @@ impl Sources {
             disappointed: vec![false; peers],
             failures_in_a_row: 0,
             lacked_nothing: false,
+            bookmarks: HashMap::default(),
         }
     }
 
     pub fn favourite(&self) -> usize {
         self.favourite
+    }
+
+    pub fn begin_search(&mut self, gap: Gap) -> PageSearch {
+        let first_page = self.bookmarks.remove(&gap.batch).unwrap_or(0);
+        PageSearch::new(gap, first_page)
+    }
+
+    pub fn end_search(&mut self, search: PageSearch) {
+        self.bookmarks.extend(search.bookmark());
     }
 
     /// Nothing was missing in the last round, or no peer can give it, as when all have lost their disks.
@@ -99,6 +84,9 @@ impl Sources {
         }
         self.failures_in_a_row = if failed && adopted == 0 { self.failures_in_a_row + 1 } else { 0 };
         self.lacked_nothing = !failed && adopted == 0;
+        if self.lacked_nothing {
+            self.bookmarks.clear();
+        }
     }
 }
 

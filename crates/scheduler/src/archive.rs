@@ -5,14 +5,16 @@ use std::{collections::BTreeMap, io, marker::PhantomData};
 use alloy_primitives::map::HashMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use veilpay_protocol::{B256, BatchId, BlockId, Handle, Program, ProgramId, Vote, wire};
+use veilpay_protocol::{
+    B256, BatchId, BlockId, Handle, Program, ProgramId, Vote, checkpoint::ManifestPage, wire,
+};
 
 use crate::backlog::StoredBatch;
 
 /// The root of each finalized batch whose every handle is computed.
 pub const ROOTS: Table<BatchId, B256> = Table::new(0);
-/// The leaves under each of those roots.
-pub const MANIFESTS: Table<BatchId, Vec<Vote>> = Table::new(1);
+/// The leaves under each of those roots, by page.
+pub const MANIFESTS: Table<(BatchId, u32), ManifestPage> = Table::new(1);
 /// The block that a restart resumes after.
 pub const SETTLED: Table<(), BlockId> = Table::new(2);
 /// The handles of each block that is not known to be final. Should the block be abandoned, perhaps while the

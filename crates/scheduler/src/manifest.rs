@@ -1,5 +1,7 @@
 //! A batch's handles with their digests, from when the first is listed until the batch is complete.
 
+use std::io;
+
 use veilpay_protocol::{B256, BatchId, BlockId, Digest, Handle, Tier, Vote, checkpoint::Tree};
 
 use crate::{Archive, MANIFESTS, ROOTS};
@@ -55,8 +57,11 @@ pub struct CompleteBatch {
 
 impl CompleteBatch {
     pub(crate) fn save(archive: &mut impl Archive, block: BlockId, tier: Tier, manifest: Vec<Vote>) -> Self {
-        let batch = Self { block, tier, root: Tree::new(&manifest).root(), record: None };
-        MANIFESTS.put(archive, batch.id(), &manifest);
+        let tree = Tree::new(&manifest);
+        let batch = Self { block, tier, root: tree.root(), record: None };
+        for (index, page) in (0..).zip(tree.pages(&manifest)) {
+            MANIFESTS.put(archive, (batch.id(), index), &page);
+        }
         ROOTS.put(archive, batch.id(), &batch.root);
         batch
     }
@@ -64,4 +69,17 @@ impl CompleteBatch {
     pub fn id(&self) -> BatchId {
         BatchId::new(self.block.number, self.tier)
     }
+}
+
+/// All pages of a batch's manifest, if the batch is complete.
+pub fn whole_manifest(archive: &impl Archive, batch: BatchId) -> io::Result<Option<Vec<Vote>>> {
+    let (mut manifest, mut index) = (Vec::new(), 0);
+    while let Some(page) = MANIFESTS.get(archive, (batch, index))? {
+        manifest.extend(page.votes);
+        if page.is_last {
+            return Ok(Some(manifest));
+        }
+        index += 1;
+    }
+    Ok(None)
 }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::Rng;
-use veilpay_protocol::{B256, Digest, Handle, Network, Vote};
-use veilpay_scheduler::{Accepted, Gap, MANIFESTS, Round, Sources};
+use veilpay_protocol::{Digest, Network, checkpoint::ManifestPage};
+use veilpay_scheduler::{Gap, MANIFESTS, Round, Sources};
 
 use crate::{
     operator::FORGERY,
@@ -23,12 +23,11 @@ pub struct Adopter {
     had_read_all: bool,
 }
 
-/// What was asked about one batch, and what the peer gave.
+/// What was asked about one batch, and what the peer gave. A manifest here has only one page.
 #[derive(Clone)]
 struct Exchange {
-    root: B256,
-    missing: Vec<Handle>,
-    manifest: Option<Vec<Vote>>,
+    gap: Gap,
+    manifest: Option<ManifestPage>,
     given: Vec<Option<Bytes>>,
 }
 
@@ -75,25 +74,28 @@ impl World {
     }
 
     /// A liar forges some of the bytes, and gives either the true manifest or one that fits them.
-    fn offer(&mut self, peer: usize, lies: bool, Gap { batch, root, missing }: Gap) -> Exchange {
-        let mut manifest = MANIFESTS.get(self.operators[peer].engine.archive(), batch).unwrap();
+    fn offer(&mut self, peer: usize, lies: bool, gap: Gap) -> Exchange {
+        let Gap { batch, ref missing, .. } = gap;
+        let mut manifest = MANIFESTS.get(self.operators[peer].engine.archive(), (batch, 0)).unwrap();
         let mut given: Vec<_> = missing.iter().map(|&handle| self.stored(peer, handle)).collect();
         if let Some(manifest) = manifest.as_mut().filter(|_| lies) {
             self.counts.add(Counted::ForgeriesOffered, 1);
             let from = self.rng.gen_range(0..given.len());
             given[from..].fill(Some(FORGERY));
             if self.rng.gen_bool(0.5) {
-                let forged = manifest.iter_mut().filter(|entry| missing[from..].contains(&entry.handle));
+                let forged =
+                    manifest.votes.iter_mut().filter(|entry| missing[from..].contains(&entry.handle));
                 forged.for_each(|entry| entry.digest = Digest::of(&FORGERY));
             }
         }
-        Exchange { root, missing, manifest, given }
+        Exchange { gap, manifest, given }
     }
 
     fn take_offers(&mut self, index: usize, exchanges: Vec<Exchange>) {
         let (operator, mut adopted, mut failed) = (&mut self.operators[index], 0, false);
-        for Exchange { root, missing, manifest, given } in exchanges {
-            let accepted = manifest.and_then(|manifest| Accepted::check(&manifest, root));
+        for Exchange { gap, manifest, given } in exchanges {
+            let missing = gap.missing.clone();
+            let accepted = operator.adopter.sources.begin_search(gap).take(manifest);
             let right = accepted.map(|accepted| accepted.sift(&missing, given)).unwrap_or_default();
             match right.len() == missing.len() {
                 true => adopted += right.len(),

@@ -13,7 +13,7 @@ use veilpay_protocol::{
     wire::{Answer, AskDirect, AskShares, ShareState},
 };
 
-use veilpay_scheduler::MANIFESTS;
+use veilpay_scheduler::whole_manifest;
 
 use crate::{
     invariants::TIERS,
@@ -232,7 +232,7 @@ impl World {
         let block = archive.rows.get(&handle)?.home.number;
         TIERS.into_iter().find_map(|tier| {
             let batch = BatchId::new(block, tier);
-            let manifest = MANIFESTS.get(archive, batch).unwrap()?;
+            let manifest = whole_manifest(archive, batch).unwrap()?;
             let index = manifest.iter().position(|entry| entry.handle == handle)?;
             let digest = if lies { Digest::of(&FORGERY) } else { manifest[index].digest };
             Some((handle, InclusionProof { batch, digest, path: Tree::new(&manifest).path(index) }))

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use veilpay_cipher::{Ciphertext, MAX_LIMBS};
 use veilpay_node::Peer;
 use veilpay_protocol::checkpoint::{Endorsement, InclusionProof, Tree};
-use veilpay_protocol::wire::{AskManifest, HandleState};
+use veilpay_protocol::wire::HandleState;
 use veilpay_protocol::{B256, BatchId, Digest, Handle, SignedVotes, Vote};
 
 use super::Signer;
@@ -74,7 +74,7 @@ impl Roots {
         let root = match known {
             Some(root) => root,
             None => {
-                let mut votes = node.call(&AskManifest(batch), MANIFEST_TIMEOUT).await.ok()??;
+                let mut votes = crate::manifest::fetch(node, batch, MANIFEST_TIMEOUT).await.ok()??;
                 manifest(&mut votes);
                 let root = Tree::new(&votes).root();
                 let mut roots = self.0.lock();

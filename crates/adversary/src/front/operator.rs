@@ -64,7 +64,7 @@ impl OperatorFront {
             lie_operator::proofs(&handles, &mut proofs);
             exchange.replace::<AskProofs>(&proofs);
         } else if let Some((_, Some(mut manifest))) = exchange.open::<AskManifest>() {
-            lie_operator::manifest(&mut manifest);
+            lie_operator::manifest(&mut manifest.votes);
             exchange.replace::<AskManifest>(&Some(manifest));
         } else if let Some((AskHandle(handle), mut state)) = exchange.open() {
             lie_operator::state(handle, &mut state);
