@@ -42,7 +42,10 @@ pub fn router(operator: Arc<Operator>) -> Router {
         .merge(api.reading(
             &checkpoints,
             |ask: &AskProofs| ask.0.len(),
-            |operator, AskProofs(handles)| operator.prover.prove(&operator.store, &handles),
+            |operator, AskProofs(handles)| {
+                let is_unsettled = |batch| operator.recording.lock().is_unsettled(batch);
+                operator.prover.prove(&operator.store, &handles, is_unsettled)
+            },
         ))
         .merge(api.reading(&checkpoints, |ask: &AskEndorsements| ask.0.len(), endorsements))
         .merge(api.reading(

@@ -32,7 +32,7 @@ const ENTRY_BYTES: usize = 128;
 const CACHE_BYTES: u64 = 64 << 20;
 const MEMTABLE_BYTES: u64 = 16 << 20;
 /// Raise it with any change to what a row or a table holds.
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
 /// No table has this prefix.
 const FORMAT_KEY: [u8; 1] = [u8::MAX];
 
@@ -205,7 +205,7 @@ mod tests {
         let store = Store::with_cache(folder.path(), 64 << 10).unwrap();
         let handle = |serial: u64| Handle(alloy_primitives::keccak256(serial.to_be_bytes()));
         let home = BlockId { number: 7, hash: B256::ZERO }.into();
-        let row = Row { home, rejected: false, ciphertext: vec![1; 320].into() };
+        let row = Row { home, listed_in: 7, rejected: false, ciphertext: vec![1; 320].into() };
         for first in (0..200_000).step_by(20_000) {
             let rows = (first..first + 20_000).map(|serial| (handle(serial), Some(row.clone()))).collect();
             store.commit(&Batch { rows, ..Batch::default() }).unwrap();
@@ -231,7 +231,7 @@ mod tests {
     fn writes_are_read_at_once_and_after_a_restart() {
         let folder = tempfile::tempdir().unwrap();
         let block = BlockId { number: 7, hash: B256::repeat_byte(7) };
-        let row = Row { home: block.into(), rejected: false, ciphertext: vec![1; 320].into() };
+        let row = Row { home: block.into(), listed_in: 7, rejected: false, ciphertext: vec![1; 320].into() };
         let (kept, removed) = (Handle(B256::repeat_byte(1)), Handle(B256::repeat_byte(2)));
         let value = Bytes::from(vec![2; 1000]);
         let holds_the_writes = |store: &Store| {

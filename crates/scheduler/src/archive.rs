@@ -5,11 +5,9 @@ use std::{collections::BTreeMap, io, marker::PhantomData};
 use alloy_primitives::map::HashMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use veilpay_protocol::{
-    B256, BatchId, BlockId, Handle, Program, ProgramId, Vote, checkpoint::ManifestPage, wire,
-};
+use veilpay_protocol::{B256, BatchId, BlockId, Handle, Program, ProgramId, checkpoint::ManifestPage, wire};
 
-use crate::backlog::StoredBatch;
+use crate::{backlog::StoredBatch, manifest::Leaves};
 
 /// The root of each finalized batch whose every handle is computed.
 pub const ROOTS: Table<BatchId, B256> = Table::new(0);
@@ -17,14 +15,16 @@ pub const ROOTS: Table<BatchId, B256> = Table::new(0);
 pub const MANIFESTS: Table<(BatchId, u32), ManifestPage> = Table::new(1);
 /// The block that a restart resumes after.
 pub const SETTLED: Table<(), BlockId> = Table::new(2);
+/// For a handle that several blocks emit: the first complete batch that lists it outside its row's `listed_in`.
+pub(crate) const REPEATS: Table<Handle, BatchId> = Table::new(3);
 /// The handles of each block that is not known to be final. Should the block be abandoned, perhaps while the
 /// operator is down, nothing else can say which rows it left.
-pub(crate) const DRAFTS: Table<Home, Vec<Handle>> = Table::new(3);
+pub(crate) const DRAFTS: Table<Home, Vec<Handle>> = Table::new(4);
 /// By block, the best-effort batches that are unfinished or not yet recorded for good.
-pub(crate) const BACKLOG: Table<u64, StoredBatch> = Table::new(4);
+pub(crate) const BACKLOG: Table<u64, StoredBatch> = Table::new(5);
 /// The programs of the unfinished ones, and the results of those programs that are done.
-pub(crate) const PROGRAMS: Table<ProgramId, Program> = Table::new(5);
-pub(crate) const RESULTS: Table<ProgramId, Vec<Vote>> = Table::new(6);
+pub(crate) const PROGRAMS: Table<ProgramId, Program> = Table::new(6);
+pub(crate) const RESULTS: Table<ProgramId, Leaves> = Table::new(7);
 
 /// The first block that emits a handle. If that block is abandoned, so is the handle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -43,6 +43,9 @@ impl From<BlockId> for Home {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Row {
     pub home: Home,
+    /// Where to look first for its proof: the number of its first home. It never changes, so each batch of another
+    /// block knows at once that it has to note the handle in `REPEATS`.
+    pub listed_in: u64,
     /// An input whose proof failed.
     pub rejected: bool,
     pub ciphertext: Bytes,

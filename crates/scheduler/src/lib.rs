@@ -29,6 +29,6 @@ pub use archive::{Archive, Home, MANIFESTS, MemoryArchive, ROOTS, Row, SETTLED, 
 pub use engine::{Counters, Engine};
 pub use gap::{Accepted, Gap, PageSearch};
 pub use job::{Computed, Job, JobId, Step};
-pub use manifest::{CompleteBatch, Record, whole_manifest};
+pub use manifest::{CompleteBatch, Record, batches_listing, whole_manifest};
 pub use policy::{Capacity, Costs, Policy};
 pub use recording::Recording;

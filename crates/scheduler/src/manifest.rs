@@ -2,30 +2,64 @@
 
 use std::io;
 
+use serde::{Deserialize, Serialize};
 use veilpay_protocol::{B256, BatchId, BlockId, Digest, Handle, Tier, Vote, checkpoint::Tree};
 
-use crate::{Archive, MANIFESTS, ROOTS};
+use crate::{Archive, MANIFESTS, ROOTS, archive::REPEATS};
+
+/// What a manifest needs to know of a computed handle.
+#[derive(Clone, Copy)]
+pub struct Resolved {
+    pub digest: Digest,
+    /// As in its row.
+    pub listed_in: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Leaves {
+    pub votes: Vec<Vote>,
+    /// The handles whose rows point to another block, and so would not lead a prover here.
+    pub repeats: Vec<Handle>,
+}
 
 /// A manifest, or one program's part of it, whose digests come in any order.
-#[derive(Default)]
 pub struct PartialManifest {
-    pub votes: Vec<Vote>,
+    pub leaves: Leaves,
+    block: u64,
     missing: usize,
 }
 
 impl PartialManifest {
-    pub fn push(&mut self, handle: Handle, digest: Option<Digest>) {
-        self.missing += usize::from(digest.is_none());
-        self.votes.push(Vote { handle, digest: digest.unwrap_or(Digest(B256::ZERO)) });
+    pub fn new(block: u64) -> Self {
+        Self { leaves: Leaves::default(), block, missing: 0 }
     }
 
-    pub fn fill(&mut self, index: u32, digest: Digest) {
-        self.votes[index as usize].digest = digest;
+    pub fn push(&mut self, handle: Handle, resolved: Option<Resolved>) {
+        let index = self.next_index();
+        self.leaves.votes.push(Vote { handle, digest: Digest(B256::ZERO) });
+        self.missing += 1;
+        if let Some(resolved) = resolved {
+            self.fill(index, resolved);
+        }
+    }
+
+    pub fn fill(&mut self, index: u32, Resolved { digest, listed_in }: Resolved) {
+        let vote = &mut self.leaves.votes[index as usize];
+        vote.digest = digest;
+        self.leaves.repeats.extend((listed_in != self.block).then_some(vote.handle));
         self.missing -= 1;
     }
 
+    /// Drops the repeats that some complete batch proves already, so that they are not looked up all at once later.
+    pub fn forget_proved_repeats(&mut self, archive: &impl Archive) -> io::Result<()> {
+        for handle in std::mem::take(&mut self.leaves.repeats) {
+            self.leaves.repeats.extend(REPEATS.get(archive, handle)?.is_none().then_some(handle));
+        }
+        Ok(())
+    }
+
     pub fn next_index(&self) -> u32 {
-        self.votes.len() as u32
+        self.leaves.votes.len() as u32
     }
 
     pub fn is_complete(&self) -> bool {
@@ -33,7 +67,7 @@ impl PartialManifest {
     }
 
     pub fn handles(&self) -> impl Iterator<Item = Handle> {
-        self.votes.iter().map(|vote| vote.handle)
+        self.leaves.votes.iter().map(|vote| vote.handle)
     }
 }
 
@@ -56,14 +90,24 @@ pub struct CompleteBatch {
 }
 
 impl CompleteBatch {
-    pub(crate) fn save(archive: &mut impl Archive, block: BlockId, tier: Tier, manifest: Vec<Vote>) -> Self {
-        let tree = Tree::new(&manifest);
+    pub(crate) fn save(
+        archive: &mut impl Archive,
+        block: BlockId,
+        tier: Tier,
+        Leaves { votes, repeats }: Leaves,
+    ) -> io::Result<Self> {
+        let tree = Tree::new(&votes);
         let batch = Self { block, tier, root: tree.root(), record: None };
-        for (index, page) in (0..).zip(tree.pages(&manifest)) {
+        for (index, page) in (0..).zip(tree.pages(&votes)) {
             MANIFESTS.put(archive, (batch.id(), index), &page);
         }
+        for handle in repeats {
+            if REPEATS.get(archive, handle)?.is_none() {
+                REPEATS.put(archive, handle, &batch.id());
+            }
+        }
         ROOTS.put(archive, batch.id(), &batch.root);
-        batch
+        Ok(batch)
     }
 
     pub fn id(&self) -> BatchId {
@@ -82,4 +126,11 @@ pub fn whole_manifest(archive: &impl Archive, batch: BatchId) -> io::Result<Opti
         index += 1;
     }
     Ok(None)
+}
+
+/// The batches whose checkpoints may prove this handle. If any complete batch lists it, one of these does.
+pub fn batches_listing(archive: &impl Archive, handle: Handle) -> io::Result<Vec<BatchId>> {
+    let Some(row) = archive.row(handle)? else { return Ok(Vec::new()) };
+    let own = [Tier::Covered, Tier::BestEffort].map(|tier| BatchId::new(row.listed_in, tier));
+    Ok(own.into_iter().chain(REPEATS.get(archive, handle)?).collect())
 }

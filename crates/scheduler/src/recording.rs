@@ -105,6 +105,11 @@ impl Recording {
         incomplete.filter_map(|(&batch, duty)| Some((batch, duty.record?.root)))
     }
 
+    /// Whether this operator has completed the batch, and no final block holds its checkpoint yet.
+    pub fn is_unsettled(&self, batch: BatchId) -> bool {
+        self.duties.get(&batch).is_some_and(|duty| duty.root.is_some())
+    }
+
     /// A batch whose recorded root is not this operator's, which means that its own results are wrong.
     pub fn outvoted(&self) -> Option<BatchId> {
         let differs =

@@ -13,7 +13,7 @@ use crate::world::{Conduct, Counted, World};
 
 /// By then operators have cleared away what was abandoned before the last operation or reorganization.
 const QUIET_BLOCKS: u64 = 16;
-pub const TIERS: [Tier; 2] = [Tier::Covered, Tier::BestEffort];
+const TIERS: [Tier; 2] = [Tier::Covered, Tier::BestEffort];
 
 impl World {
     pub fn check_final(&self, block: BlockId) {

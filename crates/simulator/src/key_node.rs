@@ -8,15 +8,14 @@ use veilpay_chain::Want;
 use veilpay_gateway::pool::AskCall;
 use veilpay_keynode::{Action, Asker, Bounds, CheckedRequest, CheckedVotes, KeyNode};
 use veilpay_protocol::{
-    BatchId, Digest, Handle, Network, RequestId, Signature, SignedRequest, Vote,
+    Digest, Handle, Network, RequestId, Signature, SignedRequest, Vote,
     checkpoint::{InclusionProof, Tree},
     wire::{Answer, AskDirect, AskShares, ShareState},
 };
 
-use veilpay_scheduler::whole_manifest;
+use veilpay_scheduler::{batches_listing, whole_manifest};
 
 use crate::{
-    invariants::TIERS,
     ledger::Ledger,
     operator::FORGERY,
     view::View,
@@ -229,9 +228,7 @@ impl World {
 
     pub fn proof(&self, operator: usize, handle: Handle, lies: bool) -> Option<(Handle, InclusionProof)> {
         let archive = self.operators[operator].engine.archive();
-        let block = archive.rows.get(&handle)?.home.number;
-        TIERS.into_iter().find_map(|tier| {
-            let batch = BatchId::new(block, tier);
+        batches_listing(archive, handle).unwrap().into_iter().find_map(|batch| {
             let manifest = whole_manifest(archive, batch).unwrap()?;
             let index = manifest.iter().position(|entry| entry.handle == handle)?;
             let digest = if lies { Digest::of(&FORGERY) } else { manifest[index].digest };

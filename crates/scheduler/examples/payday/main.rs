@@ -165,7 +165,7 @@ impl Finished {
 impl Archive for Finished {
     fn row(&self, handle: Handle) -> io::Result<Option<Row>> {
         let home = BlockId { number: 0, hash: B256::ZERO }.into();
-        Ok(self.has(handle).then(|| Row { home, rejected: false, ciphertext: Bytes::new() }))
+        Ok(self.has(handle).then(|| Row { home, listed_in: 0, rejected: false, ciphertext: Bytes::new() }))
     }
 
     fn put_row(&mut self, handle: Handle, _: Row) {

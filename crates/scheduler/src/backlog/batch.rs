@@ -10,6 +10,7 @@ use veilpay_protocol::{B256, BatchId, BlockId, Handle, ProgramId, Tier};
 use crate::{
     Archive, CompleteBatch, Home, ROOTS, Record,
     archive::{BACKLOG, PROGRAMS, RESULTS},
+    manifest::Leaves,
 };
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -68,12 +69,13 @@ impl Batch {
             return Ok(CompleteBatch { block, tier, root, record });
         }
         let ids = (0..self.stored.programs).map(|index| ProgramId { block: block.number, index });
-        let (mut manifest, mut listed) = (Vec::new(), HashSet::<Handle>::default());
+        let (mut manifest, mut listed) = (Leaves::default(), HashSet::<Handle>::default());
         for id in ids.clone() {
-            manifest
-                .extend(RESULTS.require(archive, id)?.into_iter().filter(|vote| listed.insert(vote.handle)));
+            let Leaves { votes, repeats } = RESULTS.require(archive, id)?;
+            manifest.repeats.extend(repeats.into_iter().filter(|handle| !listed.contains(handle)));
+            manifest.votes.extend(votes.into_iter().filter(|vote| listed.insert(vote.handle)));
         }
-        let complete = CompleteBatch::save(archive, block, tier, manifest);
+        let complete = CompleteBatch::save(archive, block, tier, manifest)?;
         // In this order, a crash leaves no batch that lacks a program.
         (self.stored.programs, self.stored.operations, self.started) = (0, 0, FixedBitSet::new());
         BACKLOG.put(archive, block.number, &self.stored);

@@ -16,7 +16,7 @@ use std::{
 };
 
 use alloy_primitives::map::HashMap;
-use veilpay_protocol::{Address, B256, Block, Digest, Handle, Program, ProgramId, Tier};
+use veilpay_protocol::{Address, B256, Block, Handle, Program, ProgramId, Tier};
 
 pub use self::batch::StoredBatch;
 use self::{batch::Batch, rotation::Rotation};
@@ -24,7 +24,7 @@ use crate::{
     Archive, CompleteBatch, Home, Record,
     archive::{BACKLOG, PROGRAMS, RESULTS},
     graph::node_bytes,
-    manifest::PartialManifest,
+    manifest::{PartialManifest, Resolved},
 };
 
 /// After a restart the rotation is rebuilt from disk, this much with each block.
@@ -246,12 +246,12 @@ impl Backlog {
         self.finish_if_done(archive, id);
     }
 
-    pub fn fill(&mut self, archive: &mut impl Archive, id: ProgramId, index: u32, digest: Digest) {
+    pub fn fill(&mut self, archive: &mut impl Archive, id: ProgramId, index: u32, resolved: Resolved) {
         self.running
             .get_mut(&id)
             .expect("a program runs while a result is missing")
             .results
-            .fill(index, digest);
+            .fill(index, resolved);
         self.finish_if_done(archive, id);
     }
 
@@ -286,9 +286,9 @@ impl Backlog {
             return;
         }
         let Some(Running { app, half, bytes, results }) = self.running.remove(&id) else { return };
-        RESULTS.put(archive, id, &results.votes);
+        RESULTS.put(archive, id, &results.leaves);
         self.running_bytes[half as usize] -= bytes;
-        self.operations -= results.votes.len() as u64;
+        self.operations -= results.leaves.votes.len() as u64;
         self.rotation.on_finished(app, bytes);
         if self.batch_mut(id).finish_one() {
             self.complete.insert(id.block);

@@ -41,11 +41,12 @@ impl<A: Archive> Engine<A> {
 
     fn start(&mut self, id: ProgramId, program: &Program) -> io::Result<()> {
         let origin = Origin { home: self.backlog.home(id), sponsor: program.sponsor, tier: Tier::BestEffort };
-        let mut results = PartialManifest::default();
+        let mut results = PartialManifest::new(id.block);
         for computation in &program.computations {
             let entry = Entry::BestEffort { program: id, index: results.next_index() };
             results.push(computation.result, self.admit(computation, origin, Some(entry))?);
         }
+        results.forget_proved_repeats(&self.archive)?;
         self.backlog.start(&mut self.archive, id, program, results);
         Ok(())
     }

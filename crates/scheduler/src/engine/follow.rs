@@ -11,7 +11,7 @@ use crate::{
     Archive, Home, Record, Row,
     blocks::OpenBatch,
     graph::{Entry, Node, Priority, Rank},
-    manifest::PartialManifest,
+    manifest::{PartialManifest, Resolved},
 };
 
 /// Where an operation comes from, and whether it is paid for.
@@ -45,7 +45,7 @@ impl<A: Archive> Engine<A> {
             self.blocks.open.entry(recorded).and_modify(|open| open.was_recorded = true);
         }
 
-        let (mut manifest, mut listed) = (PartialManifest::default(), HashSet::<Handle>::default());
+        let (mut manifest, mut listed) = (PartialManifest::new(block.number), HashSet::<Handle>::default());
         for program in covered(block) {
             self.queue.sponsors.charge(program.sponsor, self.work_us(program));
             self.promote(&program.builds_on, program.sponsor)?;
@@ -70,7 +70,7 @@ impl<A: Archive> Engine<A> {
         Computation { result: handle, operation }: &Computation,
         Origin { home, sponsor, tier }: Origin,
         entry: Option<Entry>,
-    ) -> io::Result<Option<Digest>> {
+    ) -> io::Result<Option<Resolved>> {
         let (handle, mut may_be_ready) = (*handle, true);
         if let Some(node) = self.graph.get_mut(handle) {
             node.entries.extend(entry);
@@ -80,8 +80,8 @@ impl<A: Archive> Engine<A> {
                 node.home = home;
                 self.graph.rewrite(handle, operation.clone());
             }
-        } else if let Some(digest) = self.claim_row(handle, home)? {
-            return Ok(Some(digest));
+        } else if let Some(resolved) = self.claim_row(handle, home)? {
+            return Ok(Some(resolved));
         } else {
             self.next_position += 1;
             let deepest = operation.operands().map(|operand| self.graph.depth(operand)).max();
@@ -117,13 +117,13 @@ impl<A: Archive> Engine<A> {
     }
 
     /// Returns a computed handle's digest, and sees to it that its row lives at least as long as `home`.
-    pub(super) fn claim_row(&mut self, handle: Handle, home: Home) -> io::Result<Option<Digest>> {
+    pub(super) fn claim_row(&mut self, handle: Handle, home: Home) -> io::Result<Option<Resolved>> {
         let Some(row) = self.archive.row(handle)? else { return Ok(None) };
-        let digest = Digest::of(&row.ciphertext);
+        let (digest, listed_in) = (Digest::of(&row.ciphertext), row.listed_in);
         if row.home != home && (home.number < row.home.number || !self.blocks.is_canonical(row.home)) {
             self.archive.put_row(handle, Row { home, ..row });
         }
-        Ok(Some(digest))
+        Ok(Some(Resolved { digest, listed_in }))
     }
 
     /// Whatever depends on a block's handles is in that block or a newer one, so nothing is left dangling.

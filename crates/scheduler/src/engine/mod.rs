@@ -19,7 +19,7 @@ use veilpay_protocol::{B256, BatchId, Digest, Handle, ProgramId, Tier, Vote, wir
 use crate::{
     Archive, Capacity, CompleteBatch, Gap, JobId, Policy,
     backlog::Backlog,
-    blocks::Blocks,
+    blocks::{Blocks, OpenBatch},
     graph::{Graph, Priority},
     queue::Queue,
 };
@@ -77,7 +77,8 @@ pub struct Engine<A> {
     next_position: u64,
     next_job: JobId,
     votes: Vec<Vote>,
-    complete: Vec<CompleteBatch>,
+    /// Covered batches that are final and computed, and not saved yet.
+    closed: Vec<OpenBatch>,
     counters: Counters,
 }
 
@@ -106,7 +107,7 @@ impl<A: Archive> Engine<A> {
             next_position: 0,
             next_job: 0,
             votes: Vec::new(),
-            complete: Vec::new(),
+            closed: Vec::new(),
             counters: Counters::default(),
         })
     }
@@ -133,11 +134,15 @@ impl<A: Archive> Engine<A> {
 
     /// The covered batches that were completed since the last call, and at most one best-effort batch.
     pub fn take_complete(&mut self) -> io::Result<Vec<CompleteBatch>> {
+        let save = |OpenBatch { block, manifest, .. }| {
+            CompleteBatch::save(&mut self.archive, block, Tier::Covered, manifest.leaves)
+        };
+        let mut complete = self.closed.drain(..).map(save).collect::<io::Result<Vec<_>>>()?;
         if let Some(batch) = self.backlog.take_complete(&mut self.archive)? {
             self.forget_promoted(batch.block.number);
-            self.complete.push(batch);
+            complete.push(batch);
         }
-        Ok(std::mem::take(&mut self.complete))
+        Ok(complete)
     }
 
     pub fn archive(&self) -> &A {
@@ -209,9 +214,7 @@ impl<A: Archive> Engine<A> {
     fn complete_if_done(&mut self, block: u64) {
         if let Some(open) = self.blocks.close(block) {
             self.discard(&open.partial_sums);
-            let batch =
-                CompleteBatch::save(&mut self.archive, open.block, Tier::Covered, open.manifest.votes);
-            self.complete.push(batch);
+            self.closed.push(open);
         }
     }
 

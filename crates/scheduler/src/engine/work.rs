@@ -11,6 +11,7 @@ use crate::{
     Archive, Computed, Job, JobId, Row, Step,
     archive::lost,
     graph::{Entry, Node},
+    manifest::Resolved,
     policy::CostClass,
     queue::Line,
     shortcut::is_partial_sum,
@@ -154,12 +155,12 @@ impl<A: Archive> Engine<A> {
         if is_partial_sum(handle) {
             self.partial_sums.insert(handle, ciphertext);
         } else {
-            let digest = Digest::of(&ciphertext);
+            let (digest, listed_in) = (Digest::of(&ciphertext), home.number);
             let rejected = cost == CostClass::Input && ciphertext.iter().all(|&byte| byte == 0);
-            self.archive.put_row(handle, Row { home, rejected, ciphertext });
+            self.archive.put_row(handle, Row { home, listed_in, rejected, ciphertext });
             if let Some(node) = &node {
                 self.votes.extend((node.requested || node.marked).then_some(Vote { handle, digest }));
-                node.entries.iter().for_each(|&entry| self.fill(entry, digest));
+                node.entries.iter().for_each(|&entry| self.fill(entry, Resolved { digest, listed_in }));
             }
         }
         let dependents = node.iter().flat_map(|node| &node.dependents);
@@ -169,16 +170,16 @@ impl<A: Archive> Engine<A> {
         Some(self.capacity.costs.of_class_us(cost))
     }
 
-    fn fill(&mut self, entry: Entry, digest: Digest) {
+    fn fill(&mut self, entry: Entry, resolved: Resolved) {
         match entry {
             Entry::Covered { block, index } => {
                 let open =
                     self.blocks.open.get_mut(&block).expect("a batch is open while an entry is missing");
-                open.manifest.fill(index, digest);
+                open.manifest.fill(index, resolved);
                 self.complete_if_done(block);
             }
             Entry::BestEffort { program, index } => {
-                self.backlog.fill(&mut self.archive, program, index, digest)
+                self.backlog.fill(&mut self.archive, program, index, resolved)
             }
         }
     }

@@ -3,12 +3,12 @@
 //! The ledger records best-effort batches whenever it likes, as if the others had finished them and then lost
 //! their disks. `HISTORIES=100000` plays more of them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use veilpay_protocol::{B256, BatchId, Event, Handle, Operation, Program, Tier};
-use veilpay_scheduler::{Job, MemoryArchive, Policy, ROOTS, plain};
+use veilpay_scheduler::{Job, MemoryArchive, Policy, ROOTS, batches_listing, plain};
 
 use crate::rig::Rig;
 
@@ -126,8 +126,18 @@ impl History {
         self.rig.replay(self.rig.engine.archive().clone(), settled);
     }
 
+    /// Whatever else is unfinished, each handle of a complete batch can be proved.
     fn take_complete(&mut self) {
         self.rig.take_complete();
+        let archive = self.rig.engine.archive();
+        let mut complete = self.batches(self.rig.finalized);
+        complete.retain(|&batch| self.is_complete(batch));
+        let listed: HashSet<_> =
+            complete.iter().flat_map(|&it| self.handles(it).map(move |handle| (it, handle))).collect();
+        for &(batch, handle) in &listed {
+            let proves = |batch| listed.contains(&(batch, handle));
+            assert!(batches_listing(archive, handle).unwrap().into_iter().any(proves), "no proof in {batch}");
+        }
     }
 
     fn batches(&self, through: usize) -> Vec<BatchId> {
