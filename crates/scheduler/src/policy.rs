@@ -60,7 +60,8 @@ pub struct Policy {
     pub ageing_s: u64,
     /// So does a requested handle that its contract did not mark.
     pub request_delay_s: u64,
-    /// An unmarked request is put back further, by this many times as long as it would keep all slots busy.
+    /// An unmarked request is put back further, by this many seconds for each core-second that it needs. An
+    /// operator's slots play no part, so that large and small operators put it in the same place.
     pub patience: u64,
     /// A shortcut must promise to be this many times as fast.
     pub least_speedup: u64,
@@ -93,7 +94,7 @@ impl Default for Policy {
         Self {
             ageing_s: 1800,
             request_delay_s: 600,
-            patience: 1500,
+            patience: 16,
             least_speedup: 2,
             small_sponsor_ms: 100,
             small_sponsors_percent: 25,

@@ -102,10 +102,8 @@ impl<A: Archive> Engine<A> {
             (_, false) => (Priority::Marked, self.policy.ageing_s - self.policy.request_delay_s / 2),
         };
         let (mut due_s, is_sum) = (node.covered_at_s + delay_s, node.depth > LEAST_DEPTH_OF_SUM);
-        let loads_us = |engine: &Self| {
-            [Priority::Marked, Priority::Requested]
-                .map(|least| engine.graph.work_us(least) / engine.capacity.slots.max(1))
-        };
+        let loads_us =
+            |engine: &Self| [Priority::Marked, Priority::Requested].map(|it| engine.graph.work_us(it));
         let before_us = loads_us(self);
         let raised = self.graph.raise_with_operands(handle, priority);
         if priority == Priority::Requested {
@@ -114,7 +112,7 @@ impl<A: Archive> Engine<A> {
             // However costly, it stays well ahead of the work that nobody asked for.
             due_s += (self.policy.patience * if is_sum { all_us } else { own_us } / 1_000_000)
                 .min(self.policy.request_delay_s);
-            if is_sum && own_us <= self.policy.escalate_up_to_ms * 1000 {
+            if is_sum && own_us <= self.capacity.slots * self.policy.escalate_up_to_ms * 1000 {
                 self.escalations.push_back((self.head + self.policy.escalate_after_blocks, handle));
             }
         }

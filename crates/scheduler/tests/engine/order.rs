@@ -69,12 +69,12 @@ fn a_failed_job_is_handed_out_again_and_its_late_result_counts_once() {
 
 #[test]
 fn a_sum_is_not_put_back_for_terms_that_its_own_block_asks_for_too() {
-    let mut rig = Rig::with_policy(1, Policy { patience: 40, ..Policy::default() });
+    let mut rig = Rig::new(1);
     let terms = rig.products(1, 100);
     let sum = terms[1..].iter().fold(terms[0], |sum, &term| rig.emit(1, Operation::Add(sum, term)));
     rig.request(sum);
     terms.iter().for_each(|&term| rig.request(term));
-    // Its own half second of additions puts it back by 20 s. With the terms it would be 140 s.
+    // Its own half second of additions puts it back by 8 s. With the terms it would be 56 s.
     rig.commit_empty(30);
     requested_products(&mut rig, 1, 1000);
     rig.commit();
