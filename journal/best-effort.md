@@ -45,7 +45,7 @@ on, so the operator needs no index from handles to waiting work. The first sketc
   reorganization. The price is that work without quota starts six blocks late; its answer could not have been released sooner anyway.
 - **Each block has two checkpoints,** one for each tier. A restart resumes after the last block whose *covered* checkpoint is final.
 - **Memory holds one bit for each waiting program,** and a window of 32 MB that is being computed.
-- **The window is filled from two sources in turn.** The oldest program can always start, which is why everything resolves. But in
+- **The window is filled from two sources in turn.** The oldest program can always start, which is why everything resolves ([at first it could not](best-effort-window.md)). But in
   ledger order alone, one serial chain keeps one slot busy and all other work without quota behind it, for hours. So each contract's oldest
   program also gets a turn. That second order is only a hint, held in memory and bounded, and is rebuilt from disk after a restart.
   Keeping it on disk was the first idea. A queue in a log-structured store has to skip the tombstones of all that it has served.

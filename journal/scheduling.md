@@ -41,7 +41,7 @@ has lost a quarter of its machines is exactly when the order matters, so the lan
 
 **Totals crowded out payslips.** The first lane gave 36.6 s on `overload`, above the limit of 35. A firm's totals are
 17% more work, arriving just when its payslips are waiting. Now a request is put back by 40 times as long as it would
-keep all slots busy (`patience`). A payslip is not moved at all, and with no backlog nothing is. The price is paid by
+keep all slots busy (`patience`, [since counted in core-seconds](best-effort-window.md#patience-in-core-seconds)). A payslip is not moved at all, and with no backlog nothing is. The price is paid by
 the largest firms' totals:
 
 | `patience`, whole payday, 96 slots | 8 | 20 | 40 | 60 |
