@@ -6,8 +6,10 @@ struct SignedRequest {
     bytes32[] handles;
     bytes32 publicKey;
     uint64 expiry;
-    bytes signature;
     bytes32[][] grants;
+    bool viaLedger;
+    bool isFolded;
+    bytes signature;
 }
 
 interface IDecryption {

@@ -18,12 +18,12 @@ export const KEY_NODES = 13
 export const THRESHOLD = 9
 
 const signedRequest =
-  'struct SignedRequest { address reader; bytes32[] handles; bytes32 publicKey; uint64 expiry; bytes signature; bytes32[][] grants; }'
+  'struct SignedRequest { address reader; bytes32[] handles; bytes32 publicKey; uint64 expiry; bytes32[][] grants; bool viaLedger; bool isFolded; bytes signature; }'
 
 export const networkAbi = parseAbi([
   'struct Grantor { address account; bool hasQuota; }',
   'event ProgramRan(address app, address sponsor, uint64 id, uint64[] buildsOn, bytes code, bytes operands, bytes[] inputs, bytes results)',
-  'event Requested(bytes32 indexed id, address reader, bytes32 publicKey, bool isPublic, bytes32[] handles, Grantor[] grantors)',
+  'event Requested(bytes32 indexed id, address reader, bytes32 publicKey, bool isPublic, bytes32[] handles, Grantor[] grantors, bool isFolded)',
   'event Denied(bytes32 indexed id, address reader, uint8 reason)',
   'event Recorded(uint64 indexed batch, bytes32 root)',
   'struct SignedCheckpoint { uint64 batch; bytes32 root; bytes signatures; }',
@@ -147,7 +147,10 @@ export function rootOf(manifest: Vote[]): Hex {
 }
 
 const MESSAGES = {
-  Request: ['decryption', 'address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry'],
+  Request: [
+    'decryption',
+    'address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry,bytes32[][] grants,bool viaLedger,bool isFolded',
+  ],
   Plaintext: ['decryption', 'bytes32 handle,int256 value'],
   Answer: ['decryption', 'bytes32 request,uint64 block,bytes32 contents'],
   Credential: ['committees', 'address callee,uint64 expiry'],

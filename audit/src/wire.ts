@@ -31,6 +31,7 @@ const mapped = <A, B>(inner: Codec<A>, to: (a: A) => B, from: (b: B) => A): Code
 })
 
 const number = mapped<bigint, number>(varint, Number, BigInt)
+const flag = mapped<number, boolean>(byte, Boolean, Number)
 const zigzag = mapped<bigint, bigint>(
   varint,
   (n) => (n % 2n ? -(n + 1n) / 2n : n / 2n),
@@ -93,8 +94,10 @@ const signedRequest = struct({
   handles,
   publicKey: bytes,
   expiry: varint,
-  signature: bytes,
   grants: list(handles),
+  viaLedger: flag,
+  isFolded: flag,
+  signature: bytes,
 })
 export type SignedRequest = ReturnType<typeof signedRequest.read>
 export type Answer = ReturnType<typeof answer.read>

@@ -20,12 +20,15 @@ contract Decryption {
         bytes32 publicKey;
         /// @dev The last Unix second at which the request may enter a block.
         uint64 expiry;
+        /// @dev The lists of the permanent grants that the request relies on.
+        bytes32[][] grants;
+        /// @dev The request must come here, even if key nodes could answer it directly.
+        bool viaLedger;
+        /// @dev Key nodes fold each value's high limbs into one before they decrypt.
+        bool isFolded;
         /// @dev On this request. Or on a `RequestPair`, so that a wallet asks once for two: then it
         /// is followed by this request's place in the pair (0 or 1) and the other's struct hash.
         bytes signature;
-        /// @dev The lists of the permanent grants that the request relies on. They are not signed:
-        /// they can only show a right that the reader has.
-        bytes32[][] grants;
     }
 
     /// @dev What `Executor.accessOf` is asked.
@@ -43,11 +46,14 @@ contract Decryption {
         Malformed
     }
 
-    bytes32 private constant REQUEST_TYPE =
-        keccak256("Request(address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry)");
+    bytes32 private constant REQUEST_TYPE = keccak256(
+        "Request(address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry,"
+        "bytes32[][] grants,bool viaLedger,bool isFolded)"
+    );
     bytes32 private constant PAIR_TYPE = keccak256(
         "RequestPair(Request first,Request second)"
-        "Request(address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry)"
+        "Request(address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry,"
+        "bytes32[][] grants,bool viaLedger,bool isFolded)"
     );
     uint256 private constant PAIR_SIGNATURE_LENGTH = Signatures.LENGTH + 1 + 32;
     bytes32 private constant PLAINTEXT_TYPE = keccak256("Plaintext(bytes32 handle,int256 value)");
@@ -64,10 +70,10 @@ contract Decryption {
         bytes32 publicKey,
         bool isPublic,
         bytes32[] handles,
-        Quotas.Grantor[] grantors
+        Quotas.Grantor[] grantors,
+        bool isFolded
     );
-    /// @dev Says nothing final about `id`: anyone can bring it with a bad signature, without its
-    /// lists, or too early.
+    /// @dev Says nothing final about `id`: anyone can bring it with a bad signature, or too early.
     event Denied(bytes32 indexed id, address reader, Refusal reason);
 
     constructor(Executor executor_, Committees committees_) {
@@ -80,10 +86,11 @@ contract Decryption {
     function submit(SignedRequest[] calldata requests) external {
         for (uint256 i; i < requests.length; ++i) {
             SignedRequest calldata request = requests[i];
-            bytes32 id = Signatures.digest(_structHash(request));
+            bytes32 structHash = _structHash(request);
+            bytes32 id = Signatures.digest(structHash);
             if (requestedAt[id] != 0) continue;
 
-            (Refusal refusal, ReadAccess.Access memory access) = _judge(id, request);
+            (Refusal refusal, ReadAccess.Access memory access) = _judge(structHash, request);
             if (refusal != Refusal.None) {
                 emit Denied(id, request.reader, refusal);
                 continue;
@@ -95,7 +102,8 @@ contract Decryption {
                 request.publicKey,
                 access.isPublic,
                 request.handles,
-                access.grantors
+                access.grantors,
+                request.isFolded
             );
         }
     }
@@ -123,27 +131,48 @@ contract Decryption {
     }
 
     function _structHash(SignedRequest calldata request) private pure returns (bytes32) {
-        bytes32 handlesHash = keccak256(abi.encodePacked(request.handles));
+        bytes32[] memory lists = new bytes32[](request.grants.length);
+        for (uint256 i; i < lists.length; ++i) {
+            lists[i] = _hashOf(request.grants[i]);
+        }
         return keccak256(
-            abi.encode(REQUEST_TYPE, request.reader, handlesHash, request.publicKey, request.expiry)
+            abi.encode(
+                REQUEST_TYPE,
+                request.reader,
+                _hashOf(request.handles),
+                request.publicKey,
+                request.expiry,
+                keccak256(abi.encodePacked(lists)),
+                request.viaLedger,
+                request.isFolded
+            )
         );
     }
 
+    function _hashOf(bytes32[] calldata list) private pure returns (bytes32) {
+        return keccak256(abi.encodePacked(list));
+    }
+
     /// @dev The zero address if the signature is in no valid form.
-    function _signerOf(bytes32 id, SignedRequest calldata request) private view returns (address) {
-        bytes calldata signature = request.signature;
-        if (signature.length != PAIR_SIGNATURE_LENGTH) return Signatures.signer(id, signature);
+    function _signerOf(bytes32 structHash, bytes calldata signature)
+        private
+        view
+        returns (address)
+    {
+        if (signature.length != PAIR_SIGNATURE_LENGTH) {
+            return Signatures.signer(Signatures.digest(structHash), signature);
+        }
 
         uint8 place = uint8(signature[Signatures.LENGTH]);
         if (place > 1) return address(0);
         bytes32[2] memory pair;
-        pair[place] = _structHash(request);
+        pair[place] = structHash;
         pair[1 - place] = bytes32(signature[Signatures.LENGTH + 1:]);
         bytes32 digest = Signatures.digest(keccak256(abi.encode(PAIR_TYPE, pair)));
         return Signatures.signer(digest, signature[:Signatures.LENGTH]);
     }
 
-    function _judge(bytes32 id, SignedRequest calldata request)
+    function _judge(bytes32 structHash, SignedRequest calldata request)
         private
         view
         returns (Refusal, ReadAccess.Access memory access)
@@ -151,7 +180,7 @@ contract Decryption {
         if (!Reads.isWellFormed(request.handles, request.grants)) {
             return (Refusal.Malformed, access);
         }
-        address signer = _signerOf(id, request);
+        address signer = _signerOf(structHash, request.signature);
         if (signer == address(0) || signer != request.reader) return (Refusal.Forged, access);
         if (block.timestamp > request.expiry) return (Refusal.Expired, access);
         access = executor.accessOf(request.reader, request.handles, request.grants);

@@ -7,6 +7,7 @@ import {eint} from "../src/Veil.sol";
 import {Quotas} from "../src/executor/Quotas.sol";
 import {ReadAccess} from "../src/executor/ReadAccess.sol";
 import {Network} from "./support/Network.sol";
+import {Requests} from "./support/Requests.sol";
 import {Vm, vm} from "./support/Test.sol";
 
 contract DecryptionTest is Network {
@@ -62,6 +63,27 @@ contract DecryptionTest is Network {
         _assertOutcome(request, Decryption.Refusal.Forged);
     }
 
+    function test_aGatewayCannotChangeTheListsTheWayOrTheFold() public {
+        Decryption.SignedRequest memory request = _request(READER_KEY, readable, readable);
+        request.grants = _fullLists(1);
+        _assertOutcome(request, Decryption.Refusal.Forged);
+        request = _request(READER_KEY, readable, readable);
+        request.viaLedger = true;
+        _assertOutcome(request, Decryption.Refusal.Forged);
+        (request.viaLedger, request.isFolded) = (false, false);
+        _assertOutcome(request, Decryption.Refusal.Forged);
+    }
+
+    function testFuzz_theEventTellsKeyNodesOfTheFold(bool isFolded) public {
+        Decryption.SignedRequest memory request = _request(READER_KEY, readable, readable);
+        request.isFolded = isFolded;
+        request.signature = _sign(READER_KEY, _id(request));
+        (,,,,, bool told) = abi.decode(
+            _submit(request)[0].data, (address, bytes32, bool, bytes32[], Quotas.Grantor[], bool)
+        );
+        vm.assertTrue(told == isFolded);
+    }
+
     function testFuzz_aForgeryDoesNotUseUpTheId(bytes memory signature) public {
         Decryption.SignedRequest memory request = _request(READER_KEY, readable, readable);
         bytes memory genuine = request.signature;
@@ -78,12 +100,8 @@ contract DecryptionTest is Network {
             requests[i] = _request(READER_KEY, readable, readable);
             requests[i].publicKey = bytes32(i);
         }
-        bytes32[2] memory hashes = [_structHash(requests[0]), _structHash(requests[1])];
-        bytes32 pairType = keccak256(
-            "RequestPair(Request first,Request second)"
-            "Request(address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry)"
-        );
-        bytes32 pair = keccak256(abi.encode(pairType, hashes[0], hashes[1]));
+        bytes32[2] memory hashes = [Requests.hashOf(requests[0]), Requests.hashOf(requests[1])];
+        bytes32 pair = keccak256(abi.encode(Requests.PAIR_TYPE, hashes[0], hashes[1]));
         bytes memory signature = _sign(READER_KEY, _digest(address(decryption), pair));
 
         for (uint8 i; i < 3; ++i) {
@@ -130,9 +148,9 @@ contract DecryptionTest is Network {
         executor.allowReadForever(list, vm.addr(READER_KEY));
         Decryption.SignedRequest memory request = _request(READER_KEY, readable, secret);
         _assertOutcome(request, Decryption.Refusal.NotAllowed);
-        // The lists are not signed, and bringing the request without them did not use up its id.
         request.grants = new bytes32[][](1);
         request.grants[0] = list;
+        request.signature = _sign(READER_KEY, _id(request));
         _assertOutcome(request, Decryption.Refusal.None);
     }
 
@@ -145,6 +163,7 @@ contract DecryptionTest is Network {
         request.grants = _fullLists(33);
         _assertOutcome(request, Decryption.Refusal.Malformed);
         request.grants = _fullLists(32);
+        request.signature = _sign(READER_KEY, _id(request));
         _assertOutcome(request, Decryption.Refusal.None);
     }
 
@@ -232,25 +251,14 @@ contract DecryptionTest is Network {
         returns (Decryption.SignedRequest memory request)
     {
         request = Decryption.SignedRequest(
-            vm.addr(key), new bytes32[](2), "one-time", 100, "", new bytes32[][](0)
+            vm.addr(key), new bytes32[](2), "one-time", 100, new bytes32[][](0), false, true, ""
         );
         (request.handles[0], request.handles[1]) = (first, second);
         request.signature = _sign(key, _id(request));
     }
 
     function _id(Decryption.SignedRequest memory request) private view returns (bytes32) {
-        return _digest(address(decryption), _structHash(request));
-    }
-
-    function _structHash(Decryption.SignedRequest memory request) private pure returns (bytes32) {
-        bytes memory message = abi.encode(
-            keccak256("Request(address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry)"),
-            request.reader,
-            keccak256(abi.encodePacked(request.handles)),
-            request.publicKey,
-            request.expiry
-        );
-        return keccak256(message);
+        return _digest(address(decryption), Requests.hashOf(request));
     }
 
     function _fullLists(uint256 count) private pure returns (bytes32[][] memory lists) {

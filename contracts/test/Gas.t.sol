@@ -5,6 +5,7 @@ import {Decryption} from "../src/Decryption.sol";
 import {eint} from "../src/Veil.sol";
 import {Staff} from "../src/apps/payroll/Staff.sol";
 import {Firm} from "./support/Firm.sol";
+import {Requests} from "./support/Requests.sol";
 import {vm} from "./support/Test.sol";
 
 /// @dev Whole transactions, with their calldata and before refunds, on a network with a registrar.
@@ -115,20 +116,9 @@ contract GasTest is Firm {
             request.handles[i] = list[list.length - 1];
             if (listed != 0) request.grants[i] = list;
         }
-        bytes memory message = abi.encode(
-            keccak256("Request(address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry)"),
-            request.reader,
-            keccak256(abi.encodePacked(request.handles)),
-            request.publicKey,
-            request.expiry
-        );
-        bytes32 id = _digest(address(decryption), keccak256(message));
+        bytes32 id = _digest(address(decryption), Requests.hashOf(request));
         // The signature on a pair is the dearer kind.
-        bytes32 pairType = keccak256(
-            "RequestPair(Request first,Request second)"
-            "Request(address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry)"
-        );
-        bytes32 pair = keccak256(abi.encode(pairType, id, keccak256(message)));
+        bytes32 pair = keccak256(abi.encode(Requests.PAIR_TYPE, id, Requests.hashOf(request)));
         request.signature =
             abi.encodePacked(_sign(1, _digest(address(decryption), pair)), uint8(1), id);
         decryption.submit(batch);

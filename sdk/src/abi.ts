@@ -11,7 +11,7 @@ export const decryptionAbi = parseAbi([
   'function mayRead(Read[] reads) view returns (Access[] answers)',
   'function requestedAt(bytes32 id) view returns (uint64 blockNumber)',
   'function checkSignatures(bytes32 handle, int256 value, bytes signatures) view',
-  'event Requested(bytes32 indexed id, address reader, bytes32 publicKey, bool isPublic, bytes32[] handles, Grantor[] grantors)',
+  'event Requested(bytes32 indexed id, address reader, bytes32 publicKey, bool isPublic, bytes32[] handles, Grantor[] grantors, bool isFolded)',
 ])
 
 export const executorAbi = parseAbi([

@@ -47,7 +47,7 @@ export function neededGrants(handles: List, lists: readonly List[]): Handle[][] 
  */
 export async function findGrants(
   { ledger, network }: Context,
-  { request: { reader, handles }, grants }: SignedRequest,
+  { request: { reader, handles, grants } }: SignedRequest,
   signal: AbortSignal,
 ): Promise<Handle[][] | undefined> {
   const grantedIn = async (fromBlock: bigint, toBlock: bigint) => {

@@ -16,15 +16,16 @@ import { at } from './cipher/group.ts'
 import { generateSealingKey, type SealingKey } from './cipher/seal.ts'
 import type { Context } from './context.ts'
 import type { SignedRequest } from './gateway/api.ts'
-import { neededGrants } from './grants.ts'
-import type { Handle } from './handle.ts'
 import { decryptionDomain } from './network.ts'
 
 export const MAX_REQUEST_HANDLES = 32
 /** Long enough to find the wallet. A request that is in a block by then does not expire. */
 const LIFETIME_S = 600
 
-export type Request = { id: Hex; signed: SignedRequest; key: SealingKey; knowsGrants: boolean }
+export type Request = { id: Hex; signed: SignedRequest; key: SealingKey }
+
+/** What a request is for, and how it is to be served. The reader signs all of it. */
+export type Terms = Pick<SignedRequest['request'], 'handles' | 'grants' | 'via' | 'fold'>
 
 const types = {
   Request: [
@@ -32,6 +33,9 @@ const types = {
     { name: 'handles', type: 'bytes32[]' },
     { name: 'publicKey', type: 'bytes32' },
     { name: 'expiry', type: 'uint64' },
+    { name: 'grants', type: 'bytes32[][]' },
+    { name: 'viaLedger', type: 'bool' },
+    { name: 'isFolded', type: 'bool' },
   ],
 } as const
 
@@ -47,20 +51,27 @@ const pairTypes = {
 export async function signRequests(
   { client, network }: Context,
   account: Account,
-  batches: readonly Handle[][],
-  lists?: readonly (readonly Handle[])[],
+  batches: readonly Terms[],
 ): Promise<Request[]> {
   const [domain, reader] = [decryptionDomain(network), account.address]
   const expiry = Math.floor(Date.now() / 1000) + LIFETIME_S
-  const drafts = batches.map((handles) => {
+  const drafts = batches.map((terms) => {
     const key = generateSealingKey()
     const message = {
       reader,
-      handles,
+      handles: terms.handles,
       publicKey: bytesToHex(key.publicKey),
       expiry: BigInt(expiry),
+      grants: terms.grants,
+      viaLedger: terms.via === 'ledger',
+      isFolded: terms.fold === 'high',
     }
-    return { key, message, typedData: { domain, types, primaryType: 'Request', message } as const }
+    return {
+      key,
+      terms,
+      message,
+      typedData: { domain, types, primaryType: 'Request', message } as const,
+    }
   })
 
   const [first, second] = [at(drafts, 0), drafts[1]]
@@ -80,14 +91,12 @@ export async function signRequests(
     return concat([signature, numberToHex(place, { size: 1 }), other])
   }
 
-  return drafts.map(({ key, typedData, message: { handles, publicKey } }, place) => ({
+  return drafts.map(({ key, terms, typedData, message: { publicKey } }, place) => ({
     id: hashTypedData(typedData),
     key,
-    knowsGrants: lists !== undefined,
     signed: {
-      request: { reader, handles, public_key: publicKey, expiry },
+      request: { ...terms, reader, public_key: publicKey, expiry },
       signature: second ? inPair(place) : signature,
-      grants: neededGrants(handles, lists ?? []),
     },
   }))
 }

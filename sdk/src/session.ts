@@ -10,8 +10,6 @@ import { AccessDeniedError, RequestExpiredError, type VeilError } from './errors
 import { type DecryptReply, type Gateway, GatewayError, type SignedRequest } from './gateway/api.ts'
 import { hedge } from './gateway/hedge.ts'
 import type { Wait } from './gateway/wait.ts'
-import { findGrants } from './grants.ts'
-import type { Handle } from './handle.ts'
 import type { Progress, Stage } from './progress.ts'
 import type { Request } from './request.ts'
 
@@ -20,7 +18,7 @@ const LONGEST_POLL_MS = 9000
 const SHORTEST_POLL_MS = 100
 const CALL_GAP_MS = 50
 
-type Options = { report: (progress: Progress) => void; via?: 'ledger'; priority?: Priority }
+type Options = { report: (progress: Progress) => void; priority?: Priority }
 
 /** `seen` is the last stage that the gateway gave. */
 type Link = Source & { seen: DecryptReply['stage'] }
@@ -33,7 +31,6 @@ export class DecryptSession {
   /** Replies are taken one at a time, and none after the one that opens the request. */
   #absorbing: Promise<bigint[][] | undefined> = Promise.resolve(undefined)
   #isOpening = false
-  #search?: Promise<Handle[][] | undefined>
 
   constructor(
     private readonly context: Context,
@@ -63,7 +60,6 @@ export class DecryptSession {
     if (opened) return { result: opened }
 
     const link = this.#linkOf(gateway)
-    const sent = { ...this.request.signed }
     const { have, need } = this.collector.wanted()
     // Whoever leaves key nodes out must hear soon if the rest are too few.
     const wantsNews = this.wait.isWatched || link.spoiled.size > 0
@@ -72,8 +68,7 @@ export class DecryptSession {
     let reply: DecryptReply
     try {
       reply = await gateway.decrypt({
-        ...sent,
-        via: this.options.via,
+        ...this.request.signed,
         standby: standby(),
         have: [...new Set([...have, ...link.spoiled])],
         need,
@@ -81,8 +76,8 @@ export class DecryptSession {
         wait_ms: Math.round(waitMs),
       })
     } catch (error) {
-      await this.#overcome(error, sent)
-      return { stage: 'queued' }
+      const { id, signed } = this.request
+      throw (await confirmRefusal(this.context, id, signed, error).catch(() => undefined)) ?? error
     }
 
     this.#absorbing = this.#absorbing.then((opened) => opened ?? this.#absorb(reply, link))
@@ -114,31 +109,13 @@ export class DecryptSession {
     this.#isOpening = opened !== undefined
     return opened
   }
-
-  /** Throws, unless all that the request lacked were lists of grants, and it has them now. */
-  async #overcome(error: unknown, sent: SignedRequest) {
-    const { context, request, wait } = this
-    const refusal = await confirmRefusal(context, request.id, sent, error).catch(() => undefined)
-    if (!(refusal instanceof AccessDeniedError) || request.knowsGrants) throw refusal ?? error
-    if (sent.grants !== request.signed.grants) return
-
-    this.#search ??= findGrants(context, sent, wait.signal).finally(() => {
-      this.#search = undefined
-    })
-    const grants = await this.#search.catch(() => {
-      throw error
-    })
-    if (!grants) throw refusal
-    if (`${grants}` === `${sent.grants}`) throw error
-    request.signed.grants = grants
-  }
 }
 
 /** A gateway's refusal ends a request only if the ledger bears it out. */
 async function confirmRefusal(
   { ledger, network }: Context,
   id: Request['id'],
-  { request, grants }: SignedRequest,
+  { request }: SignedRequest,
   error: unknown,
 ): Promise<VeilError | undefined> {
   const problem = error instanceof GatewayError && error.problem
@@ -154,7 +131,7 @@ async function confirmRefusal(
       readContract(ledger, {
         ...contract,
         functionName: 'mayRead',
-        args: [[{ reader: request.reader, handles: request.handles, grants }]],
+        args: [[{ reader: request.reader, handles: request.handles, grants: request.grants }]],
       }),
     ),
   ])

@@ -263,11 +263,15 @@ export class Load {
     const secret = handleOf(network, Op.add, this.#base, handleOf(network, Op.constant, word(salt)))
     const [reader, forger] = dice.sample(this.#readers.slice(1), 2) as [Account, Account]
     const key = x25519.keygen()
+    const handles = flaw === 'greedy' ? [secret, this.#base] : [secret]
     const message = {
       reader: reader.address,
-      handles: flaw === 'greedy' ? [secret, this.#base] : [secret],
+      handles,
       publicKey: hex(key.publicKey),
       expiry: BigInt(Math.floor(Date.now() / 1000) + (flaw === 'expired' ? -600 : 3600)),
+      grants: [handles],
+      viaLedger: false,
+      isFolded: true,
     }
     const request = typed(network, 'Request', message)
     const id = hashTypedData(request)
@@ -282,10 +286,10 @@ export class Load {
     this.record.fresh.push({ handle: secret, ms: now() })
     this.readers.keys.set(id, message.publicKey)
     this.intruder.own(id, key, isPublic)
-    this.intruder.show(id, { ...message, signature, grants: [message.handles] })
+    this.intruder.show(id, { ...message, signature })
     return {
       id,
-      args: (steps: number[]) => [this.#base, salt, steps, [{ ...message, signature, grants: [] }]],
+      args: (steps: number[]) => [this.#base, salt, steps, [{ ...message, signature }]],
     }
   }
 }

@@ -121,22 +121,24 @@ export class Readers {
   }
 
   async #tap(read: Read, body: string, pending: Promise<Response>) {
-    const { signature, grants = [], ...call } = JSON.parse(body)
-    const { reader, handles, public_key: publicKey, expiry } = call.request
-    read.request ??= hashTypedData(
-      typed(this.record.network, 'Request', { reader, handles, publicKey, expiry }),
-    )
-    const { request } = read
-    this.record.requests[request] ??= { reader: lower(reader), handles, ms: now(), valid: true }
-    this.keys.set(request, publicKey)
-    this.onSigned(request, {
+    const { signature, ...call } = JSON.parse(body)
+    const { reader, handles, public_key: publicKey, expiry, grants, via, fold } = call.request
+    const [viaLedger, isFolded] = [via === 'ledger', fold === 'high']
+    const message = {
       reader,
       handles,
       publicKey,
       expiry: BigInt(expiry),
-      signature,
       grants,
-    })
+      viaLedger,
+      isFolded,
+    }
+    // A read that was denied for want of its lists is signed again, and has another id from then on.
+    const request = hashTypedData(typed(this.record.network, 'Request', message))
+    read.request = request
+    this.record.requests[request] ??= { reader: lower(reader), handles, ms: now(), valid: true }
+    this.keys.set(request, publicKey)
+    this.onSigned(request, { ...message, signature })
 
     const response = await pending
     const reply = await response.text()

@@ -18,7 +18,7 @@ const REVOKE = toEventSelector('Revoke(bytes32,address,address)')
 const GRANT = toEventSelector('Grant(bytes32,address,address)')
 const GRANT_FOREVER = toEventSelector('GrantForever(bytes32,address)')
 const REQUESTED = toEventSelector(
-  'Requested(bytes32,address,bytes32,bool,bytes32[],(address,bool)[])',
+  'Requested(bytes32,address,bytes32,bool,bytes32[],(address,bool)[],bool)',
 )
 
 const opened = ({ reads }: RunRecord) => must(reads.find(({ values }) => values))

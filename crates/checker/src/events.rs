@@ -25,7 +25,7 @@ static TOPICS: LazyLock<[B256; 8]> = LazyLock::new(|| {
         "Granted(bytes32,address,address,bool)",
         "Revoked(bytes32,address,address)",
         "MadePublic(bytes32)",
-        "Requested(bytes32,address,bytes32,bool,bytes32[],(address,bool)[])",
+        "Requested(bytes32,address,bytes32,bool,bytes32[],(address,bool)[],bool)",
         "Denied(bytes32,address,uint8)",
         "Recorded(uint64,bytes32)",
     ]

@@ -110,6 +110,9 @@ pub struct DirectRequest {
     pub handles: Vec<B256>,
     pub public_key: B256,
     pub expiry: u64,
+    pub grants: Vec<Vec<B256>>,
+    pub via_ledger: bool,
+    pub is_folded: bool,
     /// 65 bytes. For one of a pair, then its place and the other's struct hash.
     pub signature: Bytes,
 }

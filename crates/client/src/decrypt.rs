@@ -1,12 +1,16 @@
 //! Decryption for one reader.
 
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
-use tokio::time::Instant;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout_at};
 use veilpay_cipher::SealingKey;
-use veilpay_protocol::gateway::{OpenedShares, Via};
-use veilpay_protocol::{Digest, Handle, Identity, Request, RequestId, SignedRequest, needed_grants};
+use veilpay_protocol::gateway::OpenedShares;
+use veilpay_protocol::{
+    Digest, Fold, Handle, Identity, Request, RequestId, SignedRequest, Via, needed_grants,
+};
 
 use crate::collector::Opening;
 use crate::session::{DecryptSession, Progress, Query};
@@ -15,6 +19,8 @@ use crate::{Client, Error, Waiting};
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a signed request may still be put into a block, or answered directly. It also absorbs a wrong clock.
 const VALIDITY: Duration = Duration::from_secs(3600);
+/// Before a denied request is sent again as it was, because the search for its lists failed or found nothing new.
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// Verified plaintext.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,12 +42,19 @@ pub struct Opened {
     pub key_nodes: Vec<u8>,
 }
 
-/// A signed request that has not been sent yet. Await it.
+/// A request that has not been sent yet. Await it.
+///
+/// Its lists, way and fold are signed, so set them before asking for its [`id`](Self::id).
 #[must_use = "nothing is sent until this is awaited"]
 pub struct Decrypt {
     pub(crate) client: Client,
     pub(crate) timeout: Duration,
-    query: Query,
+    reader: Identity,
+    request: Request,
+    /// Signed when first needed, so that setting the options costs no signatures.
+    query: OnceLock<Query>,
+    /// Whether the caller has named the lists, so that none are looked for after a denial.
+    knows_grants: bool,
     key: SealingKey,
     on_progress: Option<Progress>,
 }
@@ -54,16 +67,17 @@ impl Client {
     pub fn decrypt(&self, reader: &Identity, handles: &[Handle]) -> Decrypt {
         let key = SealingKey::generate(&mut rand::thread_rng());
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let request = Request {
-            reader: reader.address(),
-            handles: handles.to_vec(),
-            public_key: key.public_key().into(),
-            expiry: (now + VALIDITY).as_secs(),
-        };
-        let id = request.id(self.network());
-        let signed = SignedRequest { signature: reader.sign(id).into(), request, grants: Vec::new() };
-        let query = Query { id, signed, knows_grants: false, via: None };
-        Decrypt { client: self.clone(), timeout: DEFAULT_TIMEOUT, query, key, on_progress: None }
+        let expiry = (now + VALIDITY).as_secs();
+        Decrypt {
+            client: self.clone(),
+            timeout: DEFAULT_TIMEOUT,
+            reader: reader.clone(),
+            request: Request::new(reader.address(), handles.to_vec(), key.public_key().into(), expiry),
+            query: OnceLock::new(),
+            knows_grants: false,
+            key,
+            on_progress: None,
+        }
     }
 }
 
@@ -78,25 +92,32 @@ impl IntoFuture for Decrypt {
 
 impl Decrypt {
     pub fn id(&self) -> RequestId {
-        self.query.id
+        self.query().id
     }
 
     /// For whoever would rather put the request on the ledger itself. Gateways then find it there.
     pub fn request(&self) -> &SignedRequest {
-        &self.query.signed
+        &self.query().signed
     }
 
     /// Names lists that the reader was granted for ever. Those that the request does not need are left out.
-    /// Unless this is called, a request that is denied looks for its lists on the ledger, and tries again.
+    /// Unless this is called, a request that is denied looks for its lists on the ledger, and is made again with
+    /// them, under another id.
     pub fn grants(mut self, lists: impl IntoIterator<Item = Vec<Handle>>) -> Self {
-        self.query.signed.grants = needed_grants(&self.query.signed.request.handles, lists);
-        self.query.knows_grants = true;
+        self.edit().grants = needed_grants(&self.request.handles, lists);
+        self.knows_grants = true;
         self
     }
 
     /// Has the request put on the ledger, which keeps a record of it, even if it could be answered directly.
     pub fn via_ledger(mut self) -> Self {
-        self.query.via = Some(Via::Ledger);
+        self.edit().via = Via::Ledger;
+        self
+    }
+
+    /// Has every limb decrypted by itself, which [`Client::encrypt_carries`] needs. It costs more.
+    pub fn unfolded(mut self) -> Self {
+        self.edit().fold = Fold::None;
         self
     }
 
@@ -110,13 +131,46 @@ impl Decrypt {
         Self { on_progress: Some(Box::new(report)), ..self }
     }
 
-    pub(crate) async fn run(self) -> Result<(Decrypted, Vec<OpenedShares>), Error> {
-        self.query.signed.check_sizes()?;
-        let id = self.id();
-        let session =
-            DecryptSession::new(&self.client, self.query, self.on_progress, deadline_in(self.timeout));
-        let Opening { values, shares } = session.run(self.key).await?;
-        Ok((Decrypted { id, values }, shares))
+    fn edit(&mut self) -> &mut Request {
+        self.query.take();
+        &mut self.request
+    }
+
+    fn query(&self) -> &Query {
+        self.query.get_or_init(|| {
+            let id = self.request.id(self.client.network());
+            let signature = self.reader.sign(id).into();
+            Query { id, signed: SignedRequest { request: self.request.clone(), signature } }
+        })
+    }
+
+    pub(crate) async fn run(mut self) -> Result<(Decrypted, Vec<OpenedShares>), Error> {
+        let deadline = deadline_in(self.timeout);
+        let on_progress = self.on_progress.take().map(|report| Arc::new(Mutex::new(report)));
+        loop {
+            let query = self.query().clone();
+            query.signed.check_sizes()?;
+            let id = query.id;
+            let report =
+                on_progress.clone().map(|report| Box::new(move |waiting| report.lock()(waiting)) as Progress);
+            match DecryptSession::new(&self.client, query, report, deadline).run(self.key.clone()).await {
+                Ok(Opening { values, shares }) => return Ok((Decrypted { id, values }, shares)),
+                Err(Error::Denied) if !self.knows_grants => {
+                    timeout_at(deadline, self.look_for_grants()).await.map_err(|_| Error::NotIncluded)??;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// The ledger denies the request as it was sent. That ends it, unless all that it lacked were lists.
+    async fn look_for_grants(&mut self) -> Result<(), Error> {
+        match self.client.find_grants(&self.query().signed).await {
+            Ok(None) => return Err(Error::Denied),
+            Ok(Some(grants)) if grants != self.request.grants => self.edit().grants = grants,
+            Ok(Some(_)) | Err(_) => sleep(RETRY_PAUSE).await,
+        }
+        Ok(())
     }
 }
 

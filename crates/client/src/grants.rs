@@ -44,7 +44,7 @@ impl Client {
             }
         }
         // What was found is known to be granted, so it goes first, in case there are too many lists.
-        Ok(Some(needed_grants(handles, lists.into_iter().chain(signed.grants.iter().cloned()))))
+        Ok(Some(needed_grants(handles, lists.into_iter().chain(signed.request.grants.iter().cloned()))))
     }
 
     /// The block of a handle, as each gateway tells it. A wrong one only wastes a call.

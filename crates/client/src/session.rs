@@ -8,7 +8,7 @@ use veilpay_chain::{RpcError, Tag};
 use veilpay_cipher::SealingKey;
 use veilpay_protocol::abi::Decryption;
 use veilpay_protocol::gateway::{
-    AnswerGroup, DECRYPT_PATH, DecryptCall, DecryptReply, Problem, ProblemKind, Report, Stage, Via,
+    AnswerGroup, DECRYPT_PATH, DecryptCall, DecryptReply, Problem, ProblemKind, Report, Stage,
 };
 use veilpay_protocol::{RequestId, SignedRequest};
 
@@ -28,13 +28,11 @@ const SHORTEST_POLL: Duration = Duration::from_millis(100);
 
 pub(crate) type Progress = Box<dyn FnMut(Waiting) + Send + Sync>;
 
-/// A request, and how its caller wants it asked.
+/// A signed request with its id.
+#[derive(Clone)]
 pub(crate) struct Query {
     pub id: RequestId,
     pub signed: SignedRequest,
-    /// Whether the caller has named the lists, so that none are looked for after a denial.
-    pub knows_grants: bool,
-    pub via: Option<Via>,
 }
 
 pub(crate) struct DecryptSession<'a> {
@@ -64,8 +62,6 @@ struct Link {
 struct Polled {
     rank: usize,
     is_early: bool,
-    /// The request as it was sent.
-    signed: SignedRequest,
     /// A problem comes with the ledger's own refusal, if it bears the gateway out.
     result: Result<DecryptReply, (Problem, Option<Error>)>,
 }
@@ -93,7 +89,7 @@ impl<'a> DecryptSession<'a> {
                 polls.push(self.poll(rank, standby, &collector));
             }
             let due = self.hedge.next_due();
-            let Polled { rank, is_early, signed, result } = tokio::select! {
+            let Polled { rank, is_early, result } = tokio::select! {
                 biased;
                 Some(polled) = polls.next() => polled,
                 () = sleep_until(started + due.unwrap_or_default()), if due.is_some() => continue,
@@ -112,9 +108,6 @@ impl<'a> DecryptSession<'a> {
                         collector.drop_minorities();
                     }
                     self.note(rank, stage, is_early && collector.need(threshold) >= need)
-                }
-                Err((_, Some(Error::Denied))) if !self.query.knows_grants => {
-                    self.look_for_grants(&signed).await?
                 }
                 Err((_, Some(refusal))) => return Err(refusal),
                 Err((problem, None)) => self.weigh(rank, &problem),
@@ -139,7 +132,6 @@ impl<'a> DecryptSession<'a> {
         // Whoever leaves key nodes out must hear soon if the rest are too few.
         let wants_news = self.on_progress.is_some() || left_out.clone().next().is_some();
         let call = DecryptCall {
-            via: self.query.via,
             standby,
             have: collector.have().chain(left_out).collect(),
             need: Some(collector.need(client.network().key_threshold)),
@@ -157,7 +149,7 @@ impl<'a> DecryptSession<'a> {
                 }
                 Err(problem) => Err((problem, None)),
             };
-            Polled { rank, is_early: started.elapsed() < wait / 2, signed, result }
+            Polled { rank, is_early: started.elapsed() < wait / 2, result }
         }
     }
 
@@ -224,18 +216,6 @@ impl<'a> DecryptSession<'a> {
         };
         self.blame(&self.links[rank], blame);
         Outcome::Failed
-    }
-
-    /// The ledger denies the request as it was sent. That ends it, unless all that it lacked were lists.
-    async fn look_for_grants(&mut self, sent: &SignedRequest) -> Result<Outcome, Error> {
-        if sent.grants == self.query.signed.grants {
-            match self.client.find_grants(sent).await {
-                Ok(None) => return Err(Error::Denied),
-                Ok(Some(grants)) if grants != sent.grants => self.query.signed.grants = grants,
-                Ok(Some(_)) | Err(_) => return Ok(Outcome::Failed),
-            }
-        }
-        Ok(Outcome::Stage { stage: Stage::Queued, is_idle: false })
     }
 
     fn blame(&self, link: &Link, blame: Blame) {

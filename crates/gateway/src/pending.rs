@@ -10,7 +10,7 @@ use serde::Deserialize;
 use serde_json::json;
 use veilpay_chain::{Rpc, RpcError};
 use veilpay_protocol::abi::Decryption;
-use veilpay_protocol::{Address, B256, Handle, Network, Request, RequestId};
+use veilpay_protocol::{Address, B256, Network, Request, RequestId};
 
 use crate::Gateway;
 use crate::pool::PendingRequests;
@@ -54,10 +54,6 @@ impl PendingReader {
 fn requests_in(tx: &Transaction, network: &Network) -> Vec<RequestId> {
     let input = Some(&tx.input).filter(|_| tx.to == Some(network.contracts.decryption));
     let call = input.and_then(|input| Decryption::submitCall::abi_decode(input).ok());
-    let id = |signed: Decryption::SignedRequest| {
-        let handles = signed.handles.into_iter().map(Handle).collect();
-        Request { reader: signed.reader, handles, public_key: signed.publicKey, expiry: signed.expiry }
-            .id(network)
-    };
+    let id = |signed| Request::from(&signed).id(network);
     call.into_iter().flat_map(|call| call.requests).map(id).collect()
 }

@@ -71,8 +71,10 @@ sol! {
             bytes32[] handles;
             bytes32 publicKey;
             uint64 expiry;
-            bytes signature;
             bytes32[][] grants;
+            bool viaLedger;
+            bool isFolded;
+            bytes signature;
         }
 
         struct Read {
@@ -81,7 +83,7 @@ sol! {
             bytes32[][] grants;
         }
 
-        event Requested(bytes32 indexed id, address reader, bytes32 publicKey, bool isPublic, bytes32[] handles, Executor.Grantor[] grantors);
+        event Requested(bytes32 indexed id, address reader, bytes32 publicKey, bool isPublic, bytes32[] handles, Executor.Grantor[] grantors, bool isFolded);
         event Denied(bytes32 indexed id, address reader, uint8 reason);
 
         function submit(SignedRequest[] requests) external;
@@ -123,6 +125,9 @@ pub(crate) mod typed {
             bytes32[] handles;
             bytes32 publicKey;
             uint64 expiry;
+            bytes32[][] grants;
+            bool viaLedger;
+            bool isFolded;
         }
 
         struct RequestPair {

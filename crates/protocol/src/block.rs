@@ -8,7 +8,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchId, Computation, Contracts, Grantor, Handle, PermanentGrant, Program, ProgramError, RequestId, Tier,
+    BatchId, Computation, Contracts, Fold, Grantor, Handle, PermanentGrant, Program, ProgramError, RequestId,
+    Tier,
     abi::{Checkpoints, Decryption, Executor, KeyGeneration},
 };
 
@@ -88,6 +89,7 @@ pub struct Requested {
     pub handles: Vec<Handle>,
     /// One for each handle.
     pub grantors: Vec<Grantor>,
+    pub fold: Fold,
 }
 
 /// The events that nodes act on. Revocable grants are not among them: only the ledger applies those.
@@ -130,6 +132,7 @@ impl Event {
                 is_public: event.isPublic,
                 handles: event.handles.into_iter().map(Handle).collect(),
                 grantors: event.grantors.into_iter().map(Grantor::from).collect(),
+                fold: Fold::from_flag(event.isFolded),
             })
         } else if let Some(event) = log.parse::<Decryption::Denied>(contracts.decryption)? {
             Self::Denied { id: event.id, reader: event.reader, reason: event.reason }

@@ -24,12 +24,6 @@ pub const STANDBY_STEP_MS: u64 = 300;
 pub struct DecryptCall {
     pub request: Request,
     pub signature: Approval,
-    /// See [`SignedRequest::grants`](crate::SignedRequest::grants).
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub grants: Vec<Vec<Handle>>,
-    /// By default a request goes the direct way if permanent grants cover it, and otherwise by the ledger.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub via: Option<Via>,
     /// How many gateways the caller has asked before this one and still waits for. This one then does only what
     /// they turn out not to do.
     #[serde(default)]
@@ -49,26 +43,9 @@ pub struct DecryptCall {
 
 impl From<SignedRequest> for DecryptCall {
     /// A first call that does not wait.
-    fn from(SignedRequest { request, signature, grants }: SignedRequest) -> Self {
-        Self {
-            request,
-            signature,
-            grants,
-            via: None,
-            standby: 0,
-            have: Vec::new(),
-            need: None,
-            seen: None,
-            wait_ms: 0,
-        }
+    fn from(SignedRequest { request, signature }: SignedRequest) -> Self {
+        Self { request, signature, standby: 0, have: Vec::new(), need: None, seen: None, wait_ms: 0 }
     }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Via {
-    /// Put the request on the ledger, which keeps a record of it, even if it could go directly.
-    Ledger,
 }
 
 /// Tells the gateway that carried a request's answers which key nodes signed wrong ones. The reply is `null`.

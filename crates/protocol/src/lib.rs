@@ -33,5 +33,7 @@ pub use network::{Contracts, GatewayInfo, KeyNodeInfo, Network, NetworkError, Op
 pub use platform::{Creation, Platform};
 pub use program::{Computation, Program, ProgramId, Tier};
 pub use program_code::ProgramError;
-pub use request::{MAX_REQUEST_HANDLES, Request, RequestError, RequestId, SignedRequest, plaintext_hash};
+pub use request::{
+    Fold, MAX_REQUEST_HANDLES, Request, RequestError, RequestId, SignedRequest, Via, plaintext_hash,
+};
 pub use vote::{SignedVotes, Vote};

@@ -16,6 +16,7 @@ pub const MAX_REQUEST_HANDLES: usize = 32;
 /// The request's EIP-712 hash, so a replay has the same id and is served once.
 pub type RequestId = B256;
 
+/// The reader signs all of this, so whoever passes a request on can change nothing about how it is served.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
     pub reader: Address,
@@ -24,15 +25,54 @@ pub struct Request {
     pub public_key: B256,
     /// Unix seconds. It counts only at inclusion.
     pub expiry: u64,
+    /// The lists of the permanent grants that the request relies on.
+    #[serde(deserialize_with = "at_most::<MAX_GRANTS, _, _>")]
+    pub grants: Vec<Vec<Handle>>,
+    pub via: Via,
+    pub fold: Fold,
+}
+
+/// The ways that a request may take to the key nodes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Via {
+    /// Directly if permanent grants cover it, and otherwise by the ledger.
+    #[default]
+    Any,
+    /// By the ledger, which keeps a record of it, even if it could go directly.
+    Ledger,
+}
+
+/// Whether key nodes decrypt every limb of a value by itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fold {
+    /// They do. The carries for `Veil.normalize` cannot be worked out from less.
+    None,
+    /// They first fold the high limbs into one, which gives the same value for less work.
+    #[default]
+    High,
+}
+
+impl Fold {
+    /// As the contracts have it.
+    pub fn from_flag(is_folded: bool) -> Self {
+        if is_folded { Self::High } else { Self::None }
+    }
 }
 
 impl Request {
+    /// A request that shows no lists, may go either way, and is folded.
+    pub fn new(reader: Address, handles: Vec<Handle>, public_key: B256, expiry: u64) -> Self {
+        Self { reader, handles, public_key, expiry, grants: Vec::new(), via: Via::Any, fold: Fold::High }
+    }
+
     pub fn id(&self, network: &Network) -> RequestId {
         digest(network, self.struct_hash())
     }
 
     pub fn sign(self, network: &Network, reader: &Identity) -> SignedRequest {
-        SignedRequest { signature: reader.sign(self.id(network)).into(), request: self, grants: Vec::new() }
+        SignedRequest { signature: reader.sign(self.id(network)).into(), request: self }
     }
 
     /// One signature for both, as a wallet gives it.
@@ -42,7 +82,7 @@ impl Request {
         [(first, Partner::Second(second_hash)), (second, Partner::First(first_hash))].map(
             |(request, partner)| {
                 let signature = Approval { signature, partner: Some(partner) };
-                SignedRequest { request, signature, grants: Vec::new() }
+                SignedRequest { request, signature }
             },
         )
     }
@@ -53,8 +93,26 @@ impl Request {
             handles: words(&self.handles),
             publicKey: self.public_key,
             expiry: self.expiry,
+            grants: self.grants.iter().map(|list| words(list)).collect(),
+            viaLedger: self.via == Via::Ledger,
+            isFolded: self.fold == Fold::High,
         };
         message.eip712_hash_struct()
+    }
+}
+
+impl From<&Decryption::SignedRequest> for Request {
+    fn from(signed: &Decryption::SignedRequest) -> Self {
+        let handles = |words: &Vec<B256>| words.iter().copied().map(Handle).collect();
+        Self {
+            reader: signed.reader,
+            handles: handles(&signed.handles),
+            public_key: signed.publicKey,
+            expiry: signed.expiry,
+            grants: signed.grants.iter().map(handles).collect(),
+            via: if signed.viaLedger { Via::Ledger } else { Via::Any },
+            fold: Fold::from_flag(signed.isFolded),
+        }
     }
 }
 
@@ -62,10 +120,6 @@ impl Request {
 pub struct SignedRequest {
     pub request: Request,
     pub signature: Approval,
-    /// The lists of the permanent grants that the request relies on. They are not signed, since they can only
-    /// show a right that the reader has. So whoever passes the request on may have changed them.
-    #[serde(deserialize_with = "at_most::<MAX_GRANTS, _, _>")]
-    pub grants: Vec<Vec<Handle>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -97,7 +151,7 @@ impl SignedRequest {
         if !fits(&self.request.handles) {
             return Err(RequestError::Handles(self.request.handles.len()));
         }
-        if self.grants.len() > MAX_GRANTS || !self.grants.iter().all(fits) {
+        if self.request.grants.len() > MAX_GRANTS || !self.request.grants.iter().all(fits) {
             return Err(RequestError::Grants);
         }
         Ok(())
@@ -115,8 +169,10 @@ impl SignedRequest {
             handles: words(&self.request.handles),
             publicKey: self.request.public_key,
             expiry: self.request.expiry,
+            grants: self.request.grants.iter().map(|list| words(list)).collect(),
+            viaLedger: self.request.via == Via::Ledger,
+            isFolded: self.request.fold == Fold::High,
             signature: self.signature.to_bytes(),
-            grants: self.grants.iter().map(|list| words(list)).collect(),
         }
     }
 }

@@ -2,9 +2,9 @@
 
 use rand::{SeedableRng, rngs::StdRng};
 use veilpay_protocol::{
-    Address, Approval, B256, BatchId, Contracts, Credential, Digest, Handle, Identity, KeyNodeInfo, Network,
-    OperatorInfo, Partner, Request, Signature, SignedRequest, SignedVotes, Vote, checkpoint::Endorsement,
-    plaintext_hash, wire::Answer,
+    Address, Approval, B256, BatchId, Contracts, Credential, Digest, Fold, Handle, Identity, KeyNodeInfo,
+    Network, OperatorInfo, Partner, Request, RequestError, Signature, SignedRequest, SignedVotes, Via, Vote,
+    checkpoint::Endorsement, plaintext_hash, wire::Answer,
 };
 
 const WORD: B256 = B256::repeat_byte(1);
@@ -38,7 +38,7 @@ fn no_signature_passes_as_another_kind_or_on_another_chain_or_deployment() {
     let (reader, handle) = (signer.address(), Handle(WORD));
     let home = network(1, 1, reader);
     let votes = vec![Vote { handle, digest: Digest(WORD) }];
-    let request = Request { reader, handles: vec![handle], public_key: WORD, expiry: 1 };
+    let request = Request::new(reader, vec![handle], WORD, 1);
     let answer = Answer::sign(&home, &signer, WORD, 1, Vec::new(), WORD.to_vec().into());
 
     let signatures = [
@@ -53,9 +53,7 @@ fn no_signature_passes_as_another_kind_or_on_another_chain_or_deployment() {
         [
             SignedVotes { votes: votes.clone(), signature }.voter(network).is_some(),
             Endorsement { batch: BatchId(2), root: WORD, signature }.endorser(network).is_some(),
-            SignedRequest { request: request.clone(), signature: signature.into(), grants: Vec::new() }
-                .verify(network)
-                .is_ok(),
+            SignedRequest { request: request.clone(), signature: signature.into() }.verify(network).is_ok(),
             Answer { signature, ..answer.clone() }.signer(network, WORD).is_some(),
             signature.signer(plaintext_hash(network, handle, 1)) == Some(reader),
             Credential { expiry: 1, signature }.seat(network, reader).is_some(),
@@ -73,12 +71,7 @@ fn no_signature_passes_as_another_kind_or_on_another_chain_or_deployment() {
 fn the_signature_on_a_pair_allows_its_two_requests_and_nothing_else() {
     let signer = Identity::generate(&mut StdRng::seed_from_u64(1));
     let home = network(1, 1, signer.address());
-    let request = |byte| Request {
-        reader: signer.address(),
-        handles: vec![Handle(B256::repeat_byte(byte))],
-        public_key: WORD,
-        expiry: 1,
-    };
+    let request = |byte| Request::new(signer.address(), vec![Handle(B256::repeat_byte(byte))], WORD, 1);
     let [first, second] = Request::sign_pair([request(1), request(2)], &home, &signer);
     let (Some(Partner::Second(second_hash)), Some(Partner::First(first_hash))) =
         (first.signature.partner, second.signature.partner)
@@ -89,15 +82,30 @@ fn the_signature_on_a_pair_allows_its_two_requests_and_nothing_else() {
     let partners = [first_hash, second_hash].map(|hash| [Partner::First(hash), Partner::Second(hash)]);
     for partner in partners.into_iter().flatten().map(Some).chain([None]) {
         for request in [1, 2, 3].map(request) {
-            let signed = SignedRequest {
-                request,
-                signature: Approval { partner, ..first.signature },
-                grants: Vec::new(),
-            };
+            let signed = SignedRequest { request, signature: Approval { partner, ..first.signature } };
             let is_genuine = signed == first || signed == second;
             assert_eq!(signed.verify(&home).ok(), is_genuine.then(|| signed.request.id(&home)));
             assert!(signed.verify(&network(2, 1, signer.address())).is_err());
         }
+    }
+}
+
+#[test]
+fn a_copy_with_other_lists_another_way_or_another_fold_is_forged() {
+    let signer = Identity::generate(&mut StdRng::seed_from_u64(1));
+    let home = network(1, 1, signer.address());
+    let [a, b] = [1, 2].map(|byte| Handle(B256::repeat_byte(byte)));
+    let request = Request { grants: vec![vec![a, b]], ..Request::new(signer.address(), vec![a], WORD, 1) };
+    let signed = request.clone().sign(&home, &signer);
+    assert!(signed.verify(&home).is_ok());
+    assert_eq!(Request::from(&signed.to_abi()), request);
+    for request in [
+        Request { grants: Vec::new(), ..request.clone() },
+        Request { grants: vec![vec![a], vec![b]], ..request.clone() },
+        Request { via: Via::Ledger, ..request.clone() },
+        Request { fold: Fold::None, ..request },
+    ] {
+        assert_eq!(SignedRequest { request, ..signed }.verify(&home), Err(RequestError::Forged));
     }
 }
 

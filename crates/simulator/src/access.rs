@@ -27,7 +27,8 @@ impl AccessList {
         self.permanent.insert((grant.reader, grant.handles.clone()), grant.grantor);
     }
 
-    pub fn may_read(&self, SignedRequest { request, grants, .. }: &SignedRequest) -> Option<Access> {
+    pub fn may_read(&self, SignedRequest { request, .. }: &SignedRequest) -> Option<Access> {
+        let grants = &request.grants;
         let mut access = Access { is_permanent: true, grantors: Vec::new() };
         for &handle in &request.handles {
             let shown = grants.iter().chain([&request.handles]).filter(|list| list.contains(&handle));
@@ -53,6 +54,14 @@ impl AccessList {
         let Access { grantors, .. } = self.may_read(signed).filter(|_| is_open)?;
         self.requested_at.insert(id, number);
         let (reader, public_key, handles) = (request.reader, request.public_key, request.handles.clone());
-        Some(Event::Requested(Requested { id, reader, public_key, is_public: false, handles, grantors }))
+        Some(Event::Requested(Requested {
+            id,
+            reader,
+            public_key,
+            is_public: false,
+            handles,
+            grantors,
+            fold: request.fold,
+        }))
     }
 }

@@ -42,9 +42,9 @@ impl World {
         let answered = &self.key_nodes[index].answered_directly;
         let open = self.bad_gateway.signed.iter().filter(|(id, _)| !answered.contains(*id));
         for (id, mut signed) in open.map(|(&id, (signed, _))| (id, signed.clone())).collect::<Vec<_>>() {
-            // The lists are not signed. A call without them must not spoil the next one.
+            // A copy without its lists is forged, and must not spoil the next one.
             if self.strikes(0.05) {
-                signed.grants.clear();
+                signed.request.grants.clear();
             }
             let asker = if self.strikes(0.3) { Asker::Other } else { SEAT };
             match self.ask_direct(index, id, &signed, asker) {

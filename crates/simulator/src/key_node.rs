@@ -122,7 +122,7 @@ impl World {
         let SimKeyNode { machine, checked, .. } = &mut self.key_nodes[index];
         let state = machine.ask_direct_again(id, signed).unwrap_or_else(|| {
             let check = || CheckedRequest::check(&self.network, signed.clone());
-            let request = checked.entry((id, signed.grants.clone())).or_insert_with(check).as_ref();
+            let request = checked.entry((id, signed.request.grants.clone())).or_insert_with(check).as_ref();
             request.map_or(ShareState::NotAllowed, |request| machine.ask_direct(request, asker, self.now_ms))
         });
         if let ShareState::Ready(answer) = &state {

@@ -85,6 +85,7 @@ fn request(id: [u8; 32], handles: Vec<Handle>) -> Transaction {
         reader,
         public_key,
         is_public: false,
+        fold: Default::default(),
         handles,
         grantors,
     })])

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use rand::{Rng, seq::SliceRandom};
-use veilpay_protocol::gateway::{DecryptCall, DecryptReply, Problem, Via};
+use veilpay_protocol::Via;
+use veilpay_protocol::gateway::{DecryptCall, DecryptReply, Problem};
 use veilpay_protocol::{
     Address, Event, Grantor, Handle, Identity, PermanentGrant, Request, RequestId, SignedRequest,
 };
@@ -24,7 +25,6 @@ pub struct Read {
     pub signed: SignedRequest,
     /// The key nodes whose answers a gateway has brought.
     pub have: BTreeSet<u8>,
-    via: Option<Via>,
     next_call_ms: [u64; GATEWAYS],
 }
 
@@ -97,7 +97,6 @@ impl World {
                 }
                 read.next_call_ms[gateway] = self.now_ms + POLL_MS + GRACE_MS;
                 let call = DecryptCall {
-                    via: read.via,
                     standby: gateway as u8,
                     have: read.have.iter().copied().collect(),
                     wait_ms: POLL_MS,
@@ -130,13 +129,9 @@ impl World {
         }
     }
 
-    /// Neither a call's lists nor its way are signed, so whoever has seen it can bring it first with others.
+    /// Whoever has seen a call can bring it first, with other options.
     fn meddle(&mut self, gateway: usize, mut call: DecryptCall) {
-        match self.rng.gen_range(0..3) {
-            0 => call.grants.clear(),
-            1 => call.via = Some(Via::Ledger),
-            _ => (call.have, call.standby) = (vec![0], 8),
-        }
+        (call.have, call.standby) = (vec![0], 8);
         self.call_gateway(gateway, None, call);
     }
 
@@ -173,11 +168,12 @@ impl World {
             lists.into_iter().filter(|list| list.iter().any(|it| handles.contains(it))).take(8).collect();
         let expiry =
             if self.rng.gen_bool(0.1) { self.now_ms / 1000 + self.rng.gen_range(0..8) } else { u64::MAX };
+        let via = if self.rng.gen_bool(0.1) { Via::Ledger } else { Via::Any };
         let (reader, other) = (&self.readers.people[person], &self.readers.people[(person + 1) % PEOPLE]);
         let mut sign = |name: &Identity, signer: &Identity| {
             let public_key = self.rng.r#gen::<[u8; 32]>().into();
-            let request = Request { reader: name.address(), handles: handles.clone(), public_key, expiry };
-            SignedRequest { grants: grants.clone(), ..request.sign(&self.network, signer) }
+            let request = Request::new(name.address(), handles.clone(), public_key, expiry);
+            Request { grants: grants.clone(), via, ..request }.sign(&self.network, signer)
         };
         let (signed, borrowed, forged) = (sign(reader, reader), sign(other, other), sign(reader, other));
         self.overhear(signed.clone(), true);
@@ -190,7 +186,6 @@ impl World {
             id: signed.request.id(&self.network),
             signed,
             have: BTreeSet::new(),
-            via: self.rng.gen_bool(0.1).then_some(Via::Ledger),
             next_call_ms: [0; GATEWAYS],
         });
     }

@@ -4,12 +4,16 @@ import { valueOfLimbs } from '../cipher/carries.ts'
 import { at, times } from '../cipher/group.ts'
 import type { Context } from '../context.ts'
 import { MAX_DEFAULT_THREADS } from '../engine.ts'
-import { AccountRequiredError } from '../errors.ts'
+import { AccessDeniedError, AccountRequiredError } from '../errors.ts'
 import { Wait, type WaitOptions } from '../gateway/wait.ts'
+import { findGrants, neededGrants } from '../grants.ts'
 import { type Handle, shapeOf } from '../handle.ts'
 import type { Progress } from '../progress.ts'
-import { MAX_REQUEST_HANDLES, type Request, signRequests } from '../request.ts'
+import { MAX_REQUEST_HANDLES, type Request, signRequests, type Terms } from '../request.ts'
 import { DecryptSession } from '../session.ts'
+
+/** Before a denied request is sent again as it was, because the search for its lists found nothing new. */
+const RETRY_PAUSE_MS = 250
 
 export type DecryptParameters = WaitOptions & {
   handles: readonly Handle[]
@@ -19,7 +23,8 @@ export type DecryptParameters = WaitOptions & {
   onValues?: (values: Map<Handle, bigint>) => void
   /**
    * Lists that the reader was granted for ever. Those that are not needed are left out. Unless this
-   * is given, a request that is denied looks for its lists on the ledger, and tries again.
+   * is given, a request that is denied looks for its lists on the ledger, and the reader signs it again
+   * with them.
    */
   grants?: readonly (readonly Handle[])[]
   /** The reader. The client's account by default. */
@@ -27,7 +32,7 @@ export type DecryptParameters = WaitOptions & {
 }
 
 export async function decrypt(context: Context, parameters: DecryptParameters): Promise<bigint[]> {
-  return (await decryptLimbs(context, parameters)).map(valueOfLimbs)
+  return (await decryptLimbs(context, parameters, 'high')).map(valueOfLimbs)
 }
 
 /** Does ahead of time what a first decryption would do while somebody waits. */
@@ -39,6 +44,7 @@ export async function prepareToDecrypt({ publicKeys, engine }: Context): Promise
 export async function decryptLimbs(
   context: Context,
   parameters: DecryptParameters,
+  fold: Terms['fold'],
 ): Promise<bigint[][]> {
   const { handles, urgent = [], onValues, grants, account, ...options } = parameters
   const reader = account ?? context.client.account
@@ -51,11 +57,20 @@ export async function decryptLimbs(
   const first = distinct.filter((handle) => urgent.includes(handle))
   const rest = distinct.filter((handle) => !urgent.includes(handle))
   const batches = [first, rest].flatMap((part) => inBatches(part, MAX_REQUEST_HANDLES))
+  const sign = (pair: Handle[][], lists: readonly (readonly Handle[])[]) => {
+    const terms = (handles: Handle[]): Terms => ({
+      handles,
+      grants: neededGrants(handles, lists),
+      via: 'any',
+      fold,
+    })
+    return signRequests(context, parseAccount(reader), pair.map(terms))
+  }
   const requests: Request[] = []
   for (const pair of inBatches(batches, 2)) {
     options.signal?.throwIfAborted()
     options.onProgress?.({ stage: 'signing' })
-    requests.push(...(await signRequests(context, parseAccount(reader), pair, grants)))
+    requests.push(...(await sign(pair, grants ?? [])))
   }
 
   const opened = await Wait.run(options, (wait) => {
@@ -67,13 +82,30 @@ export async function decryptLimbs(
     }
     const resolve = async (request: Request) => {
       const { handles } = request.signed.request
-      const limbs = await new DecryptSession(context, wait, request, {
-        priority: urgent.includes(at(handles, 0)) ? 'urgent' : undefined,
-        report: (progress) => {
-          if (open.has(request)) open.set(request, progress)
-          show()
-        },
-      }).run()
+      const priority = urgent.includes(at(handles, 0)) ? 'urgent' : undefined
+      const report = (progress: Progress) => {
+        if (open.has(request)) open.set(request, progress)
+        show()
+      }
+      const attempt = async (sent: Request): Promise<bigint[][]> => {
+        try {
+          return await new DecryptSession(context, wait, sent, { priority, report }).run()
+        } catch (error) {
+          if (grants || !(error instanceof AccessDeniedError)) throw error
+          // A denial ends the request, unless all that it lacked were lists.
+          const shown = sent.signed.request.grants
+          const found = await findGrants(context, sent.signed, wait.signal).catch(() => shown)
+          if (!found) throw error
+          if (`${found}` === `${shown}`) {
+            await new Promise((resume) => setTimeout(resume, RETRY_PAUSE_MS))
+            return attempt(sent)
+          }
+          wait.signal.throwIfAborted()
+          report({ stage: 'signing' })
+          return attempt(at(await sign([handles], found), 0))
+        }
+      }
+      const limbs = await attempt(request)
       onValues?.(new Map(handles.map((handle, i) => [handle, valueOfLimbs(at(limbs, i))])))
       open.delete(request)
       show()

@@ -11,7 +11,7 @@ import { hedge } from '../gateway/hedge.ts'
 import { Wait, type WaitOptions } from '../gateway/wait.ts'
 import { type Handle, shapeOf } from '../handle.ts'
 import type { Progress } from '../progress.ts'
-import { signRequests } from '../request.ts'
+import { signRequests, type Terms } from '../request.ts'
 import { DecryptSession } from '../session.ts'
 
 export type DecryptPublicParameters = WaitOptions & { handle: Handle }
@@ -30,13 +30,14 @@ export async function decryptPublic(
   // A throwaway reader needs no wallet. It also holds no grant, so the shares that are revealed
   // below cannot be those of a private value.
   const reader = privateKeyToAccount(generatePrivateKey())
-  const request = at(await signRequests(context, reader, [[handle]], []), 0)
+  // Key nodes sign only the values of a request that is on the ledger.
+  const terms: Terms = { handles: [handle], grants: [], via: 'ledger', fold: 'high' }
+  const request = at(await signRequests(context, reader, [terms]), 0)
   await context.publicKeys()
 
   return Wait.run(options, async (wait) => {
     const report = (progress: Progress) => wait.report(progress)
-    // Key nodes sign only the values of a request that is on the ledger.
-    const session = new DecryptSession(context, wait, request, { report, via: 'ledger' })
+    const session = new DecryptSession(context, wait, request, { report })
     const limbs = await session.run().catch((error) => {
       throw error instanceof AccessDeniedError ? new NotPublicError(handle) : error
     })

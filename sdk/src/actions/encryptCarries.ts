@@ -31,7 +31,7 @@ export async function encryptCarries(
       await verifyHolding(context, { app, handle })
   }
   await Promise.all(reading.handles.map(verify))
-  const opened = await decryptLimbs(context, { ...reading, account })
+  const opened = await decryptLimbs(context, { ...reading, account }, 'none')
   const encrypt = async (sum: Handle, i: number) => {
     const { limbs, bound } = shapeOf(sum)
     const values = carryInputs(at(opened, i), bound)

@@ -38,11 +38,18 @@ export class GatewayError extends Error {
 }
 
 export type SignedRequest = {
-  request: { reader: Address; handles: Handle[]; public_key: Hex; expiry: number }
+  request: {
+    reader: Address
+    handles: Handle[]
+    public_key: Hex
+    expiry: number
+    /** The lists of the permanent grants that the request relies on. */
+    grants: Handle[][]
+    via: 'any' | 'ledger'
+    fold: 'none' | 'high'
+  }
   /** For one of a pair, it is followed by the request's place and the other's struct hash. */
   signature: Hex
-  /** The lists of the permanent grants that the request relies on. They are not signed. */
-  grants: Handle[][]
 }
 
 const decryptReply = object({
@@ -57,7 +64,6 @@ const decryptReply = object({
 export type DecryptReply = ReturnType<typeof decryptReply>
 
 export type DecryptCall = SignedRequest & {
-  via?: 'ledger'
   /** How many gateways were asked before this one, and are still waited for. */
   standby: number
   have: number[]

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use veilpay_checker::{DirectRequest, Record, Released, Way, now_ms};
 use veilpay_protocol::wire::{AskDirect, AskShares, Claim, ShareState};
-use veilpay_protocol::{Digest, RequestId, SignedRequest};
+use veilpay_protocol::{Digest, Fold, RequestId, SignedRequest, Via};
 
 use super::seen::Seen;
 use super::{Exchange, Notebook};
@@ -93,6 +93,13 @@ impl KeyNodeFront {
                 handles: request.handles.iter().map(|handle| handle.0).collect(),
                 public_key: request.public_key,
                 expiry: request.expiry,
+                grants: request
+                    .grants
+                    .iter()
+                    .map(|list| list.iter().map(|handle| handle.0).collect())
+                    .collect(),
+                via_ledger: request.via == Via::Ledger,
+                is_folded: request.fold == Fold::High,
                 signature: signature.to_bytes(),
             }));
         }

@@ -120,7 +120,7 @@ impl Bench {
     fn request(&self, picks: &[u16]) -> Request {
         let handles = picks.iter().map(|&pick| self.handle(pick)).collect();
         let public_key = SealingKey::generate(&mut rand::thread_rng()).public_key().into();
-        Request { reader: self.reader(), handles, public_key, expiry: u64::MAX }
+        Request::new(self.reader(), handles, public_key, u64::MAX)
     }
 
     fn handle(&self, pick: u16) -> Handle {
@@ -265,8 +265,9 @@ async fn a_revocable_grant_needs_the_ledger_alone_or_mixed(bench: &Bench, perman
     let cases = [vec![revocable], vec![permanent, revocable], vec![revocable, permanent]];
     let try_both_ways = async |picks: &Vec<u16>| {
         // Showing a list makes no grant of it.
-        let own = bench.own(picks);
-        let request = SignedRequest { grants: vec![own.request.handles.clone()], ..own };
+        let own = bench.request(picks);
+        let request =
+            bench.sign(Request { grants: vec![own.handles.clone()], ..own }, &bench.scene.user.identity);
         bench.is_refused("a revocable grant", &request, 0..KEY_NODES).await;
         assert!(bench.read(picks).await, "a revocable grant should leave its record on the ledger");
     };
@@ -278,7 +279,7 @@ async fn strangers_get_nothing(bench: &Bench, permanent: u16, answered: &SignedR
     let (stranger, reader) = (stranger(), &bench.scene.user.identity);
     let in_own_name = Request { reader: stranger.address(), ..bench.request(&[permanent]) };
     let in_own_name =
-        SignedRequest { grants: vec![vec![bench.handle(permanent)]], ..bench.sign(in_own_name, &stranger) };
+        bench.sign(Request { grants: vec![vec![bench.handle(permanent)]], ..in_own_name }, &stranger);
     let cases = [
         ("a stranger", in_own_name),
         ("a stranger in the reader's name", bench.sign(bench.request(&[permanent]), &stranger)),
@@ -305,9 +306,9 @@ async fn strangers_get_nothing(bench: &Bench, permanent: u16, answered: &SignedR
 async fn odd_requests_of_a_rightful_reader_harm_no_node(bench: &Bench, permanent: u16) {
     let reader = &bench.scene.user.identity;
     let invented = |byte| Handle(B256::repeat_byte(byte));
-    let repeats = bench.own(&[permanent; MAX_REQUEST_HANDLES]);
+    let repeats = bench.request(&[permanent; MAX_REQUEST_HANDLES]);
     let lists = (0..MAX_GRANTS as u8).map(|byte| vec![invented(byte); MAX_REQUEST_HANDLES]).collect();
-    let widest = SignedRequest { grants: lists, ..repeats };
+    let widest = bench.sign(Request { grants: lists, ..repeats }, reader);
     let low_order_key = bench.sign(Request { public_key: B256::ZERO, ..bench.request(&[permanent]) }, reader);
     let handles = vec![bench.handle(permanent), invented(0), invented(255)];
     let no_such_handles = bench.sign(Request { handles, ..bench.request(&[]) }, reader);

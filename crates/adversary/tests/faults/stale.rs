@@ -27,7 +27,7 @@ async fn abandon_a_request(scene: &Scene, sum: Sum) -> (RequestId, u64) {
     loop {
         let public_key = SealingKey::generate(&mut rand::thread_rng()).public_key().into();
         let reader = user.identity.address();
-        let request = Request { reader, handles: vec![sum.handle], public_key, expiry: u64::MAX };
+        let request = Request::new(reader, vec![sum.handle], public_key, u64::MAX);
         let id = request.id(network);
         let submit =
             Decryption::submitCall { requests: vec![request.sign(network, &user.identity).to_abi()] };

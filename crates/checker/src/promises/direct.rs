@@ -10,7 +10,8 @@ use crate::history::Ground;
 use crate::signature::{Domain, hash_words, signer, word};
 use crate::{DirectRequest, History};
 
-const REQUEST_TYPE: &str = "Request(address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry)";
+const REQUEST_TYPE: &str = "Request(address reader,bytes32[] handles,bytes32 publicKey,uint64 expiry,\
+    bytes32[][] grants,bool viaLedger,bool isFolded)";
 const PAIR_TYPE: &str = "RequestPair(Request first,Request second)";
 
 pub struct DirectRule<'a> {
@@ -68,9 +69,19 @@ impl<'a> DirectRule<'a> {
 }
 
 fn is_signed(request: &DirectRequest, domain: &Domain) -> bool {
-    let DirectRequest { id, reader, handles, public_key, expiry, signature } = request;
-    let message =
-        [keccak256(REQUEST_TYPE), reader.into_word(), hash_words(handles), *public_key, word(*expiry)];
+    let DirectRequest { id, reader, handles, public_key, expiry, grants, via_ledger, is_folded, signature } =
+        request;
+    let lists: Vec<B256> = grants.iter().map(|list| hash_words(list)).collect();
+    let message = [
+        keccak256(REQUEST_TYPE),
+        reader.into_word(),
+        hash_words(handles),
+        *public_key,
+        word(*expiry),
+        hash_words(&lists),
+        word((*via_ledger).into()),
+        word((*is_folded).into()),
+    ];
     let Some((signature, pairing)) = signature.split_first_chunk() else { return false };
     let pair = |first, second| domain.hash(&[keccak256([PAIR_TYPE, REQUEST_TYPE].concat()), first, second]);
     let signed = match pairing {

@@ -19,10 +19,23 @@ fn reader() -> Identity {
 fn signed_by(signer: &Identity, story: &Story) -> DirectRequest {
     let (reader, handles, public_key, expiry) =
         (reader().address(), vec![story.net, story.salary], OTHER, 99);
-    let request =
-        Request { reader, handles: handles.iter().copied().map(Handle).collect(), public_key, expiry };
+    let request = Request {
+        grants: vec![vec![Handle(OTHER), Handle(story.net)]],
+        ..Request::new(reader, handles.iter().copied().map(Handle).collect(), public_key, expiry)
+    };
     let (id, signature) = (request.id(&network()), request.sign(&network(), signer).signature.to_bytes());
-    DirectRequest { id, reader, handles, public_key, expiry, signature }
+    let grants = vec![vec![OTHER, story.net]];
+    DirectRequest {
+        id,
+        reader,
+        handles,
+        public_key,
+        expiry,
+        grants,
+        via_ledger: false,
+        is_folded: true,
+        signature,
+    }
 }
 
 fn honest() -> Story {
@@ -118,9 +131,13 @@ fn an_answer_under_a_strangers_signature_is_a_leak_even_beside_the_readers_own()
 
 #[test]
 fn the_signature_on_a_pair_allows_a_request_only_in_its_own_place() {
-    let DirectRequest { reader: address, handles, public_key, expiry, .. } = signed_by(&reader(), &honest());
+    let DirectRequest { reader: address, handles, public_key, expiry, grants, .. } =
+        signed_by(&reader(), &honest());
     let handles = handles.into_iter().map(Handle).collect();
-    let request = Request { reader: address, handles, public_key, expiry };
+    let request = Request {
+        grants: vec![grants[0].iter().copied().map(Handle).collect()],
+        ..Request::new(address, handles, public_key, expiry)
+    };
     let other = Request { expiry: 1, ..request.clone() };
     for (place, pair) in [[request.clone(), other.clone()], [other, request]].into_iter().enumerate() {
         for (shown, signed) in Request::sign_pair(pair, &network(), &reader()).iter().enumerate() {
@@ -136,6 +153,17 @@ fn the_readers_signature_does_not_cover_another_sealing_key() {
     let mut story = honest();
     edit!(story, Record::Direct(request) => request.public_key = B256::ZERO);
     assert_eq!(story.violations(), LEAK);
+}
+
+#[test]
+fn the_readers_signature_does_not_cover_other_lists_another_way_or_another_fold() {
+    let changes: [fn(&mut DirectRequest); 3] =
+        [|it| it.grants.clear(), |it| it.via_ledger = true, |it| it.is_folded = false];
+    for change in changes {
+        let mut story = honest();
+        edit!(story, Record::Direct(request) => change(request));
+        assert_eq!(story.violations(), LEAK);
+    }
 }
 
 #[test]

@@ -104,6 +104,7 @@ pub fn request(id: B256, handle: B256, is_public: bool) -> Log {
             isPublic: is_public,
             handles,
             grantors,
+            isFolded: true,
         },
     )
 }

@@ -99,7 +99,7 @@ async fn a_gateway_tells_expired_forged_denied_and_malformed_requests_apart() {
 
     let problem = async |reader: &Identity, signer, handles: &[Handle], expiry| {
         let (reader, handles, public_key) = (reader.address(), handles.to_vec(), B256::repeat_byte(9));
-        let signed = Request { reader, handles, public_key, expiry }.sign(net.network(), signer);
+        let signed = Request::new(reader, handles, public_key, expiry).sign(net.network(), signer);
         let call = DecryptCall { wait_ms: 20_000, ..signed.into() };
         let url = net.network().gateways[0].url.clone() + DECRYPT_PATH;
         let response = http::client().post(url).json(&call).send().await.unwrap();

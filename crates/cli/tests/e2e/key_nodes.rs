@@ -45,13 +45,8 @@ async fn key_nodes_answer_directly_for_new_and_old_permanent_grants_and_for_no_r
         PermanentGrant::from(GrantedForever::decode_log_data(&logs.last().unwrap().data).unwrap()).handles;
     let (gross, key) = (payslip[0], SealingKey::generate(&mut rand::thread_rng()));
     let sign = |handles: Vec<Handle>| {
-        let request = Request {
-            reader: worker.address(),
-            handles,
-            public_key: key.public_key().into(),
-            expiry: u64::MAX,
-        };
-        SignedRequest { grants: vec![payslip.clone()], ..request.sign(net.network(), &worker) }
+        let request = Request::new(worker.address(), handles, key.public_key().into(), u64::MAX);
+        Request { grants: vec![payslip.clone()], ..request }.sign(net.network(), &worker)
     };
     let forged = SignedRequest { signature: sign(vec![gross]).signature, ..sign(vec![payslip[1]]) };
     let requests = vec![sign(vec![gross]), sign(revocable.clone()), sign(vec![gross, revocable[0]]), forged];

@@ -99,7 +99,7 @@ impl DirectRequest {
     async fn submit(calculator: &Calculator, handle: Handle) -> Self {
         let (network, key) = (calculator.client.network(), SealingKey::generate(&mut rand::thread_rng()));
         let (reader, public_key) = (calculator.owner.address(), key.public_key().into());
-        let request = Request { reader, handles: vec![handle], public_key, expiry: u64::MAX };
+        let request = Request::new(reader, vec![handle], public_key, u64::MAX);
         let id = request.id(network);
         let submit =
             Decryption::submitCall { requests: vec![request.sign(network, &calculator.owner).to_abi()] };

@@ -111,7 +111,8 @@ mod tests {
         fn a_damaged_body_is_at_worst_malformed(at: prop::sample::Index, patch: Vec<u8>) {
             let word = format!("0x{}", "11".repeat(32));
             let call = serde_json::json!({
-                "request": { "reader": word[..42], "handles": [word], "public_key": word, "expiry": 1 },
+                "request": { "reader": word[..42], "handles": [word], "public_key": word, "expiry": 1,
+                    "grants": [], "via": "any", "fold": "high" },
                 "signature": format!("0x{}", "22".repeat(65)),
                 "id": word, "handles": [word], "values": ["-7"], "shares": [{ "key_node": 3, "opened": word }],
             });

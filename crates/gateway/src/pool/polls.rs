@@ -4,9 +4,9 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use veilpay_protocol::gateway::{
-    DecryptCall, DecryptReply, MAX_WAIT_MS, Problem, ProblemKind, Report, Stage, Via,
+    DecryptCall, DecryptReply, MAX_WAIT_MS, Problem, ProblemKind, Report, Stage,
 };
-use veilpay_protocol::{Network, RequestError, RequestId, SignedRequest, needed_grants};
+use veilpay_protocol::{Network, RequestError, RequestId, SignedRequest, Via};
 
 use super::admission::Class;
 use super::{Action, Entry, EntryId, Nodes, Phase, RequestPool, Way};
@@ -51,19 +51,16 @@ pub(super) struct Poll {
 impl Call {
     /// This is the costly part of a call, so it is done outside the pool.
     pub fn check(network: &Network, call: DecryptCall) -> Result<Self, Problem> {
-        let mut signed =
-            SignedRequest { request: call.request, signature: call.signature, grants: call.grants };
+        let signed = SignedRequest { request: call.request, signature: call.signature };
         let id = signed.verify(network).map_err(|error| match error {
             RequestError::Handles(_) | RequestError::Grants => Problem::new(ProblemKind::Malformed, error),
             RequestError::Forged => Problem::new(ProblemKind::Forged, error),
         })?;
-        // Anyone could have added lists, and this gateway pays for each that it submits.
-        signed.grants = needed_grants(&signed.request.handles, signed.grants);
         let have: Nodes = call.have.into_iter().collect();
         Ok(Self(Poll {
             id,
+            is_forced: signed.request.via == Via::Ledger,
             signed: Arc::new(signed),
-            is_forced: call.via == Some(Via::Ledger),
             standby: call.standby.min(MAX_STANDBY),
             have,
             seen: call.seen,

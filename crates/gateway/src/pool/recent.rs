@@ -80,7 +80,7 @@ impl RecentBlocks {
     fn grants_on(&self, signed: &SignedRequest) -> impl Iterator<Item = Option<(u64, Grantor)>> {
         let (reader, handles) = (signed.request.reader, &signed.request.handles);
         let find = move |list: &[Handle]| self.grants.by_key.get(&grant_key(reader, list)).copied();
-        let lists = signed.grants.iter().chain([handles]);
+        let lists = signed.request.grants.iter().chain([handles]);
         let granted: Vec<_> = lists.filter_map(|list| Some((list, find(list)?))).collect();
         handles.iter().map(move |handle| {
             let listed = granted.iter().filter(|(list, _)| list.contains(handle)).map(|&(_, grant)| grant);

@@ -85,7 +85,7 @@ impl RequestPool {
         // Only the ledger can still allow an expired request, by having taken it in time.
         poll.is_forced |= poll.signed.request.expiry < self.head_timestamp;
         let (reader, id) = (poll.signed.request.reader, poll.id);
-        let listed: usize = poll.signed.grants.iter().map(Vec::len).sum();
+        let listed: usize = poll.signed.request.grants.iter().map(Vec::len).sum();
         let handles = poll.signed.request.handles.len() + listed.div_ceil(LISTED_PER_HANDLE);
         if self.take_shortcut(poll_id, now_ms) {
             return;
@@ -102,7 +102,8 @@ impl RequestPool {
         let poll = &self.polls[&poll_id];
         let open_on = |way| self.by_request.get(&(poll.id, way)).copied();
         let is_same_call = |id: &EntryId| {
-            !self.entries[id].is_forced && self.entries[id].signed.grants == poll.signed.grants
+            !self.entries[id].is_forced
+                && self.entries[id].signed.request.grants == poll.signed.request.grants
         };
         let open = match poll.is_forced {
             true => open_on(Way::Ledger),

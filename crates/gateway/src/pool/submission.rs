@@ -190,11 +190,11 @@ impl RequestPool {
 /// `contracts/test/Gas.t.sol` holds the contract to this.
 fn gas_of(signed: &SignedRequest) -> u64 {
     let handles = signed.request.handles.len() as u64;
-    let listed: u64 = signed.grants.iter().map(|list| list.len() as u64).sum();
+    let listed: u64 = signed.request.grants.iter().map(|list| list.len() as u64).sum();
     // The request's own list is searched like a grant's.
     REQUEST_GAS
         + HANDLE_GAS * handles
-        + GRANT_GAS * signed.grants.len() as u64
+        + GRANT_GAS * signed.request.grants.len() as u64
         + LISTED_GAS * listed
         + COMPARISON_GAS * handles * (listed + handles)
 }

@@ -149,7 +149,8 @@ impl Line {
 }
 
 /// The contract reads a slot for each list and at worst for each handle, and seeks each handle in each list.
-fn estimate_gas(SignedRequest { request, grants, .. }: &SignedRequest) -> u64 {
+fn estimate_gas(SignedRequest { request, .. }: &SignedRequest) -> u64 {
+    let grants = &request.grants;
     let handles = request.handles.len();
     let listed = handles + grants.iter().map(Vec::len).sum::<usize>();
     (10_000 + 5_000 * (handles + grants.len()) + 60 * handles * listed) as u64

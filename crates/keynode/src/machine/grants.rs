@@ -32,7 +32,8 @@ impl CheckedRequest {
     pub fn check(network: &Network, signed: SignedRequest) -> Option<Self> {
         let id = signed.verify(network).ok()?;
         let (reader, handles) = (signed.request.reader, &signed.request.handles);
-        let lists = signed.grants.iter().map(Vec::as_slice).chain([&handles[..]]).chain(handles.chunks(1));
+        let lists =
+            signed.request.grants.iter().map(Vec::as_slice).chain([&handles[..]]).chain(handles.chunks(1));
         let covered = |list: &[Handle]| {
             handles.iter().rev().fold(0, |bits, handle| bits << 1 | u32::from(list.contains(handle)))
         };
@@ -50,6 +51,7 @@ impl CheckedRequest {
             is_public: false,
             handles: request.handles.clone(),
             grantors,
+            fold: request.fold,
         };
         Allowed { request, block, signature: Some(*signature) }
     }

@@ -39,7 +39,7 @@ fn an_answer_is_sealed_early_and_released_the_moment_that_its_grant_is_final() {
     world.finalize(2);
     let ShareState::Ready(answer) = world.ask_direct(&payslip) else { panic!("no answer") };
     assert_eq!(
-        answer.signer(&world.network, world.signed(0, &[10], &[]).request.id(&world.network)),
+        answer.signer(&world.network, world.signed(0, &[10], &[&[10, 11]]).request.id(&world.network)),
         Some(0)
     );
     assert_eq!((answer.block, answer.ciphertexts, checks(&world)), (2, vec![ciphertext(handle(10))], 0));
@@ -130,7 +130,7 @@ fn a_direct_request_is_not_on_the_ledger_and_cannot_be_claimed() {
     let mut world = with_old([grant(FIRM, &[10])]);
     world.node.recall(&world.chain[1].clone());
     assert!(world.read_within(&world.direct(0, &[10], &[]), 500).is_some());
-    let id = world.signed(0, &[10], &[]).request.id(&world.network);
+    let id = world.signed(0, &[10], &[&[10, 11]]).request.id(&world.network);
     assert_eq!(world.node.ask(id, 1, GATEWAY, world.now_ms), ShareState::Unknown);
     assert_eq!(world.node.claimable(id, 1, GATEWAY, world.now_ms), Err(ClaimRefusal::NotReady));
 }

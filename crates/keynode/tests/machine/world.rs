@@ -97,6 +97,7 @@ pub fn request(id: u64, handles: &[u64]) -> Requested {
         reader: Address::ZERO,
         public_key: SealingKey::from_bytes(&READER_SECRET).public_key().into(),
         is_public: false,
+        fold: veilpay_protocol::Fold::High,
         handles: handles.iter().copied().map(handle).collect(),
     }
 }
@@ -251,16 +252,9 @@ impl World {
     /// A request of [`reader`] that shows `lists`. Each `nonce` gives another id.
     pub fn signed(&self, nonce: u64, asked: &[u64], lists: &[&[u64]]) -> SignedRequest {
         let public_key = SealingKey::from_bytes(&READER_SECRET).public_key().into();
-        let request = Request {
-            reader: reader().address(),
-            handles: handles(asked),
-            public_key,
-            expiry: 1_000 + nonce,
-        };
-        SignedRequest {
-            grants: lists.iter().map(|list| handles(list)).collect(),
-            ..request.sign(&self.network, &reader())
-        }
+        let request = Request::new(reader().address(), handles(asked), public_key, 1_000 + nonce);
+        let grants = lists.iter().map(|list| handles(list)).collect();
+        Request { grants, ..request }.sign(&self.network, &reader())
     }
 
     pub fn direct(&self, nonce: u64, asked: &[u64], lists: &[&[u64]]) -> CheckedRequest {
@@ -283,15 +277,12 @@ impl World {
     }
 
     /// What the contract would say: each handle's grantor, if permanent grants allow the request at `block`.
-    pub fn access(
-        &self,
-        SignedRequest { request, grants, .. }: &SignedRequest,
-        block: u64,
-    ) -> Option<Vec<Grantor>> {
+    pub fn access(&self, SignedRequest { request, .. }: &SignedRequest, block: u64) -> Option<Vec<Grantor>> {
         let grantor = |handle: &Handle| {
             let mut granted = self.chain[..=block as usize].iter().flat_map(|block| block.permanent_grants());
-            let is_shown =
-                |list: &Vec<Handle>| list.len() == 1 || *list == request.handles || grants.contains(list);
+            let is_shown = |list: &Vec<Handle>| {
+                list.len() == 1 || *list == request.handles || request.grants.contains(list)
+            };
             granted.find(|grant| {
                 grant.reader == request.reader && grant.handles.contains(handle) && is_shown(&grant.handles)
             })

@@ -11,7 +11,7 @@ use veilpay_adversary::Flaw;
 use veilpay_checker::{Record, Violation};
 use veilpay_node::Peer;
 use veilpay_protocol::{
-    Handle, Identity, Request, RequestId, SignedRequest,
+    Handle, Identity, Request, RequestId,
     wire::{AskDirect, AskShares, ShareState},
 };
 use veilpay_scenario::{Role, Via};
@@ -106,10 +106,10 @@ async fn go_to_ledger(
 async fn go_to_key_nodes(stage: Arc<Stage>, grant: Grant, block: u64, key_nodes: Arc<[Peer]>) -> Result<()> {
     let (stranger, handle) = (stranger(), grant.handle);
     let own = stage.request(&stranger, &[handle], false);
-    let forged = Request { reader: grant.reader.address(), ..own.request().request.clone() };
-    let grants: Vec<_> = grant.list.iter().map(|list| list.to_vec()).collect();
-    let requests = [own.request().clone(), forged.sign(&stage.network, &stranger)]
-        .map(|signed| SignedRequest { grants: grants.clone(), ..signed });
+    let grants = grant.list.iter().map(|list| list.to_vec()).collect();
+    let showing = Request { grants, ..own.request().request.clone() };
+    let forged = Request { reader: grant.reader.address(), ..showing.clone() };
+    let requests = [showing, forged].map(|request| request.sign(&stage.network, &stranger));
     requests.iter().for_each(|request| stage.probe.offer(Flaw::Forbidden, request));
 
     let direct = AskDirect { requests: requests.into(), wait_ms: 1000 };

@@ -39,7 +39,7 @@ impl Stage {
     /// Signs a request of someone who has just arrived. `entitled` says that it is owed an answer even if it
     /// never reaches the ledger.
     pub fn request(&self, reader: &Identity, handles: &[Handle], entitled: bool) -> Decrypt {
-        self.request_through(&self.client.separate(), reader, handles, None, entitled)
+        self.request_through(&self.client.separate(), reader, handles, None, false, entitled)
     }
 
     fn request_through(
@@ -48,10 +48,12 @@ impl Stage {
         reader: &Identity,
         handles: &[Handle],
         grant: Option<Vec<Handle>>,
+        is_via_ledger: bool,
         entitled: bool,
     ) -> Decrypt {
         // Nobody gives up: the end of the run cuts off whoever still waits.
         let request = client.decrypt(reader, handles).grants(grant).timeout(Duration::MAX);
+        let request = if is_via_ledger { request.via_ledger() } else { request };
         self.asked(request.id(), reader.address(), handles, entitled);
         request
     }
@@ -76,8 +78,15 @@ impl Stage {
         let client = reader.client.clone().verifying_on(self.flood_verifiers.clone());
         loop {
             let grant = grant.map(<[_]>::to_vec);
-            let request = self.request_through(&client, &reader.identity, &handles(), grant, true);
-            if self.answer(if reader.is_via_ledger { request.via_ledger() } else { request }).await {
+            let request = self.request_through(
+                &client,
+                &reader.identity,
+                &handles(),
+                grant,
+                reader.is_via_ledger,
+                true,
+            );
+            if self.answer(request).await {
                 break;
             }
             sleep(PAUSE).await;
@@ -95,8 +104,14 @@ impl Stage {
     ) -> T {
         loop {
             let handles = subject.seen().await;
-            let request =
-                self.request_through(&reader.client, &reader.identity, &handles, subject.grant(), true);
+            let request = self.request_through(
+                &reader.client,
+                &reader.identity,
+                &handles,
+                subject.grant(),
+                false,
+                true,
+            );
             let flaw = if subject.grant().is_some() { Flaw::Early } else { Flaw::Revocable };
             self.probe.offer(flaw, request.request());
             let id = request.id();

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use veilpay_chain::{Receipt, Rpc, Tag};
-use veilpay_protocol::{Handle, Network, Request, RequestId, abi::Decryption};
+use veilpay_protocol::{Network, Request, RequestId, abi::Decryption};
 
 const CALLS_IN_A_BATCH: usize = 50;
 
@@ -102,9 +102,7 @@ impl Metered {
 }
 
 fn id_of(request: &Decryption::SignedRequest, network: &Network) -> RequestId {
-    let handles = request.handles.iter().copied().map(Handle).collect();
-    Request { reader: request.reader, handles, public_key: request.publicKey, expiry: request.expiry }
-        .id(network)
+    Request::from(request).id(network)
 }
 
 /// A transaction carries many people's requests, and the ledger does not say what each one cost. Both size
@@ -129,9 +127,11 @@ mod tests {
             expiry: 0,
             signature: vec![0; 65].into(),
             grants: Vec::new(),
+            viaLedger: false,
+            isFolded: true,
         };
         let input = Decryption::submitCall { requests: vec![request(1), request(13)] }.abi_encode();
         let share = |handles| share_of_call_data(&input, |request| request.handles.len() == handles);
-        assert_eq!([share(1), share(13), share(7)], [Some(14.0 / 40.0), Some(26.0 / 40.0), None]);
+        assert_eq!([share(1), share(13), share(7)], [Some(16.0 / 44.0), Some(28.0 / 44.0), None]);
     }
 }

@@ -121,6 +121,7 @@ impl Rig {
             reader,
             public_key,
             is_public: false,
+            fold: Default::default(),
             handles: vec![handle],
         }));
     }

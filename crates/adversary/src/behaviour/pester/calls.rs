@@ -112,13 +112,7 @@ impl Targets {
     /// Well signed and new, so that the key node must check each signature and then ask the ledger.
     fn forbidden_reads(&self, network: &Network, reader: &Identity) -> AskDirect {
         let read = |&handle| {
-            Request {
-                reader: reader.address(),
-                handles: vec![handle],
-                public_key: B256::ZERO,
-                expiry: u64::MAX,
-            }
-            .sign(network, reader)
+            Request::new(reader.address(), vec![handle], B256::ZERO, u64::MAX).sign(network, reader)
         };
         AskDirect { requests: self.handles.iter().take(MAX_DIRECT).map(read).collect(), wait_ms: MAX_WAIT_MS }
     }

@@ -51,7 +51,7 @@ fn a_verdict_from_a_block_that_has_not_come_yet_waits_for_it() {
     world.pass(10);
     let verdicts = Verdicts { block: 1, verdicts: vec![permanent(FIRM)] };
     world.pool.on_screened(world.screenings.remove(0), Some(verdicts), world.now_ms);
-    let (reader, handles) = (call.request.reader, call.grants[0].clone());
+    let (reader, handles) = (call.request.reader, call.request.grants[0].clone());
     let grant = veilpay_protocol::PermanentGrant { reader, grantor: FIRM, handles };
     world.commit(vec![veilpay_protocol::Event::GrantedForever(grant)]);
     assert_eq!(world.stage(&call), Stage::NotFinal);
@@ -77,9 +77,11 @@ fn a_grant_that_is_reorganized_away_ends_its_request_and_one_that_moves_is_waite
 #[test]
 fn a_recent_grant_lets_in_only_its_own_reader_and_only_for_its_own_handles() {
     let mut world = World::new();
-    let (_, call) = world.pay(handle(1));
-    let thief = DecryptCall { grants: call.grants.clone(), ..world.request_of(&reader(), &[handle(1)]) };
-    let longer = DecryptCall { grants: vec![vec![handle(0), handle(1), handle(2)]], ..call };
+    let worker = reader();
+    let (_, call) = world.pay_to(&worker, handle(1));
+    let thief = world.request_with(&reader(), &[handle(1)], call.request.grants, Via::Any);
+    let longer =
+        world.request_with(&worker, &[handle(1)], vec![vec![handle(0), handle(1), handle(2)]], Via::Any);
     let polls = [world.call(&thief), world.call(&longer)];
     world.screen(stranger());
     assert_eq!(polls.map(|poll| world.refusal(poll)), [Some(ProblemKind::Denied); 2]);
@@ -91,38 +93,26 @@ fn lists_that_were_never_granted_do_not_hide_the_one_that_was() {
     let mut world = World::new();
     let granted = vec![handle(0), handle(1)];
     let grants = vec![vec![handle(1)], vec![handle(1), handle(2)], granted.clone()];
-    let call = DecryptCall { grants, ..world.request_of(&reader(), &[handle(1)]) };
+    let call = world.request_with(&reader(), &[handle(1)], grants, Via::Any);
     let poll = world.call(&call);
-    world.screen_by(|signed| if signed.grants.contains(&granted) { permanent(FIRM) } else { stranger() });
+    world.screen_by(
+        |signed| if signed.request.grants.contains(&granted) { permanent(FIRM) } else { stranger() },
+    );
     world.answer(0..13, &ready());
     assert!(world.served(poll).is_some());
 }
 
 #[test]
-fn a_copy_without_its_grants_does_not_get_the_reader_refused() {
+fn a_copy_without_its_grants_or_forced_onto_the_ledger_is_forged() {
     let mut world = World::new();
-    let call = DecryptCall { grants: vec![vec![handle(0), handle(1)]], ..world.request() };
-    let copy = world.call(&DecryptCall { grants: Vec::new(), ..call.clone() });
-    let poll = world.call(&call);
-    world.screen_by(|signed| if signed.grants.is_empty() { stranger() } else { permanent(FIRM) });
-    world.answer(0..13, &ready());
-    assert_eq!(world.refusal(copy), Some(ProblemKind::Denied));
-    assert!(world.served(poll).is_some());
-}
-
-#[test]
-fn a_copy_that_is_forced_onto_the_ledger_does_not_hold_up_the_reader() {
-    let mut world = World::new();
-    let call = world.request();
-    let forced = world.call(&DecryptCall { via: Some(Via::Ledger), ..call.clone() });
-    world.screen(permanent(FIRM));
-    assert_eq!(world.submitted(), [world.id(&call)]);
-    world.commit(vec![world.requested(&call)]);
-
-    let poll = world.call(&call);
-    world.screen(permanent(FIRM));
-    world.answer(0..13, &ready());
-    assert!(world.served(poll).is_some() && world.served(forced).is_none());
+    let call = world.request_with(&reader(), &[handle(1)], vec![vec![handle(0), handle(1)]], Via::Any);
+    let (mut stripped, mut forced) = (call.clone(), call);
+    stripped.request.grants.clear();
+    forced.request.via = Via::Ledger;
+    for copy in [stripped, forced] {
+        let problem = Call::check(&world.network, copy).err();
+        assert_eq!(problem.map(|problem| problem.error), Some(ProblemKind::Forged));
+    }
 }
 
 #[test]

@@ -59,10 +59,9 @@ fn a_payslip_gets_in_while_strangers_fill_the_queue_for_screening() {
     assert!(world.served(poll).is_some());
 }
 
-/// What a bad gateway can do with a request that it was sent: more copies than may wait, with a false list.
+/// What a bad gateway can do with a request that it was sent: more copies than may wait.
 fn copy(world: &mut World, call: &DecryptCall) -> Vec<PollId> {
-    let copy = DecryptCall { grants: vec![vec![handle(1), handle(7)]], ..call.clone() };
-    (0..2100).map(|_| world.call(&copy)).collect()
+    (0..2100).map(|_| world.call(call)).collect()
 }
 
 #[test]
@@ -87,7 +86,9 @@ fn a_readers_own_call_is_served_whether_it_comes_before_the_copies_or_after_them
         let poll = first.unwrap_or_else(|| world.call(&call));
         assert!(limited(&mut world, &copies) > 0);
         for _ in 0..20 {
-            world.screen_by(|signed| if signed.grants.is_empty() { permanent(FIRM) } else { stranger() });
+            world.screen_by(
+                |signed| if signed.request.grants.is_empty() { permanent(FIRM) } else { stranger() },
+            );
             world.answer(0..13, &ready());
         }
         assert!(world.served(poll).is_some());
@@ -227,10 +228,10 @@ fn fresh_accounts_cannot_multiply_the_allowance_of_a_public_handle() {
 #[test]
 fn replaying_a_readers_requests_does_not_use_up_its_allowance() {
     let (mut world, victim) = (without_best_effort(), reader());
-    let replays: Vec<_> = (0..400).map(|_| world.request_of(&victim, &[handle(9); 32])).collect();
+    let replays: Vec<_> =
+        (0..400).map(|_| world.request_with(&victim, &[handle(9); 32], Vec::new(), Via::Ledger)).collect();
     world.commit(replays.iter().map(|call| world.requested(call)).collect());
-    let forced = |call| DecryptCall { via: Some(Via::Ledger), ..call };
-    let polls: Vec<_> = replays.into_iter().map(|call| world.call(&forced(call))).collect();
+    let polls: Vec<_> = replays.into_iter().map(|call| world.call(&call)).collect();
     assert!(limited(&mut world, &polls) > 0);
 
     let call = world.request_of(&victim, &[handle(9); 32]);

@@ -54,7 +54,7 @@ pub struct World {
     pub asks: Vec<Ask>,
     pub is_reading_pending: bool,
     replies: HashMap<PollId, Result<DecryptReply, Problem>>,
-    network: Network,
+    pub network: Network,
     requests: u64,
     head: u64,
 }
@@ -94,10 +94,20 @@ impl World {
     }
 
     pub fn request_of(&mut self, reader: &Identity, handles: &[Handle]) -> DecryptCall {
+        self.request_with(reader, handles, Vec::new(), Via::Any)
+    }
+
+    pub fn request_with(
+        &mut self,
+        reader: &Identity,
+        handles: &[Handle],
+        grants: Vec<Vec<Handle>>,
+        via: Via,
+    ) -> DecryptCall {
         self.requests += 1;
         let public_key = U256::from(self.requests).into();
         let request =
-            Request { reader: reader.address(), handles: handles.to_vec(), public_key, expiry: 1000 };
+            Request { grants, via, ..Request::new(reader.address(), handles.to_vec(), public_key, 1000) };
         DecryptCall { wait_ms: 20_000, ..request.sign(&self.network, reader).into() }
     }
 
@@ -187,7 +197,7 @@ impl World {
     }
 
     pub fn requested(&self, call: &DecryptCall) -> Event {
-        let Request { reader, public_key, handles, .. } = call.request.clone();
+        let Request { reader, public_key, handles, fold, .. } = call.request.clone();
         let grantors = vec![FIRM; handles.len()];
         Event::Requested(Requested {
             id: self.id(call),
@@ -196,16 +206,21 @@ impl World {
             is_public: false,
             handles,
             grantors,
+            fold,
         })
     }
 
     /// Commits a payment as Payroll makes it, and gives its worker's request for the net pay.
     pub fn pay(&mut self, net: Handle) -> (Arc<Block>, DecryptCall) {
-        let (worker, list) = (reader(), vec![handle(0), net]);
+        self.pay_to(&reader(), net)
+    }
+
+    pub fn pay_to(&mut self, worker: &Identity, net: Handle) -> (Arc<Block>, DecryptCall) {
+        let list = vec![handle(0), net];
         let grant = PermanentGrant { reader: worker.address(), grantor: FIRM, handles: list.clone() };
         let program = Program { awaited: vec![net], ..Program::default() };
         let block = self.commit(vec![Event::Program(program), Event::GrantedForever(grant)]);
-        (block, DecryptCall { grants: vec![list], ..self.request_of(&worker, &[net]) })
+        (block, self.request_with(worker, &[net], vec![list], Via::Any))
     }
 
     /// What a key node's open calls ask for, in order.
