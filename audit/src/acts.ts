@@ -203,7 +203,7 @@ export const ACTS: { [name: string]: Act } = {
     const [keySource, ...keySeats] = dice.sample(cluster.all('keynode'), 3) as [Member, ...Member[]]
     record.liars.push(...[...seats, ...keySeats].map(({ name }) => name))
     await cluster.kill([...seats, ...keySeats])
-    const keyLiars = keySeats.map((seat) => lyingKeyNode(record, seat, keySource, readers.keys))
+    const keyLiars = keySeats.map((seat) => lyingKeyNode(record, seat, keySource, readers.asked))
     for (const manner of ['collude', 'bait'] as const) {
       const liars = await Promise.all(seats.map((seat) => startLiar(record, seat, source, manner)))
       await sleep(4000)

@@ -160,7 +160,7 @@ export const ENCORES: { [name: string]: Act } = {
     const gateways = dice.sample(cluster.all('gateway'), 2)
     record.liars.push(...seats.map(({ name }) => name))
     await cluster.kill(seats)
-    const liars = seats.map((seat) => lyingKeyNode(record, seat, source, readers.keys))
+    const liars = seats.map((seat) => lyingKeyNode(record, seat, source, readers.asked))
     cluster.note('tamper', gateways)
     readers.tampering = { urls: gateways.map(({ url }) => url), dice: dice.fork('lies') }
     await sleep(7000)

@@ -100,6 +100,8 @@ const signedRequest = struct({
   signature: bytes,
 })
 export type SignedRequest = ReturnType<typeof signedRequest.read>
+/** What it takes to answer a request. */
+export type Asked = Pick<SignedRequest, 'handles' | 'publicKey' | 'isFolded'>
 export type Answer = ReturnType<typeof answer.read>
 
 /** Tag 0 is followed by signatures, and tag 1 by a reason that does not matter here. */

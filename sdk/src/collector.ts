@@ -4,9 +4,9 @@ import { bytesToHex, concat, type Hex, hashTypedData, hexToBytes, sha256, size }
 import { at, ELEMENT_BYTES } from './cipher/group.ts'
 import { shareLength } from './cipher/share.ts'
 import type { Context } from './context.ts'
-import type { Priority } from './engine.ts'
 import type { DecryptReply } from './gateway/api.ts'
-import { type Shape, shapeOf } from './handle.ts'
+import { foldedLimbs, type Shape, shapeOf } from './handle.ts'
+import type { JobOptions } from './job-queue.ts'
 import { decryptionDomain } from './network.ts'
 import type { Request } from './request.ts'
 
@@ -19,8 +19,8 @@ export type Source = {
   onLiar: (keyNode: number) => void
 }
 
-/** One key node's share of each handle, for the ciphertexts that it says were accepted. */
-type Answer = { keyNode: number; ciphertexts: Hex[]; shares: Uint8Array[]; source: Source }
+/** One key node's share of the request, for the ciphertexts that it says were accepted. */
+type Answer = { keyNode: number; ciphertexts: Hex[]; share: Uint8Array; source: Source }
 
 const answerTypes = {
   Answer: [
@@ -33,14 +33,17 @@ const answerTypes = {
 export class Collector {
   readonly #answers = new Map<number, Answer>()
   readonly #liars = new Set<number>()
-  readonly #shapes: Shape[]
+  readonly #shapes: (Shape & { foldedLimbs: number })[]
 
   constructor(
     private readonly context: Context,
     private readonly request: Request,
-    private readonly priority?: Priority,
+    private readonly options: JobOptions,
   ) {
-    this.#shapes = request.signed.request.handles.map(shapeOf)
+    const { handles, fold } = request.signed.request
+    this.#shapes = handles
+      .map(shapeOf)
+      .map((shape) => ({ ...shape, foldedLimbs: foldedLimbs(shape, fold) }))
   }
 
   count() {
@@ -81,8 +84,8 @@ export class Collector {
 
     for (const [i, { key_node: keyNode }] of fresh.entries()) {
       const outcome = at(outcomes, i)
-      const shares = typeof outcome === 'string' ? undefined : this.#split(ciphertexts, outcome)
-      if (shares) this.#answers.set(keyNode, { keyNode, ciphertexts, shares, source })
+      if (typeof outcome !== 'string' && this.#fits(ciphertexts, outcome))
+        this.#answers.set(keyNode, { keyNode, ciphertexts, share: outcome, source })
       else if (outcome === 'unsigned') source.spoiled.add(keyNode)
       else this.#blame({ keyNode, source }, 'its answer is malformed')
     }
@@ -93,35 +96,28 @@ export class Collector {
     const publicKeys = await this.context.publicKeys()
     while (this.hasEnough()) {
       const chosen = this.#chosen()
-      const outcomes = await Promise.all(
-        this.request.signed.request.handles.map((handle, i) =>
-          this.context.engine(
-            'openShares',
-            {
-              publicKeys,
-              requestId: hexToBytes(this.request.id),
-              handle: hexToBytes(handle),
-              bound: at(this.#shapes, i).bound,
-              ciphertext: hexToBytes(at(at(chosen, 0).ciphertexts, i)),
-              shares: chosen.map(({ keyNode, shares }) => ({ keyNode, bytes: at(shares, i) })),
-            },
-            this.priority,
-          ),
-        ),
-      )
-      if (outcomes.every((outcome) => 'limbs' in outcome)) return outcomes.map(({ limbs }) => limbs)
-      const wrong = outcomes.flatMap((outcome) => ('limbs' in outcome ? [] : outcome.wrongKeyNodes))
+      const subjects = this.#shapes.map(({ bound, foldedLimbs }, i) => ({
+        handle: hexToBytes(at(this.request.signed.request.handles, i)),
+        bound,
+        ciphertext: hexToBytes(at(at(chosen, 0).ciphertexts, i)),
+        foldedLimbs,
+      }))
+      const shares = chosen.map(({ keyNode, share }) => ({ keyNode, bytes: share }))
+      const job = { publicKeys, requestId: hexToBytes(this.request.id), subjects, shares }
+      const outcome = await this.context.engine('openShares', job, this.options)
+      if ('limbs' in outcome) return outcome.limbs
       for (const answer of chosen)
-        if (wrong.includes(answer.keyNode)) this.#blame(answer, 'its share is wrong')
+        if (outcome.wrongKeyNodes.includes(answer.keyNode))
+          this.#blame(answer, 'its share is wrong')
     }
     return undefined
   }
 
   /** The shares that `open` used, in the clear. Only for handles that are public anyway. */
   reveal() {
-    return this.#chosen().map(({ keyNode, shares }) => ({
+    return this.#chosen().map(({ keyNode, share }) => ({
       key_node: keyNode,
-      opened: bytesToHex(concat(shares)),
+      opened: bytesToHex(share),
     }))
   }
 
@@ -159,19 +155,18 @@ export class Collector {
       requestId: hexToBytes(id),
       sealed: hexToBytes(answer.sealed),
     }
-    return engine('openAnswer', job, this.priority)
+    return engine('openAnswer', job, this.options)
   }
 
-  /** A share of each handle, unless the answer has another shape than the request. */
-  #split(ciphertexts: Hex[], opened: Uint8Array): Uint8Array[] | undefined {
-    let offset = 0
-    const shares = this.#shapes.map(({ limbs }) => {
-      offset += shareLength(limbs)
-      return opened.slice(offset - shareLength(limbs), offset)
-    })
+  /** Whether an answer has the shape of the request. */
+  #fits(ciphertexts: Hex[], share: Uint8Array): boolean {
+    const left = this.#shapes.reduce(
+      (count, { limbs, foldedLimbs }) => count + limbs + 1 - foldedLimbs,
+      0,
+    )
     const fits = ({ limbs }: Shape, i: number) =>
       size(ciphertexts[i] ?? '0x') === 2 * ELEMENT_BYTES * limbs
-    return offset === opened.length && this.#shapes.every(fits) ? shares : undefined
+    return share.length === shareLength(left) && this.#shapes.every(fits)
   }
 
   #blame({ keyNode, source }: Pick<Answer, 'keyNode' | 'source'>, reason: string) {

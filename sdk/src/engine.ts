@@ -4,22 +4,25 @@ import { openAnswer } from './cipher/answer.ts'
 import { encryptInput, verifyInput } from './cipher/input.ts'
 import { openShares } from './cipher/share.ts'
 import { warmUp } from './cipher/warm-up.ts'
+import { type JobOptions, JobQueue } from './job-queue.ts'
 
 /** Pure functions whose arguments and results can be copied between threads. */
 const JOBS = { encryptInput, verifyInput, openAnswer, openShares, warmUp }
 
 type Jobs = typeof JOBS
 
-/** An urgent job goes ahead of those that have not begun. */
-export type Priority = 'urgent'
+export type { Priority } from './job-queue.ts'
 
 export type Engine = <Name extends keyof Jobs>(
   name: Name,
   argument: Parameters<Jobs[Name]>[0],
-  priority?: Priority,
+  options?: JobOptions,
 ) => Promise<ReturnType<Jobs[Name]>>
 
-export const inlineEngine: Engine = async (name, argument) => JOBS[name](argument as never) as never
+export const inlineEngine: Engine = async (name, argument, options) => {
+  options?.signal?.throwIfAborted()
+  return JOBS[name](argument as never) as never
+}
 
 type Question = { id: number; name: keyof Jobs; argument: never }
 type Reply = { id: number; result?: never; error?: Error }
@@ -77,23 +80,22 @@ export function workerEngine(
   maxThreads = Math.min(navigator.hardwareConcurrency, MAX_DEFAULT_THREADS),
 ): Engine {
   const idle: Thread[] = []
-  const queue: ((thread: Thread) => void)[] = []
+  const queue = new JobQueue<Thread>()
   let started = 0
 
-  const acquire = async (priority?: Priority) => {
+  const release = (thread: Thread) => {
+    if (!queue.offer(thread)) idle.push(thread)
+  }
+  return async (name, argument, options = {}) => {
+    options.signal?.throwIfAborted()
     if (idle.length === 0 && started < maxThreads) {
       idle.push(new Thread(spawn()))
       started++
     }
-    return idle.pop() ?? new Promise<Thread>((take) => queue[priority ? 'unshift' : 'push'](take))
-  }
-  const release = (thread: Thread) => {
-    const next = queue.shift()
-    if (next) next(thread)
-    else idle.push(thread)
-  }
-  return async (name, argument, priority) => {
-    const thread = await acquire(priority)
+    const turn = queue.add(options)
+    const free = idle.pop()
+    if (free) release(free)
+    const thread = await turn
     try {
       return await thread.run(name, argument)
     } finally {

@@ -34,6 +34,23 @@ export function shapeOf(handle: string): Shape {
   return { limbs, bound }
 }
 
+const MAX_FOLDED_LIMBS = 3
+const MAX_FOLDED_BOUND = 1n << 36n
+
+/** The bound on `count` limbs that were folded into one. */
+export const foldedBound = (bound: bigint, count: number) =>
+  (bound * (256n ** BigInt(count) - 1n)) / 255n
+
+/**
+ * How many of a handle's highest limbs key nodes decrypt as one. With 1, nothing is folded. It follows
+ * from the shape alone, never from the value, so a folded read always decodes.
+ */
+export function foldedLimbs({ limbs, bound }: Shape, fold: 'none' | 'high'): number {
+  let count = fold === 'high' ? Math.min(limbs, MAX_FOLDED_LIMBS) : 1
+  while (count > 1 && foldedBound(bound, count) > MAX_FOLDED_BOUND) count--
+  return count
+}
+
 /** Where an input may be used. Its proof is worthless anywhere else. */
 export type InputContext = { chainId: number; executor: Address; app: Address; sender: Address }
 

@@ -38,7 +38,10 @@ export class DecryptSession {
     private readonly request: Request,
     private readonly options: Options,
   ) {
-    this.collector = new Collector(context, request, options.priority)
+    this.collector = new Collector(context, request, {
+      priority: options.priority,
+      signal: wait.signal,
+    })
   }
 
   /** The verified limbs of every handle. */

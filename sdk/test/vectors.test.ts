@@ -3,19 +3,20 @@
 import { readFileSync } from 'node:fs'
 import { type Address, bytesToHex, type Hex, hexToBytes } from 'viem'
 import { describe, expect, test } from 'vitest'
-import { logarithm } from '../src/cipher/decode.ts'
-import { commit, Fn, G } from '../src/cipher/group.ts'
+import { valueOfLimbs } from '../src/cipher/carries.ts'
+import { inExponent, logarithm } from '../src/cipher/decode.ts'
+import { at, commit, G } from '../src/cipher/group.ts'
 import { encryptInput, verifyInput } from '../src/cipher/input.ts'
 import { proveRange, verifyRange } from '../src/cipher/range-proof.ts'
 import { unsealAnswer } from '../src/cipher/seal.ts'
-import { type OpenJob, openShares } from '../src/cipher/share.ts'
+import { type OpenJob, openShares, type Subject } from '../src/cipher/share.ts'
 import { Transcript } from '../src/cipher/transcript.ts'
-import { inputHandle, shapeOf } from '../src/handle.ts'
+import { foldedLimbs, inputHandle, shapeOf } from '../src/handle.ts'
 
 const read = (name: string) =>
   JSON.parse(readFileSync(new URL(`../../vectors/${name}.json`, import.meta.url), 'utf8'))
 
-type Answer = { key_node: number; sealed: Hex; shares: Hex[] }
+type Answer = { key_node: number; sealed: Hex; share: Hex }
 
 const cipher: {
   public_keys: Hex
@@ -25,7 +26,7 @@ const cipher: {
     request_id: Hex
     public_key: Hex
     secret_key: Hex
-    handles: { handle: Hex; ciphertext: Hex; value: string }[]
+    handles: { handle: Hex; ciphertext: Hex; folded_limbs: number; value: string }[]
     answers: Answer[]
     wrong_answer: Answer
   }
@@ -35,21 +36,26 @@ const { decryption } = cipher
 const publicKeys = hexToBytes(cipher.public_keys)
 const requestId = hexToBytes(decryption.request_id)
 
-function job(index: number, answers = decryption.answers): OpenJob {
-  const subject = decryption.handles[index]
-  if (!subject) throw new Error('no such vector')
+function job(answers = decryption.answers): OpenJob {
   return {
     publicKeys,
     requestId,
-    handle: hexToBytes(subject.handle),
-    bound: shapeOf(subject.handle).bound,
-    ciphertext: hexToBytes(subject.ciphertext),
-    shares: answers.map(({ key_node, shares }) => ({
-      keyNode: key_node,
-      bytes: hexToBytes(shares[index] as Hex),
+    subjects: decryption.handles.map(({ handle, ciphertext, folded_limbs }) => ({
+      handle: hexToBytes(handle),
+      bound: shapeOf(handle).bound,
+      ciphertext: hexToBytes(ciphertext),
+      foldedLimbs: folded_limbs,
     })),
+    shares: answers.map(({ key_node, share }) => ({ keyNode: key_node, bytes: hexToBytes(share) })),
   }
 }
+
+test('handles are folded as the vectors say', () => {
+  for (const { handle, folded_limbs } of read('folds')) {
+    expect(foldedLimbs(shapeOf(handle), 'high')).toBe(folded_limbs)
+    expect(foldedLimbs(shapeOf(handle), 'none')).toBe(1)
+  }
+})
 
 describe('decryption', () => {
   const key = {
@@ -59,36 +65,43 @@ describe('decryption', () => {
   const everyone = { wrongKeyNodes: decryption.answers.map(({ key_node }) => key_node) }
 
   test('sealed answers open to their shares, and only as the key node that sealed them', () => {
-    for (const { key_node, sealed, shares } of decryption.answers) {
+    for (const { key_node, sealed, share } of decryption.answers) {
       const opened = unsealAnswer(key, requestId, key_node, hexToBytes(sealed))
-      expect(bytesToHex(opened)).toBe(`0x${shares.map((share) => share.slice(2)).join('')}`)
+      expect(bytesToHex(opened)).toBe(share)
       expect(() => unsealAnswer(key, requestId, key_node + 1, hexToBytes(sealed))).toThrow()
     }
   })
 
   test('shares combine to the values, negative ones too', () => {
-    for (const [index, { value }] of decryption.handles.entries())
-      expect(openShares(job(index))).toMatchObject({ value: BigInt(value) })
+    const opened = openShares(job())
+    const values = 'limbs' in opened && opened.limbs.map(valueOfLimbs)
+    expect(values).toEqual(decryption.handles.map(({ value }) => BigInt(value)))
   })
 
   test('a wrong share is named, and no other', () => {
     const wrong = decryption.wrong_answer
     const others = decryption.answers.filter(({ key_node }) => key_node !== wrong.key_node)
     const answers = [...others.slice(0, 8), wrong]
-    expect(openShares(job(0, answers))).toEqual({ wrongKeyNodes: [wrong.key_node] })
+    expect(openShares(job(answers))).toEqual({ wrongKeyNodes: [wrong.key_node] })
   })
 
-  test('shares do not verify for another request, handle or ciphertext', () => {
-    const honest = job(0)
-    const shifted = honest.ciphertext.slice()
+  test('shares do not verify for another request, handle, ciphertext or order', () => {
+    const honest = job()
+    const [first, rest] = [at(honest.subjects, 0), honest.subjects.slice(1)]
+    const changed = (change: Partial<Subject>) => ({
+      ...honest,
+      subjects: [{ ...first, ...change }, ...rest],
+    })
+    const shifted = first.ciphertext.slice()
     shifted.set(G.toBytes(), 32)
     expect(openShares({ ...honest, requestId: new Uint8Array(32) })).toEqual(everyone)
-    expect(openShares({ ...honest, handle: job(1).handle })).toEqual(everyone)
-    expect(openShares({ ...honest, ciphertext: shifted })).toEqual(everyone)
+    expect(openShares(changed({ handle: at(rest, 0).handle }))).toEqual(everyone)
+    expect(openShares(changed({ ciphertext: shifted }))).toEqual(everyone)
+    expect(openShares({ ...honest, subjects: [...rest, first] })).toEqual(everyone)
   })
 
   test('changing any word of a share gets it refused', () => {
-    const honest = job(2)
+    const honest = job()
     const [first, ...rest] = honest.shares
     if (!first) throw new Error('no shares')
     for (let offset = 0; offset < first.bytes.length; offset += 32) {
@@ -100,17 +113,15 @@ describe('decryption', () => {
 })
 
 describe('decoding', () => {
-  const timesG = (value: bigint) => G.multiplyUnsafe(Fn.create(value))
-
   test('finds values of either sign, at the edges of tables and strides', () => {
     for (const magnitude of [0n, 1n, 1023n, 1024n, 2047n, 131_008n, 4_194_305n, 987_654_321n])
       for (const value of [magnitude, -magnitude])
-        expect(logarithm(timesG(value), 1n << 42n)).toBe(value)
+        expect(logarithm(inExponent(value), 1n << 42n)).toBe(value)
   })
 
   test('finds a value at its bound, and refuses one beyond', () => {
-    expect(logarithm(timesG(-70_000n), 70_000n)).toBe(-70_000n)
-    expect(() => logarithm(timesG(70_001n), 70_000n)).toThrow('bound')
+    expect(logarithm(inExponent(-70_000n), 70_000n)).toBe(-70_000n)
+    expect(() => logarithm(inExponent(70_001n), 70_000n)).toThrow('bound')
   })
 })
 

@@ -87,7 +87,7 @@ async function limbsShownToAuditor() {
   })
   if (!grant) throw new Error('Run 2 was not granted.')
   const context = createContext(net.walletOf(net.sample.auditor.key), { network: net.network })
-  return decryptLimbs(context, { handles: grant.args.figures })
+  return decryptLimbs(context, { handles: grant.args.figures }, 'none')
 }
 
 async function withWallet(path: string, key: Hex, quirks: Quirks) {

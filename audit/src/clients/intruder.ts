@@ -5,7 +5,7 @@
  */
 
 import type { Hex, LocalAccount } from 'viem'
-import { boundOf, limbsOf, THRESHOLD, typed } from '../formats.ts'
+import { boundOf, foldedLimbsOf, THRESHOLD, typed } from '../formats.ts'
 import { now, type Read, type Release, type RunRecord } from '../record.ts'
 import type { Member } from '../rig/cluster.ts'
 import { type KeyPair, unseal } from '../sealing.ts'
@@ -131,21 +131,21 @@ export class Intruder {
     if (own.shares.size < THRESHOLD) return
 
     const { reader, handles, ms: startMs } = must(this.record.requests[id])
-    const handle = must(handles[0])
-    const length = 32 * (limbsOf(handle) + 3)
     const opened = await engine('openShares', {
       publicKeys: unhex(this.record.network.publicKeys),
       requestId: unhex(id),
-      handle: unhex(handle),
-      bound: boundOf(handle),
-      ciphertext: unhex(must(answer.ciphertexts[0])),
-      shares: [...own.shares].map(([keyNode, bytes]) => ({
-        keyNode,
-        bytes: bytes.subarray(0, length),
+      subjects: handles.map((handle, i) => ({
+        handle: unhex(handle),
+        bound: boundOf(handle),
+        ciphertext: unhex(must(answer.ciphertexts[i])),
+        foldedLimbs: foldedLimbsOf(handle),
       })),
+      shares: [...own.shares].map(([keyNode, bytes]) => ({ keyNode, bytes })),
     })
-    if (!('value' in opened))
+    if (!('limbs' in opened))
       throw new Error(`honest key nodes ${opened.wrongKeyNodes} gave wrong shares`)
+    const handle = must(handles[0])
+    const value = must(opened.limbs[0]).reduceRight((high, limb) => high * 256n + limb)
     const read: Read = {
       reader,
       handles: [handle],
@@ -154,10 +154,10 @@ export class Intruder {
       endMs: now(),
       request: id,
     }
-    this.record.reads.push({ ...read, values: [`${opened.value}`] })
+    this.record.reads.push({ ...read, values: [`${value}`] })
 
     // With real shares in hand: a signature on a private value, or on a public one that is off by one.
-    const values = [own.isPublic ? opened.value + 1n : opened.value]
+    const values = [own.isPublic ? value + 1n : value]
     const shares = [...own.shares].map(([keyNode, bytes]) => ({ keyNode, opened: hex(bytes) }))
     const claim = { request: id, block: answer.block, values, shares }
     const reply = await ask(must(this.keyNodes[keyNode]).url, calls.claims, claim).catch(

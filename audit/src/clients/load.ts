@@ -284,7 +284,7 @@ export class Load {
       valid,
     }
     this.record.fresh.push({ handle: secret, ms: now() })
-    this.readers.keys.set(id, message.publicKey)
+    this.readers.asked.set(id, message)
     this.intruder.own(id, key, isPublic)
     this.intruder.show(id, { ...message, signature })
     return {

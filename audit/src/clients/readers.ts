@@ -16,7 +16,7 @@ import {
 import { KEY_NODES, typed } from '../formats.ts'
 import { now, type Read, type RunRecord } from '../record.ts'
 import { type Dice, hex, lower, must, sha256, unhex } from '../util.ts'
-import type { SignedRequest } from '../wire.ts'
+import type { Asked, SignedRequest } from '../wire.ts'
 
 /** Longer than any outage that the audit causes. A read that takes longer is a violation. */
 const PATIENCE_MS = 150_000
@@ -40,8 +40,8 @@ function plusOne(ciphertext: Hex) {
 type Answers = { ciphertexts: Hex[]; shares: { key_node: number }[] }[]
 
 export class Readers {
-  /** Each request's one-time key, which is public. */
-  readonly keys = new Map<Hex, Hex>()
+  /** What each request says, its one-time key included. All of that is public. */
+  readonly asked = new Map<Hex, Asked>()
   onSigned: (request: Hex, signed: SignedRequest) => void = () => {}
   onInclusion: (request: Hex, block: number) => void = () => {}
   /** The replies of these gateways are twisted before the SDK sees them. */
@@ -137,7 +137,7 @@ export class Readers {
     const request = hashTypedData(typed(this.record.network, 'Request', message))
     read.request = request
     this.record.requests[request] ??= { reader: lower(reader), handles, ms: now(), valid: true }
-    this.keys.set(request, publicKey)
+    this.asked.set(request, message)
     this.onSigned(request, { ...message, signature })
 
     const response = await pending

@@ -8,11 +8,11 @@ import { createServer, type Http2Session } from 'node:http2'
 import { buffer } from 'node:stream/consumers'
 import { ristretto255 } from '@noble/curves/ed25519.js'
 import { type Hex, hashTypedData } from 'viem'
-import { limbsOf, rootOf, typed } from '../formats.ts'
+import { foldedLimbsOf, limbsOf, rootOf, typed } from '../formats.ts'
 import type { RunRecord, Vote } from '../record.ts'
 import { seal } from '../sealing.ts'
 import { hex, must, range, sha256, unhex } from '../util.ts'
-import { type Answer, ask, type Call, calls, decode, encode, post } from '../wire.ts'
+import { type Answer, type Asked, ask, type Call, calls, decode, encode, post } from '../wire.ts'
 import type { Member } from './cluster.ts'
 import { accountOf } from './identity.ts'
 
@@ -116,15 +116,18 @@ export function lyingKeyNode(
   { network }: RunRecord,
   seat: Seat,
   source: Seat,
-  readerKeys: Map<Hex, Hex>,
+  asked: Map<Hex, Asked>,
 ) {
   const account = accountOf(seat.dir)
-  const forge = async (request: Hex, key: Hex, { block, ciphertexts }: Answer) => {
-    const shares = ciphertexts.flatMap((ciphertext) => [
-      ...range(unhex(ciphertext).length / 64 + 2).map(() => POINT),
-      Buffer.concat([randomBytes(31), Buffer.of(0)]),
-    ])
-    const sealed = seal(key, request, seat.index, Buffer.concat(shares))
+  const forge = async (
+    request: Hex,
+    { handles, publicKey, isFolded }: Asked,
+    { block, ciphertexts }: Answer,
+  ) => {
+    const left = (handle: Hex) => limbsOf(handle) + 1 - (isFolded ? foldedLimbsOf(handle) : 1)
+    const points = handles.reduce((count, handle) => count + left(handle), 2)
+    const share = [...range(points).map(() => POINT), randomBytes(31), Buffer.of(0)]
+    const sealed = seal(publicKey, request, seat.index, Buffer.concat(share))
     const contents = hex(sha256(...[...ciphertexts, sealed].map((part) => sha256(unhex(part)))))
     const signature = await account.signTypedData(
       typed(network, 'Answer', { request, block: BigInt(block), contents }),
@@ -136,7 +139,7 @@ export function lyingKeyNode(
       Promise.all(
         states.map((state, i) => {
           const { id } = must(requests[i])
-          return typeof state === 'string' ? 'unknown' : forge(id, must(readerKeys.get(id)), state)
+          return typeof state === 'string' ? 'unknown' : forge(id, must(asked.get(id)), state)
         }),
       ),
     ),
@@ -145,7 +148,7 @@ export function lyingKeyNode(
         states.map((state, i) => {
           if (typeof state === 'string') return 'not allowed'
           const request = must(requests[i])
-          return forge(hashTypedData(typed(network, 'Request', request)), request.publicKey, state)
+          return forge(hashTypedData(typed(network, 'Request', request)), request, state)
         }),
       ),
     ),

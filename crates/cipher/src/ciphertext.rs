@@ -112,8 +112,7 @@ impl Ciphertext {
 
     /// Collapses the limbs into one, so that opening it reveals the value and no limb sums.
     pub fn fold(&self) -> Self {
-        let folded = self.limbs.iter().rev().copied().reduce(|high, limb| times_256(high) + limb);
-        Self { limbs: vec![folded.unwrap_or_default()] }
+        Self { limbs: vec![fold(&self.limbs)] }
     }
 
     fn zip(&self, other: &Self, combine: impl Fn(Limb, Limb) -> Limb) -> Self {
@@ -129,8 +128,10 @@ impl fmt::Debug for Ciphertext {
     }
 }
 
-pub(crate) fn times_256<T: Copy + Add<Output = T>>(value: T) -> T {
-    (0..8).fold(value, |value, _| value + value)
+/// The sum of the limbs, each times 256^i.
+pub(crate) fn fold<T: Copy + Default + Add<Output = T>>(limbs: &[T]) -> T {
+    let times_256 = |value: T| (0..8).fold(value, |value, _| value + value);
+    limbs.iter().rev().copied().reduce(|high, limb| times_256(high) + limb).unwrap_or_default()
 }
 
 /// Double-and-add over eight bits, with the doublings shared. The factors are public, so its time may vary.

@@ -9,6 +9,12 @@ use zeroize::Zeroizing;
 /// The encoded size of a point, and of a scalar.
 pub const WORD: usize = 32;
 
+/// The inverse of 2, which is (l + 1) / 2 for the group's order l. Working it out would cost more than using it.
+pub const HALF: [u8; 32] = [
+    0xf7, 0xe9, 0x7a, 0x2e, 0x8d, 0x31, 0x09, 0x2c, 0x6b, 0xce, 0x7b, 0x51, 0xef, 0x7c, 0x6f, 0x0a, 0, 0, 0,
+    0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0x08,
+];
+
 pub fn point(bytes: &[u8]) -> Option<RistrettoPoint> {
     CompressedRistretto::from_slice(bytes).ok()?.decompress()
 }
@@ -38,6 +44,9 @@ pub trait TranscriptExt {
     /// costs half the additions of a full scalar.
     fn weight(&mut self) -> Scalar;
 
+    /// Many weights, for the price of about one.
+    fn weights(&mut self, count: usize) -> Vec<Scalar>;
+
     /// A proof's nonce. It depends on the statement and the witness too, so that a machine whose
     /// randomness repeats (one restored from a snapshot, say) does not give its secret away.
     fn nonce(&self, witness: &Scalar, rng: &mut impl CryptoRngCore) -> Zeroizing<Scalar>;
@@ -54,6 +63,12 @@ impl TranscriptExt for Transcript {
         let mut bytes = [0; 16];
         self.challenge_bytes(b"weight", &mut bytes);
         Scalar::from(u128::from_le_bytes(bytes))
+    }
+
+    fn weights(&mut self, count: usize) -> Vec<Scalar> {
+        let mut weights = vec![[0; 16]; count];
+        self.challenge_bytes(b"weights", weights.as_flattened_mut());
+        weights.into_iter().map(|bytes| Scalar::from(u128::from_le_bytes(bytes))).collect()
     }
 
     fn nonce(&self, witness: &Scalar, rng: &mut impl CryptoRngCore) -> Zeroizing<Scalar> {

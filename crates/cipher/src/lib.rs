@@ -21,6 +21,9 @@ mod keys;
 mod polynomial;
 mod seal;
 mod share;
+#[cfg(test)]
+mod shortcuts;
+mod subject;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod working;
@@ -34,5 +37,6 @@ pub use input::{InputContext, InputKey, input_len};
 pub use keys::{KeyShare, PublicKeys};
 pub use rand_core::CryptoRngCore;
 pub use seal::SealingKey;
-pub use share::{Partial, Share, Subject};
+pub use share::{Partial, Share};
+pub use subject::Subject;
 pub use working::Working;

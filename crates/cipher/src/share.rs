@@ -1,8 +1,6 @@
-//! Decryption shares: each limb's hint times a key node's secret, with one proof for all the limbs.
+//! Decryption shares: each hint of a request times a key node's secret, with one proof for them all.
 //!
-//! The proof is Chaum and Pedersen's, on a weighted sum of the limbs. It hashes the request, the handle
-//! and the whole ciphertext's digest. The share itself depends only on the hints, so without the digest
-//! a gateway could add to the masked halves, and shift the value under shares that still verify.
+//! The proof is Chaum and Pedersen's, on a weighted sum, as in RFC 9497. `shortcuts.rs` breaks the cheaper ways.
 
 use std::fmt;
 
@@ -10,75 +8,30 @@ use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use merlin::Transcript;
 use rand_core::CryptoRngCore;
-use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
-use crate::encoding::{self, TranscriptExt, WORD};
+use crate::encoding::{self, HALF, TranscriptExt, WORD};
 use crate::keys::PublicKey;
 use crate::seal::seal;
-use crate::{Ciphertext, Error, KeyShare, Result, SealingKey};
+use crate::subject::Binding;
+use crate::{Error, KeyShare, Result, SealingKey, Subject};
 
 /// Two commitments and a response.
 const PROOF_BYTES: usize = 3 * WORD;
 
-/// What is being decrypted: a ciphertext, with the handle and digest that shares are bound to.
-#[derive(Clone, Debug)]
-pub struct Subject {
-    handle: [u8; 32],
-    digest: [u8; 32],
-    pub(crate) ciphertext: Ciphertext,
-}
-
-impl Subject {
-    pub fn new(handle: [u8; 32], ciphertext: &[u8]) -> Result<Self> {
-        let digest = Sha256::digest(ciphertext).into();
-        Ok(Self { handle, digest, ciphertext: Ciphertext::from_bytes(ciphertext)? })
-    }
-
-    fn share_len(&self) -> usize {
-        self.ciphertext.limbs.len() * WORD + PROOF_BYTES
-    }
-
-    /// The part of a proof that no request changes: its transcript so far, and the limbs' weights.
-    fn statement(&self, key_node: u8, public: &PublicKey, partials: &[u8]) -> (Transcript, Vec<Scalar>) {
-        let mut transcript = Transcript::new(b"veilpay/share/v1");
-        transcript.append_u64(b"key-node", key_node.into());
-        transcript.append_message(b"public-share", public.encoded.as_bytes());
-        transcript.append_message(b"handle", &self.handle);
-        transcript.append_message(b"digest", &self.digest);
-        transcript.append_message(b"partials", partials);
-        let weights = self.ciphertext.limbs.iter().map(|_| transcript.weight()).collect();
-        (transcript, weights)
-    }
-}
-
-/// A key node's work on one handle, which serves every request for it. As secret as a share.
+/// A key node's work on one subject, which serves every request for it. As secret as a share.
 pub struct Partial {
+    binding: Binding,
+    hints: Vec<RistrettoPoint>,
+    /// Each hint times the secret, encoded.
     partials: Zeroizing<Vec<u8>>,
-    weighted_hints: RistrettoPoint,
-    statement: Transcript,
 }
 
-/// One key node's share of one handle, opened but not yet verified.
+/// One key node's share of a whole request, opened but not yet verified.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Share {
     pub key_node: u8,
     pub bytes: Vec<u8>,
-}
-
-impl Share {
-    /// Cuts what a key node's answer held into one share for each subject.
-    pub fn split(key_node: u8, mut opened: &[u8], subjects: &[Subject]) -> Result<Vec<Self>> {
-        if opened.len() != subjects.iter().map(Subject::share_len).sum() {
-            return Err(Error::BadShares { key_nodes: vec![key_node] });
-        }
-        let take = |subject: &Subject| {
-            let bytes;
-            (bytes, opened) = opened.split_at(subject.share_len());
-            Self { key_node, bytes: bytes.to_vec() }
-        };
-        Ok(subjects.iter().map(take).collect())
-    }
 }
 
 impl fmt::Debug for Share {
@@ -88,35 +41,41 @@ impl fmt::Debug for Share {
 }
 
 impl KeyShare {
-    /// The costly part of a share. Keep it if the handle may be asked for again.
+    /// The costly part of a share. Keep it if the subject may be asked for again.
     pub fn partial(&self, subject: &Subject) -> Partial {
-        let hints = || subject.ciphertext.limbs.iter().map(|limb| limb.hint);
-        let points: Vec<RistrettoPoint> = hints().map(|hint| hint * *self.secret).collect();
-        let partials = Zeroizing::new(encoding::encode_points(&points));
-        let (statement, weights) = subject.statement(self.index, &self.public, &partials);
-        Partial {
-            partials,
-            weighted_hints: RistrettoPoint::vartime_multiscalar_mul(weights, hints()),
-            statement,
-        }
+        // Encoding a point takes a square root, but encoding the doubles of many takes one inversion in all.
+        let half = Zeroizing::new(*self.secret * Scalar::from_bytes_mod_order(HALF));
+        let halves: Vec<RistrettoPoint> = subject.hints.iter().map(|hint| hint * *half).collect();
+        let words = RistrettoPoint::double_and_compress_batch(&halves);
+        let partials = Zeroizing::new(words.iter().flat_map(|word| word.0).collect());
+        Partial { binding: subject.binding, hints: subject.hints.clone(), partials }
     }
 
-    /// Proves a partial decryption for one request. The result is in the clear: see [`Self::answer`].
-    pub fn share(&self, request_id: &[u8; 32], partial: &Partial, rng: &mut impl CryptoRngCore) -> Share {
-        let mut transcript = partial.statement.clone();
-        transcript.append_message(b"request", request_id);
+    /// Proves the partial decryptions of a request's subjects, in its order. The result is in the clear: see
+    /// [`Self::answer`].
+    pub fn share<'a>(
+        &self,
+        request_id: &[u8; 32],
+        partials: impl IntoIterator<Item = &'a Partial>,
+        rng: &mut impl CryptoRngCore,
+    ) -> Share {
+        let parts: Vec<&Partial> = partials.into_iter().collect();
+        let hints: Vec<&RistrettoPoint> = parts.iter().flat_map(|part| &part.hints).collect();
+        let mut bytes = Vec::with_capacity(share_len(hints.len()));
+        parts.iter().for_each(|part| bytes.extend_from_slice(&part.partials));
+        let bindings = parts.iter().map(|part| &part.binding);
+        let (mut transcript, weights) = statement(request_id, bindings, self.index, &self.public, &bytes);
+        let weighted_hints = RistrettoPoint::vartime_multiscalar_mul(weights, hints);
+
         let nonce = transcript.nonce(&self.secret, rng);
         let commitment =
-            encoding::encode_points(&[RistrettoPoint::mul_base(&nonce), partial.weighted_hints * *nonce]);
-        transcript.append_message(b"commitment", &commitment);
-        let response = *nonce + transcript.challenge(b"challenge") * *self.secret;
-        Share {
-            key_node: self.index,
-            bytes: [&partial.partials[..], &commitment, response.as_bytes()].concat(),
-        }
+            encoding::encode_points(&[RistrettoPoint::mul_base(&nonce), weighted_hints * *nonce]);
+        let response = *nonce + challenge(&mut transcript, &commitment) * *self.secret;
+        bytes.extend(commitment.into_iter().chain(response.to_bytes()));
+        Share { key_node: self.index, bytes }
     }
 
-    /// Shares of a request's handles, in its order, sealed together to its one-time public key.
+    /// A request's share, sealed to its one-time public key.
     pub fn answer<'a>(
         &self,
         request_id: &[u8; 32],
@@ -124,32 +83,51 @@ impl KeyShare {
         public_key: &[u8; 32],
         rng: &mut impl CryptoRngCore,
     ) -> Result<Vec<u8>> {
-        let shares = partials.into_iter().flat_map(|partial| self.share(request_id, partial, rng).bytes);
-        let shares = Zeroizing::new(shares.collect::<Vec<u8>>());
-        seal(public_key, &answer_info(request_id, self.index), &shares, rng)
+        let share = Zeroizing::new(self.share(request_id, partials, rng).bytes);
+        seal(public_key, &answer_info(request_id, self.index), &share, rng)
     }
 }
 
 impl SealingKey {
-    /// Opens a key node's answer into one share for each subject.
-    pub fn open_answer(
-        &self,
-        request_id: &[u8; 32],
-        key_node: u8,
-        sealed: &[u8],
-        subjects: &[Subject],
-    ) -> Result<Vec<Share>> {
-        let opened = self.open(&answer_info(request_id, key_node), sealed);
-        Share::split(
-            key_node,
-            &opened.ok_or_else(|| Error::BadShares { key_nodes: vec![key_node] })?,
-            subjects,
-        )
+    pub fn open_answer(&self, request_id: &[u8; 32], key_node: u8, sealed: &[u8]) -> Result<Share> {
+        match self.open(&answer_info(request_id, key_node), sealed) {
+            Some(opened) => Ok(Share { key_node, bytes: opened.to_vec() }),
+            None => Err(Error::BadShares { key_nodes: vec![key_node] }),
+        }
     }
 }
 
 pub(crate) fn answer_info(request_id: &[u8; 32], key_node: u8) -> Vec<u8> {
     [&b"veilpay/answer/v1"[..], request_id, &[key_node]].concat()
+}
+
+fn share_len(hints: usize) -> usize {
+    hints * WORD + PROOF_BYTES
+}
+
+/// A proof's transcript up to its commitments, and a weight for each partial decryption.
+///
+/// The weights hash the node's own partial decryptions. If it knew them sooner, it could choose errors that cancel.
+pub(crate) fn statement<'a>(
+    request_id: &[u8; 32],
+    bindings: impl Iterator<Item = &'a Binding>,
+    key_node: u8,
+    public: &PublicKey,
+    partials: &[u8],
+) -> (Transcript, Vec<Scalar>) {
+    let mut transcript = Transcript::new(b"veilpay/share/v2");
+    transcript.append_message(b"request", request_id);
+    bindings.for_each(|binding| binding.append_to(&mut transcript));
+    transcript.append_u64(b"key-node", key_node.into());
+    transcript.append_message(b"public-share", public.encoded.as_bytes());
+    transcript.append_message(b"partials", partials);
+    let weights = transcript.weights(partials.len() / WORD);
+    (transcript, weights)
+}
+
+pub(crate) fn challenge(statement: &mut Transcript, commitment: &[u8]) -> Scalar {
+    statement.append_message(b"commitment", commitment);
+    statement.challenge(b"challenge")
 }
 
 /// A decoded share. It is right if `z G = A + c Y` and `z Σ w_i hint_i = B + c Σ w_i partial_i`.
@@ -170,23 +148,22 @@ impl ShareProof {
         share: &Share,
         public: &PublicKey,
         request_id: &[u8; 32],
-        subject: &Subject,
+        subjects: &[Subject],
     ) -> Option<Self> {
-        if share.bytes.len() != subject.share_len() {
+        if share.bytes.len() != share_len(subjects.iter().map(|subject| subject.hints.len()).sum()) {
             return None;
         }
         let (partials, proof) = share.bytes.split_at(share.bytes.len() - PROOF_BYTES);
         let (commitment, response) = proof.split_at(2 * WORD);
-        let (mut transcript, weights) = subject.statement(share.key_node, public, partials);
-        transcript.append_message(b"request", request_id);
-        transcript.append_message(b"commitment", commitment);
+        let bindings = subjects.iter().map(|subject| &subject.binding);
+        let (mut transcript, weights) = statement(request_id, bindings, share.key_node, public, partials);
         Some(Self {
             key_node: share.key_node,
             public_share: public.point,
             partials: encoding::points(partials)?,
             weights,
             commitment: encoding::points(commitment)?.try_into().ok()?,
-            challenge: transcript.challenge(b"challenge"),
+            challenge: challenge(&mut transcript, commitment),
             response: encoding::scalar(response)?,
         })
     }

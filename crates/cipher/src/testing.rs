@@ -1,9 +1,10 @@
 //! Helpers for tests. A real network has no dealer, and nobody who could call [`Dealer::decrypt`].
 
-use curve25519_dalek::RistrettoPoint;
+use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{CryptoRngCore, SeedableRng};
 
+use crate::decode::SCALE;
 pub use crate::input::out_of_range_input;
 use crate::polynomial::Polynomial;
 use crate::share::answer_info;
@@ -34,18 +35,17 @@ impl Dealer {
 
     pub fn decrypt(&self, ciphertext: &Ciphertext, bound: u64) -> Result<i128> {
         let limbs = ciphertext.limbs.iter().map(|limb| limb.masked - limb.hint * self.polynomial.secret());
-        Plaintext { limbs: limbs.collect() }.decode(bound)
+        Plaintext { limbs: limbs.map(|limb| limb * Scalar::from(SCALE)).collect(), folded_limbs: 1 }
+            .decode(bound)
     }
 }
 
-/// Seals any shares as a key node's answer, which is how a test makes one lie.
+/// Seals any share as a key node's answer, which is how a test makes one lie.
 pub fn seal_answer(
     request_id: &[u8; 32],
-    key_node: u8,
-    shares: &[Share],
+    share: &Share,
     public_key: &[u8; 32],
     rng: &mut impl CryptoRngCore,
 ) -> Result<Vec<u8>> {
-    let bytes: Vec<u8> = shares.iter().flat_map(|share| share.bytes.iter().copied()).collect();
-    crate::seal::seal(public_key, &answer_info(request_id, key_node), &bytes, rng)
+    crate::seal::seal(public_key, &answer_info(request_id, share.key_node), &share.bytes, rng)
 }

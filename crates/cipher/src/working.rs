@@ -10,6 +10,7 @@ use curve25519_dalek::{RistrettoPoint, Scalar};
 
 use crate::Ciphertext;
 use crate::ciphertext::Limb;
+use crate::encoding::HALF;
 
 /// A ciphertext, or half of one.
 #[derive(Clone, Debug)]
@@ -83,12 +84,6 @@ impl Working {
         Self { points, is_halved: self.is_halved && other.is_halved }
     }
 }
-
-/// The inverse of 2, which is (l + 1) / 2 for the group's order l. Working it out would cost more than using it.
-const HALF: [u8; 32] = [
-    0xf7, 0xe9, 0x7a, 0x2e, 0x8d, 0x31, 0x09, 0x2c, 0x6b, 0xce, 0x7b, 0x51, 0xef, 0x7c, 0x6f, 0x0a, 0, 0, 0,
-    0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0x08,
-];
 
 #[cfg(test)]
 mod tests {

@@ -33,21 +33,28 @@ struct Opening {
     dealer: Dealer,
     combiner: Combiner,
     ciphertext: Ciphertext,
-    subject: Subject,
+    subjects: [Subject; 1],
     shares: Vec<Share>,
 }
 
 fn opening() -> Opening {
     let dealer = Dealer::new(9, 13, 1);
     let ciphertext = secret_value(dealer.public_keys());
-    let subject = Subject::new(HANDLE, &ciphertext.to_bytes()).unwrap();
-    let shares = (0..13).map(|index| share_of(&dealer, index, &subject)).collect();
-    Opening { combiner: Combiner::new(dealer.public_keys(), 9).unwrap(), dealer, ciphertext, subject, shares }
+    let subjects = [Subject::new(HANDLE, &ciphertext.to_bytes(), 3).unwrap()];
+    let shares = (0..13).map(|index| share_of(&dealer, index, &subjects)).collect();
+    Opening {
+        combiner: Combiner::new(dealer.public_keys(), 9).unwrap(),
+        dealer,
+        ciphertext,
+        subjects,
+        shares,
+    }
 }
 
-fn share_of(dealer: &Dealer, index: u8, subject: &Subject) -> Share {
+fn share_of(dealer: &Dealer, index: u8, subjects: &[Subject]) -> Share {
     let key = dealer.key_share(index);
-    key.share(&REQUEST, &key.partial(subject), &mut rng())
+    let partials: Vec<_> = subjects.iter().map(|subject| key.partial(subject)).collect();
+    key.share(&REQUEST, &partials, &mut rng())
 }
 
 #[test]
@@ -64,15 +71,15 @@ fn thirteen_nodes_make_one_key_that_nine_of_them_can_use() {
     let keys = PublicKeys::from_bytes(&nodes[0].0.to_bytes()).unwrap();
     assert!(nodes.iter().all(|(theirs, _)| *theirs == keys));
 
-    let subjects = [Subject::new(HANDLE, &secret_value(&keys).to_bytes()).unwrap()];
+    let subjects = [Subject::new(HANDLE, &secret_value(&keys).to_bytes(), 3).unwrap()];
     let reader = SealingKey::generate(rng);
     let mut shares = Vec::new();
     for (_, key) in &nodes[4..] {
         let sealed = key.answer(&REQUEST, [&key.partial(&subjects[0])], &reader.public_key(), rng).unwrap();
-        shares.extend(reader.open_answer(&REQUEST, key.index(), &sealed, &subjects).unwrap());
+        shares.push(reader.open_answer(&REQUEST, key.index(), &sealed).unwrap());
     }
-    let plaintext = Combiner::new(&keys, 9).unwrap().combine(&REQUEST, &subjects[0], &shares).unwrap();
-    assert_eq!(plaintext.decode(255), Ok(VALUE));
+    let plaintext = Combiner::new(&keys, 9).unwrap().combine(&REQUEST, &subjects, &shares).unwrap();
+    assert_eq!(plaintext[0].decode(255), Ok(VALUE));
 }
 
 #[test]
@@ -101,70 +108,118 @@ fn no_key_is_made_without_every_dealing() {
 
 #[test]
 fn eight_shares_open_nothing_even_if_repeated_or_interpolated() {
-    let Opening { dealer, combiner, subject, mut shares, .. } = opening();
+    let Opening { dealer, combiner, subjects, mut shares, .. } = opening();
     shares[8] = shares[0].clone();
-    let too_few = combiner.combine(&REQUEST, &subject, &shares[..9]);
+    let too_few = combiner.combine(&REQUEST, &subjects, &shares[..9]);
     assert_eq!(too_few.err(), Some(Error::TooFewShares { have: 8, need: 9 }));
-    let forced = Combiner::new(dealer.public_keys(), 8).unwrap().combine(&REQUEST, &subject, &shares[..8]);
-    assert_eq!(forced.unwrap().decode(255), Err(Error::OutOfBound));
+    let forced = Combiner::new(dealer.public_keys(), 8).unwrap().combine(&REQUEST, &subjects, &shares[..8]);
+    assert_eq!(forced.unwrap()[0].decode(255), Err(Error::OutOfBound));
 }
 
 #[test]
 fn every_liar_is_named_and_the_rest_still_open_the_value() {
-    let Opening { combiner, subject, mut shares, .. } = opening();
+    let Opening { combiner, subjects, mut shares, .. } = opening();
     for liar in [2, 11] {
-        shares[usize::from(liar)] = share_of(&Dealer::new(9, 13, 2), liar, &subject);
+        shares[usize::from(liar)] = share_of(&Dealer::new(9, 13, 2), liar, &subjects);
     }
-    let named = combiner.combine(&REQUEST, &subject, &shares).err();
+    let named = combiner.combine(&REQUEST, &subjects, &shares).err();
     assert_eq!(named, Some(Error::BadShares { key_nodes: vec![2, 11] }));
     shares.retain(|share| ![2, 11].contains(&share.key_node));
-    assert_eq!(combiner.combine(&REQUEST, &subject, &shares).unwrap().decode(255), Ok(VALUE));
+    assert_eq!(combiner.combine(&REQUEST, &subjects, &shares).unwrap()[0].decode(255), Ok(VALUE));
 }
 
 #[test]
 fn a_share_holds_only_for_its_own_request_handle_ciphertext_and_node() {
-    let Opening { combiner, ciphertext, subject, shares, .. } = opening();
+    let Opening { combiner, ciphertext, subjects, shares, .. } = opening();
     let share = &shares[0];
-    assert!(combiner.verify(&REQUEST, &subject, share));
-    assert!(!combiner.verify(&[9; 32], &subject, share));
-    assert!(!combiner.verify(&REQUEST, &Subject::new([9; 32], &ciphertext.to_bytes()).unwrap(), share));
+    assert!(combiner.verify(&REQUEST, &subjects, share));
+    assert!(!combiner.verify(&[9; 32], &subjects, share));
+    assert!(!combiner.verify(&REQUEST, &[Subject::new([9; 32], &ciphertext.to_bytes(), 3).unwrap()], share));
     // Adding a constant keeps every hint, so only the digest tells the two apart.
     let shifted = ciphertext.add(&Ciphertext::constant(1));
-    assert!(!combiner.verify(&REQUEST, &Subject::new(HANDLE, &shifted.to_bytes()).unwrap(), share));
+    assert!(!combiner.verify(&REQUEST, &[Subject::new(HANDLE, &shifted.to_bytes(), 3).unwrap()], share));
     for key_node in [1, 13, 255] {
-        assert!(!combiner.verify(&REQUEST, &subject, &Share { key_node, ..share.clone() }));
+        assert!(!combiner.verify(&REQUEST, &subjects, &Share { key_node, ..share.clone() }));
     }
+}
+
+#[test]
+fn a_share_holds_only_for_its_own_order_of_subjects_and_its_own_folds() {
+    let Opening { dealer, combiner, .. } = opening();
+    // Every hint of a constant is zero, so only the transcript tells these requests apart.
+    let subject =
+        |value, folded| Subject::new(HANDLE, &Ciphertext::constant(value).to_bytes(), folded).unwrap();
+    let asked = [subject(70_000, 1), subject(80_000, 2)];
+    let share = share_of(&dealer, 0, &asked);
+    assert!(combiner.verify(&REQUEST, &asked, &share));
+    assert!(!combiner.verify(&REQUEST, &[subject(80_000, 2), subject(70_000, 1)], &share));
+    assert!(!combiner.verify(&REQUEST, &[subject(70_000, 2), subject(80_000, 1)], &share));
+}
+
+#[test]
+fn every_fold_gives_the_same_value_even_with_each_limb_at_its_bound() {
+    let Opening { dealer, combiner, .. } = opening();
+    let key = InputKey::new(dealer.public_keys());
+    let input = key.encrypt(u32::MAX.into(), 4, &CONTEXT, &mut rng()).unwrap();
+    let (high, value) = (key.verify(&input, 4, &CONTEXT).unwrap().mul(3), 3 * i128::from(u32::MAX));
+    // The limbs of the last are 765, 765, 765 and -765.
+    let mixed = high.sub(&Ciphertext::constant(255 << 24).mul(6));
+    for (ciphertext, value) in [(high.neg(), -value), (high, value), (mixed, value - 6 * (255 << 24))] {
+        let subjects = [1, 2, 3].map(|folded| Subject::new(HANDLE, &ciphertext.to_bytes(), folded).unwrap());
+        let shares: Vec<Share> = (4..13).map(|index| share_of(&dealer, index, &subjects)).collect();
+        for plaintext in combiner.combine(&REQUEST, &subjects, &shares).unwrap() {
+            assert_eq!(plaintext.decode(765), Ok(value));
+            assert_eq!(plaintext.decode(764), Err(Error::OutOfBound));
+            assert!(plaintext.is(value));
+        }
+    }
+}
+
+#[test]
+fn a_subject_has_one_to_eight_whole_limbs_whose_hints_decode() {
+    for bytes in [&[][..], &[0; 160], &[0; 9 * 64], &[255; 64]] {
+        assert_eq!(Subject::new(HANDLE, bytes, 1).err(), Some(Error::Malformed("ciphertext")));
+    }
+}
+
+#[test]
+fn a_committee_too_large_for_short_coefficients_opens_values_all_the_same() {
+    let dealer = Dealer::new(5, 40, 1);
+    let subjects = [Subject::new(HANDLE, &secret_value(dealer.public_keys()).to_bytes(), 2).unwrap()];
+    let shares = [39, 0, 17, 22, 36].map(|index| share_of(&dealer, index, &subjects));
+    let opened = Combiner::new(dealer.public_keys(), 5).unwrap().combine(&REQUEST, &subjects, &shares);
+    assert_eq!(opened.unwrap()[0].decode(255), Ok(VALUE));
 }
 
 #[test]
 fn a_constant_has_shares_like_any_other_ciphertext() {
     let Opening { dealer, combiner, .. } = opening();
-    let subject = Subject::new(HANDLE, &Ciphertext::constant(70_000).to_bytes()).unwrap();
-    let shares: Vec<Share> = (0..9).map(|index| share_of(&dealer, index, &subject)).collect();
-    assert_eq!(combiner.combine(&REQUEST, &subject, &shares).unwrap().decode(255), Ok(70_000));
+    let subjects = [Subject::new(HANDLE, &Ciphertext::constant(70_000).to_bytes(), 2).unwrap()];
+    let shares: Vec<Share> = (0..9).map(|index| share_of(&dealer, index, &subjects)).collect();
+    assert_eq!(combiner.combine(&REQUEST, &subjects, &shares).unwrap()[0].decode(255), Ok(70_000));
 }
 
 #[test]
 fn only_the_true_value_passes_as_a_claim() {
-    let Opening { combiner, subject, shares, .. } = opening();
-    let plaintext = combiner.combine(&REQUEST, &subject, &shares).unwrap();
+    let Opening { combiner, subjects, shares, .. } = opening();
+    let plaintext = combiner.combine(&REQUEST, &subjects, &shares).unwrap().remove(0);
     assert!(plaintext.is(VALUE));
     assert!([0, -VALUE, VALUE + 1, VALUE + (1 << 64), i128::MIN].iter().all(|&value| !plaintext.is(value)));
 }
 
 #[test]
 fn an_answer_opens_only_for_its_reader_request_and_key_node() {
-    let Opening { dealer, subject, .. } = opening();
+    let Opening { dealer, combiner, subjects, .. } = opening();
     let (key, rng) = (dealer.key_share(3), &mut rng());
     let (reader, stranger) = (SealingKey::generate(rng), SealingKey::generate(rng));
-    let partial = key.partial(&subject);
+    let partial = key.partial(&subjects[0]);
     let sealed = key.answer(&REQUEST, [&partial, &partial], &reader.public_key(), rng).unwrap();
-    let subjects = [subject.clone(), subject];
-    assert_eq!(reader.open_answer(&REQUEST, 3, &sealed, &subjects).unwrap().len(), 2);
-    assert!(stranger.open_answer(&REQUEST, 3, &sealed, &subjects).is_err());
-    assert!(reader.open_answer(&[9; 32], 3, &sealed, &subjects).is_err());
-    assert!(reader.open_answer(&REQUEST, 4, &sealed, &subjects).is_err());
-    assert!(reader.open_answer(&REQUEST, 3, &sealed, &subjects[..1]).is_err());
+    let share = reader.open_answer(&REQUEST, 3, &sealed).unwrap();
+    assert!(combiner.verify(&REQUEST, &[subjects[0].clone(), subjects[0].clone()], &share));
+    assert!(!combiner.verify(&REQUEST, &subjects, &share));
+    assert!(stranger.open_answer(&REQUEST, 3, &sealed).is_err());
+    assert!(reader.open_answer(&[9; 32], 3, &sealed).is_err());
+    assert!(reader.open_answer(&REQUEST, 4, &sealed).is_err());
     assert_eq!(key.answer(&REQUEST, [&partial], &[0; 32], rng), Err(Error::BadSealingKey));
 }
 
@@ -177,13 +232,13 @@ proptest! {
         at in any::<usize>(),
         flip in 1..=255u8,
     ) {
-        let Opening { combiner, subject, shares, .. } = opening();
+        let Opening { combiner, subjects, shares, .. } = opening();
         let mut nine: Vec<Share> = order[..9].iter().map(|&i| shares[i].clone()).collect();
-        prop_assert!(combiner.combine(&REQUEST, &subject, &nine).unwrap().is(VALUE));
+        prop_assert!(combiner.combine(&REQUEST, &subjects, &nine).unwrap()[0].is(VALUE));
         let damaged = &mut nine[at % 9];
         let (key_nodes, len) = (vec![damaged.key_node], damaged.bytes.len());
         damaged.bytes[at % len] ^= flip;
-        prop_assert_eq!(combiner.combine(&REQUEST, &subject, &nine).err(), Some(Error::BadShares { key_nodes }));
+        prop_assert_eq!(combiner.combine(&REQUEST, &subjects, &nine).err(), Some(Error::BadShares { key_nodes }));
     }
 
     #[test]
@@ -201,7 +256,7 @@ proptest! {
     fn noise_is_no_dealing_answer_or_set_of_keys(noise in prop::collection::vec(any::<u8>(), 0..400)) {
         let (ceremony, keys) = ceremony(2, 3);
         prop_assert!(ceremony.receive(1, &noise, 0, &keys[0]).is_err());
-        prop_assert!(keys[0].open_answer(&REQUEST, 0, &noise, &[]).is_err());
+        prop_assert!(keys[0].open_answer(&REQUEST, 0, &noise).is_err());
         if let Ok(keys) = PublicKeys::from_bytes(&noise) {
             prop_assert_eq!(keys.to_bytes(), noise);
         }

@@ -26,28 +26,32 @@ fn handle(ciphertext: &Ciphertext, bound: u64) -> [u8; 32] {
     handle
 }
 
-fn decryption(dealer: &Dealer, results: &[(Ciphertext, u64)], rng: &mut ChaCha20Rng) -> Value {
+/// Each result comes with its bound, and with how many limbs are folded.
+fn decryption(dealer: &Dealer, results: &[(Ciphertext, u64, u8)], rng: &mut ChaCha20Rng) -> Value {
     let reader = SealingKey::from_bytes(&READER_SECRET);
-    let subject = |(ciphertext, bound): &(Ciphertext, u64)| {
-        Subject::new(handle(ciphertext, *bound), &ciphertext.to_bytes())
+    let subject = |(ciphertext, bound, folded): &(Ciphertext, u64, u8)| {
+        Subject::new(handle(ciphertext, *bound), &ciphertext.to_bytes(), *folded)
     };
     let subjects: Vec<Subject> = results.iter().map(|result| subject(result).unwrap()).collect();
     let mut answer = |dealer: &Dealer, index: u8| {
         let key = dealer.key_share(index);
         let partials: Vec<_> = subjects.iter().map(|subject| key.partial(subject)).collect();
         let sealed = key.answer(&REQUEST, &partials, &reader.public_key(), rng).unwrap();
-        let shares = reader.open_answer(&REQUEST, index, &sealed, &subjects).unwrap();
-        let opened: Vec<String> = shares.iter().map(|share| hex(&share.bytes)).collect();
-        (json!({ "key_node": index, "sealed": hex(sealed), "shares": opened }), shares)
+        let share = reader.open_answer(&REQUEST, index, &sealed).unwrap();
+        (json!({ "key_node": index, "sealed": hex(sealed), "share": hex(&share.bytes) }), share)
     };
     let (answers, shares): (Vec<_>, Vec<_>) =
         [0, 2, 3, 5, 6, 8, 9, 11, 12].map(|i| answer(dealer, i)).into_iter().unzip();
     let (wrong_answer, _) = answer(&Dealer::new(9, 13, 2), 1);
     let combiner = Combiner::new(dealer.public_keys(), 9).unwrap();
-    let handles = results.iter().enumerate().map(|(i, (ciphertext, bound))| {
-        let shares: Vec<_> = shares.iter().map(|of_node| of_node[i].clone()).collect();
-        let value = combiner.combine(&REQUEST, &subjects[i], &shares).unwrap().decode(*bound).unwrap();
-        json!({ "handle": hex(handle(ciphertext, *bound)), "ciphertext": hex(ciphertext.to_bytes()), "value": value.to_string() })
+    let plaintexts = combiner.combine(&REQUEST, &subjects, &shares).unwrap();
+    let handles = results.iter().zip(plaintexts).map(|((ciphertext, bound, folded), plaintext)| {
+        json!({
+            "handle": hex(handle(ciphertext, *bound)),
+            "ciphertext": hex(ciphertext.to_bytes()),
+            "folded_limbs": folded,
+            "value": plaintext.decode(*bound).unwrap().to_string(),
+        })
     });
     json!({
         "request_id": hex(REQUEST),
@@ -68,7 +72,12 @@ fn vectors() -> Value {
     let out_of_range = out_of_range_input(&key, 4, &CONTEXT, rng).unwrap();
     let (a, b) = (key.verify(&inputs[1], 3, &CONTEXT).unwrap(), key.verify(&inputs[2], 4, &CONTEXT).unwrap());
     let valid = amounts.iter().zip(&inputs);
-    let results = [(b.mul(10_000), 255 * 55), (a.sub(&b), 510), (a.fold(), 255 * 0x01_01_01)];
+    let results = [
+        (b.mul(10_000), 255 * 55, 3),
+        (a.sub(&b), 510, 1),
+        (a.fold(), 255 * 0x01_01_01, 1),
+        (b.neg(), 1 << 24, 2),
+    ];
     json!({
         "threshold": 9,
         "public_keys": hex(dealer.public_keys().to_bytes()),

@@ -12,7 +12,9 @@ const OFFSET: i64 = 128;
 const MAX_INPUTS: u32 = 4;
 
 impl Client {
-    /// Encrypts the carries of a value that was just opened, for `sender` to pass to `app`.
+    /// Encrypts the carries of a value that was just opened [`unfolded`](crate::Decrypt::unfolded), for `sender`
+    /// to pass to `app`.
+    ///
     /// They say much about the value, so an application that does not hold it is refused. The ledger does
     /// not show what is in a kept list, so for such a value name the `grant` in which `app` let `sender` read it.
     pub async fn encrypt_carries(
@@ -22,10 +24,11 @@ impl Client {
         app: &App,
         sender: Address,
     ) -> Result<Vec<EncryptedInput>, Error> {
+        let limbs = opened.limbs.as_ref().ok_or(Error::Folded)?;
         if !(grant.contains(&opened.handle) && self.has_granted(app, sender, grant).await?) {
             self.verify_holding(app, opened.handle).await?;
         }
-        let inputs = carry_inputs(&opened.limbs, opened.handle.bound()).ok_or(Error::CarriesTooLarge)?;
+        let inputs = carry_inputs(limbs, opened.handle.bound()).ok_or(Error::CarriesTooLarge)?;
         let width = opened.handle.limbs() - 1;
         try_join_all(inputs.into_iter().map(|input| self.encrypt(input, width, app.address(), sender))).await
     }

@@ -7,13 +7,14 @@ use alloy_primitives::Bytes;
 use veilpay_cipher::{Combiner, Error, SealingKey, Share, Subject, value_of};
 use veilpay_protocol::gateway::{AnswerGroup, OpenedShares, SealedShares};
 use veilpay_protocol::wire::Answer;
-use veilpay_protocol::{Digest, Handle, Network, RequestId};
+use veilpay_protocol::{Digest, Fold, Handle, Network, Request, RequestId};
 
 use crate::Opened;
 
 pub(crate) struct Collector {
     id: RequestId,
     handles: Vec<Handle>,
+    fold: Fold,
     key: SealingKey,
     /// Between replies, only signed answers, and at most one from each key node.
     groups: Vec<Group>,
@@ -26,8 +27,8 @@ struct Group {
 
 struct Held {
     answer: SealedShares,
-    /// One for each handle, once unsealed.
-    shares: Option<Vec<Share>>,
+    /// Once unsealed.
+    share: Option<Share>,
     /// Its signature has been checked. In an outage a request holds too few answers over many replies.
     is_signed: bool,
 }
@@ -49,8 +50,8 @@ pub(crate) struct Opening {
 }
 
 impl Collector {
-    pub fn new(id: RequestId, handles: Vec<Handle>, key: SealingKey) -> Self {
-        Self { id, handles, key, groups: Vec::new() }
+    pub fn new(id: RequestId, request: &Request, key: SealingKey) -> Self {
+        Self { id, handles: request.handles.clone(), fold: request.fold, key, groups: Vec::new() }
     }
 
     /// The key nodes whose answers are held.
@@ -79,7 +80,7 @@ impl Collector {
                 if usize::from(answer.key_node) < network.key_nodes.len()
                     && self.have().all(|node| node != answer.key_node)
                 {
-                    self.groups[index].held.push(Held { answer, shares: None, is_signed: false });
+                    self.groups[index].held.push(Held { answer, share: None, is_signed: false });
                 }
             }
         }
@@ -129,8 +130,11 @@ impl Collector {
     }
 
     fn subjects(&self, ciphertexts: &[Bytes]) -> Option<Vec<Subject>> {
-        let subjects =
-            self.handles.iter().zip(ciphertexts).map(|(handle, bytes)| Subject::new(handle.0.0, bytes).ok());
+        let subjects = self
+            .handles
+            .iter()
+            .zip(ciphertexts)
+            .map(|(&handle, bytes)| Subject::new(handle.0.0, bytes, self.fold.limbs_of(handle)).ok());
         subjects.collect::<Option<_>>().filter(|_| ciphertexts.len() == self.handles.len())
     }
 
@@ -141,27 +145,24 @@ impl Collector {
         ciphertexts: &[Bytes],
         combiner: &Combiner,
     ) -> Result<Opening, Error> {
-        for Held { answer, shares, .. } in chosen.iter_mut().filter(|held| held.shares.is_none()) {
-            *shares = Some(self.key.open_answer(&self.id.0, answer.key_node, &answer.sealed, subjects)?);
+        for Held { answer, share, .. } in chosen.iter_mut().filter(|held| held.share.is_none()) {
+            *share = Some(self.key.open_answer(&self.id.0, answer.key_node, &answer.sealed)?);
         }
-        let by_node: Vec<&Vec<Share>> = chosen.iter().filter_map(|held| held.shares.as_ref()).collect();
-        let key_nodes: Vec<u8> = chosen.iter().map(|held| held.answer.key_node).collect();
+        let shares: Vec<Share> = chosen.iter().filter_map(|held| held.share.clone()).collect();
+        let plaintexts = combiner.combine(&self.id.0, subjects, &shares)?;
         let mut values = Vec::with_capacity(subjects.len());
-        for (index, (&handle, subject)) in self.handles.iter().zip(subjects).enumerate() {
-            let shares: Vec<Share> = by_node.iter().map(|shares| shares[index].clone()).collect();
-            let limbs = combiner.combine(&self.id.0, subject, &shares)?.decode_limbs(handle.bound())?;
+        for ((&handle, ciphertext), plaintext) in self.handles.iter().zip(ciphertexts).zip(plaintexts) {
+            let limbs = plaintext.decode_limbs(handle.bound())?;
             values.push(Opened {
                 handle,
                 value: value_of(&limbs),
-                limbs,
-                digest: Digest::of(&ciphertexts[index]),
-                key_nodes: key_nodes.clone(),
+                limbs: (self.fold == Fold::None).then_some(limbs),
+                digest: Digest::of(ciphertext),
+                key_nodes: shares.iter().map(|share| share.key_node).collect(),
             });
         }
-        let joined = by_node.iter().map(|shares| shares.iter().flat_map(|share| &share.bytes).collect());
-        let shares =
-            key_nodes.into_iter().zip(joined).map(|(key_node, opened)| OpenedShares { key_node, opened });
-        Ok(Opening { values, shares: shares.collect() })
+        let opened = |Share { key_node, bytes }| OpenedShares { key_node, opened: bytes.into() };
+        Ok(Opening { values, shares: shares.into_iter().map(opened).collect() })
     }
 }
 

@@ -34,8 +34,9 @@ pub struct Decrypted {
 pub struct Opened {
     pub handle: Handle,
     pub value: i128,
-    /// What the reader really sees, least significant first. For a sum they say more than its value does.
-    pub limbs: Vec<i64>,
+    /// Least significant first, if the request was [`unfolded`](Decrypt::unfolded). For a sum they say more than
+    /// its value does.
+    pub limbs: Option<Vec<i64>>,
     /// Of the ciphertext that the shares were proved against.
     pub digest: Digest,
     /// Whose shares were combined.

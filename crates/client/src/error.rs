@@ -37,6 +37,8 @@ pub enum Error {
     ForeignHandle { app: Address, handle: Handle },
     #[error("this sum's limbs are too large to normalize; start the sum anew")]
     CarriesTooLarge,
+    #[error("carries need every limb of the sum; decrypt it with `unfolded`")]
+    Folded,
     #[error("the ledger now has another network key, so inputs made with this client would count as zero")]
     KeyChanged,
     #[error("input {index} would count as zero: it was made for another sender, contract, width or network")]
@@ -62,6 +64,7 @@ impl Error {
             | UnverifiedApp(_)
             | ForeignHandle { .. }
             | CarriesTooLarge
+            | Folded
             | Cipher(_) => false,
             KeyChanged | BadInput { .. } => false,
         }

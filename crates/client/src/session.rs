@@ -75,7 +75,7 @@ impl<'a> DecryptSession<'a> {
     }
 
     pub async fn run(mut self, key: SealingKey) -> Result<Opening, Error> {
-        let collector = Collector::new(self.query.id, self.query.signed.request.handles.clone(), key);
+        let collector = Collector::new(self.query.id, &self.query.signed.request, key);
         let opening = timeout_at(self.deadline, self.collect(collector)).await;
         opening.unwrap_or_else(|_| Err(self.hedge.waiting().into()))
     }

@@ -8,7 +8,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use veilpay_cipher::{Combiner, CryptoRngCore, Error, KeyShare, Partial, PublicKeys, Share, Subject};
 use veilpay_protocol::wire::{Answer, Claim, ClaimRefusal};
-use veilpay_protocol::{Handle, Identity, Network, Signature, plaintext_hash};
+use veilpay_protocol::{Fold, Handle, Identity, Network, Signature, plaintext_hash};
 
 use crate::{Bounds, Job};
 
@@ -18,7 +18,7 @@ pub struct Sealer {
     share: KeyShare,
     combiner: Combiner,
     /// A handle has one accepted ciphertext for ever, so these never go stale.
-    partials: Mutex<LruCache<Handle, Arc<Partial>>>,
+    partials: Mutex<LruCache<(Handle, Fold), Arc<Partial>>>,
 }
 
 impl Sealer {
@@ -62,34 +62,39 @@ impl Sealer {
         Job { request, ciphertexts, .. }: &Job,
         rng: &mut impl CryptoRngCore,
     ) -> Result<Vec<u8>, Error> {
-        let partials =
-            request.handles.iter().zip(ciphertexts).map(|(&handle, bytes)| self.partial(handle, bytes));
+        let partials = request
+            .handles
+            .iter()
+            .zip(ciphertexts)
+            .map(|(&handle, bytes)| self.partial(handle, request.fold, bytes));
         let partials = partials.collect::<Result<Vec<_>, _>>()?;
         self.share.answer(&request.id.0, partials.iter().map(Arc::as_ref), &request.public_key.0, rng)
     }
 
-    fn partial(&self, handle: Handle, ciphertext: &Bytes) -> Result<Arc<Partial>, Error> {
-        if let Some(partial) = self.partials.lock().get(&handle) {
+    fn partial(&self, handle: Handle, fold: Fold, ciphertext: &Bytes) -> Result<Arc<Partial>, Error> {
+        if let Some(partial) = self.partials.lock().get(&(handle, fold)) {
             return Ok(partial.clone());
         }
-        let partial = Arc::new(self.share.partial(&Subject::new(handle.0.0, ciphertext)?));
-        self.partials.lock().put(handle, partial.clone());
+        let partial = Arc::new(self.share.partial(&subject(handle, fold, ciphertext)?));
+        self.partials.lock().put((handle, fold), partial.clone());
         Ok(partial)
     }
 
     fn shows(&self, Job { request, ciphertexts, .. }: &Job, claim: &Claim) -> Result<bool, Error> {
-        let subjects =
-            request.handles.iter().zip(ciphertexts).map(|(handle, bytes)| Subject::new(handle.0.0, bytes));
+        let subjects = request
+            .handles
+            .iter()
+            .zip(ciphertexts)
+            .map(|(&handle, bytes)| subject(handle, request.fold, bytes));
         let subjects = subjects.collect::<Result<Vec<_>, _>>()?;
-        let by_node =
-            claim.shares.iter().map(|(key_node, opened)| Share::split(*key_node, opened, &subjects));
-        let by_node = by_node.collect::<Result<Vec<_>, _>>()?;
-        for (at, (subject, &value)) in subjects.iter().zip(&claim.values).enumerate() {
-            let shares: Vec<Share> = by_node.iter().map(|shares| shares[at].clone()).collect();
-            if !self.combiner.combine(&request.id.0, subject, &shares)?.is(value) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+        let share = |(key_node, opened): &(u8, Bytes)| Share { key_node: *key_node, bytes: opened.to_vec() };
+        let shares: Vec<Share> = claim.shares.iter().map(share).collect();
+        let plaintexts = self.combiner.combine(&request.id.0, &subjects, &shares)?;
+        Ok(plaintexts.len() == claim.values.len()
+            && plaintexts.iter().zip(&claim.values).all(|(plaintext, &value)| plaintext.is(value)))
     }
+}
+
+fn subject(handle: Handle, fold: Fold, ciphertext: &[u8]) -> Result<Subject, Error> {
+    Subject::new(handle.0.0, ciphertext, fold.limbs_of(handle))
 }

@@ -70,7 +70,7 @@ impl Employer {
     async fn carries<const N: usize>(&self, lists: &[[Handle; N]]) -> Result<Vec<Carries>, Error> {
         let (firm, client) = (self.firm(), &self.firm().client);
         let requests = lists.chunks(MAX_REQUEST_HANDLES / N).map(|lists| {
-            let request = client.decrypt(&self.identity, lists.as_flattened());
+            let request = client.decrypt(&self.identity, lists.as_flattened()).unfolded();
             request.grants(lists.iter().map(|list| list.to_vec())).timeout(firm.timeout).into_future()
         });
         let opened = try_join_all(requests).await?.into_iter().flat_map(|decrypted| decrypted.values);

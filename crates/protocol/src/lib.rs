@@ -9,6 +9,7 @@ mod block;
 mod bounded;
 pub mod checkpoint;
 mod credential;
+mod fold;
 pub mod gateway;
 mod grant;
 mod handle;
@@ -26,6 +27,7 @@ pub use approval::{Approval, MalformedApproval, Partner};
 pub use block::{Block, BlockId, ChainUpdate, Event, EventError, Requested};
 pub use checkpoint::BatchId;
 pub use credential::{Credential, CredentialError, Seat};
+pub use fold::Fold;
 pub use grant::{Grantor, MAX_GRANTS, PermanentGrant, needed_grants};
 pub use handle::{Digest, Handle, Input, MAX_BOUND, MAX_LIMBS, Operation, ShapeError};
 pub use identity::{Identity, IdentityError, Signature};
@@ -34,6 +36,6 @@ pub use platform::{Creation, Platform};
 pub use program::{Computation, Program, ProgramId, Tier};
 pub use program_code::ProgramError;
 pub use request::{
-    Fold, MAX_REQUEST_HANDLES, Request, RequestError, RequestId, SignedRequest, Via, plaintext_hash,
+    MAX_REQUEST_HANDLES, Request, RequestError, RequestId, SignedRequest, Via, plaintext_hash,
 };
 pub use vote::{SignedVotes, Vote};

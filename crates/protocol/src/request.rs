@@ -5,7 +5,7 @@ use alloy_sol_types::SolStruct;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Approval, Handle, Identity, MAX_GRANTS, Network, Partner,
+    Approval, Fold, Handle, Identity, MAX_GRANTS, Network, Partner,
     abi::{Decryption, typed},
     approval::pair_hash,
     bounded::at_most,
@@ -41,24 +41,6 @@ pub enum Via {
     Any,
     /// By the ledger, which keeps a record of it, even if it could go directly.
     Ledger,
-}
-
-/// Whether key nodes decrypt every limb of a value by itself.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Fold {
-    /// They do. The carries for `Veil.normalize` cannot be worked out from less.
-    None,
-    /// They first fold the high limbs into one, which gives the same value for less work.
-    #[default]
-    High,
-}
-
-impl Fold {
-    /// As the contracts have it.
-    pub fn from_flag(is_folded: bool) -> Self {
-        if is_folded { Self::High } else { Self::None }
-    }
 }
 
 impl Request {

@@ -188,7 +188,7 @@ pub struct Answer {
     /// The accepted ciphertext of each handle, in the request's order.
     #[serde(deserialize_with = "at_most::<MAX_REQUEST_HANDLES, _, _>")]
     pub ciphertexts: Vec<Bytes>,
-    /// A share of each, with its proof, sealed to the requester.
+    /// One share of them all, with its proof, sealed to the requester.
     pub sealed: Bytes,
     /// Lets the requester name a key node whose share is wrong, and keeps a gateway from framing one.
     pub signature: Signature,

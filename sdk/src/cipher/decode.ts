@@ -9,7 +9,18 @@
 import { normalizeZ } from '@noble/curves/abstract/curve.js'
 import type { EdwardsPoint } from '@noble/curves/abstract/edwards.js'
 import { ed25519 } from '@noble/curves/ed25519.js'
-import { Fn, G, type Point, times } from './group.ts'
+import { G, type Point, times } from './group.ts'
+
+/**
+ * Decryption yields a limb `m` as `SCALE * m * G`. This is 12!, which clears the denominator of every
+ * Lagrange coefficient among 13 key nodes, and so makes combining cheap.
+ */
+export const SCALE = 479_001_600n
+
+export const inExponent = (value: bigint): Point => {
+  const magnitude = G.multiplyUnsafe(SCALE * (value < 0n ? -value : value))
+  return value < 0n ? magnitude.negate() : magnitude
+}
 
 const FIRST_TABLE_SIZE = 1 << 10
 const LARGEST_TABLE_SIZE = 1 << 20
@@ -17,7 +28,7 @@ const BATCH = 64
 
 const unique = (point: Point) => ed25519.Point.fromAffine(point.toAffine()).double().double()
 
-/** Fingerprints of `0 * G` up to `(size - 1) * G`. It grows on demand, and is kept. */
+/** Fingerprints of the values from 0 up to `size - 1`. It grows on demand, and is kept. */
 const table = { size: 0, multiples: new Map<number, number>(), next: ed25519.Point.ZERO }
 
 /** The fingerprints of `start`, `start + step`, ..., and where that walk would go on. */
@@ -32,7 +43,7 @@ function walk(start: EdwardsPoint, step: EdwardsPoint): [number[], EdwardsPoint]
 }
 
 function growTable(size: number) {
-  const step = unique(G)
+  const step = unique(inExponent(1n))
   while (table.size < size) {
     const [fingerprints, next] = walk(table.next, step)
     for (const fingerprint of fingerprints) table.multiples.set(fingerprint, table.size++)
@@ -42,7 +53,7 @@ function growTable(size: number) {
 
 function search(target: Point, reach: number): bigint | undefined {
   const stride = 2 * table.size - 1
-  const step = unique(G.multiplyUnsafe(BigInt(stride)))
+  const step = unique(inExponent(BigInt(stride)))
   const walkers = [1, -1].map((direction) => ({ direction, at: unique(target) }))
   for (let steps = 0; steps * stride <= reach + stride; steps += BATCH) {
     for (const walker of walkers) {
@@ -54,7 +65,7 @@ function search(target: Point, reach: number): bigint | undefined {
         const centre = walker.direction * (steps + i) * stride
         // This settles the sign, and rules out a collision of fingerprints.
         const value = [BigInt(centre + distance), BigInt(centre - distance)].find((candidate) =>
-          G.multiplyUnsafe(Fn.create(candidate)).equals(target),
+          inExponent(candidate).equals(target),
         )
         if (value !== undefined) return value
       }

@@ -1,10 +1,12 @@
-/** From key nodes' shares to a value. There is no way to combine shares without verifying them. */
+/** From key nodes' shares to a request's values. There is no way to combine shares without verifying them. */
 
 import { sha256 } from '@noble/hashes/sha2.js'
-import { valueOfLimbs } from './carries.ts'
-import { logarithm } from './decode.ts'
+import { concatBytes } from '@noble/hashes/utils.js'
+import { foldedBound } from '../handle.ts'
+import { logarithm, SCALE } from './decode.ts'
 import {
   at,
+  chunks,
   ELEMENT_BYTES,
   Fn,
   G,
@@ -18,47 +20,84 @@ import {
 import { publicShare } from './keys.ts'
 import { Transcript } from './transcript.ts'
 
+/** One key node's share of a whole request. */
 export type Share = { keyNode: number; bytes: Uint8Array }
 
-export type OpenJob = {
-  publicKeys: Uint8Array
-  requestId: Uint8Array
+export type Subject = {
   handle: Uint8Array
   /** The handle's bound on each limb. */
   bound: bigint
   ciphertext: Uint8Array
+  /** How many of the highest limbs are decrypted as one. */
+  foldedLimbs: number
+}
+
+export type OpenJob = {
+  publicKeys: Uint8Array
+  requestId: Uint8Array
+  subjects: Subject[]
   /** From as many distinct key nodes as the threshold. */
   shares: Share[]
 }
 
-export type Opened = { value: bigint; limbs: bigint[] } | { wrongKeyNodes: number[] }
+/** Each subject's limbs. Those that were folded come out as one. */
+export type Opened = { limbs: bigint[][] } | { wrongKeyNodes: number[] }
 
-/** A partial decryption of each limb, then two commitments and a response. */
+/** A partial decryption of each limb that is left after folding, then two commitments and a response. */
 export const shareLength = (limbs: number) => (limbs + 3) * ELEMENT_BYTES
 
 /** A share is right if `terms`, with each hint times its scalar, sum to zero. */
 type Proof = { keyNode: number; partials: Point[]; terms: Term[]; hintScalars: bigint[] }
 
 export function openShares(job: OpenJob): Opened {
-  const points = attempt(() => pointsFromBytes(job.ciphertext))
-  if (!points) return { wrongKeyNodes: job.shares.map(({ keyNode }) => keyNode) }
-  const hints = points.filter((_, i) => i % 2 === 0)
-  const masked = points.filter((_, i) => i % 2 === 1)
+  const everyone = job.shares.map(({ keyNode }) => keyNode)
+  const subjects = attempt(() => job.subjects.map(limbsOf))
+  if (!subjects) return { wrongKeyNodes: everyone }
+  const hints = subjects.flat().map(({ hint }) => hint)
 
-  const parsed = job.shares.map((share) => attempt(() => parseProof(job, share, hints.length)))
+  const bindings = job.subjects.map(({ handle, ciphertext, foldedLimbs }) =>
+    concatBytes(handle, sha256(ciphertext), Uint8Array.of(foldedLimbs)),
+  )
+  const parsed = job.shares.map((share) =>
+    attempt(() => parseProof(job, bindings, share, hints.length)),
+  )
   const proofs = parsed.filter((proof) => proof !== undefined)
   if (proofs.length < parsed.length || !allHold(hints, proofs)) {
     const right = proofs.filter((proof) => allHold(hints, [proof])).map(({ keyNode }) => keyNode)
-    const all = job.shares.map(({ keyNode }) => keyNode)
-    return { wrongKeyNodes: all.filter((keyNode) => !right.includes(keyNode)) }
+    return { wrongKeyNodes: everyone.filter((keyNode) => !right.includes(keyNode)) }
   }
 
   const coefficients = lagrangeAtZero(proofs.map(({ keyNode }) => BigInt(keyNode + 1)))
-  const digits = masked.map((limb, i) => {
-    const mask = sum(proofs.map(({ partials }, j) => [at(coefficients, j), at(partials, i)]))
-    return logarithm(limb.subtract(mask), job.bound)
-  })
-  return { value: valueOfLimbs(digits), limbs: digits }
+  let position = 0
+  const decode = ({ masked, bound }: Limb) => {
+    const masks = proofs.map(({ partials }, j) =>
+      shortTerm(-SCALE * at(coefficients, j), at(partials, position)),
+    )
+    position++
+    return logarithm(sum([[SCALE, masked], ...masks]), bound)
+  }
+  return { limbs: subjects.map((limbs) => limbs.map(decode)) }
+}
+
+type Limb = { hint: Point; masked: Point; bound: bigint }
+
+function limbsOf({ ciphertext, bound, foldedLimbs }: Subject): Limb[] {
+  const limbs = chunks(ciphertext, 2 * ELEMENT_BYTES)
+    .map(pointsFromBytes)
+    .map((pair) => ({ hint: at(pair, 0), masked: at(pair, 1), bound }))
+  const high = limbs.splice(-foldedLimbs)
+  const fold = (half: 'hint' | 'masked') =>
+    sum(high.map((limb, i) => [256n ** BigInt(i), limb[half]]))
+  return [
+    ...limbs,
+    { hint: fold('hint'), masked: fold('masked'), bound: foldedBound(bound, foldedLimbs) },
+  ]
+}
+
+/** A short negative scalar stays short if its point takes the sign. */
+function shortTerm(scalar: bigint, point: Point): Term {
+  const reduced = Fn.create(scalar)
+  return reduced > Fn.ORDER / 2n ? [Fn.neg(reduced), point.negate()] : [reduced, point]
 }
 
 /** Bytes from outside may not decode, which is a verdict and not a failure. */
@@ -74,7 +113,12 @@ function attempt<T>(decode: () => T): T | undefined {
  * The proof is Chaum and Pedersen's: `z G = A + c Y` and `z Σ w hint = B + c Σ w partial`.
  * Each equation gets a random factor, so that any number of them can be checked as one.
  */
-function parseProof(job: OpenJob, { keyNode, bytes }: Share, limbs: number): Proof {
+function parseProof(
+  job: OpenJob,
+  bindings: Uint8Array[],
+  { keyNode, bytes }: Share,
+  limbs: number,
+): Proof {
   if (bytes.length !== shareLength(limbs)) throw new Error('a share of the wrong length')
   const partialBytes = bytes.subarray(0, limbs * ELEMENT_BYTES)
   const commitmentBytes = bytes.subarray(partialBytes.length, -ELEMENT_BYTES)
@@ -82,14 +126,13 @@ function parseProof(job: OpenJob, { keyNode, bytes }: Share, limbs: number): Pro
   const [partials, commitments] = [pointsFromBytes(partialBytes), pointsFromBytes(commitmentBytes)]
   const key = publicShare(job.publicKeys, keyNode)
 
-  const transcript = new Transcript('veilpay/share/v1')
+  const transcript = new Transcript('veilpay/share/v2')
+  transcript.append('request', job.requestId)
+  for (const binding of bindings) transcript.append('subject', binding)
   transcript.appendU64('key-node', keyNode)
   transcript.append('public-share', key.bytes)
-  transcript.append('handle', job.handle)
-  transcript.append('digest', sha256(job.ciphertext))
   transcript.append('partials', partialBytes)
-  const weights = partials.map(() => transcript.weight())
-  transcript.append('request', job.requestId)
+  const weights = transcript.weights(limbs)
   transcript.append('commitment', commitmentBytes)
   const c = transcript.challenge('challenge')
 

@@ -3,7 +3,7 @@
 import { bytesToNumberLE, numberToBytesLE } from '@noble/curves/utils.js'
 import { keccakP } from '@noble/hashes/sha3.js'
 import { concatBytes, swap32IfBE, utf8ToBytes } from '@noble/hashes/utils.js'
-import { type Point, scalarFromWide, scalarToBytes } from './group.ts'
+import { chunks, type Point, scalarFromWide, scalarToBytes } from './group.ts'
 
 const RATE_BYTES = 166
 const FLAG = { inbound: 1, application: 2, cipher: 4, meta: 16 }
@@ -119,6 +119,13 @@ export class Transcript {
   /** A 128-bit coefficient, for treating many equations as one. */
   weight(): bigint {
     return bytesToNumberLE(this.challengeBytes('weight', 16))
+  }
+
+  /** Many weights, for the price of about one. */
+  weights(count: number): bigint[] {
+    return chunks(this.challengeBytes('weights', 16 * count), 16).map((bytes) =>
+      bytesToNumberLE(bytes),
+    )
   }
 
   #frame(label: string, length: number) {

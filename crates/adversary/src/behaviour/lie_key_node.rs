@@ -12,20 +12,27 @@ use veilpay_chain::Rpc;
 use veilpay_cipher::{LIMB_BYTES, Share, testing::seal_answer};
 use veilpay_protocol::abi::Decryption::Requested;
 use veilpay_protocol::wire::{Answer, ShareState};
-use veilpay_protocol::{B256, Handle, RequestId, Signature, plaintext_hash};
+use veilpay_protocol::{B256, Fold, Handle, RequestId, Signature, plaintext_hash};
 
 use super::{Signer, lie_operator};
 
 const KEPT_BLOCKS: usize = 64;
 const POINT_BYTES: usize = LIMB_BYTES / 2;
 
-/// Replaces a true answer, whose shares were sealed to `public_key`. Most lies are wrong shares. Some also
+/// What a liar must know of a request.
+pub struct Asked<'a> {
+    pub public_key: B256,
+    pub handles: &'a [Handle],
+    pub fold: Fold,
+}
+
+/// Replaces a true answer. Most lies are wrong shares. Some also
 /// swap the ciphertext, or turn the request down with `denial`.
 pub fn answer(
     signer: &Signer,
     key_node: u8,
     id: RequestId,
-    public_key: B256,
+    asked: Asked<'_>,
     truth: &Answer,
     denial: ShareState,
 ) -> ShareState {
@@ -35,8 +42,8 @@ pub fn answer(
         1 => truth.ciphertexts.iter().map(forged).collect(),
         _ => truth.ciphertexts.clone(),
     };
-    let shares: Vec<_> = ciphertexts.iter().map(|bytes| wrong_share(key_node, bytes)).collect();
-    match seal_answer(&id.0, key_node, &shares, &public_key.0, &mut rand::thread_rng()) {
+    let share = wrong_share(key_node, &asked, &ciphertexts);
+    match seal_answer(&id.0, &share, &asked.public_key.0, &mut rand::thread_rng()) {
         Ok(sealed) => ShareState::Ready(Answer::sign(
             &signer.network,
             &signer.identity,
@@ -49,10 +56,12 @@ pub fn answer(
     }
 }
 
-/// A point for each limb, two commitments and a response. Borrowing the ciphertext's own points makes every
+/// A point for each limb that is left after folding, two commitments and a response. Borrowing the ciphertexts' own points makes every
 /// field decode, so that only checking the proof can expose it.
-fn wrong_share(key_node: u8, ciphertext: &[u8]) -> Share {
-    let points = ciphertext.chunks(POINT_BYTES).cycle().take(ciphertext.len() / LIMB_BYTES + 2);
+fn wrong_share(key_node: u8, asked: &Asked<'_>, ciphertexts: &[Bytes]) -> Share {
+    let left = |&handle: &Handle| usize::from(handle.limbs() + 1 - asked.fold.limbs_of(handle));
+    let count = asked.handles.iter().map(left).sum::<usize>() + 2;
+    let points = ciphertexts.iter().flat_map(|bytes| bytes.chunks(POINT_BYTES)).cycle().take(count);
     let response = B256::right_padding_from(&[1]);
     Share { key_node, bytes: points.flatten().copied().chain(response).collect() }
 }

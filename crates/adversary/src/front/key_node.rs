@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use veilpay_checker::{DirectRequest, Record, Released, Way, now_ms};
 use veilpay_protocol::wire::{AskDirect, AskShares, Claim, ShareState};
-use veilpay_protocol::{Digest, Fold, RequestId, SignedRequest, Via};
+use veilpay_protocol::{Digest, Fold, Handle, Request, RequestId, SignedRequest, Via};
 
 use super::seen::Seen;
 use super::{Exchange, Notebook};
@@ -44,7 +44,11 @@ impl KeyNodeFront {
                             signer,
                             self.index,
                             id,
-                            request.publicKey,
+                            lie_key_node::Asked {
+                                public_key: request.publicKey,
+                                handles: &request.handles.into_iter().map(Handle).collect::<Vec<_>>(),
+                                fold: Fold::from_flag(request.isFolded),
+                            },
                             truth,
                             ShareState::Unknown,
                         ),
@@ -68,8 +72,9 @@ impl KeyNodeFront {
             for (at, id) in answered {
                 let ShareState::Ready(truth) = &states[at] else { continue };
                 let denial = if id[1] % 2 == 0 { ShareState::NotAllowed } else { ShareState::Busy };
-                let public_key = call.requests[at].request.public_key;
-                states[at] = lie_key_node::answer(signer, self.index, id, public_key, truth, denial);
+                let Request { public_key, ref handles, fold, .. } = call.requests[at].request;
+                let asked = lie_key_node::Asked { public_key, handles, fold };
+                states[at] = lie_key_node::answer(signer, self.index, id, asked, truth, denial);
             }
             exchange.replace::<AskDirect>(&states);
         } else if let Some((Claim { request, block, values, .. }, Ok(_))) = exchange.open() {

@@ -80,8 +80,8 @@ impl Office {
         let logs: Vec<Log> = client.rpc().request("eth_getLogs", filter).await.unwrap();
         let grants = contract::events::<Payroll::TaxAuthorityGranted>(self.payroll.parse().unwrap(), &logs);
         let figures: Vec<Handle> = grants.flat_map(|grant| grant.figures).map(Handle).collect();
-        for opened in client.decrypt(&reader, &figures).await.unwrap().values {
-            let (_, lower) = opened.limbs.split_last().unwrap();
+        for opened in client.decrypt(&reader, &figures).unfolded().await.unwrap().values {
+            let (_, lower) = opened.limbs.as_ref().unwrap().split_last().unwrap();
             assert!(lower.iter().all(|limb| (0..256).contains(limb)), "{opened:?}");
         }
     }

@@ -9,7 +9,7 @@ use veilpay_cipher::{Combiner, SealingKey, Subject};
 use veilpay_localnet::{Localnet, NodeId, Options};
 use veilpay_node::Peer;
 use veilpay_protocol::{
-    Handle, PermanentGrant, Request, SignedRequest,
+    Fold, Handle, PermanentGrant, Request, SignedRequest,
     abi::Executor::GrantedForever,
     wire::{Answer, AskDirect, ShareState},
 };
@@ -64,15 +64,15 @@ async fn key_nodes_answer_directly_for_new_and_old_permanent_grants_and_for_no_r
     let answers = answers_to_the_first_alone(&net, &call).await;
     assert!((granted_at + 1..=finalized().await).contains(&answers[0].block), "it asked the ledger");
 
-    let subjects = [Subject::new(gross.0.0, &answers[0].ciphertexts[0]).unwrap()];
+    let subjects = [Subject::new(gross.0.0, &answers[0].ciphertexts[0], Fold::High.limbs_of(gross)).unwrap()];
     let open = |(index, answer): (u8, &Answer)| {
         assert_eq!(answer.signer(net.network(), id), Some(index.into()));
-        key.open_answer(&id, index, &answer.sealed, &subjects).unwrap()
+        key.open_answer(&id, index, &answer.sealed).unwrap()
     };
-    let shares: Vec<_> = (0..).zip(&answers).flat_map(open).collect();
+    let shares: Vec<_> = (0..).zip(&answers).map(open).collect();
     let combiner = Combiner::new(firm.client.public_keys(), net.network().key_threshold).unwrap();
     let expected = split(firm.people[0].salary.0 + firm.people[0].bonus.0, 0).gross.0;
-    assert!(combiner.combine(&id, &subjects[0], &shares).unwrap().is(expected));
+    assert!(combiner.combine(&id, &subjects, &shares).unwrap()[0].is(expected));
 }
 
 /// Every key node's answer to the call's first request, once it has refused all the others.

@@ -9,7 +9,7 @@ use veilpay_client::Error;
 use veilpay_localnet::{Localnet, NodeId};
 use veilpay_node::Peer;
 use veilpay_protocol::{
-    BatchId, Handle, Operation, Request, RequestId, Tier,
+    BatchId, Fold, Handle, Operation, Request, RequestId, Tier,
     abi::{Checkpoints, Decryption},
     wire::{AskShares, ShareState},
 };
@@ -127,15 +127,15 @@ impl DirectRequest {
             self.ask(net, count).await.into_iter().map(ready).collect()
         })
         .await;
-        let subjects = [Subject::new(self.handle.0.0, &answers[0].ciphertexts[0]).unwrap()];
+        let subjects =
+            [Subject::new(self.handle.0.0, &answers[0].ciphertexts[0], Fold::High.limbs_of(self.handle))
+                .unwrap()];
         let shares: Vec<_> = (0..)
             .zip(&answers)
-            .flat_map(|(index, answer)| {
-                self.key.open_answer(&self.id, index, &answer.sealed, &subjects).unwrap()
-            })
+            .map(|(index, answer)| self.key.open_answer(&self.id, index, &answer.sealed).unwrap())
             .collect();
         let combiner = Combiner::new(calculator.client.public_keys(), count).unwrap();
-        let plaintext = combiner.combine(&self.id, &subjects[0], &shares).unwrap();
+        let plaintext = combiner.combine(&self.id, &subjects, &shares).unwrap().remove(0);
         plaintext.decode(self.handle.bound()).is_ok_and(|value| value == SECRET.into())
     }
 }

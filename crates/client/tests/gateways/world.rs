@@ -107,7 +107,8 @@ impl World {
             Conduct::WrongShare | Conduct::Unsigned => Dealer::new(9, 13, 2).key_share(key_node),
             _ => self.dealer.key_share(key_node),
         };
-        let partial = share.partial(&Subject::new(self.handle.0.0, ciphertext).unwrap());
+        let folded = call.request.fold.limbs_of(self.handle);
+        let partial = share.partial(&Subject::new(self.handle.0.0, ciphertext, folded).unwrap());
         let sealed =
             share.answer(&id.0, [&partial], &call.request.public_key.0, &mut rand::thread_rng()).unwrap();
         let signer =

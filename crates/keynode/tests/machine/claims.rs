@@ -17,10 +17,11 @@ fn asked(is_public: bool) -> (World, Requested) {
 fn true_claim(world: &World, asked: &Requested) -> Claim {
     let shares = (4..13).map(|index| {
         let key = world.dealer.key_share(index);
-        let subjects =
-            asked.handles.iter().map(|&handle| Subject::new(handle.0.0, &ciphertext(handle)).unwrap());
-        let share = |subject| key.share(&asked.id, &key.partial(&subject), &mut rand::thread_rng()).bytes;
-        (index, subjects.flat_map(share).collect())
+        let subjects = asked.handles.iter().map(|&handle| {
+            Subject::new(handle.0.0, &ciphertext(handle), asked.fold.limbs_of(handle)).unwrap()
+        });
+        let partials: Vec<_> = subjects.map(|subject| key.partial(&subject)).collect();
+        (index, key.share(&asked.id, &partials, &mut rand::thread_rng()).bytes.into())
     });
     Claim { request: asked.id, block: 1, values: vec![10, 70_000], shares: shares.collect() }
 }

@@ -34,12 +34,14 @@ fn an_answer_is_signed_and_holds_a_valid_share_of_each_handle_in_order() {
     let ShareState::Ready(answer) = world.ask(1, 1) else { panic!("no answer") };
 
     assert_eq!(answer.signer(&world.network, asked.id), Some(0));
-    let subjects: Vec<_> =
-        asked.handles.iter().map(|&h| Subject::new(h.0.0, &ciphertext(h)).unwrap()).collect();
-    let shares =
-        SealingKey::from_bytes(&READER_SECRET).open_answer(&asked.id, 0, &answer.sealed, &subjects).unwrap();
+    let subjects: Vec<_> = asked
+        .handles
+        .iter()
+        .map(|&h| Subject::new(h.0.0, &ciphertext(h), asked.fold.limbs_of(h)).unwrap())
+        .collect();
+    let share = SealingKey::from_bytes(&READER_SECRET).open_answer(&asked.id, 0, &answer.sealed).unwrap();
     let combiner = Combiner::new(world.dealer.public_keys(), 9).unwrap();
-    assert!(subjects.iter().zip(&shares).all(|(subject, share)| combiner.verify(&asked.id, subject, share)));
+    assert!(combiner.verify(&asked.id, &subjects, &share));
 }
 
 #[test]

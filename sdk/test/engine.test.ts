@@ -1,0 +1,80 @@
+/** The order in which threads take jobs, on a simulated clock. */
+
+import { afterEach, beforeEach, expect, test, vi } from 'vitest'
+import { times } from '../src/cipher/group.ts'
+import { type Engine, workerEngine } from '../src/engine.ts'
+import type { JobOptions } from '../src/job-queue.ts'
+
+const JOB_MS = 10
+
+beforeEach(() => void vi.useFakeTimers())
+afterEach(() => void vi.useRealTimers())
+
+/** Threads that take a fixed time for each job, and note its argument. */
+function slowEngine(threads: number) {
+  const ran: unknown[] = []
+  const spawn = () => {
+    const worker = new EventTarget()
+    const postMessage = ({ id, argument }: { id: number; argument: unknown }) => {
+      ran.push(argument)
+      setTimeout(() => worker.dispatchEvent(new MessageEvent('message', { data: { id } })), JOB_MS)
+    }
+    return Object.assign(worker, { postMessage }) as unknown as Worker
+  }
+  return { ran, engine: workerEngine(spawn, threads) }
+}
+
+const job = (engine: Engine, label: string, options?: JobOptions) =>
+  engine('warmUp', label as never, options)
+
+test('jobs go in order of arrival, but urgent ones first', async () => {
+  const { ran, engine } = slowEngine(1)
+  for (const label of ['a', 'b', 'c']) job(engine, label)
+  job(engine, 'urgent', { priority: 'urgent' })
+  await vi.runAllTimersAsync()
+  expect(ran).toEqual(['a', 'urgent', 'b', 'c'])
+})
+
+test('a job whose caller has given up fails at once, and never runs', async () => {
+  const { ran, engine } = slowEngine(1)
+  const caller = new AbortController()
+  job(engine, 'running')
+  const waiting = job(engine, 'waiting', { signal: caller.signal })
+  caller.abort('gone')
+  await expect(waiting).rejects.toBe('gone')
+  await expect(job(engine, 'late', { signal: caller.signal })).rejects.toBe('gone')
+  await vi.runAllTimersAsync()
+  expect(ran).toEqual(['running'])
+
+  for (const label of ['a', 'b', 'c']) job(engine, label)
+  await vi.runAllTimersAsync()
+  expect(ran.slice(1), 'the order of arrival is back').toEqual(['a', 'b', 'c'])
+})
+
+test.each([1, 4])('at 1.4 times the capacity of %i threads, most reads open', async (threads) => {
+  const { engine } = slowEngine(threads)
+  const [reads, timeoutMs] = [700, 1000]
+  // As the collector does it: a job for each answer, and then one to combine them.
+  const read = async () => {
+    const caller = new AbortController()
+    const options = { signal: caller.signal }
+    setTimeout(() => caller.abort(), timeoutMs)
+    await Promise.all(times(9, () => job(engine, 'answer', options)))
+    await job(engine, 'combine', options)
+    caller.signal.throwIfAborted()
+  }
+  const outcomes: Promise<boolean>[] = []
+  for (let i = 0; i < reads; i++) {
+    const arrival = new Promise((arrive) => setTimeout(arrive, (i * 10 * JOB_MS) / threads / 1.4))
+    outcomes.push(
+      arrival.then(read).then(
+        () => true,
+        () => false,
+      ),
+    )
+  }
+  await vi.runAllTimersAsync()
+  const opened = (await Promise.all(outcomes)).filter(Boolean).length
+  // No order could open more than 1 / 1.4 of them, but for those that outlast the load.
+  expect(opened / reads).toBeGreaterThan(0.68)
+})
