@@ -1,0 +1,182 @@
+//! Self-clocked fair queuing, after Golestani.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::Hash;
+
+use foldhash::HashMap;
+
+/// Items in flows. Flows are served equal cost, and each flow in the order of its keys.
+///
+/// Nothing is kept of a flow that is empty, so any number of flows may come and go. The owner bounds the queue: it
+/// removes items of the [`largest`](Self::largest) flow until the [`total`](Self::total) is small enough.
+#[derive(Debug)]
+pub struct FairQueue<F, K> {
+    flows: HashMap<F, Flow<K>>,
+    /// Each flow's first item, by the virtual time at which it would be finished.
+    turns: BTreeSet<(u64, K, F)>,
+    /// Each flow, by the cost that it holds.
+    sizes: BTreeSet<(u64, F)>,
+    /// The finish of the item that was served last.
+    now: u64,
+    total: u64,
+}
+
+#[derive(Debug)]
+struct Flow<K> {
+    /// The virtual time since which its first item has been waiting.
+    start: u64,
+    held: u64,
+    costs: BTreeMap<K, u64>,
+}
+
+impl<F, K> Default for FairQueue<F, K> {
+    fn default() -> Self {
+        Self { flows: HashMap::default(), turns: BTreeSet::new(), sizes: BTreeSet::new(), now: 0, total: 0 }
+    }
+}
+
+impl<F: Copy + Ord + Hash, K: Copy + Ord> FairQueue<F, K> {
+    /// A key that the flow already has is replaced.
+    pub fn push(&mut self, flow: F, key: K, cost: u64) {
+        self.change(flow, |flow| flow.held = flow.held + cost - flow.costs.insert(key, cost).unwrap_or(0));
+    }
+
+    /// Returns whether the item was there. Its flow is not charged for it.
+    pub fn remove(&mut self, flow: F, key: K) -> bool {
+        let is_there = self.flows.get(&flow).is_some_and(|flow| flow.costs.contains_key(&key));
+        if is_there {
+            self.change(flow, |flow| flow.held -= flow.costs.remove(&key).unwrap_or(0));
+        }
+        is_there
+    }
+
+    /// The item whose turn it is, and its cost.
+    pub fn pop(&mut self) -> Option<(K, u64)> {
+        let &(finish, key, flow) = self.turns.first()?;
+        self.now = self.now.max(finish);
+        let (now, cost) = (self.now, self.flows[&flow].costs[&key]);
+        self.change(flow, |flow| {
+            flow.costs.remove(&key);
+            (flow.held, flow.start) = (flow.held - cost, now);
+        });
+        Some((key, cost))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.turns.is_empty()
+    }
+
+    /// The cost of all items.
+    pub fn total(&self) -> u64 {
+        self.total
+    }
+
+    pub fn held_by(&self, flow: F) -> u64 {
+        self.flows.get(&flow).map_or(0, |flow| flow.held)
+    }
+
+    /// Whether a new item would take the total beyond `limit`, and its flow would then be the one to give way.
+    pub fn is_full_for(&self, flow: F, cost: u64, limit: u64) -> bool {
+        let most = self.sizes.last().map_or(0, |&(held, _)| held);
+        !self.is_empty() && self.total + cost > limit && self.held_by(flow) + cost >= most
+    }
+
+    /// The flow that holds the most.
+    pub fn largest(&self) -> Option<F> {
+        self.sizes.last().map(|&(_, flow)| flow)
+    }
+
+    /// A flow's keys, in the order in which they would be served.
+    pub fn keys(&self, flow: F) -> impl DoubleEndedIterator<Item = K> {
+        self.flows.get(&flow).into_iter().flat_map(|flow| flow.costs.keys().copied())
+    }
+
+    fn change(&mut self, id: F, change: impl FnOnce(&mut Flow<K>)) {
+        let flow = self.flows.entry(id).or_insert(Flow { start: self.now, held: 0, costs: BTreeMap::new() });
+        let turn =
+            |flow: &Flow<K>| flow.costs.first_key_value().map(|(&key, cost)| (flow.start + cost, key, id));
+        let (turn_before, held_before) = (turn(flow), flow.held);
+        change(flow);
+        let (turn_after, held_after) = (turn(flow), flow.held);
+
+        self.total = self.total + held_after - held_before;
+        if let Some(turn) = turn_before {
+            self.sizes.remove(&(held_before, id));
+            if turn_after != turn_before {
+                self.turns.remove(&turn);
+            }
+        }
+        match turn_after {
+            Some(turn) => {
+                self.sizes.insert((held_after, id));
+                self.turns.insert(turn);
+            }
+            None => _ = self.flows.remove(&id),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn pop(queue: &mut FairQueue<char, u32>, count: usize) -> Vec<u32> {
+        (0..count).map_while(|_| Some(queue.pop()?.0)).collect()
+    }
+
+    #[test]
+    fn flows_get_equal_cost_and_each_is_served_in_the_order_of_its_keys() {
+        let mut queue = FairQueue::default();
+        (20..29).rev().for_each(|key| queue.push('a', key, 3));
+        (10..19).for_each(|key| queue.push('b', key, 1));
+        assert_eq!(pop(&mut queue, 8), [10, 11, 12, 20, 13, 14, 15, 21]);
+    }
+
+    #[test]
+    fn a_flow_gains_nothing_by_coming_late_or_by_bringing_one_wide_item_at_a_time() {
+        let mut queue = FairQueue::default();
+        (0..100).for_each(|key| queue.push('b', key, 1));
+        pop(&mut queue, 10);
+        for (wide, before) in [(1_000, [10, 11, 12]), (1_001, [13, 14, 15])] {
+            queue.push('a', wide, 3);
+            assert_eq!(pop(&mut queue, 4), [&before[..], &[wide]].concat());
+        }
+    }
+
+    #[test]
+    fn the_largest_flow_is_the_one_that_holds_the_most_cost_and_not_the_most_items() {
+        let mut queue = FairQueue::default();
+        (0..5).for_each(|key| queue.push('a', key, 1));
+        (5..7).for_each(|key| queue.push('b', key, 4));
+        assert_eq!((queue.largest(), queue.keys('b').collect(), queue.total()), (Some('b'), vec![5, 6], 13));
+        assert!(queue.remove('b', 6) && !queue.remove('b', 6));
+        assert_eq!((queue.largest(), queue.held_by('b')), (Some('a'), 4));
+    }
+
+    proptest! {
+        #[test]
+        fn whatever_is_pushed_and_not_removed_comes_out_once_and_leaves_nothing_behind(
+            steps in prop::collection::vec((0..3_u8, 0..40_u32, 0..9_u64), 0..200),
+        ) {
+            let (mut queue, mut held) = (FairQueue::default(), BTreeMap::new());
+            for (step, key, cost) in steps {
+                match step {
+                    0 => prop_assert_eq!(queue.remove(key % 5, key), held.remove(&key).is_some()),
+                    1 => {
+                        queue.push(key % 5, key, cost);
+                        held.insert(key, cost);
+                    }
+                    _ => match queue.pop() {
+                        Some((key, cost)) => prop_assert_eq!(held.remove(&key), Some(cost)),
+                        None => prop_assert!(held.is_empty()),
+                    },
+                }
+                prop_assert_eq!(queue.total(), held.values().sum::<u64>());
+            }
+            prop_assert_eq!(std::iter::from_fn(|| queue.pop()).collect::<BTreeMap<_, _>>(), held);
+            prop_assert!(queue.flows.is_empty() && queue.sizes.is_empty());
+        }
+    }
+}
