@@ -48,7 +48,8 @@ pub struct TlsFiles {
 pub struct Limits {
     /// Open connections. A few more may wait for a place.
     pub connections: usize,
-    /// Requests being answered, long polls included. Further ones get status 503.
+    /// Requests being answered, those that wait included. Further ones get status 503. It should exceed what a
+    /// gateway's own bounds admit, which refuse by tenant and not by address.
     pub requests: usize,
     pub body_bytes: usize,
     /// The bodies of requests being answered, and of replies not yet sent. Beyond it, status 503.
@@ -61,7 +62,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             connections: 16_384,
-            requests: 131_072,
+            requests: 1 << 19,
             body_bytes: 4 << 20,
             buffered_bytes: 1 << 30,
             idle_ms: 60_000,

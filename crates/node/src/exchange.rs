@@ -23,13 +23,18 @@ use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use tower::ServiceExt;
 
-use crate::room::{Hold, Resource};
+use crate::{
+    room::{Hold, Resource},
+    server::Busy,
+};
 
 struct Tab {
     hold: Mutex<Hold>,
     is_refused: AtomicBool,
     /// The request's body has been read to its end.
     is_read: AtomicBool,
+    /// A reply that is streamed keeps its connection in use, however long it is silent.
+    _busy: Busy,
 }
 
 impl Tab {
@@ -50,9 +55,10 @@ impl AsRef<[u8]> for Unsent {
     }
 }
 
-pub async fn answer(router: Router, request: Request, hold: Hold) -> Response {
+pub async fn answer(router: Router, request: Request, hold: Hold, busy: Busy) -> Response {
     let (is_http1, is_read) = (request.version() < Version::HTTP_2, request.body().is_end_stream().into());
-    let tab = Arc::new(Tab { hold: Mutex::new(hold), is_refused: AtomicBool::new(false), is_read });
+    let tab =
+        Arc::new(Tab { hold: Mutex::new(hold), is_refused: AtomicBool::new(false), is_read, _busy: busy });
     let mut response = route(router, request, tab.clone()).await;
     // The connection cannot go on past an unread body. A caller that was not told would lose its next call.
     if is_http1 && !tab.is_read.load(Ordering::Relaxed) {
@@ -66,6 +72,8 @@ async fn route(router: Router, request: Request, tab: Arc<Tab>) -> Response {
         return shed();
     }
     let Ok(response) = router.oneshot(request.map(|body| charged(body, tab.clone()))).await;
+    // The handler is done with the request's body, though its reply may stream for minutes.
+    tab.hold.lock().give_back(Resource::Bytes);
     if !tab.charge(Resource::Bytes, size_bytes(&response)) {
         return shed();
     }

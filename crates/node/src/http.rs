@@ -26,7 +26,7 @@ pub fn client() -> Client {
     builder().build().expect("the client's settings are constant")
 }
 
-/// A client that carries all its requests to a server on one HTTP/2 connection, as suits long polls.
+/// A client that carries all its requests to a server on one HTTP/2 connection, as suits calls that wait.
 /// Pings find a connection that has silently died, which would otherwise swallow every later request.
 pub fn multiplexed_client() -> Client {
     builder()

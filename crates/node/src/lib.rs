@@ -2,7 +2,8 @@
 //!
 //! A role is one function, `async fn run(ctx: Context) -> anyhow::Result<()>`. The [`Context`] tells it who
 //! it is and where it keeps its data, and serves its routes. It calls other nodes through a [`Peer`] and
-//! answers them with [`RouterExt::answer_metered`], which shares its time among them.
+//! answers them with [`RouterExt::answer_metered`], which shares its time among them. To wait for something, it
+//! keeps a stream open with [`Peer::stay_subscribed`], whose other end is [`Subscribers`].
 
 mod answer;
 mod caller;
@@ -16,6 +17,8 @@ mod peer;
 pub mod process;
 mod room;
 mod server;
+mod stream;
+mod subscribers;
 mod telemetry;
 mod time_share;
 pub mod tls;
@@ -28,6 +31,8 @@ pub use context::{Alarm, Context};
 pub use peer::{Peer, PeerError};
 pub use room::caller_at;
 pub use server::Server;
+pub use stream::{Inbox, Outbox, StreamEvent};
+pub use subscribers::{Subscriber, Subscribers, accept_stream};
 pub use telemetry::{init_logs, metrics_routes};
 pub use time_share::{Account, Allowance, Paid, TimeShare};
 pub use tokio_util::sync::CancellationToken;

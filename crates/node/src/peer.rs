@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use reqwest::{Client, RequestBuilder, header};
+use reqwest::{Client, RequestBuilder, header, header::HeaderValue};
 use veilpay_protocol::{
     Address, Identity, Network,
     wire::{self, Call},
@@ -28,6 +28,8 @@ pub enum PeerError {
     Timeout,
     #[error("unreachable: {0}")]
     Unreachable(#[source] reqwest::Error),
+    #[error("no stream: {0}")]
+    NoStream(#[source] Box<dyn std::error::Error + Send + Sync>),
     #[error("refused with status {status}: {reason}")]
     Refused { status: u16, reason: String },
     #[error("the reply exceeds {limit_bytes} bytes")]
@@ -76,9 +78,13 @@ impl Peer {
         self.exchange(self.client.get(format!("{}{path}", self.url)), timeout).await
     }
 
+    pub(crate) fn credential(&self) -> Option<HeaderValue> {
+        self.introduction.as_ref().map(|introduction| introduction.header())
+    }
+
     async fn exchange(&self, mut request: RequestBuilder, timeout: Duration) -> Result<Bytes, PeerError> {
-        if let Some(introduction) = &self.introduction {
-            request = request.header(header::AUTHORIZATION, introduction.header());
+        if let Some(credential) = self.credential() {
+            request = request.header(header::AUTHORIZATION, credential);
         }
         let response = request.timeout(timeout).send().await?;
         let status = response.status();

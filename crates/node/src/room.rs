@@ -105,6 +105,11 @@ impl Hold {
         is_taken
     }
 
+    pub fn give_back(&mut self, resource: Resource) {
+        let mut part = self.another();
+        part.held[resource as usize] = std::mem::take(&mut self.held[resource as usize]);
+    }
+
     /// Returns when the caller's connections must be closed.
     pub async fn cut_off(&self) {
         self.cut_off.cancelled().await;

@@ -16,6 +16,7 @@ use axum::{
     body::Body,
     extract::{ConnectInfo, DefaultBodyLimit},
 };
+use futures::FutureExt;
 use hyper::{Request, body::Incoming, service::service_fn};
 use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
@@ -37,7 +38,7 @@ use crate::{
     tls,
 };
 
-/// How long requests may go on after shutdown. Long polls are cut off then; their callers ask again.
+/// How long requests may go on after shutdown. Replies that stream are cut off then; their callers ask again.
 const GRACE: Duration = Duration::from_secs(1);
 const ACCEPT_QUEUE: u32 = 4096;
 const MAX_RESET_STREAMS: usize = 1024;
@@ -161,18 +162,14 @@ impl Service {
         let activity = Arc::new(Activity::default());
         let handler = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(ConnectInfo(caller));
-            let busy = activity.begin();
-            let response = exchange::answer(self.router.clone(), request.map(Body::new), place.another());
-            async move {
-                let _busy = busy;
-                Ok::<_, Infallible>(response.await)
-            }
+            let (router, request) = (self.router.clone(), request.map(Body::new));
+            exchange::answer(router, request, place.another(), activity.begin()).map(Ok::<_, Infallible>)
         });
 
         let mut builder = auto::Builder::new(TokioExecutor::new());
         builder.http2().timer(TokioTimer::new()).max_concurrent_streams(self.max_streams);
         builder.http2().keep_alive_interval(self.idle);
-        // The default of 20 takes a busy client's time-outs for an attack, and ends all its other long polls.
+        // The default of 20 takes a busy client's time-outs for an attack, and ends all its other calls.
         builder.http2().max_pending_accept_reset_streams(MAX_RESET_STREAMS);
         let mut connection =
             std::pin::pin!(builder.serve_connection_with_upgrades(TokioIo::new(io), handler));
@@ -193,7 +190,7 @@ struct Activity {
 }
 
 /// Held while a request is being answered.
-struct Busy(Arc<Activity>);
+pub struct Busy(Arc<Activity>);
 
 impl Drop for Busy {
     fn drop(&mut self) {

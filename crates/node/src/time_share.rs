@@ -16,8 +16,9 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::{
     sync::{Mutex as Queue, Semaphore},
-    time::{Instant, sleep_until},
+    time::{Instant, sleep},
 };
+use veilpay_fair::TokenBucket;
 use veilpay_protocol::{
     Seat,
     wire::{self, Call},
@@ -26,7 +27,7 @@ use veilpay_protocol::{
 use crate::{Caller, Refusal};
 
 /// An account saves up its allowance for this long, which lets an honest caller's bursts through.
-const SAVINGS: Duration = Duration::from_secs(20);
+const SAVINGS_S: u64 = 20;
 /// Moving a call's bytes takes time on other threads, where it cannot be measured.
 const COST_PER_BYTE: Duration = Duration::from_nanos(4);
 /// Strangers' addresses are hashed to these, so that nothing is kept for each.
@@ -43,8 +44,7 @@ struct Shared {
     name: &'static str,
     allowance: Allowance,
     threads: Arc<Semaphore>,
-    /// The time until which each account has spent its allowance.
-    spent_until: Mutex<HashMap<Option<Seat>, Arc<Queue<Instant>>>>,
+    budgets: Mutex<HashMap<Option<Seat>, Arc<Queue<CpuBudget>>>>,
     /// An address has one call in the strangers' queue at a time, so that strangers take turns too.
     strangers: Box<[Queue<()>]>,
     hasher: RandomState,
@@ -74,7 +74,7 @@ impl TimeShare {
             name,
             allowance,
             threads: Arc::new(Semaphore::new(threads)),
-            spent_until: Mutex::default(),
+            budgets: Mutex::default(),
             strangers: (0..STRANGER_QUEUES).map(|_| Queue::new(())).collect(),
             hasher: RandomState::new(),
         }))
@@ -104,7 +104,7 @@ impl Account {
     }
 
     /// Also charges for the bytes that were received or will be sent.
-    pub(crate) async fn run_moving<T: Send + 'static>(
+    pub async fn run_moving<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
         bytes: impl FnOnce(&Result<T, Refusal>) -> usize + Send + 'static,
@@ -116,26 +116,52 @@ impl Account {
             }
             Caller::Seat(_) => None,
         };
-        let account =
-            share.spent_until.lock().entry(seat).or_insert_with(|| Queue::new(Instant::now()).into()).clone();
-        let mut spent_until = account.lock_owned().await;
-        if *spent_until > Instant::now() + SAVINGS {
-            sleep_until(*spent_until - SAVINGS).await;
-        }
+        let new_budget = || Queue::new(CpuBudget::new((share.allowance)(seat))).into();
+        let budget = share.budgets.lock().entry(seat).or_insert_with(new_budget).clone();
+        let mut budget = budget.lock_owned().await;
+        budget.wait().await;
         let thread = share.threads.clone().acquire_owned().await.map_err(Refusal::unavailable)?;
 
-        let (name, percent, caller) = (share.name, (share.allowance)(seat), self.caller);
+        let (name, caller) = (share.name, self.caller);
         // The work goes on if the caller hangs up, so the account and the thread go with it.
         let charged = move || {
-            let (_thread, started, cpu_before) = (thread, Instant::now(), thread_cpu_time());
-            let outcome = work();
-            let cost = thread_cpu_time() - cpu_before + COST_PER_BYTE * bytes(&outcome) as u32;
-            *spent_until = started.max(*spent_until) + cost * 100 / percent;
+            let _thread = thread;
+            let (outcome, cost) = budget.charge(work, bytes);
             metrics::counter!("veilpay_serving_microseconds_total", "calls" => name, "caller" => caller.label())
                 .increment(cost.as_micros() as u64);
             outcome
         };
         tokio::task::spawn_blocking(charged).await.map_err(Refusal::unavailable)?
+    }
+}
+
+/// The part of a core that one peer may use.
+pub(crate) struct CpuBudget {
+    microseconds: TokenBucket,
+    started: Instant,
+}
+
+impl CpuBudget {
+    pub fn new(percent: u32) -> Self {
+        let per_s = u64::from(percent) * 10_000;
+        Self { microseconds: TokenBucket::new(per_s, SAVINGS_S * per_s), started: Instant::now() }
+    }
+
+    /// Returns once it is not overdrawn.
+    pub async fn wait(&mut self) {
+        match self.microseconds.wait_ms(self.started.elapsed().as_millis() as u64) {
+            0 => {}
+            wait_ms => sleep(Duration::from_millis(wait_ms)).await,
+        }
+    }
+
+    /// Does `work` on this thread, and says what it cost.
+    pub fn charge<T>(&mut self, work: impl FnOnce() -> T, bytes: impl FnOnce(&T) -> usize) -> (T, Duration) {
+        let before = thread_cpu_time();
+        let outcome = work();
+        let cost = thread_cpu_time() - before + COST_PER_BYTE * bytes(&outcome) as u32;
+        self.microseconds.spend(cost.as_micros() as u64);
+        (outcome, cost)
     }
 }
 

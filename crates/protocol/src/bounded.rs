@@ -44,7 +44,7 @@ impl<'de, const MAX: usize, T: Deserialize<'de>> Visitor<'de> for AtMost<MAX, T>
 mod tests {
     use bytes::Bytes;
 
-    use crate::wire::{self, Answer, AskProofs, AskShares, Call, MAX_ASK, ShareState};
+    use crate::wire::{self, Answer, AskProofs, Call, MAX_ASK};
     use crate::{MAX_REQUEST_HANDLES, Signature};
 
     #[test]
@@ -57,9 +57,8 @@ mod tests {
     fn an_answer_with_more_ciphertexts_than_a_request_has_handles_is_refused() {
         let decodes = |count| {
             let (ciphertexts, signature) = (vec![Bytes::new(); count], Signature([0; 65].into()));
-            let reply =
-                vec![ShareState::Ready(Answer { block: 0, ciphertexts, sealed: Bytes::new(), signature })];
-            AskShares::decode_reply(&wire::encode(&reply)).is_ok()
+            let answer = Answer { block: 0, ciphertexts, sealed: Bytes::new(), signature };
+            wire::decode::<Answer>(&wire::encode(&answer)).is_ok()
         };
         assert!(decodes(MAX_REQUEST_HANDLES) && !decodes(MAX_REQUEST_HANDLES + 1));
     }

@@ -10,49 +10,45 @@ use crate::{
 };
 
 pub const DECRYPT_PATH: &str = "/v1/decrypt";
-pub const REPORTS_PATH: &str = "/v1/reports";
 pub const CLAIMS_PATH: &str = "/v1/claims";
 pub const HANDLES_PATH: &str = "/v1/handles";
-/// The longest that a gateway holds a call.
-pub const MAX_WAIT_MS: u64 = 20_000;
-/// The head start that each gateway has on the next: a client calls them this far apart, and they fetch shares this
-/// far apart once a request is final. So two bad gateways cost twice this.
-pub const STANDBY_STEP_MS: u64 = 300;
+/// The head start that each gateway has on the next. So two bad gateways cost twice this.
+pub const HEDGE_STEP_MS: u64 = 300;
 
-/// Opens a request, if the gateway has not got it yet, and waits for its shares. It may be repeated at will.
+/// Opens a request, which stays open until its last caller hangs up.
+///
+/// The reply is a stream of [`DecryptLine`]s, one JSON value on each line. It has no time-out, and ends only with a
+/// problem, or when every key node has answered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DecryptCall {
     pub request: Request,
     pub signature: Approval,
-    /// How many gateways the caller has asked before this one and still waits for. This one then does only what
-    /// they turn out not to do.
+    /// How many other gateways the caller is waiting for. This one gives each of them a head start, from the
+    /// moment at which an answer could exist.
     #[serde(default)]
-    pub standby: u8,
-    /// Key nodes to leave out, because their shares are already here or were wrong.
-    #[serde(default)]
-    pub have: Vec<u8>,
-    /// How many more key nodes to wait for. By default, what `have` lacks of the threshold, and at least one.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub need: Option<usize>,
-    /// Reply as soon as the stage is other than this.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub seen: Option<Stage>,
-    #[serde(default)]
-    pub wait_ms: u64,
+    pub hedge: u8,
 }
 
 impl From<SignedRequest> for DecryptCall {
-    /// A first call that does not wait.
     fn from(SignedRequest { request, signature }: SignedRequest) -> Self {
-        Self { request, signature, standby: 0, have: Vec::new(), need: None, seen: None, wait_ms: 0 }
+        Self { request, signature, hedge: 0 }
     }
 }
 
-/// Tells the gateway that carried a request's answers which key nodes signed wrong ones. The reply is `null`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Report {
-    pub id: RequestId,
-    pub key_nodes: Vec<u8>,
+/// A problem that comes before any update is the reply's whole body, under its own status.
+#[derive(Clone, Debug, Serialize)]
+#[serde(untagged)]
+pub enum DecryptLine {
+    Update(DecryptUpdate),
+    Problem(Problem),
+}
+
+impl DecryptLine {
+    /// Serde would read an untagged enum by way of a copy of the whole line.
+    pub fn parse(line: &[u8]) -> Option<Self> {
+        let update = serde_json::from_slice(line).map(Self::Update);
+        update.or_else(|_| serde_json::from_slice(line).map(Self::Problem)).ok()
+    }
 }
 
 /// What a request is waiting for.
@@ -66,17 +62,18 @@ pub enum Stage {
     /// The operators' agreement on a ciphertext.
     Computing,
     TooFewKeyNodes,
-    /// Nothing: the reply holds as many answers as were needed.
+    /// Nothing, unless some of the answers are wrong: a threshold of key nodes have answered.
     Ready,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct DecryptReply {
+pub struct DecryptUpdate {
     pub id: RequestId,
     pub stage: Stage,
     /// The block that holds the request or, on the direct way, its newest grant if that is recent.
     pub block: Option<u64>,
-    /// What key nodes have answered so far, at any stage. Honest ones all fall into one group.
+    /// The answers that no earlier line had. Honest ones all fall into one group. A key node that has restarted may
+    /// answer again.
     pub answers: Vec<AnswerGroup>,
 }
 

@@ -8,6 +8,7 @@ mod approval;
 mod block;
 mod bounded;
 pub mod checkpoint;
+mod class;
 mod credential;
 mod fold;
 pub mod gateway;
@@ -19,6 +20,7 @@ mod platform;
 mod program;
 mod program_code;
 mod request;
+pub mod stream;
 mod vote;
 pub mod wire;
 
@@ -26,6 +28,7 @@ pub use alloy_primitives::{Address, B256};
 pub use approval::{Approval, MalformedApproval, Partner};
 pub use block::{Block, BlockId, ChainUpdate, Event, EventError, Requested};
 pub use checkpoint::BatchId;
+pub use class::{Class, PerClass};
 pub use credential::{Credential, CredentialError, Seat};
 pub use fold::Fold;
 pub use grant::{Grantor, MAX_GRANTS, PermanentGrant, needed_grants};
@@ -36,6 +39,7 @@ pub use platform::{Creation, Platform};
 pub use program::{Computation, Program, ProgramId, Tier};
 pub use program_code::ProgramError;
 pub use request::{
-    MAX_REQUEST_HANDLES, Request, RequestError, RequestId, SignedRequest, Via, plaintext_hash,
+    MAX_REQUEST_HANDLES, Request, RequestError, RequestId, SignedRequest, Via, cost_of_reading,
+    plaintext_hash,
 };
 pub use vote::{SignedVotes, Vote};

@@ -5,13 +5,17 @@ use alloy_sol_types::SolStruct;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Approval, Fold, Handle, Identity, MAX_GRANTS, Network, Partner,
+    Approval, Fold, Handle, Identity, MAX_GRANTS, MAX_LIMBS, Network, Partner,
     abi::{Decryption, typed},
     approval::pair_hash,
     bounded::at_most,
 };
 
 pub const MAX_REQUEST_HANDLES: usize = 32;
+/// Checking a request, and proving, sealing and signing its answer, cost about as much as this many limbs.
+const LIMBS_PER_ANSWER: u64 = 8;
+/// Searching this many handles of a grant's list costs the ledger about as much as a limb costs a key node.
+const LISTED_PER_LIMB: u64 = 2;
 
 /// The request's EIP-712 hash, so a replay has the same id and is served once.
 pub type RequestId = B256;
@@ -67,6 +71,12 @@ impl Request {
                 SignedRequest { request, signature }
             },
         )
+    }
+
+    /// What serving it takes, in limbs. Every queue and budget on the read path counts in these.
+    pub fn cost(&self) -> u64 {
+        let listed: usize = self.grants.iter().map(Vec::len).sum();
+        cost_of_reading(&self.handles) + listed as u64 / LISTED_PER_LIMB
     }
 
     fn struct_hash(&self) -> B256 {
@@ -157,6 +167,11 @@ impl SignedRequest {
             signature: self.signature.to_bytes(),
         }
     }
+}
+
+/// The [`Request::cost`] of these handles, with no lists to check.
+pub fn cost_of_reading(handles: &[Handle]) -> u64 {
+    LIMBS_PER_ANSWER + handles.iter().map(|handle| u64::from(handle.limbs().min(MAX_LIMBS))).sum::<u64>()
 }
 
 fn digest(network: &Network, struct_hash: B256) -> B256 {

@@ -1,15 +1,13 @@
 //! The calls that nodes make to each other: an HTTP POST with a postcard body, and a postcard reply.
 //!
-//! Whoever needs something calls whoever has it, and "pushing" is a long poll. So no node holds a queue for
-//! another, a restart needs no handshake, and nobody can send a node what it did not ask for.
+//! A call is answered at once, from what its peer has. To wait for something, a node opens a [`stream`](crate::stream).
 
 use alloy_primitives::B256;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    BatchId, Digest, Handle, Identity, MAX_REQUEST_HANDLES, Network, RequestId, Signature, SignedRequest,
-    SignedVotes,
+    BatchId, Digest, Handle, Identity, MAX_REQUEST_HANDLES, Network, RequestId, Signature, SignedVotes,
     abi::typed,
     bounded::at_most,
     checkpoint::{Endorsement, InclusionProof, ManifestPage},
@@ -18,10 +16,6 @@ use crate::{
 
 /// The most handles, requests or blocks that one call may name, and the most votes in one batch.
 pub const MAX_ASK: usize = 4096;
-/// The most signed requests in one [`AskDirect`].
-pub const MAX_DIRECT: usize = 512;
-/// The longest that a long poll is held.
-pub const MAX_WAIT_MS: u64 = 2000;
 
 pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     const PATH: &'static str;
@@ -47,16 +41,12 @@ macro_rules! calls {
 
 // A reply that is a list of options has one entry for each thing asked, in order.
 calls! {
-    AskFeed => "/v1/feed" -> Feed;
     AskVotes => "/v1/votes" -> SignedVotes;
     AskCiphertexts => "/v1/ciphertexts" -> Vec<Option<Bytes>>, by decode_list;
     AskProofs => "/v1/proofs" -> Vec<Option<InclusionProof>>, by decode_list;
     AskEndorsements => "/v1/endorsements" -> Vec<Endorsement>;
     AskManifest => "/v1/manifest" -> Option<ManifestPage>;
     AskHandle => "/v1/handle" -> HandleState;
-    Demand => "/v1/demand" -> ();
-    AskShares => "/v1/shares" -> Vec<ShareState>, by decode_list;
-    AskDirect => "/v1/direct" -> Vec<ShareState>, by decode_list;
     Claim => "/v1/claims" -> Result<Vec<Signature>, ClaimRefusal>;
 }
 
@@ -70,27 +60,6 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, postcard::Error> {
 
 fn decode_list<T: DeserializeOwned>(bytes: &[u8]) -> Result<Vec<T>, postcard::Error> {
     at_most::<MAX_ASK, _, _>(&mut postcard::Deserializer::from_bytes(bytes))
-}
-
-/// To an operator: its votes on requested handles since `cursor`, as soon as there are any.
-///
-/// The feed is only the fast way. It forgets old batches, and without a cursor it starts at the present.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AskFeed {
-    pub cursor: Option<FeedCursor>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FeedCursor {
-    /// Differs after each restart of the operator.
-    pub epoch: u64,
-    pub position: u64,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Feed {
-    pub cursor: FeedCursor,
-    pub batches: Vec<SignedVotes>,
 }
 
 /// To an operator: its votes on those of these handles that it has.
@@ -141,47 +110,6 @@ pub enum HandleState {
     },
 }
 
-/// From a key node to an operator: readers wait for these handles, though no request on the ledger says so.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Demand(pub Vec<Handle>);
-
-/// To a key node: its answers to these requests, each with the number of the block that holds it.
-///
-/// The key node holds the call for up to `wait_ms` while it has not yet seen all those blocks become final, or
-/// has none of the answers.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AskShares {
-    pub requests: Vec<(RequestId, u64)>,
-    pub wait_ms: u64,
-}
-
-/// To a key node: its answers to these requests, which are not on the ledger and rest on permanent grants alone.
-///
-/// The key node holds the call for up to `wait_ms`, until every request is settled (`Ready`, `NotAllowed` or
-/// `Busy`) or a moment after the first answer is ready.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AskDirect {
-    #[serde(deserialize_with = "at_most::<MAX_DIRECT, _, _>")]
-    pub requests: Vec<SignedRequest>,
-    pub wait_ms: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ShareState {
-    /// That finalized block holds no such request.
-    Unknown,
-    /// The block that holds the request, or one of its grants, is not final yet.
-    NotFinal,
-    /// The node is still checking the grants, getting an accepted ciphertext, or sealing.
-    Computing,
-    Ready(Answer),
-    /// A direct request is forged or expired, or names a handle on which the node knows of no permanent grant.
-    /// A node that is a block behind its caller says this too, so it is no verdict.
-    NotAllowed,
-    /// The request was shed, and may be made again later.
-    Busy,
-}
-
 /// One key node's part of a decryption.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Answer {
@@ -208,6 +136,11 @@ impl Answer {
     ) -> Self {
         let signature = key_node.sign(Self::signing_hash(network, id, block, &ciphertexts, &sealed));
         Self { block, ciphertexts, sealed, signature }
+    }
+
+    /// About what it takes on the wire.
+    pub fn size_bytes(&self) -> usize {
+        size_of::<Self>() + self.ciphertexts.iter().chain([&self.sealed]).map(Bytes::len).sum::<usize>()
     }
 
     /// The index of the key node that gave this answer to request `id`, if one did.

@@ -5,6 +5,7 @@ use proptest::{collection::vec, prelude::*};
 use veilpay_protocol::{
     B256, Contracts, Event, Program,
     abi::{Checkpoints, Decryption, Executor, KeyGeneration},
+    stream,
     wire::{self, Call},
 };
 
@@ -38,15 +39,17 @@ proptest! {
 
     #[test]
     fn no_call_or_reply_makes_its_decoder_panic(bytes in message()) {
-        decode_both_ways::<wire::AskFeed>(&bytes);
         decode_both_ways::<wire::AskVotes>(&bytes);
         decode_both_ways::<wire::AskCiphertexts>(&bytes);
         decode_both_ways::<wire::AskProofs>(&bytes);
         decode_both_ways::<wire::AskEndorsements>(&bytes);
         decode_both_ways::<wire::AskManifest>(&bytes);
         decode_both_ways::<wire::AskHandle>(&bytes);
-        decode_both_ways::<wire::AskShares>(&bytes);
         decode_both_ways::<wire::Claim>(&bytes);
+        _ = wire::decode::<stream::WantShares>(&bytes);
+        _ = wire::decode::<stream::Shares>(&bytes);
+        _ = wire::decode::<stream::WantResults>(&bytes);
+        _ = wire::decode::<stream::Results>(&bytes);
     }
 
     #[test]

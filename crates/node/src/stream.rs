@@ -1,0 +1,209 @@
+//! A stream between two nodes, and the subscriber's end of it. The messages are in [`veilpay_protocol::stream`].
+
+use std::{convert::Infallible, marker::PhantomData, time::Duration};
+
+use bytes::Bytes;
+use futures::{Sink, SinkExt, Stream, StreamExt};
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::{
+    net::TcpStream,
+    sync::mpsc,
+    time::{sleep, timeout},
+};
+use tokio_tungstenite::{
+    Connector, client_async_tls_with_config,
+    tungstenite::{
+        Message,
+        client::IntoClientRequest,
+        http::{HeaderValue, header::AUTHORIZATION},
+        protocol::WebSocketConfig,
+    },
+};
+use veilpay_protocol::{
+    Class,
+    stream::{MAX_MESSAGE_BYTES, Subscription},
+    wire,
+};
+
+use crate::{Account, Peer, PeerError, Refusal, time_share::CpuBudget, tls};
+
+/// An end that has had nothing to say for this long sends an empty message.
+const HEARTBEAT: Duration = Duration::from_secs(3);
+/// A stream that is silent for this long is dead. It is long, so that a very slow link still works.
+const SILENCE: Duration = Duration::from_secs(15);
+/// The kernel tries a silent address ever more rarely, which would delay the end of a partition.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const RECONNECT_PAUSE: Duration = Duration::from_millis(300);
+/// The default of 128 KiB is cleared before every read.
+pub(crate) const READ_BUFFER_BYTES: usize = 16 << 10;
+/// However short a message is, reading it costs as much as moving this many bytes.
+const MESSAGE_OVERHEAD_BYTES: usize = 4096;
+
+/// The sending half. It holds next to nothing, so what a slow peer has not taken stays with its owner, who can still
+/// reorder or drop it.
+#[derive(Debug)]
+pub struct Outbox<T>(mpsc::Sender<T>);
+
+impl<T> Outbox<T> {
+    /// Sends what `next` gives, for as long as there is room.
+    pub fn fill(&self, mut next: impl FnMut() -> Option<T>) {
+        while let Ok(room) = self.0.try_reserve()
+            && let Some(message) = next()
+        {
+            room.send(message);
+        }
+    }
+
+    /// Waits for room. Returns whether the stream is still open.
+    pub async fn send(&self, message: T) -> bool {
+        self.0.send(message).await.is_ok()
+    }
+}
+
+/// The receiving half. The stream ends when either half is dropped.
+#[derive(Debug)]
+pub struct Inbox<T> {
+    messages: mpsc::Receiver<Bytes>,
+    message: PhantomData<fn() -> T>,
+}
+
+impl<T: DeserializeOwned + 'static> Inbox<T> {
+    /// `None` once the stream has ended, or has carried something malformed.
+    pub async fn recv(&mut self) -> Option<T> {
+        loop {
+            let bytes = self.messages.recv().await?;
+            if !bytes.is_empty() {
+                return wire::decode(&bytes).ok();
+            }
+        }
+    }
+
+    /// Decodes the next message and hands it to `work`, both at the sender's expense.
+    pub async fn recv_metered<R: Send + 'static>(
+        &mut self,
+        account: &Account,
+        work: impl FnOnce(T) -> Result<R, Refusal> + Send + 'static,
+    ) -> Option<R> {
+        loop {
+            let bytes = self.messages.recv().await?;
+            let size_bytes = MESSAGE_OVERHEAD_BYTES + bytes.len();
+            if !bytes.is_empty() {
+                let work = move || work(wire::decode(&bytes).map_err(Refusal::bad_call)?);
+                let outcome = account.run_moving(work, move |_| size_bytes).await;
+                return outcome.inspect_err(|refusal| tracing::debug!(?refusal, "ending a stream")).ok();
+            }
+            account.run_moving(|| Ok(()), move |_| size_bytes).await.ok()?;
+        }
+    }
+}
+
+/// What [`Peer::stay_subscribed`] reports, always in this order.
+pub enum StreamEvent<S: Subscription> {
+    Opened(Outbox<S>),
+    Pushed(S::Push),
+    Closed,
+}
+
+impl Peer {
+    /// Opens one stream.
+    pub async fn subscribe<S: Subscription>(
+        &self,
+        class: Class,
+    ) -> Result<(Outbox<S>, Inbox<S::Push>), PeerError> {
+        self.subscribe_with(class, self.credential()).await
+    }
+
+    /// Opens one stream with this credential, as a proxy does for its caller.
+    pub async fn subscribe_with<S: Subscription>(
+        &self,
+        class: Class,
+        credential: Option<HeaderValue>,
+    ) -> Result<(Outbox<S>, Inbox<S::Push>), PeerError> {
+        let open = async {
+            let url = format!("{}{}", self.url().replacen("http", "ws", 1), S::path(class));
+            let mut request = url.into_client_request()?;
+            request.headers_mut().extend(credential.map(|credential| (AUTHORIZATION, credential)));
+            let uri = request.uri();
+            let port = uri.port_u16().unwrap_or(if uri.scheme_str() == Some("wss") { 443 } else { 80 });
+            let address = format!("{}:{port}", uri.host().unwrap_or_default());
+            let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+            socket.set_nodelay(true)?;
+            let config = WebSocketConfig::default()
+                .read_buffer_size(READ_BUFFER_BYTES)
+                .max_message_size(Some(MAX_MESSAGE_BYTES))
+                .max_frame_size(Some(MAX_MESSAGE_BYTES));
+            let tls = Connector::Rustls(tls::client_config());
+            Ok(client_async_tls_with_config(request, socket, Some(config), Some(tls)).await?.0)
+        };
+        let socket =
+            timeout(SILENCE, open).await.map_err(|_| PeerError::Timeout)?.map_err(PeerError::NoStream)?;
+        Ok(split(socket, |message| if let Message::Binary(bytes) = message { bytes } else { Bytes::new() }))
+    }
+
+    /// Keeps a stream open, and opens another whenever it ends. What the peer pushes may take `percent` of a core.
+    pub async fn stay_subscribed<S: Subscription>(
+        &self,
+        class: Class,
+        percent: u32,
+        mut on_event: impl FnMut(StreamEvent<S>),
+    ) -> Infallible {
+        let mut budget = CpuBudget::new(percent);
+        loop {
+            match self.subscribe::<S>(class).await {
+                Ok((outbox, mut inbox)) => {
+                    on_event(StreamEvent::Opened(outbox));
+                    while let Some(bytes) = inbox.messages.recv().await {
+                        let mut take_in =
+                            || wire::decode(&bytes).map(|push| on_event(StreamEvent::Pushed(push)));
+                        let is_sound = || bytes.is_empty() || take_in().is_ok();
+                        if !budget.charge(is_sound, |_| MESSAGE_OVERHEAD_BYTES + bytes.len()).0 {
+                            break;
+                        }
+                        budget.wait().await;
+                    }
+                    budget.charge(|| on_event(StreamEvent::Closed), |()| 0);
+                    budget.wait().await;
+                }
+                Err(error) => tracing::trace!(peer = self.url(), %error, "cannot subscribe"),
+            }
+            sleep(RECONNECT_PAUSE).await;
+        }
+    }
+}
+
+/// Gives a WebSocket to a task of its own, which reads while it writes, so that neither end can block the other.
+pub(crate) fn split<Out, In, M, E>(
+    socket: impl Stream<Item = Result<M, E>> + Sink<M> + Send + 'static,
+    payload: fn(M) -> Bytes,
+) -> (Outbox<Out>, Inbox<In>)
+where
+    Out: Serialize + Send + 'static,
+    M: From<Vec<u8>> + Send + 'static,
+    E: Send,
+{
+    let ((outbox, mut outgoing), (incoming, messages)) = (mpsc::channel::<Out>(2), mpsc::channel(1));
+    let (mut sink, mut source) = socket.split();
+    tokio::spawn(async move {
+        let write = async {
+            loop {
+                let bytes = match timeout(HEARTBEAT, outgoing.recv()).await {
+                    Ok(message) => wire::encode(&message?),
+                    Err(_) => Vec::new(),
+                };
+                sink.send(bytes.into()).await.ok()?;
+            }
+        };
+        let read = async {
+            loop {
+                let bytes = payload(timeout(SILENCE, source.next()).await.ok()??.ok()?);
+                incoming.send(bytes).await.ok()?;
+            }
+        };
+        let _: Option<Infallible> = tokio::select! {
+            ended = write => ended,
+            ended = read => ended,
+            () = incoming.closed() => None,
+        };
+    });
+    (Outbox(outbox), Inbox { messages, message: PhantomData })
+}

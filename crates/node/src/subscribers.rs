@@ -1,0 +1,94 @@
+//! The serving end of streams.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+};
+
+use axum::{
+    Router,
+    extract::ws::{Message, WebSocketUpgrade},
+    http::Extensions,
+    response::Response,
+    routing::get,
+};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+use veilpay_protocol::{
+    Class, PerClass, Seat,
+    stream::{MAX_MESSAGE_BYTES, Subscription},
+};
+
+use crate::{
+    Caller, Inbox, Outbox, Refusal,
+    stream::{READ_BUFFER_BYTES, split},
+};
+
+/// One stream that a peer has opened.
+pub struct Subscriber<S: Subscription> {
+    pub caller: Caller,
+    pub class: Class,
+    pub outbox: Outbox<S::Push>,
+    pub inbox: Inbox<S>,
+    /// Cancelled when a newer stream takes this one's place.
+    pub replaced: CancellationToken,
+}
+
+/// Bounds the streams that callers keep open. The newest always gets in, since it may stand for one that died in
+/// silence, and the oldest of the same seat and class gives way. All strangers count as one seat.
+pub struct Subscribers {
+    limit: fn(Option<Seat>) -> usize,
+    open: Mutex<HashMap<Option<Seat>, PerClass<VecDeque<CancellationToken>>>>,
+}
+
+impl Subscribers {
+    /// Routes the streams of `S`, of which a seat may have `limit` in each class. `admit` is asked first, and
+    /// what it returns goes to `serve`.
+    pub fn router<S, T, F>(
+        limit: fn(Option<Seat>) -> usize,
+        admit: impl Fn() -> Result<T, Refusal> + Clone + Send + Sync + 'static,
+        serve: impl Fn(T, Subscriber<S>) -> F + Clone + Send + Sync + 'static,
+    ) -> Router
+    where
+        S: Subscription,
+        T: Send + 'static,
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let subscribers = Arc::new(Self { limit, open: Mutex::default() });
+        Class::ALL.into_iter().fold(Router::new(), |router, class| {
+            let (subscribers, admit, serve) = (subscribers.clone(), admit.clone(), serve.clone());
+            let route = async move |request: Extensions, upgrade: WebSocketUpgrade| {
+                let (admitted, caller) = (admit()?, Caller::of(&request));
+                Ok::<_, Refusal>(accept_stream(upgrade, async move |outbox, inbox| {
+                    let replaced = subscribers.enter(caller.seat(), class);
+                    let _leave = replaced.clone().drop_guard();
+                    serve(admitted, Subscriber { caller, class, outbox, inbox, replaced }).await;
+                }))
+            };
+            router.route(&S::path(class), get(route))
+        })
+    }
+
+    fn enter(&self, seat: Option<Seat>, class: Class) -> CancellationToken {
+        let (mut open, token) = (self.open.lock(), CancellationToken::new());
+        let open = &mut open.entry(seat).or_default()[class];
+        open.retain(|other| !other.is_cancelled());
+        open.push_back(token.clone());
+        open.drain(..open.len().saturating_sub((self.limit)(seat))).for_each(|oldest| oldest.cancel());
+        token
+    }
+}
+
+/// Turns a request into a stream of `S`, with no bound on how many there are.
+pub fn accept_stream<S: Subscription, F: Future<Output = ()> + Send + 'static>(
+    upgrade: WebSocketUpgrade,
+    serve: impl FnOnce(Outbox<S::Push>, Inbox<S>) -> F + Send + 'static,
+) -> Response {
+    let upgrade = upgrade.read_buffer_size(READ_BUFFER_BYTES);
+    upgrade.max_message_size(MAX_MESSAGE_BYTES).max_frame_size(MAX_MESSAGE_BYTES).on_upgrade(move |socket| {
+        let payload = |message| if let Message::Binary(bytes) = message { bytes } else { Bytes::new() };
+        let (outbox, inbox) = split(socket, payload);
+        serve(outbox, inbox)
+    })
+}
