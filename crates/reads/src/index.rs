@@ -1,0 +1,169 @@
+//! What recent blocks say about grants, marks and requests.
+//!
+//! Payday makes tens of millions of each, so this is only a cache. What it lacks can be asked of the ledger.
+
+use std::hash::Hash;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use lru::LruCache;
+use veilpay_protocol::{Block, Class, Digest, Grantor, Handle, Request, RequestId, Requested, Tier};
+
+use crate::grants::{GrantKeys, grant_key};
+
+/// A person may lose a reply or reload a page. A script that reads one payslip for ever is not waiting for it.
+const READS_OF_A_MARK: usize = 4;
+
+/// A request that `block` allows, if that block becomes final.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Allowed {
+    pub request: Arc<Requested>,
+    pub block: u64,
+}
+
+impl Allowed {
+    /// A request that rests on permanent grants alone. `grantors` has one for each handle.
+    pub fn directly(id: RequestId, request: &Request, grantors: Vec<Grantor>, block: u64) -> Self {
+        let Request { reader, public_key, fold, .. } = *request;
+        let handles = request.handles.clone();
+        let request = Requested { id, reader, public_key, is_public: false, handles, grantors, fold };
+        Self { request: Arc::new(request), block }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Grant {
+    /// It holds from this block on, for as long as the block is in the chain.
+    block: u64,
+    grantor: Grantor,
+}
+
+#[derive(Debug)]
+pub struct LedgerIndex {
+    /// These two by whether the grantors have a quota, so that junk pushes out only junk.
+    grants: [LruCache<Digest, Grant>; 2],
+    requests: [LruCache<RequestId, Allowed>; 2],
+    /// The first requests for each marked handle, by a short form of their ids.
+    marks: LruCache<Handle, Vec<u64>>,
+}
+
+impl LedgerIndex {
+    /// It holds this many grants and marks, and a quarter as many requests.
+    pub fn new(capacity: u64) -> Self {
+        let by_quota = [Class::BestEffort, Class::Covered].map(|class| class.part_of(capacity));
+        Self {
+            grants: by_quota.map(cache),
+            requests: by_quota.map(|capacity| cache(capacity / 4)),
+            marks: cache(capacity),
+        }
+    }
+
+    /// `block` must be in the chain, but may be an old one.
+    pub fn learn(&mut self, block: &Block) {
+        for grant in block.permanent_grants() {
+            let known = Grant { block: block.number, grantor: grant.grantor };
+            self.insert(grant_key(grant.reader, &grant.handles), known);
+        }
+        for request in block.requests() {
+            let allowed = Allowed { request: Arc::new(request.clone()), block: block.number };
+            self.requests[usize::from(has_quota(request))].put(request.id, allowed);
+        }
+        let covered = block.programs().filter(|program| program.tier() == Tier::Covered);
+        for &handle in covered.flat_map(|program| &program.awaited) {
+            self.marks.get_or_insert(handle, Vec::new);
+        }
+    }
+
+    /// Marks stay, since they allow nothing.
+    pub fn revert(&mut self, block: &Block) {
+        for grant in block.permanent_grants() {
+            let key = grant_key(grant.reader, &grant.handles);
+            let grants = &mut self.grants[usize::from(grant.grantor.has_quota)];
+            if grants.peek(&key).is_some_and(|known| known.block >= block.number) {
+                grants.pop(&key);
+            }
+        }
+        for request in block.requests() {
+            self.requests[usize::from(has_quota(request))].pop(&request.id);
+        }
+    }
+
+    /// Keeps what the ledger said of a direct request at a final block. It does not say which list allowed a
+    /// handle, so each is kept as a list of its own.
+    pub fn confirm(&mut self, Allowed { request, block }: &Allowed) {
+        for (&handle, &grantor) in request.handles.iter().zip(&request.grantors) {
+            self.insert(grant_key(request.reader, &[handle]), Grant { block: *block, grantor });
+        }
+    }
+
+    /// The request as of the first block at which known permanent grants cover all its handles.
+    pub fn granted(&mut self, id: RequestId, request: &Request, keys: &GrantKeys) -> Option<Allowed> {
+        let mut found = Vec::new();
+        for (key, covered) in &keys.0 {
+            found.extend(self.grants.iter_mut().filter_map(|grants| Some((*grants.get(key)?, covered))));
+        }
+        let earliest = |at| {
+            let covering = found.iter().filter(|(_, covered)| *covered >> at & 1 == 1);
+            covering.map(|&(grant, _)| grant).min_by_key(|grant| grant.block)
+        };
+        let each: Vec<Grant> = (0..request.handles.len()).map(earliest).collect::<Option<_>>()?;
+        let block = each.iter().map(|grant| grant.block).max()?;
+        Some(Allowed::directly(id, request, each.iter().map(|grant| grant.grantor).collect(), block))
+    }
+
+    /// The request, if a known block holds it.
+    pub fn requested(&self, id: RequestId) -> Option<Allowed> {
+        self.requests.iter().find_map(|requests| requests.peek(&id)).cloned()
+    }
+
+    pub fn are_marked(&self, handles: &[Handle]) -> bool {
+        handles.iter().all(|handle| self.marks.contains(handle))
+    }
+
+    /// The one definition of a request's class. Asking again gives the same, however much later.
+    pub fn class_of(&self, request: &Requested) -> Class {
+        let is_among_first =
+            |reads: &Vec<u64>| reads.len() < READS_OF_A_MARK || reads.contains(&tag(request));
+        if !has_quota(request) {
+            Class::BestEffort
+        } else if !request.is_public
+            && request.handles.iter().all(|handle| self.marks.peek(handle).is_some_and(is_among_first))
+        {
+            Class::Awaited
+        } else {
+            Class::Covered
+        }
+    }
+
+    /// Counts an awaited request among the first reads of its handles. Its signature must have been checked.
+    pub fn count_read(&mut self, request: &Requested) {
+        for handle in &request.handles {
+            if let Some(reads) = self.marks.get_mut(handle).filter(|reads| !reads.contains(&tag(request))) {
+                reads.push(tag(request));
+            }
+        }
+    }
+
+    fn insert(&mut self, key: Digest, new: Grant) {
+        let known = self.grants[usize::from(new.grantor.has_quota)].get_or_insert_mut(key, || new);
+        if new.block < known.block {
+            *known = new;
+        }
+    }
+}
+
+fn has_quota(request: &Requested) -> bool {
+    !request.grantors.is_empty() && request.grantors.iter().all(|grantor| grantor.has_quota)
+}
+
+/// Grinding out two ids with one tag buys one more early read, and no more.
+fn tag(request: &Requested) -> u64 {
+    request.id.0.as_chunks().0.iter().fold(0, |tag, &word| tag ^ u64::from_le_bytes(word))
+}
+
+/// It takes memory only as it fills.
+fn cache<K: Hash + Eq, V>(capacity: u64) -> LruCache<K, V> {
+    let mut cache = LruCache::unbounded();
+    cache.resize(NonZeroUsize::new(capacity as usize).unwrap_or(NonZeroUsize::MIN));
+    cache
+}

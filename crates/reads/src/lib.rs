@@ -1,0 +1,13 @@
+//! What gateways and key nodes both know about a read: the block that allows it, its class, and who is charged.
+//!
+//! Both keep a [`LedgerIndex`] of the blocks that they follow, and ask it the same questions. Nothing here does IO.
+
+mod flow;
+mod grants;
+mod index;
+mod node_set;
+
+pub use flow::Flow;
+pub use grants::GrantKeys;
+pub use index::{Allowed, LedgerIndex};
+pub use node_set::NodeSet;
