@@ -26,8 +26,6 @@ pub enum Command {
     Gaps(oneshot::Sender<Vec<Gap>>),
     /// These match a recorded checkpoint.
     Adopt(Vec<Computed>),
-    /// People wait for these handles.
-    Demand(Vec<Handle>),
     Locate(Handle, oneshot::Sender<HandleState>),
 }
 
@@ -89,10 +87,24 @@ impl Coordinator {
                 Some(command) = self.commands.recv() => self.on_command(command)?,
                 _ = reports.tick() => self.report()?,
             }
+            self.serve_subscribers();
             self.dispatch()?;
-            self.operator.feed.push(self.engine.take_votes());
             for batch in self.engine.take_complete()? {
                 self.operator.recording.lock().completed(batch);
+            }
+        }
+    }
+
+    fn serve_subscribers(&mut self) {
+        let votes = self.engine.take_votes();
+        for subscriptions in self.operator.subscriptions.iter() {
+            let demand = {
+                let mut subscriptions = subscriptions.lock();
+                subscriptions.on_computed(&votes);
+                subscriptions.take_demand()
+            };
+            if !demand.is_empty() {
+                self.engine.demand(&demand);
             }
         }
     }
@@ -104,6 +116,13 @@ impl Coordinator {
     fn on_update(&mut self, update: &ChainUpdate) -> Result<()> {
         self.engine.apply(update)?;
         self.operator.recording.lock().apply(update);
+        if let ChainUpdate::Commit(block) = update {
+            let handles = || block.batch(Tier::Covered).map(|computation| computation.result);
+            self.operator
+                .subscriptions
+                .iter()
+                .for_each(|subscriptions| subscriptions.lock().on_block(handles()));
+        }
         let mut status = self.operator.status.lock();
         match update {
             ChainUpdate::Commit(block) => (status.head, self.reverted) = (block.number, 0),
@@ -151,7 +170,6 @@ impl Coordinator {
                 let is_done = gaps.is_empty() && self.operator.ctx.is_ready();
                 _ = reply.send(if is_done { self.engine.best_effort_gaps()? } else { gaps });
             }
-            Command::Demand(handles) => self.engine.demand(&handles),
             Command::Adopt(accepted) => self.engine.adopt(accepted),
             Command::Locate(handle, reply) => _ = reply.send(self.engine.state(handle)?),
         }

@@ -5,7 +5,7 @@
 //! ```text
 //! ledger -> coordinator <-> workers (threads, or processes over NATS)
 //!             |    |
-//!           store  feed -> api -> key nodes and peers
+//!           store  subscriptions -> streams -> key nodes
 //!             ^
 //!           adopter <- peers -> recorder -> ledger
 //! ```
@@ -13,14 +13,13 @@
 mod adopter;
 mod api;
 mod coordinator;
-mod demand;
-mod feed;
 mod memo;
 mod proofs;
 mod recorder;
 mod settings;
 mod status;
 mod store;
+mod streams;
 mod workers;
 
 use std::{
@@ -37,12 +36,11 @@ use tokio::{
 };
 use veilpay_chain::{Rpc, Tag, wait_until_verified};
 use veilpay_node::{Context, Peer};
-use veilpay_protocol::{Digest, Handle, abi::KeyGeneration};
-use veilpay_scheduler::{Recording, SETTLED};
+use veilpay_protocol::{Digest, Handle, PerClass, abi::KeyGeneration};
+use veilpay_scheduler::{Recording, SETTLED, Subscriptions};
 
 use crate::{
     coordinator::{Command, Coordinator},
-    feed::VoteFeed,
     memo::Memo,
     proofs::Prover,
     store::Store,
@@ -64,7 +62,7 @@ struct Operator {
     /// By operator index, this one included.
     peers: Vec<Peer>,
     store: Store,
-    feed: VoteFeed,
+    subscriptions: PerClass<Mutex<Subscriptions>>,
     digests: Memo<Handle, Digest>,
     prover: Prover,
     recording: Mutex<Recording>,
@@ -87,7 +85,7 @@ pub async fn run(ctx: Context) -> Result<()> {
         index,
         rpc: Rpc::new(&ctx.ledger_url)?,
         peers: ctx.operators(),
-        feed: VoteFeed::new(),
+        subscriptions: PerClass::new(|class| Mutex::new(Subscriptions::new(&ctx.network, class))),
         digests: Memo::new(api::KEPT_DIGESTS, |_| 1),
         prover: Prover::new(),
         recording: Mutex::new(Recording::new(&ctx.network, index, SETTLED.get(&store, ())?)),
@@ -110,7 +108,6 @@ pub async fn run(ctx: Context) -> Result<()> {
     let outcome = tokio::select! {
         served = ctx.serve(api::router(operator.clone())) => served,
         ended = coordinate(operator.clone(), settings, inbox) => ended,
-        never = operator.feed.publish(&ctx) => match never {},
         never = recorder::run(&operator) => match never {},
         never = adopter::run(&operator) => match never {},
         () = reload_on(hangups, &operator) => Ok(()),

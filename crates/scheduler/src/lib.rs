@@ -23,6 +23,7 @@ mod recording;
 mod share;
 mod shortcut;
 mod sponsors;
+mod subscriptions;
 
 pub use adoption::{Round, Sources};
 pub use archive::{Archive, Home, MANIFESTS, MemoryArchive, ROOTS, Row, SETTLED, Table};
@@ -32,3 +33,4 @@ pub use job::{Computed, Job, JobId, Step};
 pub use manifest::{CompleteBatch, Record, batches_listing, whole_manifest};
 pub use policy::{Capacity, Costs, Policy};
 pub use recording::Recording;
+pub use subscriptions::{MustClose, SubscriptionId, Subscriptions};

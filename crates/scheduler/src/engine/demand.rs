@@ -3,9 +3,7 @@
 //! A due time is counted from the block that covered the handle, not from when its request arrived. So operators
 //! agree on the order even though they hear of requests at different times.
 
-use std::io;
-
-use veilpay_protocol::{Block, Digest, Handle, Vote};
+use veilpay_protocol::{Block, Handle};
 
 use super::Engine;
 use crate::{
@@ -18,31 +16,11 @@ use crate::{
 const MAX_LONG_CHAINS: usize = 256;
 /// A handle with a longer path of unfinished operations than this counts as a sum over many things.
 const LEAST_DEPTH_OF_SUM: u32 = 16;
-const EARLY_DEMAND_BLOCKS: u64 = 4;
-const MAX_EARLY_DEMAND: usize = 1 << 15;
-/// Votes on computed handles that one block's requests get unasked. Key nodes pull the rest.
-const OLD_VOTES_PER_BLOCK: usize = 16_384;
 
 impl<A: Archive> Engine<A> {
-    /// Says that people wait for these handles, whose requests are not on the ledger. Those that are not computed
-    /// yet go ahead if they are covered, and are voted on as soon as they are done.
+    /// Says that people wait for these handles. Those that are covered and not computed yet go ahead. One that is in
+    /// no block yet is passed over, so its demand must be given again with its block.
     pub fn demand(&mut self, handles: &[Handle]) {
-        for &handle in handles {
-            if self.graph.get(handle).is_none() {
-                self.remember_demand(handle);
-            }
-        }
-        self.request(handles);
-    }
-
-    /// Key nodes may see a block before this operator does, and a reorganization takes handles away for a moment.
-    pub(super) fn remember_demand(&mut self, handle: Handle) {
-        if self.early_demand.len() < MAX_EARLY_DEMAND {
-            self.early_demand.insert(handle, self.head + EARLY_DEMAND_BLOCKS);
-        }
-    }
-
-    fn request(&mut self, handles: &[Handle]) {
         let mut pending: Vec<_> =
             handles.iter().copied().filter(|&it| self.graph.get(it).is_some()).collect();
         // Shallow ones first, or a sum would be put back for its terms' work too.
@@ -59,11 +37,7 @@ impl<A: Archive> Engine<A> {
         self.demands.push_back((self.head + self.policy.lane_after_blocks, raised));
     }
 
-    pub(super) fn take_demand(
-        &mut self,
-        block: &Block,
-        marked: impl Iterator<Item = Handle>,
-    ) -> io::Result<()> {
+    pub(super) fn take_demand(&mut self, block: &Block, marked: impl Iterator<Item = Handle>) {
         self.walk_limit = self.counters.walked_links + MAX_CHAIN_LINKS as u64;
         self.reconsider_shortcuts();
         for handle in marked {
@@ -73,22 +47,9 @@ impl<A: Archive> Engine<A> {
             }
         }
         let requested: Vec<_> = block.requests().flat_map(|request| &request.handles).copied().collect();
-        let mut wanted = requested.clone();
-        self.early_demand.retain(|&handle, &mut until| {
-            let has_come = self.graph.get(handle).is_some();
-            wanted.extend(has_come.then_some(handle));
-            !has_come && block.number < until
-        });
-        self.request(&wanted);
-
-        let computed = requested.into_iter().filter(|&handle| self.graph.get(handle).is_none());
-        for handle in computed.take(OLD_VOTES_PER_BLOCK) {
-            let row = self.archive.row(handle)?;
-            self.votes.extend(row.map(|row| Vote { handle, digest: Digest::of(&row.ciphertext) }));
-        }
+        self.demand(&requested);
         self.escalate();
         self.open_lane();
-        Ok(())
     }
 
     /// Gives a handle, and all that it needs, the priority of its flags. Returns the nodes that were lower.

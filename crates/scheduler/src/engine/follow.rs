@@ -61,7 +61,8 @@ impl<A: Archive> Engine<A> {
             self.blocks.open.insert(block.number, open);
             self.queue.reassess();
         }
-        self.take_demand(block, covered(block).flat_map(|program| &program.awaited).copied())
+        self.take_demand(block, covered(block).flat_map(|program| &program.awaited).copied());
+        Ok(())
     }
 
     /// Puts an operation into the graph, or returns its digest if it was computed before.
@@ -138,10 +139,8 @@ impl<A: Archive> Engine<A> {
             let Some(node) = self.graph.get_mut(computation.result) else { continue };
             node.entries
                 .retain(|entry| !matches!(entry, Entry::Covered { block: of, .. } if *of == block.number));
-            if node.home.number == block.number
-                && self.graph.remove(computation.result).is_some_and(|node| node.requested)
-            {
-                self.remember_demand(computation.result);
+            if node.home.number == block.number {
+                self.graph.remove(computation.result);
             }
         }
         // The block may have held a checkpoint, without which work that was to be copied is paid for instead.

@@ -64,8 +64,6 @@ pub struct Engine<A> {
     long_chains: Vec<(Handle, u64)>,
     /// What recent requests raised, and the block from which it may use the lane.
     demands: VecDeque<(u64, Vec<Handle>)>,
-    /// Handles that were demanded while they were not in the graph, and the last block that may still bring each.
-    early_demand: HashMap<Handle, u64>,
     /// Requested sums, and the block from which each is taken like a payslip.
     escalations: VecDeque<(u64, Handle)>,
     /// No search for a shortcut starts in this block once `walked_links` has reached this.
@@ -98,7 +96,6 @@ impl<A: Archive> Engine<A> {
             partial_sums: HashMap::default(),
             long_chains: Vec::new(),
             demands: VecDeque::new(),
-            early_demand: HashMap::default(),
             escalations: VecDeque::new(),
             walk_limit: 0,
             is_catching_up: false,
@@ -127,7 +124,7 @@ impl<A: Archive> Engine<A> {
         }
     }
 
-    /// Votes on marked and requested handles, since the last call.
+    /// Votes on all that was computed or adopted since the last call.
     pub fn take_votes(&mut self) -> Vec<Vote> {
         std::mem::take(&mut self.votes)
     }

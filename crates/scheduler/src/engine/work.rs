@@ -158,8 +158,8 @@ impl<A: Archive> Engine<A> {
             let (digest, listed_in) = (Digest::of(&ciphertext), home.number);
             let rejected = cost == CostClass::Input && ciphertext.iter().all(|&byte| byte == 0);
             self.archive.put_row(handle, Row { home, listed_in, rejected, ciphertext });
+            self.votes.push(Vote { handle, digest });
             if let Some(node) = &node {
-                self.votes.extend((node.requested || node.marked).then_some(Vote { handle, digest }));
                 node.entries.iter().for_each(|&entry| self.fill(entry, Resolved { digest, listed_in }));
             }
         }

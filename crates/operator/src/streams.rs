@@ -1,0 +1,137 @@
+//! The streams on which key nodes wait for this operator's votes, and fetch its ciphertexts.
+
+use std::{io, sync::Arc, time::Duration, time::Instant};
+
+use axum::Router;
+use bytes::Bytes;
+use tokio::time::{MissedTickBehavior, interval};
+use veilpay_node::{Account, Refusal, Subscriber, Subscribers, TimeShare};
+use veilpay_protocol::{
+    Class, Digest, Handle, PerClass, Seat, SignedVotes, Vote,
+    stream::{Results, WantResults},
+};
+use veilpay_scheduler::{Archive, MustClose, SubscriptionId};
+
+use crate::Operator;
+
+/// Each batch costs a signature here and a check of it there, so new results are sent no more often than this.
+const BATCH_EVERY: Duration = Duration::from_millis(100);
+const THREADS: usize = 2;
+const STREAMS_OF_STRANGERS: usize = 16;
+
+/// Each class has its own threads and accounts, so a key node that has overdrawn one is still served the others.
+pub fn router(operator: Arc<Operator>) -> Router {
+    let shares = PerClass::new(|class| {
+        TimeShare::new(
+            class.name(),
+            THREADS,
+            match class {
+                Class::Awaited => |seat| if matches!(seat, Some(Seat::KeyNode(_))) { 3 } else { 1 },
+                Class::Covered => |seat| if matches!(seat, Some(Seat::KeyNode(_))) { 8 } else { 1 },
+                Class::BestEffort => |_| 1,
+            },
+        )
+    });
+    // An operator that is catching up takes streams too, so that it knows what to start on. It sends nothing.
+    Subscribers::router(
+        |seat| if seat.is_some() { 1 } else { STREAMS_OF_STRANGERS },
+        move || Ok(operator.clone()),
+        move |operator, subscriber: Subscriber<_>| {
+            serve(operator, shares[subscriber.class].account(subscriber.caller), subscriber)
+        },
+    )
+}
+
+async fn serve(operator: Arc<Operator>, account: Account, subscriber: Subscriber<WantResults>) {
+    let Subscriber { caller, class, outbox, mut inbox, replaced } = subscriber;
+    let key_node = if let Some(Seat::KeyNode(index)) = caller.seat() { Some(index) } else { None };
+    let opening = operator.clone();
+    let Ok(Some(id)) = account.run(move || Ok(opening.subscriptions[class].lock().open(key_node))).await
+    else {
+        return;
+    };
+    let stream = Stream { operator, class, id };
+
+    let answer = async {
+        loop {
+            let (taking_in, fetching) = (stream.clone(), stream.operator.clone());
+            let (votes, fetch) = inbox.recv_metered(&account, move |wants| taking_in.take_in(wants)).await?;
+            if let Some(votes) = votes {
+                outbox.send(votes).await.then_some(())?;
+            }
+            if !fetch.is_empty() {
+                let size_bytes = |found: &Result<Vec<(_, Bytes)>, _>| {
+                    found.iter().flatten().map(|(_, bytes)| bytes.len()).sum()
+                };
+                let found =
+                    account.run_moving(move || ciphertexts(&fetching, fetch), size_bytes).await.ok()?;
+                outbox.send(Results::Ciphertexts(found)).await.then_some(())?;
+            }
+        }
+    };
+    let push = async {
+        let mut batches = interval(BATCH_EVERY);
+        batches.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            batches.tick().await;
+            outbox.fill(|| stream.next_votes());
+        }
+    };
+    let _: Option<()> = tokio::select! {
+        ended = answer => ended,
+        never = push => never,
+        () = replaced.cancelled() => None,
+    };
+    drop((outbox, inbox));
+    let close = move || {
+        stream.operator.subscriptions[class].lock().close(id);
+        Ok(())
+    };
+    _ = account.run(close).await;
+}
+
+#[derive(Clone)]
+struct Stream {
+    operator: Arc<Operator>,
+    class: Class,
+    id: SubscriptionId,
+}
+
+impl Stream {
+    /// Returns the votes that can go at once, and what is to be fetched.
+    fn take_in(&self, wants: WantResults) -> Result<(Option<Results>, Vec<Handle>), Refusal> {
+        let subscriptions = &self.operator.subscriptions[self.class];
+        // The store is read only afterwards, so a result that comes in between is found one way or the other.
+        let changed = subscriptions.lock().change(self.id, &wants.cancel, &wants.add);
+        changed.map_err(|MustClose| Refusal::bad_call("the stream wants too much, or has been replaced"))?;
+        let computed = votes(&self.operator, &wants.add).map_err(Refusal::unavailable)?;
+        subscriptions.lock().on_computed(&computed);
+        Ok((if computed.is_empty() { None } else { self.next_votes() }, wants.fetch))
+    }
+
+    fn next_votes(&self) -> Option<Results> {
+        let Operator { ctx, subscriptions, .. } = &*self.operator;
+        let votes = ctx.is_ready().then(|| subscriptions[self.class].lock().next_votes(self.id))??;
+        Some(Results::Votes(SignedVotes::sign(&ctx.network, &ctx.identity, votes)))
+    }
+}
+
+/// This operator's votes on those of `handles` that it has.
+pub fn votes(operator: &Operator, handles: &[Handle]) -> io::Result<Vec<Vote>> {
+    let (mut votes, now) = (Vec::new(), Instant::now());
+    for &handle in handles {
+        let read = || Ok(operator.store.row(handle)?.map(|row| Digest::of(&row.ciphertext)));
+        votes.extend(operator.digests.get(handle, now, read)?.map(|digest| Vote { handle, digest }));
+    }
+    Ok(votes)
+}
+
+fn ciphertexts(operator: &Operator, handles: Vec<Handle>) -> Result<Vec<(Handle, Bytes)>, Refusal> {
+    let mut found = Vec::new();
+    for handle in handles.into_iter().filter(|_| operator.ctx.is_ready()) {
+        found.extend(
+            operator.store.row(handle).map_err(Refusal::unavailable)?.map(|row| (handle, row.ciphertext)),
+        );
+    }
+    Ok(found)
+}

@@ -1,0 +1,155 @@
+//! The handles on which subscribers of one class wait for this operator's vote.
+//!
+//! They are also its demand, since a direct read leaves nothing on the ledger. Some key nodes may lie, and could have
+//! any work put first. So a handle counts as demanded once more of them want it than may be bad.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use alloy_primitives::map::HashMap;
+use veilpay_protocol::stream::MAX_WANTED_HANDLES;
+use veilpay_protocol::wire::MAX_ASK;
+use veilpay_protocol::{Class, Digest, Handle, Network, Vote};
+
+/// A key node's slot is its index. Strangers have those from here on.
+const FIRST_STRANGER: u32 = 64;
+
+/// Names one stream. It is never used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SubscriptionId {
+    slot: u32,
+    serial: u64,
+}
+
+/// The stream wants more than it may, or a newer one has taken its place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MustClose;
+
+struct Subscriber {
+    serial: u64,
+    waiting: usize,
+    unsent: BTreeMap<Handle, Digest>,
+}
+
+pub struct Subscriptions {
+    class: Class,
+    key_nodes_for_demand: u32,
+    /// A bit for each slot that waits for the handle.
+    wanted: HashMap<Handle, u128>,
+    subscribers: BTreeMap<u32, Subscriber>,
+    last_serial: u64,
+    new_demand: BTreeSet<Handle>,
+}
+
+impl Subscriptions {
+    pub fn new(network: &Network, class: Class) -> Self {
+        Self {
+            class,
+            key_nodes_for_demand: (network.key_nodes.len() - network.key_threshold + 1) as u32,
+            wanted: HashMap::default(),
+            subscribers: BTreeMap::new(),
+            last_serial: 0,
+            new_demand: BTreeSet::new(),
+        }
+    }
+
+    /// A key node's new stream replaces its old one. `None` if there are too many strangers.
+    pub fn open(&mut self, key_node: Option<usize>) -> Option<SubscriptionId> {
+        let free = || (FIRST_STRANGER..u128::BITS).find(|slot| !self.subscribers.contains_key(slot));
+        let slot = key_node.map(|index| index as u32).or_else(free)?;
+        self.vacate(slot);
+        self.last_serial += 1;
+        self.subscribers
+            .insert(slot, Subscriber { serial: self.last_serial, waiting: 0, unsent: BTreeMap::new() });
+        Some(SubscriptionId { slot, serial: self.last_serial })
+    }
+
+    pub fn close(&mut self, id: SubscriptionId) {
+        if self.subscriber(id).is_some() {
+            self.vacate(id.slot);
+        }
+    }
+
+    /// The caller must then pass those of `add` that are computed already to [`Self::on_computed`].
+    pub fn change(&mut self, id: SubscriptionId, cancel: &[Handle], add: &[Handle]) -> Result<(), MustClose> {
+        let subscriber =
+            self.subscribers.get_mut(&id.slot).filter(|it| it.serial == id.serial).ok_or(MustClose)?;
+        let bit = 1 << id.slot;
+        for handle in cancel {
+            subscriber.unsent.remove(handle);
+            if let Some(slots) = self.wanted.get_mut(handle).filter(|slots| **slots & bit != 0) {
+                (*slots, subscriber.waiting) = (*slots & !bit, subscriber.waiting - 1);
+                if *slots == 0 {
+                    self.wanted.remove(handle);
+                    self.new_demand.remove(handle);
+                }
+            }
+        }
+        let class = if id.slot < FIRST_STRANGER { self.class } else { Class::BestEffort };
+        if (subscriber.waiting + subscriber.unsent.len() + add.len()) as u64
+            > class.part_of(MAX_WANTED_HANDLES)
+        {
+            return Err(MustClose);
+        }
+        for &handle in add {
+            let slots = self.wanted.entry(handle).or_default();
+            subscriber.waiting += usize::from(*slots & bit == 0);
+            *slots |= bit;
+            if self.class != Class::BestEffort && key_nodes_in(*slots) == self.key_nodes_for_demand {
+                self.new_demand.insert(handle);
+            }
+        }
+        Ok(())
+    }
+
+    /// Each subscriber that waits for one of these gets its vote, once.
+    pub fn on_computed(&mut self, votes: &[Vote]) {
+        for &Vote { handle, digest } in votes {
+            let Some(slots) = self.wanted.remove(&handle) else { continue };
+            self.new_demand.remove(&handle);
+            for (_, subscriber) in self.subscribers.iter_mut().filter(|&(slot, _)| slots >> slot & 1 == 1) {
+                subscriber.waiting -= 1;
+                subscriber.unsent.insert(handle, digest);
+            }
+        }
+    }
+
+    /// The next batch to sign and send. Ask only when the stream has room, and the operator has caught up.
+    pub fn next_votes(&mut self, id: SubscriptionId) -> Option<Vec<Vote>> {
+        let unsent = &mut self.subscriber(id)?.unsent;
+        let votes = std::iter::from_fn(|| unsent.pop_first()).take(MAX_ASK);
+        Some(votes.map(|(handle, digest)| Vote { handle, digest }).collect::<Vec<_>>())
+            .filter(|it| !it.is_empty())
+    }
+
+    /// The handles that have come to be demanded since this was last called.
+    pub fn take_demand(&mut self) -> Vec<Handle> {
+        std::mem::take(&mut self.new_demand).into_iter().collect()
+    }
+
+    /// Key nodes may see a block before this operator does, and a reorganization takes handles away for a moment.
+    /// So demand for the handles of a new block counts as new.
+    pub fn on_block(&mut self, handles: impl Iterator<Item = Handle>) {
+        if self.class != Class::BestEffort && !self.wanted.is_empty() {
+            let key_nodes = |handle: &Handle| self.wanted.get(handle).map_or(0, |&slots| key_nodes_in(slots));
+            self.new_demand.extend(handles.filter(|handle| key_nodes(handle) >= self.key_nodes_for_demand));
+        }
+    }
+
+    fn subscriber(&mut self, id: SubscriptionId) -> Option<&mut Subscriber> {
+        self.subscribers.get_mut(&id.slot).filter(|subscriber| subscriber.serial == id.serial)
+    }
+
+    fn vacate(&mut self, slot: u32) {
+        if self.subscribers.remove(&slot).is_some_and(|subscriber| subscriber.waiting > 0) {
+            self.wanted.retain(|_, slots| {
+                *slots &= !(1 << slot);
+                *slots != 0
+            });
+            self.new_demand.retain(|handle| self.wanted.contains_key(handle));
+        }
+    }
+}
+
+fn key_nodes_in(slots: u128) -> u32 {
+    (slots & ((1 << FIRST_STRANGER) - 1)).count_ones()
+}
