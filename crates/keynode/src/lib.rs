@@ -12,8 +12,8 @@ mod sealer;
 mod shell;
 
 pub use machine::{
-    AccessCheck, Action, Asker, Bounds, CheckedRequest, CheckedVotes, Evidence, Fetch, Job, KeyNode, Stats,
-    Ticket,
+    AccessCheck, Action, Bounds, Caller, CheckedVotes, CheckedWant, Evidence, Job, KeyNode, NoCredit, Stats,
+    SubscriberId, Ticket, WantChecker,
 };
 pub use sealer::Sealer;
 pub use shell::{Status, run};

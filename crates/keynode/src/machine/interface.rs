@@ -1,80 +1,120 @@
 //! What the machine and its shell say to each other.
 
-use serde::{Deserialize, Serialize};
-use veilpay_protocol::{Handle, RequestId};
+use std::sync::Arc;
 
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use veilpay_protocol::abi::Decryption::Read;
+use veilpay_protocol::stream::MAX_WANTED_HANDLES;
+use veilpay_protocol::{BlockId, Class, Handle, RequestId, Requested, SignedRequest};
+
+use super::Evidence;
 #[cfg(doc)]
 use super::KeyNode;
-use super::{AccessCheck, Evidence, Fetch, Job};
 
 /// Limits on memory and work, and the `[keynode]` table of `node.toml`. Reaching one costs time, never an answer.
+///
+/// The first three are for covered reads. The other classes each have their [part](Class::part_of) on top.
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Bounds {
-    /// Handles named by requests that have no answer yet.
-    pub waiting_handles: usize,
-    /// Handles named by the answers that are kept.
-    pub answered_handles: usize,
+    /// Handles named by requests whose answers have not left. A request counts as two more than it names.
+    pub waiting_handles: u64,
+    /// Handles named by the answers that are kept for other gateways, and for readers who come back.
+    pub answered_handles: u64,
     /// Accepted ciphertexts, and the work done on each, kept for further requests.
     pub ciphertexts: usize,
-    /// Each operator's newest votes, kept for requests that are yet to be seen and as evidence.
-    pub votes_per_operator: usize,
-    /// Permanent grants, kept to save asking the ledger.
-    pub grants: usize,
-    /// The work done for grantors without a quota. It is done however busy the node is, and no more however idle.
+    /// Permanent grants and marks, kept to save asking the ledger.
+    pub grants: u64,
+    /// What each gateway may bring of best-effort reads, and what all other callers together may bring of each class.
     pub best_effort_limbs_per_s: u64,
 }
 
 impl Default for Bounds {
     fn default() -> Self {
         Self {
-            waiting_handles: 1 << 18,
+            waiting_handles: MAX_WANTED_HANDLES,
             answered_handles: 1 << 16,
             ciphertexts: 1 << 16,
-            votes_per_operator: 1 << 13,
             grants: 1 << 18,
-            best_effort_limbs_per_s: 4_000,
+            best_effort_limbs_per_s: 1_500,
         }
     }
 }
 
-/// Who asks for an answer. It decides whose allowance is used, and never what is released.
+/// Who asks for an answer. It decides whose budget is used, and never what is released.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Asker {
+pub enum Caller {
     Gateway(usize),
-    /// Everyone else shares one small allowance.
+    /// Everyone else shares one small budget.
     Other,
 }
 
-/// What the shell should do. Only `Prepare` must be answered: any call that fails is made again in time.
+/// Names one stream of wants. It is never used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SubscriberId(pub(super) u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the subscriber added a request when it had no credit")]
+pub struct NoCredit;
+
+/// What the shell should do. Each but `AskProofs` and `Keep` must come back, even if it fails.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
-    /// Reply to [`KeyNode::on_pulled_votes`].
-    AskVotes {
-        operator: usize,
-        handles: Vec<Handle>,
+    /// Reply to [`KeyNode::on_access`].
+    CheckAccess(AccessCheck),
+    /// Read this final block, for [`KeyNode::on_loaded`].
+    Load {
+        subscriber: SubscriberId,
+        block: u64,
     },
     /// Reply to [`KeyNode::on_proofs`], with the roots that the ledger has for the proofs' batches.
     AskProofs {
         operator: usize,
+        class: Class,
         handles: Vec<Handle>,
     },
-    /// Reply to [`KeyNode::on_ciphertexts`].
-    Fetch(Fetch),
-    /// Tell every operator that readers wait for these handles.
-    Demand(Vec<Handle>),
-    /// Reply to [`KeyNode::on_access`].
-    CheckAccess(AccessCheck),
-    /// Whoever waits for one of these requests should ask again. So should everyone when a block becomes final
-    /// or is read again.
-    Wake(Vec<RequestId>),
-    /// Read this finalized block, for [`KeyNode::on_reloaded`].
-    Reload {
-        block: u64,
-    },
-    /// Seal an answer, for [`KeyNode::on_prepared`] and for nobody else: its request may not be final.
-    Prepare(Job),
+    /// Seal an answer, for [`KeyNode::on_sealed`] and for nobody else: its request may not be final.
+    Seal(Job),
     Keep(Evidence),
+}
+
+/// Requests to hold against the access list at a final block. Hand it back with its reply.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AccessCheck {
+    pub block: BlockId,
+    pub(super) requests: Vec<(RequestId, Arc<SignedRequest>)>,
+    pub(super) subscriber: SubscriberId,
+}
+
+impl AccessCheck {
+    pub fn requests(&self) -> impl Iterator<Item = &SignedRequest> {
+        self.requests.iter().map(|(_, signed)| &**signed)
+    }
+
+    /// What to ask `Decryption.mayRead`.
+    pub fn reads(&self) -> Vec<Read> {
+        self.requests().map(SignedRequest::to_read).collect()
+    }
+}
+
+/// A request, with the accepted ciphertext of each of its handles.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Job {
+    pub ticket: Ticket,
+    pub request: Arc<Requested>,
+    /// The block that allows it, which the answer names.
+    pub block: u64,
+    pub ciphertexts: Vec<Bytes>,
+}
+
+/// Ties an answer to the admission that it was made for. After a reorganization, a request may be back in
+/// another block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ticket {
+    pub class: Class,
+    pub(super) serial: u64,
+    pub(super) cost: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,12 +125,12 @@ pub struct Stats {
     pub waiting_handles: usize,
     pub held_answers: usize,
     pub held_votes: usize,
-    /// Answers made since the start.
-    pub prepared: u64,
-    /// Requests shed since the start.
+    /// The rest count from the start. This is every request that anyone has sent, repeats included.
+    pub asked: u64,
+    pub sealed: u64,
     pub shed: u64,
-    /// Blocks read again since the start.
-    pub reloaded: u64,
-    /// Each operator's votes against an accepted digest since the start.
+    /// Final blocks that were read again.
+    pub loaded: u64,
+    /// Each operator's votes against an accepted digest.
     pub wrong_votes: Vec<u64>,
 }

@@ -1,227 +1,188 @@
 //! A key node's decisions, with no sockets, clock or secrets.
 //!
 //! ```text
-//! request in a block --------------+
-//!                                  v
-//! direct request --> GRANTS ----> POOL --handles--> SUPPLY <-- TALLY <-- votes
-//!                      ^           | ^                 |
-//!           blocks, and ACCESS     | +--ciphertexts----+
-//!           checks at a final one  +--> Prepare --> answer, held until the block that allows it is final
+//! wants --> INTAKE --allowed--> POOL --handles--> FETCHER <--> operators' streams
+//!             ^                 | ^                  |
+//!     blocks, and checks        | +---ciphertexts----+
+//!     at a final one            +--> Seal --> answer, pushed once the block that allows it is final
 //! ```
 //!
-//! Times are milliseconds on any clock that never runs backward.
+//! Each class has its own pool and fetcher. The classes share only what is known of the ledger.
 
-mod access;
-mod archive;
-mod bucket;
-mod calls;
-mod fair;
-mod grants;
+mod fetcher;
+mod intake;
 mod interface;
-mod lane;
-mod operators;
 mod pool;
-mod pulls;
-mod release;
-mod supply;
+mod sources;
+mod subscriber;
 mod tally;
+mod want;
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use veilpay_protocol::checkpoint::InclusionProof;
-use veilpay_protocol::wire::Answer;
-use veilpay_protocol::{B256, BatchId, Block, BlockId, ChainUpdate, Grantor, Handle, Network, RequestId};
+use veilpay_protocol::stream::{Shares, WantResults};
+use veilpay_protocol::wire::{Answer, ClaimRefusal};
+use veilpay_protocol::{B256, BatchId, BlockId, ChainUpdate, Class, Handle, Network, PerClass, RequestId};
+use veilpay_reads::LedgerIndex;
 
-pub use access::AccessCheck;
-use access::AccessChecks;
-use archive::Archive;
-use bucket::Bucket;
-pub use calls::Fetch;
-pub use grants::CheckedRequest;
-use grants::Grants;
-pub use interface::{Action, Asker, Bounds, Stats};
-use lane::{Lane, Marks, PerLane};
-use pool::{Allowed, RequestPool};
-pub use pool::{Job, Ticket};
-use pulls::Interest;
-use supply::Supply;
+pub use interface::{AccessCheck, Action, Bounds, Caller, Job, NoCredit, Stats, SubscriberId, Ticket};
+use pool::RequestPool;
+use subscriber::{Budget, Subscriber, Wait};
 pub use tally::{CheckedVotes, Evidence};
+pub use want::{CheckedWant, WantChecker};
 
-/// Keeps four workers busy for a few polls. The rest stays in the pool, where a payslip can pass it.
-const MAX_PREPARING_LIMBS: u64 = 4_096;
-/// What the covered lane may have with the workers however many payslips wait, since an insider can make any of
-/// its reads look like one. Workers take jobs in turn, so this is also its share of their time.
-const RESERVED_COVERED_LIMBS: u64 = MAX_PREPARING_LIMBS / 16;
-/// Votes on a handle that was granted this many blocks ago have been on the feeds, if they ever will be.
-const FEED_BLOCKS: u64 = 2;
-
+/// Times are milliseconds on any clock that never runs backward.
 pub struct KeyNode {
+    bounds: Bounds,
+    operators: usize,
     head: u64,
     /// Unix seconds, by the newest block. Expiry is held against it, so the node needs no clock of its own.
     timestamp: u64,
     finalized: BlockId,
-    ledger_finalized: u64,
-    pool: RequestPool,
-    supply: Supply,
-    archive: Archive,
-    grants: Grants,
-    checks: AccessChecks,
-    marks: Marks,
-    /// The handles that each asker may still bring into the pool.
-    allowances: BTreeMap<Asker, Bucket>,
-    best_effort_limbs: Bucket,
-    preparing_limbs: PerLane<u64>,
-    news: Vec<RequestId>,
-    prepared: u64,
-    reloaded: u64,
+    index: LedgerIndex,
+    subscribers: BTreeMap<SubscriberId, Subscriber>,
+    last_subscriber: u64,
+    /// For each caller, a stream that nobody reads. It brings in the requests of that caller's claims.
+    claimants: BTreeMap<Caller, SubscriberId>,
+    budgets: BTreeMap<Caller, PerClass<Budget>>,
+    pools: PerClass<RequestPool>,
+    asked: u64,
+    sealed: u64,
+    loaded: u64,
 }
 
 impl KeyNode {
     /// Starts key node `index` after the block `finalized`, which has this timestamp. It needs nothing older.
     pub fn new(network: &Network, index: usize, bounds: Bounds, finalized: BlockId, timestamp: u64) -> Self {
         Self {
+            bounds,
+            operators: network.operators.len(),
             head: finalized.number,
             timestamp,
             finalized,
-            ledger_finalized: finalized.number,
-            pool: RequestPool::new(bounds),
-            supply: Supply::new(network, index, bounds),
-            archive: Archive::new(),
-            grants: Grants::new(bounds.grants),
-            checks: AccessChecks::new(),
-            marks: Marks::new(),
-            allowances: BTreeMap::new(),
-            best_effort_limbs: Bucket::new(
-                bounds.best_effort_limbs_per_s,
-                bounds.best_effort_limbs_per_s / 8 + 1,
-            ),
-            preparing_limbs: PerLane::default(),
-            news: Vec::new(),
-            prepared: 0,
-            reloaded: 0,
+            index: LedgerIndex::new(bounds.grants),
+            subscribers: BTreeMap::new(),
+            last_subscriber: 0,
+            claimants: BTreeMap::new(),
+            budgets: BTreeMap::new(),
+            pools: PerClass::new(|class| RequestPool::new(network, index, class, bounds, finalized.number)),
+            asked: 0,
+            sealed: 0,
+            loaded: 0,
         }
     }
 
-    /// Shows it a final block from just before its start, so that it can tell the payslips in the backlog.
-    pub fn recall(&mut self, block: &Block) {
-        self.marks.learn(block);
-        self.grants.learn(block);
-        self.archive.store(block);
-    }
-
-    /// Says how far the ledger itself is. This releases nothing. It only keeps a node that fell behind
-    /// from preparing answers to old requests, which other nodes have most likely served.
-    pub fn on_ledger_finalized(&mut self, number: u64) {
-        self.ledger_finalized = number;
-    }
-
-    pub fn on_chain(&mut self, update: &ChainUpdate, now_ms: u64) {
+    pub fn on_chain(&mut self, update: &ChainUpdate) {
         match update {
             ChainUpdate::Commit(block) => {
                 (self.head, self.timestamp) = (block.number, block.timestamp);
-                self.recall(block);
-                if block.number >= self.ledger_finalized {
-                    for request in block.requests().cloned() {
-                        self.admit(Allowed { request, block: block.number, signature: None }, now_ms);
-                    }
-                }
+                self.index.learn(block);
+                self.each_pool(|pool| pool.on_commit(block.timestamp));
+                self.wake(Wait::Head, block.number);
             }
             ChainUpdate::Revert(block) => {
                 assert!(block.number > self.finalized(), "the follower never reverts a finalized block");
                 self.head = block.number - 1;
-                self.archive.remove(block.number);
-                self.grants.revert(block);
-                self.pool.revert(block.number);
+                self.index.revert(block);
+                self.each_pool(|pool| pool.on_revert(block.number));
             }
-            ChainUpdate::Finalize(block) => self.finalized = *block,
-        }
-    }
-
-    /// For each request of `check`: its handles' grantors, if permanent grants alone allow it at `check.block`.
-    /// A check that failed needs no reply.
-    pub fn on_access(&mut self, check: &AccessCheck, verdicts: Vec<Option<Vec<Grantor>>>, now_ms: u64) {
-        self.checks.on_reply(check);
-        for (request, grantors) in check.requests.iter().zip(verdicts) {
-            self.news.push(request.id);
-            match grantors.filter(|grantors| grantors.len() == request.signed.request.handles.len()) {
-                Some(grantors) => {
-                    let allowed = request.allowed_at(check.block.number, grantors);
-                    self.grants.confirm(&allowed);
-                    if self.pool.get(allowed.key()).is_none() {
-                        self.admit(allowed, now_ms);
-                    }
-                }
-                None => self.checks.refuse(request, now_ms),
+            ChainUpdate::Finalize(block) => {
+                self.finalized = *block;
+                self.each_pool(|pool| pool.on_finalize(block.number));
+                self.wake(Wait::Finality, block.number);
             }
         }
     }
 
-    /// Votes from an operator's feed.
-    pub fn on_votes(&mut self, votes: &CheckedVotes, now_ms: u64) {
-        self.supply.on_votes(votes, false, now_ms);
+    /// The stream of this class to an operator has opened or ended.
+    pub fn on_stream(&mut self, operator: usize, class: Class, is_open: bool, now_ms: u64) {
+        self.pools[class].fetcher.on_stream(operator, is_open, now_ms);
     }
 
-    pub fn on_pulled_votes(&mut self, votes: &CheckedVotes, now_ms: u64) {
-        self.supply.on_votes(votes, true, now_ms);
+    pub fn on_votes(&mut self, class: Class, votes: &CheckedVotes, now_ms: u64) {
+        self.pools[class].fetcher.on_votes(votes, now_ms);
     }
 
     /// `roots` must come from the ledger.
     pub fn on_proofs(
         &mut self,
         operator: usize,
+        class: Class,
         proofs: &[(Handle, InclusionProof)],
         roots: &BTreeMap<BatchId, B256>,
         now_ms: u64,
     ) {
-        self.supply.on_proofs(operator, proofs, roots, now_ms);
+        self.pools[class].fetcher.on_proofs(operator, proofs, roots, now_ms);
     }
 
-    pub fn on_ciphertexts(&mut self, fetch: &Fetch, reply: Vec<Option<Bytes>>, now_ms: u64) {
-        for (handle, ciphertext) in self.supply.on_ciphertexts(fetch, reply, now_ms) {
-            self.pool.supply(handle, &ciphertext);
+    pub fn on_ciphertexts(
+        &mut self,
+        operator: usize,
+        class: Class,
+        reply: Vec<(Handle, Bytes)>,
+        now_ms: u64,
+    ) {
+        let pool = &mut self.pools[class];
+        for (handle, ciphertext) in pool.fetcher.on_ciphertexts(operator, reply, now_ms) {
+            pool.on_ciphertext(handle, &ciphertext);
         }
     }
 
-    /// `block` must be the final block at its height, which a block that was read by number need not be.
-    pub fn on_reloaded(&mut self, block: &Block) {
-        self.reloaded += 1;
-        self.archive.store(block);
+    pub fn on_sealed(&mut self, ticket: Ticket, answer: Answer) {
+        self.sealed += 1;
+        self.pools[ticket.class].on_sealed(ticket, answer);
+        self.deliver(ticket.class);
     }
 
-    pub fn on_prepared(&mut self, ticket: Ticket, answer: Answer) {
-        let preparing_limbs = &mut self.preparing_limbs[ticket.lane];
-        *preparing_limbs = preparing_limbs.saturating_sub(ticket.cost_limbs);
-        self.prepared += 1;
-        let filed = self.pool.file(ticket, answer).filter(|allowed| allowed.block <= self.finalized.number);
-        self.news.extend(filed.map(|allowed| allowed.request.id));
-    }
-
-    /// What to do now. Call it every few milliseconds: what came in between is batched.
+    /// What to do now. Call it every few milliseconds, and then send what the streams have room for.
     pub fn poll(&mut self, now_ms: u64) -> Vec<Action> {
-        // Only now, so that a request which a reorganization put straight back keeps its votes.
-        self.pool.take_abandoned().into_iter().for_each(|handle| self.supply.forget(handle));
-
-        let mut actions: Vec<Action> =
-            self.supply.tally.take_evidence().into_iter().map(Action::Keep).collect();
-        if !self.news.is_empty() {
-            actions.push(Action::Wake(std::mem::take(&mut self.news)));
-        }
-        self.supply.poll(now_ms, &mut actions);
-        actions.extend(self.checks.poll(self.finalized, now_ms).map(Action::CheckAccess));
-        actions.extend(self.archive.poll(now_ms).map(|block| Action::Reload { block }));
-        for lane in Lane::ALL {
-            while self.may_prepare(lane, now_ms)
-                && let Some(job) = self.pool.next_job(lane)
-            {
-                self.preparing_limbs[lane] += job.ticket.cost_limbs;
-                if lane == Lane::BestEffort {
-                    self.best_effort_limbs.spend(job.ticket.cost_limbs);
-                }
-                actions.push(Action::Prepare(job));
-            }
+        let mut actions = Vec::new();
+        self.poll_intake(now_ms, &mut actions);
+        for class in Class::ALL {
+            let pool = &mut self.pools[class];
+            let proofs = pool.fetcher.poll(now_ms).into_iter();
+            actions.extend(proofs.map(|(operator, handles)| Action::AskProofs { operator, class, handles }));
+            actions.extend(pool.fetcher.records.take_evidence().into_iter().map(Action::Keep));
+            actions.extend(std::iter::from_fn(|| pool.next_job()).map(Action::Seal));
         }
         actions
+    }
+
+    /// The next message for a subscriber. Ask only when its stream has room.
+    pub fn next_push(&mut self, id: SubscriberId, now_ms: u64) -> Option<Shares> {
+        let subscriber = self.subscribers.get_mut(&id)?;
+        let budgets = self.budgets.get_mut(&subscriber.caller)?;
+        subscriber.next_push(budgets, |class| self.pools[class].is_congested(), now_ms)
+    }
+
+    /// The next message for an operator. Ask only when its stream has room.
+    pub fn next_message(&mut self, operator: usize, class: Class, now_ms: u64) -> Option<WantResults> {
+        self.pools[class].fetcher.next_message(operator, now_ms)
+    }
+
+    /// What a claim must be tested against, if its request is on the ledger, final and public. After
+    /// [`NotReady`](ClaimRefusal::NotReady) the node looks for the request in `block`, so asking again may succeed.
+    pub fn claimable(
+        &mut self,
+        id: RequestId,
+        block: u64,
+        caller: Caller,
+        now_ms: u64,
+    ) -> Result<Job, ClaimRefusal> {
+        let want = CheckedWant::on_ledger(id, block);
+        if let Some(released) = self.pools.iter().find_map(|pool| pool.released(want.key())) {
+            return released.job.clone().ok_or(ClaimRefusal::NotPublic);
+        }
+        let claimant = self.claimants.get(&caller).copied();
+        let claimant = claimant.unwrap_or_else(|| self.subscribe(caller, Class::Covered));
+        self.claimants.insert(caller, claimant);
+        while self.next_push(claimant, now_ms).is_some() {}
+        if !self.subscriber(claimant).wants(id) && block <= self.finalized() {
+            self.add(claimant, want).map_err(|NoCredit| ClaimRefusal::Busy)?;
+        }
+        Err(ClaimRefusal::NotReady)
     }
 
     pub fn finalized(&self) -> u64 {
@@ -229,44 +190,35 @@ impl KeyNode {
     }
 
     pub fn stats(&self) -> Stats {
+        let sum = |each: &dyn Fn(&RequestPool) -> usize| self.pools.iter().map(each).sum();
+        let wrong_votes =
+            |operator| self.pools.iter().map(|pool| pool.fetcher.records.wrong_votes(operator)).sum();
         Stats {
             head: self.head,
             finalized: self.finalized(),
-            waiting_requests: self.pool.unanswered(),
-            waiting_handles: self.supply.wanted(),
-            held_answers: self.pool.answered(),
-            held_votes: self.supply.tally.held_votes(),
-            prepared: self.prepared,
-            shed: self.pool.shed(),
-            reloaded: self.reloaded,
-            wrong_votes: self.supply.tally.wrong_votes(),
+            waiting_requests: sum(&RequestPool::held_requests),
+            waiting_handles: sum(&|pool| pool.fetcher.wanted()),
+            held_answers: sum(&RequestPool::kept_answers),
+            held_votes: sum(&|pool| pool.fetcher.records.held_votes()),
+            asked: self.asked,
+            sealed: self.sealed,
+            shed: self.pools.iter().map(|pool| pool.shed).sum(),
+            loaded: self.loaded,
+            wrong_votes: (0..self.operators).map(wrong_votes).collect(),
         }
     }
 
-    fn may_prepare(&mut self, lane: Lane, now_ms: u64) -> bool {
-        let (own_limbs, awaited_limbs) = (self.preparing_limbs[lane], self.preparing_limbs[Lane::Awaited]);
-        match lane {
-            Lane::Awaited => own_limbs < MAX_PREPARING_LIMBS,
-            Lane::Covered => {
-                own_limbs < RESERVED_COVERED_LIMBS || own_limbs + awaited_limbs < MAX_PREPARING_LIMBS
-            }
-            Lane::BestEffort => own_limbs < MAX_PREPARING_LIMBS / 8 && self.best_effort_limbs.has_any(now_ms),
+    fn each_pool(&mut self, change: impl Fn(&mut RequestPool)) {
+        for class in Class::ALL {
+            change(&mut self.pools[class]);
+            self.deliver(class);
         }
     }
 
-    fn admit(&mut self, allowed: Allowed, now_ms: u64) {
-        let (key, charge) = (allowed.key(), self.marks.charge(&allowed.request));
-        let interest = Interest {
-            lane: charge.lane,
-            account: charge.account,
-            request: allowed.request.id,
-            is_direct: allowed.signature.is_some(),
-            is_old: allowed.block <= self.finalized() || allowed.block + FEED_BLOCKS <= self.head,
-        };
-        let want = |&handle: &Handle| self.supply.want(handle, interest, now_ms);
-        self.pool.admit(allowed, charge, want, now_ms);
-        if let Some(entry) = self.pool.get(key).filter(|_| charge.lane == Lane::Awaited) {
-            self.marks.count_read(&entry.allowed.request.handles);
+    /// Passes a pool's outcomes to those who wanted them.
+    fn deliver(&mut self, class: Class) {
+        for (request, subscribers, outcome) in self.pools[class].take_outcomes() {
+            subscribers.into_iter().for_each(|id| self.subscriber(id).conclude(request, outcome.clone()));
         }
     }
 }

@@ -1,289 +1,281 @@
-//! The requests that a key node holds, from their admission to their answer.
+//! The allowed requests of one class, from their admission to their answer.
 //!
-//! A request is parked until all its ciphertexts are here. It holds no worker meanwhile, and stands in no
-//! queue. Each lane has one bound for unanswered requests and one for answers, so nothing can crowd out another
-//! kind. What is shed is not lost: it comes back when someone asks for it.
+//! A request is parked until all its ciphertexts are here, and costs only memory meanwhile. It is then sealed in its
+//! flow's turn. Every answer leaves through [`RequestPool::release`].
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use foldhash::HashMap;
+use lru::LruCache;
+use veilpay_fair::FairQueue;
+use veilpay_protocol::stream::{MAX_WANTED_HANDLES, Refused};
 use veilpay_protocol::wire::Answer;
-use veilpay_protocol::{Approval, Handle, MAX_REQUEST_HANDLES, RequestId, Requested};
+use veilpay_protocol::{Class, Handle, MAX_REQUEST_HANDLES, Network, RequestId, cost_of_reading};
+use veilpay_reads::{Allowed, Flow};
 
-use super::Bounds;
-use super::fair::{FairQueue, Holdings};
-use super::lane::{Charge, Lane, PerLane};
+use super::fetcher::CiphertextFetcher;
+use super::want::ReadPath;
+use super::{Bounds, Job, SubscriberId, Ticket};
 
-/// After this long, a parked request gives way to a newcomer, which could otherwise wait for hours behind junk.
-/// Time enough to pull votes from a slow operator and fetch the bytes.
-const TURN_MS: u64 = 15_000;
+/// Keeps the workers busy for a few polls. The rest stays in the queue, where other flows can pass it.
+const SEALING_LIMBS: u64 = 8_192;
+/// A request takes as much memory as this many of its handles.
+const HANDLES_PER_REQUEST: u64 = 2;
 
-/// One signed request can come both ways. They are kept apart, since different things allow them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Way {
-    Ledger,
-    Direct,
-}
+pub type Key = (RequestId, ReadPath);
 
-/// Keys are in the common order, in which all key nodes serve one grantor's requests.
-pub type Key = (RequestId, Way);
+/// How a request ended, and for whom.
+pub type Outcome = (RequestId, Vec<SubscriberId>, Result<Answer, Refused>);
 
-/// Ties an answer to the admission that it was made for. After a reorganization, a request may be back in
-/// another block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Ticket {
+struct Entry {
     key: Key,
-    serial: u64,
-    pub(super) lane: Lane,
-    pub(super) cost_limbs: u64,
-}
-
-impl Ticket {
-    /// Whether its request is for a marked value, such as a payslip.
-    pub fn is_awaited(self) -> bool {
-        self.lane == Lane::Awaited
-    }
-}
-
-/// A request, with the accepted ciphertext of each of its handles.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Job {
-    pub ticket: Ticket,
-    pub request: Requested,
-    /// The block that allows it, which the answer names.
-    pub block: u64,
-    pub ciphertexts: Vec<Bytes>,
-}
-
-/// A request that `block` allows, if that block becomes final.
-pub struct Allowed {
-    pub request: Requested,
-    pub block: u64,
-    /// The reader's signature, if the request came directly.
-    pub signature: Option<Approval>,
-}
-
-impl Allowed {
-    pub fn key(&self) -> Key {
-        (self.request.id, if self.signature.is_some() { Way::Direct } else { Way::Ledger })
-    }
-}
-
-pub struct Entry {
-    pub allowed: Allowed,
-    pub answer: Option<Answer>,
-    charge: Charge,
-    serial: u64,
-    is_released: bool,
+    allowed: Allowed,
+    expiry: u64,
+    flow: Flow,
+    subscribers: Vec<SubscriberId>,
     ciphertexts: Vec<Option<Bytes>>,
+    answer: Option<Answer>,
 }
 
-#[derive(Default)]
-struct Requests {
-    max_waiting_handles: usize,
-    max_answered_handles: usize,
-    /// All that are unanswered, but for those being sealed.
-    waiting: Holdings<Key>,
-    /// Those that lack a ciphertext, oldest first, each with the time of its admission.
-    parked: BTreeMap<u64, (Key, u64)>,
-    complete: FairQueue<Key>,
-    /// In order of eviction: first the answers that have been released, then the oldest.
-    answered: BTreeMap<(bool, u64), Key>,
-    answered_handles: usize,
+/// An answer that has been released, so its block is final.
+pub struct Released {
+    pub allowed: Allowed,
+    answer: Answer,
+    /// What a claim is tested against. Only a public request has it.
+    pub job: Option<Job>,
 }
 
-#[derive(Default)]
 pub struct RequestPool {
-    serial: u64,
-    entries: HashMap<Key, Entry>,
-    lanes: PerLane<Requests>,
-    parked_on: HashMap<Handle, BTreeSet<Key>>,
-    abandoned: Vec<Handle>,
-    shed: u64,
+    class: Class,
+    pub fetcher: CiphertextFetcher,
+    /// The newest final block's number, and the newest block's time.
+    finalized: u64,
+    timestamp: u64,
+    /// By serial number, which is never used twice.
+    entries: HashMap<u64, Entry>,
+    serials: HashMap<Key, u64>,
+    last_serial: u64,
+    /// All entries, by the memory that they take.
+    held: FairQueue<Flow, u64>,
+    max_held: u64,
+    parked: BTreeSet<(Handle, u64)>,
+    to_seal: FairQueue<Flow, u64>,
+    sealing_limbs: u64,
+    /// The entries that rest on each block that is not final.
+    unsettled: BTreeSet<(u64, u64)>,
+    released: LruCache<Key, Released>,
+    released_handles: u64,
+    max_released_handles: u64,
+    outcomes: Vec<Outcome>,
+    pub shed: u64,
 }
 
 impl RequestPool {
-    pub fn new(bounds: Bounds) -> Self {
-        let part = |lane, whole: usize| {
-            let divisor = match lane {
-                Lane::Awaited => 4,
-                Lane::Covered => 1,
-                Lane::BestEffort => 16,
-            };
-            (whole / divisor).max(whole.min(MAX_REQUEST_HANDLES))
-        };
-        let lanes = PerLane::new(|lane| Requests {
-            max_waiting_handles: part(lane, bounds.waiting_handles),
-            max_answered_handles: part(lane, bounds.answered_handles),
-            ..Requests::default()
-        });
-        Self { lanes, ..Self::default() }
-    }
-
-    pub fn get(&self, key: Key) -> Option<&Entry> {
-        self.entries.get(&key)
-    }
-
-    /// Takes a request, unless it is the one to shed. `want` gives a ciphertext if it is at hand.
-    pub fn admit(
-        &mut self,
-        allowed: Allowed,
-        charge: Charge,
-        want: impl FnMut(&Handle) -> Option<Bytes>,
-        now_ms: u64,
-    ) {
-        let key = allowed.key();
-        self.remove(key);
-        if !self.make_room(key, allowed.request.handles.len(), charge, now_ms) {
-            return;
+    pub fn new(network: &Network, key_node: usize, class: Class, bounds: Bounds, finalized: u64) -> Self {
+        let part = |whole: u64| class.part_of(whole).max(whole.min(MAX_REQUEST_HANDLES as u64));
+        Self {
+            class,
+            fetcher: CiphertextFetcher::new(network, key_node, part(bounds.ciphertexts as u64) as usize),
+            finalized,
+            timestamp: 0,
+            entries: HashMap::default(),
+            serials: HashMap::default(),
+            last_serial: 0,
+            held: FairQueue::default(),
+            max_held: part(bounds.waiting_handles.min(MAX_WANTED_HANDLES)),
+            parked: BTreeSet::new(),
+            to_seal: FairQueue::default(),
+            sealing_limbs: 0,
+            unsettled: BTreeSet::new(),
+            released: LruCache::unbounded(),
+            released_handles: 0,
+            max_released_handles: part(bounds.answered_handles),
+            outcomes: Vec::new(),
+            shed: 0,
         }
-        self.serial += 1;
-        let ciphertexts = allowed.request.handles.iter().map(want).collect();
+    }
+
+    /// What allowed a request that is held, or was answered lately.
+    pub fn allowed(&self, key: Key) -> Option<Allowed> {
+        let held = self.serials.get(&key).map(|serial| &self.entries[serial].allowed);
+        held.or_else(|| Some(&self.released(key)?.allowed)).cloned()
+    }
+
+    pub fn released(&self, key: Key) -> Option<&Released> {
+        self.released.peek(&key)
+    }
+
+    /// However many want a request, it is sealed once. It must not have expired.
+    pub fn admit(&mut self, key: Key, allowed: Allowed, expiry: u64, subscriber: SubscriberId) {
+        if let Some(released) = self.released.get(&key) {
+            return self.outcomes.push((key.0, vec![subscriber], Ok(released.answer.clone())));
+        }
+        if let Some(entry) = self.serials.get(&key).and_then(|serial| self.entries.get_mut(serial)) {
+            return entry.subscribers.push(subscriber);
+        }
+        self.last_serial += 1;
+        let (serial, flow, handles) =
+            (self.last_serial, Flow::of(&allowed.request), &allowed.request.handles);
+        let ciphertexts = handles.iter().map(|&handle| self.fetcher.want(handle)).collect();
+        self.held.push(flow, serial, HANDLES_PER_REQUEST + handles.len() as u64);
+        if allowed.block > self.finalized {
+            self.unsettled.insert((allowed.block, serial));
+        }
         let entry =
-            Entry { allowed, answer: None, charge, serial: self.serial, is_released: false, ciphertexts };
-        for handle in entry.missing() {
-            self.parked_on.entry(handle).or_default().insert(key);
+            Entry { key, allowed, expiry, flow, subscribers: vec![subscriber], ciphertexts, answer: None };
+        self.parked.extend(entry.missing().map(|handle| (handle, serial)));
+        self.serials.insert(key, serial);
+        self.entries.insert(serial, entry);
+        self.queue_if_complete(serial);
+
+        // The oldest goes, so that requests which are never computed cannot keep out one that is. Key nodes need not
+        // agree on it: a gateway keeps the answers that it has, and asks the others again.
+        while self.held.total() > self.max_held
+            && let Some(oldest) = self.oldest_to_shed(serial)
+        {
+            self.shed += 1;
+            self.refuse(oldest, Refused::Shed);
         }
-        let lane = &mut self.lanes[charge.lane];
-        if entry.missing().next().is_some() {
-            lane.parked.insert(entry.serial, (key, now_ms));
-        } else {
-            lane.complete.push(charge.account, key, charge.cost_limbs);
-        }
-        self.entries.insert(key, entry);
     }
 
-    pub fn remove(&mut self, key: Key) {
-        let Some(entry) = self.entries.remove(&key) else { return };
-        let lane = &mut self.lanes[entry.charge.lane];
-        lane.waiting.remove(entry.charge.account, key, entry.handles());
-        lane.parked.remove(&entry.serial);
-        lane.complete.remove(entry.charge.account, key);
-        if lane.answered.remove(&entry.eviction_order()).is_some() {
-            lane.answered_handles -= entry.handles();
+    pub fn leave(&mut self, key: Key, subscriber: SubscriberId) {
+        let Some(&serial) = self.serials.get(&key) else { return };
+        let subscribers = &mut self.entries.get_mut(&serial).expect("a serial names an entry").subscribers;
+        subscribers.retain(|&other| other != subscriber);
+        if subscribers.is_empty() {
+            self.remove(serial);
         }
-        for handle in entry.missing() {
-            if let Some(keys) = self.parked_on.get_mut(&handle)
-                && keys.remove(&key)
-                && keys.is_empty()
-            {
-                self.parked_on.remove(&handle);
-                self.abandoned.push(handle);
-            }
-        }
+    }
+
+    pub fn on_commit(&mut self, timestamp: u64) {
+        self.timestamp = timestamp;
     }
 
     /// Drops every request that rests on this block, which was the newest, with its answer.
-    pub fn revert(&mut self, block: u64) {
-        let undone = self.entries.iter().filter(|(_, entry)| entry.allowed.block >= block);
-        undone.map(|(&key, _)| key).collect::<BTreeSet<_>>().into_iter().for_each(|key| self.remove(key));
+    pub fn on_revert(&mut self, block: u64) {
+        for (_, serial) in self.unsettled.split_off(&(block, 0)) {
+            self.refuse(serial, Refused::NotAllowed);
+        }
     }
 
-    /// The handles whose last request has gone since this was last called.
-    pub fn take_abandoned(&mut self) -> Vec<Handle> {
-        let mut abandoned = std::mem::take(&mut self.abandoned);
-        abandoned.retain(|handle| !self.parked_on.contains_key(handle));
-        abandoned
+    pub fn on_finalize(&mut self, block: u64) {
+        self.finalized = block;
+        let later = self.unsettled.split_off(&(block + 1, 0));
+        std::mem::replace(&mut self.unsettled, later)
+            .into_iter()
+            .for_each(|(_, serial)| self.release(serial));
     }
 
-    pub fn supply(&mut self, handle: Handle, ciphertext: &Bytes) {
-        for key in self.parked_on.remove(&handle).unwrap_or_default() {
-            let entry = self.entries.get_mut(&key).expect("parked requests are held");
+    pub fn on_ciphertext(&mut self, handle: Handle, ciphertext: &Bytes) {
+        let parked: Vec<_> = self.parked.extract_if((handle, 0)..=(handle, u64::MAX), |_| true).collect();
+        for (_, serial) in parked {
+            let entry = self.entries.get_mut(&serial).expect("parked requests are held");
             let slots = entry.allowed.request.handles.iter().zip(&mut entry.ciphertexts);
             slots
                 .filter(|(named, _)| **named == handle)
                 .for_each(|(_, slot)| *slot = Some(ciphertext.clone()));
-            if entry.missing().next().is_none() {
-                let Charge { lane, account, cost_limbs } = entry.charge;
-                self.lanes[lane].parked.remove(&entry.serial);
-                self.lanes[lane].complete.push(account, key, cost_limbs);
+            self.queue_if_complete(serial);
+        }
+    }
+
+    pub fn next_job(&mut self) -> Option<Job> {
+        if self.sealing_limbs >= SEALING_LIMBS {
+            return None;
+        }
+        let (serial, cost) = self.to_seal.pop()?;
+        self.sealing_limbs += cost;
+        Some(self.entries[&serial].job(Ticket { class: self.class, serial, cost }))
+    }
+
+    /// If its request has gone meanwhile, the answer is dropped.
+    pub fn on_sealed(&mut self, ticket: Ticket, answer: Answer) {
+        self.sealing_limbs -= ticket.cost;
+        if let Some(entry) = self.entries.get_mut(&ticket.serial) {
+            entry.answer = Some(answer);
+            self.release(ticket.serial);
+        }
+    }
+
+    /// Whether the workers are behind.
+    pub fn is_congested(&self) -> bool {
+        self.to_seal.total() > SEALING_LIMBS
+    }
+
+    pub fn take_outcomes(&mut self) -> Vec<Outcome> {
+        std::mem::take(&mut self.outcomes)
+    }
+
+    pub fn held_requests(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn kept_answers(&self) -> usize {
+        self.released.len()
+    }
+
+    /// A revert takes with it every request that rests on its block. So the block that is final at an entry's height
+    /// is the very one that allowed it.
+    fn release(&mut self, serial: u64) {
+        let entry = &self.entries[&serial];
+        let Some(answer) = entry.answer.clone().filter(|_| entry.allowed.block <= self.finalized) else {
+            return;
+        };
+        if self.timestamp > entry.expiry {
+            return self.refuse(serial, Refused::NotAllowed);
+        }
+        let ticket = Ticket { class: self.class, serial, cost: 0 };
+        let job = entry.allowed.request.is_public.then(|| entry.job(ticket));
+        let Entry { key, allowed, subscribers, .. } = self.remove(serial);
+        self.outcomes.push((key.0, subscribers, Ok(answer.clone())));
+
+        self.released_handles += allowed.request.handles.len() as u64;
+        while self.released_handles > self.max_released_handles
+            && let Some((_, oldest)) = self.released.pop_lru()
+        {
+            self.released_handles -= oldest.allowed.request.handles.len() as u64;
+        }
+        self.released.put(key, Released { allowed, answer, job });
+    }
+
+    /// The oldest request of the flow that holds most, unless the newcomer is all that there is.
+    fn oldest_to_shed(&self, newcomer: u64) -> Option<u64> {
+        let oldest = self.held.keys(self.held.largest()?).next()?;
+        (oldest != newcomer || self.entries.len() > 1).then_some(oldest)
+    }
+
+    fn queue_if_complete(&mut self, serial: u64) {
+        let entry = &self.entries[&serial];
+        if entry.missing().next().is_none() {
+            self.to_seal.push(entry.flow, serial, cost_of_reading(&entry.allowed.request.handles));
+        }
+    }
+
+    fn refuse(&mut self, serial: u64, refused: Refused) {
+        let Entry { key, subscribers, .. } = self.remove(serial);
+        self.outcomes.push((key.0, subscribers, Err(refused)));
+    }
+
+    fn remove(&mut self, serial: u64) -> Entry {
+        let entry = self.entries.remove(&serial).expect("an entry is removed once");
+        self.serials.remove(&entry.key);
+        self.held.remove(entry.flow, serial);
+        self.to_seal.remove(entry.flow, serial);
+        self.unsettled.remove(&(entry.allowed.block, serial));
+        for handle in entry.missing() {
+            self.parked.remove(&(handle, serial));
+            if self.parked.range((handle, 0)..=(handle, u64::MAX)).next().is_none() {
+                self.fetcher.forget(handle);
             }
         }
-    }
-
-    pub fn next_job(&mut self, lane: Lane) -> Option<Job> {
-        let (key, _) = self.lanes[lane].complete.pop()?;
-        let entry = &self.entries[&key];
-        self.lanes[lane].waiting.remove(entry.charge.account, key, entry.handles());
-        Some(entry.job(entry.ciphertexts.iter().flatten().cloned().collect()))
-    }
-
-    /// Files an answer, and gives its request. If that was reverted meanwhile, drops the answer.
-    pub fn file(&mut self, ticket: Ticket, answer: Answer) -> Option<&Allowed> {
-        let entry = self.entries.get_mut(&ticket.key).filter(|entry| entry.serial == ticket.serial)?;
-        // It is numbered anew, so that a request which waited long is not evicted at once.
-        self.serial += 1;
-        (entry.serial, entry.answer, entry.ciphertexts) = (self.serial, Some(answer), Vec::new());
-        let (order, handles) = (entry.eviction_order(), entry.handles());
-        self.lanes[ticket.lane].answered_handles += handles;
-        while let lane = &self.lanes[ticket.lane]
-            && lane.answered_handles > lane.max_answered_handles
-            && let Some(&first) = lane.answered.values().next()
-        {
-            self.remove(first);
-        }
-        self.lanes[ticket.lane].answered.insert(order, ticket.key);
-        self.get(ticket.key).map(|entry| &entry.allowed)
-    }
-
-    /// Notes that an answer has left. It is kept for other gateways only while there is room.
-    pub fn on_released(&mut self, key: Key) {
-        let Some(entry) = self.entries.get_mut(&key) else { return };
-        let answered = &mut self.lanes[entry.charge.lane].answered;
-        answered.remove(&entry.eviction_order());
-        entry.is_released = true;
-        answered.insert(entry.eviction_order(), key);
-    }
-
-    pub fn unanswered(&self) -> usize {
-        self.entries.len() - self.answered()
-    }
-
-    pub fn answered(&self) -> usize {
-        self.lanes.iter().map(|lane| lane.answered.len()).sum()
-    }
-
-    pub fn shed(&self) -> u64 {
-        self.shed
-    }
-
-    /// Counts the newcomer in, and sheds until its lane is within its bound. Says whether the newcomer is left.
-    fn make_room(&mut self, key: Key, handles: usize, charge: Charge, now_ms: u64) -> bool {
-        let held_before = self.lanes[charge.lane].waiting.of(charge.account);
-        self.lanes[charge.lane].waiting.insert(charge.account, key, handles);
-        while let lane = &self.lanes[charge.lane]
-            && lane.waiting.total() > lane.max_waiting_handles
-        {
-            let had_turn = lane.parked.values().next().filter(|(oldest, since_ms)| {
-                since_ms + TURN_MS <= now_ms
-                    && lane.waiting.of(self.entries[oldest].charge.account) >= held_before
-            });
-            self.shed += 1;
-            match had_turn.map(|&(oldest, _)| oldest).or(lane.waiting.last()) {
-                Some(other) if other != key => self.remove(other),
-                _ => {
-                    self.lanes[charge.lane].waiting.remove(charge.account, key, handles);
-                    return false;
-                }
-            }
-        }
-        true
+        entry
     }
 }
 
 impl Entry {
-    pub fn job(&self, ciphertexts: Vec<Bytes>) -> Job {
-        let (Allowed { request, block, .. }, Charge { lane, cost_limbs, .. }) = (&self.allowed, self.charge);
-        let ticket = Ticket { key: self.allowed.key(), serial: self.serial, lane, cost_limbs };
-        Job { ticket, request: request.clone(), block: *block, ciphertexts }
-    }
-
-    fn handles(&self) -> usize {
-        self.allowed.request.handles.len()
-    }
-
-    fn eviction_order(&self) -> (bool, u64) {
-        (!self.is_released, self.serial)
+    fn job(&self, ticket: Ticket) -> Job {
+        let ciphertexts = self.ciphertexts.iter().flatten().cloned().collect();
+        Job { ticket, request: self.allowed.request.clone(), block: self.allowed.block, ciphertexts }
     }
 
     fn missing(&self) -> impl Iterator<Item = Handle> {

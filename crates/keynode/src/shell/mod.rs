@@ -2,10 +2,9 @@
 
 mod ceremony;
 mod disk;
-mod long_poll;
 mod routes;
 mod service;
-mod waiters;
+mod streams;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -21,7 +20,7 @@ use routes::Front;
 pub use routes::Status;
 use service::Service;
 
-/// Long, so that a slow link still works. No request waits for a call to time out.
+/// Long, so that a slow link still works.
 const CALL_TIMEOUT: Duration = Duration::from_secs(12);
 const LEDGER_RETRY: Duration = Duration::from_millis(200);
 
@@ -45,7 +44,7 @@ pub async fn run(ctx: Context) -> Result<()> {
         let (keys, share) = ceremony::obtain_share(&ctx, &rpc, index).await?;
         let sealer = Sealer::new(ctx.network.clone(), ctx.identity.clone(), &keys, share, bounds)?;
         let start = starting_point(&rpc, disk.finalized()).await.map_err(|violation| ctx.halt(violation))?;
-        let started = Arc::new(Service::new(ctx.clone(), rpc, index, bounds, sealer, disk, &start)?);
+        let started = Arc::new(Service::new(ctx.clone(), rpc, index, bounds, sealer, disk, &start));
         service.get_or_init(|| started).clone().run(start.id()).await
     };
     tokio::select! {

@@ -9,27 +9,20 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout, timeout_at};
-use veilpay_node::{Account, Caller, Context, Paid, Refusal, RouterExt, TimeShare};
-use veilpay_protocol::wire::{
-    AskDirect, AskShares, Call, Claim, ClaimRefusal, MAX_ASK, MAX_WAIT_MS, ShareState,
-};
-use veilpay_protocol::{RequestId, Seat};
+use tokio::time::{sleep, timeout};
+use veilpay_node::{Account, Caller, Context, Paid, Refusal, RouterExt, Subscriber, Subscribers, TimeShare};
+use veilpay_protocol::wire::{Claim, ClaimRefusal};
+use veilpay_protocol::{Class, PerClass, Seat};
 
 use super::disk::Disk;
-use super::long_poll::{LongPoll, Question};
 use super::service::Service;
-use crate::{Asker, Stats};
+use super::streams::{self, caller_of};
+use crate::Stats;
 
-/// Requests named by the calls that are being held for one gateway. Beyond it, a call is answered without waiting.
-const HELD_FOR_A_GATEWAY: usize = 1 << 16;
-const HELD_FOR_OTHERS: usize = 1 << 13;
-const SHARE_THREADS: usize = 4;
 /// Claims are open to anyone, so they get few threads, and none of those that serve shares.
 const CLAIM_THREADS: usize = 2;
-/// A claimant needed only a threshold of key nodes, so this one may be a moment behind.
-const CLAIM_WAIT: Duration = Duration::from_millis(500);
+/// A claimant needed only a threshold of key nodes, so this one may not have its request yet. It looks this often.
+const CLAIM_PAUSES_MS: [u64; 3] = [50, 150, 300];
 const CLAIM_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// `GET /v1/status`.
@@ -52,40 +45,36 @@ pub struct Front {
     disk: Arc<Disk>,
     /// Empty until the node has its key share.
     service: Arc<OnceLock<Arc<Service>>>,
-    /// One for each gateway.
-    held_for_gateways: Vec<Semaphore>,
-    held_for_others: Semaphore,
 }
 
 impl Front {
     pub fn new(ctx: Context, index: usize, disk: Arc<Disk>, service: Arc<OnceLock<Arc<Service>>>) -> Self {
-        let held_for_gateways =
-            ctx.network.gateways.iter().map(|_| Semaphore::new(HELD_FOR_A_GATEWAY)).collect();
-        Self {
-            ctx,
-            index,
-            disk,
-            service,
-            held_for_gateways,
-            held_for_others: Semaphore::new(HELD_FOR_OTHERS),
-        }
+        Self { ctx, index, disk, service }
     }
 
     pub fn router(self) -> Router {
-        // Operators and key nodes have no business here.
-        let for_shares = TimeShare::new("shares", SHARE_THREADS, |seat| match seat {
-            Some(Seat::Gateway(_)) => 100,
-            Some(Seat::Operator(_) | Seat::KeyNode(_)) => 1,
-            None => 3,
-        });
-        let for_claims = TimeShare::new("claims", CLAIM_THREADS, |seat| match seat {
-            Some(Seat::Gateway(_)) => 50,
-            Some(Seat::Operator(_) | Seat::KeyNode(_)) => 1,
-            None => 3,
+        let for_claims = TimeShare::new("claims", CLAIM_THREADS, |seat| allowance(seat, 50));
+        let threads = self.ctx.network.gateways.len() + 1;
+        let for_wants = PerClass::new(|class| {
+            TimeShare::new(
+                class.name(),
+                threads,
+                match class {
+                    Class::Awaited => |seat| allowance(seat, 25),
+                    Class::Covered => |seat| allowance(seat, 100),
+                    Class::BestEffort => |seat| allowance(seat, 5),
+                },
+            )
         });
         let front = Arc::new(self);
-        let (shares, direct, claims, disk) =
-            (front.clone(), front.clone(), front.clone(), front.disk.clone());
+        let (shares, claims, disk) = (front.clone(), front.clone(), front.disk.clone());
+        let subscribers = Subscribers::router(
+            |seat| if seat.is_some() { 4 } else { 64 },
+            move || shares.service().cloned(),
+            move |service, subscriber: Subscriber<_>| {
+                streams::serve(service, for_wants[subscriber.class].account(subscriber.caller), subscriber)
+            },
+        );
         // Each exhibit may be a whole batch of votes.
         let for_evidence = for_claims.clone();
         let evidence = async move |request: Extensions| {
@@ -94,66 +83,33 @@ impl Front {
                 .run(move || Ok(Json(disk.evidence()).into_response()))
                 .await
         };
-        Router::new()
-            .answer_metered(&for_shares, move |account, call| shares.clone().shares(account, call))
-            .answer_metered(&for_shares, move |account, call| direct.clone().direct(account, call))
+        subscribers
             .answer_metered(&for_claims, move |account, claim| claims.clone().claim(account, claim))
             .route("/v1/status", get(async move || Json(front.status())))
             .route("/v1/evidence", get(evidence))
     }
 
-    async fn shares(self: Arc<Self>, account: Account, call: AskShares) -> Result<Paid<AskShares>, Refusal> {
-        if call.requests.len() > MAX_ASK {
-            return Err(Refusal::bad_call(format!("a call may name at most {MAX_ASK} requests")));
-        }
-        let questions = call.requests.into_iter().map(|(id, block)| (id, Question::OnLedger { block }));
-        self.hold(account, questions, call.wait_ms).await
-    }
-
-    async fn direct(self: Arc<Self>, account: Account, call: AskDirect) -> Result<Paid<AskDirect>, Refusal> {
-        let network = self.ctx.network.clone();
-        let questions = call
-            .requests
-            .into_iter()
-            .map(move |signed| (signed.request.id(&network), Question::Direct(signed.into())));
-        self.hold(account, questions, call.wait_ms).await
-    }
-
-    async fn hold<C: Call<Reply = Vec<ShareState>>>(
-        &self,
-        account: Account,
-        questions: impl ExactSizeIterator<Item = (RequestId, Question)> + Send + 'static,
-        wait_ms: u64,
-    ) -> Result<Paid<C>, Refusal> {
-        let asker = asker(&account);
-        let held = match asker {
-            Asker::Gateway(index) => &self.held_for_gateways[index],
-            Asker::Other => &self.held_for_others,
-        };
-        let room = held.try_acquire_many(questions.len() as u32);
-        let wait = Duration::from_millis(if room.is_ok() { wait_ms.min(MAX_WAIT_MS) } else { 0 });
-        LongPoll::run(self.service()?.clone(), account, asker, questions, wait).await
-    }
-
     async fn claim(self: Arc<Self>, account: Account, claim: Claim) -> Result<Paid<Claim>, Refusal> {
-        let (service, asker, deadline) =
-            (self.service()?.clone(), asker(&account), Instant::now() + CLAIM_WAIT);
-        let (id, block, mut waiter) =
-            (claim.request, claim.block, service.waiters.register(vec![claim.request]));
-        let attest = async {
-            let job = loop {
-                let service = service.clone();
-                let look = move || Ok(service.node.lock().claimable(id, block, asker, service.now_ms()));
-                let job = account.run(look).await?;
-                if job != Err(ClaimRefusal::NotReady) || timeout_at(deadline, waiter.news()).await.is_err() {
-                    break job;
-                }
-            };
-            account.reply(move || Ok(job.and_then(|job| service.sealer.attest(&job, &claim)))).await
+        let (service, caller) = (self.service()?.clone(), caller_of(&account));
+        let look = || {
+            let (service, Claim { request, block, .. }) = (service.clone(), &claim);
+            let (id, block) = (*request, *block);
+            account.run(move || Ok(service.state.lock().node.claimable(id, block, caller, service.now_ms())))
         };
-        timeout(CLAIM_QUEUE_TIMEOUT, attest)
-            .await
-            .unwrap_or_else(|_| Ok(Paid::for_free(&Err(ClaimRefusal::Busy))))
+        let find = async {
+            for pause_ms in CLAIM_PAUSES_MS {
+                match look().await? {
+                    Err(ClaimRefusal::NotReady) => sleep(Duration::from_millis(pause_ms)).await,
+                    found => return Ok(found),
+                }
+            }
+            look().await
+        };
+        let job = timeout(CLAIM_QUEUE_TIMEOUT, find).await.unwrap_or(Ok(Err(ClaimRefusal::Busy)))?;
+        match job {
+            Ok(job) => account.reply(move || Ok(service.sealer.attest(&job, &claim))).await,
+            Err(refusal) => Ok(Paid::for_free(&Err(refusal))),
+        }
     }
 
     fn service(&self) -> Result<&Arc<Service>, Refusal> {
@@ -171,14 +127,16 @@ impl Front {
             has_key: self.service.get().is_some(),
             ready: self.ctx.is_ready(),
             liars: self.disk.evidence().iter().map(|exhibit| exhibit.operator).collect(),
-            stats: self.service.get().map(|service| service.node.lock().stats()).unwrap_or_default(),
+            stats: self.service.get().map(|service| service.state.lock().node.stats()).unwrap_or_default(),
         }
     }
 }
 
-fn asker(account: &Account) -> Asker {
-    match account.caller.seat() {
-        Some(Seat::Gateway(index)) => Asker::Gateway(index),
-        _ => Asker::Other,
+/// The percentage of a core for one seat. Operators and key nodes have no business here.
+fn allowance(seat: Option<Seat>, for_a_gateway: u32) -> u32 {
+    match seat {
+        Some(Seat::Gateway(_)) => for_a_gateway,
+        Some(Seat::Operator(_) | Seat::KeyNode(_)) => 1,
+        None => 3,
     }
 }

@@ -1,61 +1,57 @@
-//! Drives the [`KeyNode`]: feeds it the chain and the operators' votes, and carries out its actions.
+//! Drives the [`KeyNode`]: feeds it the chain, carries out its actions, and sends what it has for each stream.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail};
-use futures::{StreamExt, future::join_all, stream};
+use anyhow::{Result, bail};
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 use tracing::{debug, warn};
-use veilpay_chain::{Header, Rpc, Scope, Tag, follow};
+use veilpay_chain::{Header, Rpc, RpcError, Scope, Tag, follow};
 use veilpay_node::process::give_way;
-use veilpay_node::{Context, Peer};
+use veilpay_node::{Context, Outbox, Peer};
 use veilpay_protocol::abi::Checkpoints::rootOfCall;
 use veilpay_protocol::abi::{Decryption::mayReadCall, Executor::Access};
-use veilpay_protocol::wire::{AskCiphertexts, AskFeed, AskProofs, AskVotes, Demand};
-use veilpay_protocol::{BlockId, ChainUpdate, Grantor, Handle, Network, SignedVotes};
+use veilpay_protocol::stream::{Shares, WantResults};
+use veilpay_protocol::wire::{Answer, AskProofs};
+use veilpay_protocol::{BlockId, ChainUpdate, Class, Grantor, Handle, PerClass};
 
-use super::CALL_TIMEOUT;
 use super::disk::Disk;
-use super::waiters::Waiters;
-use crate::{AccessCheck, Action, Bounds, CheckedVotes, Job, KeyNode, Sealer};
+use super::{CALL_TIMEOUT, LEDGER_RETRY, streams};
+use crate::{AccessCheck, Action, Bounds, Job, KeyNode, Sealer, SubscriberId, Ticket, WantChecker};
 
+/// What comes in between two polls goes out in one message.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// Lets votes gather between polls of a busy feed.
-const FEED_GAP: Duration = Duration::from_millis(40);
-const FEED_RETRY: Duration = Duration::from_millis(500);
-/// A feed rests this many times as long as its signatures took to check, which keeps a spammer off the CPU.
-const FEED_REST_FACTOR: u32 = 4;
-/// A node this many finalized blocks behind stops answering, so that callers turn to others.
+/// A node this many finalized blocks behind stops answering, and says that it is not ready.
 const MAX_LAG_BLOCKS: u64 = 32;
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 /// Reads of the ledger that one reply of an operator may cause.
 const MAX_ROOTS_PER_REPLY: usize = 64;
 const MAX_SEALING_THREADS: usize = 4;
+/// The kernel then gives payslips three quarters of the cores when all are busy, and never all of them.
 const SEALING_NICENESS: i32 = 5;
-/// Nobody waits for an operator to take in demand, and calls to a silent one should not pile up.
-const DEMAND_TIMEOUT: Duration = Duration::from_secs(2);
-/// At the start, a node reads this many blocks from before its finalized one, or as many as it can in time.
-const RECALLED_BLOCKS: u64 = 64;
-const RECALLED_AT_ONCE: usize = 8;
-const RECALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Service {
-    pub node: Mutex<KeyNode>,
+    pub ctx: Context,
+    pub state: Mutex<State>,
     pub sealer: Sealer,
-    pub waiters: Arc<Waiters>,
-    ctx: Context,
+    pub checker: WantChecker,
+    pub operators: Vec<Peer>,
     rpc: Rpc,
-    operators: Vec<Peer>,
     disk: Arc<Disk>,
-    /// Payslips have threads of their own, so that they pass all else even when the machine is short of cores.
-    awaited_workers: rayon::ThreadPool,
-    other_workers: rayon::ThreadPool,
+    workers: PerClass<rayon::ThreadPool>,
     started: Instant,
+}
+
+/// The machine, and the streams that it knows to be open.
+pub struct State {
+    pub node: KeyNode,
+    pub subscribers: BTreeMap<SubscriberId, Outbox<Shares>>,
+    pub operators: BTreeMap<(Class, usize), Outbox<WantResults>>,
 }
 
 impl Service {
@@ -67,26 +63,19 @@ impl Service {
         sealer: Sealer,
         disk: Arc<Disk>,
         finalized: &Header,
-    ) -> Result<Self> {
-        let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_SEALING_THREADS);
-        let workers =
-            || rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(|i| format!("seal-{i}"));
-        Ok(Self {
-            node: Mutex::new(KeyNode::new(&ctx.network, index, bounds, finalized.id(), finalized.timestamp)),
+    ) -> Self {
+        let node = KeyNode::new(&ctx.network, index, bounds, finalized.id(), finalized.timestamp);
+        Self {
+            state: Mutex::new(State { node, subscribers: BTreeMap::new(), operators: BTreeMap::new() }),
             sealer,
-            waiters: Arc::default(),
+            checker: WantChecker::new(ctx.network.clone()),
             operators: ctx.operators(),
-            awaited_workers: workers().build()?,
-            other_workers: workers().start_handler(|_| give_way(SEALING_NICENESS)).build()?,
+            workers: PerClass::new(workers),
             started: Instant::now(),
             ctx,
             rpc,
             disk,
-        })
-    }
-
-    pub fn network(&self) -> &Network {
-        &self.ctx.network
+        }
     }
 
     pub fn now_ms(&self) -> u64 {
@@ -97,39 +86,23 @@ impl Service {
     pub async fn run(self: Arc<Self>, start: BlockId) -> Result<()> {
         self.publish_metrics();
         let mut tasks = JoinSet::new();
-        for operator in 0..self.operators.len() {
-            tasks.spawn(self.clone().read_feed(operator));
+        for class in Class::ALL {
+            for operator in 0..self.operators.len() {
+                tasks.spawn(streams::follow_operator(self.clone(), operator, class));
+            }
         }
         tasks.spawn(self.clone().act());
-        _ = timeout(RECALL_TIMEOUT, self.recall(start.number)).await;
         self.follow_chain(start).await
-    }
-
-    /// After an outage, gateways bring a backlog at once. Only these blocks say which of it is payslips.
-    async fn recall(&self, newest: u64) {
-        let oldest = (newest + 1).saturating_sub(RECALLED_BLOCKS).max(self.network().deployed_at);
-        let read = |number| self.rpc.final_block(number, self.network().contracts, Scope::All);
-        let mut blocks = stream::iter((oldest..=newest).rev()).map(read).buffered(RECALLED_AT_ONCE);
-        while let Some(Ok(block)) = blocks.next().await {
-            self.node.lock().recall(&block);
-        }
     }
 
     async fn follow_chain(&self, start: BlockId) -> Result<()> {
         let mut updates = follow(self.rpc.clone(), &self.ctx.network, Scope::All, Some(start));
-        let mut saved_at = Instant::now();
+        let (mut saved_at, mut finalized) = (Instant::now(), start.number);
         while let Some(update) = updates.recv().await {
             let update = update.map_err(|violation| self.ctx.halt(violation))?;
-            let ledger_finalized = updates.ledger_tips().map_or(0, |tips| tips.finalized.number);
-            let lag_blocks = {
-                let mut node = self.node.lock();
-                node.on_ledger_finalized(ledger_finalized);
-                node.on_chain(&update, self.now_ms());
-                ledger_finalized.saturating_sub(node.finalized())
-            };
-            self.ctx.set_ready(updates.caught_up() || (self.ctx.is_ready() && lag_blocks <= MAX_LAG_BLOCKS));
+            self.state.lock().node.on_chain(&update);
             if let ChainUpdate::Finalize(block) = update {
-                self.waiters.wake_all();
+                finalized = block.number;
                 self.publish_metrics();
                 if saved_at.elapsed() >= SAVE_INTERVAL {
                     saved_at = Instant::now();
@@ -137,112 +110,92 @@ impl Service {
                     tokio::task::spawn_blocking(move || disk.set_finalized(block));
                 }
             }
+            let lag_blocks =
+                updates.ledger_tips().map_or(0, |tips| tips.finalized.number.saturating_sub(finalized));
+            self.ctx.set_ready(updates.caught_up() || (self.ctx.is_ready() && lag_blocks <= MAX_LAG_BLOCKS));
         }
         bail!("the chain follower stopped")
     }
 
-    async fn read_feed(self: Arc<Self>, operator: usize) {
-        let mut cursor = None;
-        loop {
-            let Ok(feed) = self.operators[operator].call(&AskFeed { cursor }, CALL_TIMEOUT).await else {
-                sleep(FEED_RETRY).await;
-                continue;
-            };
-            cursor = Some(feed.cursor);
-            let mut worked = Duration::ZERO;
-            for batch in feed.batches {
-                let before = Instant::now();
-                let Ok(votes) = self.check(operator, batch) else { break };
-                worked += before.elapsed();
-                self.node.lock().on_votes(&votes, self.now_ms());
-                tokio::task::yield_now().await;
-            }
-            sleep((worked * FEED_REST_FACTOR).clamp(FEED_GAP, CALL_TIMEOUT)).await;
-        }
-    }
-
-    async fn act(self: Arc<Self>) {
+    async fn act(self: Arc<Self>) -> std::convert::Infallible {
         let mut calls = JoinSet::new();
+        // Workers never take the lock, since one that gave way while it held it would hold up payslips.
+        let (sealed, mut answers) = mpsc::unbounded_channel();
         let mut ticks = interval(POLL_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
-            let actions = self.node.lock().poll(self.now_ms());
-            for action in actions {
+            for action in self.turn(&mut answers) {
                 match action {
-                    Action::Prepare(job) => self.clone().prepare(job),
-                    Action::Wake(ids) => self.waiters.wake(&ids),
+                    Action::Seal(job) => self.seal(job, sealed.clone()),
                     call => drop(calls.spawn(self.clone().perform(call))),
                 }
             }
-            while let Some(finished) = calls.try_join_next() {
-                if let Ok(Err(error)) = finished {
-                    debug!(%error, "a call failed");
-                }
-            }
+            while calls.try_join_next().is_some() {}
         }
     }
 
-    fn prepare(self: Arc<Self>, job: Job) {
-        let (workers, service) =
-            (if job.ticket.is_awaited() { &self.awaited_workers } else { &self.other_workers }, self.clone());
-        workers.spawn_fifo(move || {
-            let (ticket, answer) = (job.ticket, service.sealer.answer(job, &mut rand::thread_rng()));
-            service.node.lock().on_prepared(ticket, answer);
+    fn turn(&self, answers: &mut mpsc::UnboundedReceiver<(Ticket, Answer)>) -> Vec<Action> {
+        let State { node, subscribers, operators } = &mut *self.state.lock();
+        let now_ms = self.now_ms();
+        while let Ok((ticket, answer)) = answers.try_recv() {
+            node.on_sealed(ticket, answer);
+        }
+        let actions = node.poll(now_ms);
+        if self.ctx.is_ready() {
+            subscribers.iter().for_each(|(&id, outbox)| outbox.fill(|| node.next_push(id, now_ms)));
+        }
+        for (&(class, operator), outbox) in operators.iter() {
+            outbox.fill(|| node.next_message(operator, class, now_ms));
+        }
+        actions
+    }
+
+    fn seal(self: &Arc<Self>, job: Job, sealed: mpsc::UnboundedSender<(Ticket, Answer)>) {
+        let (service, ticket) = (self.clone(), job.ticket);
+        self.workers[ticket.class].spawn_fifo(move || {
+            _ = sealed.send((ticket, service.sealer.answer(job, &mut rand::thread_rng())));
         });
     }
 
-    async fn perform(self: Arc<Self>, action: Action) -> Result<()> {
+    async fn perform(self: Arc<Self>, action: Action) {
         match action {
-            Action::AskVotes { operator, handles } => {
-                counter!("veilpay_keynode_pulled_handles_total").increment(handles.len() as u64);
-                let batch = self.operators[operator].call(&AskVotes(handles), CALL_TIMEOUT).await?;
-                let votes = self.check(operator, batch)?;
-                self.node.lock().on_pulled_votes(&votes, self.now_ms());
+            Action::CheckAccess(check) => {
+                let verdicts = or_pause(self.check_access(&check).await).await;
+                self.state.lock().node.on_access(&check, verdicts);
             }
-            Action::AskProofs { operator, handles } => self.fetch_proofs(operator, handles).await?,
-            Action::Fetch(fetch) => {
-                let call = AskCiphertexts(fetch.handles.clone());
-                let reply = self.operators[fetch.operator].call(&call, CALL_TIMEOUT).await?;
-                self.node.lock().on_ciphertexts(&fetch, reply, self.now_ms());
+            Action::Load { subscriber, block } => {
+                let block =
+                    or_pause(self.rpc.final_block(block, self.ctx.network.contracts, Scope::All).await).await;
+                self.state.lock().node.on_loaded(subscriber, block.as_ref());
             }
-            Action::Reload { block } => {
-                let contracts = self.ctx.network.contracts;
-                let block = self.rpc.final_block(block, contracts, Scope::WithoutPrograms).await?;
-                self.node.lock().on_reloaded(&block);
-                self.waiters.wake_all();
+            Action::AskProofs { operator, class, handles } => {
+                if let Err(error) = self.fetch_proofs(operator, class, handles).await {
+                    debug!(operator, %error, "no proofs");
+                }
             }
-            Action::Demand(handles) => {
-                let call = Demand(handles);
-                join_all(self.operators.iter().map(|operator| operator.call(&call, DEMAND_TIMEOUT))).await;
-            }
-            Action::CheckAccess(check) => self.check_access(check).await?,
-            Action::Wake(ids) => self.waiters.wake(&ids),
-            Action::Prepare(job) => self.prepare(job),
             Action::Keep(evidence) => {
                 warn!(operator = evidence.operator, handle = %evidence.handle, "an operator signed a wrong digest");
-                tokio::task::spawn_blocking(move || self.disk.keep(evidence)).await?;
+                _ = tokio::task::spawn_blocking(move || self.disk.keep(evidence)).await;
             }
+            Action::Seal(_) => unreachable!("sealing is for the workers"),
         }
-        Ok(())
     }
 
-    async fn check_access(&self, check: AccessCheck) -> Result<()> {
+    async fn check_access(&self, check: &AccessCheck) -> Result<Vec<Option<Vec<Grantor>>>, RpcError> {
         let call = mayReadCall { reads: check.reads() };
         counter!("veilpay_keynode_access_checks_total").increment(call.reads.len() as u64);
         // By hash, so that no backend of the endpoint can answer from another block at that height.
         let reply =
-            self.rpc.call(self.network().contracts.decryption, &call, Tag::Hash(check.block.hash)).await?;
+            self.rpc.call(self.ctx.network.contracts.decryption, &call, Tag::Hash(check.block.hash)).await?;
         let verdict = |access: Access| {
             (access.isAllowed && access.isPermanent)
                 .then(|| access.grantors.into_iter().map(Grantor::from).collect())
         };
-        let verdicts = reply.into_iter().map(verdict).collect();
-        self.node.lock().on_access(&check, verdicts, self.now_ms());
-        Ok(())
+        Ok(reply.into_iter().map(verdict).collect())
     }
 
-    async fn fetch_proofs(&self, operator: usize, handles: Vec<Handle>) -> Result<()> {
+    async fn fetch_proofs(&self, operator: usize, class: Class, handles: Vec<Handle>) -> Result<()> {
         let call = AskProofs(handles);
         let reply = self.operators[operator].call(&call, CALL_TIMEOUT).await?;
         let proofs: Vec<_> =
@@ -253,28 +206,42 @@ impl Service {
         // The record need not be final: a reorganization can drop it, but not unsign its quorum.
         let roots = self.rpc.call_each(self.ctx.network.contracts.checkpoints, &calls, Tag::Latest).await?;
         let roots: BTreeMap<_, _> = batches.into_iter().zip(roots).collect();
-        self.node.lock().on_proofs(operator, &proofs, &roots, self.now_ms());
+        self.state.lock().node.on_proofs(operator, class, &proofs, &roots, self.now_ms());
         Ok(())
     }
 
-    fn check(&self, operator: usize, batch: SignedVotes) -> Result<CheckedVotes> {
-        CheckedVotes::check(&self.ctx.network, operator, batch).ok_or_else(|| {
-            counter!("veilpay_keynode_bad_batches_total", "operator" => operator.to_string()).increment(1);
-            anyhow!("operator {operator} sent votes that are not its own, or too many")
-        })
-    }
-
     fn publish_metrics(&self) {
-        let stats = self.node.lock().stats();
+        let stats = self.state.lock().node.stats();
         gauge!("veilpay_keynode_finalized").set(stats.finalized as f64);
         gauge!("veilpay_keynode_parked_requests").set(stats.waiting_requests as f64);
         gauge!("veilpay_keynode_waiting_handles").set(stats.waiting_handles as f64);
         gauge!("veilpay_keynode_held_answers").set(stats.held_answers as f64);
-        counter!("veilpay_keynode_prepared_total").absolute(stats.prepared);
+        counter!("veilpay_keynode_asked_total").absolute(stats.asked);
+        counter!("veilpay_keynode_sealed_total").absolute(stats.sealed);
         counter!("veilpay_keynode_shed_total").absolute(stats.shed);
-        counter!("veilpay_keynode_reloaded_blocks_total").absolute(stats.reloaded);
+        counter!("veilpay_keynode_loaded_blocks_total").absolute(stats.loaded);
         for (operator, &count) in stats.wrong_votes.iter().enumerate() {
             counter!("veilpay_keynode_wrong_votes_total", "operator" => operator.to_string()).absolute(count);
         }
     }
+}
+
+/// Each class has threads of its own, so that payslips pass all else even when the machine is short of cores.
+fn workers(class: Class) -> rayon::ThreadPool {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(if class == Class::BestEffort { 1 } else { cores.min(MAX_SEALING_THREADS) })
+        .thread_name(move |_| format!("seal-{}", class.name()))
+        .start_handler(move |_| give_way(if class == Class::Awaited { 0 } else { SEALING_NICENESS }))
+        .build()
+        .expect("a node that cannot start a thread cannot run")
+}
+
+/// The machine asks again as soon as it hears of a failure, so it hears a moment later.
+async fn or_pause<T>(outcome: Result<T, RpcError>) -> Option<T> {
+    if let Err(error) = &outcome {
+        debug!(%error, "the ledger gave no answer");
+        sleep(LEDGER_RETRY).await;
+    }
+    outcome.ok()
 }

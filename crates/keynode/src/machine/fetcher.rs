@@ -1,0 +1,292 @@
+//! Gets the accepted ciphertext of every handle that a request waits on: first its digest, then its bytes.
+//!
+//! Every operator is told once of each handle, and pushes its vote when it has one. Where votes fall short of a
+//! quorum, a checkpoint proof takes their place.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroUsize;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use lru::LruCache;
+use veilpay_protocol::checkpoint::InclusionProof;
+use veilpay_protocol::stream::{MAX_FETCH, WantResults};
+use veilpay_protocol::wire::MAX_ASK;
+use veilpay_protocol::{B256, BatchId, Digest, Handle, Network, Vote};
+use veilpay_reads::NodeSet;
+
+use super::sources::Sources;
+use super::tally::{Backing, Ballot, CheckedVotes, VoteRecords};
+
+/// Each message costs an operator a signature, and this node a check of it. A lone handle goes at once, and those
+/// that follow it within this time share a message.
+const PACE_MS: u64 = 50;
+/// Proofs are asked for on whole multiples of this, so that they share calls. The wait doubles with each round.
+const PROOF_ROUND_MS: u64 = 1_000;
+const MAX_DOUBLINGS: usize = 4;
+const MAX_PROOF_DEPTH: usize = 32;
+
+struct Wanted {
+    stage: Stage,
+    /// When to ask for a proof, or to ask more operators for the bytes.
+    due_ms: Option<u64>,
+}
+
+enum Stage {
+    Digest { serial: u64, ballot: Ballot, proof_rounds: usize },
+    Bytes { accepted: Backing, tried: NodeSet },
+}
+
+/// What an open stream to one operator has yet to be told.
+#[derive(Default)]
+struct Link {
+    /// It has been told of every handle with a lower serial number.
+    next_serial: u64,
+    cancel: Vec<Handle>,
+    fetch: Vec<Handle>,
+    next_ms: u64,
+}
+
+pub struct CiphertextFetcher {
+    quorum: usize,
+    wanted: HashMap<Handle, Wanted>,
+    /// The handles that lack a digest, in the order in which they were first wanted.
+    undecided: BTreeMap<u64, Handle>,
+    last_serial: u64,
+    proofs_due: BTreeSet<(u64, Handle)>,
+    fetches_due: BTreeSet<(u64, Handle)>,
+    links: Vec<Option<Link>>,
+    sources: Sources,
+    ciphertexts: LruCache<Handle, (Digest, Bytes)>,
+    pub records: VoteRecords,
+}
+
+impl CiphertextFetcher {
+    pub fn new(network: &Network, key_node: usize, ciphertexts: usize) -> Self {
+        let operators = network.operators.len();
+        Self {
+            quorum: network.operator_quorum,
+            wanted: HashMap::default(),
+            undecided: BTreeMap::new(),
+            last_serial: 0,
+            proofs_due: BTreeSet::new(),
+            fetches_due: BTreeSet::new(),
+            links: (0..operators).map(|_| None).collect(),
+            sources: Sources::new(operators, key_node),
+            ciphertexts: LruCache::new(NonZeroUsize::new(ciphertexts).unwrap_or(NonZeroUsize::MIN)),
+            records: VoteRecords::new(operators),
+        }
+    }
+
+    /// Gives the handle's accepted ciphertext, or else starts looking for it.
+    pub fn want(&mut self, handle: Handle) -> Option<Bytes> {
+        if let Some((_, ciphertext)) = self.ciphertexts.get(&handle) {
+            return Some(ciphertext.clone());
+        }
+        self.wanted.entry(handle).or_insert_with(|| {
+            self.last_serial += 1;
+            self.undecided.insert(self.last_serial, handle);
+            let stage =
+                Stage::Digest { serial: self.last_serial, ballot: Ballot::default(), proof_rounds: 0 };
+            Wanted { stage, due_ms: None }
+        });
+        None
+    }
+
+    pub fn forget(&mut self, handle: Handle) {
+        self.take(handle);
+    }
+
+    pub fn wanted(&self) -> usize {
+        self.wanted.len()
+    }
+
+    /// A new stream is told of all that is undecided, so an operator that has been repaired votes again.
+    pub fn on_stream(&mut self, operator: usize, is_open: bool, now_ms: u64) {
+        self.links[operator] = is_open.then(Link::default);
+        self.sources.on_reply(operator, 0, now_ms);
+    }
+
+    pub fn next_message(&mut self, operator: usize, now_ms: u64) -> Option<WantResults> {
+        let link = self.links[operator].as_mut()?;
+        let mut message = WantResults { fetch: std::mem::take(&mut link.fetch), ..WantResults::default() };
+        if now_ms >= link.next_ms {
+            message.cancel = link.cancel.drain(..link.cancel.len().min(MAX_ASK)).collect();
+            // A handle may be cancelled and then wanted again, so no addition passes a cancellation.
+            let room = if link.cancel.is_empty() { MAX_ASK } else { 0 };
+            for (&serial, &handle) in self.undecided.range(link.next_serial..).take(room) {
+                link.next_serial = serial + 1;
+                message.add.push(handle);
+            }
+            if !message.add.is_empty() || !message.cancel.is_empty() {
+                link.next_ms = now_ms + PACE_MS;
+            }
+        }
+        (message != WantResults::default()).then_some(message)
+    }
+
+    pub fn on_votes(&mut self, votes: &CheckedVotes, now_ms: u64) {
+        let operator = votes.operator();
+        self.records.remember(votes);
+        for &Vote { handle, digest } in votes.votes() {
+            let accepted = match self.wanted.get_mut(&handle) {
+                Some(Wanted { stage: Stage::Digest { ballot, .. }, due_ms }) => {
+                    if ballot.cast(operator, digest).len() >= self.quorum {
+                        self.accept(handle, digest, NodeSet::default(), now_ms);
+                    } else if due_ms.is_none() {
+                        self.proofs_due.insert((*due_ms.insert(proof_due_ms(0, now_ms)), handle));
+                    }
+                    continue;
+                }
+                Some(Wanted { stage: Stage::Bytes { accepted, .. }, .. }) => Some(accepted.digest),
+                None => self.ciphertexts.peek(&handle).map(|&(accepted, _)| accepted),
+            };
+            if let Some(accepted) = accepted.filter(|&accepted| accepted != digest) {
+                self.records.blame(operator, handle, accepted);
+            }
+        }
+    }
+
+    pub fn on_proofs(
+        &mut self,
+        operator: usize,
+        proofs: &[(Handle, InclusionProof)],
+        roots: &BTreeMap<BatchId, B256>,
+        now_ms: u64,
+    ) {
+        for &(handle, ref proof) in proofs {
+            if proof.path.len() <= MAX_PROOF_DEPTH && roots.get(&proof.batch) == Some(&proof.root(handle)) {
+                self.accept(handle, proof.digest, NodeSet::only(operator), now_ms);
+            }
+        }
+    }
+
+    /// Returns the ciphertexts that were still wanted and match their accepted digests.
+    pub fn on_ciphertexts(
+        &mut self,
+        operator: usize,
+        mut reply: Vec<(Handle, Bytes)>,
+        now_ms: u64,
+    ) -> Vec<(Handle, Bytes)> {
+        let mut right = 0;
+        reply.retain(|&(handle, ref bytes)| {
+            let Some(Wanted { stage: Stage::Bytes { accepted, .. }, .. }) = self.wanted.get(&handle) else {
+                right += 1;
+                return false;
+            };
+            let digest = accepted.digest;
+            let is_right = Digest::of(bytes) == digest;
+            if is_right {
+                right += 1;
+                self.take(handle);
+                self.ciphertexts.put(handle, (digest, bytes.clone()));
+            }
+            is_right
+        });
+        self.sources.on_reply(operator, right, now_ms);
+        reply
+    }
+
+    /// Hands out the fetches that are due, and returns the proofs to ask of each operator.
+    pub fn poll(&mut self, now_ms: u64) -> BTreeMap<usize, Vec<Handle>> {
+        self.assign_fetches(now_ms);
+        let mut proofs = BTreeMap::<usize, Vec<Handle>>::new();
+        while let Some(handle) = pop_due(&mut self.proofs_due, now_ms) {
+            let Some(Wanted { stage: Stage::Digest { ballot, proof_rounds, .. }, due_ms }) =
+                self.wanted.get_mut(&handle)
+            else {
+                unreachable!("a timer goes with its stage")
+            };
+            // Without a quorum any digest may be the liars', so voters of each are asked.
+            for operator in ballot.pair_for_each_digest(usize::from(handle.0[0]) + *proof_rounds).iter() {
+                let handles = proofs.entry(operator).or_default();
+                handles.extend((handles.len() < MAX_FETCH).then_some(handle));
+            }
+            *proof_rounds += 1;
+            self.proofs_due.insert((*due_ms.insert(proof_due_ms(*proof_rounds, now_ms)), handle));
+        }
+        proofs
+    }
+
+    /// Voters are tried first; then anyone, since the voters may have gone since; then all over again. Each round asks
+    /// twice as many as the last.
+    fn assign_fetches(&mut self, now_ms: u64) {
+        if self.fetches_due.first().is_none_or(|&(due_ms, _)| due_ms > now_ms) {
+            return;
+        }
+        let mut idle = self.sources.idle();
+        idle.retain(|&operator| self.links[operator].is_some());
+        let (mut fetches, retry_ms) =
+            (vec![Vec::new(); self.links.len()], now_ms + self.sources.patience_ms());
+        while !idle.is_empty()
+            && let Some(handle) = pop_due(&mut self.fetches_due, now_ms)
+        {
+            let Some(Wanted { stage: Stage::Bytes { accepted, tried }, due_ms }) =
+                self.wanted.get_mut(&handle)
+            else {
+                unreachable!("a timer goes with its stage")
+            };
+            let voters = accepted.voters;
+            let those = |voted| idle.iter().filter(move |&&operator| voters.contains(operator) == voted);
+            let untried = those(true).chain(those(false)).filter(|&&operator| !tried.contains(operator));
+            let chosen = untried.take(tried.len() + 1).copied().fold(NodeSet::default(), NodeSet::with);
+            chosen.iter().for_each(|operator| fetches[operator].push(handle));
+            *tried = if chosen.is_empty() { chosen } else { tried.union(chosen) };
+            self.fetches_due.insert((*due_ms.insert(retry_ms), handle));
+            idle.retain(|&operator| fetches[operator].len() < MAX_FETCH);
+        }
+        for (operator, (link, handles)) in self.links.iter_mut().zip(fetches).enumerate() {
+            if let Some(link) = link.as_mut().filter(|_| !handles.is_empty()) {
+                self.sources.on_fetch(operator, handles.len(), now_ms);
+                link.fetch = handles;
+            }
+        }
+    }
+
+    /// Closes a ballot in favour of `digest`, which has a quorum, or a checkpoint that `provers` have shown.
+    fn accept(&mut self, handle: Handle, digest: Digest, provers: NodeSet, now_ms: u64) {
+        let Some(Wanted { stage: Stage::Digest { ballot, .. }, .. }) = self.wanted.get(&handle) else {
+            return;
+        };
+        let voters = ballot.voters_of(digest);
+        ballot
+            .voters()
+            .except(voters)
+            .iter()
+            .for_each(|operator| self.records.blame(operator, handle, digest));
+        self.take(handle);
+        let accepted = Backing { digest, voters: voters.union(provers) };
+        let stage = Stage::Bytes { accepted, tried: NodeSet::default() };
+        self.wanted.insert(handle, Wanted { stage, due_ms: Some(now_ms) });
+        self.fetches_due.insert((now_ms, handle));
+    }
+
+    /// Ends a handle's present stage, and tells the operators that still owe a vote on it.
+    fn take(&mut self, handle: Handle) {
+        let Some(Wanted { stage, due_ms }) = self.wanted.remove(&handle) else { return };
+        let timer = (due_ms.unwrap_or_default(), handle);
+        let Stage::Digest { serial, ballot, .. } = stage else {
+            self.fetches_due.remove(&timer);
+            return;
+        };
+        self.proofs_due.remove(&timer);
+        self.undecided.remove(&serial);
+        let voters = ballot.voters();
+        for (operator, link) in self.links.iter_mut().enumerate() {
+            if let Some(link) =
+                link.as_mut().filter(|link| serial < link.next_serial && !voters.contains(operator))
+            {
+                link.cancel.push(handle);
+            }
+        }
+    }
+}
+
+fn proof_due_ms(rounds: usize, now_ms: u64) -> u64 {
+    (now_ms + (PROOF_ROUND_MS << rounds.min(MAX_DOUBLINGS))).next_multiple_of(PROOF_ROUND_MS)
+}
+
+fn pop_due(timers: &mut BTreeSet<(u64, Handle)>, now_ms: u64) -> Option<Handle> {
+    timers.first().filter(|&&(due_ms, _)| due_ms <= now_ms)?;
+    timers.pop_first().map(|(_, handle)| handle)
+}

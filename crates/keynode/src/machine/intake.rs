@@ -1,0 +1,216 @@
+//! From a want to the block that allows it. Nothing enters a pool but through [`KeyNode::judge`].
+
+use std::ops::RangeInclusive;
+
+use veilpay_protocol::stream::Refused;
+use veilpay_protocol::{Block, Class, Grantor, PerClass, RequestId, cost_of_reading};
+use veilpay_reads::Allowed;
+
+use super::subscriber::{Budget, Place, Subscriber, Unproven, Wait};
+use super::want::{Basis, CheckedWant};
+use super::{AccessCheck, Action, Caller, KeyNode, NoCredit, SubscriberId};
+
+/// Keeps one check within the gas that ledger clients allow an `eth_call`.
+const LIMBS_PER_CHECK: u64 = 4_096;
+/// A block with this many events and operations is charged as two.
+const EVENTS_PER_BLOCK: usize = 8_192;
+
+impl KeyNode {
+    /// Opens a stream. Its wants are served in `class`, or in a less urgent one if that is what they have.
+    pub fn subscribe(&mut self, caller: Caller, class: Class) -> SubscriberId {
+        self.last_subscriber += 1;
+        let (id, bounds) = (SubscriberId(self.last_subscriber), self.bounds);
+        self.budgets
+            .entry(caller)
+            .or_insert_with(|| PerClass::new(|class| Budget::new(caller, class, bounds)));
+        self.subscribers.insert(id, Subscriber::new(caller, class));
+        id
+    }
+
+    pub fn unsubscribe(&mut self, id: SubscriberId) {
+        let wanted = self.subscribers.get(&id).map(Subscriber::wanted).unwrap_or_default();
+        wanted.into_iter().for_each(|request| self.cancel(id, request));
+        if let Some(subscriber) = self.subscribers.remove(&id) {
+            let budgets = self.budgets.get_mut(&subscriber.caller).expect("a caller's budgets are kept");
+            subscriber.settle(budgets);
+        }
+    }
+
+    /// It replaces the subscriber's earlier want of the same request. After an error the stream must be closed.
+    pub fn add(&mut self, id: SubscriberId, want: CheckedWant) -> Result<(), NoCredit> {
+        self.asked += 1;
+        self.subscribers.get_mut(&id).ok_or(NoCredit)?.take_credit(want.credit)?;
+        self.cancel(id, want.id);
+        self.judge(id, Box::new(Unproven { want, has_loaded: false, denied_at: None }), None);
+        Ok(())
+    }
+
+    pub fn cancel(&mut self, id: SubscriberId, request: RequestId) {
+        let Some(subscriber) = self.subscribers.get_mut(&id) else { return };
+        match subscriber.take(request) {
+            Some(Place::Unproven(_, unproven)) => subscriber.charge(&unproven.want, subscriber.class, 0),
+            Some(Place::Pool(class, path)) => self.pools[class].leave((request, path), id),
+            None => {}
+        }
+    }
+
+    /// For each request of `check`: its handles' grantors, if permanent grants alone allow it at `check.block`.
+    /// `None` if the ledger gave no answer.
+    pub fn on_access(&mut self, check: &AccessCheck, verdicts: Option<Vec<Option<Vec<Grantor>>>>) {
+        let Some(subscriber) = self.subscribers.get_mut(&check.subscriber) else { return };
+        subscriber.is_checking = false;
+        for ((id, signed), grantors) in check.requests.iter().zip(verdicts.unwrap_or_default()) {
+            let subscriber = self.subscribers.get_mut(&check.subscriber).expect("judging closes no stream");
+            let Some(mut unproven) = subscriber.take_unproven(*id, Wait::Access) else { continue };
+            let allowed = grantors
+                .filter(|grantors| grantors.len() == signed.request.handles.len())
+                .map(|grantors| Allowed::directly(*id, &signed.request, grantors, check.block.number));
+            match &allowed {
+                Some(allowed) => self.index.confirm(allowed),
+                None => unproven.denied_at = Some(check.block.number),
+            }
+            self.judge(check.subscriber, unproven, allowed);
+        }
+    }
+
+    /// `block` must be the final block at its height. It is `None` if the ledger gave no answer.
+    pub fn on_loaded(&mut self, id: SubscriberId, block: Option<&Block>) {
+        if let Some(subscriber) = self.subscribers.get_mut(&id) {
+            subscriber.is_loading = false;
+            let size = block.map_or(0, |block| block.events.len() + block.computations().count());
+            let budgets = self.budgets.get_mut(&subscriber.caller).expect("a caller's budgets are kept");
+            budgets[subscriber.class].blocks.spend((size / EVENTS_PER_BLOCK) as u64);
+        }
+        let Some(block) = block else { return };
+        self.loaded += 1;
+        self.index.learn(block);
+        // The block may hold more requests than the index does.
+        let requests: foldhash::HashMap<_, _> =
+            block.requests().map(|request| (request.id, request)).collect();
+        for (id, mut unproven) in self.take_unproven(Wait::Load, block.number..=block.number) {
+            unproven.has_loaded = true;
+            let request =
+                requests.get(&unproven.want.id).filter(|_| matches!(unproven.want.basis, Basis::Ledger));
+            let allowed =
+                request.map(|&request| Allowed { request: request.clone().into(), block: block.number });
+            self.judge(id, unproven, allowed);
+        }
+    }
+
+    /// Judges again the wants that waited for the chain to reach `block`.
+    pub(super) fn wake(&mut self, wait: Wait, block: u64) {
+        for (id, unproven) in self.take_unproven(wait, 0..=block) {
+            self.judge(id, unproven, None);
+        }
+    }
+
+    /// Each stream has one question of each kind at the ledger, so none can hold up another's.
+    pub(super) fn poll_intake(&mut self, now_ms: u64, actions: &mut Vec<Action>) {
+        for (&id, subscriber) in &mut self.subscribers {
+            let budgets = self.budgets.get_mut(&subscriber.caller).expect("a caller's budgets are kept");
+            let blocks = &mut budgets[subscriber.class].blocks;
+            let oldest = subscriber.waiting(Wait::Load, 0).next().map(|want| want.block);
+            if let Some(block) = oldest.filter(|_| !subscriber.is_loading && blocks.has_any(now_ms)) {
+                subscriber.is_loading = true;
+                blocks.spend(1);
+                actions.push(Action::Load { subscriber: id, block });
+            }
+            if subscriber.is_checking {
+                continue;
+            }
+            let (mut requests, mut limbs) = (Vec::new(), 0);
+            for want in subscriber.waiting(Wait::Access, 0) {
+                let Basis::Grants(signed, _) = &want.basis else { continue };
+                if limbs >= LIMBS_PER_CHECK {
+                    break;
+                }
+                limbs += want.credit;
+                requests.push((want.id, signed.clone()));
+            }
+            if !requests.is_empty() {
+                subscriber.is_checking = true;
+                actions.push(Action::CheckAccess(AccessCheck {
+                    block: self.finalized,
+                    requests,
+                    subscriber: id,
+                }));
+            }
+        }
+    }
+
+    /// Admits a want, refuses it, or has it wait for what could still allow it. `found` is the ledger's own word.
+    fn judge(&mut self, id: SubscriberId, unproven: Box<Unproven>, found: Option<Allowed>) {
+        let (want, claimed) = (&unproven.want, self.subscribers[&id].class);
+        let held = self.pools[claimed].allowed(want.key());
+        let is_held = held.is_some();
+        let allowed = match &want.basis {
+            Basis::Nothing => return self.refuse(id, want),
+            _ if self.timestamp > want.expiry() => return self.refuse(id, want),
+            Basis::Grants(signed, keys) => {
+                held.or(found).or_else(|| self.index.granted(want.id, &signed.request, keys))
+            }
+            Basis::Ledger => held.or(found).or_else(|| self.index.requested(want.id)),
+        };
+        let (is_direct, is_final) = (matches!(want.basis, Basis::Grants(..)), want.block <= self.finalized());
+        // Only its block tells a payslip from another read, and this node may have started since.
+        let may_be_awaited = claimed == Class::Awaited;
+        let lacks_marks =
+            |allowed: &Allowed| may_be_awaited && !self.index.are_marked(&allowed.request.handles);
+        let wait = match allowed {
+            Some(allowed) if is_held => return self.admit(id, want, allowed, claimed),
+            Some(allowed) if !lacks_marks(&allowed) => return self.classify(id, want, allowed),
+            _ if want.block > self.head => Wait::Head,
+            _ if is_final && !unproven.has_loaded && (may_be_awaited || !is_direct) => Wait::Load,
+            Some(allowed) => return self.classify(id, want, allowed),
+            None if is_direct && unproven.denied_at.is_none_or(|at| is_final && at < want.block) => {
+                Wait::Access
+            }
+            None if !is_final => Wait::Finality,
+            None => return self.refuse(id, want),
+        };
+        self.subscriber(id).place(want.id, Place::Unproven(wait, unproven));
+    }
+
+    fn classify(&mut self, id: SubscriberId, want: &CheckedWant, allowed: Allowed) {
+        let class = self.index.class_of(&allowed.request).max(self.subscribers[&id].class);
+        if class == Class::Awaited {
+            self.index.count_read(&allowed.request);
+        }
+        self.admit(id, want, allowed, class);
+    }
+
+    fn admit(&mut self, id: SubscriberId, want: &CheckedWant, allowed: Allowed, class: Class) {
+        let subscriber = self.subscriber(id);
+        subscriber.charge(want, class, cost_of_reading(&allowed.request.handles));
+        subscriber.place(want.id, Place::Pool(class, want.key().1));
+        self.pools[class].admit(want.key(), allowed, want.expiry(), id);
+        self.deliver(class);
+    }
+
+    fn refuse(&mut self, id: SubscriberId, want: &CheckedWant) {
+        let subscriber = self.subscriber(id);
+        subscriber.charge(want, subscriber.class, 0);
+        subscriber.conclude(want.id, Err(Refused::NotAllowed));
+    }
+
+    fn take_unproven(
+        &mut self,
+        wait: Wait,
+        blocks: RangeInclusive<u64>,
+    ) -> Vec<(SubscriberId, Box<Unproven>)> {
+        let mut taken = Vec::new();
+        for (&id, subscriber) in &mut self.subscribers {
+            let due =
+                subscriber.waiting(wait, *blocks.start()).take_while(|want| blocks.contains(&want.block));
+            let due: Vec<_> = due.map(|want| want.id).collect();
+            taken.extend(
+                due.into_iter().filter_map(|request| Some((id, subscriber.take_unproven(request, wait)?))),
+            );
+        }
+        taken
+    }
+
+    pub(super) fn subscriber(&mut self, id: SubscriberId) -> &mut Subscriber {
+        self.subscribers.get_mut(&id).expect("a stream's wants go with it")
+    }
+}

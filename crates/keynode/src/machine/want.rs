@@ -1,0 +1,92 @@
+//! The slow checks of a want, which need neither the ledger nor the machine.
+
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use lru::LruCache;
+use parking_lot::Mutex;
+use veilpay_protocol::stream::Want;
+use veilpay_protocol::{Approval, Network, RequestId, SignedRequest, Via};
+use veilpay_reads::GrantKeys;
+
+/// A few seconds of reads, within which the other gateways bring the same request.
+const REMEMBERED_SIGNATURES: NonZeroUsize = NonZeroUsize::new(1 << 16).unwrap();
+
+/// One signed request can come both ways. They are kept apart, since different things allow them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum ReadPath {
+    Ledger,
+    Direct,
+}
+
+#[derive(Clone, Debug)]
+pub struct CheckedWant {
+    pub(super) id: RequestId,
+    /// Where its subscriber says to look.
+    pub(super) block: u64,
+    pub(super) credit: u64,
+    pub(super) basis: Basis,
+}
+
+/// What could allow a want.
+#[derive(Clone, Debug)]
+pub enum Basis {
+    /// Its reader signed it, and did not ask for it to be put on the ledger.
+    Grants(Arc<SignedRequest>, GrantKeys),
+    Ledger,
+    Nothing,
+}
+
+impl CheckedWant {
+    pub fn on_ledger(id: RequestId, block: u64) -> Self {
+        Self { id, block, credit: Want::OnLedger { id, block }.credit(), basis: Basis::Ledger }
+    }
+
+    pub(super) fn key(&self) -> (RequestId, ReadPath) {
+        (self.id, if matches!(self.basis, Basis::Ledger) { ReadPath::Ledger } else { ReadPath::Direct })
+    }
+
+    /// Unix seconds. A request that the ledger took in time is owed its answer for good.
+    pub(super) fn expiry(&self) -> u64 {
+        if let Basis::Grants(signed, _) = &self.basis { signed.request.expiry } else { u64::MAX }
+    }
+}
+
+/// Any number of threads may share it.
+pub struct WantChecker {
+    network: Arc<Network>,
+    verified: Mutex<LruCache<(RequestId, Approval), ()>>,
+}
+
+impl WantChecker {
+    pub fn new(network: Arc<Network>) -> Self {
+        Self { network, verified: Mutex::new(LruCache::new(REMEMBERED_SIGNATURES)) }
+    }
+
+    pub fn check(&self, want: Want) -> CheckedWant {
+        let credit = want.credit();
+        let (signed, block) = match want {
+            Want::OnLedger { id, block } => return CheckedWant::on_ledger(id, block),
+            Want::Direct { signed, block } => (Arc::<SignedRequest>::from(signed), block),
+        };
+        let id = signed.request.id(&self.network);
+        let basis = if signed.request.via == Via::Any && self.is_signed(id, &signed) {
+            let keys = GrantKeys::of(&signed.request);
+            Basis::Grants(signed, keys)
+        } else {
+            Basis::Nothing
+        };
+        CheckedWant { id, block, credit, basis }
+    }
+
+    fn is_signed(&self, id: RequestId, signed: &SignedRequest) -> bool {
+        if self.verified.lock().contains(&(id, signed.signature)) {
+            return true;
+        }
+        let is_signed = signed.verify(&self.network).is_ok();
+        if is_signed {
+            self.verified.lock().put((id, signed.signature), ());
+        }
+        is_signed
+    }
+}
