@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use metrics::counter;
-use tokio::sync::{Mutex, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tracing::{debug, warn};
@@ -14,21 +14,21 @@ use veilpay_protocol::abi::{Decryption, Executor};
 use veilpay_protocol::{BlockId, ChainUpdate, Grantor};
 
 use crate::Gateway;
-use crate::pending::PendingReader;
 use crate::pool::{Batch, Screening, Verdict, Verdicts};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// A gateway starts this far before the finalized block, so that a payslip which waited through its restart stays one.
+const RECALLED_BLOCKS: u64 = 128;
 
 /// The pool's actions that need the ledger.
 pub enum LedgerAction {
     Screen(Screening),
-    ReadPending,
     Submit(Batch),
 }
 
 /// Returns only if the ledger breaks finality.
 pub async fn run(gateway: &Arc<Gateway>, actions: mpsc::UnboundedReceiver<LedgerAction>) -> FollowError {
-    let (watcher, finalized) = loop {
+    let (watcher, start) = loop {
         match connect(gateway).await {
             Ok(connected) => break connected,
             Err(error) => debug!(%error, "waiting for the ledger"),
@@ -36,8 +36,8 @@ pub async fn run(gateway: &Arc<Gateway>, actions: mpsc::UnboundedReceiver<Ledger
         sleep(RETRY_DELAY).await;
     };
     // Programs say which handles are marked as awaited.
-    let updates = follow(gateway.rpc.clone(), &gateway.ctx.network, Scope::All, Some(finalized));
-    gateway.pool(|pool, now_ms| pool.on_chain(&ChainUpdate::Finalize(finalized), now_ms));
+    let updates = follow(gateway.rpc.clone(), &gateway.ctx.network, Scope::All, Some(start));
+    gateway.pool(|pool, now_ms| pool.on_chain(&ChainUpdate::Finalize(start), now_ms));
     let sender = Sender::new(&watcher, gateway.ctx.identity.clone());
     let head = watch::Sender::new(0);
     tokio::select! {
@@ -49,7 +49,8 @@ pub async fn run(gateway: &Arc<Gateway>, actions: mpsc::UnboundedReceiver<Ledger
 async fn connect(gateway: &Gateway) -> Result<(Watcher, BlockId), RpcError> {
     let (watcher, finalized) =
         tokio::try_join!(Watcher::start(gateway.rpc.clone()), gateway.rpc.header(Tag::Finalized))?;
-    Ok((watcher, finalized.id()))
+    let oldest = finalized.number.saturating_sub(RECALLED_BLOCKS).max(gateway.ctx.network.deployed_at);
+    Ok((watcher, gateway.rpc.final_header(oldest.min(finalized.number)).await?.id()))
 }
 
 async fn apply(gateway: &Arc<Gateway>, mut updates: Updates, head: &watch::Sender<u64>) -> FollowError {
@@ -74,13 +75,12 @@ async fn carry_out(
     sender: Sender,
     head: &watch::Sender<u64>,
 ) -> Infallible {
-    let (mut tasks, pending) = (JoinSet::new(), Arc::new(Mutex::new(PendingReader::default())));
+    let mut tasks = JoinSet::new();
     loop {
         let (action, gateway) =
             (actions.recv().await.expect("the gateway holds the sender"), gateway.clone());
         match action {
             LedgerAction::Screen(screening) => tasks.spawn(screen(gateway, screening)),
-            LedgerAction::ReadPending => tasks.spawn(read_pending(gateway, pending.clone())),
             LedgerAction::Submit(batch) => {
                 tasks.spawn(submit(gateway, sender.clone(), batch, head.subscribe()))
             }
@@ -92,12 +92,16 @@ async fn carry_out(
 async fn screen(gateway: Arc<Gateway>, screening: Screening) {
     let verdicts = verdicts(&gateway, &screening).await;
     let verdicts = verdicts.inspect_err(|error| debug!(%error, "cannot screen requests")).ok();
+    // The pool asks again as soon as it hears of a failure, so it hears a moment later.
+    if verdicts.is_none() {
+        sleep(RETRY_DELAY).await;
+    }
     gateway.pool(|pool, now_ms| pool.on_screened(screening, verdicts, now_ms));
 }
 
 async fn verdicts(gateway: &Gateway, screening: &Screening) -> Result<Verdicts, RpcError> {
     let (rpc, decryption) = (&gateway.rpc, gateway.ctx.network.contracts.decryption);
-    let reads = screening.requests.iter().map(|(_, signed)| signed.to_read()).collect();
+    let reads = screening.requests.iter().map(|(_, signed, _)| signed.to_read()).collect();
     let head = rpc.header(Tag::Latest).await?;
     let answers = rpc.call(decryption, &Decryption::mayReadCall { reads }, head.tag()).await?;
     let verdict = |access: Executor::Access| Verdict {
@@ -110,10 +114,9 @@ async fn verdicts(gateway: &Gateway, screening: &Screening) -> Result<Verdicts, 
     let mut verdicts: Vec<_> = answers.into_iter().map(verdict).collect();
 
     // Looking a request up costs more than the access check, and the direct way has no use for it.
-    let (indirect, lookups): (Vec<_>, Vec<_>) = (verdicts.iter_mut().zip(&screening.are_forced))
-        .zip(&screening.requests)
-        .filter(|((verdict, is_forced), _)| **is_forced || !verdict.is_permanent)
-        .map(|((verdict, _), &(id, _))| (verdict, Decryption::requestedAtCall { id }))
+    let (indirect, lookups): (Vec<_>, Vec<_>) = (verdicts.iter_mut().zip(&screening.requests))
+        .filter(|(verdict, (.., may_go_directly))| !(*may_go_directly && verdict.is_permanent))
+        .map(|(verdict, &(id, ..))| (verdict, Decryption::requestedAtCall { id }))
         .unzip();
     if !lookups.is_empty() {
         for (verdict, block) in
@@ -123,14 +126,6 @@ async fn verdicts(gateway: &Gateway, screening: &Screening) -> Result<Verdicts, 
         }
     }
     Ok(Verdicts { block: head.number, verdicts })
-}
-
-async fn read_pending(gateway: Arc<Gateway>, reader: Arc<Mutex<PendingReader>>) {
-    let pending = reader.lock().await.read(&gateway).await;
-    let pending = pending.inspect_err(|error| debug!(%error, "cannot read the ledger's pool")).ok();
-    let outcome = if pending.is_some() { "shown" } else { "failed" };
-    counter!("veilpay_gateway_pool_readings_total", "outcome" => outcome).increment(1);
-    gateway.pool(|pool, _| pool.on_pending(pending.as_ref()));
 }
 
 async fn submit(gateway: Arc<Gateway>, sender: Sender, batch: Batch, mut head: watch::Receiver<u64>) {

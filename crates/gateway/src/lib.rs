@@ -1,13 +1,11 @@
 //! Brings readers the key nodes' sealed shares, directly or by putting their requests on the ledger.
 //!
 //! A gateway stores nothing, sees no plaintext and is trusted by no one. The [`RequestPool`] holds its open requests
-//! and makes every decision about them; `ledger`, `key_nodes` and `api` do the IO that it asks for.
+//! and makes every decision about them; `gateway`, `ledger` and `api` do the IO that it asks for.
 
 mod api;
 mod gateway;
-mod key_nodes;
 mod ledger;
-mod pending;
 pub mod pool;
 mod settings;
 

@@ -6,18 +6,19 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// Handles that one reader may ask for, in bursts of ten seconds' worth. The rest are best effort.
+    /// Handles that one reader may ask for, in bursts of ten seconds' worth. A payslip does not count.
     pub reader_handles_per_s: NonZeroU32,
     /// The same for requests for one publicly decryptable handle. Anyone may make those, so a limit by reader
     /// would be none.
     pub public_handle_requests_per_s: NonZeroU32,
-    /// Limbs of all best-effort requests together. Here and below, a request counts as four more than it has.
-    pub best_effort_limbs_per_s: NonZeroU64,
     /// Gas limits of all that this gateway submits for grantors with a quota, and for best effort on top of that.
     pub gas_per_s: NonZeroU64,
     pub best_effort_gas_per_s: NonZeroU64,
-    /// Limbs of the requests held at once for grantors with a quota.
+    /// Limbs of the covered requests held at once. A request counts as 32 more than it has. The other classes each
+    /// have their [part](veilpay_protocol::Class::part_of) on top.
     pub open_limbs: u64,
+    /// Permanent grants and marks, kept to save asking the ledger.
+    pub grants: u64,
 }
 
 impl Default for Settings {
@@ -26,10 +27,10 @@ impl Default for Settings {
         const DEFAULTS: Settings = Settings {
             reader_handles_per_s: NonZeroU32::new(1000).unwrap(),
             public_handle_requests_per_s: NonZeroU32::new(20).unwrap(),
-            best_effort_limbs_per_s: NonZeroU64::new(1000).unwrap(),
             gas_per_s: NonZeroU64::new(600_000_000).unwrap(),
             best_effort_gas_per_s: NonZeroU64::new(40_000_000).unwrap(),
-            open_limbs: 2_000_000,
+            open_limbs: 8_000_000,
+            grants: 1 << 18,
         };
         DEFAULTS
     }

@@ -1,12 +1,15 @@
 //! `POST /v1/claims`: gathers the key nodes' signatures on the values of a public request.
 
 use std::net::IpAddr;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use veilpay_chain::Tag;
+use veilpay_fair::{TokenBucket, TokenBuckets};
 use veilpay_protocol::abi::Decryption;
 use veilpay_protocol::gateway::{ClaimCall, ClaimReply, Problem, ProblemKind};
 use veilpay_protocol::wire::{Claim, ClaimRefusal};
@@ -14,23 +17,25 @@ use veilpay_protocol::{Address, B256, MAX_REQUEST_HANDLES, RequestId, Signature,
 
 use super::malformed;
 use crate::Gateway;
-use crate::key_nodes::CALL_TIMEOUT;
-use crate::pool::{Buckets, Rate, rate_limited};
+use crate::pool::rate_limited;
 
 /// Every key node verifies a claim's shares, so one request is not claimed over and over. Request ids are
 /// public, so each caller has its own allowance, or a stranger's false claims would keep the true one out.
-const CLAIMS_PER_REQUEST: Rate = Rate { per_s: 2, burst_ms: 2000 };
-const MAX_CLAIMS: usize = 512;
+const CLAIMS_PER_S: u64 = 2;
+const MAX_CLAIMS: NonZeroUsize = NonZeroUsize::new(512).unwrap();
+/// Long, because a very slow key node may still be the ninth.
+const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub struct Claims {
     gateway: Arc<Gateway>,
     places: Semaphore,
-    by_request: Mutex<Buckets<(RequestId, IpAddr)>>,
+    by_request: Mutex<TokenBuckets<(RequestId, IpAddr)>>,
 }
 
 impl Claims {
     pub fn new(gateway: Arc<Gateway>) -> Self {
-        Self { gateway, places: Semaphore::new(MAX_CLAIMS), by_request: Mutex::default() }
+        let by_request = TokenBuckets::new(TokenBucket::new(CLAIMS_PER_S, 2 * CLAIMS_PER_S), MAX_CLAIMS);
+        Self { gateway, places: Semaphore::new(MAX_CLAIMS.get()), by_request: Mutex::new(by_request) }
     }
 
     pub async fn gather(&self, call: ClaimCall, caller: IpAddr) -> Result<ClaimReply, Problem> {
@@ -75,9 +80,12 @@ impl Claims {
 
     fn charge(&self, id: RequestId, caller: IpAddr) -> Result<(), Problem> {
         let (mut by_request, now_ms) = (self.by_request.lock(), self.gateway.now_ms());
-        by_request.forget_full(now_ms);
-        let taken = by_request.take((id, veilpay_node::caller_at(caller)), CLAIMS_PER_REQUEST, 1, now_ms);
-        taken.map_err(|wait_ms| rate_limited("this request is claimed too often", wait_ms))
+        let key = (id, veilpay_node::caller_at(caller));
+        match by_request.wait_ms(&key, now_ms) {
+            0 => by_request.spend(key, 1, now_ms),
+            wait_ms => return Err(rate_limited("this request is claimed too often", wait_ms)),
+        }
+        Ok(())
     }
 
     /// A threshold of key nodes, each with a good signature on every hash.

@@ -9,6 +9,7 @@ use futures::stream::{self, FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 use veilpay_chain::Tag;
+use veilpay_fair::TokenBucket;
 use veilpay_node::Peer;
 use veilpay_protocol::abi::Checkpoints;
 use veilpay_protocol::checkpoint::InclusionProof;
@@ -17,17 +18,17 @@ use veilpay_protocol::wire::{AskCiphertexts, AskHandle, AskProofs, HandleState};
 use veilpay_protocol::{Digest, Handle};
 
 use crate::Gateway;
-use crate::pool::{Bucket, Rate, rate_limited};
+use crate::pool::rate_limited;
 
 /// Each look-up is a call to every operator.
-const LOOK_UPS: Rate = Rate { per_s: 200, burst_ms: 5000 };
+const LOOK_UPS_PER_S: u64 = 200;
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the remaining operators are given once a quorum agrees.
 const LINGER: Duration = Duration::from_millis(50);
 
 pub struct Handles {
     gateway: Arc<Gateway>,
-    look_ups: Mutex<Bucket>,
+    look_ups: Mutex<TokenBucket>,
 }
 
 /// What one operator says that it computed.
@@ -39,11 +40,11 @@ struct Outcome {
 
 impl Handles {
     pub fn new(gateway: Arc<Gateway>) -> Self {
-        Self { gateway, look_ups: Mutex::default() }
+        Self { gateway, look_ups: Mutex::new(TokenBucket::new(LOOK_UPS_PER_S, 5 * LOOK_UPS_PER_S)) }
     }
 
     pub async fn status(&self, handle: Handle) -> Result<HandleStatus, Problem> {
-        let taken = self.look_ups.lock().take(LOOK_UPS, 1, self.gateway.now_ms());
+        let taken = self.look_ups.lock().take(1, self.gateway.now_ms());
         taken.map_err(|wait_ms| rate_limited("too many handles are being looked up", wait_ms))?;
         let states = self.survey(handle).await;
         let quorum = self.gateway.ctx.network.operator_quorum;

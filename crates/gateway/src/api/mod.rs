@@ -1,6 +1,7 @@
 //! The public API, as `openapi.json` describes it.
 
 mod claims;
+mod decrypt;
 mod handles;
 mod overview;
 
@@ -14,43 +15,29 @@ use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router, body::Bytes};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tower_http::cors::{Any, CorsLayer};
-use veilpay_protocol::gateway::{
-    CLAIMS_PATH, DECRYPT_PATH, HANDLES_PATH, Problem, ProblemKind, REPORTS_PATH, Report,
-};
+use veilpay_protocol::gateway::{CLAIMS_PATH, DECRYPT_PATH, HANDLES_PATH, Problem, ProblemKind};
 
 use crate::Gateway;
-use crate::pool::Call;
 
 const OPENAPI: &str = include_str!("../../openapi.json");
 /// Room for a request that shows as many lists as it may.
 const MAX_DECRYPT_BYTES: usize = 80 << 10;
-const MAX_REPORT_BYTES: usize = 1 << 10;
 const MAX_CLAIM_BYTES: usize = 1 << 20;
 
 pub fn router(gateway: Arc<Gateway>) -> Router {
     let claims = Arc::new(claims::Claims::new(gateway.clone()));
     let handles = Arc::new(handles::Handles::new(gateway.clone()));
     let overviews = Arc::new(overview::Overviews::new(gateway.clone()));
-    let (network, status, reports) = (gateway.ctx.network.clone(), gateway.clone(), gateway.clone());
+    let (network, status) = (gateway.ctx.network.clone(), gateway.clone());
 
-    let decrypt = async move |body| {
-        respond_to(body, async |call| gateway.poll(Call::check(&gateway.ctx.network, call)?).await).await
-    };
-    let report = async move |body| {
-        let note = async |report: Report| {
-            reports.pool(|pool, _| pool.report(&report));
-            Ok(())
-        };
-        respond_to(body, note).await
-    };
+    let decrypt = async move |body| with_body(body, |body| decrypt::decrypt(&gateway, body)).await;
     let claim = async move |ConnectInfo(caller): ConnectInfo<SocketAddr>, body| {
-        respond_to(body, |call| claims.gather(call, caller.ip())).await
+        with_body(body, async |body| Ok(Json(claims.gather(parse(&body)?, caller.ip()).await?))).await
     };
     let handle = async move |Path(text): Path<String>| {
-        respond(async { handles.status(text.parse().map_err(malformed)?).await }.await)
+        respond(async { handles.status(text.parse().map_err(malformed)?).await.map(Json) }.await)
     };
     // Every request carries its own signature and none a cookie, so pages of any origin may call.
     let cors = CorsLayer::new()
@@ -60,7 +47,6 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
         .max_age(Duration::from_secs(7200));
     Router::new()
         .route(DECRYPT_PATH, post(decrypt).layer(DefaultBodyLimit::max(MAX_DECRYPT_BYTES)))
-        .route(REPORTS_PATH, post(report).layer(DefaultBodyLimit::max(MAX_REPORT_BYTES)))
         .route(CLAIMS_PATH, post(claim).layer(DefaultBodyLimit::max(MAX_CLAIM_BYTES)))
         .route(&format!("{HANDLES_PATH}/{{handle}}"), get(handle))
         .route("/v1/network", get(async move || Json(network)))
@@ -70,12 +56,12 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
         .layer(cors)
 }
 
-async fn respond_to<C: DeserializeOwned, R: Serialize, F: Future<Output = Result<R, Problem>>>(
+async fn with_body<R: IntoResponse, F: Future<Output = Result<R, Problem>>>(
     body: Result<Bytes, BytesRejection>,
-    handle: impl FnOnce(C) -> F,
+    handle: impl FnOnce(Bytes) -> F,
 ) -> Response {
     match body {
-        Ok(body) => respond(async { handle(parse(&body)?).await }.await),
+        Ok(body) => respond(handle(body).await),
         Err(rejection) => (rejection.status(), Json(malformed(rejection))).into_response(),
     }
 }
@@ -88,9 +74,9 @@ fn malformed(reason: impl ToString) -> Problem {
     Problem::new(ProblemKind::Malformed, reason)
 }
 
-fn respond(result: Result<impl Serialize, Problem>) -> Response {
+fn respond(result: Result<impl IntoResponse, Problem>) -> Response {
     match result {
-        Ok(reply) => Json(reply).into_response(),
+        Ok(reply) => reply.into_response(),
         Err(problem) => {
             let status =
                 StatusCode::from_u16(problem.error.http_status()).expect("each kind has a real status");

@@ -1,203 +1,261 @@
-//! Who is charged for a request, in which class it is served, and when best effort gets its turn.
+//! Which calls are let in, in which class, and who gives way when the gateway is full.
 
-use std::collections::{BTreeMap, HashMap};
+use std::hash::Hash;
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::sync::Arc;
 
-use veilpay_protocol::{Address, Grantor, Handle, Request};
+use veilpay_fair::{FairQueue, TokenBucket, TokenBuckets};
+use veilpay_protocol::gateway::{DecryptCall, Problem, ProblemKind};
+use veilpay_protocol::{Address, Class, Handle, Network, PerClass, RequestId, Requested, SignedRequest, Via};
+use veilpay_reads::{Flow, GrantKeys};
 
-use super::bucket::{Bucket, Buckets, Rate};
-use super::fair::FairQueue;
-use super::{Answers, Entry, EntryId, Phase, PollId, RequestPool, Verdict, Way, rate_limited};
+use super::{Answers, Asked, Basis, Entry, Phase, RequestPool, Route, Serial, rate_limited};
 use crate::Settings;
 
-/// What a request costs a key node beside its limbs, in limbs: the signatures and the sealing.
-const REQUEST_LIMBS: u64 = 4;
-const BURST_MS: u64 = 10_000;
-const BEST_EFFORT_BURST_MS: u64 = 2000;
-/// How long a reader is not screened after its request without a quota was shed. Screening costs the ledger
-/// as much as the request is wide, and its grantor cannot be known sooner.
-const COOLING_OFF_MS: u64 = 1000;
+/// An open call takes about as much memory as the answers for this many limbs.
+const LIMBS_PER_CALL: u64 = 24;
+/// The part of [`Settings::open_limbs`] that calls may take before anything is known to allow them.
+const UNSCREENED_DIVISOR: u64 = 16;
+const BURST_S: u64 = 10;
+const REMEMBERED_ALLOWANCES: NonZeroUsize = NonZeroUsize::new(1 << 16).unwrap();
+const LEAST_RETRY_AFTER_MS: u64 = 1_000;
 
-/// In the order of service.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Class {
-    /// A contract with a quota has lately marked every handle as awaited: a payslip.
-    Awaited,
-    Covered,
-    BestEffort,
+/// A well-formed [`DecryptCall`]. Hashing it is slow, so that is done before the pool is entered.
+#[derive(Debug)]
+pub struct Call {
+    pub id: RequestId,
+    signed: Arc<SignedRequest>,
+    grant_keys: GrantKeys,
+    hedge: u8,
 }
 
-/// Those among whom work is shared equally. Anyone may read a grantor's public handles, so these have a share
-/// of their own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Share {
-    account: Address,
-    is_public: bool,
+impl Call {
+    pub fn new(
+        network: &Network,
+        DecryptCall { request, signature, hedge }: DecryptCall,
+    ) -> Result<Self, Problem> {
+        let signed = SignedRequest { request, signature };
+        signed.check_sizes().map_err(|error| Problem::new(ProblemKind::Malformed, error))?;
+        let (id, grant_keys) = (signed.request.id(network), GrantKeys::of(&signed.request));
+        // Whoever has seen a request can bring it with any number, so this one must not matter much.
+        let hedge = hedge.min(network.gateways.len().saturating_sub(1) as u8);
+        Ok(Self { id, signed: Arc::new(signed), grant_keys, hedge })
+    }
+
+    pub fn verify(&self, network: &Network) -> Result<(), Problem> {
+        self.signed.verify(network).map(drop).map_err(|error| Problem::new(ProblemKind::Forged, error))
+    }
 }
 
-#[derive(Clone, Copy, Debug)]
-pub struct Charge {
-    pub class: Class,
-    pub share: Share,
-    pub limbs: u64,
-    has_quota: bool,
-}
-
-/// Keeps one reader from using up its grantor's share. What exceeds an allowance is best effort.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Allowance {
-    Reader(Address),
-    /// Anyone can replay a request from the ledger, and that must not use up its reader's allowance for new ones.
-    Found(Address),
-    /// Accounts are free, and any of them may read a public handle, so it is the handle that is limited.
-    Public(Handle),
+/// Whether a call's signature must still be [verified](Call::verify) before it is opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Signature {
+    Known,
+    Unchecked,
 }
 
 #[derive(Debug)]
 pub struct Admission {
-    settings: Settings,
-    allowances: Buckets<Allowance>,
-    deferred: FairQueue<Share, EntryId>,
-    best_effort: Bucket,
-    cooling_off_until_ms: HashMap<Address, u64>,
+    open_limbs: u64,
+    /// Every admitted request, by the memory that it takes.
+    held: PerClass<FairQueue<Flow, Serial>>,
+    /// These keep one reader from using up its tenant's turns.
+    readers: TokenBuckets<Address>,
+    /// Accounts are free, and any of them may read a public handle, so it is the handle that is limited.
+    public_handles: TokenBuckets<Handle>,
 }
 
 impl Admission {
     pub fn new(settings: Settings) -> Self {
         Self {
-            settings,
-            allowances: Buckets::default(),
-            deferred: FairQueue::default(),
-            best_effort: Bucket::default(),
-            cooling_off_until_ms: HashMap::new(),
+            open_limbs: settings.open_limbs,
+            held: PerClass::default(),
+            readers: allowances(settings.reader_handles_per_s),
+            public_handles: allowances(settings.public_handle_requests_per_s),
         }
     }
 
-    pub fn cooling_off_ms(&self, reader: Address, now_ms: u64) -> Option<u64> {
-        self.cooling_off_until_ms.get(&reader)?.checked_sub(now_ms).filter(|&wait_ms| wait_ms > 0)
+    pub fn remove(&mut self, route: Route, serial: Serial) {
+        self.held[route.class].remove(route.flow, serial);
     }
 
-    pub fn sweep(&mut self, now_ms: u64, is_open: impl Fn(&EntryId) -> bool) {
-        self.allowances.forget_full(now_ms);
-        self.deferred.retain(is_open);
-        self.cooling_off_until_ms.retain(|_, until_ms| *until_ms > now_ms);
-    }
-
-    fn is_within_allowance(&mut self, request: &Request, verdict: &Verdict, now_ms: u64) -> bool {
-        let (handles, settings) = (request.handles.len() as u64, &self.settings);
-        let (allowance, per_s, amount) = match verdict {
-            Verdict { is_public: true, .. } => {
-                (Allowance::Public(request.handles[0]), settings.public_handle_requests_per_s, 1)
-            }
-            Verdict { requested_at: Some(_), .. } => {
-                (Allowance::Found(request.reader), settings.reader_handles_per_s, handles)
-            }
-            _ => (Allowance::Reader(request.reader), settings.reader_handles_per_s, handles),
-        };
-        let rate = Rate { per_s: per_s.get().into(), burst_ms: BURST_MS };
-        self.allowances.take(allowance, rate, amount, now_ms).is_ok()
+    fn max_unscreened(&self) -> u64 {
+        self.open_limbs / UNSCREENED_DIVISOR
     }
 }
 
 impl RequestPool {
-    /// Opens the request of a poll that has passed screening.
-    pub(super) fn open(&mut self, poll_id: PollId, way: Way, verdict: &Verdict, now_ms: u64) {
-        let (id, charge) = (self.fresh_id(), self.charge(poll_id, verdict, now_ms));
-        let poll = &self.polls[&poll_id];
-        let entry = Entry {
-            id: poll.id,
-            signed: poll.signed.clone(),
-            way,
-            is_forced: poll.is_forced,
-            charge,
-            standby: poll.standby,
-            phase: Phase::Deferred,
-            block: if way == Way::Direct {
-                self.recent.newest_grant(&poll.signed)
-            } else {
-                verdict.requested_at
-            },
-            answers: Answers::default(),
-            polls: Vec::new(),
-            opened_ms: now_ms,
-            asked_ms: now_ms,
-            polled_ms: now_ms,
-            is_done: false,
-            is_served: false,
+    /// Refuses a call that would be refused anyway, before its signature has cost anything.
+    pub fn precheck(&mut self, call: &Call, now_ms: u64) -> Result<Signature, Problem> {
+        if let Some(serial) = self.serials.get(&call.id) {
+            let is_same = self.entries[serial].signed.signature == call.signed.signature;
+            return Ok(if is_same { Signature::Known } else { Signature::Unchecked });
+        }
+        let (reader, size) = (call.signed.request.reader, size_of(&call.signed));
+        let problem = match self.look_up(call.id, &call.signed, &call.grant_keys) {
+            Some((request, basis)) => self.objection(&request, self.route(&request, basis), size, now_ms),
+            None => self.over_allowance(reader, now_ms).or_else(|| {
+                self.crowded(&self.screener.queue, reader, size, self.admission.max_unscreened(), now_ms)
+            }),
         };
-        self.by_request.insert((entry.id, way), id);
-        let unsettled = entry.block.filter(|&block| block > self.stats.finalized);
-        self.entries.insert(id, entry);
-        self.places.take(id, charge);
-        match charge.class {
-            Class::BestEffort => {
-                self.admission.deferred.push(charge.share, id, charge.limbs);
-                // Its block can be reverted while it waits for its turn.
-                unsettled.into_iter().for_each(|block| self.by_block.entry(block).or_default().push(id));
-            }
-            Class::Awaited | Class::Covered => self.admit(id, now_ms),
-        }
-        self.join(poll_id, id, now_ms);
-        while let Some(shed) = self.places.excess(charge.class) {
-            let Entry { charge, signed, .. } = &self.entries[&shed];
-            if !charge.has_quota && !charge.share.is_public {
-                self.admission.cooling_off_until_ms.insert(signed.request.reader, now_ms + COOLING_OFF_MS);
-            }
-            self.refuse(shed, &rate_limited("too many requests of this grantor are waiting", COOLING_OFF_MS));
-        }
+        problem.map_or(Ok(Signature::Unchecked), Err).inspect_err(|problem| self.stats.refused(problem.error))
     }
 
-    pub(super) fn admit_deferred(&mut self, now_ms: u64) {
-        let per_s = self.admission.settings.best_effort_limbs_per_s.get();
-        let rate = Rate { per_s, burst_ms: BEST_EFFORT_BURST_MS };
-        while let Some(&(id, limbs)) = self.admission.deferred.peek() {
-            if self.entries.contains_key(&id) {
-                if self.admission.best_effort.take(rate, limbs, now_ms).is_err() {
-                    return;
-                }
-                self.admit(id, now_ms);
-                self.review(id, now_ms);
-            }
-            self.admission.deferred.pop();
-        }
-    }
-
-    fn admit(&mut self, id: EntryId, now_ms: u64) {
-        let entry = &self.entries[&id];
-        if entry.way == Way::Direct || entry.block.is_some() {
-            self.await_finality(id, now_ms);
-        } else if entry.standby > 0 {
-            self.watch(id);
-        } else {
-            self.queue_for_ledger(id);
-        }
-    }
-
-    fn charge(&mut self, poll: PollId, verdict: &Verdict, now_ms: u64) -> Charge {
-        let poll = &self.polls[&poll];
-        let request = &poll.signed.request;
-        let mut limbs_by_account = BTreeMap::<Address, u64>::new();
-        for (&handle, grantor) in request.handles.iter().zip(&verdict.grantors) {
-            *limbs_by_account.entry(grantor.account).or_default() += limbs_of(handle);
-        }
-        // A request whose grants have since been revoked has no grantor.
-        let largest = limbs_by_account.into_iter().max_by_key(|&(_, limbs)| limbs);
-        let account = largest.map_or(request.reader, |(account, _)| account);
-        let has_quota = verdict.grantors.iter().all(|&Grantor { has_quota, .. }| has_quota);
-        // The ledger is full of old requests that anyone can replay, so no limit on each would bound their sum.
-        let is_replay = verdict.requested_at.is_some() && self.recent.request(poll.id).is_none();
-        let class =
-            if !has_quota || is_replay || !self.admission.is_within_allowance(request, verdict, now_ms) {
-                Class::BestEffort
-            } else if self.recent.are_marked(&request.handles) && !verdict.is_public {
-                Class::Awaited
-            } else {
-                Class::Covered
+    /// Opens a request whose signature is right, or joins it if it is open. It may be refused later, or at once.
+    pub fn open(&mut self, Call { id, signed, grant_keys, hedge }: Call, now_ms: u64) {
+        let Some(&serial) = self.serials.get(&id) else {
+            let entry = Entry {
+                id,
+                signed,
+                grant_keys,
+                hedge,
+                opened_ms: now_ms,
+                phase: Phase::Screening,
+                route: None,
+                asked: Asked::default(),
+                answers: Answers::default(),
+                reviews: 0,
+                is_review_due: false,
             };
-        let limbs = REQUEST_LIMBS + request.handles.iter().copied().map(limbs_of).sum::<u64>();
-        Charge { class, share: Share { account, is_public: verdict.is_public }, limbs, has_quota }
+            return self.arrive(entry, now_ms);
+        };
+        let entry = self.entries.get_mut(&serial).expect("a serial names an entry");
+        entry.hedge = entry.hedge.min(hedge);
+        match entry.phase {
+            Phase::Watching if hedge == 0 => self.queue_for_ledger(serial),
+            Phase::Hedging if hedge == 0 => self.subscribe(serial),
+            _ => {}
+        }
+    }
+
+    pub(super) fn arrive(&mut self, entry: Entry, now_ms: u64) {
+        self.last_serial += 1;
+        let (serial, reader, size) = (self.last_serial, entry.signed.request.reader, size_of(&entry.signed));
+        self.serials.insert(entry.id, serial);
+        self.entries.insert(serial, entry);
+        self.review_soon(serial, now_ms);
+        if !self.admit_if_known(serial, now_ms) {
+            self.screener.queue.push(reader, serial, size);
+            let limit = self.admission.max_unscreened();
+            while let Some((newest, problem)) = self.excess(&self.screener.queue, limit, now_ms) {
+                self.refuse(newest, problem);
+            }
+        }
+    }
+
+    /// Admits a request without the ledger, if recent blocks allow it. So no crowd of strangers can stand in a new
+    /// payslip's way.
+    pub(super) fn admit_if_known(&mut self, serial: Serial, now_ms: u64) -> bool {
+        let Entry { id, signed, grant_keys, .. } = &self.entries[&serial];
+        let known = self.look_up(*id, &signed.clone(), &grant_keys.clone());
+        known.map(|(request, basis)| self.admit(serial, &request, basis, now_ms)).is_some()
+    }
+
+    pub(super) fn admit(&mut self, serial: Serial, request: &Requested, basis: Basis, now_ms: u64) {
+        let (route, size) = (self.route(request, basis), size_of(&self.entries[&serial].signed));
+        if let Some(problem) = self.objection(request, route, size, now_ms) {
+            return self.refuse(serial, problem);
+        }
+        match route {
+            Route { class: Class::Awaited, .. } => self.index.count_read(request),
+            Route { basis: Basis::Ledger(Some(_)), .. } => {}
+            _ if request.is_public => self.admission.public_handles.spend(request.handles[0], 1, now_ms),
+            _ => self.admission.readers.spend(request.reader, request.handles.len() as u64, now_ms),
+        }
+        let entry = self.entries.get_mut(&serial).expect("only an open entry is admitted");
+        entry.route = Some(route);
+        match basis {
+            Basis::Ledger(None) if entry.hedge > 0 => self.watch(serial),
+            Basis::Ledger(None) => self.queue_for_ledger(serial),
+            _ => self.on_allowed(serial, now_ms),
+        }
+        self.admission.held[route.class].push(route.flow, serial, size);
+        let limit = route.class.part_of(self.admission.open_limbs);
+        while let Some((newest, problem)) = self.excess(&self.admission.held[route.class], limit, now_ms) {
+            self.refuse(newest, problem);
+        }
+    }
+
+    /// Only the ledger can still allow an expired request, by having taken it in time.
+    pub(super) fn may_go_directly(&self, SignedRequest { request, .. }: &SignedRequest) -> bool {
+        request.via == Via::Any && request.expiry >= self.head_timestamp
+    }
+
+    fn look_up(
+        &mut self,
+        id: RequestId,
+        signed: &SignedRequest,
+        keys: &GrantKeys,
+    ) -> Option<(Arc<Requested>, Basis)> {
+        let granted =
+            self.may_go_directly(signed).then(|| self.index.granted(id, &signed.request, keys)).flatten();
+        let granted = granted.map(|allowed| (allowed.request, Basis::Grant(allowed.block)));
+        granted.or_else(|| self.index.requested(id).map(|it| (it.request, Basis::Ledger(Some(it.block)))))
+    }
+
+    fn route(&self, request: &Requested, basis: Basis) -> Route {
+        Route { class: self.index.class_of(request), flow: Flow::of(request), basis }
+    }
+
+    fn objection(&mut self, request: &Requested, route: Route, size: u64, now_ms: u64) -> Option<Problem> {
+        // Anyone can replay a request from the ledger, and that must not use up its reader's allowance.
+        let over_allowance = match route {
+            Route { class: Class::Awaited, .. } | Route { basis: Basis::Ledger(Some(_)), .. } => None,
+            _ if request.is_public => {
+                Some(self.admission.public_handles.wait_ms(&request.handles[0], now_ms))
+                    .filter(|&wait_ms| wait_ms > 0)
+                    .map(|wait_ms| rate_limited("this public handle is asked for too often", wait_ms))
+            }
+            _ => self.over_allowance(request.reader, now_ms),
+        };
+        let (held, limit) =
+            (&self.admission.held[route.class], route.class.part_of(self.admission.open_limbs));
+        over_allowance.or_else(|| self.crowded(held, route.flow, size, limit, now_ms))
+    }
+
+    fn over_allowance(&mut self, reader: Address, now_ms: u64) -> Option<Problem> {
+        let wait_ms = self.admission.readers.wait_ms(&reader, now_ms);
+        (wait_ms > 0).then(|| rate_limited("this reader asks too often", wait_ms))
+    }
+
+    fn crowded<F: Copy + Ord + Hash>(
+        &self,
+        queue: &FairQueue<F, Serial>,
+        flow: F,
+        size: u64,
+        limit: u64,
+        now_ms: u64,
+    ) -> Option<Problem> {
+        queue.is_full_for(flow, size, limit).then(|| self.full(queue, now_ms))
+    }
+
+    /// The request that must give way, if any must: the newest of the flow that holds most.
+    fn excess<F: Copy + Ord + Hash>(
+        &self,
+        queue: &FairQueue<F, Serial>,
+        limit: u64,
+        now_ms: u64,
+    ) -> Option<(Serial, Problem)> {
+        let mut largest = queue.keys(queue.largest().filter(|_| queue.total() > limit)?);
+        let newest = largest.next_back()?;
+        // A bound too small for one request still lets one in at a time.
+        (size_of(&self.entries[&newest].signed) < queue.total()).then(|| (newest, self.full(queue, now_ms)))
+    }
+
+    /// A caller is sent away for as long as those who are inside have waited. So the worse things get, the fewer
+    /// come back each second.
+    fn full<F: Copy + Ord + Hash>(&self, queue: &FairQueue<F, Serial>, now_ms: u64) -> Problem {
+        let oldest = queue.largest().and_then(|flow| queue.keys(flow).next());
+        let waited_ms = oldest.map_or(0, |serial| now_ms - self.entries[&serial].opened_ms);
+        rate_limited("too many requests are waiting", waited_ms.max(LEAST_RETRY_AFTER_MS))
     }
 }
 
-fn limbs_of(handle: Handle) -> u64 {
-    handle.limbs().into()
+fn size_of(signed: &SignedRequest) -> u64 {
+    LIMBS_PER_CALL + signed.request.cost()
+}
+
+fn allowances<K: Hash + Eq>(per_s: NonZeroU32) -> TokenBuckets<K> {
+    let per_s = per_s.get().into();
+    TokenBuckets::new(TokenBucket::new(per_s, BURST_S * per_s), REMEMBERED_ALLOWANCES)
 }

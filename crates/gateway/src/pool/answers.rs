@@ -1,127 +1,107 @@
-//! What the key nodes have said about one request.
+//! What the key nodes have said about one request, and what each of its callers has yet to hear.
 
-use alloy_primitives::Bytes;
-use veilpay_protocol::Handle;
-use veilpay_protocol::gateway::{AnswerGroup, SealedShares};
+use veilpay_protocol::gateway::{AnswerGroup, DecryptUpdate, SealedShares, Stage};
+use veilpay_protocol::stream::Refused;
 use veilpay_protocol::wire::Answer;
+use veilpay_protocol::{Request, RequestId, cost_of_reading};
+use veilpay_reads::NodeSet;
 
-/// More than an honest ciphertext, or sealed share, takes for one handle.
-const MAX_PART_BYTES: usize = 1024;
-/// A reader that comes back this much later, without the answers that it was given, has found them wrong.
-const STALE_AFTER_MS: u64 = 2000;
+use super::{Entry, Phase, RequestPool};
 
-/// A set of key nodes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Nodes(u64);
+/// More than an honest answer takes for each limb of its request's cost.
+const MAX_BYTES_PER_LIMB: u64 = 192;
 
-impl Nodes {
-    pub fn contains(self, node: u8) -> bool {
-        self.0.checked_shr(node.into()).is_some_and(|bits| bits & 1 == 1)
-    }
-
-    pub fn set(&mut self, node: u8, is_member: bool) {
-        let bit = 1u64.checked_shl(node.into()).unwrap_or(0);
-        self.0 = if is_member { self.0 | bit } else { self.0 & !bit };
-    }
-
-    pub fn len(self) -> usize {
-        self.0.count_ones() as usize
-    }
-
-    pub fn is_empty(self) -> bool {
-        self.0 == 0
-    }
-
-    pub fn or(self, other: Self) -> Self {
-        Self(self.0 | other.0)
-    }
-
-    pub fn without(self, other: Self) -> Self {
-        Self(self.0 & !other.0)
-    }
-
-    pub fn iter(self) -> impl Iterator<Item = u8> {
-        (0..(u64::BITS - self.0.leading_zeros()) as u8).filter(move |&node| self.contains(node))
-    }
-}
-
-impl FromIterator<u8> for Nodes {
-    fn from_iter<I: IntoIterator<Item = u8>>(nodes: I) -> Self {
-        let mut set = Self::default();
-        nodes.into_iter().for_each(|node| set.set(node, true));
-        set
-    }
-}
-
-/// Answers are sealed, so a gateway cannot tell right from wrong. It keeps them all, and the reader judges.
+/// Answers are sealed, so a gateway cannot tell right from wrong. It keeps each key node's latest, and the reader judges.
 #[derive(Debug, Default)]
 pub struct Answers {
-    groups: Vec<AnswerGroup>,
-    pub answered: Nodes,
-    /// Those with the request in their queue or in a call.
-    pub asking: Nodes,
-    /// Those that say that the block holds no such request, or that they know of no grant.
-    pub doubting: Nodes,
-    /// Some key node has had the ciphertexts.
-    pub is_computed: bool,
-    handed_out: Nodes,
-    handed_out_ms: u64,
-    accused: Nodes,
+    /// Each with its key node, and its place among all that have come.
+    latest: Vec<(usize, u64, Answer)>,
+    count: u64,
+}
+
+/// What one caller has been told.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cursor {
+    answers: u64,
+    stage: Option<(Stage, Option<u64>)>,
+    is_complete: bool,
+}
+
+impl Cursor {
+    /// Whether the caller has had every key node's answer.
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
+    }
 }
 
 impl Answers {
-    /// Keeps an answer, unless its very size is wrong.
-    pub fn insert(&mut self, key_node: u8, answer: Answer, handles: &[Handle]) -> bool {
-        let Answer { block, ciphertexts, sealed, signature } = answer;
-        let is_plausible = ciphertexts.len() == handles.len()
-            && ciphertexts.iter().all(|ciphertext| ciphertext.len() <= MAX_PART_BYTES)
-            && sealed.len() <= MAX_PART_BYTES * handles.len();
-        if is_plausible && !self.answered.contains(key_node) {
-            let shares = SealedShares { key_node, block, sealed: sealed.into(), signature };
-            let ciphertexts: Vec<Bytes> = ciphertexts.into_iter().map(Bytes::from).collect();
-            match self.groups.iter_mut().find(|group| group.ciphertexts == ciphertexts) {
+    pub fn len(&self) -> usize {
+        self.latest.len()
+    }
+
+    /// An answer whose very size is wrong counts as none.
+    pub fn insert(&mut self, key_node: usize, mut answer: Answer, request: &Request) -> Result<(), Refused> {
+        if answer.ciphertexts.len() != request.handles.len()
+            || answer.size_bytes() as u64 > MAX_BYTES_PER_LIMB * cost_of_reading(&request.handles)
+        {
+            return Err(Refused::Shed);
+        }
+        // Honest answers are about the same ciphertexts, so these are held once.
+        if let Some((.., same)) =
+            self.latest.iter().find(|(.., other)| other.ciphertexts == answer.ciphertexts)
+        {
+            answer.ciphertexts.clone_from(&same.ciphertexts);
+        }
+        self.count += 1;
+        self.latest.retain(|&(other, ..)| other != key_node);
+        self.latest.push((key_node, self.count, answer));
+        Ok(())
+    }
+
+    fn key_nodes(&self) -> NodeSet {
+        self.latest.iter().map(|&(key_node, ..)| key_node).fold(NodeSet::default(), NodeSet::with)
+    }
+
+    fn after(&self, seen: u64) -> Vec<AnswerGroup> {
+        let mut groups: Vec<AnswerGroup> = Vec::new();
+        for (key_node, _, answer) in self.latest.iter().filter(|&&(_, place, _)| place > seen) {
+            let Answer { block, ciphertexts, sealed, signature } = answer.clone();
+            let shares = SealedShares { key_node: *key_node as u8, block, sealed: sealed.into(), signature };
+            let ciphertexts = ciphertexts.into_iter().map(Into::into).collect();
+            match groups.iter_mut().find(|group| group.ciphertexts == ciphertexts) {
                 Some(group) => group.shares.push(shares),
-                None => self.groups.push(AnswerGroup { ciphertexts, shares: vec![shares] }),
+                None => groups.push(AnswerGroup { ciphertexts, shares: vec![shares] }),
             }
-            self.answered.set(key_node, true);
-            self.is_computed = true;
         }
-        is_plausible
+        groups
+    }
+}
+
+impl RequestPool {
+    /// What is new to a caller of an open request, if anything is.
+    pub fn next_update(&self, id: RequestId, cursor: &mut Cursor) -> Option<DecryptUpdate> {
+        let entry = &self.entries[self.serials.get(&id)?];
+        let (stage, block, answers) = (self.stage(entry), entry.block(), entry.answers.after(cursor.answers));
+        let is_news = !answers.is_empty() || cursor.stage != Some((stage, block));
+        let is_complete = entry.answers.len() == self.key_nodes;
+        *cursor = Cursor { answers: entry.answers.count, stage: Some((stage, block)), is_complete };
+        is_news.then_some(DecryptUpdate { id, stage, block, answers })
     }
 
-    /// The answers that the caller lacks, in the order in which to try them: the least reported key nodes first.
-    pub fn hand_out(&mut self, have: Nodes, reports: impl Fn(u8) -> u32, now_ms: u64) -> Vec<AnswerGroup> {
-        let fresh = self.answered.without(have).without(self.handed_out);
-        if !fresh.is_empty() {
-            (self.handed_out, self.handed_out_ms) = (self.handed_out.or(fresh), now_ms);
+    fn stage(&self, entry: &Entry) -> Stage {
+        let answered = entry.answers.key_nodes();
+        match (entry.phase, entry.route) {
+            _ if answered.len() >= self.threshold => Stage::Ready,
+            (Phase::Screening | Phase::Watching | Phase::Queued | Phase::Sent, _) | (_, None) => {
+                Stage::Queued
+            }
+            _ if entry.block().is_some_and(|block| block > self.stats.finalized) => Stage::NotFinal,
+            // If more have answered than can be bad, the ciphertexts exist, and the rest are holding back.
+            _ if answered.len() > self.tolerated() => Stage::TooFewKeyNodes,
+            (_, Some(route)) if answered.union(self.reachable(route.class)).len() < self.threshold => {
+                Stage::TooFewKeyNodes
+            }
+            _ => Stage::Computing,
         }
-        let rest = |group: &AnswerGroup| {
-            let mut shares: Vec<_> =
-                group.shares.iter().filter(|shares| !have.contains(shares.key_node)).cloned().collect();
-            shares.sort_by_key(|shares| reports(shares.key_node));
-            (!shares.is_empty()).then(|| AnswerGroup { ciphertexts: group.ciphertexts.clone(), shares })
-        };
-        self.groups.iter().filter_map(rest).collect()
-    }
-
-    /// A key node that answered wrongly may have been mended, so what a reader has thrown away is fetched anew.
-    /// What it has kept is not, or a long outage would have every answer fetched over and over.
-    pub fn on_poll(&mut self, have: Nodes, now_ms: u64) {
-        self.is_computed |= !have.is_empty();
-        if now_ms >= self.handed_out_ms + STALE_AFTER_MS {
-            let stale = self.handed_out.without(have);
-            self.groups.retain_mut(|group| {
-                group.shares.retain(|shares| !stale.contains(shares.key_node));
-                !group.shares.is_empty()
-            });
-            (self.answered, self.handed_out) = (self.answered.without(stale), self.handed_out.without(stale));
-        }
-    }
-
-    /// Those of `key_nodes` whose answers were handed out, and that have not been accused of them before.
-    pub fn accuse(&mut self, key_nodes: Nodes) -> Nodes {
-        let accused = Nodes(key_nodes.0 & self.handed_out.0).without(self.accused);
-        self.accused = self.accused.or(accused);
-        accused
     }
 }

@@ -1,281 +1,306 @@
-//! The open requests, and every decision about them. No IO and no clock: calls, blocks and replies go in, and
-//! [`Action`]s come out.
+//! The open requests, and every decision about them. No IO and no clock: calls, blocks and pushes go in, and
+//! [`Action`]s and messages come out.
 //!
 //! ```text
-//!                      direct ---------------------------------+
-//! call -> screening -> [Deferred]                              v
-//!                      ledger -> [Watching] -> Queued -> Sent -> NotFinal -> [StandingBy] -> Serving
+//!                     direct ------------------------------+
+//! call -> Screening ->                                     v
+//!                     ledger -> [Watching] -> Queued -> Sent -> [Hedging] -> Subscribed
 //! ```
 //!
-//! Only best-effort requests are deferred, and only those for which another gateway was asked first watch and
-//! stand by. Whenever it is unclear where a request stands, it is closed and its calls are screened again: the
+//! A request is open until its last caller hangs up, and costs only memory while it waits. Only one for which another
+//! gateway was asked first watches and hedges. Whenever it is unclear where a request stands, it starts over: the
 //! ledger knows.
 
 mod admission;
 mod answers;
-mod bucket;
-mod chain;
-mod congestion;
-mod fair;
-mod key_node;
-mod places;
-mod polls;
-mod recent;
 mod screening;
-mod serving;
 mod stats;
 mod submission;
-#[cfg(test)]
-mod tests;
-mod unscreened;
+mod subscriptions;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use veilpay_protocol::gateway::{DecryptReply, Problem, ProblemKind};
-use veilpay_protocol::{Network, RequestId, SignedRequest};
+use foldhash::HashMap;
+use veilpay_protocol::gateway::{HEDGE_STEP_MS, Problem, ProblemKind};
+use veilpay_protocol::{ChainUpdate, Class, Network, PerClass, RequestId, SignedRequest};
+use veilpay_reads::{Flow, GrantKeys, LedgerIndex};
 
-use admission::{Admission, Charge};
-use answers::{Answers, Nodes};
-pub(crate) use bucket::{Bucket, Buckets, Rate};
-use congestion::Congestion;
-use key_node::KeyNode;
-pub use key_node::{Ask, AskCall};
-use places::Places;
-use polls::Poll;
-pub use polls::{Call, PollId};
-use recent::RecentBlocks;
+use admission::Admission;
+pub use admission::{Call, Signature};
+use answers::Answers;
+pub use answers::Cursor;
 use screening::Screener;
 pub use screening::{Screening, Verdict, Verdicts};
 use stats::Stats;
 pub use stats::Status;
+pub use submission::Batch;
 use submission::Submitter;
-pub use submission::{Batch, PendingRequests};
+use subscriptions::{Asked, Link};
 
 use crate::Settings;
 
-/// How often [`RequestPool::tick`] should be called while the pool is not idle. Less often only adds delay.
-pub const TICK_MS: u64 = 5;
-const SWEEP_INTERVAL_MS: u64 = 1000;
-/// How long a request outlives its last poll, while its reader is likely to call again and once it is not.
-const KEEP_OPEN_MS: u64 = 15_000;
-const KEEP_DONE_MS: u64 = 2000;
+/// How often [`RequestPool::poll`] should be called. What comes in between goes out together.
+pub const POLL_MS: u64 = 10;
+/// News that opens nothing, such as a stage, reaches a caller after this long, by when it is often moot. Key nodes
+/// that refused are asked again at the same time. The wait doubles with each review of a request.
+const FIRST_REVIEW_MS: u64 = 250;
+const MAX_DOUBLINGS: u32 = 6;
 
-/// What the pool wants done. Each but a reply must come back through the method that it names.
+/// What the pool wants done.
 #[derive(Debug)]
 pub enum Action {
-    Reply(PollId, Result<DecryptReply, Problem>),
-    /// Ask the ledger about these requests: [`RequestPool::on_screened`].
+    /// The request's callers should take [`RequestPool::next_update`].
+    Notify(RequestId),
+    /// The request is closed, and its callers should be told why.
+    Refuse(RequestId, Problem),
+    /// Ask the ledger about these requests. It must come back through [`RequestPool::on_screened`].
     Screen(Screening),
-    /// See what the gateways have sent that is in no block yet: [`RequestPool::on_pending`].
-    ReadPending,
-    /// Send one transaction: [`RequestPool::on_landed`] or [`RequestPool::on_not_sent`].
+    /// Send one transaction. It must come back through [`RequestPool::on_landed`] or [`RequestPool::on_not_sent`].
     Submit(Batch),
-    /// Call a key node: [`RequestPool::on_shares`].
-    Ask(Ask),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Way {
-    Direct,
-    Ledger,
-}
-
-/// Never used twice, so the queues may go on naming entries that are gone.
-type EntryId = u64;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Phase {
-    /// For its turn at the rate that all best-effort requests share.
-    Deferred,
-    /// For another gateway's transaction, since this block was the head.
-    Watching {
-        since: u64,
-    },
-    Queued,
-    Sent,
-    NotFinal,
-    /// For another gateway to serve it.
-    StandingBy,
-    Serving,
-}
+/// Never used twice, so timers and lists may go on naming entries that are gone. Lower is older.
+type Serial = u64;
 
 #[derive(Debug)]
 struct Entry {
     id: RequestId,
     signed: Arc<SignedRequest>,
-    way: Way,
-    /// It goes by the ledger because a caller said so, which binds no other caller.
-    is_forced: bool,
-    charge: Charge,
+    grant_keys: GrantKeys,
     /// The fewest gateways that any caller has asked before this one.
-    standby: u8,
-    phase: Phase,
-    /// The block that holds the request or, on the direct way, the newest of its grants that is recent.
-    block: Option<u64>,
-    answers: Answers,
-    polls: Vec<PollId>,
+    hedge: u8,
     opened_ms: u64,
-    /// When key nodes were first asked for their final answers.
-    asked_ms: u64,
-    polled_ms: u64,
-    /// Its last caller hung up, or left with all that it needed.
-    is_done: bool,
-    is_served: bool,
+    phase: Phase,
+    /// None while it is being screened.
+    route: Option<Route>,
+    asked: Asked,
+    answers: Answers,
+    reviews: u32,
+    is_review_due: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Screening,
+    /// For the next block, in case it holds another gateway's transaction.
+    Watching,
+    Queued,
+    Sent,
+    /// For finality, and then for the head start of the gateways that were asked first.
+    Hedging,
+    Subscribed,
+}
+
+/// Decided once, when a request is admitted.
+#[derive(Clone, Copy, Debug)]
+struct Route {
+    class: Class,
+    flow: Flow,
+    basis: Basis,
+}
+
+/// What allows a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Basis {
+    /// Permanent grants, of which the newest is in this block.
+    Grant(u64),
+    /// Permanent grants from before the recent blocks, which the ledger showed at this block.
+    OldGrant(u64),
+    /// The block that holds it, once there is one.
+    Ledger(Option<u64>),
 }
 
 impl Entry {
-    fn is_wanted(&self) -> bool {
-        !self.polls.is_empty() || !self.is_done
+    /// The block that must be final before any answer can exist.
+    fn block(&self) -> Option<u64> {
+        match self.route?.basis {
+            Basis::Grant(block) | Basis::Ledger(Some(block)) => Some(block),
+            Basis::OldGrant(_) | Basis::Ledger(None) => None,
+        }
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Timer {
-    StandbyEnds(EntryId),
-    AskAgain { key_node: u8, entry: EntryId },
+    Review,
+    HeadStartEnds,
 }
 
+/// Times are milliseconds on any clock that never runs backward.
 #[derive(Debug)]
 pub struct RequestPool {
     threshold: usize,
-    polls: HashMap<PollId, Poll>,
-    deadlines: BTreeSet<(u64, PollId)>,
-    entries: HashMap<EntryId, Entry>,
-    /// The way is not signed, so one request may be open on both, and neither can hold up the other.
-    by_request: HashMap<(RequestId, Way), EntryId>,
-    /// The entries that wait for each block to become final.
-    by_block: BTreeMap<u64, Vec<EntryId>>,
-    timers: BTreeMap<u64, Vec<Timer>>,
-    recent: RecentBlocks,
-    screener: Screener,
+    key_nodes: usize,
+    entries: HashMap<Serial, Entry>,
+    serials: HashMap<RequestId, Serial>,
+    last_serial: Serial,
+    /// The entries that rest on each block that is not final.
+    unsettled: BTreeSet<(u64, Serial)>,
+    timers: BTreeSet<(u64, Serial, Timer)>,
+    index: LedgerIndex,
+    head_timestamp: u64,
     admission: Admission,
-    places: Places,
+    screener: Screener,
     submitter: Submitter,
-    key_nodes: Vec<KeyNode>,
-    congestion: Congestion,
+    /// By key node.
+    links: PerClass<Vec<Link>>,
+    /// Requests that have a threshold of answers, and got one since the last poll.
+    answered: Vec<RequestId>,
     stats: Stats,
     actions: Vec<Action>,
-    last_id: u64,
-    head_timestamp: u64,
-    next_sweep_ms: u64,
 }
 
 impl RequestPool {
     pub fn new(network: &Network, settings: Settings) -> Self {
         Self {
             threshold: network.key_threshold,
-            polls: HashMap::new(),
-            deadlines: BTreeSet::new(),
-            entries: HashMap::new(),
-            by_request: HashMap::new(),
-            by_block: BTreeMap::new(),
-            timers: BTreeMap::new(),
-            recent: RecentBlocks::default(),
-            screener: Screener::default(),
+            key_nodes: network.key_nodes.len(),
+            entries: HashMap::default(),
+            serials: HashMap::default(),
+            last_serial: 0,
+            unsettled: BTreeSet::new(),
+            timers: BTreeSet::new(),
+            index: LedgerIndex::new(settings.grants),
+            head_timestamp: 0,
             admission: Admission::new(settings),
-            places: Places::new(settings),
+            screener: Screener::default(),
             submitter: Submitter::new(settings),
-            key_nodes: network.key_nodes.iter().map(|_| KeyNode::default()).collect(),
-            congestion: Congestion::default(),
+            links: PerClass::new(|_| network.key_nodes.iter().map(|_| Link::default()).collect()),
+            answered: Vec::new(),
             stats: Stats::default(),
             actions: Vec::new(),
-            last_id: 0,
-            head_timestamp: 0,
-            next_sweep_ms: 0,
         }
     }
 
-    /// Lets time pass. All but replies start here, so that what arrives between two ticks is done together.
-    pub fn tick(&mut self, now_ms: u64) {
-        while let Some(due) = self.timers.first_entry().filter(|due| *due.key() <= now_ms) {
-            for timer in due.remove() {
-                match timer {
-                    Timer::StandbyEnds(entry) => self.end_standby(entry, now_ms),
-                    Timer::AskAgain { key_node, entry } => self.ask_again(key_node, entry),
+    /// The request's last caller has gone.
+    pub fn close(&mut self, id: RequestId) {
+        if let Some(&serial) = self.serials.get(&id) {
+            self.remove(serial);
+        }
+    }
+
+    pub fn on_chain(&mut self, update: &ChainUpdate, now_ms: u64) {
+        self.stats.on_chain(update);
+        match update {
+            ChainUpdate::Commit(block) => {
+                self.head_timestamp = block.timestamp;
+                self.index.learn(block);
+                self.on_requests(block, now_ms);
+                self.apply_verdicts(now_ms);
+            }
+            ChainUpdate::Revert(block) => {
+                self.index.revert(block);
+                for (_, serial) in self.unsettled.split_off(&(block.number, 0)) {
+                    self.start_over(serial, 0, now_ms);
+                }
+            }
+            ChainUpdate::Finalize(block) => {
+                let later = self.unsettled.split_off(&(block.number + 1, 0));
+                for (_, serial) in std::mem::replace(&mut self.unsettled, later) {
+                    let hedging = self.entries.get(&serial).filter(|entry| entry.phase == Phase::Hedging);
+                    if let Some(entry) = hedging {
+                        let ends_ms = now_ms + u64::from(entry.hedge) * HEDGE_STEP_MS;
+                        self.timers.insert((ends_ms, serial, Timer::HeadStartEnds));
+                    }
+                    self.review_soon(serial, now_ms);
                 }
             }
         }
-        self.end_due_polls(now_ms);
-        self.tick_screening(now_ms);
-        self.admit_deferred(now_ms);
-        self.tick_submission(now_ms);
-        self.tick_asks(now_ms);
-        if now_ms >= self.next_sweep_ms {
-            self.next_sweep_ms = now_ms + SWEEP_INTERVAL_MS;
-            self.sweep(now_ms);
-        }
     }
 
+    /// Lets time pass. Afterwards, send what the key nodes' streams have room for.
+    pub fn poll(&mut self, now_ms: u64) {
+        while let Some(&(_, serial, timer)) = self.timers.first().filter(|&&(due_ms, ..)| due_ms <= now_ms) {
+            self.timers.pop_first();
+            match (timer, self.entries.get(&serial).map(|entry| entry.phase)) {
+                (Timer::Review, Some(_)) => self.review(serial, now_ms),
+                (Timer::HeadStartEnds, Some(Phase::Hedging)) => self.subscribe(serial),
+                _ => {}
+            }
+        }
+        self.poll_screening(now_ms);
+        self.actions.extend(self.answered.drain(..).map(Action::Notify));
+        self.poll_submission(now_ms);
+    }
+
+    /// Take them after every use of the pool. A refusal that came late would end the next call for its request too.
     pub fn take_actions(&mut self) -> Vec<Action> {
         std::mem::take(&mut self.actions)
     }
 
-    /// Whether ticks may pause until the next call.
-    pub fn is_idle(&self) -> bool {
-        self.polls.is_empty() && self.entries.is_empty()
-    }
-
     pub fn status(&self, ready: bool, now_ms: u64) -> Status {
-        let key_nodes_up = self.key_nodes.iter().filter(|key_node| key_node.is_up).count();
-        self.stats.status(ready, key_nodes_up, now_ms)
+        self.stats.status(ready, self.entries.len(), self.reachable(Class::Awaited).len(), now_ms)
     }
 
-    fn sweep(&mut self, now_ms: u64) {
-        let (mut unwanted, mut expired, mut polled) = (Vec::new(), Vec::new(), Vec::new());
-        for (&id, entry) in &self.entries {
-            let keep_ms = if entry.is_done { KEEP_DONE_MS } else { KEEP_OPEN_MS };
-            if entry.polls.is_empty() && now_ms >= entry.polled_ms + keep_ms {
-                unwanted.push(id);
-            } else if entry.way == Way::Direct && entry.signed.request.expiry < self.head_timestamp {
-                expired.push(id);
-            } else if entry.polls.iter().any(|poll| self.polls[poll].seen.is_some()) {
-                polled.push(id);
-            }
+    /// The block that allows the request is known. An answer can exist once that is final.
+    fn on_allowed(&mut self, serial: Serial, now_ms: u64) {
+        let entry = self.entries.get_mut(&serial).expect("only an open entry is allowed");
+        let unsettled = entry.block().filter(|&block| block > self.stats.finalized);
+        self.unsettled.extend(unsettled.map(|block| (block, serial)));
+        // A caller that comes after finality has itself given the other gateways their head start.
+        if unsettled.is_some() && entry.hedge > 0 {
+            entry.phase = Phase::Hedging;
+        } else {
+            self.subscribe(serial);
         }
-        // The order of a hash map would make a simulation differ from run to run.
-        expired.sort_unstable();
-        polled.sort_unstable();
-        unwanted.into_iter().for_each(|id| drop(self.close(id)));
-        expired.into_iter().for_each(|id| self.start_over(id, now_ms));
-        // A stage also changes when a key node goes down.
-        polled.into_iter().for_each(|id| self.review(id, now_ms));
-
-        let is_open = |id: &EntryId| self.entries.contains_key(id);
-        self.key_nodes.iter_mut().for_each(|key_node| key_node.sweep(now_ms, is_open));
-        self.admission.sweep(now_ms, is_open);
-        self.submitter.sweep(is_open);
-        self.screener.sweep(|poll| self.polls.contains_key(poll));
-        self.stats.open_requests =
-            self.entries.values().filter(|entry| !entry.is_served && entry.is_wanted()).count();
+        self.review_soon(serial, now_ms);
     }
 
-    fn fresh_id(&mut self) -> u64 {
-        self.last_id += 1;
-        self.last_id
+    fn review_soon(&mut self, serial: Serial, now_ms: u64) {
+        if let Some(entry) = self.entries.get_mut(&serial).filter(|entry| !entry.is_review_due) {
+            entry.is_review_due = true;
+            let due_ms = now_ms + (FIRST_REVIEW_MS << entry.reviews.min(MAX_DOUBLINGS));
+            self.timers.insert((due_ms, serial, Timer::Review));
+        }
     }
 
-    /// Forgets an entry, and returns the polls that were waiting on it.
-    fn close(&mut self, id: EntryId) -> Vec<PollId> {
-        let Some(entry) = self.entries.remove(&id) else { return Vec::new() };
-        self.by_request.remove(&(entry.id, entry.way));
-        self.places.release(id, entry.charge);
-        entry.polls
+    fn review(&mut self, serial: Serial, now_ms: u64) {
+        let entry = self.entries.get_mut(&serial).expect("only an open entry is reviewed");
+        (entry.reviews, entry.is_review_due) = (entry.reviews + 1, false);
+        self.actions.push(Action::Notify(entry.id));
+        self.ask_again(serial, now_ms);
+    }
+
+    /// Treats a request as if it had just come, and had been reviewed this often.
+    fn start_over(&mut self, serial: Serial, reviews: u32, now_ms: u64) {
+        if let Some(entry) = self.remove(serial) {
+            self.arrive(Entry { reviews, ..entry }, now_ms);
+        }
     }
 
     /// No refusal is remembered: access may be granted in the very next block.
-    fn refuse(&mut self, id: EntryId, problem: &Problem) {
-        self.close(id).into_iter().for_each(|poll| self.refuse_poll(poll, problem.clone()));
+    fn refuse(&mut self, serial: Serial, problem: Problem) {
+        if let Some(entry) = self.remove(serial) {
+            self.stats.refused(problem.error);
+            self.actions.push(Action::Refuse(entry.id, problem));
+        }
     }
 
-    /// Closes an entry, and treats its polls as if they had just come.
-    fn start_over(&mut self, id: EntryId, now_ms: u64) {
-        self.close(id).into_iter().for_each(|poll| self.arrive(poll, now_ms));
+    /// Takes an entry out of every queue, and returns it as it was when it came.
+    fn remove(&mut self, serial: Serial) -> Option<Entry> {
+        let entry = self.entries.remove(&serial)?;
+        self.serials.remove(&entry.id);
+        match entry.route {
+            None => self.screener.remove(&entry, serial),
+            Some(route) => {
+                self.admission.remove(route, serial);
+                self.submitter.remove(route, serial);
+                self.unsubscribe(&entry, route, serial);
+            }
+        }
+        Some(Entry {
+            phase: Phase::Screening,
+            route: None,
+            asked: Asked::default(),
+            is_review_due: false,
+            ..entry
+        })
     }
 
     /// How many key nodes may be bad.
     fn tolerated(&self) -> usize {
-        self.key_nodes.len() - self.threshold
+        self.key_nodes - self.threshold
     }
 }
 

@@ -13,7 +13,6 @@ const RECENT_MS: u64 = 60_000;
 #[derive(Debug, Default)]
 pub struct Stats {
     pub finalized: u64,
-    pub open_requests: usize,
     pub head: u64,
     reorgs: u64,
     last_reorg_depth: u64,
@@ -58,7 +57,9 @@ impl Stats {
                 }
                 (self.head, self.last_reorg_depth) = (block.number - 1, self.last_reorg_depth + 1);
             }
-            ChainUpdate::Finalize(block) => self.finalized = block.number,
+            ChainUpdate::Finalize(block) => {
+                (self.finalized, self.head) = (block.number, self.head.max(block.number));
+            }
         }
     }
 
@@ -76,7 +77,7 @@ impl Stats {
         self.rate_limited += u64::from(kind == ProblemKind::RateLimited);
     }
 
-    pub fn status(&self, ready: bool, key_nodes_up: usize, now_ms: u64) -> Status {
+    pub fn status(&self, ready: bool, open_requests: usize, key_nodes_up: usize, now_ms: u64) -> Status {
         let recent = self.waits.iter().filter(|(at_ms, _)| now_ms < at_ms + RECENT_MS);
         let mut waits: Vec<u64> = recent.map(|&(_, wait_ms)| wait_ms).collect();
         waits.sort_unstable();
@@ -87,17 +88,7 @@ impl Stats {
             p99: percentile(99),
             max: percentile(100),
         });
-        let Self {
-            head,
-            finalized,
-            reorgs,
-            last_reorg_depth,
-            open_requests,
-            served,
-            denied,
-            rate_limited,
-            ..
-        } = *self;
+        let Self { head, finalized, reorgs, last_reorg_depth, served, denied, rate_limited, .. } = *self;
         Status {
             ready,
             head,

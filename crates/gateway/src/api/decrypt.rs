@@ -1,0 +1,37 @@
+//! `POST /v1/decrypt`: opens a request, and streams what comes of it.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use axum::body::{Body, Bytes};
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use futures::{StreamExt, stream};
+use veilpay_protocol::gateway::{DecryptLine, Problem};
+
+use super::parse;
+use crate::Gateway;
+use crate::pool::Call;
+
+/// The reply begins only with the first news, so a refusal has its own status, and a quick answer is one write.
+pub async fn decrypt(gateway: &Arc<Gateway>, body: Bytes) -> Result<Response, Problem> {
+    let mut subscription = gateway.subscribe(Call::new(&gateway.ctx.network, parse(&body)?)?)?;
+    drop(body);
+    let first = subscription.next().await.transpose()?.map(DecryptLine::Update);
+    let rest = stream::unfold(subscription, async |mut subscription| {
+        let line = subscription.next().await?.map_or_else(DecryptLine::Problem, DecryptLine::Update);
+        Some((line, subscription))
+    });
+    let lines = stream::iter(first).chain(rest).map(|line| {
+        let mut bytes = serde_json::to_vec(&line).expect("a line is plain data");
+        bytes.push(b'\n');
+        Ok::<_, Infallible>(bytes)
+    });
+    // Neither a browser nor a proxy must hold lines back, to sniff or to buffer them.
+    let headers = [
+        (header::CONTENT_TYPE, "application/x-ndjson"),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::HeaderName::from_static("x-accel-buffering"), "no"),
+    ];
+    Ok((headers, Body::from_stream(lines)).into_response())
+}

@@ -1,0 +1,179 @@
+//! What each key node is told, and what its pushes lead to.
+//!
+//! A key node is told of a request once, in its flow's turn, when it has given credit. So when key nodes are behind,
+//! the backlog waits here, where it costs them nothing.
+
+use veilpay_fair::FairQueue;
+use veilpay_protocol::stream::{Refused, Shares, Want, WantShares};
+use veilpay_protocol::wire::MAX_ASK;
+use veilpay_protocol::{Class, RequestId};
+use veilpay_reads::{Flow, NodeSet};
+
+use super::{Basis, Entry, Phase, RequestPool, Route, Serial};
+
+/// Keeps a message well within its bound in bytes, however its requests are padded.
+const LIMBS_PER_MESSAGE: u64 = 4_096;
+
+/// One class's stream to one key node. Its queue outlives the stream.
+#[derive(Debug, Default)]
+pub struct Link {
+    is_open: bool,
+    has_sent: bool,
+    credit: i64,
+    queue: FairQueue<Flow, Serial>,
+    cancel: Vec<RequestId>,
+}
+
+/// Where one request stands with each key node, on its present stream.
+#[derive(Debug, Default)]
+pub struct Asked {
+    sent: NodeSet,
+    answered: NodeSet,
+    refused: NodeSet,
+    /// Those of `refused` that say that the request is not allowed.
+    doubting: NodeSet,
+}
+
+impl Asked {
+    fn owing(&self) -> NodeSet {
+        self.sent.except(self.answered)
+    }
+
+    fn forget(&mut self, key_nodes: NodeSet) {
+        let sets = [&mut self.sent, &mut self.answered, &mut self.refused, &mut self.doubting];
+        sets.into_iter().for_each(|set| *set = set.except(key_nodes));
+    }
+}
+
+impl RequestPool {
+    /// The stream of this class to a key node has opened or ended. A new one is told of all that is open, so a key
+    /// node that answered wrongly and has been repaired answers again.
+    pub fn on_stream(&mut self, key_node: usize, class: Class, is_open: bool) {
+        let link = &mut self.links[class][key_node];
+        (link.is_open, link.credit) = (is_open, 0);
+        link.cancel.clear();
+        if !std::mem::take(&mut link.has_sent) {
+            return;
+        }
+        for (&serial, entry) in &mut self.entries {
+            if let Some(route) =
+                entry.route.filter(|route| route.class == class && entry.asked.sent.contains(key_node))
+            {
+                entry.asked.forget(NodeSet::only(key_node));
+                link.queue.push(route.flow, serial, entry.signed.request.cost());
+            }
+        }
+    }
+
+    /// The next message for a key node. Ask only when its stream has room.
+    pub fn next_message(&mut self, key_node: usize, class: Class) -> Option<WantShares> {
+        let link = &mut self.links[class][key_node];
+        let cancel = link.cancel.drain(..link.cancel.len().min(MAX_ASK)).collect();
+        let (mut message, mut limbs) = (WantShares { cancel, add: Vec::new() }, 0);
+        // A request may be cancelled and then wanted again, so no addition passes a cancellation.
+        while link.cancel.is_empty()
+            && link.credit > 0
+            && limbs < LIMBS_PER_MESSAGE
+            && let Some((serial, cost)) = link.queue.pop()
+        {
+            let entry = self.entries.get_mut(&serial).expect("a queued entry is open");
+            let want = entry.want();
+            entry.asked.sent = entry.asked.sent.with(key_node);
+            (link.credit, link.has_sent) = (link.credit.saturating_sub_unsigned(want.credit()), true);
+            limbs += cost;
+            message.add.push(want);
+        }
+        (message != WantShares::default()).then_some(message)
+    }
+
+    pub fn on_push(&mut self, key_node: usize, class: Class, push: Shares, now_ms: u64) {
+        let link = &mut self.links[class][key_node];
+        link.credit = link.credit.saturating_add_unsigned(push.credit);
+        let answers = push.answers.into_iter().map(|(id, answer)| (id, Ok(answer)));
+        for (id, outcome) in answers.chain(push.refused.into_iter().map(|(id, refused)| (id, Err(refused)))) {
+            let Some(&serial) = self.serials.get(&id) else { continue };
+            let entry = self.entries.get_mut(&serial).expect("a serial names an entry");
+            if entry.route.is_none_or(|route| route.class != class) || !entry.asked.owing().contains(key_node)
+            {
+                continue;
+            }
+            let (asked, answers_before) = (&mut entry.asked, entry.answers.len());
+            match outcome.and_then(|answer| entry.answers.insert(key_node, answer, &entry.signed.request)) {
+                Ok(()) => {
+                    asked.answered = asked.answered.with(key_node);
+                    (asked.refused, asked.doubting) =
+                        (asked.refused.without(key_node), asked.doubting.without(key_node));
+                }
+                Err(Refused::Shed) => asked.refused = asked.refused.with(key_node),
+                Err(Refused::NotAllowed) => {
+                    (asked.refused, asked.doubting) =
+                        (asked.refused.with(key_node), asked.doubting.with(key_node));
+                }
+            }
+            if entry.answers.len() < self.threshold || !asked.answered.contains(key_node) {
+                self.review_soon(serial, now_ms);
+                continue;
+            }
+            if answers_before < self.threshold {
+                self.stats.served(now_ms - entry.opened_ms, now_ms);
+            }
+            self.answered.push(id);
+        }
+    }
+
+    pub(super) fn subscribe(&mut self, serial: Serial) {
+        self.entries.get_mut(&serial).expect("only an open entry subscribes").phase = Phase::Subscribed;
+        self.queue_for(NodeSet::all(self.key_nodes), serial);
+    }
+
+    pub(super) fn unsubscribe(&mut self, entry: &Entry, route: Route, serial: Serial) {
+        for (key_node, link) in self.links[route.class].iter_mut().enumerate() {
+            if entry.asked.owing().contains(key_node) {
+                link.cancel.push(entry.id);
+            } else if !entry.asked.sent.contains(key_node) {
+                link.queue.remove(route.flow, serial);
+            }
+        }
+    }
+
+    /// Asks the key nodes that refused once more. If an honest one is among those that doubt, so does the gateway.
+    pub(super) fn ask_again(&mut self, serial: Serial, now_ms: u64) {
+        let tolerated = self.tolerated();
+        let Entry { asked, reviews, .. } =
+            self.entries.get_mut(&serial).expect("only an open entry is reviewed");
+        let (refused, reviews) = (asked.refused, *reviews);
+        if asked.doubting.len() > tolerated {
+            self.start_over(serial, reviews, now_ms);
+        } else if !refused.is_empty() {
+            asked.forget(refused);
+            self.queue_for(refused, serial);
+        }
+    }
+
+    pub(super) fn reachable(&self, class: Class) -> NodeSet {
+        (0..self.key_nodes)
+            .filter(|&at| self.links[class][at].is_open)
+            .fold(NodeSet::default(), NodeSet::with)
+    }
+
+    fn queue_for(&mut self, key_nodes: NodeSet, serial: Serial) {
+        let entry = &self.entries[&serial];
+        let (route, cost) =
+            (entry.route.expect("only an admitted entry subscribes"), entry.signed.request.cost());
+        key_nodes
+            .iter()
+            .for_each(|key_node| self.links[route.class][key_node].queue.push(route.flow, serial, cost));
+    }
+}
+
+impl Entry {
+    fn want(&self) -> Want {
+        match self.route.map(|route| route.basis) {
+            Some(Basis::Grant(block) | Basis::OldGrant(block)) => {
+                Want::Direct { signed: Box::new((*self.signed).clone()), block }
+            }
+            Some(Basis::Ledger(Some(block))) => Want::OnLedger { id: self.id, block },
+            Some(Basis::Ledger(None)) | None => unreachable!("only an allowed entry subscribes"),
+        }
+    }
+}
