@@ -1,11 +1,9 @@
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use alloy_primitives::{Address, Bytes};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
-use tokio::time::Instant;
 use veilpay_chain::{Rpc, Tag, verify_network};
 use veilpay_cipher::{Combiner, InputContext, InputKey, PublicKeys};
 use veilpay_protocol::abi::KeyGeneration;
@@ -14,9 +12,6 @@ use veilpay_protocol::{Handle, Input, Network, Operation, RequestId};
 
 use crate::Error;
 use crate::gateways::Gateways;
-
-/// How long a key node that was caught lying is asked only when the others do not suffice.
-const LIAR_PASSED_OVER: Duration = Duration::from_secs(60);
 
 type OnLie = dyn Fn(RequestId, u8, &Answer) + Send + Sync;
 
@@ -36,8 +31,7 @@ pub(crate) struct Shared {
     pub combiner: Arc<Combiner>,
     keys: Arc<PublicKeys>,
     pub input_key: Arc<InputKey>,
-    /// When each key node was last caught.
-    liars: Mutex<BTreeMap<u8, Instant>>,
+    liars: Mutex<BTreeSet<u8>>,
 }
 
 /// An amount for a contract's `fromExternal`.
@@ -122,7 +116,7 @@ impl Client {
 
     /// The key nodes that have signed a wrong answer to this client.
     pub fn lying_key_nodes(&self) -> Vec<u8> {
-        self.shared.liars.lock().keys().copied().collect()
+        self.shared.liars.lock().iter().copied().collect()
     }
 
     /// Encrypts `value` in `limbs` bytes. Only `sender` can use the result, and only with the contract `app`.
@@ -158,18 +152,9 @@ impl Client {
 
 impl Shared {
     pub fn name_liar(&self, key_node: u8) {
-        if self.liars.lock().insert(key_node, Instant::now()).is_none() {
+        if self.liars.lock().insert(key_node) {
             tracing::warn!(key_node, "a key node signed a wrong answer");
         }
-    }
-
-    pub fn recent_liars(&self) -> Vec<u8> {
-        let liars = self.liars.lock();
-        liars
-            .iter()
-            .filter(|(_, caught)| caught.elapsed() < LIAR_PASSED_OVER)
-            .map(|(&node, _)| node)
-            .collect()
     }
 }
 
@@ -179,7 +164,12 @@ pub(crate) async fn off_thread<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> T {
     let (done, result) = tokio::sync::oneshot::channel();
-    let job = move || drop(done.send(work()));
+    // Work whose caller has given up is dropped, or a reader that is behind would finish nothing in time.
+    let job = move || {
+        if !done.is_closed() {
+            drop(done.send(work()));
+        }
+    };
     match pool {
         Some(pool) => pool.spawn_fifo(job),
         None => rayon::spawn_fifo(job),

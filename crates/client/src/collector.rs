@@ -16,7 +16,7 @@ pub(crate) struct Collector {
     handles: Vec<Handle>,
     fold: Fold,
     key: SealingKey,
-    /// Between replies, only signed answers, and at most one from each key node.
+    /// Between replies, only signed answers. A key node may have several, since one that has been repaired answers again.
     groups: Vec<Group>,
 }
 
@@ -54,35 +54,23 @@ impl Collector {
         Self { id, handles: request.handles.clone(), fold: request.fold, key, groups: Vec::new() }
     }
 
-    /// The key nodes whose answers are held.
-    pub fn have(&self) -> impl Iterator<Item = u8> {
-        self.groups.iter().flat_map(|group| &group.held).map(|held| held.answer.key_node)
-    }
-
-    pub fn need(&self, threshold: usize) -> usize {
-        threshold.saturating_sub(self.groups.iter().map(|group| group.held.len()).max().unwrap_or(0))
-    }
-
-    /// Forgets answers about other ciphertexts than most have, so that their key nodes are asked afresh.
-    pub fn drop_minorities(&mut self) {
-        self.groups.sort_by_key(|group| std::cmp::Reverse(group.held.len()));
-        self.groups.truncate(1);
-    }
-
     pub fn absorb(&mut self, answers: Vec<AnswerGroup>, network: &Network, combiner: &Combiner) -> Findings {
-        for AnswerGroup { ciphertexts, shares } in answers.into_iter().take(network.key_nodes.len()) {
+        // One reply has at most one answer from each key node, and the first that it names counts.
+        let mut is_named = vec![false; network.key_nodes.len()];
+        for AnswerGroup { ciphertexts, mut shares } in answers.into_iter().take(network.key_nodes.len()) {
+            shares.retain(|answer| {
+                is_named
+                    .get_mut(usize::from(answer.key_node))
+                    .is_some_and(|named| !std::mem::replace(named, true))
+            });
             let index =
                 self.groups.iter().position(|group| group.ciphertexts == ciphertexts).unwrap_or_else(|| {
                     self.groups.push(Group { ciphertexts, held: Vec::new() });
                     self.groups.len() - 1
                 });
-            for answer in shares {
-                if usize::from(answer.key_node) < network.key_nodes.len()
-                    && self.have().all(|node| node != answer.key_node)
-                {
-                    self.groups[index].held.push(Held { answer, share: None, is_signed: false });
-                }
-            }
+            let held = &mut self.groups[index].held;
+            shares.retain(|answer| held.iter().all(|other| other.answer != *answer));
+            held.extend(shares.into_iter().map(|answer| Held { answer, share: None, is_signed: false }));
         }
         let mut groups = std::mem::take(&mut self.groups);
         let mut judge = Judge { id: self.id, network, findings: Findings::default() };
@@ -111,17 +99,17 @@ impl Collector {
         judge: &mut Judge<'_>,
     ) -> Option<Result<Opening, Error>> {
         let threshold = judge.network.key_threshold;
-        if group.held.len() < threshold {
-            return None;
-        }
+        group.choose(threshold)?;
         let Some(subjects) = self.subjects(&group.ciphertexts) else {
             judge.convict(group, |_| true);
             return None;
         };
-        while let Some(chosen) = group.held.get_mut(..threshold) {
-            match self.combine(chosen, &subjects, &group.ciphertexts, combiner) {
+        while group.choose(threshold).is_some() {
+            match self.combine(&mut group.held[..threshold], &subjects, &group.ciphertexts, combiner) {
                 Err(Error::BadShares { key_nodes }) if !key_nodes.is_empty() => {
-                    judge.convict(group, |node| key_nodes.contains(&node));
+                    // Only each key node's first answer was tried.
+                    let mut wrong = key_nodes;
+                    judge.convict(group, |node| wrong.extract_if(.., |it| *it == node).count() > 0);
                 }
                 outcome => return Some(outcome),
             }
@@ -166,6 +154,20 @@ impl Collector {
     }
 }
 
+impl Group {
+    /// Moves the first answers of `threshold` different key nodes to the front, if there are so many.
+    fn choose(&mut self, threshold: usize) -> Option<()> {
+        for at in 0..threshold {
+            let (chosen, rest) = self.held.split_at_mut_checked(at)?;
+            let is_new =
+                |held: &Held| chosen.iter().all(|other| other.answer.key_node != held.answer.key_node);
+            let next = rest.iter().position(is_new)?;
+            rest[..=next].rotate_right(1);
+        }
+        Some(())
+    }
+}
+
 struct Judge<'a> {
     id: RequestId,
     network: &'a Network,
@@ -174,7 +176,7 @@ struct Judge<'a> {
 
 impl Judge<'_> {
     /// Removes the answers that are wrong, and blames each on its key node or its carrier.
-    fn convict(&mut self, group: &mut Group, is_wrong: impl Fn(u8) -> bool) {
+    fn convict(&mut self, group: &mut Group, mut is_wrong: impl FnMut(u8) -> bool) {
         for Held { answer, .. } in group.held.extract_if(.., |held| is_wrong(held.answer.key_node)) {
             match self.signed(&group.ciphertexts, &answer) {
                 Some(evidence) => self.findings.lies.push((answer.key_node, evidence)),
@@ -183,7 +185,7 @@ impl Judge<'_> {
         }
     }
 
-    /// A forgery that was kept would take the place of its key node's real answer.
+    /// Whoever carries answers can make up any number, so those that no key node signed are not kept.
     fn drop_unsigned(&mut self, group: &mut Group) {
         let unsigned = group.held.extract_if(.., |held| {
             held.is_signed = held.is_signed || self.signed(&group.ciphertexts, &held.answer).is_some();

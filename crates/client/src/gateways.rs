@@ -5,18 +5,22 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use reqwest::RequestBuilder;
+use reqwest::{RequestBuilder, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 use veilpay_node::{PeerError, http};
 use veilpay_protocol::GatewayInfo;
-use veilpay_protocol::gateway::{Problem, ProblemKind, REPORTS_PATH, Report};
+use veilpay_protocol::gateway::{
+    DECRYPT_PATH, DecryptCall, DecryptLine, DecryptUpdate, Problem, ProblemKind,
+};
 
 /// One task drives each HTTP/2 connection, so a few of them spread a flood over several cores.
 const CONNECTIONS: usize = 4;
 const MAX_REPLY_BYTES: usize = 4 << 20;
-/// How long a gateway first has for a call that is no long poll.
+/// Far more than a request has stages and answers. Each line can cost its reader a verification.
+const MAX_LINES: usize = 64;
+/// How long a gateway first has for a call that it can answer at once.
 pub const FIRST_TURN_TIMEOUT: Duration = Duration::from_secs(4);
 const LONGEST_TURN_TIMEOUT: Duration = Duration::from_secs(16);
 const ROUND_PAUSE: Duration = Duration::from_millis(500);
@@ -130,10 +134,11 @@ impl Gateways {
         exchange(self.connection().post(format!("{}{path}", gateway.url)).json(body).timeout(timeout)).await
     }
 
-    /// Tells a gateway of wrong answers, for the sake of its next callers. Nothing waits for it.
-    pub fn report(&self, gateway: usize, report: &Report) {
-        let request = self.connection().post(format!("{}{REPORTS_PATH}", self.gateways[gateway].url));
-        tokio::spawn(exchange::<()>(request.json(report).timeout(FIRST_TURN_TIMEOUT)));
+    /// It has no time-out. A connection that dies in silence is found by its pings.
+    pub fn decrypt(&self, gateway: usize, call: &DecryptCall) -> Updates {
+        let request =
+            self.connection().post(format!("{}{DECRYPT_PATH}", self.gateways[gateway].url)).json(call);
+        Updates { request: Some(request), response: None, unread: Vec::new(), lines: 0 }
     }
 
     pub async fn get<T: DeserializeOwned>(
@@ -170,14 +175,60 @@ impl Turns<'_> {
     }
 }
 
-async fn exchange<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, Problem> {
-    let unavailable = |reason: &dyn std::fmt::Display| Problem::new(ProblemKind::Unavailable, reason);
-    let response = request.send().await.map_err(|error| unavailable(&PeerError::from(error)))?;
-    let status = response.status();
-    let body = http::read_bounded(response, MAX_REPLY_BYTES).await.map_err(|error| unavailable(&error))?;
-    if status.is_success() {
-        serde_json::from_slice(&body).map_err(|error| unavailable(&error))
-    } else {
-        Err(serde_json::from_slice(&body).unwrap_or_else(|_| unavailable(&status)))
+/// The lines of a reply to a [`DecryptCall`]. Dropping it hangs up.
+pub(crate) struct Updates {
+    /// Until it is sent.
+    request: Option<RequestBuilder>,
+    response: Option<Response>,
+    unread: Vec<u8>,
+    lines: usize,
+}
+
+impl Updates {
+    /// `None` at the reply's end.
+    pub async fn next(&mut self) -> Result<Option<DecryptUpdate>, Problem> {
+        if let Some(request) = self.request.take() {
+            self.response = Some(Box::pin(send(request)).await?);
+        }
+        let (Some(response), mut searched) = (&mut self.response, 0) else { return Ok(None) };
+        loop {
+            if let Some(end) = self.unread[searched..].iter().position(|&byte| byte == b'\n') {
+                let rest = self.unread.split_off(searched + end + 1);
+                let line = std::mem::replace(&mut self.unread, rest);
+                self.lines += 1;
+                return match DecryptLine::parse(&line).filter(|_| self.lines <= MAX_LINES) {
+                    Some(DecryptLine::Update(update)) => Ok(Some(update)),
+                    Some(DecryptLine::Problem(problem)) => Err(problem),
+                    None => Err(unavailable("a line is malformed, or one too many")),
+                };
+            }
+            searched = self.unread.len();
+            match response.chunk().await.map_err(|error| unavailable(PeerError::from(error)))? {
+                Some(chunk) if searched + chunk.len() <= MAX_REPLY_BYTES => {
+                    self.unread.extend_from_slice(&chunk)
+                }
+                Some(_) => return Err(unavailable("a line is too long")),
+                None => return Ok(None),
+            }
+        }
     }
+}
+
+async fn exchange<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, Problem> {
+    let body = http::read_bounded(send(request).await?, MAX_REPLY_BYTES).await.map_err(unavailable)?;
+    serde_json::from_slice(&body).map_err(unavailable)
+}
+
+async fn send(request: RequestBuilder) -> Result<Response, Problem> {
+    let response = request.send().await.map_err(|error| unavailable(PeerError::from(error)))?;
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response);
+    }
+    let body = http::read_bounded(response, MAX_REPLY_BYTES).await.map_err(unavailable)?;
+    Err(serde_json::from_slice(&body).unwrap_or_else(|_| unavailable(status)))
+}
+
+fn unavailable(reason: impl ToString) -> Problem {
+    Problem::new(ProblemKind::Unavailable, reason)
 }

@@ -1,38 +1,26 @@
-//! Decides when one request calls each gateway. No IO, and no clock of its own.
+//! Decides when one request calls each gateway. No IO, and no clock or randomness of its own.
 //!
 //! A gateway's "still computing" cannot be checked, so nothing that a gateway says earns it time. The next one is
-//! called after a fixed head start, and the earlier calls stay open.
+//! called after a fixed head start, and the earlier calls stay open. A call has no time-out of its own, so a long wait
+//! ends with every gateway asked once.
 
 use std::time::Duration;
 
-use veilpay_protocol::gateway::{STANDBY_STEP_MS, Stage};
+use veilpay_protocol::gateway::{HEDGE_STEP_MS, Problem, ProblemKind, Stage};
 
 use crate::Waiting;
 
-const HEAD_START: Duration = Duration::from_millis(STANDBY_STEP_MS);
-/// Between two calls when the first came back early with nothing, so that no gateway can make us spin.
-const IDLE_PAUSE: Duration = Duration::from_millis(50);
-/// After a failure. It doubles with each in a row.
-const FIRST_PAUSE: Duration = Duration::from_millis(250);
-const MAX_PAUSE: Duration = Duration::from_secs(2);
-
-/// What came of one call, short of plaintext.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Outcome {
-    /// `is_idle`: it came back early, and brought no share.
-    Stage {
-        stage: Stage,
-        is_idle: bool,
-    },
-    RateLimited {
-        retry_after: Duration,
-    },
-    Failed,
-}
+const HEAD_START: Duration = Duration::from_millis(HEDGE_STEP_MS);
+/// Between the first two calls to one gateway. Each further pause is half as long again, so after an outage a reader
+/// is back within about half of its length.
+const FIRST_PAUSE: Duration = Duration::from_millis(200);
+const GROWTH: f64 = 1.5;
+/// This also bounds what a gateway can ask for. One that lies then keeps a reader from nobody but itself.
+const MAX_PAUSE: Duration = Duration::from_secs(30);
 
 /// Gateways are named by their rank, in the order in which they are first called. Times count from the start.
 #[derive(Debug)]
-pub(crate) struct Hedge {
+pub struct Hedge {
     gateways: Vec<Gateway>,
     /// How many have been called.
     started: usize,
@@ -42,13 +30,20 @@ pub(crate) struct Hedge {
 struct Gateway {
     /// None while a call is open.
     due: Option<Duration>,
-    last: Option<Outcome>,
-    failures: u32,
+    called: Duration,
+    pause: Duration,
+    /// What it last said, unless its call has since failed.
+    waiting: Option<Waiting>,
 }
 
 impl Hedge {
     pub fn new(gateways: usize) -> Self {
-        let gateway = |rank| Gateway { due: Some(HEAD_START * rank), last: None, failures: 0 };
+        let gateway = |rank| Gateway {
+            due: Some(HEAD_START * rank),
+            called: Duration::ZERO,
+            pause: FIRST_PAUSE,
+            waiting: None,
+        };
         Self { gateways: (0..gateways as u32).map(gateway).collect(), started: 0 }
     }
 
@@ -56,46 +51,47 @@ impl Hedge {
         self.gateways.iter().filter_map(|gateway| gateway.due).min()
     }
 
-    /// A gateway to call now, and for how many others it stands by.
+    /// A gateway to call now, and how many other calls are open.
     pub fn next_call(&mut self, now: Duration) -> Option<(usize, u8)> {
         let rank = self.gateways.iter().position(|gateway| gateway.due.is_some_and(|due| due <= now))?;
-        self.gateways[rank].due = None;
+        let open = self.gateways.iter().filter(|gateway| gateway.due.is_none()).count();
+        (self.gateways[rank].due, self.gateways[rank].called) = (None, now);
         if rank == self.started {
             self.started += 1;
             self.schedule_rest(now + HEAD_START);
         }
-        let ahead = if self.gateways[rank].failures > 0 { self.started } else { rank };
-        let standby = self.gateways[..ahead].iter().filter(|gateway| gateway.failures == 0).count();
-        Some((rank, standby as u8))
+        Some((rank, open as u8))
     }
 
-    pub fn on_outcome(&mut self, rank: usize, outcome: Outcome, now: Duration) {
+    pub fn on_stage(&mut self, rank: usize, stage: Stage) {
+        self.gateways[rank].waiting = Some(match stage {
+            Stage::Queued => Waiting::Inclusion,
+            Stage::NotFinal => Waiting::Finality,
+            Stage::Computing => Waiting::Computation,
+            Stage::TooFewKeyNodes | Stage::Ready => Waiting::KeyNodes,
+        });
+    }
+
+    /// A call has ended without plaintext. `jitter` is a random number from 0 to 1, so that a crowd which was sent
+    /// away together does not come back together.
+    pub fn on_end(&mut self, rank: usize, problem: Option<&Problem>, now: Duration, jitter: f64) {
         let gateway = &mut self.gateways[rank];
-        let backoff = FIRST_PAUSE.saturating_mul(1 << gateway.failures.min(8));
-        let (failures, pause) = match outcome {
-            Outcome::Stage { is_idle, .. } => (0, if is_idle { IDLE_PAUSE } else { Duration::ZERO }),
-            Outcome::RateLimited { retry_after } => (gateway.failures + 1, backoff.max(retry_after)),
-            Outcome::Failed => (gateway.failures + 1, backoff),
-        };
-        *gateway = Gateway { due: Some(now + pause.min(MAX_PAUSE)), last: Some(outcome), failures };
-        if failures == 1 {
+        let limit = problem.filter(|problem| problem.error == ProblemKind::RateLimited);
+        let asked = Duration::from_millis(limit.and_then(|it| it.retry_after_ms).unwrap_or(0)).min(MAX_PAUSE);
+        let pause = (gateway.called + gateway.pause).saturating_sub(now).max(asked).max(FIRST_PAUSE);
+        let is_first_end = gateway.pause == FIRST_PAUSE;
+        gateway.due = Some(now + pause.mul_f64(1.0 + jitter * (GROWTH - 1.0)));
+        gateway.pause = gateway.pause.mul_f64(GROWTH).min(MAX_PAUSE);
+        gateway.waiting = limit.map(|_| Waiting::RateLimit);
+        if is_first_end {
             self.schedule_rest(now);
         }
     }
 
     /// The word of the first gateway that has given a stage. One that is dead must not hide what the others say.
     pub fn waiting(&self) -> Waiting {
-        let waiting = |gateway: &Gateway| match gateway.last? {
-            Outcome::Stage { stage: Stage::Queued, .. } => Some(Waiting::Inclusion),
-            Outcome::Stage { stage: Stage::NotFinal, .. } => Some(Waiting::Finality),
-            Outcome::Stage { stage: Stage::Computing, .. } => Some(Waiting::Computation),
-            Outcome::Stage { stage: Stage::TooFewKeyNodes | Stage::Ready, .. } => Some(Waiting::KeyNodes),
-            Outcome::RateLimited { .. } | Outcome::Failed => None,
-        };
-        let is_limiting = |gateway: &Gateway| matches!(gateway.last, Some(Outcome::RateLimited { .. }));
-        let otherwise =
-            if self.gateways.iter().any(is_limiting) { Waiting::RateLimit } else { Waiting::Gateway };
-        self.gateways.iter().find_map(waiting).unwrap_or(otherwise)
+        let words = self.gateways.iter().filter_map(|gateway| gateway.waiting);
+        words.min_by_key(|&waiting| waiting == Waiting::RateLimit).unwrap_or(Waiting::Gateway)
     }
 
     fn schedule_rest(&mut self, first: Duration) {
@@ -111,23 +107,22 @@ mod tests {
 
     const MS: Duration = Duration::from_millis(1);
 
-    fn at(stage: Stage) -> Outcome {
-        Outcome::Stage { stage, is_idle: false }
+    fn limited(retry_after_ms: u64) -> Problem {
+        Problem { retry_after_ms: Some(retry_after_ms), ..Problem::new(ProblemKind::RateLimited, "") }
     }
 
     #[test]
-    fn whatever_the_first_two_gateways_say_the_third_is_called_within_two_head_starts() {
+    fn whatever_the_first_two_gateways_say_the_third_is_called_within_two_head_starts_and_none_is_called_twice()
+     {
         for stage in [Stage::Queued, Stage::NotFinal, Stage::Computing, Stage::TooFewKeyNodes, Stage::Ready] {
-            let (mut hedge, mut first_calls) = (Hedge::new(3), Vec::new());
-            for now_ms in 0..1000 {
-                while let Some((rank, standby)) = hedge.next_call(MS * now_ms) {
-                    if rank == first_calls.len() {
-                        first_calls.push((now_ms, standby));
-                    }
-                    hedge.on_outcome(rank, Outcome::Stage { stage, is_idle: true }, MS * now_ms);
+            let (mut hedge, mut calls) = (Hedge::new(3), Vec::new());
+            for now_ms in 0..600_000 {
+                while let Some((rank, others)) = hedge.next_call(MS * now_ms) {
+                    calls.push((now_ms, others));
+                    hedge.on_stage(rank, stage);
                 }
             }
-            assert_eq!(first_calls, [(0, 0), (300, 1), (600, 2)]);
+            assert_eq!(calls, [(0, 0), (300, 1), (600, 2)]);
         }
     }
 
@@ -135,7 +130,7 @@ mod tests {
     fn the_next_gateway_takes_a_failed_ones_place_at_once_and_that_one_comes_back_last() {
         let mut hedge = Hedge::new(2);
         assert_eq!([hedge.next_call(MS), hedge.next_call(MS)], [Some((0, 0)), None]);
-        hedge.on_outcome(0, Outcome::Failed, MS);
+        hedge.on_end(0, None, MS, 0.0);
         assert_eq!([hedge.next_call(MS), hedge.next_call(MS)], [Some((1, 0)), None]);
         assert_eq!(hedge.next_call(MS + FIRST_PAUSE), Some((0, 1)));
     }
@@ -143,18 +138,40 @@ mod tests {
     #[test]
     fn one_dead_gateway_does_not_hide_the_stage_but_all_of_them_do() {
         let mut hedge = Hedge::new(2);
-        hedge.on_outcome(0, Outcome::Failed, MS);
-        hedge.on_outcome(1, at(Stage::Computing), MS);
+        hedge.on_end(0, None, MS, 0.0);
+        hedge.on_stage(1, Stage::Computing);
         assert_eq!(hedge.waiting(), Waiting::Computation);
-        hedge.on_outcome(1, Outcome::Failed, MS);
+        hedge.on_end(1, None, MS, 0.0);
         assert_eq!(hedge.waiting(), Waiting::Gateway);
     }
 
     #[test]
-    fn a_rate_limit_is_told_apart_and_cannot_put_us_to_sleep() {
-        let mut hedge = Hedge::new(1);
-        hedge.next_call(Duration::ZERO);
-        hedge.on_outcome(0, Outcome::RateLimited { retry_after: Duration::MAX }, Duration::ZERO);
-        assert_eq!((hedge.next_due(), hedge.waiting()), (Some(MAX_PAUSE), Waiting::RateLimit));
+    fn a_gateway_is_obeyed_when_it_says_when_to_come_back_but_keeps_a_reader_from_no_other_and_not_for_ever()
+    {
+        for (retry_after_ms, due) in [(7_000, 7_000 * MS), (u64::MAX, MAX_PAUSE)] {
+            let mut hedge = Hedge::new(2);
+            hedge.next_call(Duration::ZERO);
+            hedge.on_end(0, Some(&limited(retry_after_ms)), Duration::ZERO, 0.0);
+            assert_eq!(hedge.next_call(Duration::ZERO), Some((1, 0)));
+            assert_eq!((hedge.next_due(), hedge.waiting()), (Some(due), Waiting::RateLimit));
+        }
+    }
+
+    #[test]
+    fn a_gateway_that_keeps_failing_is_called_ever_more_rarely_whatever_it_says_and_a_crowd_spreads_out() {
+        let gaps = |jitter| {
+            let (mut hedge, mut now, mut gaps) = (Hedge::new(1), Duration::ZERO, Vec::new());
+            while gaps.len() < 20 {
+                hedge.next_call(now);
+                hedge.on_stage(0, Stage::Computing);
+                hedge.on_end(0, Some(&limited(1)), now, jitter);
+                let due = hedge.next_due().unwrap();
+                gaps.push(due - std::mem::replace(&mut now, due));
+            }
+            gaps
+        };
+        let (least, most) = (gaps(0.0), gaps(1.0));
+        assert!(least.is_sorted() && least[0] == FIRST_PAUSE && least[19] == MAX_PAUSE, "{least:?}");
+        assert!(least.iter().zip(most).all(|(least, most)| most > least.mul_f64(1.49)));
     }
 }

@@ -11,7 +11,7 @@ use veilpay_protocol::{Handle, Identity, Network, RequestId, Signature, plaintex
 
 use crate::decrypt::deadline_in;
 use crate::gateways::Blame;
-use crate::hedge::{Hedge, Outcome};
+use crate::hedge::Hedge;
 use crate::{Client, Decrypt, Decrypted, Error, Opened, Waiting};
 
 /// Longer than a gateway waits for a very slow key node.
@@ -105,9 +105,9 @@ async fn gather(
             () = sleep_until(started + due.unwrap_or_default()), if due.is_some() => continue,
             else => return None,
         };
-        match reply {
-            Ok(ClaimReply { signatures }) if attest(client.network(), values, &signatures) => {
-                return Some(signatures);
+        match &reply {
+            Ok(ClaimReply { signatures }) if attest(client.network(), values, signatures) => {
+                return Some(signatures.clone());
             }
             Ok(_) => gateways.blame(ranked[rank], Blame::Lied),
             Err(problem) => match problem.error {
@@ -116,7 +116,7 @@ async fn gather(
                 _ => *error = Error::TooFewKeyNodes,
             },
         }
-        hedge.on_outcome(rank, Outcome::Failed, started.elapsed());
+        hedge.on_end(rank, reply.as_ref().err(), started.elapsed(), rand::random());
     }
 }
 
