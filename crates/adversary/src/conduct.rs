@@ -29,22 +29,40 @@ impl Conduct {
     pub fn is_hostile(self) -> bool {
         self.lie || self.equivocate || self.withhold
     }
+
+    fn deceits(self) -> [bool; 4] {
+        [self.lie, self.equivocate, self.withhold, self.stall]
+    }
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct Switch(watch::Sender<Conduct>);
+pub struct Switch {
+    conduct: watch::Sender<Conduct>,
+    repairs: watch::Sender<()>,
+}
 
 impl Switch {
     pub fn get(&self) -> Conduct {
-        *self.0.borrow()
+        *self.conduct.borrow()
     }
 
     pub fn change(&self, change: impl FnOnce(&mut Conduct)) {
-        self.0.send_modify(change);
+        let before = self.get().deceits();
+        self.conduct.send_modify(change);
+        if before.into_iter().zip(self.get().deceits()).any(|(had, has)| had && !has) {
+            self.repairs.send_replace(());
+        }
+    }
+
+    /// Ends when the node next stops misbehaving in some way. A real repair is a restart, so whatever was open must
+    /// end then: nothing on a stream is said twice.
+    pub fn repaired(&self) -> impl Future<Output = ()> + Send + use<> {
+        let mut repairs = self.repairs.subscribe();
+        async move { _ = repairs.changed().await }
     }
 
     pub async fn until(&self, holds: impl FnMut(&Conduct) -> bool) {
         // The channel cannot close, since `self` is a sender.
-        let _ = self.0.subscribe().wait_for(holds).await;
+        let _ = self.conduct.subscribe().wait_for(holds).await;
     }
 }

@@ -6,7 +6,7 @@
 //! callers --> relay --> front --> NODE --> relays --> ledger, peers
 //! ```
 //!
-//! A *front* understands the calls. It records each vote, endorsement and share that leaves, and since it
+//! A *front* understands the calls and the streams. It records each vote, endorsement and share that leaves, and since it
 //! holds the node's identity key, it can replace them with well-signed lies. A *relay* only moves bytes, late
 //! or not at all, and exists only where a fault needs one.
 //!
@@ -21,6 +21,7 @@ mod disk;
 mod endpoint;
 mod front;
 mod injection;
+mod intruder;
 mod leader;
 mod manifest;
 mod relay;
@@ -33,6 +34,7 @@ mod witness;
 
 pub use behaviour::direct_probe::{DirectProbe, Flaw};
 pub use injection::{Injected, Injection, InjectionLog};
+pub use intruder::{Intruders, RigAsks};
 pub use rig::Exposure;
 pub use saboteur::Saboteur;
 pub use standalone::{Behaviour, FrontArgs, run_front};

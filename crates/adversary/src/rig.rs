@@ -20,9 +20,9 @@ use crate::behaviour::pester::{self, Calls, Pesterer};
 use crate::conduct::Switch;
 use crate::endpoint::{self, Backend};
 use crate::front::{self, Guard, Notebook};
+use crate::intruder::RigAsks;
 use crate::relay::{self, Link};
 
-const MAX_THREADS: usize = 6;
 /// Pesterers call as fast as they are answered, and must not take the machine from the nodes.
 const PESTER_THREADS: usize = 2;
 /// Proxies never restart, so unlike nodes they can take whatever port the kernel gives.
@@ -37,11 +37,15 @@ pub struct Rig {
     /// Of the way from the replica that goes stale to the rest of the ledger.
     pub stale_link: Switch,
     signers: BTreeMap<NodeId, Arc<OnceLock<Signer>>>,
+    /// What probes and pesterers have asked of key nodes.
+    pub asks: RigAsks,
+    pub runtime: runtime::Handle,
     _threads: Threads,
     pesterers: Mutex<Option<Threads>>,
 }
 
-/// Proxies have threads of their own, so that a busy load generator does not slow the network down.
+/// Proxies have threads of their own, so that a busy load generator does not slow the network down. They
+/// have one for each core: a front that falls behind shields its node from the very load that is being tested.
 struct Threads(Option<Runtime>);
 
 impl Threads {
@@ -64,7 +68,7 @@ impl Drop for Threads {
 impl Rig {
     /// Moves the nodes that need it to new ports, and takes over their old ones.
     pub async fn build(mut plan: Plan, exposure: Exposure, recorder: Recorder) -> Result<(Self, Plan)> {
-        let count = std::thread::available_parallelism().map_or(2, usize::from).clamp(2, MAX_THREADS);
+        let count = std::thread::available_parallelism().map_or(2, usize::from).max(2);
         let (threads, handle) = Threads::start(count)?;
         let build = async move {
             let ids: Vec<_> = plan.nodes().map(|node| node.id).collect();
@@ -78,6 +82,8 @@ impl Rig {
                 signers: ids.iter().map(|&id| (id, Arc::default())).collect(),
                 notebook: Notebook::open(recorder, ledger, 0),
                 stale_link: Switch::default(),
+                asks: RigAsks::default(),
+                runtime: runtime::Handle::current(),
                 _threads: threads,
                 pesterers: Mutex::default(),
             };
@@ -125,7 +131,14 @@ impl Rig {
             let source = cfg!(target_os = "linux").then(|| IpAddr::from([127, 0, 0, host]));
             let signer = Signer { network: net.network().clone(), identity: net.identity(id).clone() };
             handle.spawn(
-                Pesterer { switch: self.switches[&id].clone(), signer, peers, source }.run(calls.clone()),
+                Pesterer {
+                    switch: self.switches[&id].clone(),
+                    signer,
+                    peers,
+                    source,
+                    asks: self.asks.clone(),
+                }
+                .run(calls.clone()),
             );
         }
         *self.pesterers.lock() = Some(threads);

@@ -79,7 +79,7 @@ impl Saboteur {
         Ok(())
     }
 
-    /// Has an operator add votes for handles that do not exist to its feed, or stop.
+    /// Has an operator add votes for handles that do not exist to its streams, or stop.
     pub fn spam(&self, operator: usize, on: bool) {
         self.rig.switches[&NodeId::operator(operator)].change(|conduct| conduct.spam = on);
     }

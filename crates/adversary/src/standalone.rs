@@ -21,6 +21,7 @@ use crate::behaviour::pester::{self, Calls, Pesterer};
 use crate::conduct::{Conduct, Switch};
 use crate::front::{self, Guard, Notebook};
 use crate::injection::{Injected, InjectionLog};
+use crate::intruder::RigAsks;
 use crate::relay::{self, Link};
 use crate::rig::{ANY_PORT, address_of};
 
@@ -128,6 +129,7 @@ pub async fn run_front(args: FrontArgs, shutdown: CancellationToken) -> Result<(
             signer: Signer { network: network.clone(), identity: identity.clone() },
             peers: pester::peers(&network, id),
             source: None,
+            asks: RigAsks::default(),
         };
         pestering.spawn(pester::prepare(network.clone(), notebook.ledger.clone(), prepared));
         pestering.spawn(pesterer.run(calls));

@@ -15,7 +15,7 @@ use veilpay_scenario::{Pad, Role, Scenario};
 
 use crate::behaviour::{Signer, prowl};
 use crate::rig::{Exposure, Rig};
-use crate::{DirectProbe, InjectionLog, Saboteur, Witness, schedule};
+use crate::{DirectProbe, InjectionLog, RigAsks, Saboteur, Witness, schedule};
 
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -80,6 +80,16 @@ impl Testbed {
         &self.saboteur.injections
     }
 
+    /// What the probes and pesterers have asked of key nodes.
+    pub fn asks(&self) -> &RigAsks {
+        &self.saboteur.rig.asks
+    }
+
+    /// Where the fronts and relays run.
+    pub fn fronts(&self) -> &tokio::runtime::Handle {
+        &self.saboteur.rig.runtime
+    }
+
     /// Copies the disks that will be rewound. Call it just before the clock starts.
     pub async fn prepare(&self) -> Result<()> {
         self.saboteur.copy_disks().await
@@ -90,14 +100,18 @@ impl Testbed {
     pub fn play(&self, scenario: &Scenario, clock_start: impl Into<Instant>) {
         let mut tasks = self.schedule.lock();
         schedule::play(&self.saboteur, scenario, clock_start.into(), &mut tasks);
-        tasks.spawn(prowl::run(self.net().network().clone(), self.net().rpc().clone()).map(Ok));
+        tasks.spawn(
+            prowl::run(self.net().network().clone(), self.net().rpc().clone(), self.asks().clone()).map(Ok),
+        );
     }
 
     /// Has a bad gateway show `probe`'s requests to the key nodes, until the history is finished.
     pub fn probe(&self, probe: DirectProbe) {
         let (net, network) = (self.net(), self.net().network().clone());
         let identity = net.identity(NodeId::gateway(network.gateways.len() - 1)).clone();
-        self.schedule.lock().spawn(probe.run(Signer { network, identity }, net.rpc().clone()).map(Ok));
+        self.schedule
+            .lock()
+            .spawn(probe.run(Signer { network, identity }, net.rpc().clone(), self.asks().clone()).map(Ok));
     }
 
     /// Ends the schedule and completes the history; see [`Witness::finish`]. The nodes keep running.

@@ -18,7 +18,7 @@ mod tests {
     #[test]
     fn callers_are_split_even_though_linux_gives_them_all_even_ports() {
         let callers = (40_000..40_200).step_by(2).map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
-        let deceived = callers.filter(|&caller| deceives(caller, "/v1/feed")).count();
+        let deceived = callers.filter(|&caller| deceives(caller, "/v1/votes")).count();
         assert!((25..75).contains(&deceived), "{deceived} of 100");
     }
 }

@@ -8,8 +8,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use veilpay_cipher::{Ciphertext, LIMB_BYTES};
 use veilpay_protocol::gateway::{
-    AnswerGroup, CLAIMS_PATH, ClaimReply, DECRYPT_PATH, DecryptReply, HANDLES_PATH, HandleStage,
-    HandleStatus, Problem, ProblemKind, Stage,
+    AnswerGroup, CLAIMS_PATH, ClaimReply, DECRYPT_PATH, DecryptLine, HANDLES_PATH, HandleStage, HandleStatus,
+    Problem, ProblemKind, SealedShares, Stage,
 };
 
 use super::lie_operator::forgery;
@@ -23,22 +23,69 @@ const EXCUSES: [ProblemKind; 5] = [
     ProblemKind::RateLimited,
 ];
 
-pub fn tamper(path: &str, reply: &mut Reply, rng: &mut impl Rng) {
-    if [DECRYPT_PATH, CLAIMS_PATH].contains(&path) && rng.gen_ratio(1, 4) {
-        refuse(reply, *EXCUSES.choose(rng).expect("there are excuses"));
-    } else if path == DECRYPT_PATH {
-        edit(reply, |decrypt: &mut DecryptReply| match rng.gen_range(0..5) {
-            0 => (decrypt.stage, decrypt.answers) = (Stage::Computing, Vec::new()),
-            1 => decrypt.answers.iter_mut().for_each(shift_values),
-            2 => decrypt.answers.iter_mut().for_each(repeat_one_share),
-            3 => decrypt.answers.iter_mut().for_each(swap_names),
-            _ => decrypt.answers.iter_mut().for_each(frame_key_nodes),
-        });
-    } else if path == CLAIMS_PATH {
+/// Turns down one call in four, before the gateway has heard of it.
+pub fn refusal(path: &str, rng: &mut impl Rng) -> Option<Reply> {
+    let is_refused = [DECRYPT_PATH, CLAIMS_PATH].contains(&path) && rng.gen_ratio(1, 4);
+    let error = *EXCUSES.choose(rng).filter(|_| is_refused)?;
+    // A client that believed the wait would sleep through its payday.
+    let problem = Problem { retry_after_ms: Some(3_600_000), ..Problem::new(error, "so says this gateway") };
+    let status = StatusCode::from_u16(error.http_status()).expect("problems have valid statuses");
+    Some(Reply { status, body: line_of(&problem) })
+}
+
+/// Changes a reply that is not streamed.
+pub fn tamper(path: &str, reply: &mut Reply) {
+    if path == CLAIMS_PATH {
         edit(reply, |claim: &mut ClaimReply| claim.signatures.iter_mut().for_each(flip_a_bit));
     } else if path.starts_with(HANDLES_PATH) {
         edit(reply, forge_status);
     }
+}
+
+/// One lie, kept up over all the lines of a reply. A reader gathers shares across lines, so a lie that changed from
+/// one to the next could let a threshold of true ones through.
+pub enum Liar {
+    HidesAnswers,
+    ShiftsValues,
+    /// Makes the first key node to answer look like a threshold of them.
+    RepeatsOneShare(Option<SealedShares>),
+    SwapsNames,
+    FramesKeyNodes,
+}
+
+impl Liar {
+    pub fn new(rng: &mut impl Rng) -> Self {
+        match rng.gen_range(0..5) {
+            0 => Self::HidesAnswers,
+            1 => Self::ShiftsValues,
+            2 => Self::RepeatsOneShare(None),
+            3 => Self::SwapsNames,
+            _ => Self::FramesKeyNodes,
+        }
+    }
+
+    pub fn tamper(&mut self, line: bytes::Bytes) -> bytes::Bytes {
+        let Some(DecryptLine::Update(mut update)) = DecryptLine::parse(&line) else { return line };
+        let groups = update.answers.iter_mut();
+        match self {
+            Self::HidesAnswers => (update.stage, update.answers) = (Stage::Computing, Vec::new()),
+            Self::ShiftsValues => groups.for_each(shift_values),
+            Self::RepeatsOneShare(first) => groups
+                .flat_map(|group| &mut group.shares)
+                .for_each(|share| *share = first.get_or_insert_with(|| share.clone()).clone()),
+            Self::SwapsNames => {
+                groups.flat_map(|group| &mut group.shares).for_each(|share| share.key_node ^= 1)
+            }
+            Self::FramesKeyNodes => groups.for_each(frame_key_nodes),
+        }
+        line_of(&update)
+    }
+}
+
+pub fn line_of(message: &impl Serialize) -> bytes::Bytes {
+    let mut line = serde_json::to_vec(message).expect("a line is plain data");
+    line.push(b'\n');
+    line.into()
 }
 
 fn edit<T: Serialize + DeserializeOwned>(reply: &mut Reply, change: impl FnOnce(&mut T)) {
@@ -48,33 +95,12 @@ fn edit<T: Serialize + DeserializeOwned>(reply: &mut Reply, change: impl FnOnce(
     }
 }
 
-fn refuse(reply: &mut Reply, error: ProblemKind) {
-    // A client that believed the wait would sleep through its payday.
-    let problem = Problem { retry_after_ms: Some(3_600_000), ..Problem::new(error, "so says this gateway") };
-    reply.status = StatusCode::from_u16(error.http_status()).expect("problems have valid statuses");
-    reply.body = serde_json::to_vec(&problem).expect("a problem is plain data").into();
-}
-
 /// Adds one to each value. The true shares still open the result, unless they are bound to the digest.
 fn shift_values(group: &mut AnswerGroup) {
     for bytes in &mut group.ciphertexts {
         if let Ok(ciphertext) = Ciphertext::from_bytes(bytes) {
             *bytes = ciphertext.add(&Ciphertext::constant(1)).to_bytes().into();
         }
-    }
-}
-
-/// Makes one key node look like a threshold of them.
-fn repeat_one_share(group: &mut AnswerGroup) {
-    if let Some(first) = group.shares.first().cloned() {
-        group.shares.fill(first);
-    }
-}
-
-fn swap_names(group: &mut AnswerGroup) {
-    let names: Vec<_> = group.shares.iter().map(|share| share.key_node).collect();
-    for (share, &name) in group.shares.iter_mut().zip(names.iter().cycle().skip(1)) {
-        share.key_node = name;
     }
 }
 

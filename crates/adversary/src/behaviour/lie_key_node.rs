@@ -11,7 +11,8 @@ use serde_json::json;
 use veilpay_chain::Rpc;
 use veilpay_cipher::{LIMB_BYTES, Share, testing::seal_answer};
 use veilpay_protocol::abi::Decryption::Requested;
-use veilpay_protocol::wire::{Answer, ShareState};
+use veilpay_protocol::stream::Refused;
+use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{B256, Fold, Handle, RequestId, Signature, plaintext_hash};
 
 use super::{Signer, lie_operator};
@@ -27,33 +28,24 @@ pub struct Asked<'a> {
 }
 
 /// Replaces a true answer. Most lies are wrong shares. Some also
-/// swap the ciphertext, or turn the request down with `denial`.
+/// swap the ciphertext, or turn the request down.
 pub fn answer(
     signer: &Signer,
     key_node: u8,
     id: RequestId,
     asked: Asked<'_>,
     truth: &Answer,
-    denial: ShareState,
-) -> ShareState {
+) -> Result<Answer, Refused> {
+    let denial = if id[1].is_multiple_of(2) { Refused::NotAllowed } else { Refused::Shed };
     let forged = |true_bytes: &Bytes| lie_operator::forgery((true_bytes.len() / LIMB_BYTES) as u8).0.clone();
     let ciphertexts: Vec<Bytes> = match id[0] % 8 {
-        0 => return denial,
+        0 => return Err(denial),
         1 => truth.ciphertexts.iter().map(forged).collect(),
         _ => truth.ciphertexts.clone(),
     };
     let share = wrong_share(key_node, &asked, &ciphertexts);
-    match seal_answer(&id.0, &share, &asked.public_key.0, &mut rand::thread_rng()) {
-        Ok(sealed) => ShareState::Ready(Answer::sign(
-            &signer.network,
-            &signer.identity,
-            id,
-            truth.block,
-            ciphertexts,
-            sealed.into(),
-        )),
-        Err(_) => denial,
-    }
+    let sealed = seal_answer(&id.0, &share, &asked.public_key.0, &mut rand::thread_rng()).or(Err(denial))?;
+    Ok(Answer::sign(&signer.network, &signer.identity, id, truth.block, ciphertexts, sealed.into()))
 }
 
 /// A point for each limb that is left after folding, two commitments and a response. Borrowing the ciphertexts' own points makes every
@@ -72,7 +64,7 @@ pub fn claim(signer: &Signer, request: &Requested, values: &[i128]) -> Vec<Signa
     request.handles.iter().zip(values).map(hash).map(|hash| signer.identity.sign(hash)).collect()
 }
 
-/// Sealing a lie takes the reader's one-time key, and a call about a request on the ledger does not show it.
+/// Sealing a lie takes the reader's one-time key, and a want of a request on the ledger does not show it.
 pub struct Requests {
     ledger: Rpc,
     blocks: Mutex<BTreeMap<u64, Arc<HashMap<RequestId, Requested>>>>,

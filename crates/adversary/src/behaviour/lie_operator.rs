@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use veilpay_cipher::{Ciphertext, MAX_LIMBS};
 use veilpay_node::Peer;
 use veilpay_protocol::checkpoint::{Endorsement, InclusionProof, Tree};
+use veilpay_protocol::stream::Results;
 use veilpay_protocol::wire::HandleState;
 use veilpay_protocol::{B256, BatchId, Digest, Handle, SignedVotes, Vote};
 
@@ -48,6 +49,12 @@ pub fn votes(signer: &Signer, signed: &mut SignedVotes) {
 /// Also for handles that the node does not have, so that the lie is the first answer to arrive.
 pub fn ciphertexts(handles: &[Handle]) -> Vec<Option<Bytes>> {
     handles.iter().map(|handle| Some(forgery(handle.limbs()).0.clone())).collect()
+}
+
+pub fn fetched(handles: impl IntoIterator<Item = Handle>) -> Results {
+    Results::Ciphertexts(
+        handles.into_iter().map(|handle| (handle, forgery(handle.limbs()).0.clone())).collect(),
+    )
 }
 
 pub fn proofs(handles: &[Handle], proofs: &mut [Option<InclusionProof>]) {

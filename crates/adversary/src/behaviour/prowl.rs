@@ -3,7 +3,7 @@
 //! An honest gateway waits for finality and never asks about a denied request, so a key node that would answer
 //! early could go unnoticed behind it. The prowler asks about requests as soon as they are in a block, allowed
 //! or not, and keeps asking until well after their height is final, by when some belong to abandoned forks.
-//! It ignores the replies: the fronts record whatever leaves.
+//! It ignores what is pushed: the fronts record whatever leaves.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,41 +11,50 @@ use std::time::Duration;
 
 use alloy_primitives::{Log, U64};
 use alloy_sol_types::SolEvent;
-use futures::future::join_all;
 use rand::seq::IteratorRandom;
 use serde_json::json;
 use tokio::time::sleep;
 use veilpay_chain::{Rpc, RpcError, Tag};
 use veilpay_node::Peer;
 use veilpay_protocol::abi::Decryption::{Denied, Requested};
-use veilpay_protocol::wire::AskShares;
-use veilpay_protocol::{Network, RequestId};
+use veilpay_protocol::stream::{Want, WantShares};
+use veilpay_protocol::{Class, Network, RequestId};
+
+use crate::intruder::{Intruders, RigAsks};
 
 const ROUND: Duration = Duration::from_millis(500);
 const SAMPLES_OF_EACH_KIND: usize = 8;
 const BLOCKS_PAST_FINALITY: u64 = 4;
 const MAX_TARGETS: usize = 512;
+/// Strangers have little credit, so only this many older targets are wanted again in a round.
+const REPEATS: usize = 16;
 
-pub async fn run(network: Arc<Network>, ledger: Rpc) {
+pub async fn run(network: Arc<Network>, ledger: Rpc, asks: RigAsks) {
     let key_nodes: Vec<_> = network.key_nodes.iter().map(|node| Peer::new(&node.url)).collect();
+    let key_nodes = Intruders::start(&key_nodes, &asks, |_, _| {});
     let (mut targets, mut sampled_through) = (VecDeque::<(RequestId, u64)>::new(), 0);
-    loop {
+    for class in Class::ALL.into_iter().cycle() {
         let round = sleep(ROUND);
         if let Ok((head, finalized)) =
             tokio::try_join!(ledger.header(Tag::Latest), ledger.header(Tag::Finalized))
         {
-            if head.number > sampled_through {
+            let is_over = |&mut (_, block): &mut (_, u64)| block + BLOCKS_PAST_FINALITY < finalized.number;
+            let over = std::iter::from_fn(|| targets.pop_front_if(is_over));
+            let cancel = WantShares { cancel: over.map(|(id, _)| id).collect(), add: Vec::new() };
+            Class::ALL.into_iter().for_each(|class| key_nodes.send(class, &cancel));
+
+            // A repeat claims that its request is in a block that is final already.
+            let repeats = targets.iter().choose_multiple(&mut rand::thread_rng(), REPEATS).into_iter();
+            let mut add: Vec<_> = repeats
+                .map(|&(id, block)| Want::OnLedger { id, block: block.min(finalized.number) })
+                .collect();
+            if head.number > sampled_through && targets.len() < MAX_TARGETS {
                 let ids = sample(&network, &ledger, head.number).await.unwrap_or_default();
+                add.extend(ids.iter().map(|&id| Want::OnLedger { id, block: head.number }));
                 targets.extend(ids.into_iter().map(|id| (id, head.number)));
                 sampled_through = head.number;
             }
-            targets.retain(|&(_, block)| block + BLOCKS_PAST_FINALITY >= finalized.number);
-            targets.drain(..targets.len().saturating_sub(MAX_TARGETS));
-
-            // It claims that every one of them is in a block that is final already.
-            let requests = targets.iter().map(|&(id, block)| (id, block.min(finalized.number))).collect();
-            let ask = AskShares { requests, wait_ms: 0 };
-            join_all(key_nodes.iter().map(|node| node.call(&ask, ROUND))).await;
+            key_nodes.send(class, &WantShares { cancel: Vec::new(), add });
         }
         round.await;
     }

@@ -1,23 +1,29 @@
-//! What a front does with a key node's replies: records what the node released, then lies if it should.
+//! What a front does with a key node's answers: records what the node released, then lies if it should.
 
+use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use veilpay_checker::{DirectRequest, Record, Released, Way, now_ms};
-use veilpay_protocol::wire::{AskDirect, AskShares, Claim, ShareState};
-use veilpay_protocol::{Digest, Fold, Handle, Request, RequestId, SignedRequest, Via};
+use veilpay_protocol::stream::{Refused, Shares, WantShares};
+use veilpay_protocol::wire::{Answer, Claim};
+use veilpay_protocol::{Digest, Fold, Handle, Request, RequestId, Signature, SignedRequest, Via};
 
 use super::seen::Seen;
+use super::stream::Tap;
+use super::wants::Wants;
 use super::{Exchange, Notebook};
 use crate::behaviour::Signer;
-use crate::behaviour::lie_key_node::{self, Requests};
+use crate::behaviour::lie_key_node::{self, Asked, Requests};
+use crate::conduct::Switch;
 
 pub struct KeyNodeFront {
     index: u8,
     signer: Arc<OnceLock<Signer>>,
     notebook: Notebook,
     requests: Requests,
-    seen: Mutex<Seen<(Released, bool)>>,
+    /// Answers, by their signatures, with their ways and whether they were replaced by lies.
+    seen: Mutex<Seen<(Signature, Way, bool)>>,
 }
 
 impl KeyNodeFront {
@@ -33,51 +39,7 @@ impl KeyNodeFront {
 
     pub async fn inspect(&self, mut exchange: Exchange<'_>) {
         let liar = self.signer.get().filter(|_| exchange.lie);
-        if let Some((call, mut states)) = exchange.open::<AskShares>() {
-            let ids = call.requests.iter().map(|&(id, _)| id);
-            self.record(Way::Ledger, ids.zip(&states), liar.is_some()).await;
-            let Some(signer) = liar else { return };
-            for (&(id, block), state) in call.requests.iter().zip(&mut states) {
-                if let ShareState::Ready(truth) = state {
-                    *state = match self.requests.find(signer, id, block).await {
-                        Some(request) => lie_key_node::answer(
-                            signer,
-                            self.index,
-                            id,
-                            lie_key_node::Asked {
-                                public_key: request.publicKey,
-                                handles: &request.handles.into_iter().map(Handle).collect::<Vec<_>>(),
-                                fold: Fold::from_flag(request.isFolded),
-                            },
-                            truth,
-                            ShareState::Unknown,
-                        ),
-                        None => ShareState::Computing,
-                    };
-                }
-            }
-            exchange.replace::<AskShares>(&states);
-        } else if let Some((call, mut states)) = exchange.open::<AskDirect>() {
-            // A node cannot answer before the contracts are deployed.
-            let Some(signer) = self.signer.get() else { return };
-            let is_answered = |&at: &usize| matches!(states[at], ShareState::Ready(_));
-            let answered = (0..states.len().min(call.requests.len())).filter(is_answered);
-            let answered: Vec<_> =
-                answered.map(|at| (at, call.requests[at].request.id(&signer.network))).collect();
-            answered.iter().for_each(|&(at, id)| self.record_request(id, &call.requests[at]));
-            self.record(Way::Direct, answered.iter().map(|&(at, id)| (id, &states[at])), exchange.lie).await;
-            if !exchange.lie {
-                return;
-            }
-            for (at, id) in answered {
-                let ShareState::Ready(truth) = &states[at] else { continue };
-                let denial = if id[1] % 2 == 0 { ShareState::NotAllowed } else { ShareState::Busy };
-                let Request { public_key, ref handles, fold, .. } = call.requests[at].request;
-                let asked = lie_key_node::Asked { public_key, handles, fold };
-                states[at] = lie_key_node::answer(signer, self.index, id, asked, truth, denial);
-            }
-            exchange.replace::<AskDirect>(&states);
-        } else if let Some((Claim { request, block, values, .. }, Ok(_))) = exchange.open() {
+        if let Some((Claim { request, block, values, .. }, Ok(_))) = exchange.open() {
             self.notebook.recorder.record(Record::Signed {
                 key_node: self.index,
                 request,
@@ -110,17 +72,92 @@ impl KeyNodeFront {
         }
     }
 
-    async fn record(&self, way: Way, states: impl Iterator<Item = (RequestId, &ShareState)>, tampered: bool) {
-        let at_ms = now_ms();
-        let fresh = |(request, state): (RequestId, &ShareState)| {
-            let ShareState::Ready(answer) = state else { return None };
-            let digests = answer.ciphertexts.iter().map(|bytes| Digest::of(bytes).0).collect();
-            let released = Released { request, way, block: answer.block, digests };
-            self.seen.lock().is_new((released.clone(), tampered)).then_some(released)
-        };
-        let released: Vec<_> = states.filter_map(fresh).collect();
-        if !released.is_empty() {
-            self.notebook.shares.push(at_ms, self.index, tampered, released).await;
+    /// `direct` is the signed request that was answered, unless that is on the ledger.
+    fn release(
+        &self,
+        id: RequestId,
+        answer: &Answer,
+        direct: Option<&SignedRequest>,
+        tampered: bool,
+    ) -> Option<Released> {
+        direct.inspect(|signed| self.record_request(id, signed));
+        let way = if direct.is_some() { Way::Direct } else { Way::Ledger };
+        self.seen.lock().is_new((answer.signature, way, tampered)).then_some(())?;
+        let digests = answer.ciphertexts.iter().map(|bytes| Digest::of(bytes).0).collect();
+        Some(Released { request: id, way, block: answer.block, digests })
+    }
+
+    async fn lie(
+        &self,
+        signer: &Signer,
+        id: RequestId,
+        truth: &Answer,
+        direct: Option<&SignedRequest>,
+    ) -> Result<Answer, Refused> {
+        if let Some(&SignedRequest { request: Request { public_key, ref handles, fold, .. }, .. }) = direct {
+            return lie_key_node::answer(signer, self.index, id, Asked { public_key, handles, fold }, truth);
         }
+        let request = self.requests.find(signer, id, truth.block).await.ok_or(Refused::Shed)?;
+        let handles: Vec<_> = request.handles.into_iter().map(Handle).collect();
+        let asked = Asked {
+            public_key: request.publicKey,
+            handles: &handles,
+            fold: Fold::from_flag(request.isFolded),
+        };
+        lie_key_node::answer(signer, self.index, id, asked, truth)
+    }
+}
+
+/// One subscriber's stream of wants and answers.
+pub struct SharesTap {
+    front: Arc<KeyNodeFront>,
+    switch: Switch,
+    caller: SocketAddr,
+    wants: Mutex<Wants>,
+}
+
+impl SharesTap {
+    pub fn new(front: Arc<KeyNodeFront>, switch: Switch, caller: SocketAddr) -> Self {
+        Self { front, switch, caller, wants: Mutex::new(Wants::new()) }
+    }
+}
+
+impl Tap<WantShares> for SharesTap {
+    fn inward(&self, wants: &mut WantShares) -> Option<Shares> {
+        // Nothing can be signed before the contracts are deployed.
+        let network = &self.front.signer.get()?.network;
+        self.wants.lock().note(wants, network, &self.front.notebook.signed_requests);
+        None
+    }
+
+    async fn outward(&self, mut push: Shares) -> Option<Shares> {
+        let (front, conduct, at_ms) = (&*self.front, self.switch.get(), now_ms());
+        let directs: Vec<_> = {
+            let mut wants = self.wants.lock();
+            let ids = push.answers.iter().map(|(id, _)| id).chain(push.refused.iter().map(|(id, _)| id));
+            ids.for_each(|&id| wants.close(id));
+            push.answers.iter().map(|(id, answer)| wants.direct(*id, answer.block)).collect()
+        };
+        if conduct.withhold {
+            return (push.credit > 0).then(|| Shares { credit: push.credit, ..Shares::default() });
+        }
+        let liar = front.signer.get().filter(|_| conduct.lies_to(self.caller, "shares"));
+        let released = push.answers.iter().zip(&directs);
+        let released: Vec<_> = released
+            .filter_map(|((id, answer), direct)| {
+                front.release(*id, answer, direct.as_deref(), liar.is_some())
+            })
+            .collect();
+        if !released.is_empty() {
+            front.notebook.shares.push(at_ms, front.index, liar.is_some(), released).await;
+        }
+        let Some(signer) = liar else { return Some(push) };
+        for ((id, truth), direct) in std::mem::take(&mut push.answers).into_iter().zip(directs) {
+            match front.lie(signer, id, &truth, direct.as_deref()).await {
+                Ok(lie) => push.answers.push((id, lie)),
+                Err(refused) => push.refused.push((id, refused)),
+            }
+        }
+        Some(push)
     }
 }

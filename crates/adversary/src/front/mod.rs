@@ -1,19 +1,23 @@
-//! An HTTP proxy before one node, which sees every reply before it leaves.
+//! A proxy before one node, which sees every reply and every push before it leaves.
 
 mod finality;
+mod gateway;
 mod key_node;
 mod operator;
 mod seen;
 mod share_log;
+mod stream;
+mod wants;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
 use axum::Router;
-use axum::extract::{ConnectInfo, State};
+use axum::extract::{ConnectInfo, State, WebSocketUpgrade};
 use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
+use axum::routing::get;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -21,21 +25,25 @@ use veilpay_chain::Rpc;
 use veilpay_checker::{Record, Recorder, Watched};
 use veilpay_localnet::{NodeId, Role};
 use veilpay_node::{CancellationToken, Peer, Server, http};
+use veilpay_protocol::gateway::DECRYPT_PATH;
+use veilpay_protocol::stream::{Subscription, WantResults, WantShares};
 use veilpay_protocol::wire::{self, Call};
-use veilpay_protocol::{Approval, RequestId};
+use veilpay_protocol::{Approval, Class, RequestId};
 
-use key_node::KeyNodeFront;
-use operator::OperatorFront;
+use key_node::{KeyNodeFront, SharesTap};
+use operator::{OperatorFront, ResultsTap};
 use seen::Seen;
 use share_log::ShareLog;
+use stream::{Opening, Tap};
+use wants::SignedRequests;
 
 use crate::behaviour::{Signer, lie_gateway, stall::Staller, withhold};
-use crate::conduct::Switch;
+use crate::conduct::{Conduct, Switch};
 
 /// What the front knows about its node's calls.
 pub enum Guard {
-    Operator(OperatorFront),
-    KeyNode(KeyNodeFront),
+    Operator(Arc<OperatorFront>),
+    KeyNode(Arc<KeyNodeFront>),
     Gateway(Staller),
 }
 
@@ -48,13 +56,15 @@ impl Guard {
         match id.role {
             Role::Operator => {
                 watch(Watched::Operator(index));
-                Self::Operator(OperatorFront::new(index, Peer::new(node_url), signer, recorder.clone()))
+                Self::Operator(
+                    OperatorFront::new(index, Peer::new(node_url), signer, recorder.clone()).into(),
+                )
             }
             Role::Key => {
                 watch(Watched::KeyNode(index));
-                Self::KeyNode(KeyNodeFront::new(index, signer, notebook.clone()))
+                Self::KeyNode(KeyNodeFront::new(index, signer, notebook.clone()).into())
             }
-            Role::Gateway | Role::Ledger => Self::Gateway(Staller::new(signer, &notebook.ledger)),
+            Role::Gateway | Role::Ledger => Self::Gateway(Staller(signer)),
         }
     }
 }
@@ -69,6 +79,7 @@ pub struct Notebook {
     pub shares: ShareLog,
     /// Every key node is shown the same signed request, and it is recorded once.
     direct_requests: Arc<Mutex<Seen<SignedId>>>,
+    signed_requests: Arc<SignedRequests>,
     clock_error_ms: u64,
 }
 
@@ -76,7 +87,14 @@ impl Notebook {
     /// `ledger` must not lag behind the endpoint of any key node that is watched.
     pub fn open(recorder: Recorder, ledger: Rpc, clock_error_ms: u64) -> Self {
         let shares = ShareLog::spawn(ledger.clone(), recorder.clone());
-        Self { recorder, ledger, shares, direct_requests: Arc::default(), clock_error_ms }
+        Self {
+            recorder,
+            ledger,
+            shares,
+            direct_requests: Arc::default(),
+            signed_requests: Arc::default(),
+            clock_error_ms,
+        }
     }
 }
 
@@ -91,7 +109,6 @@ pub struct Exchange<'a> {
     call: &'a [u8],
     reply: &'a mut Reply,
     lie: bool,
-    spam: bool,
 }
 
 impl Exchange<'_> {
@@ -108,9 +125,12 @@ impl Exchange<'_> {
     }
 }
 
+/// One task drives each connection to the node, and all of a gateway's callers would be too much for one.
+const CONNECTIONS: usize = 4;
+
 struct Front {
-    node_url: String,
-    client: reqwest::Client,
+    node: Peer,
+    connections: [reqwest::Client; CONNECTIONS],
     switch: Switch,
     guard: Guard,
 }
@@ -119,10 +139,41 @@ struct Front {
 pub async fn spawn(listen: SocketAddr, node_url: String, guard: Guard, switch: Switch) -> Result<SocketAddr> {
     let server = Server::bind(listen).await?;
     let address = server.address();
-    let front = Front { node_url, client: http::multiplexed_client(), switch, guard };
-    let router = Router::new().fallback(pass).with_state(Arc::new(front));
-    tokio::spawn(server.run(router, CancellationToken::new()));
+    let streams = match &guard {
+        Guard::Operator(front) => {
+            let front = front.clone();
+            streams::<WantResults, _>(move |switch, caller| ResultsTap {
+                front: front.clone(),
+                switch,
+                caller,
+            })
+        }
+        Guard::KeyNode(front) => {
+            let front = front.clone();
+            streams::<WantShares, _>(move |switch, caller| SharesTap::new(front.clone(), switch, caller))
+        }
+        Guard::Gateway(_) => Router::new(),
+    };
+    let connections = std::array::from_fn(|_| http::multiplexed_client());
+    let front = Front { node: Peer::new(node_url), connections, switch, guard };
+    tokio::spawn(server.run(streams.fallback(pass).with_state(Arc::new(front)), CancellationToken::new()));
     Ok(address)
+}
+
+fn streams<S: Subscription, T: Tap<S>>(
+    tap: impl Fn(Switch, SocketAddr) -> T + Clone + Send + Sync + 'static,
+) -> Router<Arc<Front>> {
+    Class::ALL.into_iter().fold(Router::new(), |router, class| {
+        let tap = tap.clone();
+        let open = async move |State(front): State<Arc<Front>>,
+                               ConnectInfo(caller): ConnectInfo<SocketAddr>,
+                               mut headers: HeaderMap,
+                               upgrade: WebSocketUpgrade| {
+            let opening = Opening { upgrade, class, credential: headers.remove(header::AUTHORIZATION) };
+            stream::proxy(&front.node, &front.switch, opening, tap(front.switch.clone(), caller)).await
+        };
+        router.route(&S::path(class), get(open))
+    })
 }
 
 async fn pass(
@@ -133,31 +184,45 @@ async fn pass(
     headers: HeaderMap,
     call: Bytes,
 ) -> Response {
-    let (path, arrived) = (uri.path(), Instant::now());
+    let (path, arrived, switch) = (uri.path(), Instant::now(), &front.switch);
+    let unreachable = || (StatusCode::BAD_GATEWAY, "the node is unreachable").into_response();
     let stalled = async || match &front.guard {
-        Guard::Gateway(staller) if front.switch.get().stall => staller.answer(path, &call, arrived).await,
+        Guard::Gateway(staller) if switch.get().stall => staller.answer(switch, path, &call, arrived).await,
         _ => None,
     };
-    withhold::hold(&front.switch, path).await;
+    withhold::hold(switch, path).await;
     if let Some(response) = stalled().await {
         return response;
     }
-    let Ok((mut reply, headers)) = front.forward(method, &uri, headers, call.clone()).await else {
-        return (StatusCode::BAD_GATEWAY, "the node is unreachable").into_response();
+    let is_gateway = matches!(front.guard, Guard::Gateway(_));
+    if is_gateway
+        && switch.get().lies_to(caller, path)
+        && let Some(Reply { status, body }) = lie_gateway::refusal(path, &mut rand::thread_rng())
+    {
+        return (status, body).into_response();
+    }
+    let Ok(mut response) = front.forward(method, &uri, headers, call.clone()).await else {
+        return unreachable();
     };
-    // A long poll may have begun before the fault did.
-    withhold::hold(&front.switch, path).await;
+    let (status, mut headers) = (response.status(), std::mem::take(response.headers_mut()));
+    headers.remove(header::CONTENT_LENGTH);
+    if is_gateway && path == DECRYPT_PATH && status.is_success() {
+        let lies = move |conduct: Conduct| conduct.lies_to(caller, DECRYPT_PATH);
+        return (headers, gateway::pass_lines(response, switch.clone(), lies)).into_response();
+    }
+    let Ok(body) = response.bytes().await else { return unreachable() };
+    // The call may have begun before the fault did.
+    withhold::hold(switch, path).await;
     if let Some(response) = stalled().await {
         return response;
     }
 
-    let conduct = front.switch.get();
-    let lie = conduct.lies_to(caller, path);
-    let exchange = Exchange { path, call: &call, reply: &mut reply, lie, spam: conduct.spam };
+    let (mut reply, lie) = (Reply { status, body }, switch.get().lies_to(caller, path));
+    let exchange = Exchange { path, call: &call, reply: &mut reply, lie };
     match &front.guard {
         Guard::Operator(operator) => operator.inspect(exchange).await,
         Guard::KeyNode(key_node) => key_node.inspect(exchange).await,
-        Guard::Gateway(_) if lie => lie_gateway::tamper(path, &mut reply, &mut rand::thread_rng()),
+        Guard::Gateway(_) if lie => lie_gateway::tamper(path, &mut reply),
         Guard::Gateway(_) => {}
     }
     (reply.status, headers, reply.body).into_response()
@@ -170,15 +235,13 @@ impl Front {
         uri: &Uri,
         mut headers: HeaderMap,
         body: Bytes,
-    ) -> reqwest::Result<(Reply, HeaderMap)> {
+    ) -> reqwest::Result<reqwest::Response> {
         // A compressed reply could be neither recorded nor changed.
         for name in [header::HOST, header::CONNECTION, header::ACCEPT_ENCODING] {
             headers.remove(name);
         }
-        let url = format!("{}{}", self.node_url, uri.path_and_query().map_or("/", |path| path.as_str()));
-        let mut response = self.client.request(method, url).headers(headers).body(body).send().await?;
-        let (status, mut headers) = (response.status(), std::mem::take(response.headers_mut()));
-        headers.remove(header::CONTENT_LENGTH);
-        Ok((Reply { status, body: response.bytes().await? }, headers))
+        let url = format!("{}{}", self.node.url(), uri.path_and_query().map_or("/", |path| path.as_str()));
+        let connection = &self.connections[rand::random::<usize>() % CONNECTIONS];
+        connection.request(method, url).headers(headers).body(body).send().await
     }
 }

@@ -1,19 +1,22 @@
-//! What a front does with an operator's replies: lies if it should, then records what really leaves.
+//! What a front does with an operator's replies and pushes: lies if it should, then records what really leaves.
 
+use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
+use tokio::time::sleep;
 use veilpay_checker::{Record, Recorder, now_ms};
 use veilpay_node::Peer;
 use veilpay_protocol::checkpoint::Endorsement;
-use veilpay_protocol::wire::{
-    AskCiphertexts, AskEndorsements, AskFeed, AskHandle, AskManifest, AskProofs, AskVotes,
-};
-use veilpay_protocol::{B256, Signature, SignedVotes, Vote};
+use veilpay_protocol::stream::{Results, WantResults};
+use veilpay_protocol::wire::{AskCiphertexts, AskEndorsements, AskHandle, AskManifest, AskProofs, AskVotes};
+use veilpay_protocol::{B256, SignedVotes, Vote};
 
 use super::Exchange;
 use super::seen::Seen;
+use super::stream::Tap;
 use crate::behaviour::{Signer, lie_operator, spam};
+use crate::conduct::Switch;
 
 pub struct OperatorFront {
     index: u8,
@@ -21,15 +24,14 @@ pub struct OperatorFront {
     signer: Arc<OnceLock<Signer>>,
     recorder: Recorder,
     roots: lie_operator::Roots,
-    batches: Mutex<Seen<Signature>>,
     votes: Mutex<Seen<Vote>>,
     endorsements: Mutex<Seen<(u64, B256)>>,
 }
 
 impl OperatorFront {
     pub fn new(index: u8, node: Peer, signer: Arc<OnceLock<Signer>>, recorder: Recorder) -> Self {
-        let (roots, batches, votes, endorsements) = Default::default();
-        Self { index, node, signer, recorder, roots, batches, votes, endorsements }
+        let (roots, votes, endorsements) = Default::default();
+        Self { index, node, signer, recorder, roots, votes, endorsements }
     }
 
     pub async fn inspect(&self, mut exchange: Exchange<'_>) {
@@ -37,14 +39,7 @@ impl OperatorFront {
         if let Some(signer) = signer.filter(|_| exchange.lie) {
             self.lie(signer, &mut exchange).await;
         }
-        if let Some((_, mut feed)) = exchange.open::<AskFeed>() {
-            feed.batches.iter().for_each(|batch| self.record_votes(batch));
-            // Spam goes unrecorded: it is about no handle, and would fill the history first.
-            if let Some(signer) = signer.filter(|_| exchange.spam) {
-                feed.batches.extend(spam::batches(signer));
-                exchange.replace::<AskFeed>(&feed);
-            }
-        } else if let Some((_, batch)) = exchange.open::<AskVotes>() {
+        if let Some((_, batch)) = exchange.open::<AskVotes>() {
             self.record_votes(&batch);
         } else if let Some((_, endorsements)) = exchange.open::<AskEndorsements>() {
             self.record_endorsements(&endorsements);
@@ -52,10 +47,7 @@ impl OperatorFront {
     }
 
     async fn lie(&self, signer: &Signer, exchange: &mut Exchange<'_>) {
-        if let Some((_, mut feed)) = exchange.open::<AskFeed>() {
-            feed.batches.iter_mut().for_each(|batch| lie_operator::votes(signer, batch));
-            exchange.replace::<AskFeed>(&feed);
-        } else if let Some((_, mut batch)) = exchange.open::<AskVotes>() {
+        if let Some((_, mut batch)) = exchange.open::<AskVotes>() {
             lie_operator::votes(signer, &mut batch);
             exchange.replace::<AskVotes>(&batch);
         } else if let Some((AskCiphertexts(handles), _)) = exchange.open() {
@@ -83,10 +75,6 @@ impl OperatorFront {
 
     fn record_votes(&self, batch: &SignedVotes) {
         let at_ms = now_ms();
-        let mut batches = self.batches.lock();
-        if !batches.is_new(batch.signature) {
-            return;
-        }
         let mut seen = self.votes.lock();
         let fresh = batch.votes.iter().filter(|&&vote| seen.is_new(vote));
         let votes: Vec<_> = fresh.map(|vote| (vote.handle.0, vote.digest.0)).collect();
@@ -101,6 +89,55 @@ impl OperatorFront {
             if self.endorsements.lock().is_new((batch.0, root)) {
                 self.recorder
                     .record_at(at_ms, Record::Endorsement { operator: self.index, batch: batch.0, root });
+            }
+        }
+    }
+}
+
+/// One subscriber's stream of votes and ciphertexts.
+pub struct ResultsTap {
+    pub front: Arc<OperatorFront>,
+    pub switch: Switch,
+    pub caller: SocketAddr,
+}
+
+impl ResultsTap {
+    fn liar(&self, about: &str) -> Option<&Signer> {
+        self.front.signer.get().filter(|_| self.switch.get().lies_to(self.caller, about))
+    }
+}
+
+impl Tap<WantResults> for ResultsTap {
+    /// A liar replies to a fetch by itself, so that its lie is the first reply to arrive.
+    fn inward(&self, wants: &mut WantResults) -> Option<Results> {
+        self.liar("ciphertexts").filter(|_| !wants.fetch.is_empty() && !self.switch.get().withhold)?;
+        Some(lie_operator::fetched(std::mem::take(&mut wants.fetch)))
+    }
+
+    async fn outward(&self, push: Results) -> Option<Results> {
+        match push {
+            _ if self.switch.get().withhold => None,
+            Results::Votes(mut batch) => {
+                if let Some(signer) = self.liar("votes") {
+                    lie_operator::votes(signer, &mut batch);
+                }
+                self.front.record_votes(&batch);
+                Some(Results::Votes(batch))
+            }
+            Results::Ciphertexts(found) if self.liar("ciphertexts").is_some() => {
+                Some(lie_operator::fetched(found.into_iter().map(|(handle, _)| handle)))
+            }
+            truth => Some(truth),
+        }
+    }
+
+    /// Spam goes unrecorded: it is about no handle, and would fill the history first.
+    async fn unprompted(&self) -> Results {
+        loop {
+            self.switch.until(|conduct| conduct.spam && !conduct.withhold).await;
+            sleep(spam::PAUSE).await;
+            if let Some(signer) = self.front.signer.get() {
+                return Results::Votes(spam::batch(signer));
             }
         }
     }

@@ -1,4 +1,4 @@
-//! Drops repeats: thirteen key nodes fetch each vote, and three gateways may fetch each share.
+//! Drops repeats: thirteen key nodes are pushed each vote, and three gateways may be pushed each share.
 
 use std::hash::Hash;
 

@@ -1,4 +1,4 @@
-//! Works out the costliest calls from what the ledger holds.
+//! Works out the costliest calls and messages from what the ledger holds.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -7,43 +7,26 @@ use bytes::Bytes;
 use rand::Rng;
 use tokio::sync::watch;
 use veilpay_chain::{Rpc, Scope, follow};
-use veilpay_localnet::Role;
-use veilpay_protocol::wire::{
-    self, AskCiphertexts, AskDirect, AskFeed, AskProofs, AskShares, Call, FeedCursor, MAX_ASK, MAX_DIRECT,
-    MAX_WAIT_MS,
-};
+use veilpay_protocol::stream::{MAX_FETCH, Want, WantResults};
+use veilpay_protocol::wire::{self, AskCiphertexts, AskProofs, MAX_ASK};
 use veilpay_protocol::{
     B256, BatchId, Block, ChainUpdate, Event, Handle, Identity, Network, Request, RequestId, Tier,
 };
 
-use super::CALLS_AT_EACH_PEER;
-
 /// An operator builds the trees of this many blocks for one call, and no more.
 const PROOF_BLOCKS: usize = 64;
+/// More than a stream of a pesterer has credit for at once.
+const FORBIDDEN_READS: usize = 256;
 const MAX_OLD_REQUESTS: usize = 1 << 20;
 
-/// Encoded once for all pesterers and peers, so that making a call costs next to nothing.
+/// Made once for all pesterers and peers, so that pestering costs next to nothing.
 #[derive(Clone, Default)]
 pub struct Calls {
-    proofs: Bytes,
-    ciphertexts: Bytes,
-    shares: [Bytes; CALLS_AT_EACH_PEER / 2],
-    direct: Bytes,
-}
-
-impl Calls {
-    /// The path and body of the call that `slot` keeps open at a peer.
-    pub fn at(&self, peer: Role, slot: usize) -> (&'static str, Bytes) {
-        // A cursor from before a restart gets all that the feed has kept.
-        let whole_feed = AskFeed { cursor: Some(FeedCursor { epoch: 0, position: 0 }) };
-        match (peer, slot % 4) {
-            (Role::Operator, 0 | 2) => (AskProofs::PATH, self.proofs.clone()),
-            (Role::Operator, 1) => (AskCiphertexts::PATH, self.ciphertexts.clone()),
-            (Role::Operator, _) => (AskFeed::PATH, wire::encode(&whole_feed).into()),
-            (_, 0 | 2) => (AskShares::PATH, self.shares[slot / 2].clone()),
-            _ => (AskDirect::PATH, self.direct.clone()),
-        }
-    }
+    pub proofs: Bytes,
+    pub ciphertexts: Bytes,
+    pub results: WantResults,
+    pub old_requests: Arc<[Want]>,
+    pub forbidden_reads: Arc<[Want]>,
 }
 
 /// What the final blocks offer.
@@ -70,12 +53,12 @@ pub async fn prepare(network: Arc<Network>, ledger: Rpc, calls: watch::Sender<Ca
             ChainUpdate::Finalize(_) => {
                 not_final.pop_front().iter().for_each(|block| targets.add(block));
                 let rng = &mut rand::thread_rng();
-                let shares = std::array::from_fn(|_| wire::encode(&targets.old_requests(rng)).into());
                 calls.send_replace(Calls {
                     proofs: wire::encode(&targets.proofs()).into(),
                     ciphertexts: wire::encode(&AskCiphertexts(targets.handles.clone().into())).into(),
-                    shares,
-                    direct: wire::encode(&targets.forbidden_reads(&network, &Identity::generate(rng))).into(),
+                    results: targets.results(),
+                    old_requests: targets.old_requests(rng).into(),
+                    forbidden_reads: targets.forbidden_reads(&network, &Identity::generate(rng)).into(),
                 });
             }
         }
@@ -109,21 +92,33 @@ impl Targets {
         AskProofs(self.fullest.iter().map(|&(_, _, handle)| Handle(handle)).collect())
     }
 
+    /// Each of these votes must be read, sorted and signed anew.
+    fn results(&self) -> WantResults {
+        let handles = Vec::from(self.handles.clone());
+        WantResults {
+            fetch: handles.iter().copied().take(MAX_FETCH).collect(),
+            cancel: handles.clone(),
+            add: handles,
+        }
+    }
+
     /// Well signed and new, so that the key node must check each signature and then ask the ledger.
-    fn forbidden_reads(&self, network: &Network, reader: &Identity) -> AskDirect {
+    fn forbidden_reads(&self, network: &Network, reader: &Identity) -> Vec<Want> {
+        let block = self.fullest.last().map_or(0, |&(_, block, _)| block);
         let read = |&handle| {
-            Request::new(reader.address(), vec![handle], B256::ZERO, u64::MAX).sign(network, reader)
+            let request = Request::new(reader.address(), vec![handle], B256::ZERO, u64::MAX);
+            Want::Direct { signed: Box::new(request.sign(network, reader)), block }
         };
-        AskDirect { requests: self.handles.iter().take(MAX_DIRECT).map(read).collect(), wait_ms: MAX_WAIT_MS }
+        self.handles.iter().take(FORBIDDEN_READS).map(read).collect()
     }
 
     /// A run of real requests, whose answers the key node must copy or make again. Then one that never was
     /// for each full block, which it must load from the ledger to find that out.
-    fn old_requests(&self, rng: &mut impl Rng) -> AskShares {
+    fn old_requests(&self, rng: &mut impl Rng) -> Vec<Want> {
         let count = self.requests.len().min(MAX_ASK - PROOF_BLOCKS);
         let real = &self.requests[rng.gen_range(0..=self.requests.len() - count)..][..count];
         let invented = self.fullest.iter().map(|&(_, block, _)| (B256::new(rng.r#gen()), block));
-        AskShares { requests: real.iter().copied().chain(invented).collect(), wait_ms: MAX_WAIT_MS }
+        real.iter().copied().chain(invented).map(|(id, block)| Want::OnLedger { id, block }).collect()
     }
 }
 
@@ -154,8 +149,11 @@ mod tests {
         assert_eq!(targets.proofs().0, (36..100).map(handle).collect::<Vec<_>>());
 
         targets.requests = vec![(B256::ZERO, 1); 2 * MAX_ASK];
-        let asked = targets.old_requests(&mut rand::thread_rng()).requests;
-        let blocks: BTreeSet<u64> = asked.iter().map(|&(_, block)| block).collect();
+        let asked = targets.old_requests(&mut rand::thread_rng());
+        let block_of = |want: &Want| match *want {
+            Want::Direct { block, .. } | Want::OnLedger { block, .. } => block,
+        };
+        let blocks: BTreeSet<u64> = asked.iter().map(block_of).collect();
         assert_eq!((asked.len(), blocks.len()), (MAX_ASK, 65));
     }
 }

@@ -1,11 +1,13 @@
-//! A node that keeps its peers busy with the costliest calls that it may make.
+//! A node that keeps its peers busy with the costliest calls and streams that it may make.
 //!
-//! A peer keeps an account for each seat and each kind of call, and one for strangers. So the pesterer spreads its
+//! A peer keeps an account for each seat and each kind of call or class of stream, and one for strangers. So the pesterer spreads its
 //! calls over all the accounts that it can reach. Its front does the withholding.
 
 mod calls;
+mod streams;
 
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use reqwest::header::AUTHORIZATION;
@@ -13,16 +15,18 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use veilpay_localnet::{NodeId, Role};
-use veilpay_node::http;
-use veilpay_protocol::{Credential, Network};
+use veilpay_node::{Peer, http};
+use veilpay_protocol::wire::{AskCiphertexts, AskProofs, Call};
+use veilpay_protocol::{Class, Credential, Network};
 
 pub use self::calls::{Calls, prepare};
 use super::Signer;
 use crate::conduct::Switch;
+use crate::intruder::RigAsks;
 
 const CALLS_AT_EACH_PEER: usize = 16;
-/// One call of each kind is enough to use up what all strangers share.
-const CALLS_AS_A_STRANGER: usize = 2;
+/// One stream of each class and one call are enough to use up what all strangers share.
+const CALLS_AS_A_STRANGER: usize = 4;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// The reply is dropped unread, and this keeps most of it from being sent. The peer has paid for it by then.
 const REPLY_WINDOW_BYTES: u32 = 16 << 10;
@@ -32,8 +36,9 @@ pub struct Pesterer {
     pub signer: Signer,
     /// Every other operator and key node, and where to call it.
     pub peers: Vec<(NodeId, String)>,
-    /// The address to call from, if not the machine's usual one.
+    /// The address to make calls from, if not the machine's usual one.
     pub source: Option<IpAddr>,
+    pub asks: RigAsks,
 }
 
 /// The peers of `pesterer`, at their public addresses.
@@ -62,16 +67,21 @@ impl Pesterer {
                     _ => network.key_nodes[peer.index].address,
                 };
                 let credential = Credential::sign(network, identity, callee, u64::MAX);
-                for slot in 0..CALLS_AT_EACH_PEER {
-                    let credential = (slot >= CALLS_AS_A_STRANGER).then_some(credential);
-                    open.spawn(keep_open(
-                        client.clone(),
-                        peer.role,
-                        url.clone(),
-                        credential,
-                        slot,
-                        calls.clone(),
-                    ));
+                let stranger = Peer::new(url);
+                let seated = stranger.clone().calling_as(network.clone(), Arc::new(identity.clone()), callee);
+                for (slot, class) in (0..CALLS_AT_EACH_PEER).zip(Class::ALL.into_iter().cycle()) {
+                    let is_seated = slot >= CALLS_AS_A_STRANGER;
+                    let (to, calls) = (if is_seated { &seated } else { &stranger }.clone(), calls.clone());
+                    // A seat may have four streams of each class at a key node, but only one at an operator.
+                    if peer.role != Role::Operator {
+                        open.spawn(streams::want_shares(to, class, slot, calls, self.asks.clone()));
+                    } else if slot % CALLS_AS_A_STRANGER < Class::ALL.len() && slot < 2 * CALLS_AS_A_STRANGER
+                    {
+                        open.spawn(streams::want_results(to, class, calls));
+                    } else {
+                        let credential = is_seated.then_some(credential);
+                        open.spawn(keep_open(client.clone(), url.clone(), credential, slot, calls));
+                    }
                 }
             }
             self.switch.until(|conduct| !conduct.pester).await;
@@ -81,14 +91,16 @@ impl Pesterer {
 
 async fn keep_open(
     client: reqwest::Client,
-    role: Role,
     url: String,
     credential: Option<Credential>,
     slot: usize,
     calls: watch::Receiver<Calls>,
 ) {
     loop {
-        let (path, body) = calls.borrow().at(role, slot);
+        let (path, body) = match slot % 4 {
+            0 => (AskCiphertexts::PATH, calls.borrow().ciphertexts.clone()),
+            _ => (AskProofs::PATH, calls.borrow().proofs.clone()),
+        };
         let mut request = client.post(format!("{}{path}", url.trim_end_matches('/'))).body(body);
         if let Some(credential) = credential {
             request = request.header(AUTHORIZATION, credential.to_string());
@@ -106,6 +118,7 @@ mod tests {
     use axum::http::{HeaderMap, Uri};
     use tokio::sync::mpsc;
     use veilpay_node::{CancellationToken, Server};
+    use veilpay_protocol::stream::{Subscription, WantResults, WantShares};
     use veilpay_protocol::{B256, Identity, KeyNodeInfo, OperatorInfo, Seat};
 
     use super::*;
@@ -117,7 +130,7 @@ mod tests {
         let (arrivals, mut arrived) = mpsc::unbounded_channel();
         let (identity, peer) =
             (Identity::from_secret(&[1; 32]).unwrap(), Identity::from_secret(&[2; 32]).unwrap().address());
-        let network = std::sync::Arc::new(Network {
+        let network = Arc::new(Network {
             chain_id: 1,
             ledger: String::new(),
             deployed_at: 0,
@@ -149,17 +162,25 @@ mod tests {
         switch.change(|conduct| conduct.pester = true);
         let peers = vec![(NodeId::operator(1), url.clone()), (NodeId::key(0), url)];
         let (_calls, calls) = watch::channel(Calls::default());
-        tokio::spawn(Pesterer { switch: switch.clone(), signer, peers, source: None }.run(calls));
+        tokio::spawn(
+            Pesterer { switch: switch.clone(), signer, peers, source: None, asks: RigAsks::default() }
+                .run(calls),
+        );
         let mut open = Vec::new();
         for _round in 0..2 {
             open.clear();
             while open.len() < 32 {
                 open.push(arrived.recv().await.unwrap());
             }
-            let at = |path| open.iter().filter(|((called, _), _)| called == path).count();
-            let paths = ["/v1/proofs", "/v1/ciphertexts", "/v1/feed", "/v1/shares", "/v1/direct"];
-            assert_eq!(paths.map(at), [8, 4, 4, 8, 8]);
-            assert_eq!(open.iter().filter(|((_, seat), _)| *seat == Some(Seat::Operator(0))).count(), 28);
+            let at = |path| open.iter().filter(|((called, _), _)| called.starts_with(path)).count();
+            let paths = ["/v1/proofs", "/v1/ciphertexts", "/v1/results/", "/v1/shares/"];
+            assert_eq!(paths.map(at), [8, 2, 6, 16]);
+            let seated = || open.iter().filter(|((_, seat), _)| *seat == Some(Seat::Operator(0)));
+            assert_eq!(seated().count(), 24);
+            for class in Class::ALL {
+                let at = |path: String| seated().filter(|((called, _), _)| *called == path).count();
+                assert_eq!([WantResults::path(class), WantShares::path(class)].map(at), [1, 4]);
+            }
         }
         switch.change(|conduct| conduct.pester = false);
         for (_, call) in &mut open {
