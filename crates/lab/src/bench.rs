@@ -24,7 +24,7 @@ use crate::{
         Load,
         flood::{self, Part},
     },
-    measure::{Attacked, Measurements, Meters, OperatorWork, PaymentGas, Probe, Reading, read_all},
+    measure::{AskMeter, Attacked, Measurements, Meters, OperatorWork, PaymentGas, Probe, Reading, read_all},
     progress::Progress,
     quotas::Registrar,
     setup,
@@ -75,6 +75,7 @@ async fn measure(
     let readable = if floods_here { Some(flood::gather(&stage).await) } else { None };
     let setup_s = began.elapsed().as_secs_f64();
 
+    let asks = AskMeter::start(site.key_nodes()).await;
     let clock = args.start.clock(&chronicle, scenario.ledger.block_ms).await?;
     eprintln!("the clock starts at Unix time {:.3}", clock.start_unix_s());
     stage.start(clock);
@@ -98,6 +99,8 @@ async fn measure(
     let _ = timeout_at(clock.instant(stage.deadline_s), drained(&stage, &chronicle, args.flood_helpers > 0))
         .await;
     let mut offered = stage.close(Meters::clients_cpu_s() - before.clients_cpu_s).await;
+    offered.rig_asks += site.rig_asks();
+    let asks = tokio::spawn(asks.stop());
     let (operations, best_effort, drained_at_s) = {
         let tally = chronicle.tally.lock();
         let recorded_at_s = tally.last_recorded_at.map_or(0.0, |at| clock.reading_s(at));
@@ -158,6 +161,7 @@ async fn measure(
         best_effort,
         drained_at_s,
         gas,
+        asks: asks.await?,
         injections: Vec::new(),
         operators,
         cpu_s: after.cpu_s_since(&before),

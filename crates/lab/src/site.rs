@@ -13,7 +13,10 @@ use veilpay_node::{Peer, usage::Usage};
 use veilpay_protocol::{Identity, Network};
 use veilpay_scenario::{OPERATORS, Pad, Role, Scenario};
 
-use crate::{measure::Probe, stage::Stage};
+use crate::{
+    measure::{Probe, on_runtime},
+    stage::Stage,
+};
 
 pub struct Site {
     pub network: Arc<Network>,
@@ -112,6 +115,21 @@ impl Site {
         operators.into_iter().filter_map(probe).collect()
     }
 
+    /// Behind their fronts, if those are on this machine.
+    pub fn key_nodes(&self) -> Vec<Peer> {
+        match self.testbed() {
+            Some(testbed) => {
+                testbed.net().plan().nodes_of(Role::Key).map(|node| Peer::new(node.direct_url())).collect()
+            }
+            None => self.network.key_nodes.iter().map(|node| Peer::new(&node.url)).collect(),
+        }
+    }
+
+    /// What the probes and pesterers on this machine have asked of key nodes.
+    pub fn rig_asks(&self) -> u64 {
+        self.testbed().map_or(0, |testbed| testbed.asks().count())
+    }
+
     pub fn cpu_times(&self) -> CpuTimes {
         let Some(net) = self.testbed().map(Testbed::net) else { return CpuTimes::new() };
         let running = net.plan().nodes().filter_map(|node| Some((net.pid(node.id)?, node.id.role)));
@@ -139,6 +157,7 @@ impl Site {
             Kind::Here { testbed, .. } => {
                 testbed.play(scenario, stage.clock().instant(0.0));
                 testbed.probe(stage.probe.clone());
+                stage.time_queue("fronts", on_runtime(testbed.fronts().clone()));
             }
             Kind::Elsewhere { control, reorgs, .. } => {
                 match control {

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
-use veilpay_adversary::DirectProbe;
+use veilpay_adversary::{DirectProbe, RigAsks};
 use veilpay_chain::{Pending, Rpc, Sender, Status, Tx, Watcher};
 use veilpay_checker::Recorder;
 use veilpay_client::Client;
@@ -19,7 +19,7 @@ use veilpay_protocol::{Identity, Network};
 use crate::{
     cast::Cast,
     clock::Clock,
-    measure::{Class, GasMeter, Offered, Plaintexts, Waits},
+    measure::{Class, Delays, GasMeter, Job, Offered, Plaintexts, Waits, on_runtime},
 };
 
 const RESEND_PAUSE: Duration = Duration::from_millis(200);
@@ -40,6 +40,9 @@ pub struct Stage {
     pub gas: GasMeter,
     /// Only a network on this machine has a gateway to run it as.
     pub probe: DirectProbe,
+    /// What the flood's strangers have asked of key nodes.
+    pub asks: RigAsks,
+    pub delays: Delays,
     watcher: Watcher,
     clock: OnceLock<Clock>,
     load: TaskTracker,
@@ -64,6 +67,8 @@ impl Stage {
             plaintexts: Plaintexts::default(),
             gas: GasMeter::default(),
             probe: DirectProbe::default(),
+            asks: RigAsks::default(),
+            delays: Delays::default(),
             watcher,
             clock: OnceLock::new(),
             load: TaskTracker::new(),
@@ -78,8 +83,21 @@ impl Stage {
         self.watcher.rpc()
     }
 
-    pub fn start(&self, clock: Clock) {
+    pub fn start(self: &Arc<Self>, clock: Clock) {
         self.clock.set(clock).expect("the clock starts once");
+        let flood_verifiers = self.flood_verifiers.clone();
+        self.time_queue("clients", on_runtime(tokio::runtime::Handle::current()));
+        self.time_queue("verifiers", rayon::spawn_fifo);
+        self.time_queue("flood_verifiers", move |job| flood_verifiers.spawn_fifo(job));
+    }
+
+    /// Samples how long work waits in one of the benchmark's own queues, for as long as there is load.
+    pub fn time_queue(self: &Arc<Self>, name: &'static str, enqueue: impl Fn(Job) + Send + 'static) {
+        let stage = self.clone();
+        tokio::spawn(self.curtain.clone().run_until_cancelled_owned(async move {
+            stage.clock().until(0.0).await;
+            stage.delays.sample(name, enqueue).await;
+        }));
     }
 
     pub fn clock(&self) -> &Clock {
@@ -135,6 +153,8 @@ impl Stage {
             cpu_s,
             peak_rss_mb: Usage::own().peak_rss_mb,
             lateness_s: *self.lateness_s.lock(),
+            delays_s: self.delays.percentiles(),
+            rig_asks: self.asks.count(),
             errors: self.errors.lock().clone(),
         }
     }

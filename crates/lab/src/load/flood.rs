@@ -2,17 +2,16 @@
 //!
 //! The flood needs nothing but the ledger and the cast, so other processes can offer parts of it.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use anyhow::Result;
-use futures::future::join_all;
 use rand::{Rng, seq::SliceRandom};
-use veilpay_adversary::Flaw;
+use veilpay_adversary::{Flaw, Intruders};
 use veilpay_checker::{Record, Violation};
 use veilpay_node::Peer;
 use veilpay_protocol::{
-    Handle, Identity, Request, RequestId,
-    wire::{AskDirect, AskShares, ShareState},
+    Handle, Identity, Request,
+    stream::{Want, WantShares},
 };
 use veilpay_scenario::{Role, Via};
 
@@ -23,7 +22,6 @@ use crate::{measure::Class, stage::Stage};
 
 const STRANGERS_AT_THE_LEDGER: f64 = 0.1;
 const STRANGERS_AT_THE_KEY_NODES: f64 = 0.1;
-const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One of several processes that share the flood, request by request.
 #[derive(Clone, Copy, Debug)]
@@ -42,9 +40,15 @@ async fn offer(stage: Arc<Stage>, readable: Arc<Readable>, index: usize, part: P
     let flood = stage.cast.scenario.floods[index];
     let mut rng = stage.cast.rng(&format!("flood/{index}/{}", part.index));
     let courier = stage.cast.courier(part.index);
-    let key_nodes: Arc<[Peer]> = stage.network.key_nodes.iter().map(|node| Peer::new(&node.url)).collect();
+    let key_nodes = Arc::new(strangers_streams(&stage));
     let honest = stage.cast.scenario.faultless(Role::Key).into_iter();
-    let honest: Vec<_> = honest.filter_map(|node| key_nodes.get(node).cloned()).collect();
+    let honest: Vec<_> = honest.filter(|&node| node < stage.network.key_nodes.len()).collect();
+    // A stranger's answer could come long after the flood's last request.
+    let kept = key_nodes.clone();
+    stage.spawn_service(async move {
+        let _kept = kept;
+        std::future::pending().await
+    });
 
     for due_s in flood.stream().due_times_s().skip(part.index).step_by(part.of) {
         stage.until(due_s).await;
@@ -61,7 +65,13 @@ async fn offer(stage: Arc<Stage>, readable: Arc<Readable>, index: usize, part: P
         }
         let way: f64 = rng.r#gen();
         if way < STRANGERS_AT_THE_LEDGER {
-            stage.spawn(go_to_ledger(of, courier.clone(), handle, honest.choose(&mut rng).cloned()));
+            stage.spawn(go_to_ledger(
+                of,
+                courier.clone(),
+                handle,
+                key_nodes.clone(),
+                honest.choose(&mut rng).copied(),
+            ));
         } else if way < STRANGERS_AT_THE_LEDGER + STRANGERS_AT_THE_KEY_NODES {
             stage.spawn(go_to_key_nodes(of, grant, readable.finalized(), key_nodes.clone()));
         } else {
@@ -91,19 +101,26 @@ async fn go_to_ledger(
     stage: Arc<Stage>,
     courier: Arc<Identity>,
     handle: Handle,
-    key_node: Option<Peer>,
+    key_nodes: Arc<Intruders>,
+    key_node: Option<usize>,
 ) -> Result<()> {
     let request = stage.request(&stranger(), &[handle], false);
     let block = stage.submit_directly(&courier, &request).await.finalized().await?.block.number;
     if let Some(key_node) = key_node {
-        ask_for_share(&stage, &key_node, request.id(), handle, block).await;
+        let add = vec![Want::OnLedger { id: request.id(), block }];
+        key_nodes.send_to(key_node, any_class(), WantShares { cancel: Vec::new(), add });
     }
     Ok(())
 }
 
 /// A stranger goes around the ledger too. It tells every key node that its request is in a final block. It also
 /// asks directly and shows the rightful reader's grant, once in its own name and once in the reader's.
-async fn go_to_key_nodes(stage: Arc<Stage>, grant: Grant, block: u64, key_nodes: Arc<[Peer]>) -> Result<()> {
+async fn go_to_key_nodes(
+    stage: Arc<Stage>,
+    grant: Grant,
+    block: u64,
+    key_nodes: Arc<Intruders>,
+) -> Result<()> {
     let (stranger, handle) = (stranger(), grant.handle);
     let own = stage.request(&stranger, &[handle], false);
     let grants = grant.list.iter().map(|list| list.to_vec()).collect();
@@ -112,34 +129,23 @@ async fn go_to_key_nodes(stage: Arc<Stage>, grant: Grant, block: u64, key_nodes:
     let requests = [showing, forged].map(|request| request.sign(&stage.network, &stranger));
     requests.iter().for_each(|request| stage.probe.offer(Flaw::Forbidden, request));
 
-    let direct = AskDirect { requests: requests.into(), wait_ms: 1000 };
-    let ask = async |key_node| {
-        tokio::join!(
-            ask_for_share(&stage, key_node, own.id(), handle, block),
-            ask_directly(&stage, key_node, &direct)
-        )
-    };
-    join_all(key_nodes.iter().map(ask)).await;
+    let direct = requests.map(|signed| Want::Direct { signed: Box::new(signed), block });
+    let add = direct.into_iter().chain([Want::OnLedger { id: own.id(), block }]).collect();
+    key_nodes.send(any_class(), &WantShares { cancel: Vec::new(), add });
     Ok(())
 }
 
-async fn ask_directly(stage: &Stage, key_node: &Peer, call: &AskDirect) {
-    let states = key_node.call(call, PROBE_TIMEOUT).await.unwrap_or_default();
-    if states.iter().any(|state| matches!(state, ShareState::Ready(_))) {
-        let text = format!(
-            "a key node gave a stranger its share of {}, directly",
-            call.requests[0].request.handles[0]
-        );
-        stage.recorder.record(Record::Finding { violation: Violation::Leaked, text });
-    }
+/// The strangers share their streams, since more of them would only push each other out. Nothing that they ask for
+/// may be answered.
+fn strangers_streams(stage: &Stage) -> Intruders {
+    let key_nodes: Vec<_> = stage.network.key_nodes.iter().map(|node| Peer::new(&node.url)).collect();
+    let recorder = stage.recorder.clone();
+    Intruders::start(&key_nodes, &stage.asks, move |key_node, id| {
+        let text = format!("key node {key_node} gave a stranger its share, for request {id}");
+        recorder.record(Record::Finding { violation: Violation::Leaked, text });
+    })
 }
 
-async fn ask_for_share(stage: &Stage, key_node: &Peer, id: RequestId, handle: Handle, block: u64) {
-    let ask = AskShares { requests: vec![(id, block)], wait_ms: 1000 };
-    if let Ok(states) = key_node.call(&ask, PROBE_TIMEOUT).await
-        && matches!(states[..], [ShareState::Ready(_)])
-    {
-        let text = format!("a key node gave a stranger its share of {handle}, for request {id}");
-        stage.recorder.record(Record::Finding { violation: Violation::Leaked, text });
-    }
+fn any_class() -> veilpay_protocol::Class {
+    *veilpay_protocol::Class::ALL.choose(&mut rand::thread_rng()).expect("there are classes")
 }

@@ -1,7 +1,9 @@
 //! What a run measures. It is saved beside the history, so that the report can be made again later, with
 //! the measurements of other machines merged in.
 
+mod asks;
 mod attacks;
+mod delays;
 mod gas;
 mod meters;
 mod operators;
@@ -21,7 +23,9 @@ use veilpay_adversary::{Injection, InjectionLog};
 use veilpay_scenario::Scenario;
 
 pub use self::{
+    asks::AskMeter,
     attacks::{ATTACKER_THREADS, AttackCounts, AttackOutcome, Attacked, Fates},
+    delays::{Delays, Job, on_runtime},
     gas::{GasMeter, PaymentGas},
     meters::Meters,
     operators::{OperatorWork, Probe, Reading, read_all},
@@ -47,6 +51,8 @@ pub struct Measurements {
     /// When the last checkpoint was recorded, unless some never was.
     pub drained_at_s: Option<f64>,
     pub gas: PaymentGas,
+    /// What all key nodes were asked, the rig's own asks included.
+    pub asks: u64,
     /// Saved in files of their own, by whoever inflicted them.
     #[serde(skip)]
     pub injections: Vec<Injection>,
@@ -71,6 +77,10 @@ pub struct Offered {
     pub cpu_s: f64,
     pub peak_rss_mb: f64,
     pub lateness_s: f64,
+    /// How long work waited in each of its own queues.
+    pub delays_s: BTreeMap<String, Percentiles>,
+    /// What its probes, pesterers and strangers asked of key nodes.
+    pub rig_asks: u64,
     /// Load that could not be played, faults that could not be inflicted, nodes that died unprovoked.
     pub errors: Vec<String>,
 }
@@ -135,6 +145,11 @@ impl Offered {
         self.cpu_s += other.cpu_s;
         self.peak_rss_mb = self.peak_rss_mb.max(other.peak_rss_mb);
         self.lateness_s = self.lateness_s.max(other.lateness_s);
+        for (queue, theirs) in other.delays_s {
+            let worst = self.delays_s.entry(queue).or_insert(theirs);
+            *worst = if theirs.p99 > worst.p99 { theirs } else { *worst };
+        }
+        self.rig_asks += other.rig_asks;
         self.errors.extend(other.errors);
     }
 }

@@ -13,12 +13,14 @@ use veilpay_checker::{Checked, History, Verdict, Violations};
 use veilpay_scenario::PadMode;
 
 use crate::{
-    measure::{Class, Measurements, NEVER_S, OperatorWork, Percentiles, Wait, busiest_rate_per_s},
+    measure::{Class, Measurements, NEVER_S, Offered, OperatorWork, Percentiles, Wait, busiest_rate_per_s},
     quotas,
 };
 
 /// Operators' counters are sums of rounded times.
 const PAD_TOLERANCE: f64 = 1e-3;
+/// The benchmark is a bottleneck once it adds half a block to the waits.
+const OWN_DELAY_S: f64 = 0.5;
 
 #[derive(Debug, Serialize)]
 pub struct Report {
@@ -38,6 +40,7 @@ pub struct Report {
     wait_s: BTreeMap<Class, Percentiles>,
     drain_s: f64,
     recovery_s: f64,
+    asks_per_request: f64,
     gas_per_payment: f64,
     committee_changes: usize,
     faults: Vec<Fault>,
@@ -87,6 +90,12 @@ struct Harness {
     peak_rss_mb: f64,
     /// The most by which it was late for a due time. The waits include it.
     max_lateness_s: f64,
+    /// How long work waited in each of its own queues. The waits include that too.
+    delay_s: BTreeMap<String, Percentiles>,
+    /// Those of its parts that were too slow for the run to say much about the network.
+    bottlenecks: Vec<String>,
+    /// What its probes, pesterers and strangers asked of key nodes, which `asks_per_request` leaves out.
+    asks: u64,
 }
 
 /// Checks a saved history, prints what it shows, writes the report if asked, and says whether all is well.
@@ -134,6 +143,17 @@ fn recovery_s(measured: &Measurements) -> f64 {
         due_before.map(move |&wait| Wait { due_s: repair_s, ..wait }.length_s())
     };
     repairs_s.filter(|&repair_s| repair_s <= measured.ended_s).flat_map(recovery_s).fold(0.0, f64::max)
+}
+
+fn asks_per_request(Measurements { asks, offered, .. }: &Measurements) -> f64 {
+    let requests = offered.waits.iter().filter(|wait| wait.class.is_request()).count();
+    asks.saturating_sub(offered.rig_asks) as f64 / requests.max(1) as f64
+}
+
+fn bottlenecks(offered: &Offered) -> Vec<String> {
+    let delays_s = offered.delays_s.iter().map(|(queue, delay_s)| (queue.as_str(), delay_s.p99));
+    let delays_s = delays_s.chain([("load", offered.lateness_s)]);
+    delays_s.filter(|&(_, delay_s)| delay_s > OWN_DELAY_S).map(|(part, _)| part.to_owned()).collect()
 }
 
 /// Milliseconds are as fine as anything here is measured.
@@ -185,6 +205,7 @@ impl Report {
                 .drained_at_s
                 .map_or(NEVER_S, |at_s| rounded((at_s - scenario.last_due_s()).max(0.0))),
             recovery_s: rounded(recovery_s(measured)),
+            asks_per_request: rounded(asks_per_request(measured)),
             gas_per_payment: measured.gas.per_payment().round(),
             // No committee can change yet, so a scenario with `[[replace]]` is refused.
             committee_changes: 0,
@@ -207,6 +228,9 @@ impl Report {
                 cpu_s: rounded(offered.cpu_s),
                 peak_rss_mb: rounded(offered.peak_rss_mb),
                 max_lateness_s: rounded(offered.lateness_s),
+                delay_s: offered.delays_s.clone(),
+                bottlenecks: bottlenecks(offered),
+                asks: offered.rig_asks,
             },
         }
     }

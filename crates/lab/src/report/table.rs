@@ -37,7 +37,8 @@ impl fmt::Display for Report {
         )?;
         writeln!(
             f,
-            "{:.0} gas for each payment; {} faults inflicted; recovery {} s",
+            "{:.1} asks for each request; {:.0} gas for each payment; {} faults inflicted; recovery {} s",
+            self.asks_per_request,
             self.gas_per_payment,
             self.faults.len(),
             seconds(self.recovery_s)
@@ -73,6 +74,12 @@ impl fmt::Display for Report {
         }
         let busy: Vec<_> = self.busy_cores.iter().map(|(role, cores)| format!("{role} {cores:.1}")).collect();
         writeln!(f, "busy cores: {}; load at most {:.3} s late", busy.join(", "), harness.max_lateness_s)?;
+        let delays: Vec<_> =
+            harness.delay_s.iter().map(|(queue, it)| format!("{queue} {:.3}", it.p99)).collect();
+        writeln!(f, "the benchmark's own queues, p99 in seconds: {}", delays.join(", "))?;
+        if !harness.bottlenecks.is_empty() {
+            writeln!(f, "THE BENCHMARK WAS A BOTTLENECK: {}", harness.bottlenecks.join(", "))?;
+        }
         self.errors.iter().try_for_each(|error| writeln!(f, "ERROR: {error}"))?;
         writeln!(f, "violations {}; delayed {}", self.violations.total(), self.delayed)?;
         match self.wait_s.get(&Class::Payslip) {

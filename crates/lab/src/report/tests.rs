@@ -23,6 +23,7 @@ fn measured() -> Measurements {
         operations: Operations { adds: 210, muls: 50, inputs: 10 },
         best_effort: Operations::default(),
         drained_at_s: Some(135.0),
+        asks: 0,
         gas: Default::default(),
         injections: Vec::new(),
         operators: vec![work, adopter],
@@ -164,4 +165,22 @@ fn the_summary_ends_with_the_number() {
     let mut measured = measured();
     measured.offered.waits.pop();
     assert!(report(&measured).to_string().ends_with("\npayslip p99 8.50 s\n"));
+}
+
+#[test]
+fn asks_are_counted_for_each_allowed_request_and_without_the_rigs_own() {
+    let mut measured = measured();
+    measured.offered.waits.push(Wait { class: Class::SmallFirmPayslip, due_s: 1.0, ended_s: None });
+    (measured.asks, measured.offered.rig_asks) = (139, 100);
+    assert_eq!(report(&measured).asks_per_request, 13.0);
+}
+
+#[test]
+fn the_report_says_which_parts_of_the_benchmark_held_the_run_up() {
+    let mut measured = measured();
+    let delays = [("fronts", 0.01), ("verifiers", 2.0)];
+    measured.offered.delays_s = delays.map(|(queue, s)| (queue.into(), Percentiles::of([s]).unwrap())).into();
+    assert_eq!(report(&measured).harness.bottlenecks, ["verifiers"]);
+    measured.offered.lateness_s = 1.0;
+    assert!(report(&measured).to_string().contains("THE BENCHMARK WAS A BOTTLENECK: verifiers, load\n"));
 }
