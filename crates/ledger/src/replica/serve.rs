@@ -11,9 +11,11 @@ use axum::http::header::AUTHORIZATION;
 use axum::routing::post;
 use openraft::raft::VoteResponse;
 use serde::Serialize;
+use tokio::task::JoinError;
 
 use super::peer::{Appended, PATH, Request};
 use super::{Replica, transfer};
+use crate::store::StoreError;
 
 /// Several entries, each of which may be a reorganization of full blocks.
 const MAX_REQUEST_BYTES: usize = 1 << 30;
@@ -37,7 +39,8 @@ async fn call(
         body.ok().and_then(|body| postcard::from_bytes(&body).ok()).ok_or(StatusCode::BAD_REQUEST)?;
     answer(replica, request).await.map_err(|error| {
         tracing::debug!("cannot answer a replica: {error:#}");
-        StatusCode::SERVICE_UNAVAILABLE
+        let is_own_fault = error.is::<StoreError>() || error.is::<JoinError>();
+        if is_own_fault { StatusCode::INTERNAL_SERVER_ERROR } else { StatusCode::CONFLICT }
     })
 }
 

@@ -50,7 +50,7 @@ async fn a_lost_index_is_rebuilt_from_the_log() {
 async fn failing_writes_pause_the_producer_until_there_is_room() {
     let (site, addr) = (Site::new(), free_addr());
     let client = Client::new(addr);
-    let process = site.spawn_limitable("ledger", addr, &[]);
+    let process = site.spawn_with(limitable(), "ledger", addr, &[]);
     client.ready().await;
     // Incompressible input goes into the log only, so the index stays well under the limit.
     let mut rng = ChaCha8Rng::seed_from_u64(1);

@@ -145,6 +145,12 @@ impl Client {
         self.http.get(format!("{}{path}", self.url)).send().await.ok()
     }
 
+    /// Unlike a call, it is answered by a node that is not ready.
+    pub async fn metric(&self, name: &str) -> Option<u64> {
+        let (text, prefix) = (self.get("/metrics").await?.text().await.ok()?, format!("ledger_{name} "));
+        text.lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok())
+    }
+
     pub async fn is_ready(&self) -> bool {
         self.get("/readyz").await.is_some_and(|response| response.status().is_success())
     }
@@ -189,14 +195,13 @@ impl Site {
         self.spawn_with(Command::new(env!("CARGO_BIN_EXE_veilpay-ledger")), name, listen, flags)
     }
 
-    /// A node that sees an error, and not a signal, when it runs into [`Process::limit_files`].
-    pub fn spawn_limitable(&self, name: &str, listen: SocketAddr, flags: &[String]) -> Process {
-        let mut shell = Command::new("sh");
-        shell.args(["-c", r#"trap "" XFSZ; exec "$0" "$@""#, env!("CARGO_BIN_EXE_veilpay-ledger")]);
-        self.spawn_with(shell, name, listen, flags)
-    }
-
-    fn spawn_with(&self, mut command: Command, name: &str, listen: SocketAddr, flags: &[String]) -> Process {
+    pub fn spawn_with(
+        &self,
+        mut command: Command,
+        name: &str,
+        listen: SocketAddr,
+        flags: &[String],
+    ) -> Process {
         command.arg("--data").arg(self.path(name)).arg("--genesis").arg(self.path("genesis.json"));
         command.args(["--listen", &listen.to_string(), "--min-free-mb", "0"]);
         if !flags.iter().any(|flag| flag == "--block-ms") {
@@ -204,6 +209,18 @@ impl Site {
         }
         Process(command.args(flags).stderr(Stdio::null()).spawn().unwrap())
     }
+}
+
+/// Starts a node that sees an error, and not a signal, when it runs into [`Process::limit_files`].
+pub fn limitable() -> Command {
+    after(r#"trap "" XFSZ"#)
+}
+
+/// Starts a node from a shell that has run `commands`.
+pub fn after(commands: &str) -> Command {
+    let mut shell = Command::new("sh");
+    shell.args(["-c", &format!(r#"{commands}; exec "$0" "$@""#), env!("CARGO_BIN_EXE_veilpay-ledger")]);
+    shell
 }
 
 pub async fn start(args: Args) -> (Ledger, Client) {

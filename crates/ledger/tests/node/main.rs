@@ -1,8 +1,11 @@
 //! The node as its clients see it: over its ports, and across crashes.
 
 mod durability;
+mod forgetting;
 mod harness;
+mod link;
 mod malformed;
+mod network;
 mod reorgs;
 mod replicas;
 mod rpc;

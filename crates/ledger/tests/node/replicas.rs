@@ -1,122 +1,18 @@
 //! Three replicas keep all that they called final, whichever one disk is lost, and outlive their leader.
 
-use std::net::SocketAddr;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use alloy_primitives::U64;
+use alloy_primitives::{U64, keccak256};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::time::sleep;
-use veilpay_ledger::Args;
 
 use crate::harness::*;
+use crate::network::*;
 use crate::witness::Witness;
-
-/// Long enough for many ticks and for an election, when a test has to see that nothing happens.
-const A_WHILE: Duration = Duration::from_secs(2);
-
-struct Network {
-    processes: [Option<Process>; 3],
-    site: Site,
-    addrs: [SocketAddr; 3],
-    controls: [SocketAddr; 3],
-    clients: [Client; 3],
-    block_ms: u64,
-}
-
-impl Network {
-    async fn new() -> Self {
-        let [addrs, controls] = [(); 2].map(|()| [(); 3].map(|()| free_addr()));
-        let (site, clients) = (Site::new(), addrs.map(Client::new));
-        std::fs::write(site.path("secret"), "what only the replicas know").unwrap();
-        let mut network =
-            Self { processes: Default::default(), site, addrs, controls, clients, block_ms: 20 };
-        (0..3).for_each(|seat| network.start(seat));
-        network.ready().await;
-        network
-    }
-
-    async fn ready(&self) {
-        for client in &self.clients {
-            client.ready().await;
-        }
-    }
-
-    fn start(&mut self, seat: usize) {
-        let flags = [
-            format!("--replicas={}", self.clients.clone().map(|client| client.url).join(",")),
-            format!("--seat={seat}"),
-            format!("--secret-file={}", self.site.path("secret").display()),
-            format!("--control={}", self.controls[seat]),
-            "--block-ms".into(),
-            self.block_ms.to_string(),
-        ];
-        self.processes[seat] = Some(self.site.spawn_limitable(&seat.to_string(), self.addrs[seat], &flags));
-    }
-
-    fn args(&self, seat: usize) -> Args {
-        Args {
-            listen: self.addrs[seat],
-            replicas: self.clients.iter().map(|client| client.url.parse().unwrap()).collect(),
-            seat: Some(seat as u64),
-            secret_file: Some(self.site.path("secret")),
-            ..self.site.args(&seat.to_string(), self.block_ms)
-        }
-    }
-
-    /// The leader's seat, and then the others'.
-    async fn seats(&self) -> [usize; 3] {
-        let leads = async |seat: usize| {
-            let reply = tokio::time::timeout(A_WHILE, self.clients[seat].get("/leader")).await;
-            reply.ok().flatten().is_some_and(|reply| reply.status().is_success())
-        };
-        let find =
-            async || futures::future::join_all([0, 1, 2].map(leads)).await.iter().position(|leads| *leads);
-        let leader = eventually("a leader", find).await;
-        [0, 1, 2].map(|offset| (leader + offset) % 3)
-    }
-
-    fn signal(&self, seat: usize, signal: Signal) {
-        kill_process(Pid::from_child(&self.processes[seat].as_ref().unwrap().0), signal).unwrap();
-    }
-
-    fn kill(&mut self, seat: usize) {
-        self.processes[seat] = None;
-    }
-
-    fn wipe(&mut self, seat: usize) {
-        self.kill(seat);
-        std::fs::remove_dir_all(self.site.path(&seat.to_string())).unwrap();
-    }
-
-    async fn copy_disks(&mut self) {
-        for seat in 0..3 {
-            self.kill(seat);
-            copy_folder(&self.site.path(&seat.to_string()), &self.site.path(&format!("old{seat}")));
-            self.start(seat);
-        }
-        self.ready().await;
-    }
-
-    fn rewind(&mut self, seat: usize) {
-        self.wipe(seat);
-        copy_folder(&self.site.path(&format!("old{seat}")), &self.site.path(&seat.to_string()));
-    }
-
-    /// From now on there is a block only when a replica begins to lead.
-    async fn stop_the_clock(&mut self) {
-        self.block_ms = 3_600_000;
-        (0..3).for_each(|seat| self.kill(seat));
-        (0..3).for_each(|seat| self.start(seat));
-        self.ready().await;
-    }
-}
-
-async fn answers(client: &Client) -> bool {
-    client.try_call::<Value>("eth_blockNumber", json!([])).await.is_ok()
-}
 
 #[tokio::test]
 async fn finality_survives_killed_wiped_and_rewound_nodes_under_load_and_reorganizations() {
@@ -231,11 +127,7 @@ async fn a_wiped_or_rewound_leader_waits_for_the_replica_that_alone_has_the_newe
         // The two hear from the holder, which then freezes before it can be elected. They are a majority.
         network.start(holder);
         for seat in [leader, behind] {
-            let joined = async || {
-                let reason = network.clients[seat].get("/readyz").await?.text().await.ok()?;
-                (!reason.contains("every replica")).then_some(())
-            };
-            eventually("a replica to hear from all", joined).await;
+            network.joined(seat).await;
         }
         network.signal(holder, Signal::STOP);
         sleep(A_WHILE).await;
@@ -272,6 +164,35 @@ async fn a_replica_that_is_wiped_during_a_reorganization_does_not_take_its_ances
         assert!(reorganizations.get() > 0, "it caught up beside no reorganization");
         assert_eq!(client.height("finalized").await, finalized);
     }
+}
+
+#[tokio::test]
+async fn a_wiped_replica_does_not_take_an_unwritten_forks_ancestor_for_the_head() {
+    let mut network = Network::with_links().await;
+    network.clients[0].reach("finalized", 2 * DEPTH).await;
+    network.stop_the_clock().await;
+    let [leader, follower, other] = network.seats().await;
+    let (client, control) = (network.clients[follower].clone(), Client::new(network.controls[leader]));
+    let finalized = network.clients[leader].height("latest").await - DEPTH;
+    client.reach("finalized", finalized).await;
+    network.wipe(follower);
+    // So many that the engine's log holds nothing else, and the fork can only be copied as blocks.
+    for _ in 0..50 {
+        control.call::<Value>("ledger_reorg", json!([DEPTH, "replay", 0])).await;
+    }
+
+    for source in [leader, other] {
+        network.set_link(follower, source, Passage::BlocksThrough(finalized as usize));
+    }
+    network.start(follower);
+    let has_ancestor = async || (client.metric("head").await? == finalized).then_some(());
+    eventually("the replica to copy the fork's ancestor", has_ancestor).await;
+    sleep(A_WHILE).await;
+    assert!(!answers(&client).await, "it answered too early");
+
+    network.heal();
+    client.ready().await;
+    assert_eq!(client.height("finalized").await, finalized);
 }
 
 #[tokio::test]
@@ -342,4 +263,20 @@ async fn replicas_answer_no_stranger_and_trade_no_folder_with_a_lone_node() {
     network.wipe(0);
     start(network.site.args("0", 20)).await.0.stop().await.unwrap();
     assert!(refusal(network.args(0)).await.contains("cannot join"));
+}
+
+#[tokio::test]
+async fn noise_from_one_who_knows_the_secret_is_refused_and_the_replicas_go_on() {
+    let network = Network::new().await;
+    let (mut rng, mut statuses) = (ChaCha8Rng::seed_from_u64(1), BTreeSet::new());
+    for client in network.clients.iter().cycle().take(600) {
+        let noise: Vec<u8> = (0..rng.gen_range(0..200)).map(|_| rng.gen_range(0..40)).collect();
+        let call = client.http.post(format!("{}/replica/v1", client.url)).body(noise);
+        statuses.insert(call.bearer_auth(keccak256(SECRET)).send().await.unwrap().status().as_u16());
+    }
+    assert!(statuses.contains(&400), "the noise did not reach the decoder");
+    assert!(statuses.iter().all(|status| (200..500).contains(status)), "{statuses:?}");
+    for (nonce, client) in (0..).zip(&network.clients) {
+        client.included(client.send(Wallet(0).count(nonce)).await).await;
+    }
 }

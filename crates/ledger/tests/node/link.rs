@@ -1,0 +1,99 @@
+//! A proxy for the calls that one replica makes to another.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode, Uri};
+use bytes::Bytes;
+use tokio::sync::watch;
+
+use crate::harness::Client;
+
+/// The first byte of a call that asks for blocks.
+const BLOCKS_CALL: u8 = 5;
+
+#[derive(Clone, Copy)]
+pub enum Passage {
+    Open,
+    /// Calls are swallowed.
+    Cut,
+    /// Calls arrive, and their replies are swallowed.
+    OneWay,
+    /// An empty replica can copy blocks up to this height, as if the callee had written no more.
+    BlocksThrough(usize),
+}
+
+pub struct Link {
+    pub url: String,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    callee: Client,
+    passage: watch::Sender<Passage>,
+    swallowed: AtomicUsize,
+}
+
+impl Link {
+    pub fn to(callee: &Client) -> Self {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let (url, passage) =
+            (format!("http://{}", listener.local_addr().unwrap()), watch::Sender::new(Passage::Open));
+        let shared = Arc::new(Shared { callee: callee.clone(), passage, swallowed: 0.into() });
+        let router = Router::new().fallback(pass).with_state(shared.clone());
+        tokio::spawn(axum::serve(tokio::net::TcpListener::from_std(listener).unwrap(), router).into_future());
+        Self { url, shared }
+    }
+
+    /// Calls that were swallowed before now fail.
+    pub fn set(&self, passage: Passage) {
+        self.shared.passage.send_replace(passage);
+    }
+
+    pub fn swallowed(&self) -> usize {
+        self.shared.swallowed.load(Relaxed)
+    }
+}
+
+async fn pass(
+    State(link): State<Arc<Shared>>,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Result<Bytes, StatusCode> {
+    let (Shared { callee, passage, swallowed }, mut changes) = (&*link, link.passage.subscribe());
+    let deliver = async {
+        let reply = callee.http.post(format!("{}{uri}", callee.url)).headers(headers).body(body.clone());
+        reply.send().await.ok()?.error_for_status().ok()?.bytes().await.ok()
+    };
+    let now = *changes.borrow();
+    let reply = match now {
+        Passage::BlocksThrough(_) if body.first() == Some(&BLOCKS_CALL) => {
+            deliver.await.map(|reply| withhold_blocks(&reply, passage))
+        }
+        Passage::Open | Passage::BlocksThrough(_) => deliver.await,
+        Passage::Cut | Passage::OneWay => {
+            if matches!(now, Passage::OneWay) {
+                deliver.await;
+            }
+            swallowed.fetch_add(1, Relaxed);
+            changes.changed().await.ok();
+            None
+        }
+    };
+    reply.ok_or(StatusCode::BAD_GATEWAY)
+}
+
+fn withhold_blocks(reply: &[u8], passage: &watch::Sender<Passage>) -> Bytes {
+    let mut records: Vec<Bytes> = postcard::from_bytes(reply).unwrap();
+    passage.send_modify(|passage| {
+        if let Passage::BlocksThrough(left) = passage {
+            records.truncate(*left);
+            *left -= records.len();
+        }
+    });
+    postcard::to_stdvec(&records).unwrap().into()
+}
