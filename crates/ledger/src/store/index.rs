@@ -3,6 +3,7 @@
 //! Each block goes in as one atomic batch, and only once it is final and in the log. Whatever the index
 //! lacks after a crash is applied again from the log.
 
+use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -56,7 +57,21 @@ pub struct Index {
 }
 
 impl Index {
+    /// The caller must hold the lock on the folder that `path` is in.
     pub fn open(path: &Path) -> Result<Self, StoreError> {
+        // `fjall` can neither open nor finish a database that it was killed while creating.
+        if !path.try_exists()? {
+            let unfinished = path.with_extension("unfinished");
+            if unfinished.try_exists()? {
+                fs::remove_dir_all(&unfinished)?;
+            }
+            drop(Self::open_in_place(&unfinished)?);
+            fs::rename(&unfinished, path)?;
+        }
+        Self::open_in_place(path)
+    }
+
+    fn open_in_place(path: &Path) -> Result<Self, StoreError> {
         let database =
             Database::builder(path).cache_size(CACHE_BYTES).max_journaling_size(JOURNAL_BYTES).open()?;
         // A read consults every level's filter, so the filters stay in memory, in one piece.

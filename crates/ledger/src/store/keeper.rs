@@ -1,5 +1,6 @@
 //! Keeps the disk up with the chain, off the producer's thread, and reads it back after a restart.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -44,8 +45,11 @@ pub fn recover(
     min_free_bytes: u64,
 ) -> anyhow::Result<(View, Disk, Index)> {
     std::fs::create_dir_all(folder)?;
-    // The index's lock file keeps a second process away from the log too.
+    // Once the index is open, its own lock keeps a second process away, from the log too.
+    let lock = File::open(folder)?;
+    lock.try_lock().context("another process is opening the folder")?;
     let index = Index::open(&folder.join("index")).context("opening the index")?;
+    lock.unlock()?;
     let mut indexed = index.snapshot();
     let last_indexed = indexed.last_block()?.map(|number| indexed.header(number)).transpose()?.flatten();
     let last_indexed = last_indexed.map(|(_, location)| location);

@@ -32,6 +32,20 @@ async fn finality_survives_kills_at_any_moment_under_load_and_reorganizations() 
 }
 
 #[tokio::test]
+async fn a_node_that_is_killed_while_it_creates_its_index_starts_again() {
+    let site = Site::new();
+    // First on an empty folder, and then beside a block log.
+    for _ in 0..2 {
+        // With no room for any file, its first write is met with a signal that kills it.
+        let shell = after("ulimit -c 0; ulimit -f 0");
+        let ending = site.spawn_with(shell, "ledger", free_addr(), &[]).0.wait().unwrap();
+        assert_eq!(ending.code(), None, "it was not killed");
+        site.start(20).await.0.stop().await.unwrap();
+        std::fs::remove_dir_all(site.path("ledger/index")).unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_lost_index_is_rebuilt_from_the_log() {
     let (site, addr) = (Site::new(), free_addr());
     let client = Client::new(addr);
