@@ -22,6 +22,8 @@ use crate::{Args, genesis, rpc, store};
 
 /// How long a stopping node waits for its last blocks to be written, and then for its files to close.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+/// No call to the ledger is a long poll, so no connection needs many at once.
+const MAX_STREAMS: u32 = 256;
 
 /// Runs a node until SIGINT or SIGTERM.
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -58,7 +60,7 @@ pub async fn start(args: Args) -> anyhow::Result<Ledger> {
     }
     let node = Arc::new(node);
 
-    let mut server = Server::bind(args.listen).await?;
+    let mut server = Server::bind(args.listen).await?.with_max_streams(MAX_STREAMS);
     if let Some((certificate, key)) = args.tls_certificate.zip(args.tls_key) {
         server = server.with_tls(&TlsFiles { certificate, key })?;
     }

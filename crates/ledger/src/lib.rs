@@ -11,6 +11,7 @@
 
 mod args;
 mod block;
+mod budget;
 mod chain;
 mod evm;
 mod finality;

@@ -7,12 +7,12 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinError;
 use tokio_util::sync::CancellationToken;
 
+use crate::budget::Budget;
 use crate::chain::Chain;
 use crate::metrics::Metrics;
 use crate::producer::Inbox;
 use crate::replica::Replica;
 
-const MAX_REQUEST_BYTES_IN_FLIGHT: usize = 1 << 30;
 const MAX_REPLY_BYTES_IN_THE_MAKING: usize = 1 << 30;
 const MAX_WEBSOCKETS: usize = 4_096;
 
@@ -25,9 +25,8 @@ pub struct Node {
     pub ready: watch::Sender<bool>,
     pub metrics: Metrics,
     pub lanes: Arc<Lanes>,
-    pub request_bytes: Semaphore,
-    pub reply_bytes: Semaphore,
-    pub websockets: Arc<Semaphore>,
+    pub reply_bytes: Budget,
+    pub websockets: Budget,
     pub shutdown: CancellationToken,
 }
 
@@ -40,9 +39,8 @@ impl Node {
             ready: watch::Sender::new(false),
             metrics: Metrics::default(),
             lanes: Arc::new(Lanes::new()),
-            request_bytes: Semaphore::new(MAX_REQUEST_BYTES_IN_FLIGHT),
-            reply_bytes: Semaphore::new(MAX_REPLY_BYTES_IN_THE_MAKING),
-            websockets: Arc::new(Semaphore::new(MAX_WEBSOCKETS)),
+            reply_bytes: Budget::new(MAX_REPLY_BYTES_IN_THE_MAKING),
+            websockets: Budget::new(MAX_WEBSOCKETS),
             shutdown: CancellationToken::new(),
         }
     }

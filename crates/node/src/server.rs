@@ -51,6 +51,7 @@ pub struct Server {
     address: SocketAddr,
     tls: Option<TlsAcceptor>,
     limits: Limits,
+    max_streams: Option<u32>,
 }
 
 impl Server {
@@ -62,7 +63,13 @@ impl Server {
             socket.listen(ACCEPT_QUEUE)
         };
         let listener = listen().with_context(|| format!("cannot listen on {address}"))?;
-        Ok(Self { address: listener.local_addr()?, listener, tls: None, limits: Limits::default() })
+        Ok(Self {
+            address: listener.local_addr()?,
+            listener,
+            tls: None,
+            limits: Limits::default(),
+            max_streams: None,
+        })
     }
 
     pub fn with_tls(self, files: &TlsFiles) -> Result<Self> {
@@ -71,6 +78,11 @@ impl Server {
 
     pub fn with_limits(self, limits: Limits) -> Self {
         Self { limits, ..self }
+    }
+
+    /// Bounds the requests on one HTTP/2 connection, which may otherwise take every place that there is.
+    pub fn with_max_streams(self, max_streams: u32) -> Self {
+        Self { max_streams: Some(max_streams), ..self }
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -87,7 +99,7 @@ impl Server {
             tls: self.tls,
             room: Room::new(self.limits),
             lobby: Semaphore::new(LOBBY),
-            max_streams: u32::try_from(self.limits.requests).unwrap_or(u32::MAX),
+            max_streams: self.max_streams.unwrap_or(u32::try_from(self.limits.requests).unwrap_or(u32::MAX)),
             idle,
             shutdown: shutdown.clone(),
         });

@@ -7,9 +7,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
-use tokio::sync::Semaphore;
 
 use super::error::RpcError;
+use crate::budget::Charge;
 use crate::json::Json;
 
 const MAX_BATCH_CALLS: usize = 1_000;
@@ -88,10 +88,10 @@ impl Reply {
 }
 
 /// Answers one call or a batch. The calls of a batch run side by side, and are answered in order.
-/// `budget` bounds what all unfinished batches hold together.
+/// What an unfinished batch holds is added to `charge`.
 pub async fn respond<F: Future<Output = Answer>>(
     request: &[u8],
-    budget: &Semaphore,
+    mut charge: Charge,
     handle: impl Fn(Call) -> F,
 ) -> Reply {
     let run = |raw: &RawValue| {
@@ -118,7 +118,7 @@ pub async fn respond<F: Future<Output = Answer>>(
 
     let calls: Vec<_> = batch.into_iter().map(run).collect();
     let mut answers = stream::iter(calls).buffered(CONCURRENT_CALLS);
-    let (mut separator, mut paid_bytes, mut charges) = (b'[', FREE_BATCH_REPLY_BYTES, Vec::new());
+    let (mut separator, mut paid_bytes) = (b'[', FREE_BATCH_REPLY_BYTES);
     while let Some((id, answer)) = answers.next().await {
         if reply.size_bytes() > FULL_BATCH_REPLY_BYTES {
             return Reply::failure(RpcError::limit("the reply to this batch is too large"));
@@ -130,10 +130,9 @@ pub async fn respond<F: Future<Output = Answer>>(
         reply.push(&id, answer);
 
         let owed_bytes = reply.size_bytes().saturating_sub(paid_bytes);
-        let Ok(charge) = budget.try_acquire_many(u32::try_from(owed_bytes).unwrap_or(u32::MAX)) else {
+        if !charge.add(owed_bytes) {
             return Reply::failure(RpcError::limit("too many large batches at once; try again"));
-        };
-        charges.push(charge);
+        }
         paid_bytes += owed_bytes;
     }
     reply.tail.push(b']');
@@ -145,18 +144,21 @@ mod tests {
     use futures::future::join_all;
 
     use super::*;
+    use crate::budget::Budget;
 
-    /// How many of eight batches, each of ten results that take turns, are answered within 20 MB.
+    /// How many of eight batches, each of ten results that take turns, are answered within 20 MB,
+    /// which is one caller's half.
     async fn answered(result: impl Fn() -> Answer) -> usize {
         let batch = json!(vec![json!({"method": "any"}); 10]).to_string();
-        let (budget, turn) = (Semaphore::new(20 << 20), tokio::sync::Mutex::new(()));
+        let (budget, turn) = (Budget::new(40 << 20), tokio::sync::Mutex::new(()));
         let handle = |_| async {
             let _turn = turn.lock().await;
             tokio::task::yield_now().await;
             result()
         };
-        let replies = join_all((0..8).map(|_| respond(batch.as_bytes(), &budget, handle))).await;
-        assert_eq!(budget.available_permits(), 20 << 20);
+        let charge = || budget.charge_to([10, 0, 0, 1].into());
+        let replies = join_all((0..8).map(|_| respond(batch.as_bytes(), charge(), handle))).await;
+        assert_eq!(budget.free(), 40 << 20);
         replies.iter().filter(|reply| reply.size_bytes() > 10 << 20).count()
     }
 

@@ -10,21 +10,21 @@ mod socket;
 mod tags;
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::Body;
-use axum::extract::{Request, State};
+use axum::body::{Body, to_bytes};
+use axum::extract::{ConnectInfo, Request, State};
 use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use axum::routing::{get, post};
 use bytes::Bytes;
-use futures::TryStreamExt;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 use tower_http::cors::CorsLayer;
+use veilpay_node::caller_at;
 
 use crate::node::Node;
 use crate::producer::Deposed;
@@ -32,8 +32,6 @@ use envelope::{Answer, Call, Reply, answer, respond};
 use error::RpcError;
 
 const MAX_REQUEST_BYTES: usize = 32 << 20;
-/// Each request is charged this much on top of its size, so that one limit bounds the count too.
-const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 const PREFLIGHT_LIFETIME: Duration = Duration::from_secs(7_200);
 /// A replica that has been out of touch this long marks its replies, so that clients move to another.
@@ -58,34 +56,24 @@ pub fn control_routes() -> Router<Arc<Node>> {
     Router::new().route("/", post(control))
 }
 
-async fn call(State(node): State<Arc<Node>>, request: Request) -> Result<Response, StatusCode> {
+async fn call(
+    State(node): State<Arc<Node>>,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
+    request: Request,
+) -> Result<Response, StatusCode> {
     require_ready(&node)?;
     let (head, body) = request.into_parts();
     let declared = head.headers.get(CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
     if declared.is_some_and(|size: usize| size > MAX_REQUEST_BYTES) {
         return Err(StatusCode::PAYLOAD_TOO_LARGE);
     }
-    let upload = timeout(UPLOAD_TIMEOUT, receive(&node.request_bytes, body)).await;
-    let (body, _charge) = upload.map_err(|_| StatusCode::REQUEST_TIMEOUT)??;
+    // The server bounds what all requests hold together, and cuts off an address that crowds out the others.
+    let upload = timeout(UPLOAD_TIMEOUT, to_bytes(body, MAX_REQUEST_BYTES)).await;
+    let body = upload.map_err(|_| StatusCode::REQUEST_TIMEOUT)?.map_err(|_| StatusCode::PAYLOAD_TOO_LARGE)?;
 
-    let reply = respond(&body, &node.reply_bytes, |call| methods::handle(node.clone(), call)).await;
+    let charge = node.reply_bytes.charge_to(caller_at(from.ip()));
+    let reply = respond(&body, charge, |call| methods::handle(node.clone(), call)).await;
     send(&node, reply, accepts_zstd(&head.headers)).await
-}
-
-/// Charges the bytes as they arrive, so that a stranger cannot use up the budget by promising them.
-async fn receive(budget: &Semaphore, body: Body) -> Result<(Vec<u8>, SemaphorePermit<'_>), StatusCode> {
-    let charge =
-        |bytes: usize| budget.try_acquire_many(bytes as u32).map_err(|_| StatusCode::TOO_MANY_REQUESTS);
-    let (mut received, mut charged) = (Vec::new(), charge(REQUEST_OVERHEAD_BYTES)?);
-    let mut chunks = body.into_data_stream();
-    while let Some(chunk) = chunks.try_next().await.map_err(|_| StatusCode::BAD_REQUEST)? {
-        if received.len() + chunk.len() > MAX_REQUEST_BYTES {
-            return Err(StatusCode::PAYLOAD_TOO_LARGE);
-        }
-        charged.merge(charge(chunk.len())?);
-        received.extend_from_slice(&chunk);
-    }
-    Ok((received, charged))
 }
 
 fn require_ready(node: &Node) -> Result<(), StatusCode> {
@@ -146,6 +134,7 @@ async fn metrics(State(node): State<Arc<Node>>) -> String {
 
 async fn control(
     State(node): State<Arc<Node>>,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Response, StatusCode> {
@@ -157,7 +146,8 @@ async fn control(
     if headers.contains_key(axum::http::header::ORIGIN) {
         return Err(StatusCode::FORBIDDEN);
     }
-    send(&node, respond(&body, &node.reply_bytes, |call| reorg(&node, call)).await, false).await
+    let charge = node.reply_bytes.charge_to(from.ip());
+    send(&node, respond(&body, charge, |call| reorg(&node, call)).await, false).await
 }
 
 async fn reorg(node: &Node, call: Call) -> Answer {

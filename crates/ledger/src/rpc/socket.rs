@@ -4,19 +4,21 @@
 //! client, and one that has fallen too far behind to be told everything is closed.
 
 use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::U64;
 use alloy_rpc_types_eth::Filter;
 use anyhow::Context;
-use axum::extract::State;
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use axum::extract::{ConnectInfo, State};
 use axum::http::StatusCode;
 use axum::response::Response;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::timeout;
+use veilpay_node::caller_at;
 
 use super::envelope::{Answer, Call, answer, respond};
 use super::error::RpcError;
@@ -63,12 +65,17 @@ impl Subscriptions {
 
 pub async fn upgrade(
     State(node): State<Arc<Node>>,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
     request: WebSocketUpgrade,
 ) -> Result<Response, StatusCode> {
     require_ready(&node)?;
-    let seat = node.websockets.clone().try_acquire_owned().map_err(|_| StatusCode::TOO_MANY_REQUESTS)?;
+    let caller = caller_at(from.ip());
+    let mut seat = node.websockets.charge_to(caller);
+    if !seat.add(1) {
+        return Err(StatusCode::TOO_MANY_REQUESTS);
+    }
     Ok(request.max_message_size(MAX_MESSAGE_BYTES).on_upgrade(async move |socket| {
-        let connection = Connection { node: node.clone(), socket, subscriptions: Mutex::default() };
+        let connection = Connection { node: node.clone(), caller, socket, subscriptions: Mutex::default() };
         if let Some(Err(error)) = node.shutdown.run_until_cancelled(connection.serve()).await {
             tracing::debug!(%error, "closed a WebSocket");
         }
@@ -78,6 +85,7 @@ pub async fn upgrade(
 
 struct Connection {
     node: Arc<Node>,
+    caller: IpAddr,
     socket: WebSocket,
     subscriptions: Mutex<Subscriptions>,
 }
@@ -102,8 +110,8 @@ impl Connection {
     }
 
     async fn reply(&mut self, request: &[u8]) -> anyhow::Result<()> {
-        let (node, subscriptions) = (&self.node, &self.subscriptions);
-        let reply = respond(request, &node.reply_bytes, |call| async move {
+        let (node, caller, subscriptions) = (&self.node, self.caller, &self.subscriptions);
+        let reply = respond(request, node.reply_bytes.charge_to(caller), |call| async move {
             match call.method.as_str() {
                 "eth_subscribe" => subscriptions.lock().subscribe(&call),
                 "eth_unsubscribe" => subscriptions.lock().unsubscribe(&call),

@@ -1,5 +1,6 @@
 //! The node as its clients see it: over its ports, and across crashes.
 
+mod crowding;
 mod durability;
 mod forgetting;
 mod harness;

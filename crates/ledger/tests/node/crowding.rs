@@ -1,0 +1,58 @@
+//! A stranger who asks for too much holds up nobody else.
+
+use std::net::IpAddr;
+
+use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+
+use crate::harness::*;
+
+/// JUMPDEST, PUSH0, JUMP: it runs until it is stopped.
+const LOOP: &str = "0x5b5f56";
+
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+/// Opens HTTP/2 streams that never send their bodies, and returns once the node has read them or hung up.
+async fn open_streams(stream: &mut TcpStream, count: u32) -> std::io::Result<()> {
+    const HEADERS: u8 = 1;
+    const SETTINGS: u8 = 4;
+    const PING: u8 = 6;
+    const END_HEADERS: u8 = 4;
+    const POST_TO_ROOT: &[u8] = b"\x83\x86\x84\x01\x01x";
+    stream.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await?;
+    stream.write_all(&frame(SETTINGS, 0, 0, &[])).await?;
+    for first in (0..count).step_by(500) {
+        let opened =
+            (first..count.min(first + 500)).map(|n| frame(HEADERS, END_HEADERS, 2 * n + 1, POST_TO_ROOT));
+        stream.write_all(&opened.chain([frame(PING, 0, 0, &[0; 8])]).collect::<Vec<_>>().concat()).await?;
+        let mut header = [0; 9];
+        while header[3] != PING {
+            stream.read_exact(&mut header).await?;
+            let length = u32::from_be_bytes([0, header[0], header[1], header[2]]);
+            stream.read_exact(&mut vec![0; length as usize]).await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn one_connection_full_of_silent_streams_keeps_nobody_out_even_at_its_own_address() {
+    let site = Site::new();
+    let (ledger, client) = site.start(20).await;
+    let mut stream = TcpStream::connect(ledger.addr()).await.unwrap();
+    stream.set_nodelay(true).unwrap();
+    // More than the server has places for.
+    open_streams(&mut stream, 140_000).await.ok();
+    client.included(client.send(Wallet(0).count(0)).await).await;
+}
+
+/// Only Linux answers on every loopback address.
+#[cfg(target_os = "linux")]
+fn from_another_address(client: &Client) -> Client {
+    let http = veilpay_node::http::builder().local_address(IpAddr::from([127, 0, 0, 2]));
+    Client { http: http.build().unwrap(), ..client.clone() }
+}
