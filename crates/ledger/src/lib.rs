@@ -17,6 +17,7 @@ mod evm;
 mod finality;
 mod genesis;
 mod json;
+mod lanes;
 mod launch;
 mod limits;
 mod metrics;

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Semaphore, watch};
-use tokio::task::JoinError;
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::budget::Budget;
 use crate::chain::Chain;
+use crate::lanes::Lanes;
 use crate::metrics::Metrics;
 use crate::producer::Inbox;
 use crate::replica::Replica;
@@ -57,43 +57,5 @@ impl Node {
 
     pub fn out_of_touch_for(&self) -> Duration {
         self.replica.as_deref().map_or(Duration::ZERO, Replica::out_of_touch_for)
-    }
-}
-
-/// Blocking work by kind, so that a flood of one kind cannot hold up another.
-pub struct Lanes {
-    pub submissions: Lane,
-    pub reads: Lane,
-    pub raw_receipts: Lane,
-    pub simulations: Lane,
-    pub searches: Lane,
-    pub transfers: Lane,
-}
-
-impl Lanes {
-    fn new() -> Self {
-        let cores = std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 32);
-        let lane = |threads| Lane(Arc::new(Semaphore::new(threads)));
-        Self {
-            submissions: lane(cores),
-            reads: lane(64),
-            raw_receipts: lane(64),
-            simulations: lane(cores),
-            searches: lane(cores / 2),
-            transfers: lane(8),
-        }
-    }
-}
-
-pub struct Lane(Arc<Semaphore>);
-
-impl Lane {
-    pub async fn run<T: Send + 'static>(
-        &self,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, JoinError> {
-        // The work keeps the permit: a caller that hangs up does not stop it.
-        let permit = self.0.clone().acquire_owned().await;
-        tokio::task::spawn_blocking(move || (work(), permit).0).await
     }
 }

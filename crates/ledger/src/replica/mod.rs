@@ -30,7 +30,8 @@ pub use log_store::LogWriter;
 pub use serve::routes;
 
 use crate::Args;
-use crate::node::{Lanes, Node};
+use crate::lanes::Lanes;
+use crate::node::Node;
 use crate::producer::Inbox;
 use crate::view::View;
 use log_store::LogStore;

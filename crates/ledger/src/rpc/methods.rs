@@ -1,6 +1,7 @@
 //! The method table.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
@@ -9,7 +10,7 @@ use alloy_rpc_types_eth::FeeHistory;
 
 use super::envelope::{Answer, Call, answer};
 use super::error::RpcError;
-use super::simulate::Simulation;
+use super::simulate::simulate;
 use super::{logs, render, tags};
 use crate::block::Block;
 use crate::evm::BASE_FEE_WEI;
@@ -22,24 +23,24 @@ use crate::view::View;
 const MAX_FEE_HISTORY_BLOCKS: u64 = 1_024;
 const MAX_FEE_PERCENTILES: usize = 100;
 
-pub async fn handle(node: Arc<Node>, call: Call) -> Answer {
+pub async fn handle(node: Arc<Node>, caller: IpAddr, call: Call) -> Answer {
     node.metrics.called();
     let lanes = &node.lanes;
     let outcome = match (&node.replica, needs_pool(&call)) {
         (Some(replica), true) => return use_leaders_pool(replica, &call).await,
         (None, true) => {
             let inbox = node.inbox.clone();
-            lanes.submissions.run(move || use_pool(&inbox, &call)).await
+            lanes.submissions.run_for(caller, move || use_pool(&inbox, &call)).await
         }
         (_, false) => {
             let lane = match call.method.as_str() {
-                "eth_call" | "eth_estimateGas" => &lanes.simulations,
+                "eth_call" | "eth_estimateGas" => return simulate(&node, caller, call).await,
                 "eth_getLogs" | "eth_getBlockReceipts" | "txpool_contentFrom" => &lanes.searches,
                 "debug_getRawReceipts" => &lanes.raw_receipts,
                 _ => &lanes.reads,
             };
             let node = node.clone();
-            lane.run(move || read(&node, &call)).await
+            lane.run_for(caller, move || read(&node, &call)).await
         }
     };
     outcome.map_err(RpcError::internal)?
@@ -93,13 +94,6 @@ fn read(node: &Node, call: &Call) -> Answer {
         "eth_getStorageAt" => {
             let value: U256 = tags::state(view, call.param(2)?)?.1.slot(call.param(0)?, call.param(1)?)?;
             answer(B256::from(value))
-        }
-        "eth_call" => answer(Simulation::new(view, call.param(0)?, call.param(1)?)?.output()?),
-        "eth_estimateGas" => {
-            // The head is sealed, so the earliest block in which the transaction can run is the next.
-            let at =
-                call.param::<Option<BlockId>>(1)?.filter(|at| !at.is_latest()).unwrap_or(BlockId::pending());
-            answer(U64::from(Simulation::new(view, call.param(0)?, Some(at))?.estimate_gas()?))
         }
 
         "eth_getBlockByNumber" | "eth_getBlockByHash" => {

@@ -71,8 +71,9 @@ async fn call(
     let upload = timeout(UPLOAD_TIMEOUT, to_bytes(body, MAX_REQUEST_BYTES)).await;
     let body = upload.map_err(|_| StatusCode::REQUEST_TIMEOUT)?.map_err(|_| StatusCode::PAYLOAD_TOO_LARGE)?;
 
-    let charge = node.reply_bytes.charge_to(caller_at(from.ip()));
-    let reply = respond(&body, charge, |call| methods::handle(node.clone(), call)).await;
+    let caller = caller_at(from.ip());
+    let charge = node.reply_bytes.charge_to(caller);
+    let reply = respond(&body, charge, |call| methods::handle(node.clone(), caller, call)).await;
     send(&node, reply, accepts_zstd(&head.headers)).await
 }
 

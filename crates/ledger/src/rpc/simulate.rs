@@ -1,33 +1,83 @@
 //! `eth_call` and `eth_estimateGas`. They run on a view, beside the producer and never in its way.
+//!
+//! They are free, and nobody can tell beforehand how long one will take. So each gets a short first try, and
+//! one that needs more starts again in another queue, where it holds up only its like.
 
-use std::time::SystemTime;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use alloy_consensus::{Header, TxType};
 use alloy_eips::BlockId;
-use alloy_primitives::{Bytes, TxKind};
+use alloy_primitives::{Bytes, TxKind, U64};
 use alloy_rpc_types_eth::TransactionRequest;
 use revm::context::TxEnv;
 use revm::context::result::ExecutionResult;
 
+use super::envelope::{Answer, Call, answer};
 use super::error::RpcError;
 use super::tags;
-use crate::evm::{self, Mode};
+use crate::evm::{self, Failure, Mode, Stopwatch};
 use crate::limits::{MAX_RUN_TIME, MAX_TRANSACTION_GAS};
+use crate::node::Node;
 use crate::state::State;
 use crate::view::View;
 
 /// What a call that sends value must have in hand, though it is handed back.
 const CALL_STIPEND: u64 = 2_300;
+/// Of processor time. Looking something up takes well under a millisecond.
+const FIRST_TRY: Duration = Duration::from_millis(10);
 
-pub struct Simulation<'a> {
+pub async fn simulate(node: &Node, caller: IpAddr, call: Call) -> Answer {
+    let call = Arc::new(call);
+    let attempt = |allowance| {
+        let (chain, call) = (node.chain.clone(), call.clone());
+        move || carry_out(&chain.view(), &call, allowance)
+    };
+    match node
+        .lanes
+        .short_simulations
+        .run_for(caller, attempt(FIRST_TRY))
+        .await
+        .map_err(RpcError::internal)?
+    {
+        Err(error) if error == RpcError::refused(Failure::OutOfTime) => node
+            .lanes
+            .long_simulations
+            .run_for(caller, attempt(Duration::MAX))
+            .await
+            .map_err(RpcError::internal)?,
+        answer => answer,
+    }
+}
+
+fn carry_out(view: &View, call: &Call, allowance: Duration) -> Answer {
+    let (request, at) = (call.param(0)?, call.param::<Option<BlockId>>(1)?);
+    if call.method == "eth_call" {
+        return answer(Simulation::new(view, request, at, allowance)?.output()?);
+    }
+    // The head is sealed, so the earliest block in which the transaction can run is the next.
+    let at = at.filter(|at| !at.is_latest()).unwrap_or(BlockId::pending());
+    answer(U64::from(Simulation::new(view, request, Some(at), allowance)?.estimate_gas()?))
+}
+
+struct Simulation<'a> {
     header: Header,
     state: State<'a>,
     tx: TxEnv,
+    /// For all its runs together.
+    allowance: Duration,
+    stopwatch: Stopwatch,
 }
 
 impl<'a> Simulation<'a> {
     /// Runs at the end of the block `at`. The `pending` block is an empty one after the head.
-    pub fn new(view: &'a View, request: TransactionRequest, at: Option<BlockId>) -> Result<Self, RpcError> {
+    fn new(
+        view: &'a View,
+        request: TransactionRequest,
+        at: Option<BlockId>,
+        allowance: Duration,
+    ) -> Result<Self, RpcError> {
         let (block, state) = tags::state(view, at)?;
         let header = if at.is_some_and(|at| at.is_pending()) {
             let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
@@ -48,15 +98,15 @@ impl<'a> Simulation<'a> {
             access_list: request.access_list.unwrap_or_default(),
             ..TxEnv::default()
         };
-        Ok(Self { header, state, tx })
+        Ok(Self { header, state, tx, allowance, stopwatch: Stopwatch::start() })
     }
 
-    pub fn output(&self) -> Result<Bytes, RpcError> {
+    fn output(&self) -> Result<Bytes, RpcError> {
         Ok(self.succeed()?.into_output().unwrap_or_default())
     }
 
     /// A gas limit with which the transaction succeeds, within 2% of the least.
-    pub fn estimate_gas(&self) -> Result<u64, RpcError> {
+    fn estimate_gas(&self) -> Result<u64, RpcError> {
         let result = self.succeed()?;
         let spent = result.gas().total_gas_spent().max(result.tx_gas_used());
         if self.succeeds_with(spent)? {
@@ -89,7 +139,8 @@ impl<'a> Simulation<'a> {
 
     fn run(&self, gas_limit: u64) -> Result<ExecutionResult, RpcError> {
         let tx = TxEnv { gas_limit, ..self.tx.clone() };
-        let outcome = evm::execute(self.state, &self.header, tx, Mode::Simulation, MAX_RUN_TIME)?;
+        let time_limit = self.allowance.saturating_sub(self.stopwatch.elapsed()).min(MAX_RUN_TIME);
+        let outcome = evm::execute(self.state, &self.header, tx, Mode::Simulation, time_limit)?;
         Ok(outcome.map_err(RpcError::refused)?.result)
     }
 }

@@ -115,7 +115,7 @@ impl Connection {
             match call.method.as_str() {
                 "eth_subscribe" => subscriptions.lock().subscribe(&call),
                 "eth_unsubscribe" => subscriptions.lock().unsubscribe(&call),
-                _ => methods::handle(node.clone(), call).await,
+                _ => methods::handle(node.clone(), caller, call).await,
             }
         });
         let mut text = Vec::new();
@@ -154,7 +154,8 @@ impl Connection {
         filter: Arc<Filter>,
         removed: bool,
     ) -> anyhow::Result<()> {
-        for mut log in self.node.lanes.searches.run(move || logs::in_block(&block, &filter)).await?? {
+        let search = move || logs::in_block(&block, &filter);
+        for mut log in self.node.lanes.searches.run_for(self.caller, search).await?? {
             log.removed = removed;
             self.notify(id, log).await?;
         }

@@ -50,9 +50,49 @@ async fn one_connection_full_of_silent_streams_keeps_nobody_out_even_at_its_own_
     client.included(client.send(Wallet(0).count(0)).await).await;
 }
 
+/// Starts twenty batches of forty calls that loop.
+async fn loop_for_ever(client: &Client) -> JoinSet<()> {
+    let batch = Value::from(vec![json!({"id": 0, "method": "eth_call", "params": [{"data": LOOP}]}); 40]);
+    let mut batches = JoinSet::new();
+    for (client, batch) in vec![(client.clone(), batch); 20] {
+        batches.spawn(async move { _ = client.post(&batch).await });
+    }
+    eventually("the calls to begin", async || (client.metric("rpc_calls_total").await? >= 160).then_some(()))
+        .await;
+    batches
+}
+
+/// How many of the batches' calls ended while `call` waited. Each that ends lets another of its batch begin.
+async fn calls_ended_during(client: &Client, call: impl Future) -> u64 {
+    let before = client.metric("rpc_calls_total").await.unwrap();
+    call.await;
+    client.metric("rpc_calls_total").await.unwrap() - before - 1
+}
+
+#[tokio::test]
+async fn a_short_call_does_not_wait_for_calls_that_loop() {
+    let site = Site::new();
+    let (_ledger, client) = site.start(20).await;
+    let _batches = loop_for_ever(&client).await;
+    let passed_by =
+        calls_ended_during(&client, client.call::<Value>("eth_call", json!([{"to": COUNTER}]))).await;
+    assert!(passed_by < 80, "it waited for {passed_by} of the 160 calls that were there before it");
+}
+
 /// Only Linux answers on every loopback address.
 #[cfg(target_os = "linux")]
 fn from_another_address(client: &Client) -> Client {
     let http = veilpay_node::http::builder().local_address(IpAddr::from([127, 0, 0, 2]));
     Client { http: http.build().unwrap(), ..client.clone() }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn long_calls_take_turns_by_address() {
+    let site = Site::new();
+    let (_ledger, client) = site.start(20).await;
+    let _batches = loop_for_ever(&client).await;
+    let other = from_another_address(&client);
+    let passed_by = calls_ended_during(&client, other.error("eth_call", json!([{"data": LOOP}]))).await;
+    assert!(passed_by < 80, "it waited for {passed_by} of the 160 calls that were there before it");
 }

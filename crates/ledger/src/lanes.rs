@@ -1,0 +1,113 @@
+//! Threads for blocking work: by kind, so that a flood of one kind cannot hold up another, and within a
+//! kind in turns by address.
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::task::JoinError;
+
+pub struct Lanes {
+    pub submissions: Lane,
+    pub reads: Lane,
+    pub raw_receipts: Lane,
+    /// Every simulation's first try. One that needs longer starts again among the long ones.
+    pub short_simulations: Lane,
+    pub long_simulations: Lane,
+    pub searches: Lane,
+    pub transfers: Lane,
+}
+
+impl Lanes {
+    pub fn new() -> Self {
+        let cores = std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 32);
+        Self {
+            submissions: Lane::new(cores),
+            reads: Lane::new(64),
+            raw_receipts: Lane::new(64),
+            short_simulations: Lane::new(cores),
+            long_simulations: Lane::new(cores / 2),
+            searches: Lane::new(cores / 2),
+            transfers: Lane::new(8),
+        }
+    }
+}
+
+type Gates = Arc<Mutex<HashMap<IpAddr, Arc<Semaphore>>>>;
+
+pub struct Lane {
+    width: usize,
+    threads: Arc<Semaphore>,
+    /// Each lets only as much of one caller's work into the queue for threads as could run at once.
+    gates: Gates,
+}
+
+/// A call's claim on its caller's gate. The last one removes the gate.
+struct Ticket {
+    gates: Gates,
+    caller: IpAddr,
+    gate: Option<Arc<Semaphore>>,
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        let mut gates = self.gates.lock();
+        if self.gate.take().is_some_and(|gate| Arc::strong_count(&gate) == 2) {
+            gates.remove(&self.caller);
+        }
+    }
+}
+
+impl Lane {
+    fn new(width: usize) -> Self {
+        Self { width, threads: Arc::new(Semaphore::new(width)), gates: Gates::default() }
+    }
+
+    pub async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, JoinError> {
+        // The work keeps the permit: a caller that hangs up does not stop it.
+        let permit = self.threads.clone().acquire_owned().await;
+        tokio::task::spawn_blocking(move || (work(), permit).0).await
+    }
+
+    /// Waits for one round of each other caller's work, however much they have asked for.
+    pub async fn run_for<T: Send + 'static>(
+        &self,
+        caller: IpAddr,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, JoinError> {
+        let gate =
+            self.gates.lock().entry(caller).or_insert_with(|| Semaphore::new(self.width).into()).clone();
+        let ticket = Ticket { gates: self.gates.clone(), caller, gate: Some(gate.clone()) };
+        // The permit is dropped first, since it too refers to the gate.
+        let turn = (gate.acquire_owned().await, ticket);
+        self.run(move || (work(), turn).0).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn callers_take_turns_and_leave_nothing_behind_even_if_they_hang_up() {
+        let (lane, served) = (Lane::new(1), Arc::new(Mutex::new(Vec::new())));
+        let call = |host: u8| {
+            let served = served.clone();
+            lane.run_for([10, 0, 0, host].into(), move || served.lock().push(host))
+        };
+        // Every call is in its queue before the first begins.
+        let thread = lane.threads.acquire().await;
+        assert!(join_all([3, 3].map(call)).now_or_never().is_none());
+        tokio::join!(biased; join_all([1, 1, 1, 1, 2, 2].map(call)), async { drop(thread) });
+        assert_eq!(served.lock()[..2], [1, 2]);
+        assert!(lane.gates.lock().is_empty());
+    }
+}
