@@ -113,7 +113,7 @@ impl Replica {
             let mut metrics = raft.metrics();
             loop {
                 metrics.borrow_watched().running_state.clone()?;
-                raft.runtime_config().elect(self.may_elect(Some(self.store.last_log_id())));
+                self.campaign_if_eligible(raft);
                 metrics.changed().await.context("the consensus engine has stopped")?;
             }
         };
@@ -176,6 +176,14 @@ impl Replica {
 
     fn may_elect(&self, last_log_id: Option<LogId>) -> bool {
         self.joined.get().is_some_and(|(_, longest_log)| last_log_id >= Some(*longest_log))
+    }
+
+    fn campaign_if_eligible(&self, raft: &Raft) {
+        let (switches, is_eligible) = (raft.runtime_config(), self.may_elect(Some(self.store.last_log_id())));
+        // Touching the switch wakes the engine, whose report would bring us here again.
+        if switches.is_elect_enabled() != is_eligible {
+            switches.elect(is_eligible);
+        }
     }
 
     fn engine(&self) -> anyhow::Result<&Raft> {

@@ -2,6 +2,7 @@
 
 mod crowding;
 mod durability;
+mod elections;
 mod forgetting;
 mod harness;
 mod link;
