@@ -8,9 +8,10 @@ use std::ops::RangeBounds;
 use std::path::Path;
 use std::sync::Arc;
 
+use alloy_primitives::B256;
 use anyhow::Context;
 use openraft::storage::{IOFlushed, RaftLogStorage};
-use openraft::{LogState, RaftLogReader};
+use openraft::{EntryPayload, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
@@ -67,6 +68,14 @@ impl LogStore {
     pub fn last_log_id(&self) -> LogId {
         let memory = self.memory.lock();
         memory.entries.values().next_back().map_or(memory.state.purged, |entry| entry.log_id)
+    }
+
+    /// The entry that proposed this block, or else the last that the snapshot covers.
+    pub fn entry_with(&self, block: B256) -> LogId {
+        let memory = self.memory.lock();
+        let has_it =
+            |entry: &&Entry| matches!(&entry.payload, EntryPayload::Normal(it) if it.hashes.contains(&block));
+        memory.entries.values().find(has_it).map_or(memory.state.snapshot.last_applied, |entry| entry.log_id)
     }
 
     pub fn len(&self) -> usize {

@@ -36,8 +36,9 @@ use crate::producer::Inbox;
 use crate::view::View;
 use log_store::LogStore;
 use peer::{Peer, Peers, Request};
+use rejoin::Logs;
 use state_machine::{Proposed, StateMachine};
-use types::{LogId, Raft, Types};
+use types::{Raft, Types};
 
 /// The engine's folder within the data folder.
 const FOLDER: &str = "raft";
@@ -59,8 +60,10 @@ pub struct Replica {
     lanes: Arc<Lanes>,
     store: LogStore,
     proposed: Proposed,
-    /// The engine, and the log that a candidate must have. Both are known only after [`Self::rejoin`].
-    joined: OnceLock<(Raft, LogId)>,
+    /// It starts only after [`Self::rejoin`].
+    engine: OnceLock<Raft>,
+    /// What that found. A candidate's log must go as far.
+    heard_of: Mutex<Option<Logs>>,
     /// When this replica last had all that was committed.
     level_at: Mutex<Instant>,
     fetching: tokio::sync::Mutex<()>,
@@ -94,20 +97,32 @@ impl Replica {
             inbox.chain().view().head().stamp.sequence >= store.state().snapshot.head_sequence,
             "the block log has lost blocks; start this replica on an empty folder"
         );
-        let (proposed, joined, fetching) = Default::default();
+        let (proposed, engine, heard_of, fetching) = Default::default();
         let level_at = Mutex::new(Instant::now());
-        let replica =
-            Self { seat, peers, secret, inbox, lanes, store, proposed, joined, level_at, fetching, shutdown };
+        let replica = Self {
+            seat,
+            peers,
+            secret,
+            inbox,
+            lanes,
+            store,
+            proposed,
+            engine,
+            heard_of,
+            level_at,
+            fetching,
+            shutdown,
+        };
         Ok((Arc::new(replica), writer))
     }
 
     pub async fn run(self: Arc<Self>, node: Arc<Node>, interval: Duration) -> anyhow::Result<()> {
-        let longest_log = self.rejoin().await?;
+        *self.heard_of.lock() = Some(self.rejoin().await?);
         let machine =
             StateMachine::new(self.inbox.clone(), self.store.clone(), self.proposed.clone(), self.count());
         let raft = Raft::new(self.seat, Arc::new(config()?), self.peers.clone(), self.store.clone(), machine)
             .await?;
-        let (raft, _) = self.joined.get_or_init(|| (raft, longest_log));
+        let raft = self.engine.get_or_init(|| raft);
 
         let watch_engine = async {
             let mut metrics = raft.metrics();
@@ -119,6 +134,7 @@ impl Replica {
         };
         tokio::select! {
             ended = watch_engine => ended,
+            ended = self.keep_asking(raft) => ended,
             ended = self.lead(&node, interval) => ended,
             ended = self.keep_level(&node) => ended,
         }
@@ -163,7 +179,7 @@ impl Replica {
     }
 
     pub fn has_joined(&self) -> bool {
-        self.joined.get().is_some()
+        self.engine.get().is_some()
     }
 
     pub fn term(&self) -> u64 {
@@ -174,20 +190,8 @@ impl Replica {
         self.store.len()
     }
 
-    fn may_elect(&self, last_log_id: Option<LogId>) -> bool {
-        self.joined.get().is_some_and(|(_, longest_log)| last_log_id >= Some(*longest_log))
-    }
-
-    fn campaign_if_eligible(&self, raft: &Raft) {
-        let (switches, is_eligible) = (raft.runtime_config(), self.may_elect(Some(self.store.last_log_id())));
-        // Touching the switch wakes the engine, whose report would bring us here again.
-        if switches.is_elect_enabled() != is_eligible {
-            switches.elect(is_eligible);
-        }
-    }
-
     fn engine(&self) -> anyhow::Result<&Raft> {
-        self.joined.get().map(|(raft, _)| raft).context("waiting to hear from every replica")
+        self.engine.get().context("waiting to hear from every replica")
     }
 
     fn count(&self) -> u64 {

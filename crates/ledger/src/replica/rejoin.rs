@@ -6,6 +6,9 @@
 //! had the highest vote and the longest log among them. Viewstamped Replication recovers in the same way.
 //!
 //! All must answer. If one is down, it may be the only other holder of a committed block.
+//!
+//! The longest log may end in an entry that was never committed, and vanish with its disk. So a replica whose
+//! log falls short goes on asking, which is as safe as starting again.
 
 use std::time::Duration;
 
@@ -14,20 +17,36 @@ use anyhow::ensure;
 use futures::future::try_join_all;
 use openraft::storage::RaftLogStorage;
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
 use super::Replica;
 use super::peer::{Peer, QUICK, Request};
-use super::types::{LogId, Vote};
+use super::types::{LogId, Raft, Vote};
 use crate::store::StoreError;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const ASK_AGAIN_EVERY: Duration = Duration::from_millis(500);
+
+/// How far one log goes, or the furthest of several.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Logs {
+    last: LogId,
+    /// Clients may have seen its blocks.
+    last_applied: LogId,
+}
+
+impl Logs {
+    fn furthest(self, other: Self) -> Self {
+        Self { last: self.last.max(other.last), last_applied: self.last_applied.max(other.last_applied) }
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Status {
     seat: u64,
     replicas: u64,
     vote: Vote,
-    last_log_id: LogId,
+    logs: Logs,
     genesis: Option<B256>,
     /// The newest block that is final both here and at the asker.
     common_final: (u64, Option<B256>),
@@ -38,30 +57,66 @@ impl Replica {
         let view = self.inbox.chain().view();
         let number = askers_finalized.min(view.finalized());
         // The log first: the vote that is read after it is at least that of the log's last leader.
-        let last_log_id = self.store.last_log_id();
+        let logs = self.own_log();
         Ok(Status {
             seat: self.seat,
             replicas: self.count(),
             vote: self.store.state().vote,
-            last_log_id,
+            logs,
             genesis: view.hash_of(0)?,
             common_final: (number, view.hash_of(number)?),
         })
     }
 
-    /// Adopts the highest vote, and returns the last entry of the longest log. This replica must help to
-    /// elect nobody whose log is shorter, and that includes itself.
-    pub(super) async fn rejoin(&self) -> anyhow::Result<LogId> {
-        let statuses = try_join_all(self.peers.0.iter().map(|peer| self.hear_from(peer))).await?;
-        let mut longest = self.store.last_log_id();
-        for Status { vote, last_log_id, .. } in statuses {
-            longest = longest.max(last_log_id);
+    fn own_log(&self) -> Logs {
+        let last_applied = self.store.entry_with(self.inbox.chain().view().head().hash);
+        Logs { last: self.store.last_log_id(), last_applied }
+    }
+
+    /// Adopts the highest vote, and returns how far the logs go. This replica must help to elect nobody
+    /// whose log is shorter than the longest, and that includes itself.
+    pub(super) async fn rejoin(&self) -> anyhow::Result<Logs> {
+        let (logs, votes) = self.hear_from_all().await?;
+        for vote in votes {
             if vote.leader_id > self.store.state().vote.leader_id {
                 // Not as an accepted leader's, or a former leader would resume its term with half its log.
                 self.store.clone().save_vote(&Vote { committed: false, ..vote }).await?;
             }
         }
-        Ok(longest)
+        Ok(logs)
+    }
+
+    /// Stops waiting for entries that no replica has any more. But if their blocks were on a chain, more than
+    /// one disk was lost, and it is better to halt than to replace them.
+    pub(super) async fn keep_asking(&self, raft: &Raft) -> anyhow::Result<()> {
+        loop {
+            sleep(ASK_AGAIN_EVERY).await;
+            if !self.may_elect(Some(self.store.last_log_id())) {
+                let (now, _) = self.hear_from_all().await?;
+                if let Some(Logs { last, last_applied }) = &mut *self.heard_of.lock() {
+                    *last = now.last.min(*last).max(*last_applied);
+                }
+                self.campaign_if_eligible(raft);
+            }
+        }
+    }
+
+    pub(super) fn may_elect(&self, last_log_id: Option<LogId>) -> bool {
+        self.heard_of.lock().is_some_and(|logs| last_log_id >= Some(logs.last))
+    }
+
+    pub(super) fn campaign_if_eligible(&self, raft: &Raft) {
+        let (switches, is_eligible) = (raft.runtime_config(), self.may_elect(Some(self.store.last_log_id())));
+        // Touching the switch wakes the engine, whose report would bring us here again.
+        if switches.is_elect_enabled() != is_eligible {
+            switches.elect(is_eligible);
+        }
+    }
+
+    async fn hear_from_all(&self) -> anyhow::Result<(Logs, Vec<Vote>)> {
+        let statuses = try_join_all(self.peers.0.iter().map(|peer| self.hear_from(peer))).await?;
+        let logs = statuses.iter().map(|status| status.logs).fold(self.own_log(), Logs::furthest);
+        Ok((logs, statuses.iter().map(|status| status.vote).collect()))
     }
 
     async fn hear_from(&self, peer: &Peer) -> anyhow::Result<Status> {
@@ -74,7 +129,7 @@ impl Replica {
                 Err(_) => {}
             }
             attempts += 1;
-            tokio::time::sleep(RETRY_PAUSE).await;
+            sleep(RETRY_PAUSE).await;
         };
         ensure!(
             (status.seat, status.replicas) == (peer.seat, self.count()),

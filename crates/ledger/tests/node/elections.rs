@@ -10,6 +10,49 @@ use crate::harness::*;
 use crate::network::*;
 use crate::witness::Witness;
 
+/// Restarts all three so that the followers hear of the leader's log, and wipes the leader before it can pass it on.
+async fn wipe_once_heard_from(network: &mut Network, [leader, first, second]: [usize; 3]) {
+    (0..3).for_each(|seat| network.kill(seat));
+    [first, second].into_iter().for_each(|follower| network.set_link(leader, follower, Passage::Cut));
+    (0..3).for_each(|seat| network.start(seat));
+    network.joined(first).await;
+    network.joined(second).await;
+    network.wipe(leader);
+    network.heal();
+    network.start(leader);
+}
+
+#[tokio::test]
+async fn replicas_do_not_wait_for_an_uncommitted_entry_that_was_wiped() {
+    let mut network = Network::with_links().await;
+    let witness = Witness::start(&network.clients);
+    witness.see_progress(DEPTH).await;
+    let seats @ [_, first, second] = network.seats().await;
+    [first, second].into_iter().for_each(|seat| network.kill(seat));
+    // The leader logs a block that nobody else gets.
+    sleep(Duration::from_millis(1_500)).await;
+
+    wipe_once_heard_from(&mut network, seats).await;
+    witness.check(&network.clients).await;
+}
+
+#[tokio::test]
+async fn replicas_stop_rather_than_replace_blocks_that_they_know_were_shown() {
+    let mut network = Network::with_links().await;
+    network.copy_disks().await;
+    let seats @ [leader, first, second] = network.seats().await;
+    let client = network.clients[leader].clone();
+    client.reach("finalized", client.height("latest").await + DEPTH).await;
+    [first, second].into_iter().for_each(|seat| network.rewind(seat));
+
+    wipe_once_heard_from(&mut network, seats).await;
+    network.joined(leader).await;
+    sleep(2 * A_WHILE).await;
+    for client in &network.clients {
+        assert!(client.error("eth_blockNumber", json!([])).await.is_string(), "it went on without them");
+    }
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn idle_replicas_leave_the_processor_alone() {
