@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Replica;
 use super::peer::BULKY;
-use super::types::Proposal;
+use super::types::{Proposal, Vote};
 use crate::block::Block;
 use crate::node::Node;
 use crate::producer::{self, Deposed};
@@ -23,30 +23,47 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 impl Replica {
     pub(super) async fn lead(self: &Arc<Self>, node: &Arc<Node>, interval: Duration) -> anyhow::Result<()> {
-        let mut metrics = self.engine()?.metrics();
+        let raft = self.engine()?;
         loop {
-            let vote = metrics.wait_until(|now| now.state == ServerState::Leader).await?.vote;
-            if self.confirm_leadership().await.is_ok() {
-                tracing::info!(term = vote.leader_id.term, "leading");
-                let term_over = self.shutdown.child_token();
-                let _also_when_dropped = term_over.clone().drop_guard();
-                let (this, node, over) = (self.clone(), node.clone(), term_over.clone());
-                let publish = move |blocks| this.commit(blocks, &over);
-                let over = term_over.clone();
-                let mut producer = spawn_blocking(move || {
-                    producer::produce(&node.inbox, &node.metrics, interval, &over, &publish)
-                });
-                tokio::select! {
-                    ended = &mut producer => ended??,
-                    _ = metrics.wait_until(|now| now.vote != vote || now.last_quorum_acked.is_some_and(|at| at.elapsed() > CUT_OFF_AFTER)) => {
-                        term_over.cancel();
-                        producer.await??;
-                    }
-                }
-                tracing::info!(term = vote.leader_id.term, "no longer leading");
+            let vote = raft.metrics().wait_until(|now| now.state == ServerState::Leader).await?.vote;
+            tokio::select! {
+                ended = self.produce_in_term(vote, node, interval) => ended?,
+                Err(error) = self.watch_for_stalls(raft, interval) => return Err(error),
             }
             sleep(RETRY_PAUSE).await;
         }
+    }
+
+    async fn produce_in_term(
+        self: &Arc<Self>,
+        vote: Vote,
+        node: &Arc<Node>,
+        interval: Duration,
+    ) -> anyhow::Result<()> {
+        if self.confirm_leadership().await.is_err() {
+            return Ok(());
+        }
+        tracing::info!(term = vote.leader_id.term, "leading");
+        let term_over = self.shutdown.child_token();
+        let _also_when_dropped = term_over.clone().drop_guard();
+        let (this, node, over) = (self.clone(), node.clone(), term_over.clone());
+        let publish = move |blocks| this.commit(blocks, &over);
+        let over = term_over.clone();
+        let mut producer =
+            spawn_blocking(move || producer::produce(&node.inbox, &node.metrics, interval, &over, &publish));
+        let mut metrics = self.engine()?.metrics();
+        let deposed = metrics.wait_until(|now| {
+            now.vote != vote || now.last_quorum_acked.is_some_and(|at| at.elapsed() > CUT_OFF_AFTER)
+        });
+        tokio::select! {
+            ended = &mut producer => ended??,
+            _ = deposed => {
+                term_over.cancel();
+                producer.await??;
+            }
+        }
+        tracing::info!(term = vote.leader_id.term, "no longer leading");
+        Ok(())
     }
 
     /// Returns once a majority has confirmed that this replica leads, and it has applied all that is committed.

@@ -10,11 +10,13 @@ mod log_store;
 mod peer;
 mod rejoin;
 mod serve;
+mod stall;
 mod state_machine;
 mod transfer;
 mod types;
 
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -66,6 +68,8 @@ pub struct Replica {
     heard_of: Mutex<Option<Logs>>,
     /// When this replica last had all that was committed.
     level_at: Mutex<Instant>,
+    /// Whether this replica's block was long overdue, when it last led.
+    is_stalled: AtomicBool,
     fetching: tokio::sync::Mutex<()>,
     shutdown: CancellationToken,
 }
@@ -97,7 +101,7 @@ impl Replica {
             inbox.chain().view().head().stamp.sequence >= store.state().snapshot.head_sequence,
             "the block log has lost blocks; start this replica on an empty folder"
         );
-        let (proposed, engine, heard_of, fetching) = Default::default();
+        let (proposed, engine, heard_of, is_stalled, fetching) = Default::default();
         let level_at = Mutex::new(Instant::now());
         let replica = Self {
             seat,
@@ -110,6 +114,7 @@ impl Replica {
             engine,
             heard_of,
             level_at,
+            is_stalled,
             fetching,
             shutdown,
         };
@@ -166,8 +171,10 @@ impl Replica {
         }
     }
 
-    /// The sequence and height of a head that includes all that was committed before the call.
+    /// The sequence and height of a head that includes all that was committed before the call. A leader
+    /// that has stalled gives none, so that no replica claims to be in touch with a chain that has stopped.
     async fn head_here(&self) -> anyhow::Result<(u64, u64)> {
+        ensure!(!self.is_stalled.load(Relaxed), "blocks have stopped");
         self.confirm_leadership().await?;
         let view = self.inbox.chain().view();
         Ok((view.head().stamp.sequence, view.head().number()))

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse,
+    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
@@ -43,6 +44,7 @@ pub enum Request {
     PendingNonce(Address),
     /// A transaction that the leader has admitted, and its sender.
     Copy(Bytes, Address),
+    HandOver(TransferLeaderRequest<Types>),
 }
 
 /// The engine's own type has no wire format.
@@ -137,6 +139,14 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         Ok(self.engine_call(Request::Vote(request), BULKY).await?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        Ok(self.engine_call(Request::HandOver(request), QUICK).await?)
     }
 
     /// A long copy outlasts this call, and the engine calls again.

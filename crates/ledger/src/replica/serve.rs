@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use alloy_primitives::{B256, keccak256};
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -52,6 +52,11 @@ async fn answer(replica: Arc<Replica>, request: Request) -> anyhow::Result<Vec<u
         }
         Request::PreVote(request) => encode(replica.engine()?.pre_vote(request).await?),
         Request::Vote(request) => encode(replica.engine()?.vote(request).await?),
+        Request::HandOver(request) => {
+            // The engine would campaign even with elections turned off.
+            ensure!(replica.may_elect(request.last_log_id().copied()), "its log is too short");
+            encode(replica.engine()?.handle_transfer_leader(request).await?)
+        }
         Request::Snapshot(vote, snapshot) => {
             let raft = replica.engine()?;
             let leader = replica.peers.in_seat(vote.leader_id.node_id).context("not a replica's vote")?;

@@ -10,6 +10,34 @@ use crate::harness::*;
 use crate::network::*;
 use crate::witness::Witness;
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_leader_whose_disk_hangs_hands_over_and_says_that_it_is_not_ready() {
+    let network = Network::with_disks_that_can_hang().await;
+    let witness = Witness::start(&network.clients);
+    let [leader, follower, _] = network.seats().await;
+    let (hung, follower) = (&network.clients[leader], &network.clients[follower]);
+    network.hang_disk(leader);
+    follower.reach("finalized", follower.height("latest").await + 2 * DEPTH).await;
+    eventually("the hung replica to say so", async || (!hung.is_ready().await).then_some(())).await;
+
+    network.mend_disk(leader);
+    witness.check(&network.clients).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn no_replica_says_that_it_is_ready_while_hung_disks_stop_blocks() {
+    let network = Network::with_disks_that_can_hang().await;
+    let [_, first, second] = network.seats().await;
+    [first, second].into_iter().for_each(|seat| network.hang_disk(seat));
+    for client in &network.clients {
+        eventually("the replica to say so", async || (!client.is_ready().await).then_some(())).await;
+    }
+    [first, second].into_iter().for_each(|seat| network.mend_disk(seat));
+    network.ready().await;
+}
+
 /// Restarts all three so that the followers hear of the leader's log, and wipes the leader before it can pass it on.
 async fn wipe_once_heard_from(network: &mut Network, [leader, first, second]: [usize; 3]) {
     (0..3).for_each(|seat| network.kill(seat));
