@@ -1,5 +1,6 @@
 //! Calling another replica.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +17,8 @@ use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use reqwest::{Client, Url};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
+use tokio::time::timeout;
 
 use super::types::{LogId, Snapshot, Types, Vote};
 
@@ -25,6 +27,10 @@ pub const PATH: &str = "/replica/v1";
 pub const QUICK: Duration = Duration::from_secs(2);
 /// For a call that carries blocks. A longer wait would delay the return of a link that was cut.
 pub const BULKY: Duration = Duration::from_secs(5);
+/// A heartbeat that takes longer than this may mean that the leader is heard, but hears nothing.
+const OVERDUE: Duration = Duration::from_millis(200);
+/// The silence that then follows lasts long enough for the others to elect a new one.
+const HEARTBEAT_PATIENCE: Duration = Duration::from_millis(3 * super::ELECTION_TIMEOUT_MS.1);
 const SLOWEST_BYTES_PER_S: u64 = 2 << 20;
 const MAX_COPIES_IN_FLIGHT: usize = 64;
 
@@ -71,6 +77,8 @@ pub struct Peer {
     pub url: Url,
     /// Bounds the connections that wait on a replica that has gone silent.
     pub copies: Arc<Semaphore>,
+    /// Held while a heartbeat is overdue. Each further append would make the follower put off its election.
+    silence: Arc<Mutex<()>>,
     secret: B256,
     client: Client,
 }
@@ -82,6 +90,7 @@ impl Peer {
             seat,
             url: url.join(PATH)?,
             copies: Arc::new(Semaphore::new(MAX_COPIES_IN_FLIGHT)),
+            silence: Arc::default(),
             secret,
             client,
         })
@@ -96,6 +105,18 @@ impl Peer {
         let timeout = patience + Duration::from_secs(body.len() as u64 / SLOWEST_BYTES_PER_S);
         let call = self.client.post(self.url.clone()).bearer_auth(self.secret).timeout(timeout).body(body);
         Ok(postcard::from_bytes(&call.send().await?.error_for_status()?.bytes().await?)?)
+    }
+
+    async fn append(&self, request: AppendEntriesRequest<Types>) -> Result<Appended, Unreachable<Types>> {
+        drop(self.silence.lock().await);
+        if !request.entries.is_empty() {
+            return self.engine_call(Request::Append(request), BULKY).await;
+        }
+        let mut heartbeat = pin!(self.engine_call(Request::Append(request), HEARTBEAT_PATIENCE));
+        match timeout(OVERDUE, &mut heartbeat).await {
+            Ok(reply) => reply,
+            Err(_) => tokio::join!(heartbeat, self.silence.lock()).0,
+        }
     }
 
     async fn engine_call<T: DeserializeOwned>(
@@ -117,8 +138,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let patience = if request.entries.is_empty() { QUICK } else { BULKY };
-        Ok(match self.engine_call(Request::Append(request), patience).await? {
+        Ok(match self.append(request).await? {
             Appended::Through(last) => Ok(last),
             Appended::Conflict(log_id) => Err(AppendError::Conflict { log_id, hint: None }),
             Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),

@@ -38,6 +38,30 @@ async fn no_replica_says_that_it_is_ready_while_hung_disks_stop_blocks() {
     network.ready().await;
 }
 
+/// Whatever reached its followers would make them put off their election.
+#[tokio::test]
+async fn a_leader_that_hears_nothing_sends_nothing_more_and_is_replaced() {
+    let mut network = Network::with_links().await;
+    network.clients[0].reach("finalized", 1).await;
+    network.stop_the_clock().await;
+    let [leader, first, second] = network.seats().await;
+    let head = network.clients[leader].block("latest").await.header;
+    for follower in [first, second] {
+        network.set_link(leader, follower, Passage::OneWay);
+        network.set_link(follower, leader, Passage::Cut);
+    }
+    let unanswered = || [first, second].iter().all(|follower| network.swallowed(leader, *follower) > 0);
+    eventually("heartbeats to go unanswered", async || unanswered().then_some(())).await;
+    // Within its lease, so that it still proposes.
+    sleep(Duration::from_millis(600)).await;
+    let control = Client::new(network.controls[leader]);
+    tokio::spawn(async move { control.try_call::<Value>("ledger_reorg", json!([1, "replay", 0])).await });
+
+    let client = &network.clients[first];
+    client.reach("latest", head.number + 1).await;
+    assert_eq!(client.block(U64::from(head.number)).await.header.hash, head.hash, "its proposal arrived");
+}
+
 /// Restarts all three so that the followers hear of the leader's log, and wipes the leader before it can pass it on.
 async fn wipe_once_heard_from(network: &mut Network, [leader, first, second]: [usize; 3]) {
     (0..3).for_each(|seat| network.kill(seat));
