@@ -110,6 +110,28 @@ impl Pool {
             .take_while(move |tx| max_bytes.checked_sub(weight(tx)).map(|left| max_bytes = left).is_some())
     }
 
+    /// At most `limit` of those that are not in the open block. Senders with the least go first.
+    pub fn waiting(&self, limit: usize) -> Vec<B256> {
+        let queues = self.ranking.iter().filter_map(|(_, sender)| self.queues.get(sender));
+        let entries = queues.flat_map(|queue| queue.by_nonce.values()).filter(|entry| !entry.taken);
+        entries.map(|entry| entry.tx.hash).take(limit).collect()
+    }
+
+    /// Makes way for a transaction that another pool has admitted, if the one with its nonce `may_go`.
+    pub fn make_way_for(&mut self, tx: &Transaction, may_go: impl Fn(B256) -> bool) -> Result<(), Rejection> {
+        self.refused.pop(&tx.hash);
+        match self.queues.get(&tx.sender).and_then(|queue| queue.by_nonce.get(&tx.nonce())) {
+            Some(rival) if rival.tx.hash == tx.hash => {}
+            Some(rival) if !may_go(rival.tx.hash) => return Err(Rejection::Underpriced),
+            _ => self.remove(tx.sender, tx.nonce()),
+        }
+        Ok(())
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(&B256) -> bool) {
+        self.remove_all(self.by_hash.values().filter(|tx| !keep(&tx.hash)).cloned().collect());
+    }
+
     pub fn insert(&mut self, tx: Arc<Transaction>, account_nonce: u64) -> Result<(), Rejection> {
         if self.by_hash.contains_key(&tx.hash) {
             return Ok(());

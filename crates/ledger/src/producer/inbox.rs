@@ -89,6 +89,26 @@ impl Inbox {
         Ok(admitted)
     }
 
+    /// Takes a transaction that the leader has admitted, whatever this replica's chain says of its sender's
+    /// balance. It displaces the one with its nonce, if that `may_go`.
+    pub fn force_in(
+        &self,
+        tx: &Arc<Transaction>,
+        may_go: impl Fn(B256) -> bool,
+    ) -> Result<Result<(), Rejection>, StoreError> {
+        let pool = &mut self.mail.lock().pool;
+        let account = State::latest(&self.chain.view()).account(tx.sender)?;
+        Ok(pool.make_way_for(tx, may_go).and_then(|()| pool.insert(tx.clone(), account.nonce)))
+    }
+
+    pub fn waiting(&self, limit: usize) -> Vec<B256> {
+        self.mail.lock().pool.waiting(limit)
+    }
+
+    pub fn retain(&self, keep: impl Fn(&B256) -> bool) {
+        self.mail.lock().pool.retain(keep);
+    }
+
     /// Puts consecutive blocks on the chain, and takes their transactions out of the pool. Those that are
     /// no later than the head are skipped: a replica can get the same blocks twice.
     pub fn adopt(&self, mut blocks: Vec<Arc<Block>>) -> Result<(), ExtendError> {

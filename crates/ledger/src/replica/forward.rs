@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use super::Replica;
+use super::copies::{Serial, Verdict};
 use super::peer::{BULKY, QUICK, Request};
 use crate::transaction::{Rejection, Transaction};
 
@@ -37,13 +38,11 @@ impl Replica {
 
     /// Succeeds only once another replica has the transaction, which a leader that is cut off cannot bring about.
     pub(super) async fn submit_here(&self, raw: Bytes) -> anyhow::Result<Result<B256, Rejection>> {
-        ensure!(self.inbox.is_producing(), "not the leader");
-        let inbox = self.inbox.clone();
-        let tx = match self.lanes.submissions.run(move || inbox.submit(raw.into())).await?? {
-            Ok(tx) => tx,
+        let (tx, serial) = match self.judge(raw).await? {
+            Ok(admitted) => admitted,
             Err(rejection) => return Ok(Err(rejection)),
         };
-        let copy = Arc::new(Request::Copy(tx.raw.0.clone(), tx.sender));
+        let copy = Arc::new(Request::Copy(tx.raw.0.clone(), tx.sender, serial));
         let copies = self.peers.0.iter().cloned().map(|peer| {
             let copy = copy.clone();
             // Spawned, so that the slower replica gets its copy too.
@@ -57,11 +56,32 @@ impl Replica {
         Ok(Ok(tx.hash))
     }
 
-    /// A replica that is a block behind may refuse the copy. Its sender would then send it again.
-    pub(super) async fn keep_copy(&self, raw: Bytes, sender: Address) -> anyhow::Result<()> {
-        let inbox = self.inbox.clone();
-        let keep = move || anyhow::Ok(inbox.admit(&Arc::new(Transaction::trusted(raw.into(), sender)?))?);
-        self.lanes.submissions.run(keep).await?.map(drop)
+    /// A refusal must hold under every later leader, so it may have to wait for a block (see `copies`).
+    async fn judge(&self, raw: Bytes) -> anyhow::Result<Result<(Arc<Transaction>, Serial), Rejection>> {
+        let chain_id = self.inbox.chain().view().rules().chain_id;
+        loop {
+            ensure!(self.inbox.is_producing(), "not the leader");
+            let (renewal, copies, raw) = (self.copies.next_renewal(), self.copies.clone(), raw.clone());
+            let judge = move || Transaction::verify(raw.into(), chain_id).map(|tx| copies.judge(tx.into()));
+            match self.lanes.submissions.run(judge).await? {
+                Err(malformed) => return Ok(Err(malformed)),
+                Ok(verdict) => match verdict? {
+                    Verdict::Admitted(tx, serial) => return Ok(Ok((tx, serial))),
+                    // Unknown to this replica, another may be leading, and may have admitted it.
+                    Verdict::Refused(rejection) => {
+                        return self.confirm_leadership().await.map(|()| Err(rejection));
+                    }
+                    Verdict::NotYet => renewal.await,
+                },
+            }
+        }
+    }
+
+    pub(super) async fn keep_copy(&self, raw: Bytes, sender: Address, serial: Serial) -> anyhow::Result<()> {
+        ensure!(serial.term >= self.term(), "it is from a former leader");
+        let copies = self.copies.clone();
+        let keep = move || copies.keep(Transaction::trusted(raw.into(), sender)?.into(), serial);
+        self.lanes.submissions.run(keep).await?
     }
 
     pub(super) async fn pending_nonce_here(&self, sender: Address) -> anyhow::Result<u64> {

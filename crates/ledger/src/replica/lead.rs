@@ -44,6 +44,7 @@ impl Replica {
             return Ok(());
         }
         tracing::info!(term = vote.leader_id.term, "leading");
+        self.copies.lead_in(vote.leader_id.term);
         let term_over = self.shutdown.child_token();
         let _also_when_dropped = term_over.clone().drop_guard();
         let (this, node, over) = (self.clone(), node.clone(), term_over.clone());
@@ -80,7 +81,7 @@ impl Replica {
         if blocks.first().is_none_or(|first| first.stamp.sequence != after.stamp.sequence + 1) {
             return Err(Deposed.into());
         }
-        let proposal = Proposal::new(&after, &blocks)?;
+        let proposal = Proposal::new(&after, &blocks, self.copies.list())?;
         *self.proposed.lock() = blocks;
         let raft = self.engine()?;
         // The engine turns proposals away while its followers are late, which on a busy machine soon passes.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::types::{Entry, LogId, Snapshot, Vote};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const STATE: &str = "state";
 const UNFINISHED: &str = "unfinished";
 

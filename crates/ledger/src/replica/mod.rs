@@ -3,6 +3,7 @@
 //! The leader executes transactions and proposes each block with its results. A block is on no replica's
 //! chain until a majority has it on disk, so a change of leader never replaces one.
 
+mod copies;
 mod forward;
 mod lead;
 mod log_files;
@@ -36,6 +37,7 @@ use crate::lanes::Lanes;
 use crate::node::Node;
 use crate::producer::Inbox;
 use crate::view::View;
+use copies::Copies;
 use log_store::LogStore;
 use peer::{Peer, Peers, Request};
 use rejoin::Logs;
@@ -59,6 +61,7 @@ pub struct Replica {
     peers: Peers,
     secret: B256,
     inbox: Arc<Inbox>,
+    copies: Arc<Copies>,
     lanes: Arc<Lanes>,
     store: LogStore,
     proposed: Proposed,
@@ -107,6 +110,7 @@ impl Replica {
             seat,
             peers,
             secret,
+            copies: Arc::new(Copies::new(inbox.clone())),
             inbox,
             lanes,
             store,
@@ -123,8 +127,13 @@ impl Replica {
 
     pub async fn run(self: Arc<Self>, node: Arc<Node>, interval: Duration) -> anyhow::Result<()> {
         *self.heard_of.lock() = Some(self.rejoin().await?);
-        let machine =
-            StateMachine::new(self.inbox.clone(), self.store.clone(), self.proposed.clone(), self.count());
+        let machine = StateMachine::new(
+            self.inbox.clone(),
+            self.copies.clone(),
+            self.store.clone(),
+            self.proposed.clone(),
+            self.count(),
+        );
         let raft = Raft::new(self.seat, Arc::new(config()?), self.peers.clone(), self.store.clone(), machine)
             .await?;
         let raft = self.engine.get_or_init(|| raft);

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::timeout;
 
+use super::copies::Serial;
 use super::types::{LogId, Snapshot, Types, Vote};
 
 pub const PATH: &str = "/replica/v1";
@@ -49,7 +50,7 @@ pub enum Request {
     Submit(Bytes),
     PendingNonce(Address),
     /// A transaction that the leader has admitted, and its sender.
-    Copy(Bytes, Address),
+    Copy(Bytes, Address, Serial),
     HandOver(TransferLeaderRequest<Types>),
 }
 

@@ -75,7 +75,7 @@ async fn answer(replica: Arc<Replica>, request: Request) -> anyhow::Result<Vec<u
         Request::Head => encode(replica.head_here().await?),
         Request::Submit(raw) => encode(replica.submit_here(raw).await?),
         Request::PendingNonce(sender) => encode(replica.pending_nonce_here(sender).await?),
-        Request::Copy(raw, sender) => encode(replica.keep_copy(raw, sender).await?),
+        Request::Copy(raw, sender, serial) => encode(replica.keep_copy(raw, sender, serial).await?),
     }
 }
 

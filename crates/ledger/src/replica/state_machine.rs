@@ -14,6 +14,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
+use super::copies::Copies;
 use super::log_store::LogStore;
 use super::types::{LogId, Proposal, Snapshot, Types, members};
 use crate::block::Block;
@@ -25,6 +26,7 @@ pub type Proposed = Arc<Mutex<Vec<Arc<Block>>>>;
 #[derive(Clone)]
 pub struct StateMachine {
     inbox: Arc<Inbox>,
+    copies: Arc<Copies>,
     store: LogStore,
     proposed: Proposed,
     replicas: u64,
@@ -32,8 +34,14 @@ pub struct StateMachine {
 }
 
 impl StateMachine {
-    pub fn new(inbox: Arc<Inbox>, store: LogStore, proposed: Proposed, replicas: u64) -> Self {
-        Self { inbox, applied: store.state().snapshot, store, proposed, replicas }
+    pub fn new(
+        inbox: Arc<Inbox>,
+        copies: Arc<Copies>,
+        store: LogStore,
+        proposed: Proposed,
+        replicas: u64,
+    ) -> Self {
+        Self { inbox, copies, applied: store.state().snapshot, store, proposed, replicas }
     }
 
     fn adopt(&self, proposal: &Proposal) -> anyhow::Result<()> {
@@ -77,7 +85,8 @@ impl RaftStateMachine<Types> for StateMachine {
             if let EntryPayload::Normal(proposal) = entry.payload {
                 self.inbox.chain().when(|view| view.has_room()).await;
                 let this = self.clone();
-                spawn_blocking(move || this.adopt(&proposal)).await?.map_err(io::Error::other)?;
+                let apply = move || this.adopt(&proposal).map(|()| this.copies.renew(&proposal.waiting));
+                spawn_blocking(apply).await?.map_err(io::Error::other)?;
             }
             let head_sequence = self.inbox.chain().view().head().stamp.sequence;
             self.applied = Snapshot { last_applied: entry.log_id, head_sequence };
@@ -92,6 +101,7 @@ impl RaftStateMachine<Types> for StateMachine {
 
     /// Its blocks were fetched before the engine heard of it.
     async fn install_snapshot(&mut self, _: &SnapshotMetaOf<Types>, snapshot: Snapshot) -> io::Result<()> {
+        self.copies.forget_all();
         self.applied = snapshot;
         self.save(snapshot).await
     }

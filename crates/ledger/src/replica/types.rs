@@ -12,6 +12,7 @@ use openraft::type_config::alias::{
 use openraft::{EmptyNode, Membership};
 use serde::{Deserialize, Serialize};
 
+use super::copies::Waiting;
 use crate::block::Block;
 use crate::store::StoreError;
 
@@ -31,15 +32,17 @@ pub struct Proposal {
     pub after_sequence: u64,
     pub hashes: Vec<B256>,
     pub records: Vec<Bytes>,
+    pub waiting: Waiting,
 }
 
 impl Proposal {
-    pub fn new(after: &Block, blocks: &[Arc<Block>]) -> Result<Self, StoreError> {
+    pub fn new(after: &Block, blocks: &[Arc<Block>], waiting: Waiting) -> Result<Self, StoreError> {
         Ok(Self {
             after_hash: after.hash,
             after_sequence: after.stamp.sequence,
             hashes: blocks.iter().map(|block| block.hash).collect(),
             records: blocks.iter().map(|block| block.encode().map(Bytes::from)).collect::<Result<_, _>>()?,
+            waiting,
         })
     }
 }

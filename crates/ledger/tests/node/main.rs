@@ -8,6 +8,7 @@ mod harness;
 mod link;
 mod malformed;
 mod network;
+mod refusals;
 mod reorgs;
 mod replicas;
 mod rpc;
