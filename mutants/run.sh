@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Shows that the checker can fail. Each patch here plants one bug in a scratch copy of the source, which
 # then plays scenarios/squall.toml and must be caught for the violation that the patch names. An unpatched
-# copy must come out clean.
+# copy must come out clean. A bug that no storm would meet names a test instead ("Caught by: PACKAGE TEST"),
+# which must pass without the patch and fail with it.
 #
 #   mutants/run.sh [name...]      all of them, if none is named; JOBS runs at once
 #   mutants/run.sh --check        only that every patch still applies
@@ -44,12 +45,25 @@ play() {
     rm "$run/veilpay" "$run/veilpay-lab"
 }
 
+# Writes down what the test said. A test that is missing, or does not compile, says nothing.
+try_test() {
+    local output=$1 package=$2 test=$3
+    CARGO_TARGET_DIR=$work/target cargo test -p "$package" --tests -- --exact "$test" >"$output" 2>&1 || true
+}
+
 for name in "${names[@]}"; do
     echo "building $name" >&2
-    plant "$name"
-    CARGO_TARGET_DIR=$work/target cargo build --quiet -p veilpay-cli -p veilpay-lab
     rm -rf "$work/runs/$name"
     mkdir -p "$work/runs/$name"
+    if [[ $name != unpatched ]] && read -ra test < <(sed -n 's/^Caught by: //p' "$root/mutants/$name.patch"); then
+        try_test "$work/runs/$name/unpatched" "${test[@]}"
+        plant "$name"
+        try_test "$work/runs/$name/output" "${test[@]}"
+        plant "$name" --reverse
+        continue
+    fi
+    plant "$name"
+    CARGO_TARGET_DIR=$work/target cargo build --quiet -p veilpay-cli -p veilpay-lab
     cp "$work"/target/debug/{veilpay,veilpay-lab} "$work/runs/$name"
     plant "$name" --reverse
     while (($(jobs -rp | wc -l) >= jobs)); do wait -n; done
@@ -64,6 +78,14 @@ patches, runs, failed = pathlib.Path(sys.argv[1]), pathlib.Path(sys.argv[2]), Fa
 print("| Planted bug | Expected | Found | |\n|---|---|---|---|")
 for name in sys.argv[3:]:
     patch, report = patches / f"{name}.patch", runs / name / "report.json"
+    if patch.exists() and (named := re.search(r"Caught by: \S+ (\S+)", patch.read_text())):
+        said = lambda file: re.findall(rf"test {named[1]} \.\.\. (\w+)", (runs / name / file).read_text())
+        verdicts = {("ok", "FAILED"): "caught", ("ok", "ok"): "MISSED"}
+        outcomes = (*said("unpatched"), *said("output"))
+        verdict = verdicts.get(outcomes, f"NO VERDICT: see {runs / name}")
+        failed |= verdict != "caught"
+        print(f"| `{name}` | `{named[1]}` fails | {', then '.join(outcomes) or 'nothing'} | {verdict} |")
+        continue
     expected = re.search(r"Caught as: (\w+)", patch.read_text())[1] if patch.exists() else None
     if not report.exists():
         found, verdict = {}, f"DID NOT RUN: see {runs / name / 'output'}"
