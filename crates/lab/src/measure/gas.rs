@@ -118,7 +118,38 @@ fn share_of_call_data(input: &[u8], is_ours: impl Fn(&Decryption::SignedRequest)
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use veilpay_chain::{Sender, Tx};
+    use veilpay_client::Client;
+    use veilpay_localnet::{Options, Plan};
+    use veilpay_protocol::Identity;
+
     use super::*;
+
+    /// Needs the `veilpay` binary to be built.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn the_meter_finds_the_gas_of_our_requests_on_the_ledger_and_of_nobody_elses() {
+        let folder = tempfile::tempdir().unwrap();
+        let net = Plan::new(folder.path().join("net"), Options::small()).unwrap().start().await.unwrap();
+        let reader = Arc::new(Identity::generate(&mut rand::thread_rng()));
+        net.fund(&[reader.address()]).await.unwrap();
+        let client = Client::connect(net.network().clone()).await.unwrap();
+        let sender = Sender::new(net.watcher(), reader.clone());
+        let submit = async |handle| {
+            let decrypt = client.decrypt(&reader, &[Handle(B256::repeat_byte(handle))]);
+            let call = Decryption::submitCall { requests: vec![decrypt.request().to_abi()] };
+            let sent = sender.send(Tx::call(net.network().contracts.decryption, &call)).await.unwrap();
+            (decrypt.id(), sent.finalized().await.unwrap().gas_used)
+        };
+        let ((ours, gas_used), _) = tokio::join!(submit(1), submit(2));
+
+        let meter = GasMeter::default();
+        meter.requested(ours);
+        let metered = meter.total(net.rpc(), net.network(), 0).await.unwrap().requests;
+        assert!(metered > 20_000.0);
+        assert_eq!(metered, gas_used as f64);
+    }
 
     #[test]
     fn a_shared_transaction_is_charged_by_the_size_of_our_requests() {
