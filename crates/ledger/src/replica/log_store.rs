@@ -78,6 +78,13 @@ impl LogStore {
         memory.entries.values().find(has_it).map_or(memory.state.snapshot.last_applied, |entry| entry.log_id)
     }
 
+    /// Of the highest block in the log, committed or not.
+    pub fn height(&self) -> u64 {
+        let height =
+            |entry: &Entry| if let EntryPayload::Normal(it) = &entry.payload { it.height } else { 0 };
+        self.memory.lock().entries.values().map(height).max().unwrap_or(0)
+    }
+
     pub fn len(&self) -> usize {
         self.memory.lock().entries.len()
     }

@@ -202,6 +202,10 @@ impl Replica {
         self.store.state().vote.leader_id.term
     }
 
+    pub fn logged_height(&self) -> u64 {
+        self.store.height()
+    }
+
     pub fn log_entries(&self) -> usize {
         self.store.len()
     }

@@ -30,6 +30,8 @@ pub struct Proposal {
     /// The head that the leader had. If another entry has moved it since, this one does nothing.
     pub after_hash: B256,
     pub after_sequence: u64,
+    /// Of the last block.
+    pub height: u64,
     pub hashes: Vec<B256>,
     pub records: Vec<Bytes>,
     pub waiting: Waiting,
@@ -40,6 +42,7 @@ impl Proposal {
         Ok(Self {
             after_hash: after.hash,
             after_sequence: after.stamp.sequence,
+            height: blocks.last().map_or(0, |block| block.number()),
             hashes: blocks.iter().map(|block| block.hash).collect(),
             records: blocks.iter().map(|block| block.encode().map(Bytes::from)).collect::<Result<_, _>>()?,
             waiting,

@@ -108,6 +108,12 @@ fn read(node: &Node, call: &Call) -> Answer {
             let number: u64 = call.param::<U64>(0)?.to();
             answer(if number <= view.finalized() { view.hash_of(number)? } else { None })
         }
+        // A replica that has gone may have called final as much as the others' logs allow, and no more.
+        "ledger_getFinalizedRange" => {
+            let logged = node.replica.as_deref().map_or(0, Replica::logged_height);
+            let ceiling = logged.max(view.head().number()).saturating_sub(view.rules().depth);
+            answer([view.finalized(), ceiling].map(U64::from))
+        }
         "eth_getBlockTransactionCountByNumber" | "eth_getBlockTransactionCountByHash" => {
             answer(named_block()?.map(|block| U64::from(block.body.len())))
         }

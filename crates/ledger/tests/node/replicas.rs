@@ -196,6 +196,21 @@ async fn a_wiped_replica_does_not_take_an_unwritten_forks_ancestor_for_the_head(
 }
 
 #[tokio::test]
+async fn followers_know_how_much_the_leader_can_have_called_final() {
+    let network = Network::new().await;
+    let [leader, first, second] = network.seats().await.map(|seat| &network.clients[seat]);
+    leader.reach("finalized", 1).await;
+    let range = async |client: &Client| {
+        client.call::<[U64; 2]>("ledger_getFinalizedRange", json!([])).await.map(|height| height.to::<u64>())
+    };
+    for _ in 0..200 {
+        let finalized = leader.height("finalized").await;
+        let ceiling = range(first).await[1].max(range(second).await[1]);
+        assert!(finalized <= ceiling && ceiling + DEPTH <= leader.height("latest").await + 1);
+    }
+}
+
+#[tokio::test]
 async fn any_replica_takes_transactions_and_the_next_leader_has_them() {
     let mut network = Network::new().await;
     network.stop_the_clock().await;
