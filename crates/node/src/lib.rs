@@ -9,6 +9,7 @@ mod caller;
 mod config;
 mod context;
 mod exchange;
+pub mod folder;
 pub mod http;
 pub mod identity_file;
 pub mod network_file;

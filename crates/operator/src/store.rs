@@ -18,6 +18,7 @@ use fjall::{
     config::{CompressionPolicy, PartitioningPolicy},
 };
 use parking_lot::Mutex;
+use veilpay_node::folder::create_whole;
 use veilpay_protocol::{Handle, wire};
 use veilpay_scheduler::{Archive, Row};
 
@@ -63,6 +64,7 @@ struct Batch {
 
 impl Store {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
+        create_whole(path, |draft| Self::with_cache(draft, CACHE_BYTES).map(drop))?;
         Self::with_cache(path, CACHE_BYTES)
     }
 
@@ -196,6 +198,21 @@ mod tests {
     use veilpay_protocol::{B256, BlockId};
 
     use super::*;
+
+    /// It runs itself again with no room for any file, so that its first write is met with a signal.
+    #[test]
+    fn a_store_whose_creation_was_killed_opens() {
+        if let Some(path) = std::env::var_os("DOOMED_STORE") {
+            return drop(Store::open(path.as_ref()));
+        }
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("store");
+        let mut shell = std::process::Command::new("sh");
+        shell.args(["-c", r#"ulimit -c 0; ulimit -f 0; exec "$0" whose_creation_was_killed"#]);
+        let ending = shell.arg(std::env::current_exe().unwrap()).env("DOOMED_STORE", &path).output().unwrap();
+        assert_eq!(ending.status.code(), None, "it was not killed");
+        Store::open(&path).unwrap();
+    }
 
     /// The cache is small here, so that a short history outgrows it as a long one outgrows the real one.
     #[test]

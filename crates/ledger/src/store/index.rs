@@ -3,7 +3,6 @@
 //! Each block goes in as one atomic batch, and only once it is final and in the log. Whatever the index
 //! lacks after a crash is applied again from the log.
 
-use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -15,6 +14,7 @@ use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Sn
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio_util::sync::CancellationToken;
+use veilpay_node::folder::create_whole;
 
 use super::known_slots::KnownSlots;
 use super::{Location, StoreError};
@@ -59,15 +59,7 @@ pub struct Index {
 impl Index {
     /// The caller must hold the lock on the folder that `path` is in.
     pub fn open(path: &Path) -> Result<Self, StoreError> {
-        // `fjall` can neither open nor finish a database that it was killed while creating.
-        if !path.try_exists()? {
-            let unfinished = path.with_extension("unfinished");
-            if unfinished.try_exists()? {
-                fs::remove_dir_all(&unfinished)?;
-            }
-            drop(Self::open_in_place(&unfinished)?);
-            fs::rename(&unfinished, path)?;
-        }
+        create_whole(path, |draft| Self::open_in_place(draft).map(drop))?;
         Self::open_in_place(path)
     }
 
