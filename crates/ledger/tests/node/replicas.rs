@@ -173,13 +173,12 @@ async fn a_wiped_replica_does_not_take_an_unwritten_forks_ancestor_for_the_head(
     network.stop_the_clock().await;
     let [leader, follower, other] = network.seats().await;
     let (client, control) = (network.clients[follower].clone(), Client::new(network.controls[leader]));
-    let finalized = network.clients[leader].height("latest").await - DEPTH;
-    client.reach("finalized", finalized).await;
     network.wipe(follower);
     // So many that the engine's log holds nothing else, and the fork can only be copied as blocks.
     for _ in 0..50 {
         control.call::<Value>("ledger_reorg", json!([DEPTH, "replay", 0])).await;
     }
+    let finalized = network.clients[leader].height("latest").await - DEPTH;
 
     for source in [leader, other] {
         network.set_link(follower, source, Passage::BlocksThrough(finalized as usize));
