@@ -285,7 +285,7 @@ where it had to succeed. The treasury that the test asserts is the same.
 | `audit/` | A release must now name the block that allows it, `not allowed` counts as a disavowal, and five forgeries test the new rule. |
 | The simulator | New load changes what each seed plays. Every invariant and hazard count remains, and a release must name its block. |
 
-**Two later changes** were read by somebody who wrote neither. The weaker places are **not yet restored**, except where a row says so.
+**Two later changes** were read by somebody who wrote neither. The weaker places have since been restored, but for the one in which the promise shrank ([why](replicas-that-half-fail.md#one-test-that-must-not-come-back)). The rows say how they stood.
 
 | Change | Verdict |
 |---|---|
