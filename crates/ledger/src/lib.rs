@@ -11,11 +11,13 @@
 
 mod args;
 mod block;
+mod budget;
 mod chain;
 mod evm;
 mod finality;
 mod genesis;
 mod json;
+mod lanes;
 mod launch;
 mod limits;
 mod metrics;

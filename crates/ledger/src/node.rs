@@ -3,16 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Semaphore, watch};
-use tokio::task::JoinError;
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+use crate::budget::Budget;
 use crate::chain::Chain;
+use crate::lanes::Lanes;
 use crate::metrics::Metrics;
 use crate::producer::Inbox;
 use crate::replica::Replica;
 
-const MAX_REQUEST_BYTES_IN_FLIGHT: usize = 1 << 30;
 const MAX_REPLY_BYTES_IN_THE_MAKING: usize = 1 << 30;
 const MAX_WEBSOCKETS: usize = 4_096;
 
@@ -25,9 +25,8 @@ pub struct Node {
     pub ready: watch::Sender<bool>,
     pub metrics: Metrics,
     pub lanes: Arc<Lanes>,
-    pub request_bytes: Semaphore,
-    pub reply_bytes: Semaphore,
-    pub websockets: Arc<Semaphore>,
+    pub reply_bytes: Budget,
+    pub websockets: Budget,
     pub shutdown: CancellationToken,
 }
 
@@ -40,9 +39,8 @@ impl Node {
             ready: watch::Sender::new(false),
             metrics: Metrics::default(),
             lanes: Arc::new(Lanes::new()),
-            request_bytes: Semaphore::new(MAX_REQUEST_BYTES_IN_FLIGHT),
-            reply_bytes: Semaphore::new(MAX_REPLY_BYTES_IN_THE_MAKING),
-            websockets: Arc::new(Semaphore::new(MAX_WEBSOCKETS)),
+            reply_bytes: Budget::new(MAX_REPLY_BYTES_IN_THE_MAKING),
+            websockets: Budget::new(MAX_WEBSOCKETS),
             shutdown: CancellationToken::new(),
         }
     }
@@ -59,43 +57,5 @@ impl Node {
 
     pub fn out_of_touch_for(&self) -> Duration {
         self.replica.as_deref().map_or(Duration::ZERO, Replica::out_of_touch_for)
-    }
-}
-
-/// Blocking work by kind, so that a flood of one kind cannot hold up another.
-pub struct Lanes {
-    pub submissions: Lane,
-    pub reads: Lane,
-    pub raw_receipts: Lane,
-    pub simulations: Lane,
-    pub searches: Lane,
-    pub transfers: Lane,
-}
-
-impl Lanes {
-    fn new() -> Self {
-        let cores = std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 32);
-        let lane = |threads| Lane(Arc::new(Semaphore::new(threads)));
-        Self {
-            submissions: lane(cores),
-            reads: lane(64),
-            raw_receipts: lane(64),
-            simulations: lane(cores),
-            searches: lane(cores / 2),
-            transfers: lane(8),
-        }
-    }
-}
-
-pub struct Lane(Arc<Semaphore>);
-
-impl Lane {
-    pub async fn run<T: Send + 'static>(
-        &self,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, JoinError> {
-        // The work keeps the permit: a caller that hangs up does not stop it.
-        let permit = self.0.clone().acquire_owned().await;
-        tokio::task::spawn_blocking(move || (work(), permit).0).await
     }
 }

@@ -3,6 +3,7 @@
 //! The leader executes transactions and proposes each block with its results. A block is on no replica's
 //! chain until a majority has it on disk, so a change of leader never replaces one.
 
+mod copies;
 mod forward;
 mod lead;
 mod log_files;
@@ -10,11 +11,13 @@ mod log_store;
 mod peer;
 mod rejoin;
 mod serve;
+mod stall;
 mod state_machine;
 mod transfer;
 mod types;
 
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -30,13 +33,16 @@ pub use log_store::LogWriter;
 pub use serve::routes;
 
 use crate::Args;
-use crate::node::{Lanes, Node};
+use crate::lanes::Lanes;
+use crate::node::Node;
 use crate::producer::Inbox;
 use crate::view::View;
+use copies::Copies;
 use log_store::LogStore;
 use peer::{Peer, Peers, Request};
+use rejoin::Logs;
 use state_machine::{Proposed, StateMachine};
-use types::{LogId, Raft, Types};
+use types::{Raft, Types};
 
 /// The engine's folder within the data folder.
 const FOLDER: &str = "raft";
@@ -55,13 +61,18 @@ pub struct Replica {
     peers: Peers,
     secret: B256,
     inbox: Arc<Inbox>,
+    copies: Arc<Copies>,
     lanes: Arc<Lanes>,
     store: LogStore,
     proposed: Proposed,
-    /// The engine, and the log that a candidate must have. Both are known only after [`Self::rejoin`].
-    joined: OnceLock<(Raft, LogId)>,
+    /// It starts only after [`Self::rejoin`].
+    engine: OnceLock<Raft>,
+    /// What that found. A candidate's log must go as far.
+    heard_of: Mutex<Option<Logs>>,
     /// When this replica last had all that was committed.
     level_at: Mutex<Instant>,
+    /// Whether this replica's block was long overdue, when it last led.
+    is_stalled: AtomicBool,
     fetching: tokio::sync::Mutex<()>,
     shutdown: CancellationToken,
 }
@@ -93,31 +104,51 @@ impl Replica {
             inbox.chain().view().head().stamp.sequence >= store.state().snapshot.head_sequence,
             "the block log has lost blocks; start this replica on an empty folder"
         );
-        let (proposed, joined, fetching) = Default::default();
+        let (proposed, engine, heard_of, is_stalled, fetching) = Default::default();
         let level_at = Mutex::new(Instant::now());
-        let replica =
-            Self { seat, peers, secret, inbox, lanes, store, proposed, joined, level_at, fetching, shutdown };
+        let replica = Self {
+            seat,
+            peers,
+            secret,
+            copies: Arc::new(Copies::new(inbox.clone())),
+            inbox,
+            lanes,
+            store,
+            proposed,
+            engine,
+            heard_of,
+            level_at,
+            is_stalled,
+            fetching,
+            shutdown,
+        };
         Ok((Arc::new(replica), writer))
     }
 
     pub async fn run(self: Arc<Self>, node: Arc<Node>, interval: Duration) -> anyhow::Result<()> {
-        let longest_log = self.rejoin().await?;
-        let machine =
-            StateMachine::new(self.inbox.clone(), self.store.clone(), self.proposed.clone(), self.count());
+        *self.heard_of.lock() = Some(self.rejoin().await?);
+        let machine = StateMachine::new(
+            self.inbox.clone(),
+            self.copies.clone(),
+            self.store.clone(),
+            self.proposed.clone(),
+            self.count(),
+        );
         let raft = Raft::new(self.seat, Arc::new(config()?), self.peers.clone(), self.store.clone(), machine)
             .await?;
-        let (raft, _) = self.joined.get_or_init(|| (raft, longest_log));
+        let raft = self.engine.get_or_init(|| raft);
 
         let watch_engine = async {
             let mut metrics = raft.metrics();
             loop {
                 metrics.borrow_watched().running_state.clone()?;
-                raft.runtime_config().elect(self.may_elect(Some(self.store.last_log_id())));
+                self.campaign_if_eligible(raft);
                 metrics.changed().await.context("the consensus engine has stopped")?;
             }
         };
         tokio::select! {
             ended = watch_engine => ended,
+            ended = self.keep_asking(raft) => ended,
             ended = self.lead(&node, interval) => ended,
             ended = self.keep_level(&node) => ended,
         }
@@ -149,8 +180,10 @@ impl Replica {
         }
     }
 
-    /// The sequence and height of a head that includes all that was committed before the call.
+    /// The sequence and height of a head that includes all that was committed before the call. A leader
+    /// that has stalled gives none, so that no replica claims to be in touch with a chain that has stopped.
     async fn head_here(&self) -> anyhow::Result<(u64, u64)> {
+        ensure!(!self.is_stalled.load(Relaxed), "blocks have stopped");
         self.confirm_leadership().await?;
         let view = self.inbox.chain().view();
         Ok((view.head().stamp.sequence, view.head().number()))
@@ -162,23 +195,23 @@ impl Replica {
     }
 
     pub fn has_joined(&self) -> bool {
-        self.joined.get().is_some()
+        self.engine.get().is_some()
     }
 
     pub fn term(&self) -> u64 {
         self.store.state().vote.leader_id.term
     }
 
+    pub fn logged_height(&self) -> u64 {
+        self.store.height()
+    }
+
     pub fn log_entries(&self) -> usize {
         self.store.len()
     }
 
-    fn may_elect(&self, last_log_id: Option<LogId>) -> bool {
-        self.joined.get().is_some_and(|(_, longest_log)| last_log_id >= Some(*longest_log))
-    }
-
     fn engine(&self) -> anyhow::Result<&Raft> {
-        self.joined.get().map(|(raft, _)| raft).context("waiting to hear from every replica")
+        self.engine.get().context("waiting to hear from every replica")
     }
 
     fn count(&self) -> u64 {

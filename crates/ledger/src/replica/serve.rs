@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use alloy_primitives::{B256, keccak256};
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -11,9 +11,11 @@ use axum::http::header::AUTHORIZATION;
 use axum::routing::post;
 use openraft::raft::VoteResponse;
 use serde::Serialize;
+use tokio::task::JoinError;
 
 use super::peer::{Appended, PATH, Request};
 use super::{Replica, transfer};
+use crate::store::StoreError;
 
 /// Several entries, each of which may be a reorganization of full blocks.
 const MAX_REQUEST_BYTES: usize = 1 << 30;
@@ -37,7 +39,8 @@ async fn call(
         body.ok().and_then(|body| postcard::from_bytes(&body).ok()).ok_or(StatusCode::BAD_REQUEST)?;
     answer(replica, request).await.map_err(|error| {
         tracing::debug!("cannot answer a replica: {error:#}");
-        StatusCode::SERVICE_UNAVAILABLE
+        let is_own_fault = error.is::<StoreError>() || error.is::<JoinError>();
+        if is_own_fault { StatusCode::INTERNAL_SERVER_ERROR } else { StatusCode::CONFLICT }
     })
 }
 
@@ -49,6 +52,11 @@ async fn answer(replica: Arc<Replica>, request: Request) -> anyhow::Result<Vec<u
         }
         Request::PreVote(request) => encode(replica.engine()?.pre_vote(request).await?),
         Request::Vote(request) => encode(replica.engine()?.vote(request).await?),
+        Request::HandOver(request) => {
+            // The engine would campaign even with elections turned off.
+            ensure!(replica.may_elect(request.last_log_id().copied()), "its log is too short");
+            encode(replica.engine()?.handle_transfer_leader(request).await?)
+        }
         Request::Snapshot(vote, snapshot) => {
             let raft = replica.engine()?;
             let leader = replica.peers.in_seat(vote.leader_id.node_id).context("not a replica's vote")?;
@@ -67,7 +75,7 @@ async fn answer(replica: Arc<Replica>, request: Request) -> anyhow::Result<Vec<u
         Request::Head => encode(replica.head_here().await?),
         Request::Submit(raw) => encode(replica.submit_here(raw).await?),
         Request::PendingNonce(sender) => encode(replica.pending_nonce_here(sender).await?),
-        Request::Copy(raw, sender) => encode(replica.keep_copy(raw, sender).await?),
+        Request::Copy(raw, sender, serial) => encode(replica.keep_copy(raw, sender, serial).await?),
     }
 }
 

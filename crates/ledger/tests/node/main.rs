@@ -1,8 +1,14 @@
 //! The node as its clients see it: over its ports, and across crashes.
 
+mod crowding;
 mod durability;
+mod elections;
+mod forgetting;
 mod harness;
+mod link;
 mod malformed;
+mod network;
+mod refusals;
 mod reorgs;
 mod replicas;
 mod rpc;
