@@ -42,13 +42,16 @@ pub fn router(operator: Arc<Operator>) -> Router {
         .merge(api.reading(
             &checkpoints,
             |ask: &AskProofs| ask.0.len(),
-            |operator, AskProofs(handles)| operator.prover.prove(&operator.store, &handles),
+            |operator, AskProofs(handles)| {
+                let is_unsettled = |batch| operator.recording.lock().is_unsettled(batch);
+                operator.prover.prove(&operator.store, &handles, is_unsettled)
+            },
         ))
         .merge(api.reading(&checkpoints, |ask: &AskEndorsements| ask.0.len(), endorsements))
         .merge(api.reading(
             &checkpoints,
             |_| 1,
-            |operator, AskManifest(batch)| MANIFESTS.get(&operator.store, batch),
+            |operator, AskManifest { batch, page }| MANIFESTS.get(&operator.store, (batch, page)),
         ))
         .answer_metered(&feed, move |account, call| for_feed.clone().feed(account, call))
         .answer_metered(&commands, move |account, call| for_demand.clone().demand(account, call))
