@@ -1,0 +1,98 @@
+//! A stranger who asks for too much holds up nobody else.
+
+use std::net::IpAddr;
+
+use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+
+use crate::harness::*;
+
+/// JUMPDEST, PUSH0, JUMP: it runs until it is stopped.
+const LOOP: &str = "0x5b5f56";
+
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+/// Opens HTTP/2 streams that never send their bodies, and returns once the node has read them or hung up.
+async fn open_streams(stream: &mut TcpStream, count: u32) -> std::io::Result<()> {
+    const HEADERS: u8 = 1;
+    const SETTINGS: u8 = 4;
+    const PING: u8 = 6;
+    const END_HEADERS: u8 = 4;
+    const POST_TO_ROOT: &[u8] = b"\x83\x86\x84\x01\x01x";
+    stream.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await?;
+    stream.write_all(&frame(SETTINGS, 0, 0, &[])).await?;
+    for first in (0..count).step_by(500) {
+        let opened =
+            (first..count.min(first + 500)).map(|n| frame(HEADERS, END_HEADERS, 2 * n + 1, POST_TO_ROOT));
+        stream.write_all(&opened.chain([frame(PING, 0, 0, &[0; 8])]).collect::<Vec<_>>().concat()).await?;
+        let mut header = [0; 9];
+        while header[3] != PING {
+            stream.read_exact(&mut header).await?;
+            let length = u32::from_be_bytes([0, header[0], header[1], header[2]]);
+            stream.read_exact(&mut vec![0; length as usize]).await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn one_connection_full_of_silent_streams_keeps_nobody_out_even_at_its_own_address() {
+    let site = Site::new();
+    let (ledger, client) = site.start(20).await;
+    let mut stream = TcpStream::connect(ledger.addr()).await.unwrap();
+    stream.set_nodelay(true).unwrap();
+    // More than the server has places for.
+    open_streams(&mut stream, 140_000).await.ok();
+    client.included(client.send(Wallet(0).count(0)).await).await;
+}
+
+/// Starts twenty batches of forty calls that loop.
+async fn loop_for_ever(client: &Client) -> JoinSet<()> {
+    let batch = Value::from(vec![json!({"id": 0, "method": "eth_call", "params": [{"data": LOOP}]}); 40]);
+    let mut batches = JoinSet::new();
+    for (client, batch) in vec![(client.clone(), batch); 20] {
+        batches.spawn(async move { _ = client.post(&batch).await });
+    }
+    eventually("the calls to begin", async || (client.metric("rpc_calls_total").await? >= 160).then_some(()))
+        .await;
+    batches
+}
+
+/// How many of the batches' calls ended while `call` waited. Each that ends lets another of its batch begin.
+async fn calls_ended_during(client: &Client, call: impl Future) -> u64 {
+    let before = client.metric("rpc_calls_total").await.unwrap();
+    call.await;
+    client.metric("rpc_calls_total").await.unwrap() - before - 1
+}
+
+#[tokio::test]
+async fn a_short_call_does_not_wait_for_calls_that_loop() {
+    let site = Site::new();
+    let (_ledger, client) = site.start(20).await;
+    let _batches = loop_for_ever(&client).await;
+    let passed_by =
+        calls_ended_during(&client, client.call::<Value>("eth_call", json!([{"to": COUNTER}]))).await;
+    assert!(passed_by < 80, "it waited for {passed_by} of the 160 calls that were there before it");
+}
+
+/// Only Linux answers on every loopback address.
+#[cfg(target_os = "linux")]
+fn from_another_address(client: &Client) -> Client {
+    let http = veilpay_node::http::builder().local_address(IpAddr::from([127, 0, 0, 2]));
+    Client { http: http.build().unwrap(), ..client.clone() }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn long_calls_take_turns_by_address() {
+    let site = Site::new();
+    let (_ledger, client) = site.start(20).await;
+    let _batches = loop_for_ever(&client).await;
+    let other = from_another_address(&client);
+    let passed_by = calls_ended_during(&client, other.error("eth_call", json!([{"data": LOOP}]))).await;
+    assert!(passed_by < 80, "it waited for {passed_by} of the 160 calls that were there before it");
+}
