@@ -123,6 +123,8 @@ mod tests {
     use veilpay_localnet::{Options, Plan};
     use veilpay_protocol::Identity;
 
+    use veilpay_protocol::Handle;
+
     use super::*;
 
     /// Needs the `veilpay` binary to be built.
