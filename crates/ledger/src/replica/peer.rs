@@ -1,5 +1,6 @@
 //! Calling another replica.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,15 +9,18 @@ use bytes::Bytes;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse,
+    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use reqwest::{Client, Url};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
+use tokio::time::timeout;
 
+use super::copies::Serial;
 use super::types::{LogId, Snapshot, Types, Vote};
 
 pub const PATH: &str = "/replica/v1";
@@ -24,6 +28,10 @@ pub const PATH: &str = "/replica/v1";
 pub const QUICK: Duration = Duration::from_secs(2);
 /// For a call that carries blocks. A longer wait would delay the return of a link that was cut.
 pub const BULKY: Duration = Duration::from_secs(5);
+/// A heartbeat that takes longer than this may mean that the leader is heard, but hears nothing.
+const OVERDUE: Duration = Duration::from_millis(200);
+/// The silence that then follows lasts long enough for the others to elect a new one.
+const HEARTBEAT_PATIENCE: Duration = Duration::from_millis(3 * super::ELECTION_TIMEOUT_MS.1);
 const SLOWEST_BYTES_PER_S: u64 = 2 << 20;
 const MAX_COPIES_IN_FLIGHT: usize = 64;
 
@@ -42,7 +50,8 @@ pub enum Request {
     Submit(Bytes),
     PendingNonce(Address),
     /// A transaction that the leader has admitted, and its sender.
-    Copy(Bytes, Address),
+    Copy(Bytes, Address, Serial),
+    HandOver(TransferLeaderRequest<Types>),
 }
 
 /// The engine's own type has no wire format.
@@ -69,6 +78,8 @@ pub struct Peer {
     pub url: Url,
     /// Bounds the connections that wait on a replica that has gone silent.
     pub copies: Arc<Semaphore>,
+    /// Held while a heartbeat is overdue. Each further append would make the follower put off its election.
+    silence: Arc<Mutex<()>>,
     secret: B256,
     client: Client,
 }
@@ -80,6 +91,7 @@ impl Peer {
             seat,
             url: url.join(PATH)?,
             copies: Arc::new(Semaphore::new(MAX_COPIES_IN_FLIGHT)),
+            silence: Arc::default(),
             secret,
             client,
         })
@@ -94,6 +106,18 @@ impl Peer {
         let timeout = patience + Duration::from_secs(body.len() as u64 / SLOWEST_BYTES_PER_S);
         let call = self.client.post(self.url.clone()).bearer_auth(self.secret).timeout(timeout).body(body);
         Ok(postcard::from_bytes(&call.send().await?.error_for_status()?.bytes().await?)?)
+    }
+
+    async fn append(&self, request: AppendEntriesRequest<Types>) -> Result<Appended, Unreachable<Types>> {
+        drop(self.silence.lock().await);
+        if !request.entries.is_empty() {
+            return self.engine_call(Request::Append(request), BULKY).await;
+        }
+        let mut heartbeat = pin!(self.engine_call(Request::Append(request), HEARTBEAT_PATIENCE));
+        match timeout(OVERDUE, &mut heartbeat).await {
+            Ok(reply) => reply,
+            Err(_) => tokio::join!(heartbeat, self.silence.lock()).0,
+        }
     }
 
     async fn engine_call<T: DeserializeOwned>(
@@ -115,8 +139,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let patience = if request.entries.is_empty() { QUICK } else { BULKY };
-        Ok(match self.engine_call(Request::Append(request), patience).await? {
+        Ok(match self.append(request).await? {
             Appended::Through(last) => Ok(last),
             Appended::Conflict(log_id) => Err(AppendError::Conflict { log_id, hint: None }),
             Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
@@ -137,6 +160,14 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         Ok(self.engine_call(Request::Vote(request), BULKY).await?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        Ok(self.engine_call(Request::HandOver(request), QUICK).await?)
     }
 
     /// A long copy outlasts this call, and the engine calls again.

@@ -14,6 +14,7 @@ use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Sn
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio_util::sync::CancellationToken;
+use veilpay_node::folder::create_whole;
 
 use super::known_slots::KnownSlots;
 use super::{Location, StoreError};
@@ -56,7 +57,13 @@ pub struct Index {
 }
 
 impl Index {
+    /// The caller must hold the lock on the folder that `path` is in.
     pub fn open(path: &Path) -> Result<Self, StoreError> {
+        create_whole(path, |draft| Self::open_in_place(draft).map(drop))?;
+        Self::open_in_place(path)
+    }
+
+    fn open_in_place(path: &Path) -> Result<Self, StoreError> {
         let database =
             Database::builder(path).cache_size(CACHE_BYTES).max_journaling_size(JOURNAL_BYTES).open()?;
         // A read consults every level's filter, so the filters stay in memory, in one piece.
