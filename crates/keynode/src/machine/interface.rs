@@ -128,6 +128,8 @@ pub struct Stats {
     /// The rest count from the start. This is every request that anyone has sent, repeats included.
     pub asked: u64,
     pub sealed: u64,
+    /// Answers given out, repeats included.
+    pub released: u64,
     pub shed: u64,
     /// Final blocks that were read again.
     pub loaded: u64,

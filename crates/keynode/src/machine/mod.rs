@@ -50,6 +50,7 @@ pub struct KeyNode {
     pools: PerClass<RequestPool>,
     asked: u64,
     sealed: u64,
+    released: u64,
     loaded: u64,
 }
 
@@ -70,6 +71,7 @@ impl KeyNode {
             pools: PerClass::new(|class| RequestPool::new(network, index, class, bounds, finalized.number)),
             asked: 0,
             sealed: 0,
+            released: 0,
             loaded: 0,
         }
     }
@@ -202,6 +204,7 @@ impl KeyNode {
             held_votes: sum(&|pool| pool.fetcher.records.held_votes()),
             asked: self.asked,
             sealed: self.sealed,
+            released: self.released,
             shed: self.pools.iter().map(|pool| pool.shed).sum(),
             loaded: self.loaded,
             wrong_votes: (0..self.operators).map(wrong_votes).collect(),
@@ -218,6 +221,7 @@ impl KeyNode {
     /// Passes a pool's outcomes to those who wanted them.
     fn deliver(&mut self, class: Class) {
         for (request, subscribers, outcome) in self.pools[class].take_outcomes() {
+            self.released += if outcome.is_ok() { subscribers.len() as u64 } else { 0 };
             subscribers.into_iter().for_each(|id| self.subscriber(id).conclude(request, outcome.clone()));
         }
     }

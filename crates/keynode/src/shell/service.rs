@@ -218,6 +218,7 @@ impl Service {
         gauge!("veilpay_keynode_held_answers").set(stats.held_answers as f64);
         counter!("veilpay_keynode_asked_total").absolute(stats.asked);
         counter!("veilpay_keynode_sealed_total").absolute(stats.sealed);
+        counter!("veilpay_keynode_released_total").absolute(stats.released);
         counter!("veilpay_keynode_shed_total").absolute(stats.shed);
         counter!("veilpay_keynode_loaded_blocks_total").absolute(stats.loaded);
         for (operator, &count) in stats.wrong_votes.iter().enumerate() {
