@@ -3,21 +3,30 @@
 //! Only on Linux is all of 127.0.0.0/8 at hand, to give the hog an address of its own.
 #![cfg(target_os = "linux")]
 
-use std::{net::SocketAddr, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use axum::{
     Router,
     body::Bytes,
+    extract::Request,
+    middleware::map_request,
     routing::{get, post},
 };
+use futures::future::select_all;
+use parking_lot::Mutex;
 use reqwest::{Client, StatusCode};
+use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
     sync::mpsc,
     time::{sleep, timeout},
 };
-use veilpay_node::{CancellationToken, Limits, Server, http};
+use veilpay_node::{Account, CancellationToken, Limits, RouterExt, Server, TimeShare, http};
+use veilpay_protocol::{
+    Seat,
+    wire::{self, Call},
+};
 
 const HOG: [u8; 4] = [127, 0, 0, 2];
 const MB: usize = 1 << 20;
@@ -112,4 +121,59 @@ async fn a_caller_that_holds_every_connection_is_cut_off_for_another() {
     }
     assert_eq!(status(&http::client(), server).await, 200);
     assert_eq!(squatters[0].read(&mut [0]).await.unwrap(), 0, "the server closed it");
+}
+
+/// Work that keeps its thread until the test lets it go, or else ends at once.
+#[derive(Serialize, Deserialize)]
+struct Work {
+    is_endless: bool,
+}
+
+impl Call for Work {
+    const PATH: &'static str = "/work";
+    type Reply = ();
+}
+
+#[tokio::test]
+async fn a_callers_queue_stands_in_nobody_elses_way() {
+    let ((arrived, mut arrivals), (let_go, released)) =
+        (mpsc::unbounded_channel(), mpsc::unbounded_channel::<()>());
+    let released = Arc::new(Mutex::new(released));
+    let work = move |account: Account, Work { is_endless }| {
+        let released = released.clone();
+        arrived.send(()).unwrap();
+        async move { account.reply(move || Ok(_ = is_endless.then(|| released.lock().blocking_recv()))).await }
+    };
+    // `callers.rs` has how a seat is really told.
+    let seat = map_request(async |mut request: Request| {
+        if request.headers().contains_key("seat") {
+            request.extensions_mut().insert(Seat::KeyNode(0));
+        }
+        request
+    });
+    // Three threads, which the hog's calls would fill several times over.
+    let router = Router::new().answer_metered(&TimeShare::new("test", 3, |_| 100), work).layer(seat);
+    let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap();
+    let (url, hog) = (format!("http://{}{}", server.address(), Work::PATH), hog());
+    tokio::spawn(server.run(router, CancellationToken::new()));
+    let call = |client: &Client, is_endless| client.post(&url).body(wire::encode(&Work { is_endless }));
+
+    for _ in 0..8 {
+        tokio::spawn(call(&hog, true).send());
+        arrivals.recv().await;
+    }
+    let seated = call(&http::client(), false).header("seat", "").timeout(PATIENCE).send().await;
+    assert_eq!(seated.unwrap().status(), 200);
+    arrivals.recv().await;
+
+    // Strangers share an account, so they wait for the one call that has begun, and for none of the other seven.
+    // Their queues are drawn at random, so one of them may share the hog's.
+    let mut strangers = Vec::new();
+    for host in [3, 4, 5] {
+        let client = http::builder().local_address(Some([127, 0, 0, host].into())).build().unwrap();
+        strangers.push(tokio::spawn(call(&client, false).timeout(PATIENCE).send()));
+        arrivals.recv().await;
+    }
+    let_go.send(()).unwrap();
+    assert_eq!(select_all(strangers).await.0.unwrap().unwrap().status(), 200);
 }

@@ -1,10 +1,11 @@
 //! The server and its client, over real sockets.
 
-use std::{fs, time::Duration};
+use std::{convert::Infallible, fs, time::Duration};
 
-use axum::Router;
+use axum::{Router, body::Body, routing::get};
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tokio::{io::AsyncReadExt, net::TcpStream, sync::mpsc};
+use tokio::{io::AsyncReadExt, net::TcpStream, sync::mpsc, time::sleep};
 use veilpay_node::{
     CancellationToken, Limits, Peer, PeerError, Refusal, RouterExt, Server, TlsFiles, http, tls,
 };
@@ -110,6 +111,20 @@ async fn a_silent_connection_gives_up_its_place() {
     let mut squatter = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
     Peer::new(url).call(&Zeros(1), PATIENCE).await.unwrap();
     assert_eq!(squatter.read(&mut [0]).await.unwrap(), 0, "the server closed it");
+}
+
+#[tokio::test]
+async fn a_streamed_reply_outlives_the_idle_limit() {
+    // An idle connection is closed within two of its limits and a second.
+    let (limits, silence) = (Limits { idle_ms: 500, ..Limits::default() }, Duration::from_secs(4));
+    let lines = async move || {
+        let last = stream::once(sleep(silence)).map(|()| "last");
+        Body::from_stream(stream::iter(["first "]).chain(last).map(Ok::<_, Infallible>))
+    };
+    let url = start(Router::new().route("/", get(lines)), limits).await;
+    let read = async |client: reqwest::Client| client.get(&url).send().await.unwrap().text().await.unwrap();
+    let replies = tokio::join!(read(http::client()), read(http::multiplexed_client()));
+    assert_eq!(<[String; 2]>::from(replies), ["first last"; 2]);
 }
 
 #[tokio::test]
