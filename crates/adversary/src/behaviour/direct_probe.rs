@@ -56,8 +56,8 @@ impl DirectProbe {
 
     /// Keeps a stream of each class open with `gateway`'s credential, and another with none. It never returns.
     ///
-    /// Each round goes to the next stream, where it replaces the same wants of six rounds before. A want names either
-    /// the block that was the head when it was signed, or one that is final already.
+    /// One stream is shown each sample once, so that the key node holds it for as long as it likes. The other five
+    /// take turns at repeating all the samples.
     pub(crate) async fn run(self, gateway: Signer, ledger: Rpc, asks: RigAsks) {
         let (network, identity) = (gateway.network, Arc::new(gateway.identity));
         let stranger = |node: &KeyNodeInfo| Peer::new(&node.url);
@@ -68,41 +68,56 @@ impl DirectProbe {
             network.key_nodes.iter().map(stranger).collect(),
         ];
         let callers = callers.map(|key_nodes| Intruders::start(&key_nodes, &asks, |_, _| {}));
-        for (turn, class) in (0..).zip(Class::ALL.into_iter().cycle()) {
+        let streams: Vec<_> =
+            callers.iter().flat_map(|caller| Class::ALL.map(|class| (caller, class))).collect();
+        let mut repeaters = streams.clone();
+        let (holder, held_class) = repeaters.remove(Class::Covered as usize);
+        for (repeater, class) in repeaters.iter().cycle() {
             let round = sleep(ROUND);
             if let Ok((head, finalized)) =
                 tokio::try_join!(ledger.header(Tag::Latest), ledger.header(Tag::Finalized))
             {
-                let cancel = self.retire(&network, head.number, finalized.number);
-                for (caller, class) in
-                    callers.iter().flat_map(|caller| Class::ALL.map(|class| (caller, class)))
-                {
-                    caller.send(class, &cancel);
-                }
-                callers[turn % 2].send(class, &self.wants(finalized.number));
+                holder.send(held_class, &self.newcomers(head.number));
+                let cancel = self.retire(&network, finalized.number);
+                streams.iter().for_each(|(caller, class)| caller.send(*class, &cancel));
+                repeater.send(*class, &self.repeats(finalized.number));
             }
             round.await;
         }
     }
 
-    fn retire(&self, network: &Network, head: u64, finalized: u64) -> WantShares {
+    fn newcomers(&self, head: u64) -> WantShares {
+        let mut add = Vec::new();
+        for sample in self.0.lock().values_mut().flatten().filter(|sample| sample.since.is_none()) {
+            sample.since = Some(head);
+            add.push(sample.want(head));
+        }
+        WantShares { cancel: Vec::new(), add }
+    }
+
+    fn retire(&self, network: &Network, finalized: u64) -> WantShares {
+        let is_old =
+            |sample: &mut Sample| sample.since.is_some_and(|since| since + BLOCKS_PAST_FINALITY < finalized);
         let mut cancel = Vec::new();
         for samples in self.0.lock().values_mut() {
-            let is_old =
-                |sample: &mut Sample| *sample.since.get_or_insert(head) + BLOCKS_PAST_FINALITY < finalized;
             cancel.extend(samples.extract_if(.., is_old).map(|sample| sample.request.request.id(network)));
         }
         WantShares { cancel, add: Vec::new() }
     }
 
-    fn wants(&self, finalized: u64) -> WantShares {
-        let want = |sample: &Sample| {
-            let block = sample.since.filter(|_| rand::random()).unwrap_or(finalized);
-            Want::Direct { signed: Box::new(sample.request.clone()), block }
-        };
+    /// Half of them claim to be allowed by a block that is final already.
+    fn repeats(&self, finalized: u64) -> WantShares {
+        let want =
+            |sample: &Sample| sample.want(sample.since.filter(|_| rand::random()).unwrap_or(finalized));
         let mut add: Vec<_> = self.0.lock().values().flatten().map(want).collect();
         // A stranger's credit may not reach to the end.
         add.shuffle(&mut rand::thread_rng());
         WantShares { cancel: Vec::new(), add }
+    }
+}
+
+impl Sample {
+    fn want(&self, block: u64) -> Want {
+        Want::Direct { signed: Box::new(self.request.clone()), block }
     }
 }

@@ -33,7 +33,8 @@ pub async fn run(network: Arc<Network>, ledger: Rpc, asks: RigAsks) {
     let key_nodes: Vec<_> = network.key_nodes.iter().map(|node| Peer::new(&node.url)).collect();
     let key_nodes = Intruders::start(&key_nodes, &asks, |_, _| {});
     let (mut targets, mut sampled_through) = (VecDeque::<(RequestId, u64)>::new(), 0);
-    for class in Class::ALL.into_iter().cycle() {
+    // A repeat would replace the first want, which must stay where a reorganization finds it.
+    for repeats_class in [Class::Awaited, Class::BestEffort].into_iter().cycle() {
         let round = sleep(ROUND);
         if let Ok((head, finalized)) =
             tokio::try_join!(ledger.header(Tag::Latest), ledger.header(Tag::Finalized))
@@ -45,16 +46,18 @@ pub async fn run(network: Arc<Network>, ledger: Rpc, asks: RigAsks) {
 
             // A repeat claims that its request is in a block that is final already.
             let repeats = targets.iter().choose_multiple(&mut rand::thread_rng(), REPEATS).into_iter();
-            let mut add: Vec<_> = repeats
+            let add = repeats
                 .map(|&(id, block)| Want::OnLedger { id, block: block.min(finalized.number) })
                 .collect();
+            key_nodes.send(repeats_class, &WantShares { cancel: Vec::new(), add });
+
             if head.number > sampled_through && targets.len() < MAX_TARGETS {
                 let ids = sample(&network, &ledger, head.number).await.unwrap_or_default();
-                add.extend(ids.iter().map(|&id| Want::OnLedger { id, block: head.number }));
+                let add = ids.iter().map(|&id| Want::OnLedger { id, block: head.number }).collect();
+                key_nodes.send(Class::Covered, &WantShares { cancel: Vec::new(), add });
                 targets.extend(ids.into_iter().map(|id| (id, head.number)));
                 sampled_through = head.number;
             }
-            key_nodes.send(class, &WantShares { cancel: Vec::new(), add });
         }
         round.await;
     }
