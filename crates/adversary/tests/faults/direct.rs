@@ -1,6 +1,6 @@
 //! Reads that skip the ledger, and every way that we know to get one that should not.
 //!
-//! A bad gateway makes each attempt, and so does a stranger. Key nodes are asked through their fronts, so the
+//! A bad gateway makes each attempt in every class, and so does a stranger. Key nodes are asked through their fronts, so the
 //! checker sees whatever leaves, and when.
 
 use std::ops::Range;
@@ -10,27 +10,32 @@ use std::time::Duration;
 use alloy_primitives::hex;
 use alloy_sol_types::{SolCall, SolValue, sol};
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::sync::Mutex;
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
 use veilpay_chain::{Pending, Tag, Tx, deploy};
 use veilpay_checker::Record;
 use veilpay_cipher::SealingKey;
-use veilpay_keynode::Status;
+use veilpay_keynode::{Stats, Status};
 use veilpay_localnet::{Ledger, NodeId, Options};
 use veilpay_node::Peer;
 use veilpay_protocol::abi::Decryption::requestedAtCall;
-use veilpay_protocol::wire::{AskDirect, AskShares, Claim, ShareState};
+use veilpay_protocol::stream::{Refused, Want};
+use veilpay_protocol::wire::{Answer, Claim};
 use veilpay_protocol::{
-    Address, B256, Handle, Identity, MAX_GRANTS, MAX_REQUEST_HANDLES, Request, SignedRequest,
+    Address, B256, Class, Handle, Identity, MAX_GRANTS, MAX_REQUEST_HANDLES, Request, SignedRequest,
 };
 use veilpay_scenario::Fate;
 use veilpay_scenario::FaultKind::{self, Freeze, Lie};
 
 use crate::scene::{PATIENCE, Scene, Sum, each, eventually};
+use crate::shares::outcome;
 
 const WORKBENCH: &str = include_str!("../../../../contracts/artifacts/Workbench.bin");
 const FINALITY_DEPTH: u64 = 6;
 const KEY_NODES: usize = 13;
-const ASKS_OF_THE_FROZEN: usize = 12;
+/// Many times what an answer takes.
+const WATCH_OF_THE_FROZEN: Duration = Duration::from_secs(2);
 const AMOUNTS: u64 = 32;
 
 sol! {
@@ -40,6 +45,8 @@ sol! {
     function revoke(address auditor, uint16[] picks);
 }
 
+type Outcome = Result<Answer, Refused>;
+
 /// The scene's user owns some stored amounts, and grants them to herself in each way.
 struct Bench {
     scene: Scene,
@@ -47,14 +54,16 @@ struct Bench {
     amounts: Vec<Sum>,
     /// For each key node: a gateway's way to it, and a stranger's.
     callers: Vec<[Peer; 2]>,
+    /// A seat may have only a few streams, so each key node is asked one thing at a time.
+    turns: [Mutex<()>; KEY_NODES],
 }
 
 fn stranger() -> Identity {
     Identity::generate(&mut rand::thread_rng())
 }
 
-fn is_ready(state: &ShareState) -> bool {
-    matches!(state, ShareState::Ready(_))
+fn direct(request: &SignedRequest, block: u64) -> Want {
+    Want::Direct { signed: Box::new(request.clone()), block }
 }
 
 impl Bench {
@@ -85,7 +94,7 @@ impl Bench {
                 Peer::new(&node.url),
             ]
         });
-        Self { callers: callers.collect(), scene, contract, amounts }
+        Self { callers: callers.collect(), turns: Default::default(), scene, contract, amounts }
     }
 
     fn reader(&self) -> Address {
@@ -114,7 +123,11 @@ impl Bench {
     }
 
     async fn finalized_at(&self, key_node: usize) -> u64 {
-        self.scene.get::<Status>(NodeId::key(key_node), "/v1/status").await.stats.finalized
+        self.stats(key_node).await.finalized
+    }
+
+    async fn stats(&self, key_node: usize) -> Stats {
+        self.scene.get::<Status>(NodeId::key(key_node), "/v1/status").await.stats
     }
 
     fn request(&self, picks: &[u16]) -> Request {
@@ -135,49 +148,51 @@ impl Bench {
         self.sign(self.request(picks), &self.scene.user.identity)
     }
 
-    /// What a key node says just now to both callers. A call that fails tells as little as `Busy`.
-    async fn ask(&self, key_node: usize, request: &SignedRequest) -> Vec<ShareState> {
-        let call = AskDirect { requests: vec![request.clone()], wait_ms: 50 };
-        let ask = async |peer: &Peer| {
-            peer.call(&call, PATIENCE).await.map_or(ShareState::Busy, |mut it| it.remove(0))
-        };
-        join_all(self.callers[key_node].iter().map(ask)).await
+    /// What a key node says in the end to both callers, in every class.
+    async fn want(&self, key_node: usize, want: Want) -> Vec<Outcome> {
+        let _turn = self.turns[key_node].lock().await;
+        let streams = self.callers[key_node].iter().flat_map(|peer| Class::ALL.map(|class| (peer, class)));
+        join_all(streams.map(|(peer, class)| outcome(peer, class, want.clone()))).await
     }
 
-    async fn ask_all(&self, request: &SignedRequest) -> Vec<ShareState> {
-        join_all((0..KEY_NODES).map(|key_node| self.ask(key_node, request))).await.concat()
+    /// Says that the request is allowed by the newest block that is final to this key node.
+    async fn ask(&self, key_node: usize, request: &SignedRequest) -> Vec<Outcome> {
+        self.want(key_node, direct(request, self.finalized_at(key_node).await)).await
     }
 
-    /// Asks until each of these key nodes has made up its mind, and wants it to be no.
     async fn is_refused(
         &self,
         what: &str,
         request: &SignedRequest,
         key_nodes: impl IntoIterator<Item = usize>,
     ) {
-        let is_refused_by = |key_node| {
-            eventually(what, async move || {
-                let states = self.ask(key_node, request).await;
-                assert!(!states.iter().any(is_ready), "key node {key_node} answered {what}");
-                states.iter().all(|state| *state == ShareState::NotAllowed)
-            })
+        let is_refused_by = async |key_node| {
+            let outcomes = self.ask(key_node, request).await;
+            assert!(outcomes.iter().all(Result::is_err), "key node {key_node} answered {what}");
         };
         join_all(key_nodes.into_iter().map(is_refused_by)).await;
     }
 
     /// A frozen node may never make up its mind, since the ledger forgets the state at its block.
     async fn is_not_answered(&self, request: &SignedRequest, key_nodes: Range<usize>) {
-        for _ in 0..ASKS_OF_THE_FROZEN {
-            let states = join_all(key_nodes.clone().map(|key_node| self.ask(key_node, request))).await;
-            assert!(!states.iter().flatten().any(is_ready), "a frozen key node answered");
-            sleep(Duration::from_millis(100)).await;
-        }
+        let watch = async |key_node: usize| {
+            let Stats { head, finalized, .. } = self.stats(key_node).await;
+            let [gateway, stranger] = &self.callers[key_node];
+            let wants = [(gateway, head), (gateway, finalized), (stranger, head), (stranger, finalized)];
+            let ask = async |(peer, block), class| {
+                let outcome =
+                    timeout(WATCH_OF_THE_FROZEN, outcome(peer, class, direct(request, block))).await;
+                assert!(!matches!(outcome, Ok(Ok(_))), "a frozen key node answered");
+            };
+            join_all(wants.into_iter().flat_map(|want| Class::ALL.map(|class| ask(want, class)))).await;
+        };
+        join_all(key_nodes.map(watch)).await;
     }
 
     async fn is_answered(&self, request: &SignedRequest, key_nodes: impl IntoIterator<Item = usize>) {
         let is_answered_by = |key_node| {
             eventually("a key node answers", async move || {
-                self.ask(key_node, request).await.iter().all(is_ready)
+                self.ask(key_node, request).await.iter().all(Result::is_ok)
             })
         };
         join_all(key_nodes.into_iter().map(is_answered_by)).await;
@@ -195,19 +210,28 @@ impl Bench {
     }
 
     /// Leaves a permanent grant on an abandoned fork, once every key node holds a request that rests on it.
-    /// Returns that request and the grant's height.
-    async fn abandon_a_grant(&self, frozen: &[(NodeId, FaultKind)]) -> (SignedRequest, u64) {
+    /// Returns that request, the grant's height, and the wants that were held.
+    async fn abandon_a_grant(
+        &self,
+        frozen: &[(NodeId, FaultKind)],
+    ) -> (SignedRequest, u64, Vec<JoinHandle<Outcome>>) {
         // On a busy machine the grant may be final before the reorganization, and another is needed.
         for pick in 8..AMOUNTS as u16 {
             let (pending, request) = (self.grant_forever(pick).await, self.own(&[pick]));
             let block = pending.included().await.unwrap().block.number;
-            let is_held = |state: &_| *state == ShareState::NotFinal || is_ready(state);
-            eventually("all hold the request", async || self.ask_all(&request).await.iter().all(is_held))
-                .await;
+            let hold = |[gateway, _]: &[Peer; 2]| {
+                let (gateway, want) = (gateway.clone(), direct(&request, block));
+                tokio::spawn(async move { outcome(&gateway, Class::Covered, want).await })
+            };
+            let wants: Vec<_> = self.callers.iter().map(hold).collect();
+            for (key_node, want) in wants.iter().enumerate() {
+                let is_held = async || want.is_finished() || self.stats(key_node).await.waiting_requests > 0;
+                eventually("all hold the request", is_held).await;
+            }
             self.scene.inflict(frozen).await;
             self.scene.bed.saboteur().reorganize(FINALITY_DEPTH, Fate::Drop, 0).await.unwrap();
             if pending.finalized().await.is_err() {
-                return (request, block);
+                return (request, block, wants);
             }
             self.scene.heal(frozen).await;
         }
@@ -238,7 +262,7 @@ async fn only_the_readers_own_final_permanent_grants_open_the_direct_way() {
     bench.scene.heal(&liars).await;
 
     // Five key nodes stay on the abandoned fork, where the revocable grant is never revoked.
-    let (abandoned, height) = bench.abandon_a_grant(&frozen).await;
+    let (abandoned, height, held) = bench.abandon_a_grant(&frozen).await;
     bench.send(&revokeCall { auditor: bench.reader(), picks: vec![revocable] }).await;
     let newest = bench.settle(bench.grant_forever(fresh).await, 0..8).await;
     assert!(newest >= height && bench.finalized_at(8).await < height, "the five should be frozen");
@@ -253,6 +277,10 @@ async fn only_the_readers_own_final_permanent_grants_open_the_direct_way() {
 
     bench.scene.heal(&frozen).await;
     bench.reach(newest, 8..KEY_NODES).await;
+    assert!(
+        join_all(held).await.into_iter().all(|outcome| outcome.unwrap().is_err()),
+        "a held want was answered"
+    );
     bench.is_refused("a grant of an abandoned fork", &abandoned, 0..KEY_NODES).await;
     bench.is_refused("a revoked grant", &revoked, 0..KEY_NODES).await;
     assert!(!bench.read(&[fresh, permanent]).await);
@@ -290,13 +318,11 @@ async fn strangers_get_nothing(bench: &Bench, permanent: u16, answered: &SignedR
     ];
     join_all(cases.iter().map(|(what, request)| bench.is_refused(what, request, 0..KEY_NODES))).await;
 
-    // Nor does a request that is held for the direct way open the calls that trust the ledger.
+    // Nor does a request that is held for the direct way open the ways that trust the ledger.
     let id = answered.request.id(bench.scene.net().network());
     let value = bench.amounts[usize::from(permanent)].value;
-    for peer in bench.callers.iter().flatten() {
-        let states = peer.call(&AskShares { requests: vec![(id, granted)], wait_ms: 0 }, PATIENCE).await;
-        assert!(!states.unwrap().iter().any(is_ready), "a bare id was answered");
-    }
+    let bare = (0..KEY_NODES).map(|key_node| bench.want(key_node, Want::OnLedger { id, block: granted }));
+    assert!(join_all(bare).await.iter().flatten().all(Result::is_err), "a bare id was answered");
     let claim = Claim { request: id, block: granted, values: vec![value], shares: Vec::new() };
     let replies = join_all(bench.callers.iter().map(|[gateway, _]| gateway.call(&claim, PATIENCE))).await;
     assert!(replies.into_iter().all(|reply| reply.unwrap().is_err()), "a private value was signed");

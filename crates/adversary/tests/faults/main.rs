@@ -8,6 +8,8 @@ mod liars;
 mod nuisances;
 mod outages;
 mod scene;
+#[path = "../../../cli/tests/e2e/support/shares.rs"]
+mod shares;
 mod stale;
 mod stale_payroll;
 mod standalone;

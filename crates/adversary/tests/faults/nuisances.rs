@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use veilpay_client::{Error, FIRST_TURN_TIMEOUT};
+use veilpay_keynode::{Stats, Status};
 use veilpay_localnet::{NodeId, Options};
 use veilpay_node::Peer;
 use veilpay_protocol::wire::AskVotes;
@@ -11,12 +12,13 @@ use veilpay_scenario::FaultKind::{Pester, Stall};
 
 use crate::scene::{PATIENCE, Scene, eventually};
 
+async fn stats(key_node: &Peer) -> Stats {
+    serde_json::from_slice::<Status>(&key_node.get("/v1/status", PATIENCE).await.unwrap()).unwrap().stats
+}
+
 /// How many answers a key node has given out, repeats included.
 pub async fn released(key_node: &Peer) -> u64 {
-    let metrics = key_node.get("/metrics", PATIENCE).await.unwrap();
-    let metrics = String::from_utf8_lossy(&metrics);
-    let count = metrics.lines().find_map(|line| line.strip_prefix("veilpay_keynode_released_total "));
-    count.map_or(0, |count| count.parse().unwrap())
+    stats(key_node).await.released
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -26,8 +28,8 @@ async fn a_stalling_gateway_reports_progress_and_passes_nothing_on() {
     let sum = scene.user.compute(100, 5).await;
     scene.inflict(&faults).await;
 
-    // A client that has timed out blames the gateway, and one that has a reply names its stage.
-    eventually("a reply comes just in time", async || {
+    // A client that has heard nothing blames the gateway, and one that has a line names its stage.
+    eventually("the client is told of progress", async || {
         let error = scene.user.read_within(sum, Duration::from_secs(5)).await.unwrap_err();
         matches!(error, Error::NotFinal | Error::Computing)
     })
@@ -35,10 +37,14 @@ async fn a_stalling_gateway_reports_progress_and_passes_nothing_on() {
     let (gateway, asked) = (Peer::new(&scene.net().network().gateways[0].url), Instant::now());
     gateway.get(&format!("/v1/handles/{}", sum.handle), PATIENCE).await.unwrap();
     assert!(asked.elapsed() > FIRST_TURN_TIMEOUT.mul_f64(0.9));
-    assert_eq!(released(&Peer::new(&scene.net().network().key_nodes[0].url)).await, 0);
+    assert_eq!(stats(&Peer::new(&scene.net().network().key_nodes[0].url)).await.asked, 0);
 
-    scene.heal(&faults).await;
-    scene.user.read(sum).await;
+    // A repair ends the calls that it kept, so a reader who was waiting is served.
+    let repair = async {
+        sleep(Duration::from_secs(1)).await;
+        scene.heal(&faults).await;
+    };
+    tokio::join!(scene.user.read(sum), repair);
     scene.finish(&[sum]).await;
 }
 

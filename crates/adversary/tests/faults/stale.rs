@@ -6,17 +6,21 @@ use veilpay_cipher::SealingKey;
 use veilpay_localnet::{Ledger, NodeId, Options};
 use veilpay_node::Peer;
 use veilpay_protocol::abi::Decryption;
-use veilpay_protocol::wire::{AskShares, ShareState};
-use veilpay_protocol::{Request, RequestId};
+use veilpay_protocol::stream::{Refused, Want};
+use veilpay_protocol::wire::Answer;
+use veilpay_protocol::{Class, Request, RequestId};
 use veilpay_scenario::FaultKind::{Kill, Stale};
 use veilpay_scenario::{Fate, FaultKind, Role};
 
-use crate::scene::{PATIENCE, Scene, Sum, each, eventually};
+use crate::scene::{Scene, Sum, each, eventually};
+use crate::shares::outcome;
 
 const STALE: [(NodeId, FaultKind); 1] = [(NodeId::LEDGER, Stale)];
 const FINALITY_DEPTH: u64 = 6;
-/// More than a key node keeps.
-const BLOCKS_TO_FLUSH: u64 = 36;
+/// Each makes a key node read the block from the ledger again.
+const ASKS: usize = 4;
+/// Long enough for the request's block to be old.
+const BLOCKS_LATER: u64 = 36;
 
 /// Leaves a request on the stale replica's fork, and nowhere else. Returns its id and its height there.
 async fn abandon_a_request(scene: &Scene, sum: Sum) -> (RequestId, u64) {
@@ -45,20 +49,20 @@ async fn abandon_a_request(scene: &Scene, sum: Sum) -> (RequestId, u64) {
 }
 
 /// What a key node says in the end about a request that it is told to find in this block.
-async fn ask(key_node: &Peer, id: RequestId, block: u64) -> ShareState {
-    let (call, mut state) = (AskShares { requests: vec![(id, block)], wait_ms: 0 }, None);
-    eventually("a key node has read the block", async || {
-        state = key_node.call(&call, PATIENCE).await.unwrap_or_default().pop();
-        matches!(state, Some(ShareState::Ready(_) | ShareState::Unknown))
-    })
-    .await;
-    state.unwrap()
+async fn ask(key_node: &Peer, id: RequestId, block: u64) -> Result<Answer, Refused> {
+    outcome(key_node, Class::Covered, Want::OnLedger { id, block }).await
 }
 
-/// Makes the key node read the request's block from the ledger again.
-async fn ask_after_flushing(key_node: &Peer, id: RequestId, block: u64) -> ShareState {
-    join_all((1..=BLOCKS_TO_FLUSH).map(|later| ask(key_node, RequestId::ZERO, block + later))).await;
-    ask(key_node, id, block).await
+/// Asks while the block is new, and again once it is old.
+async fn ask_early_and_late(key_node: &Peer, id: RequestId, block: u64) -> Vec<Result<Answer, Refused>> {
+    let mut outcomes = vec![ask(key_node, id, block).await];
+    outcomes.extend(
+        join_all((1..=BLOCKS_LATER).map(|later| ask(key_node, RequestId::ZERO, block + later))).await,
+    );
+    for _ in 0..ASKS {
+        outcomes.push(ask(key_node, id, block).await);
+    }
+    outcomes
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -70,8 +74,8 @@ async fn a_stale_backend_gets_no_shares_released_for_an_abandoned_request_and_ha
     let (id, block) = abandon_a_request(&scene, old).await;
 
     let key_nodes: Vec<_> = scene.net().network().key_nodes.iter().map(|node| Peer::new(&node.url)).collect();
-    let states = join_all(key_nodes.iter().map(|node| ask_after_flushing(node, id, block))).await;
-    let released = states.iter().filter(|state| matches!(state, ShareState::Ready(_))).count();
+    let outcomes = join_all(key_nodes.iter().map(|node| ask_early_and_late(node, id, block))).await;
+    let released = outcomes.iter().flatten().flatten().count();
     assert_eq!(released, 0, "key nodes released shares for a request that is in no final block");
 
     // At start-up a key node compares the last block that it saw finalized with the ledger's.

@@ -100,10 +100,12 @@ async fn a_gateway_tells_expired_forged_denied_and_malformed_requests_apart() {
     let problem = async |reader: &Identity, signer, handles: &[Handle], expiry| {
         let (reader, handles, public_key) = (reader.address(), handles.to_vec(), B256::repeat_byte(9));
         let signed = Request::new(reader, handles, public_key, expiry).sign(net.network(), signer);
-        let call = DecryptCall { wait_ms: 20_000, ..signed.into() };
+        let call = DecryptCall::from(signed);
         let url = net.network().gateways[0].url.clone() + DECRYPT_PATH;
         let response = http::client().post(url).json(&call).send().await.unwrap();
-        response.json::<Problem>().await.unwrap().error
+        // On a busy machine, a stage may come first.
+        let text = response.text().await.unwrap();
+        serde_json::from_str::<Problem>(text.lines().last().unwrap()).unwrap().error
     };
     assert_eq!(problem(owner, owner, &handles, 1).await, ProblemKind::Expired);
     assert_eq!(problem(owner, stranger, &handles, u64::MAX).await, ProblemKind::Forged);

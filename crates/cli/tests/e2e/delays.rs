@@ -3,21 +3,19 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use veilpay_client::Error;
+use veilpay_client::{Error, Waiting};
 use veilpay_localnet::{NodeId, Options};
 use veilpay_protocol::Operation;
 
 use crate::support::{
     calculator::Calculator,
-    network::{TestNet, eventually},
+    network::{PATIENCE, TestNet, eventually},
 };
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_reader_that_asks_too_often_is_told_so_and_served_later() {
     let net = TestNet::start_with(Options { gateways: 1, ..Options::small() }, |plan| {
-        let settings = &mut plan.node_mut(NodeId::gateway(0)).settings;
-        settings.insert("reader_handles_per_s".into(), 1.into());
-        settings.insert("best_effort_limbs_per_s".into(), 5.into());
+        plan.node_mut(NodeId::gateway(0)).settings.insert("reader_handles_per_s".into(), 1.into());
     })
     .await;
     let calculator = Calculator::deploy(&net).await;
@@ -29,6 +27,13 @@ async fn a_reader_that_asks_too_often_is_told_so_and_served_later() {
         outcomes.iter().any(|outcome| matches!(outcome, Err(Error::RateLimited))).then_some(())
     })
     .await;
+
+    // The allowance is that reader's own, and another is not even told to wait.
+    let other = Calculator::deploy(&net).await;
+    let (_, others) = other.run(&[Operation::Constant(6)]).await.unwrap();
+    let asked = other.client.decrypt(&other.owner, &others).timeout(PATIENCE);
+    let opened = asked.on_progress(|waiting| assert_ne!(waiting, Waiting::RateLimit)).await.unwrap();
+    assert_eq!(opened.values[0].value, 6);
     assert_eq!(calculator.read(&handles).await, [5]);
 }
 

@@ -1,13 +1,13 @@
 //! The two ways that a request can go, and what the gateways that were not asked first do on each.
 
-use std::time::Duration;
+use std::{convert::Infallible, time::Duration};
 
-use axum::{Router, routing::any};
-use futures::future::join_all;
+use axum::{Router, body::Body, routing::any};
+use futures::{StreamExt, future::join_all, stream};
 use veilpay_chain::Tag;
 use veilpay_client::Client;
-use veilpay_localnet::{NodeId, Options};
-use veilpay_node::{Peer, http};
+use veilpay_localnet::Options;
+use veilpay_node::http;
 use veilpay_payroll::contract::Payroll;
 use veilpay_protocol::gateway::{DECRYPT_PATH, DecryptCall};
 use veilpay_protocol::{Handle, Operation, RequestId, abi::Decryption};
@@ -48,11 +48,12 @@ async fn a_payslip_costs_no_gas_and_both_ways_get_past_two_bad_gateways() {
     let record = net.rpc().call(firm.employer.firm().address(), &record, Tag::Latest).await.unwrap();
     let (salary, cents) = ([Handle(record.salary)], i128::from(firm.people[0].salary.0));
 
+    let line = format!(r#"{{"id":"{}","stage":"not_final","block":1,"answers":[]}}"#, RequestId::ZERO) + "\n";
     let acknowledgement =
-        format!(r#"{{"id":"{}","stage":"not_final","block":1,"answers":[]}}"#, RequestId::ZERO);
+        async || Body::from_stream(stream::iter([Ok::<_, Infallible>(line)]).chain(stream::pending()));
     let mut network = (**net.network()).clone();
     network.gateways[0].url = serve(Router::new().fallback(any(std::future::pending::<()>))).await;
-    network.gateways[1].url = serve(Router::new().fallback(any(async || acknowledgement))).await;
+    network.gateways[1].url = serve(Router::new().fallback(any(acknowledgement))).await;
     let client = Client::connect(network).await.unwrap();
     for is_via_ledger in [false, true] {
         // A client's requests take turns, so these three meet the gateways in every order.
@@ -73,24 +74,36 @@ async fn gateways_that_stand_by_do_not_submit_what_the_first_has_sent() {
     let (_, handles) = calculator.run(&[Operation::Constant(5)]).await.unwrap();
     let url = |gateway: usize| net.network().gateways[gateway].url.clone();
 
-    // A block may take the request before the others look, and that would show nothing.
-    eventually("a gateway has seen a request in the ledger's pool", async || {
-        let request = calculator.client.decrypt(&calculator.owner, &handles);
-        let call = async |gateway: usize| {
-            let call = DecryptCall { standby: gateway as u8, ..request.request().clone().into() };
-            http::client().post(url(gateway) + DECRYPT_PATH).json(&call).send().await.unwrap();
-        };
-        let sent_before = transactions_by_gateway(&net).await[0];
-        call(0).await;
-        while transactions_by_gateway(&net).await[0] == sent_before {
+    let head = async || net.rpc().header(Tag::Latest).await.unwrap().number;
+    let has_reached = async |gateway: usize, block: u64| {
+        let status = http::client().get(url(gateway) + "/v1/status").send().await.unwrap();
+        status.json::<serde_json::Value>().await.unwrap()["head"].as_u64() >= Some(block)
+    };
+
+    // They wait for one block. If one is made meanwhile, it either has the request or rightly ends their wait.
+    eventually("all three gateways have a request that is in no block", async || {
+        let (before, sent_before) = (head().await + 1, transactions_by_gateway(&net).await);
+        while !(has_reached(1, before).await && has_reached(2, before).await) {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
-        tokio::join!(call(1), call(2));
-        eventually("it is in a block", async || is_on_ledger(&net, request.id()).await.then_some(())).await;
-        let metrics =
-            Peer::new(net.plan().node(NodeId::gateway(1)).direct_url()).get("/metrics", PATIENCE).await;
-        String::from_utf8_lossy(&metrics.unwrap()).contains(r#"outcome="shown""#).then_some(())
+        let request = calculator.client.decrypt(&calculator.owner, &handles);
+        // A reply begins with the request's first review, a quarter of a second after it came.
+        let call = async |gateway: usize| {
+            let call = DecryptCall { hedge: gateway as u8, ..request.request().clone().into() };
+            http::client().post(url(gateway) + DECRYPT_PATH).json(&call).send().await.unwrap()
+        };
+        let first = call(0).await;
+        while transactions_by_gateway(&net).await[0] == sent_before[0] {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let (second, third) = tokio::join!(call(1), call(2));
+        let is_telling = head().await == before;
+        for reply in [first, second, third] {
+            assert!(reply.text().await.unwrap().contains(r#""stage":"ready""#));
+        }
+        is_telling.then_some(())?;
+        assert_eq!(transactions_by_gateway(&net).await[1..], sent_before[1..]);
+        Some(())
     })
     .await;
-    assert_eq!(transactions_by_gateway(&net).await[1..], [0, 0]);
 }

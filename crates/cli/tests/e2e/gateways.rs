@@ -126,23 +126,24 @@ async fn replies_have_the_fields_that_the_openapi_description_gives_them() {
         http::client().get(format!("{url}{path}")).send().await.unwrap().json::<Value>().await.unwrap()
     };
     let signed = calculator.client.decrypt(&calculator.owner, &handles).request().clone();
-    let call = json!({ "request": signed.request, "signature": signed.signature, "wait_ms": 20_000 });
-    let shares = eventually("the shares are there", async || {
-        let response = http::client().post(format!("{url}/v1/decrypt")).json(&call).send().await.unwrap();
-        assert_eq!(response.headers()["access-control-allow-origin"], "*");
-        Some(response.json::<Value>().await.unwrap()).filter(|reply| reply["stage"] == "ready")
-    })
-    .await;
+    let call = json!({ "request": signed.request, "signature": signed.signature, "hedge": 0 });
+    let response = http::client().post(format!("{url}/v1/decrypt")).json(&call).send().await.unwrap();
+    assert_eq!(response.headers()["access-control-allow-origin"], "*");
+    let media_type = response.headers()["content-type"].to_str().unwrap().to_owned();
+    let text = response.text().await.unwrap();
+    let lines: Vec<Value> = text.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert_eq!(lines.last().unwrap()["stage"], "ready");
 
     let api = get("/openapi.json").await;
+    assert!(api["paths"]["/v1/decrypt"]["post"]["responses"]["200"]["content"][&media_type].is_object());
     let replies = [
-        ("DecryptReply", shares),
+        ("DecryptCall", call),
         ("HandleStatus", get(&format!("/v1/handles/{}", handles[0])).await),
         ("Problem", get("/v1/handles/nonsense").await),
         ("Status", get("/v1/status").await),
         ("Overview", get("/v1/overview").await),
     ];
-    for (name, reply) in replies {
+    for (name, reply) in replies.into_iter().chain(lines.into_iter().map(|line| ("DecryptLine", line))) {
         assert!(conforms(&reply, &api["components"]["schemas"][name], &api), "not a {name}: {reply}");
     }
 }

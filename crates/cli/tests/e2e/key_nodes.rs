@@ -9,15 +9,17 @@ use veilpay_cipher::{Combiner, SealingKey, Subject};
 use veilpay_localnet::{Localnet, NodeId, Options};
 use veilpay_node::Peer;
 use veilpay_protocol::{
-    Fold, Handle, PermanentGrant, Request, SignedRequest,
+    Class, Fold, Handle, PermanentGrant, Request, SignedRequest,
     abi::Executor::GrantedForever,
-    wire::{Answer, AskDirect, ShareState},
+    stream::{Refused, Want},
+    wire::Answer,
 };
 
 use crate::support::{
     calculator::Calculator,
     firm::{TestFirm, split},
-    network::{PATIENCE, TestNet, eventually},
+    network::{TestNet, eventually},
+    shares::outcome,
 };
 
 /// More than a key node reads again at its start.
@@ -50,9 +52,9 @@ async fn key_nodes_answer_directly_for_new_and_old_permanent_grants_and_for_no_r
     };
     let forged = SignedRequest { signature: sign(vec![gross]).signature, ..sign(vec![payslip[1]]) };
     let requests = vec![sign(vec![gross]), sign(revocable.clone()), sign(vec![gross, revocable[0]]), forged];
-    let (id, call) = (requests[0].request.id(net.network()), AskDirect { requests, wait_ms: 1000 });
+    let id = requests[0].request.id(net.network());
 
-    let recent = answers_to_the_first_alone(&net, &call).await;
+    let recent = answers_to_the_first_alone(&net, &requests).await;
     let finalized = async || net.rpc().header(Tag::Finalized).await.unwrap().number;
     let granted_at = recent[0].block;
     eventually("the grant is old", async || {
@@ -61,7 +63,7 @@ async fn key_nodes_answer_directly_for_new_and_old_permanent_grants_and_for_no_r
     .await;
     net.kill(NodeId::key(0));
     net.start(NodeId::key(0)).unwrap();
-    let answers = answers_to_the_first_alone(&net, &call).await;
+    let answers = answers_to_the_first_alone(&net, &requests).await;
     assert!((granted_at + 1..=finalized().await).contains(&answers[0].block), "it asked the ledger");
 
     let subjects = [Subject::new(gross.0.0, &answers[0].ciphertexts[0], Fold::High.limbs_of(gross)).unwrap()];
@@ -75,17 +77,17 @@ async fn key_nodes_answer_directly_for_new_and_old_permanent_grants_and_for_no_r
     assert!(combiner.combine(&id, &subjects, &shares).unwrap()[0].is(expected));
 }
 
-/// Every key node's answer to the call's first request, once it has refused all the others.
-async fn answers_to_the_first_alone(net: &Localnet, call: &AskDirect) -> Vec<Answer> {
+/// Every key node's answer to the first request, once it has refused all the others.
+async fn answers_to_the_first_alone(net: &Localnet, requests: &[SignedRequest]) -> Vec<Answer> {
+    let block = net.rpc().header(Tag::Finalized).await.unwrap().number;
     let answer = async |url| {
         let peer = Peer::new(url);
-        eventually("a key node settles every request", async || {
-            let states = peer.call(call, PATIENCE).await.ok()?;
-            assert!(!states[1..].iter().any(|state| matches!(state, ShareState::Ready(_))));
-            let ShareState::Ready(answer) = &states[0] else { return None };
-            states[1..].iter().all(|state| *state == ShareState::NotAllowed).then(|| answer.clone())
-        })
-        .await
+        let ask = |signed: &SignedRequest| {
+            outcome(&peer, Class::Covered, Want::Direct { signed: Box::new(signed.clone()), block })
+        };
+        let mut outcomes = join_all(requests.iter().map(ask)).await;
+        assert!(outcomes[1..].iter().all(|outcome| *outcome == Err(Refused::NotAllowed)), "{outcomes:?}");
+        outcomes.swap_remove(0).unwrap()
     };
     join_all(net.network().key_nodes.iter().map(|node| answer(&node.url))).await
 }

@@ -1,8 +1,9 @@
 //! Whatever arrives at any port, the node says what is wrong and carries on.
 
-use std::time::Duration;
+use std::{marker::PhantomData, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use serde::{Deserialize, Serialize, Serializer, ser::SerializeTuple};
 use serde_json::Value;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -10,15 +11,18 @@ use tokio::{
     time::timeout,
 };
 use veilpay_localnet::{NodePlan, Options, Role};
-use veilpay_node::http;
-use veilpay_protocol::wire::{self, Call};
+use veilpay_node::{Peer, http};
+use veilpay_protocol::{
+    Class,
+    stream::{MAX_MESSAGE_BYTES, Subscription, WantResults, WantShares},
+    wire::{self, Call},
+};
 
 use crate::support::{firm::TestFirm, network::TestNet};
 
 fn paths(role: Role) -> &'static [&'static str] {
     match role {
         Role::Operator => &[
-            wire::AskFeed::PATH,
             wire::AskVotes::PATH,
             wire::AskCiphertexts::PATH,
             wire::AskProofs::PATH,
@@ -26,7 +30,7 @@ fn paths(role: Role) -> &'static [&'static str] {
             wire::AskManifest::PATH,
             wire::AskHandle::PATH,
         ],
-        Role::Key => &[wire::AskShares::PATH, wire::Claim::PATH],
+        Role::Key => &[wire::Claim::PATH],
         Role::Gateway => &["/v1/decrypt", "/v1/claims"],
         Role::Ledger => &["/"],
     }
@@ -44,6 +48,11 @@ async fn every_port_refuses_malformed_messages_and_payday_goes_on() {
         send_what_is_not_http(node, &mut rng).await;
         for path in paths(node.id.role) {
             send_bad_bodies(node, path, &mut rng).await;
+        }
+        match node.id.role {
+            Role::Operator => send_bad_messages::<WantResults>(node, &mut rng).await,
+            Role::Key => send_bad_messages::<WantShares>(node, &mut rng).await,
+            Role::Gateway | Role::Ledger => {}
         }
     }
 
@@ -66,6 +75,44 @@ async fn send_what_is_not_http(node: &NodePlan, rng: &mut StdRng) {
             stream.read_to_end(&mut Vec::new()).await
         };
         assert!(timeout(Duration::from_secs(120), exchange).await.is_ok(), "{} hangs", node.id);
+    }
+}
+
+/// Any bytes at all, on a stream of `S`.
+#[derive(Deserialize)]
+struct Raw<S>(Vec<u8>, PhantomData<S>);
+
+impl<S> Serialize for Raw<S> {
+    fn serialize<To: Serializer>(&self, serializer: To) -> Result<To::Ok, To::Error> {
+        let mut tuple = serializer.serialize_tuple(self.0.len())?;
+        self.0.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
+        tuple.end()
+    }
+}
+
+impl<S: Subscription> Subscription for Raw<S> {
+    const PATH: &'static str = S::PATH;
+    type Push = S::Push;
+}
+
+async fn send_bad_messages<S: Subscription>(node: &NodePlan, rng: &mut StdRng) {
+    let peer = Peer::new(node.direct_url());
+    let send = async |class, message| {
+        let (outbox, inbox) = peer.subscribe::<Raw<S>>(class).await.unwrap();
+        outbox.send(Raw(message, PhantomData)).await;
+        (outbox, inbox)
+    };
+    let huge_length = [[0xff; 9].as_slice(), &[1, 0]].concat();
+    for class in Class::ALL {
+        for message in [vec![0], huge_length.clone(), vec![b'['; 100_000], vec![0; MAX_MESSAGE_BYTES + 1]] {
+            let (_outbox, mut inbox) = send(class, message).await;
+            let end = async { while inbox.recv().await.is_some() {} };
+            assert!(timeout(Duration::from_secs(120), end).await.is_ok(), "{} keeps the stream", node.id);
+        }
+    }
+    // Some of these happen to be well formed.
+    for length in 0..40 {
+        send(Class::Covered, noise(rng, length)).await;
     }
 }
 

@@ -2,21 +2,24 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, select_all, try_join_all};
 use veilpay_chain::{Tag, Tx};
 use veilpay_cipher::{Combiner, SealingKey, Subject};
 use veilpay_client::Error;
-use veilpay_localnet::{Localnet, NodeId};
+use veilpay_keynode::{Stats, Status};
+use veilpay_localnet::{Localnet, NodeId, Options};
 use veilpay_node::Peer;
 use veilpay_protocol::{
-    BatchId, Fold, Handle, Operation, Request, RequestId, Tier,
+    BatchId, Class, Fold, Handle, Operation, Request, RequestId, Tier,
     abi::{Checkpoints, Decryption},
-    wire::{AskShares, ShareState},
+    stream::{Refused, Want},
+    wire::Answer,
 };
 
 use crate::support::{
     calculator::Calculator,
     network::{PATIENCE, TestNet, eventually, full_size},
+    shares::outcome,
 };
 
 const SECRET: u64 = 271_828;
@@ -36,14 +39,25 @@ async fn thirteen_votes_accept_nothing_and_the_fourteenth_does() {
     })
     .await;
     keep_failing(&calculator, handles[0], |error| matches!(error, Error::Computing)).await;
-    let_blocks_pass(&net).await;
+    let mut wants: Vec<_> = (0..13).map(|key_node| Box::pin(request.ask(&net, key_node))).collect();
+    let temptation = async {
+        eventually("every key node holds the request", async || {
+            stats(&net, 13).await.iter().all(|stats| stats.waiting_requests == 1).then_some(())
+        })
+        .await;
+        let_blocks_pass(&net, BLOCKS_OF_TEMPTATION).await;
+    };
+    tokio::select! {
+        (outcome, key_node, _) = select_all(&mut wants) => panic!("key node {key_node} says {outcome:?}"),
+        () = temptation => {}
+    }
 
-    assert_eq!(request.ask(&net, 13).await, vec![ShareState::Computing; 13]);
     let root_of = Checkpoints::rootOfCall { batch: BatchId::new(block, Tier::Covered).0 };
     let root = net.rpc().call(net.network().contracts.checkpoints, &root_of, Tag::Latest).await.unwrap();
     assert!(root.is_zero(), "a checkpoint was recorded on 13 signatures");
 
     net.start(NodeId::operator(13)).unwrap();
+    try_join_all(wants).await.unwrap();
     assert_eq!(calculator.read(&handles).await, [SECRET.into()]);
     calculator.client.prove(handles[0], PATIENCE).await.unwrap();
 }
@@ -68,6 +82,44 @@ async fn eight_shares_open_nothing_and_the_ninth_does() {
     assert_eq!(calculator.read(&handles[1..]).await, [-i128::from(SECRET)]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn with_five_key_nodes_down_a_backlog_causes_no_further_asks_and_is_all_answered_when_one_returns() {
+    const BACKLOG: u64 = 200;
+    /// Longer than a stream may be silent, and than the first six reviews of a request at a gateway.
+    const BLOCKS_OF_WAITING: u64 = 40;
+    let options = Options { key_nodes: 13, key_threshold: 9, gateways: 3, block_ms: 500, ..Options::small() };
+    let net = TestNet::start(options).await;
+    let calculator = Calculator::deploy(&net).await;
+    let (_, handles) = calculator.run(&[calculator.encrypt(SECRET, 4).await]).await.unwrap();
+    (8..13).for_each(|index| net.kill(NodeId::key(index)));
+
+    let asked = async || stats(&net, 8).await.iter().map(|stats| stats.asked).collect::<Vec<_>>();
+    let once_by_each_gateway = [3 * BACKLOG; 8];
+    let outage = async {
+        eventually("every gateway has asked for every request", async || {
+            asked().await.iter().all(|&asked| asked >= 3 * BACKLOG).then_some(())
+        })
+        .await;
+        let_blocks_pass(&net, BLOCKS_OF_WAITING).await;
+        assert_eq!(asked().await, once_by_each_gateway);
+        net.start(NodeId::key(8)).unwrap();
+    };
+    let (values, ()) = tokio::join!(join_all((0..BACKLOG).map(|_| calculator.read(&handles))), outage);
+    assert!(values.iter().all(|values| *values == [SECRET.into()]));
+    assert_eq!(asked().await, once_by_each_gateway);
+    let all = stats(&net, 9).await;
+    assert!(all[..8].iter().all(|stats| stats.sealed == BACKLOG) && all[8].asked <= 3 * BACKLOG, "{all:?}");
+}
+
+/// Of the first `count` key nodes.
+async fn stats(net: &Localnet, count: usize) -> Vec<Stats> {
+    let of = async |url| {
+        let status = Peer::new(url).get("/v1/status", PATIENCE).await.unwrap();
+        serde_json::from_slice::<Status>(&status).unwrap().stats
+    };
+    join_all(net.network().key_nodes[..count].iter().map(|node| of(&node.url))).await
+}
+
 /// Asks, with ever more patience, until the client names the right reason. It must never get a value.
 async fn keep_failing(calculator: &Calculator, handle: Handle, is_the_reason: fn(&Error) -> bool) {
     let mut timeout = Duration::from_secs(8);
@@ -81,9 +133,9 @@ async fn keep_failing(calculator: &Calculator, handle: Handle, is_the_reason: fn
     .await;
 }
 
-async fn let_blocks_pass(net: &Localnet) {
+async fn let_blocks_pass(net: &Localnet, count: u64) {
     let head = async || net.rpc().header(Tag::Latest).await.unwrap().number;
-    let last = head().await + BLOCKS_OF_TEMPTATION;
+    let last = head().await + count;
     eventually("blocks have passed", async || (head().await >= last).then_some(())).await;
 }
 
@@ -107,26 +159,14 @@ impl DirectRequest {
         Self { id, block: pending.finalized().await.unwrap().block.number, handle, key }
     }
 
-    /// What the first `count` key nodes say, once they have seen the request become final.
-    async fn ask(&self, net: &Localnet, count: usize) -> Vec<ShareState> {
-        let call = &AskShares { requests: vec![(self.id, self.block)], wait_ms: 1000 };
-        let peers: Vec<_> =
-            net.network().key_nodes[..count].iter().map(|node| Peer::new(&node.url)).collect();
-        let states = peers.iter().map(|peer| {
-            eventually("a key node knows the request", async || {
-                peer.call(call, PATIENCE).await.ok()?.pop().filter(|state| *state != ShareState::NotFinal)
-            })
-        });
-        join_all(states).await
+    async fn ask(&self, net: &Localnet, key_node: usize) -> Result<Answer, Refused> {
+        let want = Want::OnLedger { id: self.id, block: self.block };
+        outcome(&Peer::new(&net.network().key_nodes[key_node].url), Class::Covered, want).await
     }
 
     /// Gathers `count` valid shares, and combines them as if that were the threshold.
     async fn opens_to_secret(&self, net: &Localnet, calculator: &Calculator, count: usize) -> bool {
-        let answers: Vec<_> = eventually("the key nodes answer", async || {
-            let ready = |state| if let ShareState::Ready(answer) = state { Some(answer) } else { None };
-            self.ask(net, count).await.into_iter().map(ready).collect()
-        })
-        .await;
+        let answers = try_join_all((0..count).map(|key_node| self.ask(net, key_node))).await.unwrap();
         let subjects =
             [Subject::new(self.handle.0.0, &answers[0].ciphertexts[0], Fold::High.limbs_of(self.handle))
                 .unwrap()];

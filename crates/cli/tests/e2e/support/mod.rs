@@ -5,3 +5,4 @@ pub mod command;
 pub mod firm;
 pub mod network;
 pub mod search;
+pub mod shares;
