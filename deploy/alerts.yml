@@ -22,6 +22,13 @@ groups:
         labels: { severity: page }
         annotations:
           summary: No gateway is ready, so clients get no answers.
+      - alert: GatewayCutOffFromKeyNodes
+        # A proxy that drops WebSocket upgrades leaves every node ready, and no read served.
+        expr: veilpay_gateway_key_nodes_up < 9
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has streams to {{ $value }} key nodes and needs 9. Check the proxies between them."
       - alert: NodeDown
         expr: up{job="veilpay"} == 0
         for: 2m
@@ -70,6 +77,13 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} operations to do and runs no job. Check its workers and its disk."
+      - alert: KeyNodeShedding
+        # Anyone can fill the room for best effort, so this alone is no reason to wake someone.
+        expr: increase(veilpay_keynode_shed_total[5m]) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} keeps dropping requests to make room. Gateways ask again, so readers only wait longer."
       - alert: CheckpointsLagging
         expr: max(veilpay_operator_finalized) - max(veilpay_operator_recorded_through) > 120
         for: 5m
