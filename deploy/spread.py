@@ -104,6 +104,9 @@ class Machine:
         listen = f"127.0.0.1:{port(role, index, 1)}" if fronted else f"0.0.0.0:{port(role, index)}"
         paths = {"network": self.network, "identity": self.folder / f"{role}-{index}.key", "data": self.data / f"{role}-{index}"}
         text = toml({key: str(path) for key, path in paths.items()} | {"listen": listen})
+        # A gateway has no threads of its own for heavy work.
+        if role == "gateway":
+            text += toml({"io_threads": os.cpu_count()})
         if faults:
             text += toml({"ledger": f"http://127.0.0.1:{port(role, index, 2)}"})
         if role == "operator":

@@ -29,7 +29,7 @@ pub use self::{
     gas::{GasMeter, PaymentGas},
     meters::Meters,
     operators::{OperatorWork, Probe, Reading, read_all},
-    plaintexts::{Plaintexts, busiest_rate_per_s},
+    plaintexts::{Plaintexts, busiest_rate_per_s, rates_per_s},
     waits::{Class, NEVER_S, Percentiles, Wait, Waits},
 };
 use crate::chronicle::Operations;

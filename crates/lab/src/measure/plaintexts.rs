@@ -4,6 +4,7 @@ use parking_lot::Mutex;
 
 const BUCKETS_PER_S: usize = 10;
 const WINDOW_S: usize = 30;
+const STEP_S: usize = 5;
 
 /// A count for each tenth of a second of the clock.
 #[derive(Default)]
@@ -27,6 +28,11 @@ impl Plaintexts {
 pub fn busiest_rate_per_s(counts: &[u32]) -> f64 {
     let windows = counts.windows((WINDOW_S * BUCKETS_PER_S).min(counts.len()).max(1));
     f64::from(windows.map(|window| window.iter().sum::<u32>()).max().unwrap_or(0)) / WINDOW_S as f64
+}
+
+/// Plaintexts a second in each five seconds.
+pub fn rates_per_s(counts: &[u32]) -> Vec<u32> {
+    counts.chunks(STEP_S * BUCKETS_PER_S).map(|step| step.iter().sum::<u32>() / STEP_S as u32).collect()
 }
 
 #[cfg(test)]

@@ -13,7 +13,7 @@ use veilpay_checker::{Checked, History, Verdict, Violations};
 use veilpay_scenario::PadMode;
 
 use crate::{
-    measure::{Class, Measurements, NEVER_S, Offered, OperatorWork, Percentiles, Wait, busiest_rate_per_s},
+    measure::{Class, Measurements, NEVER_S, Offered, OperatorWork, Percentiles, Wait, busiest_rate_per_s, rates_per_s},
     quotas,
 };
 
@@ -37,6 +37,8 @@ pub struct Report {
     quota_multiple: u64,
     ops_per_s: f64,
     decryptions_per_s: f64,
+    /// The same for each five seconds of the clock.
+    decryptions_per_s_by_time: Vec<u32>,
     wait_s: BTreeMap<Class, Percentiles>,
     drain_s: f64,
     recovery_s: f64,
@@ -197,6 +199,7 @@ impl Report {
             quota_multiple: quotas::MULTIPLE,
             ops_per_s: rounded(operations as f64 / measured.drained_at_s.unwrap_or(NEVER_S).max(1e-3)),
             decryptions_per_s: rounded(busiest_rate_per_s(&offered.plaintexts)),
+            decryptions_per_s_by_time: rates_per_s(&offered.plaintexts),
             wait_s: lengths_s
                 .into_iter()
                 .filter_map(|(class, all)| Some((class, Percentiles::of(all)?)))
