@@ -1,4 +1,5 @@
-//! Decides when one request calls each gateway. No IO, and no clock or randomness of its own.
+//! Decides when one request calls each gateway. No IO, and no clock or randomness of its own. The TypeScript SDK has
+//! the same type, and both replay `vectors/hedge.json`.
 //!
 //! A gateway's "still computing" cannot be checked, so nothing that a gateway says earns it time. The next one is
 //! called after a fixed head start, and the earlier calls stay open. A call has no time-out of its own, so a long wait

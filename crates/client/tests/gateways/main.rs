@@ -1,5 +1,6 @@
 //! The client against gateways and key nodes that misbehave.
 
+mod streams;
 mod world;
 
 use std::collections::BTreeSet;
@@ -11,14 +12,13 @@ use alloy_primitives::{Address, B256, keccak256};
 use axum::routing::{any, get, post};
 use axum::{Json, Router};
 use futures::future::try_join_all;
+use futures::stream;
 use parking_lot::Mutex;
-use veilpay_client::{AppCode, Client, Error, HandleStage, HandleStatus, Opened, POLL_GRACE, Waiting};
+use veilpay_client::{AppCode, Client, Error, HandleStage, HandleStatus, Opened, Waiting};
 use veilpay_protocol::checkpoint::{BatchId, InclusionProof};
-use veilpay_protocol::gateway::{
-    CLAIMS_PATH, ClaimReply, DecryptCall, ProblemKind, REPORTS_PATH, Report, Stage,
-};
+use veilpay_protocol::gateway::{CLAIMS_PATH, ClaimReply, DecryptCall, ProblemKind, Stage};
 use veilpay_protocol::{Digest, Signature, plaintext_hash};
-use world::{Conduct, Ledger, VALUE, World, reader};
+use world::{Conduct, Ledger, VALUE, World, held, reader, streamed};
 
 /// For calls that can only time out. Any one reply within it settles the error.
 const BRIEFLY: Duration = Duration::from_secs(4);
@@ -91,14 +91,14 @@ async fn eight_good_shares_open_nothing() {
 async fn a_key_node_that_lied_before_is_asked_again_when_it_is_needed() {
     let world = World::new();
     let calls = Arc::new(AtomicUsize::new(0));
-    let gateway = world.gateway(move |world, call| {
+    let gateway = world.scripted(move |world, call| {
         let is_first = calls.fetch_add(1, Ordering::Relaxed) == 0;
         let conduct = |node| match node {
             0 if is_first => Conduct::WrongShare,
             0..9 => Conduct::Honest,
             _ => Conduct::Down,
         };
-        Ok(world.reply(&call, conduct))
+        streamed(stream::iter([world.reply(&call, conduct)]))
     });
     let client = world.client(Ledger::default(), [gateway]).await;
     for _ in 0..2 {
@@ -120,7 +120,7 @@ async fn shares_from_different_gateways_add_up() {
 #[tokio::test]
 async fn a_gateway_that_tampers_is_left_and_frames_no_key_node() {
     let world = World::new();
-    for spoiled in [1, 4, 9] {
+    for spoiled in [1, 4, 9, 13] {
         let tamperer = world.gateway(move |world, call| {
             let mut reply = world.reply(&call, |_| Conduct::Honest);
             for (index, group) in reply.answers.iter_mut().take(spoiled).enumerate() {
@@ -140,6 +140,7 @@ async fn a_gateway_that_tampers_is_left_and_frames_no_key_node() {
 async fn a_gateway_that_is_silent_or_talks_nonsense_is_left() {
     let world = World::new();
     survives(&world, Router::new().fallback(any(std::future::pending::<()>))).await;
+    survives(&world, Router::new().fallback(any(async || "nonsense\n"))).await;
     survives(&world, Router::new().fallback(any(async || "nonsense"))).await;
 }
 
@@ -154,34 +155,23 @@ async fn a_gateway_that_claims_one_stage_for_ever_is_left() {
 #[tokio::test]
 async fn a_first_request_reaches_the_third_gateway_while_the_other_two_still_hold_it_and_then_hangs_up() {
     let world = World::new();
-    let (standbys, (alive, mut open_calls)) =
+    let (hedges, (alive, mut open_calls)) =
         (Arc::new(Mutex::new(Vec::new())), tokio::sync::mpsc::channel::<()>(1));
-    let (scripted, seen, alive) = (world.clone(), standbys.clone(), Arc::new(Mutex::new(Some(alive))));
+    let (scripted, seen, alive) = (world.clone(), hedges.clone(), Arc::new(Mutex::new(Some(alive))));
     let third_one_serves = Router::new().fallback(post(async move |Json(call): Json<DecryptCall>| {
-        seen.lock().push(call.standby);
-        if call.standby < 2 {
+        seen.lock().push(call.hedge);
+        if call.hedge < 2 {
             let _open = alive.lock().clone();
             std::future::pending::<()>().await;
         }
         alive.lock().take();
-        Json(scripted.reply(&call, |_| Conduct::Honest))
+        held([scripted.reply(&call, |_| Conduct::Honest)])
     }));
     let client = world.client(Ledger::default(), vec![third_one_serves; 3]).await;
     read(&client, &world).await.unwrap();
-    standbys.lock().sort_unstable();
-    assert_eq!(*standbys.lock(), [0, 1, 2]);
-    tokio::time::timeout(POLL_GRACE, open_calls.recv()).await.expect("both calls were dropped");
-}
-
-#[tokio::test]
-async fn a_signed_lie_is_reported_to_the_gateway_that_carried_it() {
-    let world = World::new();
-    let conduct = |node| if node == 3 { Conduct::WrongShare } else { Conduct::Honest };
-    let (sender, mut reports) = tokio::sync::mpsc::unbounded_channel();
-    let gateway = (world.gateway(move |world, call| Ok(world.reply(&call, conduct))))
-        .route(REPORTS_PATH, post(async move |Json(report): Json<Report>| sender.send(report).unwrap()));
-    read(&world.client(Ledger::default(), [gateway]).await, &world).await.unwrap();
-    assert_eq!(reports.recv().await.unwrap().key_nodes, [3]);
+    hedges.lock().sort_unstable();
+    assert_eq!(*hedges.lock(), [0, 1, 2]);
+    tokio::time::timeout(BRIEFLY, open_calls.recv()).await.expect("both calls were dropped");
 }
 
 #[tokio::test]
@@ -290,7 +280,7 @@ async fn a_gateway_that_answers_all_requests_but_one_cannot_keep_that_one() {
         if calls.fetch_add(1, Ordering::Relaxed) == 0 {
             std::future::pending::<()>().await;
         }
-        Json(scripted.reply(&call, |_| Conduct::Honest))
+        held([scripted.reply(&call, |_| Conduct::Honest)])
     });
     let client =
         world.client(Ledger::default(), [Router::new().fallback(selective), world.honest_gateway()]).await;

@@ -4,17 +4,20 @@ use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_sol_types::{SolCall, SolValue};
+use axum::body::Body;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
+use futures::stream::{self, Stream, StreamExt};
+use serde::Serialize;
 use serde_json::{Value, json};
 use veilpay_cipher::testing::Dealer;
 use veilpay_cipher::{InputContext, InputKey, Subject};
 use veilpay_client::Client;
 use veilpay_protocol::abi::{AppRegistry, Checkpoints, Decryption, Executor, KeyGeneration};
 use veilpay_protocol::gateway::{
-    AnswerGroup, DECRYPT_PATH, DecryptCall, DecryptReply, Problem, ProblemKind, SealedShares, Stage,
+    AnswerGroup, DECRYPT_PATH, DecryptCall, DecryptUpdate, Problem, ProblemKind, SealedShares, Stage,
 };
 use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{Contracts, GatewayInfo, Handle, Identity, KeyNodeInfo, Network, Platform};
@@ -86,17 +89,16 @@ impl World {
         Arc::new(Self { network, handle, ciphertext, key_nodes, dealer, other_ciphertext })
     }
 
-    /// An honest gateway's reply: no more answers than are needed, from the lowest key nodes that are not left out.
-    pub fn reply(&self, call: &DecryptCall, conduct: impl Fn(u8) -> Conduct) -> DecryptReply {
-        let need = call.need.unwrap();
-        let nodes = (0..13).filter(|node| !call.have.contains(node) && conduct(*node) != Conduct::Down);
-        let answers: Vec<_> = nodes.take(need).map(|node| self.answer(call, node, conduct(node))).collect();
-        let stage = if answers.len() == need { Stage::Ready } else { Stage::TooFewKeyNodes };
-        DecryptReply { answers, ..self.at(call, stage) }
+    /// An honest gateway's line, with the answer of every key node that is up.
+    pub fn reply(&self, call: &DecryptCall, conduct: impl Fn(u8) -> Conduct) -> DecryptUpdate {
+        let nodes = (0..13).filter(|node| conduct(*node) != Conduct::Down);
+        let answers: Vec<_> = nodes.map(|node| self.answer(call, node, conduct(node))).collect();
+        let stage = if answers.len() >= 9 { Stage::Ready } else { Stage::TooFewKeyNodes };
+        DecryptUpdate { answers, ..self.at(call, stage) }
     }
 
-    pub fn at(&self, call: &DecryptCall, stage: Stage) -> DecryptReply {
-        DecryptReply { id: call.request.id(&self.network), stage, block: None, answers: Vec::new() }
+    pub fn at(&self, call: &DecryptCall, stage: Stage) -> DecryptUpdate {
+        DecryptUpdate { id: call.request.id(&self.network), stage, block: None, answers: Vec::new() }
     }
 
     fn answer(&self, call: &DecryptCall, key_node: u8, conduct: Conduct) -> AnswerGroup {
@@ -121,15 +123,23 @@ impl World {
         }
     }
 
+    /// A gateway that says one line, and then holds the call.
     pub fn gateway(
         self: &Arc<Self>,
-        script: impl Fn(&Self, DecryptCall) -> Result<DecryptReply, ProblemKind> + Clone + Send + Sync + 'static,
+        script: impl Fn(&Self, DecryptCall) -> Result<DecryptUpdate, ProblemKind> + Clone + Send + Sync + 'static,
+    ) -> Router {
+        self.scripted(move |world, call| match script(world, call) {
+            Ok(update) => held([update]),
+            Err(kind) => refusal(Problem::new(kind, "scripted")),
+        })
+    }
+
+    pub fn scripted(
+        self: &Arc<Self>,
+        script: impl Fn(&Self, DecryptCall) -> Response + Clone + Send + Sync + 'static,
     ) -> Router {
         let world = self.clone();
-        Router::new().route(
-            DECRYPT_PATH,
-            post(async move |Json(call)| script(&world, call).map(Json).map_err(refusal)),
-        )
+        Router::new().route(DECRYPT_PATH, post(async move |Json(call)| script(&world, call)))
     }
 
     pub fn honest_gateway(self: &Arc<Self>) -> Router {
@@ -185,8 +195,19 @@ pub fn reader() -> Identity {
     Identity::generate(&mut rand::thread_rng())
 }
 
-fn refusal(kind: ProblemKind) -> Response {
-    (StatusCode::from_u16(kind.http_status()).unwrap(), Json(Problem::new(kind, "scripted"))).into_response()
+/// A reply that ends when the lines do.
+pub fn streamed(lines: impl Stream<Item = impl Serialize> + Send + 'static) -> Response {
+    let text = lines.map(|line| serde_json::to_string(&line).map(|text| text + "\n"));
+    Body::from_stream(text).into_response()
+}
+
+/// A reply that stays open after these lines.
+pub fn held<const N: usize>(lines: [DecryptUpdate; N]) -> Response {
+    streamed(stream::iter(lines).chain(stream::pending()))
+}
+
+pub fn refusal(problem: Problem) -> Response {
+    (StatusCode::from_u16(problem.error.http_status()).unwrap(), Json(problem)).into_response()
 }
 
 async fn serve(router: Router) -> String {

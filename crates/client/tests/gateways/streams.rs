@@ -1,0 +1,116 @@
+//! Replies that are late, long, or endless.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::response::{IntoResponse, Response};
+use futures::stream::{self, StreamExt};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, advance, pause, resume};
+use veilpay_client::Waiting;
+use veilpay_protocol::gateway::{DecryptCall, DecryptLine, Problem, ProblemKind, Stage};
+
+use crate::read;
+use crate::world::{Conduct, Ledger, VALUE, World, held, reader, refusal, streamed};
+
+/// A gateway that gives its first call this reply, and serves the later ones. It notes when each came.
+fn at_first(
+    world: &Arc<World>,
+    reply: impl Fn(&World, DecryptCall) -> Response + Clone + Send + Sync + 'static,
+) -> (axum::Router, Arc<Mutex<Vec<Instant>>>) {
+    let calls = Arc::new(Mutex::new(Vec::new()));
+    let noted = calls.clone();
+    let gateway = world.scripted(move |world, call| {
+        let mut calls = noted.lock();
+        calls.push(Instant::now());
+        if calls.len() == 1 { reply(world, call) } else { held([world.reply(&call, |_| Conduct::Honest)]) }
+    });
+    (gateway, calls)
+}
+
+#[tokio::test]
+async fn a_reply_is_taken_however_late_it_is_and_costs_one_call() {
+    let (world, is_due) = (World::new(), Arc::new(Notify::new()));
+    let due = is_due.clone();
+    let (gateway, calls) = at_first(&world, move |world, call| {
+        let (due, reply) = (due.clone(), world.reply(&call, |_| Conduct::Honest));
+        let late = stream::once(async move {
+            due.notified().await;
+            reply
+        });
+        streamed(stream::iter([world.at(&call, Stage::Computing)]).chain(late))
+    });
+    let client = world.client(Ledger::default(), [gateway]).await;
+    let (report, mut reports) = mpsc::unbounded_channel();
+    let request = client.decrypt(&reader(), &[world.handle]).timeout(Duration::MAX);
+    let opening = tokio::spawn(request.on_progress(move |waiting| _ = report.send(waiting)).into_future());
+    assert_eq!(reports.recv().await, Some(Waiting::Computation));
+
+    // Between steps the connection's pings must get through, as they would in real time.
+    for _ in 0..600 {
+        pause();
+        advance(Duration::from_millis(250)).await;
+        resume();
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    is_due.notify_one();
+    assert_eq!(opening.await.unwrap().unwrap().values[0].value, VALUE.into());
+    assert_eq!(calls.lock().len(), 1);
+}
+
+#[tokio::test]
+async fn a_key_node_that_lied_and_was_repaired_counts_again_within_one_call() {
+    let world = World::new();
+    for lie in [Conduct::WrongShare, Conduct::WrongCiphertext] {
+        // With eight honest answers beside it the lie is found out first. With seven it is still held.
+        for honest in [8, 7] {
+            let gateway = world.scripted(move |world, call| {
+                let before = |node| match node {
+                    0 => lie,
+                    _ if node <= honest => Conduct::Honest,
+                    _ => Conduct::Down,
+                };
+                let only = |one| move |node| if node == one { Conduct::Honest } else { Conduct::Down };
+                held([world.reply(&call, before), world.reply(&call, only(0)), world.reply(&call, only(8))])
+            });
+            let client = world.client(Ledger::default(), [gateway]).await;
+            assert!(read(&client, &world).await.unwrap().key_nodes.contains(&0));
+            assert_eq!(client.lying_key_nodes(), [0]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_that_streams_lines_without_end_or_one_line_without_end_is_left() {
+    let world = World::new();
+    let lines = |world: &World, call| streamed(stream::repeat(world.at(&call, Stage::Computing)));
+    let one_line = |_: &World, _| {
+        Body::from_stream(stream::repeat(" ".repeat(1 << 16)).map(std::io::Result::Ok)).into_response()
+    };
+    // It is the only gateway, so the request opens only if the client hangs up and calls again.
+    for (gateway, calls) in [at_first(&world, lines), at_first(&world, one_line)] {
+        read(&world.client(Ledger::default(), [gateway]).await, &world).await.unwrap();
+        assert_eq!(calls.lock().len(), 2);
+    }
+}
+
+#[tokio::test]
+async fn a_refusal_that_says_when_to_come_back_is_obeyed_before_the_first_line_and_after_it() {
+    const PAUSE_MS: u64 = 1_000;
+    let limit = || Problem { retry_after_ms: Some(PAUSE_MS), ..Problem::new(ProblemKind::RateLimited, "") };
+    let world = World::new();
+    let at_once = at_first(&world, move |_, _| refusal(limit()));
+    let later = at_first(&world, move |world, call| {
+        streamed(stream::iter([
+            DecryptLine::Update(world.at(&call, Stage::Queued)),
+            DecryptLine::Problem(limit()),
+        ]))
+    });
+    for (gateway, calls) in [at_once, later] {
+        read(&world.client(Ledger::default(), [gateway]).await, &world).await.unwrap();
+        let [first, second] = calls.lock()[..] else { panic!("not two calls") };
+        assert!(second - first >= Duration::from_millis(PAUSE_MS));
+    }
+}
