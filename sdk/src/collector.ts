@@ -4,23 +4,17 @@ import { bytesToHex, concat, type Hex, hashTypedData, hexToBytes, sha256, size }
 import { at, ELEMENT_BYTES } from './cipher/group.ts'
 import { shareLength } from './cipher/share.ts'
 import type { Context } from './context.ts'
-import type { DecryptReply } from './gateway/api.ts'
+import type { DecryptUpdate } from './gateway/api.ts'
 import { foldedLimbs, type Shape, shapeOf } from './handle.ts'
 import type { JobOptions } from './job-queue.ts'
 import { decryptionDomain } from './network.ts'
 import type { Request } from './request.ts'
 
-type AnswerGroup = DecryptReply['answers'][number]
-
-/** A gateway, as one request knows it. */
-export type Source = {
-  /** Key nodes in whose name it passed on what they did not sign. That may be the fault of either. */
-  spoiled: Set<number>
-  onLiar: (keyNode: number) => void
-}
+type AnswerGroup = DecryptUpdate['answers'][number]
+type SealedShare = AnswerGroup['shares'][number]
 
 /** One key node's share of the request, for the ciphertexts that it says were accepted. */
-type Answer = { keyNode: number; ciphertexts: Hex[]; share: Uint8Array; source: Source }
+type Answer = { keyNode: number; ciphertexts: Hex[]; digests: string; share: Uint8Array }
 
 const answerTypes = {
   Answer: [
@@ -31,8 +25,10 @@ const answerTypes = {
 } as const
 
 export class Collector {
-  readonly #answers = new Map<number, Answer>()
-  readonly #liars = new Set<number>()
+  /** In order of arrival. A key node may have several, since one that has been repaired answers again. */
+  readonly #answers = new Set<Answer>()
+  /** The signed answers that have come, right or wrong, so that a copy costs only its hash. */
+  readonly #heard = new Set<string>()
   readonly #shapes: (Shape & { foldedLimbs: number })[]
 
   constructor(
@@ -54,41 +50,30 @@ export class Collector {
     return this.#agreeing().length >= this.context.network.keyThreshold
   }
 
-  /** What to ask a gateway for. */
-  wanted() {
-    const { have, need } = this.count()
-    const heard = [...this.#answers.keys(), ...this.#liars]
-    if (this.context.network.keyNodes.length - heard.length >= need - have)
-      return { have: heard, need: need - have }
-    // Too many lied for the rest to suffice. All that can help is that one of them recovers.
-    this.#answers.clear()
-    this.#liars.clear()
-    return { have: [], need }
-  }
+  /**
+   * Takes one line's answers. Returns the key nodes in whose name came something that they did not
+   * sign, which may be their fault or the gateway's.
+   */
+  async add(groups: AnswerGroup[]): Promise<number[]> {
+    // One line has at most one answer from each key node, and the first that it names counts.
+    const unnamed = new Set(this.context.network.keyNodes.keys())
+    const spoiled: number[] = []
+    for (const { ciphertexts, shares } of groups.slice(0, unnamed.size)) {
+      const named = shares.filter(({ key_node }) => unnamed.delete(key_node))
+      if (named.length === 0) continue
+      const digests = ciphertexts.map((bytes) => sha256(bytes))
+      const outcomes = await Promise.all(named.map((answer) => this.#unseal(digests, answer)))
 
-  /** Whether more was spoiled than all the key nodes that can be bad could account for. */
-  isTampering({ spoiled }: Source) {
-    const { keyNodes, keyThreshold } = this.context.network
-    return spoiled.size > keyNodes.length - keyThreshold
-  }
-
-  /** Looks no further than it must, so that a long reply full of forgeries costs little. */
-  async add({ ciphertexts, shares }: AnswerGroup, source: Source) {
-    if (this.isTampering(source)) return
-    const isNew = (keyNode: number) =>
-      ![this.#answers, this.#liars, source.spoiled].some((heard) => heard.has(keyNode))
-    const byKeyNode = new Map(shares.map((answer) => [answer.key_node, answer]))
-    const fresh = [...byKeyNode.values()].filter(({ key_node }) => isNew(key_node))
-    const digests = fresh.length > 0 ? ciphertexts.map((bytes) => sha256(bytes)) : []
-    const outcomes = await Promise.all(fresh.map((answer) => this.#unseal(digests, answer)))
-
-    for (const [i, { key_node: keyNode }] of fresh.entries()) {
-      const outcome = at(outcomes, i)
-      if (typeof outcome !== 'string' && this.#fits(ciphertexts, outcome))
-        this.#answers.set(keyNode, { keyNode, ciphertexts, share: outcome, source })
-      else if (outcome === 'unsigned') source.spoiled.add(keyNode)
-      else this.#blame({ keyNode, source }, 'its answer is malformed')
+      for (const [i, { key_node: keyNode }] of named.entries()) {
+        const share = at(outcomes, i)
+        if (share === 'unsigned') spoiled.push(keyNode)
+        else if (share === 'heard') continue
+        else if (share === 'malformed' || !this.#fits(ciphertexts, share))
+          this.#blame(keyNode, 'its answer is malformed')
+        else this.#answers.add({ keyNode, ciphertexts, digests: `${digests}`, share })
+      }
     }
+    return spoiled
   }
 
   /** Each handle's limbs, or undefined if dropping wrong shares has left too few. */
@@ -105,10 +90,18 @@ export class Collector {
       const shares = chosen.map(({ keyNode, share }) => ({ keyNode, bytes: share }))
       const job = { publicKeys, requestId: hexToBytes(this.request.id), subjects, shares }
       const outcome = await this.context.engine('openShares', job, this.options)
-      if ('limbs' in outcome) return outcome.limbs
-      for (const answer of chosen)
-        if (outcome.wrongKeyNodes.includes(answer.keyNode))
-          this.#blame(answer, 'its share is wrong')
+      if ('limbs' in outcome) {
+        // A threshold vouches for these ciphertexts, so any others are wrong.
+        for (const { keyNode, digests } of this.#answers)
+          if (digests !== at(chosen, 0).digests) this.#blame(keyNode, 'its ciphertext is wrong')
+        return outcome.limbs
+      }
+      for (const answer of chosen.filter(({ keyNode }) =>
+        outcome.wrongKeyNodes.includes(keyNode),
+      )) {
+        this.#answers.delete(answer)
+        this.#blame(answer.keyNode, 'its share is wrong')
+      }
     }
     return undefined
   }
@@ -125,20 +118,19 @@ export class Collector {
     return this.#agreeing().slice(0, this.context.network.keyThreshold)
   }
 
-  /** The largest set of answers about the same ciphertexts. */
+  /** The most key nodes that answered about the same ciphertexts, each with its first answer. */
   #agreeing(): Answer[] {
     const groups = new Map<string, Answer[]>()
-    for (const answer of this.#answers.values()) {
-      const key = answer.ciphertexts.join().toLowerCase()
-      groups.set(key, [...(groups.get(key) ?? []), answer])
+    for (const answer of this.#answers) {
+      const group = groups.get(answer.digests) ?? []
+      if (group.every(({ keyNode }) => keyNode !== answer.keyNode))
+        groups.set(answer.digests, [...group, answer])
     }
     return [...groups.values()].sort((a, b) => b.length - a.length)[0] ?? []
   }
 
-  async #unseal(digests: Hex[], answer: AnswerGroup['shares'][number]) {
+  async #unseal(digests: Hex[], answer: SealedShare) {
     const [{ network, engine }, { id, key }] = [this.context, this.request]
-    const member = network.keyNodes[answer.key_node]
-    if (!member) return 'unsigned'
     const contents = sha256(concat([...digests, sha256(answer.sealed)]))
     const hash = hashTypedData({
       domain: decryptionDomain(network),
@@ -146,16 +138,20 @@ export class Collector {
       primaryType: 'Answer',
       message: { request: id, block: BigInt(answer.block), contents },
     })
+    const name = `${answer.key_node} ${hash}`
+    if (this.#heard.has(name)) return 'heard'
     const job = {
       hash: hexToBytes(hash),
       signature: hexToBytes(answer.signature),
       keyNode: answer.key_node,
-      address: hexToBytes(member.address),
+      address: hexToBytes(at(network.keyNodes, answer.key_node).address),
       key,
       requestId: hexToBytes(id),
       sealed: hexToBytes(answer.sealed),
     }
-    return engine('openAnswer', job, this.options)
+    const outcome = await engine('openAnswer', job, this.options)
+    if (outcome !== 'unsigned') this.#heard.add(name)
+    return outcome
   }
 
   /** Whether an answer has the shape of the request. */
@@ -169,10 +165,7 @@ export class Collector {
     return share.length === shareLength(left) && this.#shapes.every(fits)
   }
 
-  #blame({ keyNode, source }: Pick<Answer, 'keyNode' | 'source'>, reason: string) {
-    this.#answers.delete(keyNode)
-    this.#liars.add(keyNode)
-    source.onLiar(keyNode)
+  #blame(keyNode: number, reason: string) {
     this.context.onFault?.({ role: 'keyNode', index: keyNode, reason })
   }
 }

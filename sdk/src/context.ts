@@ -6,6 +6,7 @@ import { keyGenerationAbi } from './abi.ts'
 import { type Engine, inlineEngine } from './engine.ts'
 import { KeyNotActiveError } from './errors.ts'
 import { GatewayRanking } from './gateway/ranking.ts'
+import { type ReadLimiter, readLimiterFor } from './gateway/read-limiter.ts'
 import type { Network } from './network.ts'
 import { verifyNetwork } from './platform.ts'
 
@@ -30,6 +31,7 @@ export type Context = {
   engine: Engine
   onFault?: (fault: Fault) => void
   gateways: GatewayRanking
+  reads: ReadLimiter
   /** Resolves once the ledger is known to hold the network's genuine contracts. */
   verified: () => Promise<void>
   publicKeys: () => Promise<Uint8Array>
@@ -38,13 +40,11 @@ export type Context = {
 export function createContext(client: Client, config: VeilConfig): Context {
   const { network, engine = inlineEngine, onFault } = config
   const ledger = withoutOffchainLookup(config.ledger ?? client)
-  const gateways = new GatewayRanking(
-    network.gateways.map(({ url }) => url),
-    config.firstGateway,
-  )
+  const urls = network.gateways.map(({ url }) => url)
+  const [gateways, reads] = [new GatewayRanking(urls, config.firstGateway), readLimiterFor(urls)]
   const verified = untilSuccess(() => verifyNetwork(ledger, network))
   const publicKeys = untilSuccess(() => readPublicKeys(ledger, network))
-  return { client, ledger, network, engine, onFault, gateways, verified, publicKeys }
+  return { client, ledger, network, engine, onFault, gateways, reads, verified, publicKeys }
 }
 
 /** By default viem lets any contract that it reads send it to a web server of that contract's choice. */

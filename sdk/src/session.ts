@@ -3,33 +3,23 @@
 import { getBlock, readContract } from 'viem/actions'
 import { decryptionAbi } from './abi.ts'
 import { untilFound } from './blocks.ts'
-import { Collector, type Source } from './collector.ts'
+import { Collector } from './collector.ts'
 import type { Context } from './context.ts'
 import type { Priority } from './engine.ts'
 import { AccessDeniedError, RequestExpiredError, type VeilError } from './errors.ts'
-import { type DecryptReply, type Gateway, GatewayError, type SignedRequest } from './gateway/api.ts'
-import { hedge } from './gateway/hedge.ts'
+import { type DecryptUpdate, GatewayError, type SignedRequest } from './gateway/api.ts'
+import { type Call, raceGateways } from './gateway/race.ts'
 import type { Wait } from './gateway/wait.ts'
 import type { Progress, Stage } from './progress.ts'
 import type { Request } from './request.ts'
 
-/** With one-second blocks, a request that waits for finality takes a single call. */
-const LONGEST_POLL_MS = 9000
-const SHORTEST_POLL_MS = 100
-const CALL_GAP_MS = 50
-
 type Options = { report: (progress: Progress) => void; priority?: Priority }
-
-/** `seen` is the last stage that the gateway gave. */
-type Link = Source & { seen: DecryptReply['stage'] }
-
-type Outcome = { result: bigint[][] } | { stage: Stage }
 
 export class DecryptSession {
   readonly collector: Collector
-  readonly #links = new Map<Gateway, Link>()
-  /** Replies are taken one at a time, and none after the one that opens the request. */
-  #absorbing: Promise<bigint[][] | undefined> = Promise.resolve(undefined)
+  /** Lines are taken one at a time, and none after the one that opens the request. */
+  #absorbing: Promise<unknown> = Promise.resolve()
+  /** Whether enough shares are being checked, or have opened the request. */
   #isOpening = false
 
   constructor(
@@ -46,65 +36,46 @@ export class DecryptSession {
 
   /** The verified limbs of every handle. */
   run(): Promise<bigint[][]> {
-    this.options.report({ stage: 'queued' })
-    return hedge(this.context, {
-      step: (gateway, standby) => this.#step(gateway, standby),
-      gapMs: CALL_GAP_MS,
-      signal: this.wait.signal,
-      onStage: (stage) => {
-        if (!this.#isOpening) this.options.report({ stage, shares: this.collector.count() })
-      },
-    })
+    const [{ report, priority }, { signal }] = [this.options, this.wait]
+    const onStage = (stage: Stage) => {
+      if (!this.#isOpening) report({ stage, shares: this.collector.count() })
+    }
+    report({ stage: 'queued' })
+    return this.context.reads.run({ priority, signal }, () =>
+      raceGateways(this.context, { call: (call) => this.#call(call), onStage, signal }),
+    )
   }
 
-  async #step(gateway: Gateway, standby: () => number): Promise<Outcome> {
+  async #call({ gateway, hedge, onStage, blame }: Call): Promise<bigint[][] | undefined> {
     // No gateway is troubled while the shares that are here may turn out to be enough.
-    const opened = await this.#absorbing
-    if (opened) return { result: opened }
+    if (await this.#absorbing) return undefined
 
-    const link = this.#linkOf(gateway)
-    const { have, need } = this.collector.wanted()
-    // Whoever leaves key nodes out must hear soon if the rest are too few.
-    const wantsNews = this.wait.isWatched || link.spoiled.size > 0
-    // Polls shorten towards the deadline, so that a recent stage can name the error.
-    const waitMs = Math.min(Math.max(this.wait.leftMs / 2, SHORTEST_POLL_MS), LONGEST_POLL_MS)
-    let reply: DecryptReply
+    const { id, signed } = this.request
+    const { keyNodes, keyThreshold } = this.context.network
+    const spoiled = new Set<number>()
+    const onSpoiled = (keyNode: number) => {
+      // That is more unsigned garbage than all the key nodes that can be bad could account for.
+      const isOneTooMany = spoiled.size === keyNodes.length - keyThreshold && !spoiled.has(keyNode)
+      if (isOneTooMany) blame('it passes on answers that no key node signed')
+      spoiled.add(keyNode)
+    }
     try {
-      reply = await gateway.decrypt({
-        ...this.request.signed,
-        standby: standby(),
-        have: [...new Set([...have, ...link.spoiled])],
-        need,
-        seen: wantsNews ? link.seen : undefined,
-        wait_ms: Math.round(waitMs),
-      })
+      for await (const { stage, answers } of gateway.decrypt({ ...signed, hedge })) {
+        const absorbed = this.#absorbing.then(() => this.#absorb(answers, onSpoiled))
+        this.#absorbing = absorbed
+        const opened = await absorbed
+        if (opened) return opened
+        onStage(stage)
+      }
+      return undefined
     } catch (error) {
-      const { id, signed } = this.request
       throw (await confirmRefusal(this.context, id, signed, error).catch(() => undefined)) ?? error
     }
-
-    this.#absorbing = this.#absorbing.then((opened) => opened ?? this.#absorb(reply, link))
-    const result = await this.#absorbing
-    if (result) return { result }
-    const isTampering = this.collector.isTampering(link)
-    if (isTampering || reply.stage === 'too_few_key_nodes') link.spoiled.clear()
-    if (isTampering) throw new GatewayError('it passes on answers that no key node signed')
-    link.seen = reply.stage
-    return { stage: reply.stage === 'ready' ? 'too_few_key_nodes' : reply.stage }
   }
 
-  #linkOf(gateway: Gateway): Link {
-    const link: Link = this.#links.get(gateway) ?? {
-      spoiled: new Set(),
-      seen: 'queued',
-      onLiar: (keyNode) => gateway.report({ id: this.request.id, key_nodes: [keyNode] }),
-    }
-    this.#links.set(gateway, link)
-    return link
-  }
-
-  async #absorb({ answers }: DecryptReply, source: Source): Promise<bigint[][] | undefined> {
-    for (const group of answers) await this.collector.add(group, source)
+  async #absorb(answers: DecryptUpdate['answers'], onSpoiled: (keyNode: number) => void) {
+    if (this.#isOpening) return undefined
+    for (const keyNode of await this.collector.add(answers)) onSpoiled(keyNode)
     if (!this.collector.hasEnough()) return undefined
     this.#isOpening = true
     this.options.report({ stage: 'opening' })

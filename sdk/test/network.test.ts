@@ -1,5 +1,6 @@
 /** The SDK against real nodes, through honest gateways and through bad ones. */
 
+import { setTimeout } from 'node:timers/promises'
 import {
   type Address,
   concat,
@@ -11,7 +12,7 @@ import {
   zeroHash,
 } from 'viem'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
-import { afterAll, beforeAll, describe, expect, test, vi } from 'vitest'
+import { afterAll, beforeAll, describe, expect, onTestFinished, test, vi } from 'vitest'
 import {
   AccessDeniedError,
   BadInputError,
@@ -39,9 +40,9 @@ import {
   DEAD,
   eachGroup,
   front,
-  hang,
   type Json,
   refuse,
+  serve,
   spoil,
 } from './support/fronts.ts'
 import { artifact, type Localnet, startLocalnet } from './support/localnet.ts'
@@ -71,6 +72,10 @@ function clientOf(key: Hex, urls = net.network.gateways.map(({ url }) => url)) {
 const owner = (urls?: string[]) => clientOf(net.sample.employer.key, urls)
 const honest = () => net.network.gateways[0]?.url as string
 const bad = (behaviour: Behaviour) => front(honest(), behaviour)
+
+async function until(isSo: () => boolean) {
+  while (!isSo()) await setTimeout(20, undefined, { ref: false })
+}
 
 async function deploy(name: string, ...args: unknown[]) {
   const hash = await owner().deployContract({
@@ -212,8 +217,8 @@ describe('with honest gateways', () => {
       [secret, salary],
     ] as const) {
       const opened: Handle[][] = []
-      const holdsUpTheRest = await bad(({ call, reply }) => {
-        if (call.request.handles.includes(rest) && opened.length === 0) reply.answers = []
+      const holdsUpTheRest = await bad(async ({ call }) => {
+        if (call.request.handles.includes(rest)) await until(() => opened.length > 0)
       })
       const client = owner([holdsUpTheRest])
       const signing = vi.spyOn(client.account, 'signTypedData')
@@ -226,6 +231,24 @@ describe('with honest gateways', () => {
       expect(opened).toEqual([[urgent], [rest]])
       expect(signing).toHaveBeenCalledOnce()
     }
+  })
+
+  test("many slow reads leave a browser's six connections room for an urgent read and a short call", async () => {
+    vi.stubGlobal('location', {})
+    onTestFinished(() => void vi.unstubAllGlobals())
+    let [isHeld, calls] = [true, new Set<string>()]
+    const gateway = await bad(async ({ call }) => {
+      if (!call?.request?.handles.includes(secret)) return
+      calls.add(call.request.public_key)
+      await until(() => !isHeld)
+    })
+    const slow = Array.from({ length: 8 }, () => owner([gateway]).decrypt({ handles: [secret] }))
+    await until(() => calls.size >= 4)
+    const urgent = { handles: [salary], urgent: [salary] }
+    expect(await owner([gateway]).decrypt(urgent)).toEqual([salaryCents])
+    expect(calls.size).toBe(4)
+    isHeld = false
+    expect(await Promise.all(slow)).toEqual(slow.map(() => [SECRET]))
   })
 
   test('a public value comes with signatures that a contract accepts', async () => {
@@ -302,7 +325,6 @@ describe('with honest gateways', () => {
 
 describe('a bad gateway costs time, never a right answer', () => {
   const BEHAVIOURS: Record<string, Behaviour> = {
-    hangs: hang,
     'denies an allowed reader': refuse('denied'),
     'calls the request expired': refuse('expired', 410),
     'calls the request forged': refuse('forged', 401),
@@ -327,9 +349,7 @@ describe('a bad gateway costs time, never a right answer', () => {
 
   test.each(Object.entries(BEHAVIOURS))('one that %s is named', async (_, behaviour) => {
     // On a slow machine the first one's turn could otherwise end before it has shares to spoil.
-    const afterwards = await bad(({ reply }) => {
-      if (client.faults.length === 0) reply.answers = []
-    })
+    const afterwards = await bad(() => until(() => client.faults.length > 0))
     const client = owner([await bad(behaviour), afterwards])
     expect(await client.decrypt({ handles: [secret] })).toEqual([SECRET])
     expect(client.faults).toContainEqual(expect.objectContaining({ role: 'gateway', index: 0 }))
@@ -357,7 +377,25 @@ describe('a bad gateway costs time, never a right answer', () => {
     )
     const client = owner([relay])
     expect(await client.decrypt({ handles: [salary] })).toEqual([salaryCents])
-    expect(client.faults.filter(({ reason }) => reason !== 'it stalled')).toEqual([])
+    expect(client.faults).toEqual([])
+  })
+
+  test('one that hangs is hung up on when another has served, and is not tried first again', async () => {
+    let [calls, hangUps] = [0, 0]
+    const silent = await serve((_, response) => {
+      calls++
+      response.on('close', () => hangUps++)
+    })
+    const client = owner([silent, await bad(() => until(() => calls > 0))])
+    expect(await client.decrypt({ handles: [secret] })).toEqual([SECRET])
+    await expect.poll(() => hangUps).toBe(1)
+    expect(client.faults).toEqual([])
+
+    const fetching = vi.spyOn(globalThis, 'fetch')
+    onTestFinished(() => fetching.mockRestore())
+    await client.getHandleStatus({ handle: secret })
+    const [first] = fetching.mock.calls.filter(([url]) => `${url}`.includes('/v1/handles'))
+    expect(new URL(`${first?.[0]}`).origin).not.toBe(silent)
   })
 
   test('a dead one is not tried first again', async () => {
@@ -439,37 +477,48 @@ describe('with no way to an answer, the error says what is missing', () => {
   })
 })
 
-test('a key node that signs a wrong answer is named, reported and passed over', async () => {
+/** Has a key node sign a spoiled answer in place of its own. */
+async function makeLie(id: Hex, ciphertexts: Hex[], share: Json) {
+  share.sealed = spoil(share.sealed)
+  const digests = [...ciphertexts, share.sealed].map((part) => sha256(part))
+  share.signature = await net.identityOf(`key-0${share.key_node}`).signTypedData({
+    domain: decryptionDomain(net.network),
+    types: {
+      Answer: [
+        { name: 'request', type: 'bytes32' },
+        { name: 'block', type: 'uint64' },
+        { name: 'contents', type: 'bytes32' },
+      ],
+    },
+    primaryType: 'Answer',
+    message: { request: id, block: BigInt(share.block), contents: sha256(concat(digests)) },
+  })
+}
+
+test('a key node that signs a wrong answer is named and passed over', async () => {
   let liar: number | undefined
   const lie = eachGroup(async ({ ciphertexts, shares }, { reply }) => {
     liar ??= shares[0].key_node
     const share = shares.find(({ key_node }: Json) => key_node === liar)
-    if (!share) return
-    share.sealed = spoil(share.sealed)
-    const digests = [...ciphertexts, share.sealed].map((part) => sha256(part))
-    share.signature = await net.identityOf(`key-0${liar}`).signTypedData({
-      domain: decryptionDomain(net.network),
-      types: {
-        Answer: [
-          { name: 'request', type: 'bytes32' },
-          { name: 'block', type: 'uint64' },
-          { name: 'contents', type: 'bytes32' },
-        ],
-      },
-      primaryType: 'Answer',
-      message: { request: reply.id, block: BigInt(share.block), contents: sha256(concat(digests)) },
-    })
+    if (share) await makeLie(reply.id, ciphertexts, share)
   })
-  const reports: Json[] = []
-  const client = owner([
-    await bad((exchange) => {
-      if (exchange.path !== '/v1/reports') return lie(exchange)
-      reports.push([exchange.status, exchange.call.key_nodes])
-    }),
-  ])
+  const client = owner([await bad(lie)])
   expect(await client.decrypt({ handles: [secret] })).toEqual([SECRET])
   expect(client.faults.filter(({ role }) => role === 'keyNode')).toMatchObject([{ index: liar }])
-  await expect.poll(() => reports).toEqual([[200, [liar]]])
+})
+
+test('a key node that lied and was repaired counts again within one request', async () => {
+  let hasLied = false
+  const withoutTheLast = eachGroup(async (group, { reply }) => {
+    group.shares = group.shares.filter(({ key_node }: Json) => key_node < 3)
+    const share = group.shares.find(({ key_node }: Json) => key_node === 0)
+    if (!share || hasLied) return
+    hasLied = true
+    await makeLie(reply.id, group.ciphertexts, share)
+  })
+  const client = owner([await bad(withoutTheLast)])
+  expect(await client.decrypt({ handles: [salary] })).toEqual([salaryCents])
+  expect(client.faults).toMatchObject([{ role: 'keyNode', index: 0 }])
 })
 
 test('a contract pays for itself until the sponsor that it names agrees', async () => {

@@ -12,7 +12,16 @@ import { foldedLimbsOf, limbsOf, rootOf, typed } from '../formats.ts'
 import type { RunRecord, Vote } from '../record.ts'
 import { seal } from '../sealing.ts'
 import { hex, must, range, sha256, unhex } from '../util.ts'
-import { type Answer, type Asked, askManifest, type Call, calls, decode, encode, post } from '../wire.ts'
+import {
+  type Answer,
+  type Asked,
+  askManifest,
+  type Call,
+  calls,
+  decode,
+  encode,
+  post,
+} from '../wire.ts'
 import type { Member } from './cluster.ts'
 import { accountOf } from './identity.ts'
 

@@ -6,8 +6,8 @@ import { valueOfLimbs } from '../cipher/carries.ts'
 import { at } from '../cipher/group.ts'
 import type { Context } from '../context.ts'
 import { AccessDeniedError, NotPublicError } from '../errors.ts'
-import { type Gateway, GatewayError } from '../gateway/api.ts'
-import { hedge } from '../gateway/hedge.ts'
+import { GatewayError } from '../gateway/api.ts'
+import { type Call, raceGateways } from '../gateway/race.ts'
 import { Wait, type WaitOptions } from '../gateway/wait.ts'
 import { type Handle, shapeOf } from '../handle.ts'
 import type { Progress } from '../progress.ts'
@@ -44,7 +44,7 @@ export async function decryptPublic(
     const value = valueOfLimbs(at(limbs, 0))
     const claim = { id: request.id, handles: [handle], values: [`${value}`] }
 
-    const step = async (gateway: Gateway) => {
+    const call = async ({ gateway }: Call) => {
       const reply = await gateway.claim({ ...claim, shares: session.collector.reveal() })
       const [signatures = '0x'] = reply.signatures
       // The check that the caller's contract will make.
@@ -56,9 +56,13 @@ export async function decryptPublic(
       }).catch(() => {
         throw new GatewayError('the ledger did not accept its signatures')
       })
-      return { result: { value, signatures } }
+      return { value, signatures }
     }
     report({ stage: 'attesting' })
-    return hedge(context, { step, signal: wait.signal, onStage: (stage) => report({ stage }) })
+    return raceGateways(context, {
+      call,
+      signal: wait.signal,
+      onStage: (stage) => report({ stage: stage === 'rate_limited' ? stage : 'attesting' }),
+    })
   })
 }

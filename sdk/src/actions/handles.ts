@@ -7,10 +7,14 @@ import { checkpointRoot } from '../checkpoint.ts'
 import type { Context } from '../context.ts'
 import { NotRecordedError } from '../errors.ts'
 import { Gateway, GatewayError, type HandleStage, type HandleStatus } from '../gateway/api.ts'
-import { type Errand, hedge } from '../gateway/hedge.ts'
-import { Wait, type WaitOptions } from '../gateway/wait.ts'
+import { HEAD_START_MS } from '../gateway/hedge.ts'
+import { type Race, raceGateways } from '../gateway/race.ts'
+import { sleep, Wait, type WaitOptions } from '../gateway/wait.ts'
 import { type Handle, INPUT_BOUND, shapeOf } from '../handle.ts'
 import type { Stage } from '../progress.ts'
+
+/** A gateway does not hold a call about a handle. At this pace three of them take turns evenly. */
+const POLL_MS = 3 * HEAD_START_MS
 
 export type HandleParameters = WaitOptions & { handle: Handle }
 
@@ -40,22 +44,30 @@ const WAITING_FOR: Record<HandleStage, Stage> = {
   recorded: 'checkpointing',
 }
 
-const ask = <T>(context: Context, options: WaitOptions, step: Errand<T>['step']) =>
+const ask = <T>(context: Context, options: WaitOptions, call: Race<T>['call']) =>
   Wait.run(options, (wait) =>
-    hedge(context, { step, signal: wait.signal, onStage: (stage) => wait.report({ stage }) }),
+    raceGateways(context, {
+      call,
+      signal: wait.signal,
+      onStage: (stage) => wait.report({ stage }),
+    }),
   )
 
 export async function getHandleStatus(context: Context, { handle, ...options }: HandleParameters) {
   shapeOf(handle)
-  return ask(context, options, async (gateway) => ({ result: await gateway.handle(handle) }))
+  return ask(context, options, ({ gateway }) => gateway.handle(handle))
 }
 
 export async function waitForHandle(context: Context, { handle, ...options }: HandleParameters) {
   shapeOf(handle)
-  return ask<HandleProof>(context, options, async (gateway) => {
-    const status = await gateway.handle(handle)
-    const result = await verify(context, handle, status)
-    return result ? { result } : { stage: WAITING_FOR[status.stage] }
+  return ask<HandleProof>(context, options, async ({ gateway, onStage }) => {
+    for (;;) {
+      const status = await gateway.handle(handle)
+      const proof = await verify(context, handle, status)
+      if (proof) return proof
+      onStage(WAITING_FOR[status.stage])
+      await sleep(POLL_MS, gateway.signal)
+    }
   })
 }
 

@@ -18,12 +18,12 @@ import {
   truth,
 } from './shape.ts'
 
-/** How much longer than its long poll a call may take. Others are open meanwhile. */
-const POLL_GRACE_MS = 2000
-/** For other calls. It is longer than a gateway waits for a very slow key node. */
+/** For calls that a gateway can answer at once. It is longer than one waits for a very slow key node. */
 const CALL_TIMEOUT_MS = 16_000
 /** Twice the shares of every key node for a full request of the widest handles. */
 const MAX_REPLY_BYTES = 4 << 20
+/** Far more than a request has stages and answers. Each line can cost its reader a verification. */
+const MAX_LINES = 64
 
 export class GatewayError extends Error {
   override name = 'GatewayError'
@@ -52,7 +52,7 @@ export type SignedRequest = {
   signature: Hex
 }
 
-const decryptReply = object({
+const decryptUpdate = object({
   stage: oneOf('queued', 'not_final', 'computing', 'too_few_key_nodes', 'ready'),
   answers: list(
     object({
@@ -61,18 +61,19 @@ const decryptReply = object({
     }),
   ),
 })
-export type DecryptReply = ReturnType<typeof decryptReply>
+export type DecryptUpdate = ReturnType<typeof decryptUpdate>
 
 export type DecryptCall = SignedRequest & {
-  /** How many gateways were asked before this one, and are still waited for. */
-  standby: number
-  have: number[]
-  need: number
-  seen?: DecryptReply['stage']
-  wait_ms: number
+  /** How many other gateways are waited for. This one gives each of them a head start. */
+  hedge: number
 }
 
 const problem = object({ error: text, message: text, retry_after_ms: nullable(number) })
+
+function refusal(json: unknown): GatewayError {
+  const { error, message, retry_after_ms } = problem(json)
+  return new GatewayError(message, error, retry_after_ms ?? undefined)
+}
 
 /** In the order in which a handle passes through them. */
 const HANDLE_STAGES = [
@@ -110,17 +111,25 @@ export type Claim = {
 export class Gateway {
   constructor(
     readonly url: string,
-    private readonly signal: AbortSignal,
+    readonly signal: AbortSignal,
   ) {}
 
-  decrypt(call: DecryptCall) {
-    return this.#call('/v1/decrypt', decryptReply, call, call.wait_ms + POLL_GRACE_MS)
-  }
-
-  /** Names key nodes that signed wrong answers, for the next reader's sake. It outlives the request. */
-  report(report: { id: Hex; key_nodes: number[] }) {
-    const detached = new Gateway(this.url, new AbortController().signal)
-    detached.#call('/v1/reports', () => null, report, POLL_GRACE_MS).catch(() => {})
+  /** The reply's lines, as they come. It has no time-out, and leaving the loop hangs up. */
+  async *decrypt(call: DecryptCall): AsyncGenerator<DecryptUpdate> {
+    const hangUp = new AbortController()
+    try {
+      let count = 0
+      for await (const line of linesOf(await this.#send('/v1/decrypt', hangUp.signal, call))) {
+        if (++count > MAX_LINES) throw new Error('its reply has too many lines')
+        const json = JSON.parse(line)
+        if (json?.error) throw refusal(json)
+        yield decryptUpdate(json)
+      }
+    } catch (error) {
+      throw this.#failure(error)
+    } finally {
+      hangUp.abort()
+    }
   }
 
   claim(claim: Claim) {
@@ -131,40 +140,71 @@ export class Gateway {
     return this.#call(`/v1/handles/${handle}`, handleStatus)
   }
 
-  async #call<T>(path: string, read: Reader<T>, body?: object, timeoutMs = CALL_TIMEOUT_MS) {
-    const timeout = new AbortController()
-    const timer = setTimeout(() => timeout.abort(new Error('it stalled')), timeoutMs)
+  async #call<T>(path: string, read: Reader<T>, body?: object) {
+    const end = new AbortController()
+    const timer = setTimeout(() => end.abort(new Error('it stalled')), CALL_TIMEOUT_MS)
     try {
-      const response = await fetch(this.url + path, {
-        redirect: 'error',
-        signal: AbortSignal.any([this.signal, timeout.signal]),
-        ...(body && {
-          method: 'POST',
-          headers: { 'content-type': 'application/json' },
-          body: JSON.stringify(body),
-        }),
-      })
-      const json: unknown = JSON.parse(await readBounded(response))
-      if (response.ok) return read(json)
-      const { error, message, retry_after_ms } = problem(json)
-      throw new GatewayError(message, error, retry_after_ms ?? undefined)
+      return read(await jsonOf(await this.#send(path, end.signal, body)))
     } catch (error) {
-      this.signal.throwIfAborted()
-      throw error instanceof GatewayError ? error : new GatewayError((error as Error).message)
+      throw this.#failure(error)
     } finally {
       clearTimeout(timer)
+      end.abort()
     }
+  }
+
+  /** The body of a reply that is not a refusal. */
+  async #send(path: string, end: AbortSignal, body?: object): Promise<Body> {
+    const signal = AbortSignal.any([this.signal, end])
+    const response = await fetch(this.url + path, {
+      redirect: 'error',
+      signal,
+      ...(body && {
+        method: 'POST',
+        headers: { 'content-type': 'application/json' },
+        body: JSON.stringify(body),
+      }),
+    })
+    if (!response.body) throw new Error('its reply is empty')
+    const text = response.body.pipeThrough(new TextDecoderStream(), { signal }).getReader()
+    if (response.ok) return text
+    throw refusal(await jsonOf(text))
+  }
+
+  #failure(error: unknown): unknown {
+    if (this.signal.aborted) return this.signal.reason
+    return error instanceof GatewayError ? error : new GatewayError((error as Error).message)
   }
 }
 
-async function readBounded(response: Response): Promise<string> {
-  let bytes = 0
-  const limit = new TransformStream<Uint8Array, Uint8Array>({
-    transform(chunk, stream) {
-      bytes += chunk.length
-      if (bytes > MAX_REPLY_BYTES) throw new Error('its reply is too long')
-      stream.enqueue(chunk)
-    },
-  })
-  return new Response(response.body?.pipeThrough(limit)).text()
+type Body = ReadableStreamDefaultReader<string>
+
+/** The next chunk, to be held with `held` characters, or undefined at the body's end. */
+async function nextChunk(body: Body, held: number): Promise<string | undefined> {
+  const { value } = await body.read()
+  if (value && held + value.length > MAX_REPLY_BYTES) throw new Error('its reply is too long')
+  return value
+}
+
+async function jsonOf(body: Body): Promise<unknown> {
+  let whole = ''
+  for (;;) {
+    const chunk = await nextChunk(body, whole.length)
+    if (chunk === undefined) return JSON.parse(whole)
+    whole += chunk
+  }
+}
+
+async function* linesOf(body: Body): AsyncGenerator<string> {
+  let line = ''
+  for (;;) {
+    const chunk = await nextChunk(body, line.length)
+    if (chunk === undefined) return
+    const [rest, ...later] = chunk.split('\n')
+    line += rest
+    for (const next of later) {
+      yield line
+      line = next
+    }
+  }
 }

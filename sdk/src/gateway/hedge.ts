@@ -1,149 +1,93 @@
 /**
- * Asking through gateways, any of which may die, stall or lie.
+ * Decides when one request calls each gateway. No IO, and no clock or randomness of its own. The Rust
+ * client has the same class, and both replay `vectors/hedge.json`.
  *
- * A gateway's "still computing" cannot be checked, so nothing that a gateway says earns it time.
- * The next one is called after a fixed head start, and the earlier calls stay open.
+ * A gateway's "still computing" cannot be checked, so nothing that a gateway says earns it time. The
+ * next one is called after a fixed head start, and the earlier calls stay open. A call has no time-out
+ * of its own, so a long wait ends with every gateway asked once.
  */
 
-import type { Context } from '../context.ts'
-import { RequestRejectedError } from '../errors.ts'
+import { at, times } from '../cipher/group.ts'
 import type { Stage } from '../progress.ts'
-import { Gateway, GatewayError } from './api.ts'
+import type { GatewayError } from './api.ts'
 
 /** Gateways space their own work by the same step. Two bad ones cost twice this. */
 export const HEAD_START_MS = 300
-/** For calls that a gateway does not hold. Three gateways then take turns evenly. */
-const DEFAULT_GAP_MS = 3 * HEAD_START_MS
-/** After a failure. It doubles with each in a row. */
-const FIRST_PAUSE_MS = 250
-const MAX_PAUSE_MS = 2000
+/**
+ * Between the first two calls to one gateway. Each further pause is half as long again, so after an
+ * outage a reader is back within about half of its length.
+ */
+const FIRST_PAUSE_MS = 200
+const GROWTH = 1.5
+/** This also bounds what a gateway can ask for. One that lies keeps a reader from nobody but itself. */
+const MAX_PAUSE_MS = 30_000
 
-const STAGE_OF_PROBLEM = new Map<string | undefined, Stage>([
-  ['rate_limited', 'rate_limited'],
-  ['not_final', 'not_final'],
-  ['too_few_key_nodes', 'too_few_key_nodes'],
-])
-
-export type Errand<T> = {
-  /**
-   * One call to one gateway, for which `standby()` others come first. A {@link GatewayError} counts
-   * against that gateway, and any other error ends the errand.
-   */
-  step: (gateway: Gateway, standby: () => number) => Promise<{ result: T } | { stage: Stage }>
-  /** The least time between two calls to one gateway, so that none can make a client spin. */
-  gapMs?: number
-  onStage: (stage: Stage) => void
-  signal: AbortSignal
+type Gateway = {
+  /** Undefined while a call is open. */
+  dueMs?: number
+  calledMs: number
+  pauseMs: number
+  /** What it last said, unless its call has since failed. */
+  waiting?: Stage
 }
 
-/** An errand's dealings with one gateway. `last` is what came of its last call. */
-type Link = { index: number; failures: number; last?: Stage | GatewayError }
+/** Gateways are named by their rank, in the order in which they are first called. Times count from the start. */
+export class Hedge {
+  readonly #gateways: Gateway[]
+  /** How many have been called. */
+  #started = 0
 
-type Gateways = Pick<Context, 'gateways' | 'onFault'>
-
-/** The first result from any gateway. The other calls are aborted, which stands their gateways down. */
-export async function hedge<T>(context: Gateways, errand: Errand<T>): Promise<T> {
-  const done = new AbortController()
-  const signal = AbortSignal.any([errand.signal, done.signal])
-  signal.throwIfAborted()
-  try {
-    return await new Promise<T>((resolve, reject) => {
-      signal.addEventListener('abort', () => reject(signal.reason))
-      new Hedge(context, { ...errand, signal }, (end) => end.then(resolve, reject)).startNext()
-    })
-  } finally {
-    done.abort()
-  }
-}
-
-class Hedge<T> {
-  readonly #unstarted: number[]
-  /** In the order in which they were started. */
-  readonly #links: Link[] = []
-  #headStart?: ReturnType<typeof setTimeout>
-
-  constructor(
-    private readonly context: Gateways,
-    private readonly errand: Errand<T>,
-    private readonly race: (end: Promise<T>) => void,
-  ) {
-    this.#unstarted = context.gateways.ranked()
-    errand.signal.addEventListener('abort', () => clearTimeout(this.#headStart))
+  constructor(gateways: number) {
+    this.#gateways = times(gateways, () => ({ calledMs: 0, pauseMs: FIRST_PAUSE_MS }))
+    this.#scheduleRest(0)
   }
 
-  startNext() {
-    clearTimeout(this.#headStart)
-    const index = this.#unstarted.shift()
-    if (index === undefined) return
-    const link = { index, failures: 0 }
-    this.#links.push(link)
-    this.#headStart = setTimeout(() => this.startNext(), HEAD_START_MS)
-    this.race(this.#poll(link))
+  nextDueMs(): number | undefined {
+    const dues = this.#gateways.flatMap(({ dueMs }) => dueMs ?? [])
+    return dues.length > 0 ? Math.min(...dues) : undefined
   }
 
-  async #poll(link: Link): Promise<T> {
-    const { step, gapMs = DEFAULT_GAP_MS, onStage, signal } = this.errand
-    const gateway = new Gateway(this.context.gateways.urlOf(link.index), signal)
-    for (;;) {
-      const startedMs = performance.now()
-      const outcome = await step(gateway, () => this.#standby(link)).catch((error: unknown) => {
-        if (error instanceof GatewayError) return error
-        throw error
-      })
-      signal.throwIfAborted()
-      if ('result' in outcome) {
-        this.context.gateways.prefer(link.index)
-        return outcome.result
-      }
-      let pauseMs = startedMs + gapMs - performance.now()
-      if (outcome instanceof GatewayError) pauseMs = this.#fail(link, outcome)
-      else Object.assign(link, { failures: 0, last: outcome.stage })
-      const stage = this.#stage()
-      if (stage) onStage(stage)
-      await sleep(pauseMs, signal)
+  /** A gateway to call now, and how many other calls are open. */
+  nextCall(nowMs: number): { rank: number; open: number } | undefined {
+    const rank = this.#gateways.findIndex(({ dueMs }) => dueMs !== undefined && dueMs <= nowMs)
+    if (rank < 0) return undefined
+    const open = this.#gateways.filter(({ dueMs }) => dueMs === undefined).length
+    Object.assign(at(this.#gateways, rank), { dueMs: undefined, calledMs: nowMs })
+    if (rank === this.#started) {
+      this.#started++
+      this.#scheduleRest(nowMs + HEAD_START_MS)
     }
+    return { rank, open }
   }
 
-  /** A gateway that has failed comes back behind all the others. */
-  #standby(link: Link): number {
-    const ahead = link.failures > 0 ? this.#links : this.#links.slice(0, this.#links.indexOf(link))
-    return ahead.filter(({ failures }) => failures === 0).length
+  onStage(rank: number, stage: Stage | 'ready') {
+    at(this.#gateways, rank).waiting = stage === 'ready' ? 'too_few_key_nodes' : stage
   }
 
-  /** Returns how long to leave the gateway alone. */
-  #fail(link: Link, error: GatewayError): number {
-    const backoffMs = FIRST_PAUSE_MS * 2 ** link.failures
-    Object.assign(link, { failures: link.failures + 1, last: error })
-    this.context.gateways.demote(link.index)
-    this.context.onFault?.({ role: 'gateway', index: link.index, reason: error.message })
-    if (link.failures === 1) this.startNext()
-    for (const reason of ['forged', 'malformed'] as const)
-      if (this.#links.every(({ last }) => last instanceof GatewayError && last.problem === reason))
-        throw new RequestRejectedError(reason)
-    return Math.min(Math.max(backoffMs, error.retryAfterMs ?? 0), MAX_PAUSE_MS)
+  /**
+   * A call has ended without a result. `jitter` is a random number from 0 to 1, so that a crowd which
+   * was sent away together does not come back together.
+   */
+  onEnd(rank: number, error: GatewayError | undefined, nowMs: number, jitter: number) {
+    const gateway = at(this.#gateways, rank)
+    const limit = error?.problem === 'rate_limited' ? error : undefined
+    const askedMs = Math.min(limit?.retryAfterMs ?? 0, MAX_PAUSE_MS)
+    const pauseMs = Math.max(gateway.calledMs + gateway.pauseMs - nowMs, askedMs, FIRST_PAUSE_MS)
+    const isFirstEnd = gateway.pauseMs === FIRST_PAUSE_MS
+    gateway.dueMs = nowMs + pauseMs * (1 + jitter * (GROWTH - 1))
+    gateway.pauseMs = Math.min(gateway.pauseMs * GROWTH, MAX_PAUSE_MS)
+    gateway.waiting = limit && 'rate_limited'
+    if (isFirstEnd) this.#scheduleRest(nowMs)
   }
 
   /** The word of the first gateway that has given a stage. A dead one must not hide the others'. */
-  #stage(): Stage | undefined {
-    const outcomes = this.#links.map(({ last }) => last)
-    const stage = outcomes.find((last) => typeof last === 'string')
-    if (stage || !outcomes.every((last) => last instanceof GatewayError)) return stage
-    const [refusal] = outcomes.flatMap(({ problem }) => STAGE_OF_PROBLEM.get(problem) ?? [])
-    return refusal ?? 'unreachable'
+  waiting(): Stage {
+    const words = this.#gateways.flatMap(({ waiting }) => waiting ?? [])
+    return words.find((word) => word !== 'rate_limited') ?? words[0] ?? 'unreachable'
   }
-}
 
-async function sleep(ms: number, signal: AbortSignal) {
-  signal.throwIfAborted()
-  if (ms <= 0) return
-  await new Promise<void>((resolve) => {
-    const wake = () => {
-      clearTimeout(timer)
-      signal.removeEventListener('abort', wake)
-      resolve()
-    }
-    const timer = setTimeout(wake, ms)
-    signal.addEventListener('abort', wake)
-  })
-  signal.throwIfAborted()
+  #scheduleRest(firstMs: number) {
+    for (const [turn, gateway] of this.#gateways.slice(this.#started).entries())
+      gateway.dueMs = firstMs + HEAD_START_MS * turn
+  }
 }

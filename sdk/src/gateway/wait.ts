@@ -16,20 +16,18 @@ const DEFAULT_TIMEOUT_MS = 120_000
 export class Wait {
   readonly signal: AbortSignal
   readonly #end = new AbortController()
-  readonly #deadlineMs: number
   #progress: Progress = { stage: 'unreachable' }
   #reported = ''
 
   private constructor(private readonly options: WaitOptions) {
     this.signal = AbortSignal.any([this.#end.signal, ...(options.signal ? [options.signal] : [])])
-    this.#deadlineMs = performance.now() + (options.timeoutMs ?? DEFAULT_TIMEOUT_MS)
   }
 
   /** Whatever `work` leaves running is aborted when it ends. */
   static async run<T>(options: WaitOptions, work: (wait: Wait) => Promise<T>) {
     const wait = new Wait(options)
     const giveUp = () => wait.#end.abort(new WaitTimeoutError(wait.#progress))
-    const timer = setTimeout(giveUp, wait.leftMs)
+    const timer = setTimeout(giveUp, options.timeoutMs ?? DEFAULT_TIMEOUT_MS)
     try {
       return await work(wait)
     } finally {
@@ -38,19 +36,24 @@ export class Wait {
     }
   }
 
-  get leftMs() {
-    return this.#deadlineMs - performance.now()
-  }
-
-  /** Whether anybody hears of progress before the deadline. */
-  get isWatched() {
-    return this.options.onProgress !== undefined
-  }
-
   report(progress: Progress) {
     this.#progress = progress
     const summary = JSON.stringify(progress)
     if (summary !== this.#reported && !this.signal.aborted) this.options.onProgress?.(progress)
     this.#reported = summary
   }
+}
+
+export async function sleep(ms: number, signal: AbortSignal) {
+  signal.throwIfAborted()
+  await new Promise<void>((resolve) => {
+    const wake = () => {
+      clearTimeout(timer)
+      signal.removeEventListener('abort', wake)
+      resolve()
+    }
+    const timer = setTimeout(wake, ms)
+    signal.addEventListener('abort', wake)
+  })
+  signal.throwIfAborted()
 }

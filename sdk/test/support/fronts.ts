@@ -1,10 +1,11 @@
 /** Bad gateways: servers that stand before a real one, and change what it says. */
 
 import { once } from 'node:events'
-import { createServer } from 'node:http'
+import { createServer, type RequestListener } from 'node:http'
 import type { AddressInfo } from 'node:net'
+import { createInterface } from 'node:readline'
+import { Readable } from 'node:stream'
 import { text } from 'node:stream/consumers'
-import { setTimeout } from 'node:timers/promises'
 import { onTestFinished } from 'vitest'
 
 // biome-ignore lint/suspicious/noExplicitAny: an adversary is not bound by the API's types
@@ -12,29 +13,43 @@ export type Json = any
 
 export type Exchange = { path: string; call: Json; status: number; reply: Json }
 
-/** Changes the exchange in place. One that never returns is a gateway that hangs. */
+/**
+ * Changes the exchange in place. It sees each line of a streamed reply as an exchange of its own. One
+ * that never returns is a gateway that hangs.
+ */
 export type Behaviour = (exchange: Exchange) => void | Promise<void>
 
 /**
  * Starts a front that lasts as long as the test, and returns its address. Without an `upstream`,
- * no real gateway ever hears of its calls.
+ * no real gateway ever hears of its calls, and each gets one line and then stays open.
  */
-export async function front(upstream: string | undefined, behave: Behaviour): Promise<string> {
-  const server = createServer(async (request, response) => {
+export const front = (upstream: string | undefined, behave: Behaviour) =>
+  serve(async (request, response) => {
+    const hangUp = new AbortController()
+    response.on('close', () => hangUp.abort())
     try {
       const [path, body] = [request.url ?? '', await text(request)]
       const headers = { 'content-type': 'application/json' }
-      const real = upstream
-        ? await fetch(upstream + path, body ? { method: 'POST', headers, body } : {})
-        : Response.json({})
+      const options = { signal: hangUp.signal, ...(body && { method: 'POST', headers, body }) }
+      const real = upstream ? await fetch(upstream + path, options) : Response.json({})
       const call = body && JSON.parse(body)
-      const exchange = { path, call, status: real.status, reply: await real.json() }
-      await behave(exchange)
-      response.writeHead(exchange.status, headers).end(JSON.stringify(exchange.reply))
+      const input = Readable.fromWeb(real.body as never)
+      for await (const line of createInterface({ input }).on('error', () => {})) {
+        const exchange = { path, call, status: real.status, reply: JSON.parse(line) }
+        await behave(exchange)
+        if (!response.headersSent) response.writeHead(exchange.status, headers)
+        response.write(`${JSON.stringify(exchange.reply)}\n`)
+        if (exchange.status !== 200) return void response.end()
+      }
+      if (upstream) response.end()
     } catch {
       response.destroy()
     }
   })
+
+/** Starts a server that lasts as long as the test, and returns its address. */
+export async function serve(listener: RequestListener): Promise<string> {
+  const server = createServer(listener)
   await once(server.listen(0, '127.0.0.1'), 'listening')
   onTestFinished(() => {
     server.close().closeAllConnections()
@@ -62,18 +77,21 @@ export const eachGroup =
     for (const group of exchange.reply.answers ?? []) await change(group, exchange)
   }
 
-/** Holds every call for as long as it may, and then says that all is on its way. */
+/** Says that all is on its way, and holds the call for as long as it may. */
 const notYet =
   (stage: string): Behaviour =>
-  async (exchange) => {
-    await setTimeout(exchange.call.wait_ms, undefined, { ref: false })
+  (exchange) => {
     exchange.reply = { ...exchange.reply, stage, answers: [] }
   }
 
 /** The ways to waste a reader's time. Each starts a front in a real gateway's place. */
 export const BAD_GATEWAYS: Record<string, (upstream: string) => Promise<string>> = {
   silent: () => front(undefined, hang),
-  stalling: (upstream) => front(upstream, notYet('computing')),
+  stalling: (upstream) =>
+    front(upstream, async (exchange) => {
+      if (exchange.reply.answers?.length > 0) await hang(exchange)
+      notYet('computing')(exchange)
+    }),
   lying: (upstream) =>
     front(
       upstream,

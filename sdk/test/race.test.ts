@@ -2,36 +2,41 @@
 
 import { afterEach, beforeEach, expect, test, vi } from 'vitest'
 import { GatewayError } from '../src/gateway/api.ts'
-import { type Errand, hedge } from '../src/gateway/hedge.ts'
+import { type Call, raceGateways } from '../src/gateway/race.ts'
 import { GatewayRanking } from '../src/gateway/ranking.ts'
 import { RequestRejectedError, type Stage } from '../src/index.ts'
 
-type Reply = () => ReturnType<Errand<string>['step']>
+type Reply = (call: Call) => Promise<string | undefined>
 
 const silent: Reply = () => new Promise(() => {})
-const honest: Reply = async () => ({ result: 'opened' })
+const honest: Reply = async () => 'opened'
 const stalling =
   (stage: Stage): Reply =>
-  async () => ({ stage })
+  (call) => {
+    call.onStage(stage)
+    return silent(call)
+  }
+/** Says that all is on its way, and hangs up. */
+const curt: Reply = async ({ onStage }) => void onStage('computing')
 const refusing =
   (problem?: string, retryAfterMs?: number): Reply =>
   () =>
     Promise.reject(new GatewayError('no', problem, retryAfterMs))
 
-/** Runs an errand over gateways that reply so, for `ms`. */
+/** Runs a race over gateways that reply so, for `ms`. */
 async function play(replies: Reply[], ms: number) {
   const gateways = new GatewayRanking(Object.keys(replies), 0)
   const [calls, stages] = [replies.map(() => [] as number[][]), [] as Stage[]]
   const [startedMs, stop] = [performance.now(), new AbortController()]
   let end: unknown
-  hedge<string>(
+  raceGateways<string>(
     { gateways },
     {
-      step: ({ url }, standby) => {
-        calls[Number(url)]?.push([performance.now() - startedMs, standby()])
-        return (replies[Number(url)] as Reply)()
+      call: (call) => {
+        const index = Number(call.gateway.url)
+        calls[index]?.push([performance.now() - startedMs, call.hedge])
+        return (replies[index] as Reply)(call)
       },
-      gapMs: 50,
       onStage: (stage) => stages.push(stage),
       signal: stop.signal,
     },
@@ -46,15 +51,19 @@ async function play(replies: Reply[], ms: number) {
   return played
 }
 
-beforeEach(() => void vi.useFakeTimers())
+beforeEach(() => {
+  vi.useFakeTimers()
+  vi.spyOn(Math, 'random').mockReturnValue(0)
+})
 afterEach(() => {
   expect(vi.getTimerCount()).toBe(0)
   vi.useRealTimers()
+  vi.restoreAllMocks()
 })
 
 test('whatever two gateways say or do not say, the third has answered after 600 ms', async () => {
   const stages = ['queued', 'not_final', 'computing', 'too_few_key_nodes'] as const
-  const bad = [silent, refusing(), refusing('rate_limited', 1e9), ...stages.map(stalling)]
+  const bad = [silent, curt, refusing(), refusing('rate_limited', 1e9), ...stages.map(stalling)]
   for (const first of bad)
     for (const second of bad) {
       const { end, order } = await play([first, second, honest], 600)
@@ -66,22 +75,37 @@ test('a prompt answer costs one call', async () => {
   expect((await play([honest, honest, honest], 5000)).calls).toEqual([[[0, 0]], [], []])
 })
 
-test('later gateways stand by for the earlier ones, whose calls stay open', async () => {
-  const { calls } = await play([silent, silent, silent], 5000)
+test('later gateways are told of the earlier ones, whose calls stay open however long it takes', async () => {
+  const { calls } = await play([silent, silent, silent], 3_600_000)
   expect(calls).toEqual([[[0, 0]], [[300, 1]], [[600, 2]]])
 })
 
 test("the next gateway takes a failed one's place at once, and that one comes back last, ever more slowly", async () => {
   const { calls, order } = await play([refusing(), silent], 6000)
   expect(calls[1]).toEqual([[0, 0]])
-  expect(calls[0]).toEqual([[0, 0], ...[250, 750, 1750, 3750, 5750].map((ms) => [ms, 1])])
+  expect(calls[0]).toEqual([[0, 0], ...[200, 500, 950, 1625, 2638, 4157].map((ms) => [ms, 1])])
   expect(order).toEqual([1, 0])
 })
 
-test('no gateway can make a client spin, or put it to sleep', async () => {
-  expect((await play([stalling('computing')], 999)).calls[0]).toHaveLength(20)
-  const { calls, stages } = await play([refusing('rate_limited', 1e9)], 2000)
-  expect([calls[0]?.map(([ms]) => ms), stages[0]]).toEqual([[0, 2000], 'rate_limited'])
+test('no gateway can make a client spin', async () => {
+  for (const reply of [curt, refusing('rate_limited', 1)])
+    expect((await play([reply], 999)).calls[0]?.map(([ms]) => ms)).toEqual([0, 200, 500, 950])
+})
+
+test('a gateway is obeyed when it says when to come back, but keeps a reader from no other and not for ever', async () => {
+  for (const [askedMs, pauseMs] of [
+    [7000, 7000],
+    [1e9, 30_000],
+  ] as const) {
+    const { calls, stages } = await play([refusing('rate_limited', askedMs), silent], pauseMs)
+    expect(calls.map((each) => each.map(([ms]) => ms))).toEqual([[0, pauseMs], [0]])
+    expect(stages[0]).toBe('rate_limited')
+  }
+})
+
+test('a crowd that was sent away together comes back spread out', async () => {
+  vi.mocked(Math.random).mockReturnValue(0.5)
+  expect((await play([refusing('rate_limited', 4000)], 5000)).calls[0]?.[1]).toEqual([5000, 0])
 })
 
 test('one dead gateway does not hide the stage, but all of them do', async () => {

@@ -1,0 +1,122 @@
+/** Asks through gateways, any of which may die, stall or lie, at the times that a {@link Hedge} gives. */
+
+import { at } from '../cipher/group.ts'
+import type { Context } from '../context.ts'
+import { RequestRejectedError } from '../errors.ts'
+import type { Stage } from '../progress.ts'
+import { Gateway, GatewayError } from './api.ts'
+import { Hedge } from './hedge.ts'
+
+/** One call to one gateway. */
+export type Call = {
+  gateway: Gateway
+  /** How many other calls were open when this one began. */
+  hedge: number
+  onStage: (stage: Stage | 'ready') => void
+  /** Names the gateway, and has later requests call it last. The call goes on. */
+  blame: (reason: string) => void
+}
+
+export type Race<T> = {
+  /**
+   * Gives undefined if the gateway has said all that it has to say. A {@link GatewayError} counts
+   * against that gateway, and any other error ends the race.
+   */
+  call: (call: Call) => Promise<T | undefined>
+  onStage: (stage: Stage) => void
+  signal: AbortSignal
+}
+
+type Gateways = Pick<Context, 'gateways' | 'onFault'>
+
+/** The first result from any gateway. The other calls are aborted, which stands their gateways down. */
+export async function raceGateways<T>(context: Gateways, race: Race<T>): Promise<T> {
+  const done = new AbortController()
+  const signal = AbortSignal.any([race.signal, done.signal])
+  signal.throwIfAborted()
+  try {
+    return await new Promise<T>((resolve, reject) => {
+      signal.addEventListener('abort', () => reject(signal.reason))
+      new Caller(context, { ...race, signal }, resolve, reject).callDue()
+    })
+  } finally {
+    done.abort()
+  }
+}
+
+class Caller<T> {
+  /** Each gateway's index, by rank. */
+  readonly #ranked: number[]
+  readonly #hedge: Hedge
+  readonly #startedMs = performance.now()
+  /** By rank, the refusal with which each gateway's last call ended, once one has. */
+  readonly #ends = new Map<number, string | undefined>()
+  #timer?: ReturnType<typeof setTimeout>
+
+  constructor(
+    private readonly context: Gateways,
+    private readonly race: Race<T>,
+    private readonly resolve: (result: T) => void,
+    private readonly reject: (error: unknown) => void,
+  ) {
+    this.#ranked = context.gateways.ranked()
+    this.#hedge = new Hedge(this.#ranked.length)
+    race.signal.addEventListener('abort', () => clearTimeout(this.#timer))
+  }
+
+  callDue() {
+    clearTimeout(this.#timer)
+    const nowMs = this.#nowMs()
+    for (let next = this.#hedge.nextCall(nowMs); next; next = this.#hedge.nextCall(nowMs))
+      this.#call(next.rank, next.open).catch(this.reject)
+    const dueMs = this.#hedge.nextDueMs()
+    if (dueMs !== undefined && !this.race.signal.aborted)
+      this.#timer = setTimeout(() => this.callDue(), Math.ceil(dueMs - nowMs))
+  }
+
+  async #call(rank: number, hedge: number) {
+    const [{ gateways, onFault }, index] = [this.context, at(this.#ranked, rank)]
+    const gateway = new Gateway(gateways.urlOf(index), this.race.signal)
+    const blame = (reason: string) => {
+      gateways.demote(index)
+      onFault?.({ role: 'gateway', index, reason })
+    }
+    const onStage: Call['onStage'] = (stage) => {
+      this.#hedge.onStage(rank, stage)
+      this.#report()
+    }
+    const outcome = await this.race.call({ gateway, hedge, onStage, blame }).catch((error) => {
+      if (error instanceof GatewayError) return error
+      throw error
+    })
+    this.race.signal.throwIfAborted()
+    if (outcome !== undefined && !(outcome instanceof GatewayError)) {
+      gateways.prefer(index)
+      return this.resolve(outcome)
+    }
+    const error = outcome as GatewayError | undefined
+    if (error && error.problem !== 'rate_limited') blame(error.message)
+    this.#onEnd(rank, error)
+  }
+
+  #onEnd(rank: number, error: GatewayError | undefined) {
+    this.#ends.set(rank, error?.problem)
+    // Only a wallet can make a signature that is wrong, and waiting would not mend it.
+    for (const reason of ['forged', 'malformed'] as const)
+      if (this.#ranked.every((_, each) => this.#ends.get(each) === reason))
+        throw new RequestRejectedError(reason)
+    this.#hedge.onEnd(rank, error, this.#nowMs(), Math.random())
+    this.#report()
+    this.callDue()
+  }
+
+  /** A page should not say that no gateway answers while one has yet to be heard from. */
+  #report() {
+    const stage = this.#hedge.waiting()
+    if (stage !== 'unreachable' || this.#ends.size === this.#ranked.length) this.race.onStage(stage)
+  }
+
+  #nowMs() {
+    return performance.now() - this.#startedMs
+  }
+}
