@@ -1,28 +1,25 @@
 #!/usr/bin/env bash
-# Compiles src/ and lab/ into artifacts/<Name>.abi.json and <Name>.bin. These are committed, so
-# that building the Rust and TypeScript code needs no Solidity. With --check, fails if they are stale.
+# Compiles src/ and lab/ into artifacts/<Name>.abi.json and <Name>.bin. The network's own contracts also
+# get <Name>.runtime: the code that they leave on the ledger, with each immutable as its {name}. These are
+# committed, so that building the Rust and TypeScript code needs no Solidity. With --check, fails if they are stale.
 set -euo pipefail
 cd "$(dirname "$0")"
 ../tools/install.sh
 
-fresh=$(mktemp -d)
-trap 'rm -rf "$fresh"' EXIT
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+fresh=$work/artifacts
+mkdir "$fresh"
 sources=$(find src lab -name '*.sol' | sort)
+# All in one build, since the compiler numbers the immutables anew in each.
 # shellcheck disable=SC2086
-../.tools/bin/forge build --quiet $sources
+../.tools/bin/forge build --quiet --ast --no-cache --out "$work/out" $sources
 FOUNDRY_PROFILE=ir ../.tools/bin/forge build --quiet src/apps/Payroll.sol
 
 for source in $sources; do
     for name in $(sed -nE 's/^contract ([A-Za-z0-9_]+).*/\1/p' "$source"); do
-        out=$([[ $name == Payroll ]] && echo out/ir || echo out)
-        node -e '
-            const fs = require("fs"), [from, to] = process.argv.slice(1);
-            const { abi, bytecode } = JSON.parse(fs.readFileSync(from));
-            // Binding generators stumble over a value type that several contracts share.
-            const lines = abi.map((item) => JSON.stringify(item).replaceAll(`:"eint`, `:"bytes32`));
-            fs.writeFileSync(`${to}.abi.json`, `[\n${lines.join(",\n")}\n]\n`);
-            fs.writeFileSync(`${to}.bin`, bytecode.object.slice(2));
-        ' "$out/$(basename "$source")/$name.json" "$fresh/$name"
+        out=$([[ $name == Payroll ]] && echo out/ir || echo "$work/out")
+        node artifact.mjs "$out" "$(basename "$source")" "$name" "$fresh"
     done
 done
 

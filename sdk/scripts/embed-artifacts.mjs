@@ -1,4 +1,4 @@
-// Writes src/artifacts.ts: the creation code of each of the network's own contracts.
+// Writes src/artifacts.ts: the creation code of each of the network's own contracts, and the code that it leaves.
 
 import { existsSync, readdirSync, readFileSync, writeFileSync } from 'node:fs'
 
@@ -9,6 +9,15 @@ const exports = readdirSync(path('../../contracts/src'))
   .map((file) => file.replace(/\.sol$/, ''))
   .filter((name) => existsSync(artifactOf(name)))
   .map((name) => `export const ${name}: Hex = '0x${readFileSync(artifactOf(name), 'utf8')}'\n`)
+
+const runtimes = readdirSync(path('../../contracts/artifacts'))
+  .filter((file) => file.endsWith('.runtime'))
+  .map((file) => {
+    const code = readFileSync(path(`../../contracts/artifacts/${file}`), 'utf8')
+    const name = file.replace('.runtime', '')
+    return `  ${name}: { creation: ${name}, runtime: '0x${code}' as string },\n`
+  })
+exports.push(`export const platform = {\n${runtimes.join('')}}\n`)
 
 const header = "// Written by scripts/embed-artifacts.mjs.\n\nimport type { Hex } from 'viem'\n\n"
 writeFileSync(path('../src/artifacts.ts'), header + exports.join(''))

@@ -8,29 +8,39 @@ import {
   type Address,
   type Client,
   concat,
+  decodeAbiParameters,
   encodeAbiParameters,
   getCreate2Address,
   type Hex,
   isAddressEqual,
+  keccak256,
   parseAbiParameters,
+  toHex,
   zeroAddress,
   zeroHash,
 } from 'viem'
-import { call, getChainId, getCode, readContract } from 'viem/actions'
-import { executorAbi } from './abi.ts'
-import * as artifacts from './artifacts.ts'
+import { call } from 'viem/actions'
+import { NetworkProbe, platform } from './artifacts.ts'
 import { UnverifiedNetworkError } from './errors.ts'
 import type { Network } from './network.ts'
 
-type Creation = { name: string; address: Address; initCode: Hex }
+type Artifact = keyof typeof platform
+type Immutables = Record<string, Address | number>
+type Creation = { name: string; address: Address; artifact: Artifact; immutables: Immutables }
 
 /** Throws unless each contract is where the genuine one must be. It takes no ledger. */
 export function checkAddresses(network: Network): Creation[] {
   const { contracts, operators, keyNodes } = network
   const creations: Creation[] = []
-  const expect = (name: keyof typeof contracts, code: Hex, types = '', ...values: unknown[]) => {
-    const args = types ? encodeAbiParameters(parseAbiParameters(types), values) : '0x'
-    const initCode = concat([code, args])
+  const expect = (
+    name: keyof typeof contracts,
+    artifact: Artifact,
+    immutables: Immutables,
+    types: string,
+    ...values: unknown[]
+  ) => {
+    const args = encodeAbiParameters(parseAbiParameters(types), values)
+    const initCode = concat([platform[artifact].creation, args])
     const address = getCreate2Address({
       from: contracts.factory,
       salt: zeroHash,
@@ -40,53 +50,83 @@ export function checkAddresses(network: Network): Creation[] {
       throw new UnverifiedNetworkError(
         `its \`${name}\` contract does not follow from this release's code and the file's committees`,
       )
-    creations.push({ name, address, initCode })
+    creations.push({ name, address, artifact, immutables })
   }
 
+  const { operatorQuorum, keyThreshold } = network
   // crates/protocol/src/platform.rs has the same list.
   expect(
     'committees',
-    artifacts.Committees,
+    'Committees',
+    { operatorQuorum, keyThreshold, keyNodeCount: keyNodes.length },
     'address[], uint8, address[], bytes32[], uint8',
     operators.map(({ address }) => address),
-    network.operatorQuorum,
+    operatorQuorum,
     keyNodes.map(({ address }) => address),
     keyNodes.map(({ sealingKey }) => sealingKey),
-    network.keyThreshold,
+    keyThreshold,
   )
   const { committees, checkpoints, executor, decryption } = contracts
-  expect('keyGeneration', artifacts.KeyGeneration, 'address', committees)
-  expect('checkpoints', artifacts.Checkpoints, 'address', committees)
+  expect(
+    'keyGeneration',
+    'KeyGeneration',
+    { committees, _size: keyNodes.length },
+    'address',
+    committees,
+  )
+  expect('checkpoints', 'Checkpoints', { committees }, 'address', committees)
   const registrar = network.registrar ?? zeroAddress
-  expect('executor', artifacts.Executor, 'address, address', registrar, checkpoints)
-  expect('decryption', artifacts.Decryption, 'address, address', executor, committees)
-  expect('appRegistry', artifacts.AppRegistry, 'address', decryption)
+  expect(
+    'executor',
+    'Executor',
+    { registrar, checkpoints },
+    'address, address',
+    registrar,
+    checkpoints,
+  )
+  expect(
+    'decryption',
+    'Decryption',
+    { executor, committees },
+    'address, address',
+    executor,
+    committees,
+  )
+  expect('appRegistry', 'AppRegistry', { decryption }, 'address', decryption)
   return creations
 }
 
-/** Any block will do, final or not: an address fixes the contract that it can hold on every fork. */
+/**
+ * It takes one call, which runs none of the constructors. Any block will do, final or not: an
+ * address fixes the contract that it can hold on every fork.
+ */
 export async function verifyNetwork(ledger: Client, network: Network): Promise<void> {
   const creations = checkAddresses(network)
-  const chainId = await getChainId(ledger)
-  if (chainId !== network.chainId)
-    throw new UnverifiedNetworkError(`it is chain ${network.chainId}, but the ledger is ${chainId}`)
-  await Promise.all(creations.map((creation) => verifyCode(ledger, creation)))
+  const args = encodeAbiParameters(parseAbiParameters('address[], address'), [
+    creations.map(({ address }) => address),
+    network.contracts.executor,
+  ])
+  const { data = '0x' } = await call(ledger, { data: concat([NetworkProbe, args]) })
+  const findings = parseAbiParameters('uint256, uint64, bytes32[]')
+  const [chainId, deployedAt, codeHashes] = decodeAbiParameters(findings, data)
 
-  const deployedAt = await readContract(ledger, {
-    address: network.contracts.executor,
-    abi: executorAbi,
-    functionName: 'deployedAt',
-  })
+  if (chainId !== BigInt(network.chainId))
+    throw new UnverifiedNetworkError(`it is chain ${network.chainId}, but the ledger is ${chainId}`)
+  for (const [i, creation] of creations.entries()) {
+    const [{ name }, found = zeroHash] = [creation, codeHashes[i]]
+    if (found === zeroHash)
+      throw new UnverifiedNetworkError(`the ledger has no \`${name}\` contract`)
+    // The address leaves one way for other code to be there: a ledger that set it outright.
+    if (found !== codeHashOf(creation))
+      throw new UnverifiedNetworkError(`its \`${name}\` contract does not have this release's code`)
+  }
   if (network.deployedAt > deployedAt)
     throw new UnverifiedNetworkError(`its \`deployed_at\` hides what followed block ${deployedAt}`)
 }
 
-/** The address leaves one way for other code to be there: a ledger that set it outright. */
-async function verifyCode(ledger: Client, { name, address, initCode }: Creation) {
-  const found = await getCode(ledger, { address })
-  if (!found) throw new UnverifiedNetworkError(`the ledger has no \`${name}\` contract`)
-  // A call to nobody runs the constructor, and returns the code with its immutables filled in.
-  const { data: expected } = await call(ledger, { data: initCode })
-  if (found !== expected)
-    throw new UnverifiedNetworkError(`its \`${name}\` contract does not have this release's code`)
+function codeHashOf({ artifact, immutables }: Creation): Hex {
+  let code = platform[artifact].runtime
+  for (const [name, value] of Object.entries(immutables))
+    code = code.replaceAll(`{${name}}`, toHex(BigInt(value), { size: 32 }).slice(2))
+  return keccak256(code as Hex)
 }

@@ -3,7 +3,7 @@
 import { once } from 'node:events'
 import { createServer } from 'node:http'
 import type { AddressInfo } from 'node:net'
-import { type Address, toHex } from 'viem'
+import { type Address, createClient, custom, type Hex, toHex } from 'viem'
 import { afterAll, beforeAll, expect, onTestFinished, test } from 'vitest'
 import { type Network, parseNetwork, veilActions } from '../src/index.ts'
 import type { Json } from './support/fronts.ts'
@@ -61,6 +61,22 @@ test.each<[string, (json: Json) => unknown, string]>([
   ['first block', (json) => (json.deployed_at += 1000), '`deployed_at`'],
 ])('a swapped %s in the network file is noticed', async (_, edit, reason) => {
   await expect(encryptOn(edited(edit))).rejects.toThrow(reason)
+})
+
+test.each([
+  [toHex(1, { size: 32 }), "`appRegistry` contract does not have this release's code"],
+  [toHex(0, { size: 32 }), 'no `appRegistry` contract'],
+])('a contract whose code has the hash %s on the ledger is refused', async (hash, reason) => {
+  const wallet = net.walletOf(net.sample.employer.key)
+  // The probe is the call to nobody, and its answer ends with the last contract's hash.
+  const request = async (call: { method: 'eth_call'; params: [{ to?: Address }] }) => {
+    const result = await wallet.request<{ ReturnType: Hex }>(call)
+    const isProbe = call.method === 'eth_call' && !call.params[0].to
+    return isProbe ? result.slice(0, -64) + hash.slice(2) : result
+  }
+  const ledger = createClient({ transport: custom({ request }) })
+  const client = wallet.extend(veilActions({ network: net.network, ledger }))
+  await expect(client.encryptInput({ app: SOMEONE, value: 1n, limbs: 4 })).rejects.toThrow(reason)
 })
 
 test('a network that was not parsed is checked all the same, before anything is signed', async () => {

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use alloy_primitives::Bytes;
-use futures::future::try_join_all;
+use alloy_primitives::{B256, Bytes, hex};
+use alloy_sol_types::SolValue;
 use serde_json::json;
-use veilpay_protocol::abi::Executor;
-use veilpay_protocol::{Creation, Network, NetworkError, Platform};
+use veilpay_protocol::{Network, NetworkError, Platform};
 
 use crate::{Rpc, RpcError, Tag};
 
+const PROBE: &str = include_str!("../../../contracts/artifacts/NetworkProbe.bin");
 const RETRY: Duration = Duration::from_millis(250);
 const RETRIES_PER_WARNING: usize = 40;
 
@@ -38,17 +38,29 @@ impl VerifyError {
 }
 
 /// Checks that the ledger holds this release's contracts, wired to each other and to the file's committees.
+/// It takes one call, which runs none of their constructors.
 ///
 /// Any block will do, final or not: an address fixes the contract that it can hold on every fork.
 pub async fn verify_network(rpc: &Rpc, network: &Network) -> Result<(), VerifyError> {
     let platform = Platform::check(network)?;
-    let found = rpc.chain_id().await?;
+    let addresses: Vec<_> = platform.creations.iter().map(|creation| creation.address).collect();
+    let probe = hex::decode(PROBE).expect("the artifact is hex");
+    let data = Bytes::from([probe, (addresses, network.contracts.executor).abi_encode_params()].concat());
+    let findings: Bytes = rpc.request("eth_call", json!([{ "data": data }, Tag::Latest])).await?;
+    let (found, actual, code_hashes) =
+        <(u64, u64, Vec<B256>)>::abi_decode_params(&findings).map_err(RpcError::malformed)?;
+
     if found != network.chain_id {
         return Err(VerifyError::WrongChain { expected: network.chain_id, found });
     }
-    try_join_all(platform.creations.iter().map(|creation| verify_code(rpc, creation))).await?;
-
-    let actual = rpc.call(network.contracts.executor, &Executor::deployedAtCall {}, Tag::Latest).await?;
+    for (index, creation) in platform.creations.iter().enumerate() {
+        match code_hashes.get(index).filter(|hash| !hash.is_zero()) {
+            None => return Err(VerifyError::NotDeployed(creation.name)),
+            // The address leaves one way for other code to be there: a ledger that set it without a constructor.
+            Some(&hash) if hash != creation.code_hash() => return Err(VerifyError::WrongCode(creation.name)),
+            Some(_) => {}
+        }
+    }
     if network.deployed_at > actual {
         return Err(VerifyError::LateStart { named: network.deployed_at, actual });
     }
@@ -70,16 +82,4 @@ pub async fn wait_until_verified(rpc: &Rpc, network: &Network) -> Result<(), Ver
         retries += 1;
         tokio::time::sleep(RETRY).await;
     }
-}
-
-/// The address leaves one way for other code to be there: a ledger that set it without running a constructor.
-async fn verify_code(rpc: &Rpc, creation: &Creation) -> Result<(), VerifyError> {
-    let found: Bytes = rpc.request("eth_getCode", json!([creation.address, Tag::Latest])).await?;
-    if found.is_empty() {
-        return Err(VerifyError::NotDeployed(creation.name));
-    }
-    // A call to nobody runs the constructor, and returns the code with its immutables filled in.
-    let dry_run = json!([{ "data": Bytes::from(creation.init_code()) }, Tag::Latest]);
-    let expected: Bytes = rpc.request("eth_call", dry_run).await?;
-    if found == expected { Ok(()) } else { Err(VerifyError::WrongCode(creation.name)) }
 }

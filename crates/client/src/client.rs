@@ -62,10 +62,11 @@ impl Client {
         verify_network(&rpc, &network).await?;
         // An input under a key that a reorganization replaced would be lost, so only a final key will do.
         let call = KeyGeneration::publicKeysCall {};
-        if rpc.header(Tag::Finalized).await?.number < network.deployed_at {
+        let finalized = rpc.header(Tag::Finalized).await?;
+        if finalized.number < network.deployed_at {
             return Err(Error::NoKey);
         }
-        let keys = rpc.call(network.contracts.key_generation, &call, Tag::Finalized).await?;
+        let keys = rpc.call(network.contracts.key_generation, &call, finalized.tag()).await?;
         if keys.is_empty() {
             return Err(Error::NoKey);
         }

@@ -137,8 +137,11 @@ impl World {
 
     pub async fn client(&self, ledger: Ledger, gateways: impl IntoIterator<Item = Router>) -> Client {
         let keys = Bytes::from(self.dealer.public_keys().to_bytes());
+        let creations = Platform::check(&self.network).unwrap().creations;
+        let code_hashes: Vec<_> = creations.iter().map(|creation| creation.code_hash()).collect();
+        let probed = Bytes::from((self.network.chain_id, 0u64, code_hashes).abi_encode_params());
         let rpc = async move |Json(call): Json<Value>| {
-            Json(json!({ "id": call["id"], "result": ledger.answer(&call, &keys) }))
+            Json(json!({ "id": call["id"], "result": ledger.answer(&call, &keys, &probed) }))
         };
         let mut network =
             Network { ledger: serve(Router::new().route("/", post(rpc))).await, ..self.network.clone() };
@@ -150,16 +153,14 @@ impl World {
 }
 
 impl Ledger {
-    fn answer(&self, call: &Value, keys: &Bytes) -> Value {
+    fn answer(&self, call: &Value, keys: &Bytes, probed: &Bytes) -> Value {
         let zero = B256::ZERO;
         match call["method"].as_str().unwrap() {
-            "eth_chainId" => json!("0x1"),
             "eth_getBlockByNumber" => json!({
                 "number": "0x9", "hash": zero, "parentHash": zero, "timestamp": "0x1", "receiptsRoot": zero, "transactions": [],
             }),
             "eth_getLogs" => json!([]),
-            "eth_getCode" => json!("0xc0de"),
-            "eth_call" if call["params"][0]["to"].is_null() => json!("0xc0de"),
+            "eth_call" if call["params"][0]["to"].is_null() => json!(probed),
             _ => {
                 let data: Bytes = call["params"][0]["data"].as_str().unwrap().parse().unwrap();
                 json!(Bytes::from(match *data.first_chunk().unwrap() {
@@ -167,7 +168,6 @@ impl Ledger {
                         let code_hash = if call["params"][1] == "latest" { zero } else { self.app_code_hash };
                         (Address::ZERO, code_hash).abi_encode()
                     }
-                    Executor::deployedAtCall::SELECTOR => U256::ZERO.abi_encode(),
                     KeyGeneration::publicKeysCall::SELECTOR => keys.abi_encode(),
                     Decryption::mayReadCall::SELECTOR =>
                         vec![Executor::Access { isAllowed: !self.denies, ..Default::default() }].abi_encode(),

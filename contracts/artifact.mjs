@@ -1,0 +1,31 @@
+// Turns what forge compiled into one contract's files in artifacts/. See artifacts.sh.
+
+import { readdirSync, readFileSync, writeFileSync } from 'node:fs'
+
+/** Those whose code clients compare with the ledger's. */
+const PLATFORM = ['Committees', 'KeyGeneration', 'Checkpoints', 'Executor', 'Decryption', 'AppRegistry']
+
+const [out, source, name, folder] = process.argv.slice(2)
+const read = (path) => JSON.parse(readFileSync(`${out}/${path}`))
+const { abi, bytecode, deployedBytecode } = read(`${source}/${name}.json`)
+
+// Binding generators stumble over a value type that several contracts share.
+const lines = abi.map((item) => JSON.stringify(item).replaceAll(':"eint', ':"bytes32'))
+writeFileSync(`${folder}/${name}.abi.json`, `[\n${lines.join(',\n')}\n]\n`)
+writeFileSync(`${folder}/${name}.bin`, bytecode.object.slice(2))
+
+if (PLATFORM.includes(name)) {
+  const variables = readdirSync(out, { recursive: true })
+    .filter((path) => /\.sol\/\w+\.json$/.test(path))
+    .flatMap((path) => read(path).ast.nodes)
+    .flatMap((contract) => contract.nodes ?? [])
+  const digits = [...deployedBytecode.object.slice(2)]
+  for (const [id, places] of Object.entries(deployedBytecode.immutableReferences ?? {})) {
+    const variable = variables.find((node) => node.id === Number(id) && node.mutability === 'immutable')
+    for (const { start, length } of places) {
+      digits.fill('', 2 * start, 2 * (start + length))
+      digits[2 * start] = `{${variable.name}}`
+    }
+  }
+  writeFileSync(`${folder}/${name}.runtime`, digits.join(''))
+}
