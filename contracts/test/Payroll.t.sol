@@ -162,6 +162,36 @@ contract PayrollTest is Firm {
         _send(2, _only(ANN), 0);
     }
 
+    function test_runsAreListedFromTheLastThatBeganWhateverTheirNumbers() public {
+        uint32[3] memory begun = [20270131, 0, 20270228];
+        for (uint256 i; i < begun.length; ++i) {
+            _pay(begun[i], ANN, 0);
+        }
+        _pay(0, BOB, 0);
+        (uint32[] memory numbers, PayRuns.Run[] memory records) = payroll.recentRuns(9);
+        vm.assertEq(numbers.length, 3);
+        for (uint256 i; i < begun.length; ++i) {
+            vm.assertEq(numbers[i], begun[2 - i]);
+            vm.assertEq(records[i].workersPaid, i == 1 ? 2 : 1);
+        }
+        (numbers,) = payroll.recentRuns(1);
+        vm.assertEq(numbers.length, 1);
+    }
+
+    function test_everyoneWhoWasEverHiredIsListedOnce() public {
+        _advance(1, LIMIT - 1);
+        payroll.dismiss(ANN);
+        payroll.dismiss(BOB);
+        _hire(BOB, SALARY, "");
+        Staff.Member[] memory members = payroll.members(0, 9);
+        vm.assertEq(members.length, 2);
+        vm.assertFalse(members[0].salary.isInitialized() || members[1].owed.isInitialized());
+        vm.assertEq(_open(members[0].owed, address(this)), 10_000);
+        vm.assertEq(_open(members[1].salary, address(this)), int256(SALARY));
+        vm.assertEq(payroll.members(1, 1)[0].account, BOB);
+        vm.assertEq(payroll.members(2, 1).length, 0);
+    }
+
     function test_ratesCannotTakeMoreThanTheWholePay() public {
         vm.expectPartialRevert(PayRuns.RatesAboveWholePay.selector);
         payroll.setRates(PayRuns.Rates(10_000, 0, 0, 1));

@@ -363,6 +363,7 @@ test("people's own reads leave no record, and the worker's page says so", async 
 
   const worker = await signIn(await browser.newPage(), '/#/worker', person)
   const record = card(worker, 'Who has asked to read my data')
+  await press(record, 'Look up')
   await see(record, 'No request is on record')
   await see(record, /Your own reads are not recorded.*employer.*salary/)
 })
@@ -406,6 +407,7 @@ test('a worker sees that a tax authority has read a copy of the taxes', async ()
   await authority.decrypt({ handles: grant?.args.figures ?? [] })
 
   const worker = await signIn(await browser.newPage(), '/#/worker', person)
+  await press(worker, 'Look up')
   const readers = card(worker, 'Who has asked to read my data').getByRole('listitem')
   await see(readers.filter({ hasText: net.sample.auditor.name }), `taxes of ${year}`)
 })

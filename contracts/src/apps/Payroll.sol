@@ -34,6 +34,7 @@ contract Payroll is PayRuns {
     /// @dev The employer never chooses the handles to revoke. It could otherwise revoke a worker's
     /// payslip, or the rights that this contract needs to go on paying.
     mapping(address reader => eint[]) private _disclosed;
+    mapping(address subject => uint64[]) private _disclosureBlocks;
 
     /// @param figures The six totals, then the treasury.
     event AuditorGranted(
@@ -75,6 +76,7 @@ contract Payroll is PayRuns {
             figures[i] = _disclose(sums[i], carries[i], auditor);
         }
         runDisclosedAt[auditor][run] = block.number;
+        _noteDisclosure(address(this));
         emit AuditorGranted(auditor, run, workersPaid, figures);
     }
 
@@ -107,6 +109,7 @@ contract Payroll is PayRuns {
                 figures[j] = _disclose(sums[j], carries[4 * i + j], authority);
             }
             taxesDisclosedAt[authority][workers[i]][year_] = block.number;
+            _noteDisclosure(workers[i]);
             emit TaxAuthorityGranted(authority, workers[i], year_, figures);
         }
     }
@@ -119,12 +122,24 @@ contract Payroll is PayRuns {
             handles[handles.length - 1].revoke(reader);
             handles.pop();
         }
+        _noteDisclosure(address(this));
         emit AccessRevoked(reader, handles.length);
     }
 
     /// @notice How many grants to `reader` are left to revoke.
     function disclosedTo(address reader) external view returns (uint256) {
         return _disclosed[reader].length;
+    }
+
+    /// @notice Where a client finds events without searching the ledger. For a worker, the blocks
+    /// of its `TaxAuthorityGranted`. For this contract, those of `AuditorGranted` and `AccessRevoked`.
+    /// A block is listed once for each event.
+    function disclosureBlocks(address subject) external view returns (uint64[] memory) {
+        return _disclosureBlocks[subject];
+    }
+
+    function _noteDisclosure(address subject) private {
+        _disclosureBlocks[subject].push(uint64(block.number));
     }
 
     /// @dev A pay batch or a reorganization may have changed the sum since the employer opened it.

@@ -29,10 +29,7 @@ pub struct Firm {
 impl Firm {
     /// Checks that `address` is a genuine payroll of this network, with one call that never reaches it.
     pub async fn open(client: &Client, watcher: &Watcher, address: Address) -> Result<Self, Error> {
-        let app = match client.verify_app(address, &contract::CODE).await {
-            Err(ClientError::UnverifiedApp(_)) => return Err(Error::NoPayroll(address)),
-            app => app?,
-        };
+        let app = verify_payroll(client, address).await?;
         Ok(Self { client: client.clone(), watcher: watcher.clone(), app, timeout: DEFAULT_TIMEOUT })
     }
 
@@ -165,5 +162,12 @@ impl Firm {
     ) -> Result<[i128; N], Error> {
         let opened = self.client.decrypt(reader, &handles).grants([]).timeout(self.timeout).await?.values;
         Ok(std::array::from_fn(|index| opened[index].value))
+    }
+}
+
+pub(crate) async fn verify_payroll(client: &Client, address: Address) -> Result<App, Error> {
+    match client.verify_app(address, &contract::CODE).await {
+        Err(ClientError::UnverifiedApp(_)) => Err(Error::NoPayroll(address)),
+        app => Ok(app?),
     }
 }

@@ -87,7 +87,7 @@ impl Firm {
         let call = Payroll::doneAtCall { account: self.employer(), idempotencyKey: key };
         let block = self.rpc().call(self.address(), &call, Tag::Finalized).await?;
         let kinds = [Payroll::Funded::SIGNATURE_HASH, Payroll::TreasuryRestarted::SIGNATURE_HASH];
-        for found in self.locate([block, block], json!([kinds])).await? {
+        for found in self.locate_in(block, json!([kinds])).await? {
             let read = || self.rpc().request("eth_getTransactionByHash", json!([found.transaction_hash]));
             let sent: Transaction = until_found(read).await?;
             if sent.input.windows(key.len()).any(|word| word == key.as_slice()) {
@@ -95,6 +95,13 @@ impl Firm {
             }
         }
         Err(RpcError::Missing.into())
+    }
+
+    /// This firm's logs with these topics in one final block, all of them.
+    pub(crate) async fn locate_in(&self, block: u64, topics: Value) -> Result<Vec<Located>, Error> {
+        let hash = self.rpc().final_header(block).await?.hash;
+        let filter = json!([{ "address": self.address(), "blockHash": hash, "topics": topics }]);
+        Ok(until_found(|| self.rpc().request("eth_getLogs", filter.clone())).await?)
     }
 
     /// This firm's logs with these topics, between two final blocks. A stale backend cannot add one, but may leave

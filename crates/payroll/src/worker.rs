@@ -1,23 +1,19 @@
-//! Opening payslips and taking advances.
+//! Taking advances.
 
 use std::sync::Arc;
 
 use alloy_primitives::{Address, B256};
 use serde::Serialize;
-use veilpay_chain::{SendError, Sender, Tag};
-use veilpay_client::Error as ClientError;
+use veilpay_chain::{SendError, Sender};
 use veilpay_protocol::{Handle, Identity};
 
 use crate::{
-    Cents, Error, Firm, Micros, Payslip, Split, When,
+    Cents, Error, Firm, Micros, Payslip, Payslips, When,
     contract::{self, AMOUNT_LIMBS, Payroll},
     idempotency::Intent,
     outcome::{unless_done, within},
     rejection::refuse_any,
 };
-
-/// Where the net pay is among a payslip's handles.
-const NET: usize = 5;
 
 #[derive(Clone)]
 pub struct Worker {
@@ -51,54 +47,9 @@ impl Worker {
         self.identity.address()
     }
 
-    /// Opens the payslip of a run, by default the latest. It needs no gas.
-    ///
-    /// The payment need not be final yet: the answer comes only once it is, and this saves a round of waiting.
+    /// Opens the payslip of a run, by default the latest. [`Payslips`] does that without following the ledger.
     pub async fn payslip(&self, run: Option<u32>) -> Result<Payslip, Error> {
-        self.payslip_net_first(run, |_, _| {}).await
-    }
-
-    /// Like [`payslip`](Self::payslip), and gives `on_net` the run and its net pay as soon as that is verified.
-    /// On a busy payday the net pay is computed and served ahead of the other amounts.
-    pub async fn payslip_net_first(
-        &self,
-        run: Option<u32>,
-        on_net: impl Fn(u32, Micros),
-    ) -> Result<Payslip, Error> {
-        match self.open_payslip(run, &on_net).await {
-            // A worker is denied its own payslip only if a reorganization took the payment away meanwhile.
-            Err(Error::Client(ClientError::Denied)) => self.open_payslip(run, &on_net).await,
-            outcome => outcome,
-        }
-    }
-
-    async fn open_payslip(&self, run: Option<u32>, on_net: impl Fn(u32, Micros)) -> Result<Payslip, Error> {
-        let paid = self.find_payment(run).await?;
-        let granted = paid.payslip.handles();
-        let open = async |handles: &[Handle]| {
-            let request = self.firm.client.decrypt(&self.identity, handles).grants([granted.to_vec()]);
-            let opened = request.timeout(self.firm.timeout).await?.values;
-            Ok::<Vec<_>, Error>(opened.into_iter().map(|opened| opened.value).collect())
-        };
-        let net = async {
-            let net = open(&[granted[NET]]).await?[0];
-            on_net(paid.run, Micros(net));
-            Ok(net)
-        };
-        let others = [&granted[..NET], &granted[NET + 1..]].concat();
-        // The net pay is still shown if the other amounts fail first.
-        let (net, values): (Result<_, Error>, _) = tokio::join!(biased; net, open(&others));
-        let (net, mut values) = (net?, values?);
-        values.insert(NET, net);
-        let split = |start: usize| Split::new(std::array::from_fn(|index| values[start + index]));
-        let (balance, bonus_cents) = (values[6], values[13]);
-        Ok(Payslip {
-            run: paid.run,
-            amounts: split(0),
-            year_to_date: split(7),
-            bonus_to_date: Micros::from_cents(bonus_cents),
-            balance: Micros(balance),
-        })
+        Payslips::of(&self.firm, self.identity.clone()).open(run, |_, _| {}).await
     }
 
     /// What can still be drawn. It is negative if the limit was lowered below what is drawn already.
@@ -200,22 +151,5 @@ impl Worker {
         self.firm.client.verify_holding(&self.firm.app, Handle(credit.headroom)).await?;
         let [cents] = self.firm.decrypt(&self.identity, [Handle(credit.headroom)]).await?;
         Ok((credit, cents))
-    }
-
-    /// Follows the worker's payslips back from the latest. Each names the block of the one before.
-    async fn find_payment(&self, run: Option<u32>) -> Result<Payroll::Paid, Error> {
-        let (rpc, call) = (self.firm.rpc(), Payroll::workerOfCall { account: self.address() });
-        let head = rpc.header(Tag::Latest).await?;
-        let mut block = rpc.call(self.firm.address(), &call, head.tag()).await?.paidAt;
-        while block != 0 {
-            let header = rpc.ancestor(&head, block).await?;
-            let payments = self.firm.events::<Payroll::Paid>(&header, self.address().into_word()).await?;
-            let earlier = payments.first().map(|paid| paid.previousPaidAt).filter(|&earlier| earlier < block);
-            if let Some(paid) = payments.into_iter().rfind(|paid| run.is_none_or(|run| run == paid.run)) {
-                return Ok(paid);
-            }
-            block = earlier.unwrap_or(0);
-        }
-        Err(Error::NoPayslip(self.address()))
     }
 }

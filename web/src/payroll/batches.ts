@@ -3,14 +3,14 @@
  * interrupted, in any browser or on the command line, goes on by simply being started again.
  */
 
-import { type NewestTag, readNewest } from '@veilpay/sdk'
+import { getNewestBlock, type NewestTag, readNewest } from '@veilpay/sdk'
 import type { Address, Hash } from 'viem'
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
 import { checkAmounts, encryptCents, included, nextPoll, payrollOf } from './contract.ts'
 import type { Row } from './csv.ts'
 import type { PayFile } from './fingerprint.ts'
-import { followLogs } from './logs.ts'
+import { BLOCKS_PER_QUERY } from './logs.ts'
 import { refuseAny, rejectionsOf } from './rejections.ts'
 
 /** Hiring or paying a worker takes up to 600,000 gas, and many chains cap a transaction at 16.7 million. */
@@ -128,7 +128,7 @@ export async function completeRun(
   signal: AbortSignal,
 ) {
   const accepted = await complete(session, paying(session, run, file), rows, report, signal)
-  const { ledger, firm } = session
+  const { ledger } = session
   const record = await readNewest(ledger, 'finalized', (at) =>
     payrollOf(session).read.runOf([run], at),
   )
@@ -136,24 +136,34 @@ export async function completeRun(
     throw new Error(`Run ${run} was paid from another file, and not from this one.`)
 
   // Whoever sent the other batches may not have stayed to see what became of their bonuses.
-  const query = { address: firm, abi: payrollAbi, eventName: 'BatchPaid', args: { run } } as const
-  const readBatches = followLogs(
-    session,
-    record.startedAt,
-    (range) => ledger.getContractEvents({ ...query, ...range }),
-    (logs) => logs,
-  )
-  let batches = await readBatches()
-  // A stale backend may leave the last ones out.
-  while ((batches.at(-1)?.args.workersPaid ?? 0) < record.workersPaid) {
-    signal.throwIfAborted()
-    await nextPoll()
-    batches = await readBatches()
-  }
+  const batches = await batchesOf(session, run, record, signal)
   const rejections: string[] = []
   for (const { transactionHash: hash } of batches) {
     if (accepted.has(hash)) continue
     rejections.push(...(await rejectionsOf(session, await ledger.getTransactionReceipt({ hash }))))
   }
   refuseAny(rejections, `All else in run ${run} is paid and final.`)
+}
+
+/** The batches of a run that is final. The search ends at its last, however long ago that was. */
+async function batchesOf(
+  { ledger, firm }: Session,
+  run: number,
+  { startedAt, workersPaid }: { startedAt: number; workersPaid: number },
+  signal: AbortSignal,
+) {
+  const query = { address: firm, abi: payrollAbi, eventName: 'BatchPaid', args: { run } } as const
+  for (;;) {
+    const { number: last } = await getNewestBlock(ledger, 'finalized')
+    const batches = []
+    for (let fromBlock = BigInt(startedAt); fromBlock <= last; fromBlock += BLOCKS_PER_QUERY) {
+      const end = fromBlock + BLOCKS_PER_QUERY - 1n
+      const range = { fromBlock, toBlock: end < last ? end : ('finalized' as const) }
+      batches.push(...(await ledger.getContractEvents({ ...query, ...range })))
+      if ((batches.at(-1)?.args.workersPaid ?? 0) >= workersPaid) return batches
+    }
+    // A stale backend has left the last ones out.
+    signal.throwIfAborted()
+    await nextPoll()
+  }
 }

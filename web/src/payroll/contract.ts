@@ -40,6 +40,10 @@ export const isSet = (handle: Handle) => handle !== zeroHash
 export const payrollOf = ({ firm, ledger, wallet }: Session) =>
   getContract({ address: firm, abi: payrollAbi, client: { public: ledger, wallet } })
 
+/** Joins the two lists of `recentRuns`, the highest number first. */
+export const numberRuns = <Run>(numbers: readonly number[], records: readonly Run[]) =>
+  records.map((record, i) => ({ run: numbers[i] ?? 0, ...record })).sort((a, b) => b.run - a.run)
+
 export const encryptCents = ({ wallet, firm }: Session, value: bigint) =>
   wallet.encryptInput({ app: firm, value, limbs: AMOUNT_LIMBS })
 

@@ -1,11 +1,11 @@
 /** What the ledger says in public about a firm: who works there, its runs, debts and auditors. */
 
-import type { Handle } from '@veilpay/sdk'
-import { type Address, getAbiItem } from 'viem'
+import { type BlockId, getNewestBlock, type Handle, readNewest, untilFound } from '@veilpay/sdk'
+import { type Address, BaseError, ContractFunctionZeroDataError, getAbiItem } from 'viem'
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
-import { type Amounts, payrollOf } from './contract.ts'
-import { followLogs } from './logs.ts'
+import { type Amounts, isSet, numberRuns, payrollOf } from './contract.ts'
+import { followLogs, logsIn } from './logs.ts'
 
 export type Run = { run: number; workersPaid: number; totals: Amounts; treasury: Handle }
 
@@ -21,6 +21,14 @@ export type Firm = {
   treasury: Handle
 }
 
+const MEMBERS_PER_CALL = 1000n
+/** Ten years of weekly pay, in one call. `veilpay payroll totals` opens any run. */
+const RUNS_LISTED = 520n
+
+const auditEvents = [
+  getAbiItem({ abi: payrollAbi, name: 'AuditorGranted' }),
+  getAbiItem({ abi: payrollAbi, name: 'AccessRevoked' }),
+] as const
 const events = [
   getAbiItem({ abi: payrollAbi, name: 'Hired' }),
   getAbiItem({ abi: payrollAbi, name: 'SalaryChanged' }),
@@ -28,35 +36,82 @@ const events = [
   getAbiItem({ abi: payrollAbi, name: 'BatchPaid' }),
   getAbiItem({ abi: payrollAbi, name: 'DebtCharged' }),
   getAbiItem({ abi: payrollAbi, name: 'DebtClosed' }),
-  getAbiItem({ abi: payrollAbi, name: 'AuditorGranted' }),
-  getAbiItem({ abi: payrollAbi, name: 'AccessRevoked' }),
+  ...auditEvents,
 ] as const
 
-export function followFirm(session: Session): () => Promise<Firm> {
+/** The firm at a final block, from the contract's state, so that no history is searched. */
+async function readSnapshot(session: Session, block: BlockId) {
+  const { read } = payrollOf(session)
+  const at = { blockHash: block.hash }
+  // A ledger keeps a block's state only briefly, and a large firm takes many calls. A page from a
+  // later block does as well, since applying an event that it already shows changes nothing.
+  const readPage = (first: bigint) =>
+    readNewest(session.ledger, 'finalized', (at) => read.members([first, MEMBERS_PER_CALL], at))
+  const readMembers = async () => {
+    const members = []
+    for (let first = 0n; BigInt(members.length) === first; first += MEMBERS_PER_CALL)
+      members.push(...(await readPage(first)))
+    return members
+  }
+  const readAudits = async () =>
+    logsIn(
+      session,
+      block,
+      await untilFound(() => read.disclosureBlocks([session.firm], at)),
+      (at) =>
+        session.ledger.getLogs({ address: session.firm, events: auditEvents, strict: true, ...at }),
+    )
+  try {
+    const [members, [numbers, records], audits] = await Promise.all([
+      readMembers(),
+      untilFound(() => read.recentRuns([RUNS_LISTED], at)),
+      readAudits(),
+    ])
+    return { members, runs: numberRuns(numbers, records), audits }
+  } catch (error) {
+    // The firm's creation is not final yet.
+    if (error instanceof BaseError && error.walk((e) => e instanceof ContractFunctionZeroDataError))
+      return { members: [], runs: [], audits: [] }
+    throw error
+  }
+}
+
+async function startFollowing(session: Session) {
+  const finalized = await getNewestBlock(session.ledger, 'finalized')
   const readLogs = followLogs(
     session,
-    session.network.deployedAt,
+    finalized.number + 1n,
     (range) => session.ledger.getLogs({ address: session.firm, events, strict: true, ...range }),
     (logs) => logs,
   )
+  return { ...(await readSnapshot(session, finalized)), readLogs }
+}
+
+/** Each call applies, to a snapshot that the first one takes, the events that have followed it. */
+export function followFirm(session: Session): () => Promise<Firm> {
+  let start: Awaited<ReturnType<typeof startFollowing>> | undefined
   return async () => {
-    const { read } = payrollOf(session)
-    const [employer, treasury, logs] = await Promise.all([
-      read.employer(),
-      read.treasury(),
+    start ??= await startFollowing(session)
+    const { members, audits, readLogs } = start
+    const [treasury, logs] = await Promise.all([
+      readNewest(session.ledger, 'latest', (at) => payrollOf(session).read.treasury(at)),
       readLogs(),
     ])
     const salaries: Firm['salaries'] = new Map()
     const auditors: Firm['auditors'] = new Map()
     const debts: Firm['debts'] = new Map()
-    const runs = new Map<number, Run>()
-    for (const { eventName, args } of logs) {
+    const runs = new Map<number, Run>(start.runs.map((run) => [run.run, run]))
+    for (const { account, salary, owed } of members) {
+      if (isSet(salary)) salaries.set(account, salary)
+      if (isSet(owed)) debts.set(account, owed)
+    }
+    for (const { eventName, args } of [...audits, ...logs]) {
       if (eventName === 'Hired' || eventName === 'SalaryChanged')
         salaries.set(args.worker, args.salary)
       if (eventName === 'Dismissed') salaries.delete(args.worker)
       if (eventName === 'BatchPaid') runs.set(args.run, args)
       if (eventName === 'DebtCharged') debts.set(args.worker, args.owed)
-      if (eventName === 'DebtClosed' || eventName === 'Hired') debts.delete(args.worker)
+      if (eventName === 'DebtClosed') debts.delete(args.worker)
       if (eventName === 'AuditorGranted') {
         const [gross, federal, state, social, retirement, net, treasury] = args.figures
         const totals = { gross, federal, state, social, retirement, net }
@@ -66,7 +121,7 @@ export function followFirm(session: Session): () => Promise<Firm> {
       if (eventName === 'AccessRevoked' && args.remaining === 0n) auditors.delete(args.reader)
     }
     return {
-      employer,
+      employer: session.payroll.creator,
       salaries,
       auditors,
       debts,

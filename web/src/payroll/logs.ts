@@ -1,7 +1,14 @@
-import { getNewestBlock, MAX_FORK_BLOCKS } from '@veilpay/sdk'
+import {
+  type BlockId,
+  getAncestorHash,
+  getNewestBlock,
+  MAX_FORK_BLOCKS,
+  untilFound,
+} from '@veilpay/sdk'
+import type { Hash } from 'viem'
 import type { Site } from '../site.ts'
 
-const BLOCKS_PER_QUERY = 2000n
+export const BLOCKS_PER_QUERY = 2000n
 
 type Range = { fromBlock: bigint; toBlock: bigint | 'finalized' | 'latest' }
 
@@ -46,4 +53,18 @@ export function followLogs<Log extends { blockNumber: bigint }, Entry>(
     if (next > head) return entries
     return entries.concat(await sift(await query({ fromBlock: next, toBlock: 'latest' })))
   }
+}
+
+/** What `query` finds in each of these blocks, whose heights were read from the state at `tip`. */
+export async function logsIn<Log>(
+  { ledger }: Pick<Site, 'ledger'>,
+  tip: BlockId,
+  heights: readonly bigint[],
+  query: (at: { blockHash: Hash }) => Promise<Log[]>,
+): Promise<Log[]> {
+  const read = async (height: bigint) => {
+    const blockHash = await getAncestorHash(ledger, tip, height)
+    return untilFound(() => query({ blockHash }))
+  }
+  return (await Promise.all([...new Set(heights)].map(read))).flat()
 }

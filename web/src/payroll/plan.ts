@@ -4,12 +4,12 @@ import { readNewest } from '@veilpay/sdk'
 import { plural } from '../format.ts'
 import type { Session } from '../session.ts'
 import { hiring, remaining } from './batches.ts'
-import { payrollOf } from './contract.ts'
+import { numberRuns, payrollOf } from './contract.ts'
 import { PAY_LAYOUT, type Problem, parseCsv, type Row } from './csv.ts'
 import { type FingerprintKey, fingerprintKey, keyRequest, type PayFile } from './fingerprint.ts'
 import { rejectedSalaries } from './terms.ts'
 
-/** How many run numbers, down from the latest, are searched for a file. Two years of weekly pay. */
+/** How many of the latest runs are searched for a file. Two years of weekly pay. */
 const RUNS_SEARCHED = 104
 
 export type Choice = {
@@ -37,12 +37,10 @@ async function keyOf(session: Session): Promise<FingerprintKey> {
 /** Newest first. */
 export async function recentRuns(session: Session, count: number) {
   const { read } = payrollOf(session)
-  const runs = await readNewest(session.ledger, 'latest', async (at) => {
-    const latest = await read.latestRun(at)
-    const numbers = Array.from({ length: Math.min(count, latest + 1) }, (_, i) => latest - i)
-    return Promise.all(numbers.map(async (run) => ({ run, ...(await read.runOf([run], at)) })))
-  })
-  return runs.filter(({ workersPaid }) => workersPaid > 0)
+  const [numbers, records] = await readNewest(session.ledger, 'latest', (at) =>
+    read.recentRuns([BigInt(count)], at),
+  )
+  return numberRuns(numbers, records)
 }
 
 type RunRecord = Awaited<ReturnType<typeof recentRuns>>[number]
@@ -150,7 +148,7 @@ const unpaidIn = (session: Session, { run }: RunRecord, rows: Row[]) =>
   )
 
 async function describeRun({ ledger }: Session, { run, startedAt }: RunRecord) {
-  const { timestamp } = await ledger.getBlock({ blockNumber: startedAt })
+  const { timestamp } = await ledger.getBlock({ blockNumber: BigInt(startedAt) })
   const began = new Date(Number(timestamp) * 1000).toLocaleString(undefined, {
     dateStyle: 'medium',
     timeStyle: 'short',

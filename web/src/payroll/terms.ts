@@ -1,21 +1,23 @@
 /** Holding a file of workers against the terms that the firm already has for them. */
 
-import { readNewest, type WaitOptions } from '@veilpay/sdk'
+import { getNewestBlock, readNewest, untilFound, type WaitOptions } from '@veilpay/sdk'
 import { getAbiItem, type Hash } from 'viem'
 import { formatCents, formatMicros } from '../format.ts'
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
 import { isSet, payrollOf } from './contract.ts'
 import type { Problem, Row } from './csv.ts'
-import { followLogs } from './logs.ts'
+import { logsIn } from './logs.ts'
+
+function recordsAt(session: Session, rows: Row[], at: { blockHash: Hash }) {
+  const { read } = payrollOf(session)
+  return untilFound(() =>
+    Promise.all(rows.map(async (row) => ({ row, ...(await read.workerOf([row.worker], at)) }))),
+  )
+}
 
 const recordsOf = (session: Session, rows: Row[]) =>
-  readNewest(session.ledger, 'latest', (at) => {
-    const { read } = payrollOf(session)
-    return Promise.all(
-      rows.map(async (row) => ({ row, ...(await read.workerOf([row.worker], at)) })),
-    )
-  })
+  readNewest(session.ledger, 'latest', (at) => recordsAt(session, rows, at))
 
 export type Roster = { newcomers: Row[]; employed: Row[]; dismissed: Row[]; problems: Problem[] }
 
@@ -71,26 +73,24 @@ const SALARY_EVENTS = [
 
 /**
  * Whoever set a salary may not have stayed to see it rejected, and a pay of $0 uses up the worker's
- * place in a run. So each salary that was set since its worker's last pay is looked up.
+ * place in a run. So each salary that was set since its worker's last pay is looked up, in the block
+ * that set it.
  */
 export async function rejectedSalaries(session: Session, rows: Row[]): Promise<Problem[]> {
-  const { firm, ledger, network, wallet } = session
-  const records = await recordsOf(session, rows)
-  if (records.length === 0) return []
-  const since = records.map(({ paidAt }) => paidAt).reduce((a, b) => (a < b ? a : b))
-  const logs = await followLogs(
+  const { firm, ledger, wallet } = session
+  const head = await getNewestBlock(ledger, 'latest')
+  const records = await recordsAt(session, rows, { blockHash: head.hash })
+  const unpaid = records.filter(({ paidAt, salarySetAt }) => paidAt <= salarySetAt)
+  const salaries = new Set(unpaid.map(({ salary }) => salary))
+  const logs = await logsIn(
     session,
-    since || network.deployedAt,
-    (range) => ledger.getLogs({ address: firm, events: SALARY_EVENTS, strict: true, ...range }),
-    (logs) => logs,
-  )()
-  const settings = new Map(logs.map((log) => [log.args.salary, log]))
-  const unchecked = new Set<Hash>()
-  for (const { salary, paidAt } of records) {
-    const setting = settings.get(salary)
-    if (!setting && paidAt === 0n) throw new Error('The ledger is behind. Choose the file again.')
-    if (setting && setting.blockNumber >= paidAt) unchecked.add(setting.transactionHash)
-  }
+    head,
+    unpaid.map(({ salarySetAt }) => salarySetAt),
+    (at) => ledger.getLogs({ address: firm, events: SALARY_EVENTS, strict: true, ...at }),
+  )
+  const unchecked = new Set(
+    logs.filter(({ args }) => salaries.has(args.salary)).map((log) => log.transactionHash),
+  )
   const rejected = new Set<Hash>()
   for (const hash of unchecked) {
     const verdicts = await wallet.judgeInputs(await ledger.getTransactionReceipt({ hash }))

@@ -1,7 +1,8 @@
 import { useState } from 'preact/hooks'
 import { lookUpLink } from '../network/HandleCard.tsx'
+import { grantOf, type Payslip } from '../payroll/payslips.ts'
 import { linesOf } from '../payroll/statement.ts'
-import { grantOf, type Payslip, type WorkerRecord } from '../payroll/worker.ts'
+import type { WorkerRecord } from '../payroll/worker.ts'
 import type { Session } from '../session.ts'
 import { Amount } from '../ui/Amount.tsx'
 import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
@@ -9,12 +10,12 @@ import { Card, Failure } from '../ui/parts.tsx'
 import { Statement } from '../ui/Statement.tsx'
 import { useOpener, type Vault } from '../ui/vault.ts'
 
-type Props = { session: Session; worker: WorkerRecord; vault: Vault }
+type Props = { session: Session; worker: WorkerRecord; vault: Vault; onEarlier: () => void }
 
 const dateOf = ({ paidAt }: Payslip) =>
   paidAt.toLocaleDateString(undefined, { dateStyle: 'medium' })
 
-export function PayslipCard({ session, worker: { payslips }, vault }: Props) {
+export function PayslipCard({ session, worker: { payslips }, vault, onEarlier }: Props) {
   const [chosenRun, setChosenRun] = useState<number>()
   const opener = useOpener(session, vault)
   const payslip = payslips.find(({ run }) => run === chosenRun) ?? payslips[0]
@@ -81,6 +82,11 @@ export function PayslipCard({ session, worker: { payslips }, vault }: Props) {
           {payslip.amounts.net.slice(0, 12)}…
         </a>
       </p>
+      {Boolean(payslips.at(-1)?.previousPaidAt) && (
+        <button type="button" class="quiet" onClick={onEarlier}>
+          List earlier payslips
+        </button>
+      )}
     </Card>
   )
 }

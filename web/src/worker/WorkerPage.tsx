@@ -1,4 +1,4 @@
-import { useMemo } from 'preact/hooks'
+import { useMemo, useState } from 'preact/hooks'
 import { isSet } from '../payroll/contract.ts'
 import { followWorker } from '../payroll/worker.ts'
 import { SignIn } from '../SignIn.tsx'
@@ -11,6 +11,10 @@ import { CreditCard } from './CreditCard.tsx'
 import { PayslipCard } from './PayslipCard.tsx'
 import { ReadersCard } from './ReadersCard.tsx'
 
+const PAYSLIPS_PER_STEP = 12
+/** Two years of weekly pay. The list of readers covers these. */
+const PAYSLIPS_SIFTED = 104
+
 export function WorkerPage({ site }: { site: Site }) {
   return (
     <SignIn site={site} title="Your pay" accounts={site.sample?.workers ?? []}>
@@ -21,7 +25,8 @@ export function WorkerPage({ site }: { site: Site }) {
 
 function Pay({ session }: { session: Session }) {
   const read = useMemo(() => followWorker(session), [session])
-  const { data: worker, error, refresh } = usePoll(read, 2 * POLL_MS, [read])
+  const [wanted, setWanted] = useState(1)
+  const { data: worker, error, refresh } = usePoll(() => read(wanted), 2 * POLL_MS, [read, wanted])
   const vault = useVault()
 
   if (!worker) return error ? <Failure error={error} /> : <p class="muted">Reading the ledger…</p>
@@ -36,10 +41,19 @@ function Pay({ session }: { session: Session }) {
     <>
       <Failure error={error} />
       <div class="columns">
-        <PayslipCard session={session} worker={worker} vault={vault} />
+        <PayslipCard
+          session={session}
+          worker={worker}
+          vault={vault}
+          onEarlier={() => setWanted(worker.payslips.length + PAYSLIPS_PER_STEP)}
+        />
         <div class="stack">
           <CreditCard session={session} worker={worker} vault={vault} onChange={refresh} />
-          <ReadersCard session={session} worker={worker} />
+          <ReadersCard
+            session={session}
+            worker={worker}
+            onOpen={() => setWanted(Math.max(wanted, PAYSLIPS_SIFTED))}
+          />
         </div>
       </div>
     </>

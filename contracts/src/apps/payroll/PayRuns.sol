@@ -34,13 +34,15 @@ abstract contract PayRuns is Advances {
         uint32 size;
     }
 
-    /// @dev The first four fields share one slot.
+    /// @dev The first five fields share one slot.
     struct Run {
         uint32 workersPaid;
         /// @dev The workers in the run's file. It is finished when that many are paid.
         uint32 size;
         /// @dev The block of the run's first batch.
-        uint64 startedAt;
+        uint32 startedAt;
+        /// @dev The run that began before this one.
+        uint32 previous;
         bytes16 fingerprint;
         Amounts totals;
         /// @dev As it stood after the run's latest batch. The employer is granted the totals and
@@ -61,6 +63,9 @@ abstract contract PayRuns is Advances {
     uint16 public year;
     /// @notice The highest run that anyone was paid in.
     uint32 public latestRun;
+    /// @dev The end and length of the list of runs. They share a slot with the above.
+    uint32 private _lastBegun;
+    uint32 private _runCount;
     /// @notice Deposits, less gross pay and what dismissed workers were advanced. It may be
     /// negative: the contract cannot see its sign.
     eint public treasury;
@@ -193,7 +198,8 @@ abstract contract PayRuns is Advances {
 
         if (record.workersPaid == 0) {
             (record.fingerprint, record.size) = (file.fingerprint, file.size);
-            record.startedAt = uint64(block.number);
+            (record.startedAt, record.previous) = (uint32(block.number), _lastBegun);
+            (_lastBegun, _runCount) = (run, _runCount + 1);
         }
         record.workersPaid = workersPaid;
         _closeBatch(run, books);
@@ -201,6 +207,20 @@ abstract contract PayRuns is Advances {
 
     function runOf(uint32 run) external view returns (Run memory) {
         return _runs[run];
+    }
+
+    /// @notice At most `count` runs, from the one that began last.
+    function recentRuns(uint256 count)
+        external
+        view
+        returns (uint32[] memory numbers, Run[] memory records)
+    {
+        if (count > _runCount) count = _runCount;
+        (numbers, records) = (new uint32[](count), new Run[](count));
+        for (uint256 i; i < count; ++i) {
+            numbers[i] = i == 0 ? _lastBegun : records[i - 1].previous;
+            records[i] = _runs[numbers[i]];
+        }
     }
 
     /// @notice A worker's gross pay and federal, state and social tax in a year, past or present.

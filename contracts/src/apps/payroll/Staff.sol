@@ -51,6 +51,8 @@ abstract contract Staff {
         /// employer can read it.
         eint drawnUnder;
         Repayment repayment;
+        /// @dev The block in which the salary was set, where a client can see if it was rejected.
+        uint64 salarySetAt;
     }
 
     /// @notice How a debt is being repaid. Shares are in basis points of all that was drawn.
@@ -127,7 +129,7 @@ abstract contract Staff {
             require(worker.advances == 0, StillOwes(account));
             if (!worker.salary.isInitialized()) _members.push(account);
             worker.employed = true;
-            worker.salary = _takeTerm(hires[i].salary, account);
+            _setSalary(worker, account, hires[i].salary);
             if (hires[i].limit.length != 0 || worker.limit.isInitialized()) {
                 _setLimit(worker, account, hires[i].limit);
             }
@@ -143,7 +145,7 @@ abstract contract Staff {
             worker.repayment.sharePerPay = 0;
             ++worker.creditVersion;
         }
-        worker.salary = _takeTerm(salary, account);
+        _setSalary(worker, account, salary);
         emit SalaryChanged(account, worker.salary);
     }
 
@@ -221,6 +223,10 @@ abstract contract Staff {
 
     function _checkBatch(uint256 size) internal pure {
         require(size != 0 && size <= MAX_BATCH, BatchOutOfRange(size));
+    }
+
+    function _setSalary(Worker storage worker, address account, bytes calldata input) private {
+        (worker.salary, worker.salarySetAt) = (_takeTerm(input, account), uint64(block.number));
     }
 
     function _setLimit(Worker storage worker, address account, bytes calldata input) private {

@@ -8,7 +8,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use clap::Args;
-use veilpay_chain::{Rpc, SendError, Watcher};
+use veilpay_chain::{SendError, Watcher};
 use veilpay_client::{Client, Error as ClientError};
 use veilpay_node::identity_file;
 use veilpay_payroll::{Error, Firm};
@@ -57,11 +57,16 @@ impl Party {
     }
 
     async fn connect(&self) -> Result<(Client, Watcher, Arc<Identity>)> {
+        let (client, identity) = self.connect_to_read().await?;
+        let watcher = Watcher::start(client.rpc().clone()).await.map_err(Error::from)?;
+        Ok((client, watcher, identity))
+    }
+
+    /// Only whoever sends transactions has to follow the ledger's blocks.
+    async fn connect_to_read(&self) -> Result<(Client, Arc<Identity>)> {
         let identity = identity_file::read(&self.key).map_err(|error| Exit::BadInput.because(error))?;
-        let network = self.network.read()?;
-        let watcher = Watcher::start(Rpc::new(&network.ledger)?).await.map_err(Error::from)?;
-        let client = Client::connect(network).await.map_err(Error::from)?;
-        Ok((client, watcher, Arc::new(identity)))
+        let client = Client::connect(self.network.read()?).await.map_err(Error::from)?;
+        Ok((client, Arc::new(identity)))
     }
 }
 

@@ -5,7 +5,8 @@ use std::fmt;
 use anyhow::Result;
 use clap::Args;
 use serde::Serialize;
-use veilpay_payroll::{AdvanceStep, Cents, Micros, When, Worker};
+use veilpay_payroll::{AdvanceStep, Cents, Micros, Payslips, When, Worker};
+use veilpay_protocol::Address;
 
 use super::{AtFirm, HOW_TO_REPEAT, ReferenceArg};
 use crate::output::Output;
@@ -52,24 +53,25 @@ impl fmt::Display for Credit {
     }
 }
 
-impl AtFirm {
-    /// Anyone can create a genuine payroll and hire anyone, so a worker is told whose it is.
-    async fn worker(&self, output: Output) -> Result<Worker> {
-        let (firm, identity) = self.open().await?;
-        output.progress(format!("This is the payroll of {}", firm.employer()));
-        Ok(Worker::new(firm, identity))
-    }
+/// Anyone can create a genuine payroll and hire anyone, so a worker is told whose it is.
+fn name_employer(employer: Address, output: Output) {
+    output.progress(format!("This is the payroll of {employer}"));
 }
 
 pub async fn payslip(args: PayslipArgs, output: Output) -> Result<()> {
-    let worker = args.at.worker(output).await?;
+    let AtFirm { payroll, party } = args.at;
+    let (client, identity) = party.connect_to_read().await?;
+    let payslips = Payslips::at(&client, payroll, identity).await?.with_timeout(party.timeout());
+    name_employer(payslips.employer(), output);
     output.progress("Asking the key nodes, who answer once the payment is final");
     let show_net = |run, net| output.progress(format!("Net pay for run {run}: {net}"));
-    output.result(&worker.payslip_net_first(args.run, show_net).await?)
+    output.result(&payslips.open(args.run, show_net).await?)
 }
 
 pub async fn advance(args: AdvanceArgs, output: Output) -> Result<()> {
-    let worker = args.at.worker(output).await?;
+    let (firm, identity) = args.at.open().await?;
+    name_employer(firm.employer(), output);
+    let worker = Worker::new(firm, identity);
     let report = |step| {
         output.progress(match step {
             AdvanceStep::OpeningHeadroom => "Opening your headroom",

@@ -12,6 +12,7 @@ mod gateways;
 mod graphs;
 mod impostors;
 mod key_nodes;
+mod ledger_calls;
 mod local;
 mod malformed;
 mod parties;

@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// Writes `name`, a network file whose ledger is behind `decide`.
-async fn route(
+pub async fn route(
     office: &Office,
     name: &str,
     decide: impl Fn(&str, &serde_json::Value) -> Handling + Send + Sync + 'static,
@@ -30,7 +30,7 @@ async fn route(
     network_file::write(&office.dir.path().join(name), &network).unwrap();
 }
 
-async fn run_on(office: &Office, network: &str, party: &str, arguments: &str) -> Ran {
+pub async fn run_on(office: &Office, network: &str, party: &str, arguments: &str) -> Ran {
     let line = format!("{arguments} --json --key {party} --payroll {} --network {network}", office.payroll);
     veilpay(office.dir.path(), &line).await
 }

@@ -13,7 +13,7 @@ use crate::{
     sheet::{Problem, Row, SheetError},
 };
 
-/// How many run numbers, down from the latest, are searched for a file. Two years of weekly pay.
+/// How many of the latest runs are searched for a file. Two years of weekly pay.
 const RUNS_SEARCHED: u32 = 104;
 
 impl Employer {
@@ -26,12 +26,10 @@ impl Employer {
         if run <= latest {
             return Ok(());
         }
-        let numbers: Vec<u32> = (latest.saturating_sub(RUNS_SEARCHED - 1)..=latest).rev().collect();
-        let calls: Vec<_> = numbers.iter().map(|&run| Payroll::runOfCall { run }).collect();
-        let records = self.firm.rpc().call_each(self.firm.address(), &calls, Tag::Finalized).await?;
-        refuse_unfinished(latest, &records[0])?;
-        let runs: Vec<_> =
-            numbers.into_iter().zip(records).filter(|(_, record)| record.workersPaid != 0).collect();
+        let recent =
+            self.firm.view_final(Payroll::recentRunsCall { count: U256::from(RUNS_SEARCHED) }).await?;
+        let runs: Vec<(u32, Run)> = recent.numbers.into_iter().zip(recent.records).collect();
+        runs.iter().try_for_each(|(run, record)| refuse_unfinished(*run, record))?;
         for (earlier, record) in runs.iter().filter(|(_, record)| !record.isAbandoned) {
             if record.fingerprint == key.pay_file(*earlier, rows).fingerprint {
                 return Err(Error::FileOfRun { run: *earlier, paid: record.workersPaid, size: record.size });
@@ -95,7 +93,7 @@ impl Employer {
             return Ok(found);
         }
         let last = rpc.header(Tag::Finalized).await?.number;
-        for first in (record.startedAt..=last).step_by(BLOCKS_PER_QUERY as usize) {
+        for first in (record.startedAt.into()..=last).step_by(BLOCKS_PER_QUERY as usize) {
             let blocks = [first, last.min(first + BLOCKS_PER_QUERY - 1)];
             let topics = [Payroll::BatchPaid::SIGNATURE_HASH, U256::from(run).into()];
             for batch in self.firm.locate(blocks, json!(topics)).await? {
@@ -113,7 +111,7 @@ impl Employer {
     /// starting over, to finish it.
     pub(super) async fn start_of_finished_run(&self) -> Result<u64, Error> {
         let record = self.firm.view_final(Payroll::runOfCall { run: self.latest_run().await? }).await?;
-        Ok(if record.is_unfinished() { 0 } else { record.startedAt })
+        Ok(if record.is_unfinished() { 0 } else { record.startedAt.into() })
     }
 
     pub(super) fn fingerprint_key(&self) -> FingerprintKey {

@@ -1,19 +1,18 @@
 //! Holding a file of workers against the terms that the firm already has for them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashSet};
 
 use alloy_primitives::Address;
 use alloy_sol_types::SolEvent;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
-use veilpay_chain::{RpcError, Tag};
+use veilpay_chain::Tag;
 use veilpay_protocol::MAX_REQUEST_HANDLES;
 
 use super::Employer;
 use crate::{
     Error, Rejection,
     contract::{Payroll, WorkerRecord},
-    rejection::BLOCKS_PER_QUERY,
     sheet::{Problem, Row, SheetError, Terms},
 };
 
@@ -55,36 +54,30 @@ impl Employer {
     }
 
     /// Whoever set a salary may not have stayed to see it rejected, and a pay of $0 uses up the worker's place in a
-    /// run. So each salary that was set since its worker's last pay is looked up, newest first.
+    /// run. So each salary that was set since its worker's last pay is looked up, in the block that set it.
     pub(super) async fn rejected_salaries<T>(&self, due: &[Row<T>]) -> Result<Vec<Rejection>, Error> {
-        let mut paid_at = HashMap::new();
+        let mut unchecked: BTreeMap<u64, HashSet<Address>> = BTreeMap::new();
         for rows in due.chunks(RECORDS_PER_QUERY) {
-            let records = rows.iter().zip(self.records(rows).await?);
-            paid_at.extend(records.map(|(row, record)| (row.worker, record.paidAt)));
-        }
-        let kinds = [Payroll::Hired::SIGNATURE_HASH, Payroll::SalaryChanged::SIGNATURE_HASH];
-        let (mut end, mut found) = (self.firm.rpc().header(Tag::Finalized).await?.number + 1, Vec::new());
-        while !paid_at.is_empty() {
-            if end <= self.firm.client.network().deployed_at {
-                // Somebody was never paid and never hired, so a stale backend has left logs out.
-                return Err(RpcError::Missing.into());
-            }
-            let first = end.saturating_sub(BLOCKS_PER_QUERY);
-            let logs = self.firm.locate([first, end - 1], json!([kinds])).await?;
-            for logs in logs.chunk_by(|a, b| a.transaction_hash == b.transaction_hash).rev() {
-                let set_at = logs[0].block_number.to::<u64>();
-                let workers: Vec<_> = (logs.iter().map(|set| Address::from_word(set.log.topics()[1])))
-                    .filter(|worker| paid_at.remove(worker).is_some_and(|paid_at| paid_at <= set_at))
-                    .collect();
-                if !workers.is_empty() {
-                    let rejections = self.firm.rejections_of(&logs[0]).await?;
-                    found.extend(
-                        workers.into_iter().map(Rejection::Salary).filter(|it| rejections.contains(it)),
-                    );
+            for (row, record) in rows.iter().zip(self.records(rows).await?) {
+                if record.paidAt <= record.salarySetAt {
+                    unchecked.entry(record.salarySetAt).or_default().insert(row.worker);
                 }
             }
-            end = first;
-            paid_at.retain(|_, &mut paid_at| paid_at < end.max(1));
+        }
+        let kinds = [Payroll::Hired::SIGNATURE_HASH, Payroll::SalaryChanged::SIGNATURE_HASH];
+        let mut found = Vec::new();
+        for (block, mut workers) in unchecked {
+            let logs = self.firm.locate_in(block, json!([kinds])).await?;
+            // Of two salaries in one block, the later counts.
+            for logs in logs.chunk_by(|a, b| a.transaction_hash == b.transaction_hash).rev() {
+                let named = logs.iter().map(|set| Address::from_word(set.log.topics()[1]));
+                let salaries: Vec<_> =
+                    named.filter(|worker| workers.remove(worker)).map(Rejection::Salary).collect();
+                if !salaries.is_empty() {
+                    let rejections = self.firm.rejections_of(&logs[0]).await?;
+                    found.extend(salaries.into_iter().filter(|salary| rejections.contains(salary)));
+                }
+            }
         }
         Ok(found)
     }

@@ -1,0 +1,86 @@
+//! What the command line asks of the ledger, which serves 1.5 million workers on a payday.
+
+use std::sync::{Arc, Mutex};
+
+use serde_json::Value;
+
+use crate::{
+    employer::Office,
+    proxy::Handling,
+    repeats::{route, run_on},
+};
+
+/// The network, its final block and key, the firm, the head, the worker's record and the payment.
+const CALLS_FOR_A_PAYSLIP: usize = 7;
+/// Enough for the probe of the network, and too little for any of its contracts' constructors.
+const LARGEST_CALL_BYTES: usize = 3_000;
+
+type Calls = Arc<Mutex<Vec<(String, Value)>>>;
+
+async fn record_calls(office: &Office) -> Calls {
+    let calls = Calls::default();
+    let heard = calls.clone();
+    route(office, "counted.toml", move |method, params| {
+        heard.lock().unwrap().push((method.into(), params.clone()));
+        Handling::Forward
+    })
+    .await;
+    calls
+}
+
+fn searches_a_range(method: &str, params: &Value) -> bool {
+    method == "eth_getLogs" && params[0]["fromBlock"] != params[0]["toBlock"]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payslip_costs_the_ledger_a_few_small_calls_and_a_pay_searches_no_blocks() {
+    let office = Office::open().await;
+    let ann = office.party("ann");
+    office.net.fund(&[ann]).await.unwrap();
+    office.write("staff.csv", format!("address,salary,limit,bonus\n{ann},1000,100,\n"));
+    office.run("boss", "payroll hire staff.csv").await.succeeded();
+    office.run("boss", "payroll pay staff.csv --run 1").await.succeeded();
+    let calls = record_calls(&office).await;
+    let take = || std::mem::take(&mut *calls.lock().unwrap());
+    let open_payslip = async |run: u32| {
+        assert_eq!(run_on(&office, "counted.toml", "ann", "payslip").await.json()["run"], run);
+        let calls = take();
+        let methods: Vec<_> = calls.iter().map(|(method, _)| method).collect();
+        assert!(calls.len() <= CALLS_FOR_A_PAYSLIP, "{} calls: {methods:?}", calls.len());
+        for (method, params) in &calls {
+            assert!(params.to_string().len() <= LARGEST_CALL_BYTES && !searches_a_range(method, params));
+        }
+    };
+
+    open_payslip(1).await;
+    // An advance changes the balance by which the payment is recognized.
+    office.run("ann", "advance 50").await.succeeded();
+    open_payslip(1).await;
+
+    office.run("boss", &format!("payroll salary {ann} 2000")).await.succeeded();
+    run_on(&office, "counted.toml", "boss", "payroll pay staff.csv --run 2 --again").await.succeeded();
+    assert!(!take().iter().any(|(method, params)| searches_a_range(method, params)));
+    open_payslip(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_of_another_fork_is_not_taken_for_the_latest() {
+    let office = Office::open().await;
+    let ann = office.party("ann");
+    office.write("staff.csv", format!("address,salary,bonus\n{ann},1000,\n"));
+    office.run("boss", "payroll hire staff.csv").await.succeeded();
+    office.run("boss", "payroll pay staff.csv --run 1").await.succeeded();
+    let between = office.net.rpc().header(veilpay_chain::Tag::Latest).await.unwrap().number;
+    office.run("boss", "payroll pay staff.csv --run 2 --again").await.succeeded();
+    // Whoever asks for logs by height is shown the earlier payment.
+    route(&office, "forked.toml", move |method, params| match method {
+        "eth_getLogs" if params[0]["blockHash"].is_null() => {
+            let mut params = params.clone();
+            (params[0]["fromBlock"], params[0]["toBlock"]) = ("0x0".into(), format!("{between:#x}").into());
+            Handling::ForwardAs(params)
+        }
+        _ => Handling::Forward,
+    })
+    .await;
+    assert_eq!(run_on(&office, "forked.toml", "ann", "payslip").await.json()["run"], 2);
+}
