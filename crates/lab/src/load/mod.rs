@@ -4,6 +4,7 @@
 //! is due, so nothing is ever held up by the answer to something earlier.
 
 mod bad_input;
+mod cold;
 mod credit;
 pub mod flood;
 mod pay;

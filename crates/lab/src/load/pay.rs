@@ -9,6 +9,7 @@ use veilpay_chain::{SendError, Tx};
 use veilpay_payroll::contract;
 use veilpay_scenario::PayTransaction;
 
+use super::cold;
 use crate::{
     apps,
     chronicle::{Subject, Watch},
@@ -20,6 +21,9 @@ use crate::{
 
 /// Bonuses proved ahead of their time, at 1 KB each. That is five minutes of a full payday.
 const BONUSES_AHEAD: usize = 65_536;
+
+/// One payslip reader in so many starts cold.
+const COLD_EVERY: usize = 50;
 
 pub struct ProvedRuns(mpsc::Receiver<(PayTransaction, Tx)>);
 
@@ -63,15 +67,19 @@ async fn transaction(stage: &Stage, venue: &Venue, pay: &PayTransaction) -> Tx {
 }
 
 pub async fn play(stage: Arc<Stage>, venue: Arc<Venue>, ProvedRuns(mut proved): ProvedRuns) -> Result<()> {
+    let mut readers = 0;
     while let Some((pay, tx)) = proved.recv().await {
         stage.until(pay.due_s).await;
         let (cast, sightings, run) = (&stage.cast, &venue.chronicle.sightings, pay.run);
         for worker in cast.paid_by(&pay).filter(|&worker| cast.opens_payslip(worker, run)) {
             let net = sightings.watch(Subject::Payslip { worker, run });
-            let rest = cast
-                .opens_statement(worker, run)
+            let is_cold = readers % COLD_EVERY == 0;
+            readers += 1;
+            // `veilpay payslip` always asks for the other amounts too.
+            let rest = (is_cold || cast.opens_statement(worker, run))
                 .then(|| sightings.watch(Subject::Statement { worker, run }));
-            stage.spawn(open(stage.clone(), venue.clone(), Payment { worker, due_s: pay.due_s, net, rest }));
+            let payment = Payment { worker, run, is_cold, due_s: pay.due_s, net, rest };
+            stage.spawn(open(stage.clone(), venue.clone(), payment));
         }
         if pay.ends_run {
             let totals = sightings.watch(Subject::Totals { firm: pay.firm, run });
@@ -106,6 +114,8 @@ async fn land(stage: Arc<Stage>, venue: Arc<Venue>, pay: PayTransaction, tx: Tx)
 /// What a worker watches the ledger for.
 struct Payment {
     worker: usize,
+    run: usize,
+    is_cold: bool,
     due_s: f64,
     net: Watch,
     /// The other 13 amounts, if the worker wants them.
@@ -113,13 +123,20 @@ struct Payment {
 }
 
 async fn open(stage: Arc<Stage>, venue: Arc<Venue>, payment: Payment) -> Result<()> {
-    let Payment { worker, due_s, net, rest } = payment;
+    let Payment { worker, run, is_cold, due_s, net, rest } = payment;
+    let wants_statement = stage.cast.opens_statement(worker, run);
     let (worker, sightings) = (&stage.cast.workers[worker], &venue.chronicle.sightings);
-    let person = stage.person(&worker.identity);
     let begin = |class| stage.waits.begin(class, due_s);
     let (wait, after_final) = (begin(Class::Payslip), begin(Class::PayslipAfterFinal));
     let small_firm = stage.cast.firms[worker.firm].is_small.then(|| begin(Class::SmallFirmPayslip));
-    let statement = rest.is_some().then(|| begin(Class::Statement));
+    let statement = wants_statement.then(|| begin(Class::Statement));
+    let cold = is_cold.then(|| begin(Class::ColdPayslip));
+    let (identity, payroll) = (&worker.identity, venue.apps.payrolls[worker.firm]);
+    let person = match is_cold {
+        // Boxed, or every reader's task would be as large as a cold one's.
+        true => Box::pin(cold::arrive(&stage, identity, payroll, apps::run_number(run), &net)).await,
+        false => stage.person(identity),
+    };
 
     let read_net = async {
         let on_request = |id| {
@@ -128,7 +145,7 @@ async fn open(stage: Arc<Stage>, venue: Arc<Venue>, payment: Payment) -> Result<
         };
         let request = stage.read_seen(&person, &net, on_request).await;
         let ended_s = stage.now_s();
-        [Some(wait), small_firm].into_iter().flatten().for_each(|wait| stage.waits.end(wait, ended_s));
+        [Some(wait), small_firm, cold].into_iter().flatten().for_each(|wait| stage.waits.end(wait, ended_s));
 
         // It needed the payment's block, and its request's if that was put on the ledger.
         let mut final_at = net.final_at().await;

@@ -29,6 +29,10 @@ impl Person {
     pub fn via_ledger(self, is_via_ledger: bool) -> Self {
         Self { is_via_ledger, ..self }
     }
+
+    pub fn through(self, client: Client) -> Self {
+        Self { client, ..self }
+    }
 }
 
 impl Stage {

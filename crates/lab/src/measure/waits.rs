@@ -14,6 +14,8 @@ pub enum Class {
     /// All 14 amounts of a payment.
     Statement,
     SmallFirmPayslip,
+    /// The payslips whose readers started cold.
+    ColdPayslip,
     FirmTotal,
     ChainSum,
     Hot,
@@ -35,6 +37,7 @@ impl Class {
             Self::PayslipAfterFinal => "payslip_after_final",
             Self::Statement => "statement",
             Self::SmallFirmPayslip => "small_firm_payslip",
+            Self::ColdPayslip => "cold_payslip",
             Self::FirmTotal => "firm_total",
             Self::ChainSum => "chain_sum",
             Self::Hot => "hot",
@@ -49,7 +52,14 @@ impl Class {
 
     /// Whether each wait of this class is a request of its own, and not a second view of one.
     pub fn is_request(self) -> bool {
-        !matches!(self, Self::PayslipAfterFinal | Self::SmallFirmPayslip | Self::OldValue | Self::Inclusion)
+        !matches!(
+            self,
+            Self::PayslipAfterFinal
+                | Self::SmallFirmPayslip
+                | Self::ColdPayslip
+                | Self::OldValue
+                | Self::Inclusion
+        )
     }
 }
 
