@@ -17,6 +17,8 @@ contract DebtsTest is Firm {
     int256 private _netRate = NET_RATE;
     int256 private _owed;
     int256 private _withheld;
+    /// @dev Since the last draw.
+    bool private _haveTermsChanged;
 
     function test_aDismissedWorkersAdvanceIsChargedToTheTreasury() public {
         _advance(60_000, 40_000);
@@ -71,6 +73,7 @@ contract DebtsTest is Firm {
                 payroll.setLimit(ANN, _encrypt(_netCents()));
                 _advance(draw, uint256(headroom) - draw);
                 _owed += int256(draw) * 10_000;
+                _haveTermsChanged = false;
             }
             ann = payroll.workerOf(ANN);
             vm.assertEq(ann.advances == 0 ? int256(0) : _open(ann.owed, ANN), _owed);
@@ -146,6 +149,7 @@ contract DebtsTest is Firm {
     }
 
     function _changeTerms(bool isSalary, uint256 pick) private {
+        _haveTermsChanged = true;
         if (isSalary) {
             payroll.setSalary(ANN, _encrypt(_salary = pick % SALARY));
         } else {
@@ -163,6 +167,7 @@ contract DebtsTest is Firm {
         int256 net = _open(slip.amounts.net, ANN);
         int256 repaid = int256(_salary) * _netRate - net;
         vm.assertTrue(net >= 0 && repaid >= 0 && repaid <= _owed);
+        if (!_haveTermsChanged) vm.assertEq(repaid, _owed);
         _owed -= repaid;
         _withheld += int256(_salary) * (10_000 - _netRate);
     }
