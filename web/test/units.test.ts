@@ -53,6 +53,8 @@ test('an idempotency key is the one that the command line derives', async () => 
     cents: 15_000n,
   })
   expect(keyOf('')).toBe('0x75e69aaf304826c1022a5721b6a57f25edd9a4a6f68cb37117a6131d1df42e21')
+  // The page finds its own later advances by these, whichever of its versions made them.
+  expect(keyOf('2')).toBe('0x039a300a3276cf13e71de643c2a115a53345f1e3a706a0fbde2595f4e9f8fc30')
 })
 
 describe('amounts', () => {

@@ -124,5 +124,9 @@ mod tests {
             key(1, 7, 0xab, "advance", 15_000, "").to_string(),
             "0x75e69aaf304826c1022a5721b6a57f25edd9a4a6f68cb37117a6131d1df42e21"
         );
+        assert_eq!(
+            key(1, 7, 0xab, "advance", 15_000, "2").to_string(),
+            "0x030b3ff2ad139307e455771d00180f473345f1e3a706a0fbde2595f4e9f8fc30"
+        );
     }
 }
