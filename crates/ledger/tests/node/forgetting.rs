@@ -7,16 +7,16 @@ use crate::harness::*;
 use crate::network::*;
 use crate::witness::Witness;
 
-/// Cuts off the leader, lets the others finalize blocks without it, and wipes the new leader's follower.
+/// Cuts off the leader, lets the others finalize blocks without it, and takes the disk of the new leader's follower.
 /// Returns the seats of the old leader, the new one and that follower.
-async fn depose_and_forget(network: &mut Network) -> [usize; 3] {
+async fn depose_and_forget(network: &mut Network, lose_disk: fn(&mut Network, usize)) -> [usize; 3] {
     let [old, first, second] = network.seats().await;
     [first, second].into_iter().for_each(|other| network.cut(old, other));
     let client = &network.clients[first];
     client.reach("finalized", client.height("latest").await + 2 * DEPTH).await;
     let [new, ..] = network.seats().await;
     let follower = first + second - new;
-    network.wipe(follower);
+    lose_disk(network, follower);
     [old, new, follower]
 }
 
@@ -24,7 +24,7 @@ async fn depose_and_forget(network: &mut Network) -> [usize; 3] {
 async fn a_wiped_replica_does_not_follow_a_leader_that_it_had_helped_to_depose() {
     let mut network = Network::with_links().await;
     let witness = Witness::start(&network.clients);
-    let [old, new, follower] = depose_and_forget(&mut network).await;
+    let [old, new, follower] = depose_and_forget(&mut network, Network::wipe).await;
     let deposed = network.clients[old].clone();
     let (head, term) = (deposed.height("latest").await, deposed.metric("term").await);
 
@@ -44,12 +44,18 @@ async fn a_wiped_replica_does_not_follow_a_leader_that_it_had_helped_to_depose()
     witness.check(&network.clients).await;
 }
 
-/// To the two that meet here, it looks as if the leader had only lost both followers and got one back.
+/// To the two that meet here, it looks as if the leader had only lost both followers and got one back. An empty disk
+/// would give itself away, but an old one looks like that of a replica which was merely down.
 #[tokio::test]
 async fn a_restarted_replica_and_one_other_are_no_majority_while_the_third_is_silent() {
+    tokio::join!(meet_without_the_third(Network::wipe), meet_without_the_third(Network::rewind));
+}
+
+async fn meet_without_the_third(lose_disk: fn(&mut Network, usize)) {
     let mut network = Network::with_links().await;
+    network.copy_disks().await;
     let witness = Witness::start(&network.clients);
-    let [old, new, follower] = depose_and_forget(&mut network).await;
+    let [old, new, follower] = depose_and_forget(&mut network, lose_disk).await;
     let deposed = network.clients[old].clone();
     let head = deposed.height("latest").await;
 
