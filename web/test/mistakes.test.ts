@@ -89,6 +89,17 @@ test('a limit that one pay could not repay is refused', async () => {
   expect(await hiring.innerText()).toContain('Line 2: The limit is more than the $263.76')
 })
 
+test('a limit is held against the rates again when the hire is sent', async () => {
+  const newcomer = privateKeyToAddress(generatePrivateKey())
+  const hiring = card(await asEmployer(), 'Staff')
+  await upload(hiring, 'new.csv', `address,salary,limit\n${newcomer},420,263.76`)
+  await see(hiring, 'has 1 new worker')
+  await send('setRates', [{ federal: 5_000, state: 0, social: 0, retirement: 0 }])
+  await press(hiring, 'Encrypt and hire')
+  await see(hiring, /Hired|The limit/)
+  expect(await hiring.innerText()).toContain('Line 2: The limit is more than the $210.00')
+})
+
 test('the treasury is shown with a deposit that no run has followed', async () => {
   const handle = (await employer().readContract({ ...firm(), functionName: 'treasury' })) as Hex
   const [before = 0n] = await employer().decrypt({ handles: [handle] })

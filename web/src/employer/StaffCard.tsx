@@ -71,6 +71,9 @@ function Hiring({ session, quota }: Pick<Props, 'session' | 'quota'>) {
   const start = ({ rows, newcomers, employed }: HirePlan) => {
     review.reset()
     hire.start(async (report, signal) => {
+      // The file may have lain open while the rates changed.
+      const [problem] = (await sortWorkers(session, rows)).problems
+      if (problem) throw new Error(`Line ${problem.line}: ${problem.message} Nothing was sent.`)
       await complete(session, hiring(session), rows, report, signal)
       const rest =
         employed.length > 0 ? ` The terms of the other ${employed.length} did not change.` : ''
