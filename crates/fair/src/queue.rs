@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hash;
+use std::ops::RangeBounds;
 
 use foldhash::HashMap;
 
@@ -88,7 +89,11 @@ impl<F: Copy + Ord + Hash, K: Copy + Ord> FairQueue<F, K> {
 
     /// A flow's keys, in the order in which they would be served.
     pub fn keys(&self, flow: F) -> impl DoubleEndedIterator<Item = K> {
-        self.flows.get(&flow).into_iter().flat_map(|flow| flow.costs.keys().copied())
+        self.keys_in(flow, ..)
+    }
+
+    pub fn keys_in(&self, flow: F, range: impl RangeBounds<K>) -> impl DoubleEndedIterator<Item = K> {
+        self.flows.get(&flow).map(|flow| flow.costs.range(range)).into_iter().flatten().map(|(&key, _)| key)
     }
 
     fn change(&mut self, id: F, change: impl FnOnce(&mut Flow<K>)) {

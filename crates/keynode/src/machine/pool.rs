@@ -22,6 +22,8 @@ use super::{Bounds, Job, SubscriberId, Ticket};
 const SEALING_LIMBS: u64 = 8_192;
 /// A request takes as much memory as this many of its handles.
 const HANDLES_PER_REQUEST: u64 = 2;
+/// In a full pool, a request has about this long to get its ciphertexts before a newcomer takes its place.
+const GRACE_S: u64 = 3;
 
 pub type Key = (RequestId, ReadPath);
 
@@ -32,6 +34,8 @@ struct Entry {
     key: Key,
     allowed: Allowed,
     expiry: u64,
+    /// The time of the newest block when it came.
+    admitted_at: u64,
     flow: Flow,
     subscribers: Vec<SubscriberId>,
     ciphertexts: Vec<Option<Bytes>>,
@@ -56,8 +60,8 @@ pub struct RequestPool {
     entries: HashMap<u64, Entry>,
     serials: HashMap<Key, u64>,
     last_serial: u64,
-    /// All entries, by the memory that they take.
-    held: FairQueue<Flow, u64>,
+    /// All entries, by the memory that they take. In each flow, those that have their ciphertexts come last.
+    held: FairQueue<Flow, (bool, u64)>,
     max_held: u64,
     parked: BTreeSet<(Handle, u64)>,
     to_seal: FairQueue<Flow, u64>,
@@ -118,24 +122,32 @@ impl RequestPool {
         let (serial, flow, handles) =
             (self.last_serial, Flow::of(&allowed.request), &allowed.request.handles);
         let ciphertexts = handles.iter().map(|&handle| self.fetcher.want(handle)).collect();
-        self.held.push(flow, serial, HANDLES_PER_REQUEST + handles.len() as u64);
         if allowed.block > self.finalized {
             self.unsettled.insert((allowed.block, serial));
         }
-        let entry =
-            Entry { key, allowed, expiry, flow, subscribers: vec![subscriber], ciphertexts, answer: None };
+        let entry = Entry {
+            key,
+            allowed,
+            expiry,
+            admitted_at: self.timestamp,
+            flow,
+            subscribers: vec![subscriber],
+            ciphertexts,
+            answer: None,
+        };
+        self.held.push(flow, (false, serial), entry.size());
         self.parked.extend(entry.missing().map(|handle| (handle, serial)));
         self.serials.insert(key, serial);
         self.entries.insert(serial, entry);
         self.queue_if_complete(serial);
 
-        // The oldest goes, so that requests which are never computed cannot keep out one that is. Key nodes need not
-        // agree on it: a gateway keeps the answers that it has, and asks the others again.
+        // Key nodes need not agree on what goes: a gateway keeps the answers that it has, and asks the others again.
         while self.held.total() > self.max_held
-            && let Some(oldest) = self.oldest_to_shed(serial)
+            && self.entries.len() > 1
+            && let Some(victim) = self.next_to_shed(serial)
         {
             self.shed += 1;
-            self.refuse(oldest, Refused::Shed);
+            self.refuse(victim, Refused::Shed);
         }
     }
 
@@ -238,15 +250,24 @@ impl RequestPool {
         self.released.put(key, Released { allowed, answer, job });
     }
 
-    /// The oldest request of the flow that holds most, unless the newcomer is all that there is.
-    fn oldest_to_shed(&self, newcomer: u64) -> Option<u64> {
-        let oldest = self.held.keys(self.held.largest()?).next()?;
-        (oldest != newcomer || self.entries.len() > 1).then_some(oldest)
+    /// One of the flow that holds most. Its oldest parked request goes once it has had its time, so that those which are
+    /// never computed cannot keep their places. Until then newcomers take each other's place, or a caller that asked
+    /// for whatever was shed would turn the pool over before anything in it was done.
+    fn next_to_shed(&self, newcomer: u64) -> Option<u64> {
+        let flow = self.held.largest()?;
+        let mut parked = self.held.keys_in(flow, ..(true, 0)).map(|(_, serial)| serial);
+        let Some(oldest) = parked.next() else { return Some(self.held.keys(flow).next_back()?.1) };
+        if self.timestamp >= self.entries[&oldest].admitted_at + GRACE_S {
+            return Some(oldest);
+        }
+        Some(parked.rev().take(2).min_by_key(|&serial| serial == newcomer).unwrap_or(oldest))
     }
 
     fn queue_if_complete(&mut self, serial: u64) {
         let entry = &self.entries[&serial];
         if entry.missing().next().is_none() {
+            self.held.remove(entry.flow, (false, serial));
+            self.held.push(entry.flow, (true, serial), entry.size());
             self.to_seal.push(entry.flow, serial, cost_of_reading(&entry.allowed.request.handles));
         }
     }
@@ -259,7 +280,7 @@ impl RequestPool {
     fn remove(&mut self, serial: u64) -> Entry {
         let entry = self.entries.remove(&serial).expect("an entry is removed once");
         self.serials.remove(&entry.key);
-        self.held.remove(entry.flow, serial);
+        self.held.remove(entry.flow, (entry.missing().next().is_none(), serial));
         self.to_seal.remove(entry.flow, serial);
         self.unsettled.remove(&(entry.allowed.block, serial));
         for handle in entry.missing() {
@@ -273,6 +294,10 @@ impl RequestPool {
 }
 
 impl Entry {
+    fn size(&self) -> u64 {
+        HANDLES_PER_REQUEST + self.ciphertexts.len() as u64
+    }
+
     fn job(&self, ticket: Ticket) -> Job {
         let ciphertexts = self.ciphertexts.iter().flatten().cloned().collect();
         Job { ticket, request: self.allowed.request.clone(), block: self.allowed.block, ciphertexts }
