@@ -261,24 +261,19 @@ impl CiphertextFetcher {
         self.fetches_due.insert((now_ms, handle));
     }
 
-    /// Ends a handle's present stage, and tells the operators that still owe a vote on it.
+    /// Ends a handle's present stage, and tells the operators. Those that have voted are told too: the vote may have
+    /// answered an earlier want, or come on an earlier stream.
     fn take(&mut self, handle: Handle) {
         let Some(Wanted { stage, due_ms }) = self.wanted.remove(&handle) else { return };
         let timer = (due_ms.unwrap_or_default(), handle);
-        let Stage::Digest { serial, ballot, .. } = stage else {
+        let Stage::Digest { serial, .. } = stage else {
             self.fetches_due.remove(&timer);
             return;
         };
         self.proofs_due.remove(&timer);
         self.undecided.remove(&serial);
-        let voters = ballot.voters();
-        for (operator, link) in self.links.iter_mut().enumerate() {
-            if let Some(link) =
-                link.as_mut().filter(|link| serial < link.next_serial && !voters.contains(operator))
-            {
-                link.cancel.push(handle);
-            }
-        }
+        let told = self.links.iter_mut().flatten().filter(|link| serial < link.next_serial);
+        told.for_each(|link| link.cancel.push(handle));
     }
 }
 
