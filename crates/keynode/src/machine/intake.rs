@@ -73,10 +73,10 @@ impl KeyNode {
         }
     }
 
-    /// `block` must be the final block at its height. It is `None` if the ledger gave no answer.
-    pub fn on_loaded(&mut self, id: SubscriberId, block: Option<&Block>) {
+    /// `block` must be the final block at height `number`. It is `None` if the ledger gave no answer.
+    pub fn on_loaded(&mut self, id: SubscriberId, number: u64, block: Option<&Block>) {
         if let Some(subscriber) = self.subscribers.get_mut(&id) {
-            subscriber.is_loading = false;
+            subscriber.loading.remove(&number);
             let size = block.map_or(0, |block| block.events.len() + block.computations().count());
             let budgets = self.budgets.get_mut(&subscriber.caller).expect("a caller's budgets are kept");
             budgets[subscriber.class].blocks.spend((size / EVENTS_PER_BLOCK) as u64);
@@ -104,14 +104,14 @@ impl KeyNode {
         }
     }
 
-    /// Each stream has one question of each kind at the ledger, so none can hold up another's.
+    /// Each stream has only a few questions at the ledger, so none can hold up another's.
     pub(super) fn poll_intake(&mut self, now_ms: u64, actions: &mut Vec<Action>) {
         for (&id, subscriber) in &mut self.subscribers {
             let budgets = self.budgets.get_mut(&subscriber.caller).expect("a caller's budgets are kept");
             let blocks = &mut budgets[subscriber.class].blocks;
-            let oldest = subscriber.waiting(Wait::Load, 0).next().map(|want| want.block);
-            if let Some(block) = oldest.filter(|_| !subscriber.is_loading && blocks.has_any(now_ms)) {
-                subscriber.is_loading = true;
+            while blocks.has_any(now_ms)
+                && let Some(block) = subscriber.begin_load()
+            {
                 blocks.spend(1);
                 actions.push(Action::Load { subscriber: id, block });
             }

@@ -24,10 +24,13 @@ const GATEWAY_BLOCKS_PER_S: u64 = 32;
 const OTHERS_BLOCKS_PER_S: u64 = 2;
 /// Lets a gateway catch up at once with a node that was away.
 const BURST_OF_BLOCKS_S: u64 = 8;
+/// So many blocks are read at once for one stream, or a slow ledger would keep it far below its rate.
+const MAX_LOADS: usize = 8;
 
 /// What one caller may have done in one class, over all its streams.
 pub struct Budget {
     pub limbs: TokenBucket,
+    limbs_per_s: u64,
     /// Final blocks that are read again.
     pub blocks: TokenBucket,
 }
@@ -41,6 +44,7 @@ impl Budget {
         };
         Self {
             limbs: TokenBucket::new(limbs_per_s, limbs_per_s / 8),
+            limbs_per_s: limbs_per_s.max(1),
             blocks: TokenBucket::new(blocks_per_s, BURST_OF_BLOCKS_S * blocks_per_s),
         }
     }
@@ -76,7 +80,9 @@ pub enum Place {
 pub struct Subscriber {
     pub caller: Caller,
     pub class: Class,
-    pub is_loading: bool,
+    /// The blocks that are being read for it, and the one that was begun last.
+    pub loading: BTreeSet<u64>,
+    last_loaded: u64,
     pub is_checking: bool,
     places: BTreeMap<RequestId, Place>,
     /// The unproven wants, by the blocks that they name.
@@ -95,7 +101,8 @@ impl Subscriber {
         Self {
             caller,
             class,
-            is_loading: false,
+            loading: BTreeSet::new(),
+            last_loaded: 0,
             is_checking: false,
             places: BTreeMap::new(),
             waits: BTreeSet::new(),
@@ -156,6 +163,22 @@ impl Subscriber {
         })
     }
 
+    /// Blocks are read in rotation, so that no stream of wants for other blocks can starve one. It runs downward, since
+    /// there is always a newer block.
+    pub fn begin_load(&mut self) -> Option<u64> {
+        let below = |block| {
+            let mut waits = self.waits.range((Wait::Load, 0, B256::ZERO)..(Wait::Load, block, B256::ZERO));
+            waits.next_back().map(|&(_, block, _)| block)
+        };
+        let downward = |from| std::iter::successors(below(from), |&block| below(block));
+        let mut blocks = downward(self.last_loaded).chain(downward(u64::MAX));
+        let block =
+            blocks.find(|block| !self.loading.contains(block)).filter(|_| self.loading.len() < MAX_LOADS)?;
+        self.loading.insert(block);
+        self.last_loaded = block;
+        Some(block)
+    }
+
     pub fn conclude(&mut self, id: RequestId, outcome: Result<Answer, Refused>) {
         self.places.remove(&id);
         self.outcomes.push_back((id, outcome));
@@ -193,10 +216,14 @@ impl Subscriber {
         (push != Shares::default()).then_some(push)
     }
 
-    /// Leaving does not clear a caller's debts.
+    /// Leaving does not clear a caller's debts. The next stream gets its window from its own class's budget, so that
+    /// is charged for as long as this one would have taken to pay.
     pub fn settle(self, budgets: &mut PerClass<Budget>) {
+        let own_per_s = budgets[self.class].limbs_per_s;
         for class in Class::ALL {
-            budgets[class].limbs.spend(self.unpaid[class].iter().map(|&(_, cost)| cost).sum());
+            let debt: u64 = self.unpaid[class].iter().map(|&(_, cost)| cost).sum();
+            let scaled = debt.saturating_mul(own_per_s) / budgets[class].limbs_per_s;
+            budgets[self.class].limbs.spend(scaled);
         }
     }
 }

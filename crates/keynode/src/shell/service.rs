@@ -164,10 +164,11 @@ impl Service {
                 let verdicts = or_pause(self.check_access(&check).await).await;
                 self.state.lock().node.on_access(&check, verdicts);
             }
-            Action::Load { subscriber, block } => {
+            Action::Load { subscriber, block: number } => {
                 let block =
-                    or_pause(self.rpc.final_block(block, self.ctx.network.contracts, Scope::All).await).await;
-                self.state.lock().node.on_loaded(subscriber, block.as_ref());
+                    or_pause(self.rpc.final_block(number, self.ctx.network.contracts, Scope::All).await)
+                        .await;
+                self.state.lock().node.on_loaded(subscriber, number, block.as_ref());
             }
             Action::AskProofs { operator, class, handles } => {
                 if let Err(error) = self.fetch_proofs(operator, class, handles).await {
