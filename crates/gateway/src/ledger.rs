@@ -92,6 +92,7 @@ async fn carry_out(
 async fn screen(gateway: Arc<Gateway>, screening: Screening) {
     let verdicts = verdicts(&gateway, &screening).await;
     let verdicts = verdicts.inspect_err(|error| debug!(%error, "cannot screen requests")).ok();
+    let verdicts = verdicts.filter(|given| screening.is_answered_by(given));
     // The pool asks again as soon as it hears of a failure, so it hears a moment later.
     if verdicts.is_none() {
         sleep(RETRY_DELAY).await;

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use veilpay_fair::{FairQueue, TokenBucket, TokenBuckets};
 use veilpay_protocol::gateway::{DecryptCall, Problem, ProblemKind};
 use veilpay_protocol::{Address, Class, Handle, Network, PerClass, RequestId, Requested, SignedRequest, Via};
-use veilpay_reads::{Flow, GrantKeys};
+use veilpay_reads::{Allowed, Flow, GrantKeys};
 
+use super::screening::LIMBS_PER_SCREENING;
 use super::{Answers, Asked, Basis, Entry, Phase, RequestPool, Route, Serial, rate_limited};
 use crate::Settings;
 
@@ -63,6 +64,8 @@ pub struct Admission {
     readers: TokenBuckets<Address>,
     /// Accounts are free, and any of them may read a public handle, so it is the handle that is limited.
     public_handles: TokenBuckets<Handle>,
+    /// Whoever has seen a request can open it again, so it counts against an allowance once in [`BURST_S`].
+    charged: TokenBuckets<RequestId>,
 }
 
 impl Admission {
@@ -72,6 +75,7 @@ impl Admission {
             held: PerClass::default(),
             readers: allowances(settings.reader_handles_per_s),
             public_handles: allowances(settings.public_handle_requests_per_s),
+            charged: TokenBuckets::new(TokenBucket::new(1, 1), REMEMBERED_ALLOWANCES),
         }
     }
 
@@ -79,8 +83,28 @@ impl Admission {
         self.held[route.class].remove(route.flow, serial);
     }
 
+    fn charge(&mut self, request: &Requested, route: Route, now_ms: u64) {
+        if route.is_free() || self.charged.wait_ms(&request.id, now_ms) > 0 {
+            return;
+        }
+        self.charged.spend(request.id, BURST_S, now_ms);
+        if request.is_public {
+            self.public_handles.spend(request.handles[0], 1, now_ms);
+        } else {
+            self.readers.spend(request.reader, request.handles.len() as u64, now_ms);
+        }
+    }
+
+    /// With less room than one screening takes, calls would be refused while the ledger had nothing to do.
     fn max_unscreened(&self) -> u64 {
-        self.open_limbs / UNSCREENED_DIVISOR
+        (self.open_limbs / UNSCREENED_DIVISOR).max(LIMBS_PER_SCREENING)
+    }
+}
+
+impl Route {
+    /// Anyone can replay a request from the ledger, and that must not use up its reader's allowance.
+    fn is_free(self) -> bool {
+        self.class == Class::Awaited || matches!(self.basis, Basis::Ledger(Some(_)))
     }
 }
 
@@ -92,7 +116,7 @@ impl RequestPool {
             return Ok(if is_same { Signature::Known } else { Signature::Unchecked });
         }
         let (reader, size) = (call.signed.request.reader, size_of(&call.signed));
-        let problem = match self.look_up(call.id, &call.signed, &call.grant_keys) {
+        let problem = match self.look_up(call.id, &call.signed, &call.grant_keys, true) {
             Some((request, basis)) => self.objection(&request, self.route(&request, basis), size, now_ms),
             None => self.over_allowance(reader, now_ms).or_else(|| {
                 self.crowded(&self.screener.queue, reader, size, self.admission.max_unscreened(), now_ms)
@@ -134,7 +158,7 @@ impl RequestPool {
         self.serials.insert(entry.id, serial);
         self.entries.insert(serial, entry);
         self.review_soon(serial, now_ms);
-        if !self.admit_if_known(serial, now_ms) {
+        if !self.admit_if_known(serial, true, now_ms) {
             self.screener.queue.push(reader, serial, size);
             let limit = self.admission.max_unscreened();
             while let Some((newest, problem)) = self.excess(&self.screener.queue, limit, now_ms) {
@@ -145,25 +169,30 @@ impl RequestPool {
 
     /// Admits a request without the ledger, if recent blocks allow it. So no crowd of strangers can stand in a new
     /// payslip's way.
-    pub(super) fn admit_if_known(&mut self, serial: Serial, now_ms: u64) -> bool {
+    pub(super) fn admit_if_known(&mut self, serial: Serial, may_be_permanent: bool, now_ms: u64) -> bool {
         let Entry { id, signed, grant_keys, .. } = &self.entries[&serial];
-        let known = self.look_up(*id, &signed.clone(), &grant_keys.clone());
+        let known = self.look_up(*id, &signed.clone(), &grant_keys.clone(), may_be_permanent);
         known.map(|(request, basis)| self.admit(serial, &request, basis, now_ms)).is_some()
     }
 
     pub(super) fn admit(&mut self, serial: Serial, request: &Requested, basis: Basis, now_ms: u64) {
         let (route, size) = (self.route(request, basis), size_of(&self.entries[&serial].signed));
         if let Some(problem) = self.objection(request, route, size, now_ms) {
+            // Otherwise a reader without a quota could have any number of calls screened for nothing.
+            if route.class == Class::BestEffort {
+                self.admission.charge(request, route, now_ms);
+            }
             return self.refuse(serial, problem);
         }
-        match route {
-            Route { class: Class::Awaited, .. } => self.index.count_read(request),
-            Route { basis: Basis::Ledger(Some(_)), .. } => {}
-            _ if request.is_public => self.admission.public_handles.spend(request.handles[0], 1, now_ms),
-            _ => self.admission.readers.spend(request.reader, request.handles.len() as u64, now_ms),
+        self.admission.charge(request, route, now_ms);
+        if route.class == Class::Awaited {
+            self.index.count_read(request);
         }
         let entry = self.entries.get_mut(&serial).expect("only an open entry is admitted");
         entry.route = Some(route);
+        if let Basis::Grant(_) | Basis::OldGrant(_) = basis {
+            self.expiries.insert((entry.signed.request.expiry, serial));
+        }
         match basis {
             Basis::Ledger(None) if entry.hedge > 0 => self.watch(serial),
             Basis::Ledger(None) => self.queue_for_ledger(serial),
@@ -181,16 +210,21 @@ impl RequestPool {
         request.via == Via::Any && request.expiry >= self.head_timestamp
     }
 
+    /// Anyone can put a request on the ledger. So one that may have old permanent grants does not wait for that block.
     fn look_up(
         &mut self,
         id: RequestId,
         signed: &SignedRequest,
         keys: &GrantKeys,
+        may_be_permanent: bool,
     ) -> Option<(Arc<Requested>, Basis)> {
-        let granted =
-            self.may_go_directly(signed).then(|| self.index.granted(id, &signed.request, keys)).flatten();
-        let granted = granted.map(|allowed| (allowed.request, Basis::Grant(allowed.block)));
-        granted.or_else(|| self.index.requested(id).map(|it| (it.request, Basis::Ledger(Some(it.block)))))
+        let is_direct = self.may_go_directly(signed);
+        if let Some(allowed) = is_direct.then(|| self.index.granted(id, &signed.request, keys)).flatten() {
+            return Some((allowed.request, Basis::Grant(allowed.block)));
+        }
+        let Allowed { request, block } = self.index.requested(id)?;
+        (block <= self.stats.finalized || !(is_direct && may_be_permanent))
+            .then_some((request, Basis::Ledger(Some(block))))
     }
 
     fn route(&self, request: &Requested, basis: Basis) -> Route {
@@ -198,9 +232,8 @@ impl RequestPool {
     }
 
     fn objection(&mut self, request: &Requested, route: Route, size: u64, now_ms: u64) -> Option<Problem> {
-        // Anyone can replay a request from the ledger, and that must not use up its reader's allowance.
         let over_allowance = match route {
-            Route { class: Class::Awaited, .. } | Route { basis: Basis::Ledger(Some(_)), .. } => None,
+            _ if route.is_free() => None,
             _ if request.is_public => {
                 Some(self.admission.public_handles.wait_ms(&request.handles[0], now_ms))
                     .filter(|&wait_ms| wait_ms > 0)

@@ -137,6 +137,8 @@ pub struct RequestPool {
     last_serial: Serial,
     /// The entries that rest on each block that is not final.
     unsettled: BTreeSet<(u64, Serial)>,
+    /// The entries that go the direct way, by the time at which that closes.
+    expiries: BTreeSet<(u64, Serial)>,
     timers: BTreeSet<(u64, Serial, Timer)>,
     index: LedgerIndex,
     head_timestamp: u64,
@@ -160,6 +162,7 @@ impl RequestPool {
             serials: HashMap::default(),
             last_serial: 0,
             unsettled: BTreeSet::new(),
+            expiries: BTreeSet::new(),
             timers: BTreeSet::new(),
             index: LedgerIndex::new(settings.grants),
             head_timestamp: 0,
@@ -188,6 +191,11 @@ impl RequestPool {
                 self.index.learn(block);
                 self.on_requests(block, now_ms);
                 self.apply_verdicts(now_ms);
+                while let Some(&(_, serial)) =
+                    self.expiries.first().filter(|(expiry, _)| *expiry < block.timestamp)
+                {
+                    self.start_over(serial, 0, now_ms);
+                }
             }
             ChainUpdate::Revert(block) => {
                 self.index.revert(block);
@@ -281,6 +289,7 @@ impl RequestPool {
     fn remove(&mut self, serial: Serial) -> Option<Entry> {
         let entry = self.entries.remove(&serial)?;
         self.serials.remove(&entry.id);
+        self.expiries.remove(&(entry.signed.request.expiry, serial));
         match entry.route {
             None => self.screener.remove(&entry, serial),
             Some(route) => {

@@ -12,7 +12,7 @@ use veilpay_reads::Allowed;
 use super::{Action, Basis, Entry, RequestPool, Serial};
 
 /// Keeps one screening within the gas that public endpoints allow an `eth_call`.
-const LIMBS_PER_SCREENING: u64 = 4_096;
+pub const LIMBS_PER_SCREENING: u64 = 4_096;
 /// Enough for one at every poll, on a link of 150 ms.
 const MAX_SCREENINGS: usize = 32;
 
@@ -21,6 +21,14 @@ pub struct Screening {
     /// Each with whether it may go the direct way.
     pub requests: Vec<(RequestId, Arc<SignedRequest>, bool)>,
     serials: Vec<Serial>,
+    finalized: u64,
+}
+
+impl Screening {
+    /// A head from before finality is that of a backend which has stopped. Its denials would make readers back off.
+    pub fn is_answered_by(&self, given: &Verdicts) -> bool {
+        given.verdicts.len() == self.serials.len() && given.block >= self.finalized
+    }
 }
 
 /// What the ledger's state at `block`, its head, says of each request of a [`Screening`].
@@ -60,7 +68,7 @@ impl RequestPool {
     /// `None` if the ledger gave no answer.
     pub fn on_screened(&mut self, screening: Screening, verdicts: Option<Verdicts>, now_ms: u64) {
         self.screener.under_way -= 1;
-        match verdicts.filter(|given| given.verdicts.len() == screening.serials.len()) {
+        match verdicts.filter(|given| screening.is_answered_by(given)) {
             Some(verdicts) => self.screener.early.push((screening, verdicts)),
             None => screening.serials.into_iter().for_each(|serial| self.start_over(serial, 0, now_ms)),
         }
@@ -70,11 +78,12 @@ impl RequestPool {
     pub(super) fn apply_verdicts(&mut self, now_ms: u64) {
         let head = self.stats.head;
         let due: Vec<_> = self.screener.early.extract_if(.., |(_, given)| given.block <= head).collect();
-        for (Screening { requests, serials }, Verdicts { block, verdicts }) in due {
+        for (Screening { requests, serials, .. }, Verdicts { block, verdicts }) in due {
             for ((serial, (.., may_go_directly)), verdict) in serials.into_iter().zip(requests).zip(verdicts)
             {
                 // A block that came meanwhile is newer than the verdict.
-                if self.entries.contains_key(&serial) && !self.admit_if_known(serial, now_ms) {
+                let is_direct = may_go_directly && verdict.is_allowed && verdict.is_permanent;
+                if self.entries.contains_key(&serial) && !self.admit_if_known(serial, is_direct, now_ms) {
                     self.judge(serial, verdict, may_go_directly, block, now_ms);
                 }
             }
@@ -85,11 +94,13 @@ impl RequestPool {
         if self.screener.under_way + self.screener.early.len() >= MAX_SCREENINGS {
             return;
         }
-        let (mut screening, mut limbs) = (Screening { requests: Vec::new(), serials: Vec::new() }, 0);
+        let mut screening =
+            Screening { requests: Vec::new(), serials: Vec::new(), finalized: self.stats.finalized };
+        let mut limbs = 0;
         while limbs < LIMBS_PER_SCREENING
             && let Some((serial, _)) = self.screener.queue.pop()
         {
-            if !self.admit_if_known(serial, now_ms) {
+            if !self.admit_if_known(serial, true, now_ms) {
                 let Entry { id, signed, .. } = &self.entries[&serial];
                 screening.requests.push((*id, signed.clone(), self.may_go_directly(signed)));
                 screening.serials.push(serial);
