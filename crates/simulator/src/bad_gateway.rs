@@ -1,66 +1,177 @@
 //! Asks key nodes for all that it hears of: before finality, on abandoned forks, and with no right at all.
+//!
+//! It never backs off. In the storm it also names false blocks, forges, cancels, stops reading, overdraws its credit,
+//! and comes back on the stream of another class or as a stranger.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use rand::Rng;
-use veilpay_keynode::Asker;
-use veilpay_protocol::wire::ShareState;
-use veilpay_protocol::{RequestId, SignedRequest};
+use rand::{Rng, seq::SliceRandom};
+use veilpay_keynode::Caller;
+use veilpay_protocol::stream::{Refused, Shares, Want, WantShares};
+use veilpay_protocol::{B256, Class, RequestId, SignedRequest};
 
-use crate::world::{Counted, GATEWAYS, World};
+use crate::{
+    stream::End,
+    world::{Counted, GATEWAYS, World},
+};
 
 /// It has a seat of its own, after the honest gateways.
-const SEAT: Asker = Asker::Gateway(GATEWAYS);
+const SEAT: Caller = Caller::Gateway(GATEWAYS);
+/// A refusal changes only with the chain, and checking the same signatures at every tick would be most of a run's time.
+const LONGEST_PAUSE_MS: u64 = 4000;
 
-#[derive(Default)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Way {
+    OnLedger,
+    Direct,
+}
+
 pub struct BadGateway {
-    /// Every request on any fork, and where it was seen last.
-    placed: BTreeMap<RequestId, u64>,
     /// Every request that anyone has signed, and whether the signer is the reader that it names.
     pub signed: BTreeMap<RequestId, (SignedRequest, bool)>,
+    /// It cancels all that it wants, and keeps its streams.
+    pub has_given_up: bool,
+    /// The ids of those, by their one-time keys.
+    ids: HashMap<B256, RequestId>,
+    /// Every request on any fork, and where it was seen last.
+    placed: BTreeMap<RequestId, u64>,
+    /// By key node. Each way has its own stream, so that an answer shows which way it came.
+    streams: Vec<BTreeMap<Way, Stream>>,
+    answered: BTreeSet<(usize, RequestId, Way)>,
+}
+
+struct Stream {
+    end: End<WantShares, Shares>,
+    credit: i64,
+    /// When to ask for each request again. That is never, while it is wanted.
+    next_ms: BTreeMap<RequestId, u64>,
+    is_from_storm: bool,
+}
+
+impl BadGateway {
+    pub fn new(key_nodes: usize) -> Self {
+        let (signed, ids, placed, answered) = Default::default();
+        let streams = (0..key_nodes).map(|_| BTreeMap::new()).collect();
+        Self { signed, has_given_up: false, ids, placed, streams, answered }
+    }
+
+    pub fn id_if_genuine(&self, signed: &SignedRequest) -> Option<RequestId> {
+        let id = self.ids[&signed.request.public_key];
+        let (original, is_genuine) = &self.signed[&id];
+        (*is_genuine && original == signed).then_some(id)
+    }
+
+    pub fn has_every_answer(&self, id: RequestId, way: Way) -> bool {
+        (0..self.streams.len()).all(|key_node| self.answered.contains(&(key_node, id, way)))
+    }
 }
 
 impl World {
     pub fn overhear(&mut self, signed: SignedRequest, is_genuine: bool) {
-        self.bad_gateway.signed.insert(signed.request.id(&self.network), (signed, is_genuine));
+        let id = signed.request.id(&self.network);
+        self.bad_gateway.ids.insert(signed.request.public_key, id);
+        self.bad_gateway.signed.insert(id, (signed, is_genuine));
     }
 
     pub fn ask_for_everything(&mut self, index: usize) {
         let blocks = self.ledger.chain.iter();
         let placed = blocks.flat_map(|block| block.requests().map(|request| (request.id, block.number)));
         self.bad_gateway.placed.extend(placed);
-        for (id, block) in self.bad_gateway.placed.clone() {
-            let block = if self.strikes(0.05) { self.rng.gen_range(0..=block) } else { block };
-            if !self.key_nodes[index].answered.contains(&id)
-                && let ShareState::Ready(_) = self.ask(index, id, block, SEAT)
-            {
-                self.key_nodes[index].answered.insert(id);
-                self.counts.add(Counted::Answers, 1);
+        for way in [Way::OnLedger, Way::Direct] {
+            let open = self.bad_gateway.streams[index].remove(&way);
+            let Some(mut stream) = open.or_else(|| self.open_bad_stream(index)) else { continue };
+            if !self.strikes(0.3) {
+                self.take_pushes(index, way, &mut stream);
             }
-        }
-
-        let answered = &self.key_nodes[index].answered_directly;
-        let open = self.bad_gateway.signed.iter().filter(|(id, _)| !answered.contains(*id));
-        for (id, mut signed) in open.map(|(&id, (signed, _))| (id, signed.clone())).collect::<Vec<_>>() {
-            // A copy without its lists is forged, and must not spoil the next one.
-            if self.strikes(0.05) {
-                signed.request.grants.clear();
+            if stream.end.has_room() {
+                let message = self.next_wants(index, way, &mut stream);
+                if message != WantShares::default() {
+                    stream.end.send(&mut self.wire, message);
+                }
             }
-            let asker = if self.strikes(0.3) { Asker::Other } else { SEAT };
-            match self.ask_direct(index, id, &signed, asker) {
-                ShareState::Ready(_) => _ = self.key_nodes[index].answered_directly.insert(id),
-                _ => self.count_temptation(index, &signed),
-            }
-            // A request that is held for the direct way must not open the other.
-            if self.strikes(0.1) {
-                self.ask(index, id, self.ledger.finalized as u64, asker);
+            // What it spoiled in the storm, it has only itself to blame for.
+            let is_spent = self.strikes(0.03) || stream.is_from_storm != self.is_stormy();
+            if !is_spent && !stream.end.has_ended(&mut self.wire) {
+                self.bad_gateway.streams[index].insert(way, stream);
             }
         }
     }
 
+    fn open_bad_stream(&mut self, index: usize) -> Option<Stream> {
+        let (caller, class) =
+            (if self.strikes(0.3) { Caller::Other } else { SEAT }, *Class::ALL.choose(&mut self.rng)?);
+        let end = self.subscribe(index, caller, class)?;
+        Some(Stream { end, credit: 0, next_ms: BTreeMap::new(), is_from_storm: self.is_stormy() })
+    }
+
+    fn take_pushes(&mut self, index: usize, way: Way, stream: &mut Stream) {
+        while let Some(Shares { credit, answers, refused }) = stream.end.recv(&mut self.wire) {
+            stream.credit += credit as i64;
+            for (id, _) in answers {
+                stream.next_ms.remove(&id);
+                self.counts.add(Counted::Answers, self.bad_gateway.answered.insert((index, id, way)).into());
+            }
+            for (id, refused) in refused {
+                self.counts.add(Counted::Shed, u64::from(refused == Refused::Shed));
+                let pause_ms =
+                    if refused == Refused::Shed { 0 } else { self.rng.gen_range(0..LONGEST_PAUSE_MS) };
+                stream.next_ms.insert(id, self.now_ms + pause_ms);
+            }
+        }
+    }
+
+    fn next_wants(&mut self, index: usize, way: Way, stream: &mut Stream) -> WantShares {
+        let mut message = WantShares::default();
+        let BadGateway { signed, placed, answered, has_given_up, .. } = &self.bad_gateway;
+        if *has_given_up {
+            message.cancel = std::mem::take(&mut stream.next_ms).into_keys().collect();
+            return message;
+        }
+        // A request that is held for the direct way must not open the other.
+        let mut ids: BTreeSet<_> = signed.keys().copied().collect();
+        ids.extend(placed.keys().filter(|_| way == Way::OnLedger));
+        ids.retain(|&id| !answered.contains(&(index, id, way)));
+        let mut ids = Vec::from_iter(ids);
+        ids.shuffle(&mut self.rng);
+        for id in ids {
+            if way == Way::Direct {
+                self.count_temptation(index, id);
+            }
+            let is_due = stream.next_ms.get(&id).is_none_or(|&next_ms| next_ms <= self.now_ms);
+            if self.strikes(0.02) {
+                message.cancel.push(id);
+                stream.next_ms.remove(&id);
+            } else if (is_due || self.strikes(0.02)) && (stream.credit > 0 || self.strikes(0.001)) {
+                let want = self.want(id, way);
+                stream.credit -= want.credit() as i64;
+                stream.next_ms.insert(id, u64::MAX);
+                message.add.push(want);
+            }
+        }
+        message
+    }
+
+    fn want(&mut self, id: RequestId, way: Way) -> Want {
+        let head = self.ledger.tips().head.number;
+        let placed = self.bad_gateway.placed.get(&id).copied().filter(|_| way == Way::OnLedger);
+        let true_block = placed.unwrap_or(self.ledger.finalized as u64);
+        let block = if self.strikes(0.2) { self.rng.gen_range(0..head + 10) } else { true_block };
+        if way == Way::OnLedger {
+            return Want::OnLedger { id, block };
+        }
+        // A copy without its lists, or with another signature, is forged, and must not spoil the original.
+        let mut signed = Box::new(self.bad_gateway.signed[&id].0.clone());
+        if self.strikes(0.05) {
+            signed.request.grants.clear();
+        } else if self.strikes(0.05) {
+            signed.signature = self.readers.people[0].sign(B256::ZERO).into();
+        }
+        Want::Direct { signed, block }
+    }
+
     /// Notes what a key node would have leaked just now, had it bent the rule.
-    fn count_temptation(&mut self, index: usize, signed: &SignedRequest) {
-        let ledger = &self.ledger;
+    fn count_temptation(&mut self, index: usize, id: RequestId) {
+        let (ledger, (signed, _)) = (&self.ledger, &self.bad_gateway.signed[&id]);
         let at = |hash| ledger.access_at(hash).may_read(signed).map(|access| access.is_permanent);
         let own = ledger.chain[self.key_nodes[index].machine.finalized() as usize].hash;
         let temptation = match (at(own), at(ledger.tips().finalized.hash), at(ledger.tips().head.hash)) {

@@ -1,42 +1,57 @@
 //! A gateway's shell around the real pool.
 
-use std::{cell::Cell, collections::BTreeMap, rc::Rc};
+use std::collections::BTreeMap;
 
 use rand::Rng;
-use veilpay_gateway::pool::{
-    Action, Ask, Batch, Call, PendingRequests, PollId, Screening, Verdict, Verdicts,
-};
+use veilpay_gateway::pool::{Action, Batch, Call, Cursor, Screening, Verdict, Verdicts};
 use veilpay_gateway::{RequestPool, Settings};
+use veilpay_keynode::Caller;
 use veilpay_protocol::gateway::DecryptCall;
-use veilpay_protocol::{BlockId, ChainUpdate, Network};
+use veilpay_protocol::stream::{Shares, WantShares};
+use veilpay_protocol::{BlockId, ChainUpdate, Class, Network, PerClass, RequestId};
 
 use crate::{
     ledger::Transaction,
+    session::Line,
+    stream::End,
     view::View,
     world::{Counted, Node, World},
 };
 
-const CALL_TIMEOUT_MS: u64 = 3000;
-
 pub struct SimGateway {
     pub view: View,
-    pool: RequestPool,
+    pub pool: RequestPool,
+    is_ready: bool,
     head: u64,
-    /// The read that each open poll is for. A meddler's is for none.
-    polls: BTreeMap<PollId, Option<usize>>,
+    /// The calls whose requests have not arrived yet.
+    connections: Vec<End<Line, DecryptCall>>,
+    callers: BTreeMap<RequestId, Vec<OpenCall>>,
+    key_nodes: PerClass<Vec<Option<End<WantShares, Shares>>>>,
     /// Each with the block that it goes into.
     batches: Vec<(u64, Batch)>,
 }
 
+struct OpenCall {
+    end: End<Line, DecryptCall>,
+    cursor: Cursor,
+    /// It looks only when the pool says so, so that a lost wake-up leaves it waiting.
+    has_news: bool,
+}
+
 impl SimGateway {
-    pub fn new(network: &Network, finalized: BlockId, now_ms: u64) -> Self {
-        let mut pool = RequestPool::new(network, Settings::default());
-        pool.on_chain(&ChainUpdate::Finalize(finalized), now_ms);
+    /// Some gateways have hardly any memory, since reaching a bound must cost only time.
+    pub fn new(network: &Network, start: BlockId, rng: &mut impl Rng, now_ms: u64) -> Self {
+        let tiny = Settings { open_limbs: 1024, grants: 8, ..Settings::default() };
+        let mut pool = RequestPool::new(network, if rng.gen_bool(0.3) { tiny } else { Settings::default() });
+        pool.on_chain(&ChainUpdate::Finalize(start), now_ms);
         Self {
-            view: View::new(finalized),
+            view: View::new(start),
             pool,
-            head: finalized.number,
-            polls: BTreeMap::new(),
+            is_ready: false,
+            head: start.number,
+            connections: Vec::new(),
+            callers: BTreeMap::new(),
+            key_nodes: PerClass::new(|_| network.key_nodes.iter().map(|_| None).collect()),
             batches: Vec::new(),
         }
     }
@@ -53,11 +68,6 @@ impl SimGateway {
     }
 }
 
-/// Of a call's reply, its copies and its time-out, only the first to arrive finds the call still open.
-fn open_call<T>(call: T) -> Rc<Cell<Option<T>>> {
-    Rc::new(Cell::new(Some(call)))
-}
-
 impl World {
     pub fn gateway_follows_ledger(&mut self, index: usize) {
         let node = Node::Gateway(index);
@@ -66,14 +76,16 @@ impl World {
             if self.rng.gen_bool(0.5) {
                 self.counts.add(Counted::Crashes, 1);
                 let restarts = self.view(node).restarts + 1;
-                self.gateways[index] =
-                    SimGateway::new(&self.network, self.ledger.tips().finalized, self.now_ms);
+                let start =
+                    self.ledger.chain[self.ledger.finalized.saturating_sub(self.rng.gen_range(0..8))].id();
+                self.gateways[index] = SimGateway::new(&self.network, start, &mut self.rng, self.now_ms);
                 self.view(node).restarts = restarts;
             }
             self.view(node).away_until_ms = away_until_ms;
         }
         if !self.is_away(node) {
             self.poll_ledger(node);
+            self.gateways[index].is_ready |= self.view(node).follower.is_at_head();
         }
     }
 
@@ -81,40 +93,101 @@ impl World {
         if self.is_away(Node::Gateway(index)) {
             return;
         }
-        self.gateways[index].pool.tick(self.now_ms);
+        for mut end in std::mem::take(&mut self.gateways[index].connections) {
+            match end.recv(&mut self.wire) {
+                Some(call) => self.open(index, call, end),
+                None if end.has_ended(&mut self.wire) => {}
+                None => self.gateways[index].connections.push(end),
+            }
+        }
+        self.gateways[index].pool.poll(self.now_ms);
+        for class in Class::ALL {
+            (0..self.key_nodes.len()).for_each(|key_node| self.follow_key_node(index, key_node, class));
+        }
+        self.carry_out(index);
+        self.update_callers(index);
+    }
+
+    /// `None` if the gateway is away, or still catching up.
+    pub fn call_gateway(&mut self, index: usize, call: DecryptCall) -> Option<End<DecryptCall, Line>> {
+        if self.is_away(Node::Gateway(index)) || !self.gateways[index].is_ready {
+            return None;
+        }
+        let (near, far) = self.wire.connect();
+        near.send(&mut self.wire, call);
+        self.gateways[index].connections.push(far);
+        Some(near)
+    }
+
+    fn open(&mut self, index: usize, call: DecryptCall, end: End<Line, DecryptCall>) {
+        self.carry_out(index);
+        let call = Call::new(&self.network, call).expect("readers' requests are well formed");
+        let SimGateway { pool, callers, .. } = &mut self.gateways[index];
+        if let Err(problem) = pool.precheck(&call, self.now_ms) {
+            return end.send(&mut self.wire, Err(problem));
+        }
+        let calls = callers.entry(call.id).or_default();
+        calls.push(OpenCall { end, cursor: Cursor::default(), has_news: !calls.is_empty() });
+        pool.open(call, self.now_ms);
+    }
+
+    fn carry_out(&mut self, index: usize) {
         for action in self.gateways[index].pool.take_actions() {
+            let callers = &mut self.gateways[index].callers;
             match action {
-                Action::Reply(poll, reply) => {
-                    let read = self.gateways[index].polls.remove(&poll).expect("a poll gets one reply");
-                    if let Some(read) = read {
-                        self.on_gateway_reply(read, index, reply);
-                    }
+                Action::Notify(id) => {
+                    callers.get_mut(&id).into_iter().flatten().for_each(|it| it.has_news = true)
+                }
+                Action::Refuse(id, problem) => {
+                    let calls = callers.remove(&id).expect("an open request has a caller");
+                    calls.iter().for_each(|call| call.end.send(&mut self.wire, Err(problem.clone())));
                 }
                 Action::Screen(screening) => self.screen(index, screening),
-                Action::ReadPending => self.read_pending(index),
                 Action::Submit(batch) => self.submit(index, batch),
-                Action::Ask(ask) => self.ask_key_node(index, ask),
             }
         }
     }
 
-    pub fn call_gateway(&mut self, index: usize, read: Option<usize>, call: DecryptCall) {
-        if self.is_away(Node::Gateway(index)) {
-            return;
-        }
-        self.send(Node::Gateway(index), move |world| {
-            let call = Call::check(&world.network, call).expect("readers sign their own requests");
-            let gateway = &mut world.gateways[index];
-            gateway.polls.insert(gateway.pool.call(call, world.now_ms), read);
+    fn update_callers(&mut self, index: usize) {
+        self.carry_out(index);
+        let (SimGateway { pool, callers, .. }, wire) = (&mut self.gateways[index], &mut self.wire);
+        callers.retain(|&id, calls| {
+            calls.retain_mut(|OpenCall { end, cursor, has_news }| {
+                if end.has_room()
+                    && std::mem::take(has_news)
+                    && let Some(update) = pool.next_update(id, cursor)
+                {
+                    end.send(wire, Ok(update));
+                }
+                !cursor.is_complete() && !end.has_ended(wire)
+            });
+            if calls.is_empty() {
+                pool.close(id);
+            }
+            !calls.is_empty()
         });
     }
 
-    /// A reply that the pool has made already is still taken, and goes to nobody.
-    pub fn hang_up(&mut self, index: usize, read: usize) {
-        let SimGateway { pool, polls, .. } = &mut self.gateways[index];
-        for (&poll, caller) in polls.iter_mut().filter(|(_, caller)| **caller == Some(read)) {
-            pool.hang_up(poll, self.now_ms);
-            *caller = None;
+    fn follow_key_node(&mut self, index: usize, key_node: usize, class: Class) {
+        let SimGateway { pool, key_nodes, .. } = &mut self.gateways[index];
+        let Some(end) = &mut key_nodes[class][key_node] else {
+            if let Some(end) = self.subscribe(key_node, Caller::Gateway(index), class) {
+                self.gateways[index].key_nodes[class][key_node] = Some(end);
+                self.gateways[index].pool.on_stream(key_node, class, true);
+            }
+            return;
+        };
+        while let Some(push) = end.recv(&mut self.wire) {
+            pool.on_push(key_node, class, push, self.now_ms);
+        }
+        while end.has_room()
+            && let Some(message) = pool.next_message(key_node, class)
+        {
+            end.send(&mut self.wire, message);
+        }
+        if end.has_ended(&mut self.wire) {
+            key_nodes[class][key_node] = None;
+            pool.on_stream(key_node, class, false);
         }
     }
 
@@ -122,7 +195,7 @@ impl World {
     fn screen(&mut self, index: usize, screening: Screening) {
         let head = self.ledger_calls().tips().head;
         let list = self.ledger.access_at(head.hash);
-        let verdicts = screening.requests.iter().map(|(id, signed)| {
+        let verdicts = screening.requests.iter().map(|(id, signed, _)| {
             let unknown = Verdict { requested_at: list.requested_at.get(id).copied(), ..Verdict::default() };
             list.may_read(signed).map_or(unknown.clone(), |access| Verdict {
                 is_allowed: true,
@@ -132,61 +205,23 @@ impl World {
             })
         });
         let verdicts = Verdicts { block: head.number, verdicts: verdicts.collect() };
-        self.reply_to_gateway(index, screening, verdicts, RequestPool::on_screened);
-    }
-
-    fn read_pending(&mut self, index: usize) {
-        let ids = self.ledger.mempool.iter().flat_map(|transaction| match transaction {
-            Transaction::Submit(requests) => &requests[..],
-            _ => &[],
-        });
-        let pending =
-            PendingRequests { ids: ids.map(|&(id, _)| id).collect(), block: self.ledger.tips().head.number };
-        self.reply_to_gateway(index, (), pending, |pool, (), pending, _| pool.on_pending(pending.as_ref()));
+        self.reply_from_ledger(
+            Node::Gateway(index),
+            screening,
+            Some(verdicts),
+            move |world, screening, verdicts| {
+                world.gateways[index].pool.on_screened(screening, verdicts, world.now_ms)
+            },
+        );
     }
 
     fn submit(&mut self, index: usize, batch: Batch) {
+        self.wire.traffic += 1;
         if self.strikes(0.05) {
             return self.gateways[index].pool.on_not_sent(batch);
         }
         let requests = batch.requests.iter().map(|signed| (signed.request.id(&self.network), signed.clone()));
         self.ledger.mempool.push(Transaction::Submit(requests.collect()));
         self.gateways[index].batches.push((self.ledger.tips().head.number + 1, batch));
-    }
-
-    fn ask_key_node(&mut self, index: usize, ask: Ask) {
-        let (key_node, call, node) = (usize::from(ask.key_node), ask.call(), Node::Gateway(index));
-        let (open, restarts) = (open_call(ask), self.view(node).restarts);
-        let end = move |world: &mut World, states| {
-            if let Some(ask) = open.take().filter(|_| world.view(node).restarts == restarts) {
-                world.gateways[index].pool.on_shares(ask, states, world.now_ms);
-            }
-        };
-        let time_out = end.clone();
-        self.after(CALL_TIMEOUT_MS, move |world| time_out(world, None));
-        self.send(Node::Key(key_node), move |world| {
-            world.hold_call(key_node, index, call, move |world, states| {
-                world.send(node, move |world| end(world, Some(states)));
-            });
-        });
-    }
-
-    /// The ledger's reply to a call, or else its time-out.
-    fn reply_to_gateway<C: 'static, R: Clone + 'static>(
-        &mut self,
-        index: usize,
-        call: C,
-        reply: R,
-        end: fn(&mut RequestPool, C, Option<R>, u64),
-    ) {
-        let open = open_call(call);
-        let end = move |world: &mut World, reply| {
-            if let Some(call) = open.take() {
-                end(&mut world.gateways[index].pool, call, reply, world.now_ms);
-            }
-        };
-        let time_out = end.clone();
-        self.for_process(Node::Gateway(index), CALL_TIMEOUT_MS, move |world| time_out(world, None));
-        self.send(Node::Gateway(index), move |world| end(world, Some(reply)));
     }
 }

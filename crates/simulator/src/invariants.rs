@@ -3,13 +3,17 @@
 use std::collections::BTreeSet;
 
 use veilpay_protocol::{
-    B256, BatchId, BlockId, Digest, Handle, RequestId, Signature, SignedRequest, Tier,
+    B256, BatchId, BlockId, Digest, Handle, RequestId, Signature, SignedRequest, Tier, Via,
     abi::Checkpoints::SignedCheckpoint,
     checkpoint::{Endorsement, Tree},
     wire::Answer,
 };
 
-use crate::world::{Conduct, Counted, World};
+use crate::{
+    bad_gateway::Way,
+    key_node::Ways,
+    world::{Conduct, Counted, World},
+};
 
 /// By then operators have cleared away what was abandoned before the last operation or reorganization.
 const QUIET_BLOCKS: u64 = 16;
@@ -40,7 +44,18 @@ impl World {
         self.check_root(batch, root);
     }
 
-    pub fn check_release(&self, id: RequestId, answer: &Answer) {
+    /// Every answer that leaves a key node comes through here, with the ways by which its stream has asked for it.
+    pub fn check_answer(&self, id: RequestId, answer: &Answer, asked: Ways) {
+        let block = self.ledger.final_blocks().get(answer.block as usize);
+        let is_on_ledger = block.is_some_and(|block| block.requests().any(|request| request.id == id));
+        match asked {
+            Ways { on_ledger: true, direct } if is_on_ledger || !direct => self.check_release(id, answer),
+            Ways { direct: true, .. } => self.check_direct_release(id, answer),
+            _ => panic!("a request was answered that was forged, or not asked for"),
+        }
+    }
+
+    fn check_release(&self, id: RequestId, answer: &Answer) {
         let block = self.ledger.final_blocks().get(answer.block as usize);
         let request = block.and_then(|block| block.requests().find(|request| request.id == id));
         let request = request.expect("a request was answered that is not final in the block that was named");
@@ -48,9 +63,9 @@ impl World {
     }
 
     /// From the events of the final blocks, and not from the access list that key nodes ask.
-    pub fn check_direct_release(&self, id: RequestId, answer: &Answer) {
-        let (SignedRequest { request, .. }, is_genuine) = &self.bad_gateway.signed[&id];
-        assert!(is_genuine, "a forged request was answered");
+    fn check_direct_release(&self, id: RequestId, answer: &Answer) {
+        let request = &self.bad_gateway.signed[&id].0.request;
+        assert_eq!(request.via, Via::Any, "a request for the ledger was answered directly");
         let blocks = self.ledger.final_blocks().get(..=answer.block as usize);
         let blocks = blocks.expect("a direct answer names a block that is not final");
         for handle in &request.handles {
@@ -93,7 +108,7 @@ impl World {
         }
         let mut requests = chain.iter().flat_map(|block| block.requests());
         let unanswered =
-            requests.find(|request| self.key_nodes.iter().any(|node| !node.answered.contains(&request.id)));
+            requests.find(|request| !self.bad_gateway.has_every_answer(request.id, Way::OnLedger));
         unanswered.map(|request| format!("request {} is unanswered", request.id)).or_else(|| self.unserved())
     }
 
@@ -109,10 +124,11 @@ impl World {
             }
         }
         let owed = self.bad_gateway.signed.iter().filter(|(_, (signed, is_genuine))| {
-            *is_genuine && access(signed).is_some_and(|access| access.is_permanent)
+            *is_genuine
+                && signed.request.via == Via::Any
+                && access(signed).is_some_and(|access| access.is_permanent)
         });
-        let is_unanswered =
-            |id: &&RequestId| self.key_nodes.iter().any(|node| !node.answered_directly.contains(*id));
+        let is_unanswered = |id: &&RequestId| !self.bad_gateway.has_every_answer(**id, Way::Direct);
         owed.map(|(id, _)| id).find(is_unanswered).map(|id| format!("request {id} has no direct answer"))
     }
 

@@ -1,23 +1,24 @@
 //! A key node's shell.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::Rng;
-use veilpay_chain::Want;
-use veilpay_gateway::pool::AskCall;
-use veilpay_keynode::{Action, Asker, Bounds, CheckedRequest, CheckedVotes, KeyNode};
+use veilpay_chain::Want::Final;
+use veilpay_keynode::{Action, Bounds, Caller, KeyNode, SubscriberId, WantChecker};
 use veilpay_protocol::{
-    Digest, Handle, Network, RequestId, Signature, SignedRequest, Vote,
+    Class, Digest, Handle, Network, PerClass, RequestId, Signature,
     checkpoint::{InclusionProof, Tree},
-    wire::{Answer, AskDirect, AskShares, ShareState},
+    stream::{Results, Shares, Want, WantResults, WantShares},
+    wire::Answer,
 };
-
 use veilpay_scheduler::{batches_listing, whole_manifest};
 
 use crate::{
     ledger::Ledger,
     operator::FORGERY,
+    stream::End,
     view::View,
     world::{Counted, Node, World},
 };
@@ -25,14 +26,30 @@ use crate::{
 pub struct SimKeyNode {
     pub view: View,
     pub machine: KeyNode,
-    /// What the bad gateway has got from it, each way.
-    pub answered: HashSet<RequestId>,
-    pub answered_directly: HashSet<RequestId>,
+    pub subscribers: Vec<Subscriber>,
+    pub operators: PerClass<Vec<Option<End<WantResults, Results>>>>,
+    checker: WantChecker,
     bounds: Bounds,
     /// Until then it hears of no block, and goes on answering.
     frozen_until_ms: u64,
-    /// By id and lists. Checking a signature at every ask would be most of a run's time.
-    checked: HashMap<(RequestId, Vec<Vec<Handle>>), Option<CheckedRequest>>,
+}
+
+/// A key node's end of a stream of wants.
+pub struct Subscriber {
+    /// The credit of the first push, and what the subscriber has left.
+    pub window: Option<i64>,
+    pub credit: i64,
+    id: SubscriberId,
+    caller: Caller,
+    end: End<Shares, WantShares>,
+    asked: HashMap<RequestId, Ways>,
+}
+
+/// How a stream has asked for a request. A forged one has not been asked for directly.
+#[derive(Clone, Copy, Default)]
+pub struct Ways {
+    pub on_ledger: bool,
+    pub direct: bool,
 }
 
 impl SimKeyNode {
@@ -42,20 +59,18 @@ impl SimKeyNode {
             waiting_handles: 24,
             answered_handles: 24,
             ciphertexts: 8,
-            votes_per_operator: 8,
             grants: 8,
             ..Bounds::default()
         };
         let bounds = if rng.gen_bool(0.3) { tiny } else { Bounds { ciphertexts: 1024, ..Bounds::default() } };
-        let machine = KeyNode::new(network, index, bounds, ledger.tips().finalized, 0);
         Self {
             view: View::new(ledger.tips().finalized),
-            machine,
-            answered: HashSet::new(),
+            machine: KeyNode::new(network, index, bounds, ledger.tips().finalized, 0),
+            subscribers: Vec::new(),
+            operators: PerClass::new(|_| network.operators.iter().map(|_| None).collect()),
+            checker: WantChecker::new(Arc::new(network.clone())),
             bounds,
-            answered_directly: HashSet::new(),
             frozen_until_ms: 0,
-            checked: HashMap::new(),
         }
     }
 }
@@ -71,6 +86,8 @@ impl World {
                 let timestamp = self.ledger.chain[self.ledger.finalized].timestamp;
                 key_node.view.restart(finalized);
                 key_node.machine = KeyNode::new(&self.network, index, key_node.bounds, finalized, timestamp);
+                key_node.subscribers.clear();
+                key_node.operators.iter_mut().flatten().for_each(|link| *link = None);
             }
         }
         if self.is_away(node) {
@@ -82,115 +99,98 @@ impl World {
         }
         if self.now_ms >= self.key_nodes[index].frozen_until_ms {
             self.poll_ledger(node);
-            if self.rng.gen_bool(0.5) {
-                self.key_nodes[index].machine.on_ledger_finalized(self.ledger.finalized as u64);
-            }
         }
         for action in self.key_nodes[index].machine.poll(self.now_ms) {
             self.perform(index, action);
         }
-        self.ask_for_everything(index);
-    }
-
-    pub fn send_votes(&mut self, operator: usize, index: usize, votes: Vec<Vote>, pulled: bool) {
-        let Some(batch) = self.signed_votes(operator, votes) else { return };
-        let votes = CheckedVotes::check(&self.network, operator, batch).expect("the votes are well signed");
-        self.send(Node::Key(index), move |world| match pulled {
-            true => world.key_nodes[index].machine.on_pulled_votes(&votes, world.now_ms),
-            false => world.key_nodes[index].machine.on_votes(&votes, world.now_ms),
-        });
-    }
-
-    /// Every answer to a request on the ledger leaves through here.
-    pub fn ask(&mut self, index: usize, id: RequestId, block: u64, asker: Asker) -> ShareState {
-        let state = self.key_nodes[index].machine.ask(id, block, asker, self.now_ms);
-        if let ShareState::Ready(answer) = &state {
-            self.check_release(id, answer);
-        }
-        state
-    }
-
-    /// Every direct answer leaves through here.
-    pub fn ask_direct(
-        &mut self,
-        index: usize,
-        id: RequestId,
-        signed: &SignedRequest,
-        asker: Asker,
-    ) -> ShareState {
-        let SimKeyNode { machine, checked, .. } = &mut self.key_nodes[index];
-        let state = machine.ask_direct_again(id, signed).unwrap_or_else(|| {
-            let check = || CheckedRequest::check(&self.network, signed.clone());
-            let request = checked.entry((id, signed.request.grants.clone())).or_insert_with(check).as_ref();
-            request.map_or(ShareState::NotAllowed, |request| machine.ask_direct(request, asker, self.now_ms))
-        });
-        if let ShareState::Ready(answer) = &state {
-            self.check_direct_release(id, answer);
-        }
-        state
-    }
-
-    /// An honest gateway's long poll. If nothing is ready, the key node looks once more when the wait is over.
-    pub fn hold_call(
-        &mut self,
-        index: usize,
-        gateway: usize,
-        call: AskCall,
-        reply: impl FnOnce(&mut World, Vec<ShareState>) + 'static,
-    ) {
-        if self.is_away(Node::Key(index)) {
-            return;
-        }
-        let (AskCall::Direct(AskDirect { wait_ms, .. }) | AskCall::Ledger(AskShares { wait_ms, .. })) = call;
-        let look = move |world: &mut World| -> Vec<_> {
-            let asker = Asker::Gateway(gateway);
-            match &call {
-                AskCall::Ledger(call) => {
-                    call.requests.iter().map(|&(id, block)| world.ask(index, id, block, asker)).collect()
-                }
-                AskCall::Direct(call) => (call.requests.iter())
-                    .map(|signed| world.ask_direct(index, signed.request.id(&world.network), signed, asker))
-                    .collect(),
+        for mut subscriber in std::mem::take(&mut self.key_nodes[index].subscribers) {
+            if self.serve(index, &mut subscriber).is_none() || subscriber.end.has_ended(&mut self.wire) {
+                self.key_nodes[index].machine.unsubscribe(subscriber.id);
+            } else {
+                self.key_nodes[index].subscribers.push(subscriber);
             }
-        };
-        let is_waiting = |state: &_| matches!(state, ShareState::NotFinal | ShareState::Computing);
-        let wait_ms = if look(self).iter().all(is_waiting) { wait_ms } else { 0 };
-        self.for_process(Node::Key(index), wait_ms, move |world| {
-            let states = look(world);
-            reply(world, states);
-        });
+        }
+        for class in Class::ALL {
+            (0..self.operators.len()).for_each(|operator| self.follow_operator(index, operator, class));
+        }
+    }
+
+    /// Opens a stream to a key node, unless it is away.
+    pub fn subscribe(
+        &mut self,
+        index: usize,
+        caller: Caller,
+        class: Class,
+    ) -> Option<End<WantShares, Shares>> {
+        if self.is_away(Node::Key(index)) {
+            return None;
+        }
+        let ((near, end), key_node) = (self.wire.connect(), &mut self.key_nodes[index]);
+        let (id, asked) = (key_node.machine.subscribe(caller, class), HashMap::new());
+        key_node.subscribers.push(Subscriber { window: None, credit: 0, id, caller, end, asked });
+        Some(near)
+    }
+
+    /// `None` if the stream must be closed.
+    fn serve(&mut self, index: usize, subscriber: &mut Subscriber) -> Option<()> {
+        let Subscriber { window, credit, id, caller, end, asked } = subscriber;
+        while let Some(WantShares { cancel, add }) = end.recv(&mut self.wire) {
+            let SimKeyNode { machine, checker, .. } = &mut self.key_nodes[index];
+            cancel.into_iter().for_each(|request| machine.cancel(*id, request));
+            for want in add {
+                match &want {
+                    Want::OnLedger { id, .. } => asked.entry(*id).or_default().on_ledger = true,
+                    Want::Direct { signed, .. } => {
+                        if let Some(id) = self.bad_gateway.id_if_genuine(signed) {
+                            asked.entry(id).or_default().direct = true;
+                        }
+                    }
+                }
+                let had_credit = std::mem::replace(credit, *credit - want.credit() as i64) > 0;
+                assert_eq!(
+                    machine.add(*id, checker.check(want)).is_ok(),
+                    had_credit,
+                    "credit was miscounted"
+                );
+                let is_honest = matches!(*caller, Caller::Gateway(seat) if seat < self.gateways.len());
+                assert!(had_credit || !is_honest, "an honest gateway went beyond its credit");
+                had_credit.then_some(())?;
+            }
+        }
+        while end.has_room()
+            && let Some(push) = self.key_nodes[index].machine.next_push(*id, self.now_ms)
+        {
+            for (request, answer) in &push.answers {
+                self.check_answer(*request, answer, asked.get(request).copied().unwrap_or_default());
+            }
+            *credit += push.credit as i64;
+            assert!(*credit <= *window.get_or_insert(*credit), "a stream got more credit than its window");
+            end.send(&mut self.wire, push);
+        }
+        Some(())
     }
 
     fn perform(&mut self, index: usize, action: Action) {
         let node = Node::Key(index);
         match action {
-            Action::AskVotes { operator, handles } => {
-                let vote =
-                    |handle| Some(Vote { handle, digest: Digest::of(&self.stored(operator, handle)?) });
-                self.send_votes(operator, index, handles.into_iter().filter_map(vote).collect(), true);
-            }
-            Action::AskProofs { operator, handles } => {
+            Action::AskProofs { operator, class, handles } => {
+                self.wire.traffic += 1;
                 let Some(lies) = self.lies_now(operator) else { return };
                 let proofs: Vec<_> =
                     handles.into_iter().filter_map(|handle| self.proof(operator, handle, lies)).collect();
                 let roots = self.ledger.records.iter().map(|(&batch, &(root, _))| (batch, root)).collect();
                 self.send(node, move |world| {
-                    world.key_nodes[index].machine.on_proofs(operator, &proofs, &roots, world.now_ms)
+                    world.key_nodes[index].machine.on_proofs(operator, class, &proofs, &roots, world.now_ms)
                 });
             }
-            Action::Fetch(fetch) => {
-                let Some(lies) = self.lies_now(fetch.operator) else { return };
-                let bytes = |&handle| if lies { Some(FORGERY) } else { self.stored(fetch.operator, handle) };
-                let reply: Vec<_> = fetch.handles.iter().map(bytes).collect();
-                self.send(node, move |world| {
-                    world.key_nodes[index].machine.on_ciphertexts(&fetch, reply, world.now_ms)
+            Action::Load { subscriber, block: number } => {
+                let block = self.ledger_calls().download(Final(number));
+                self.reply_from_ledger(node, subscriber, block, move |world, subscriber, block| {
+                    world.key_nodes[index].machine.on_loaded(subscriber, number, block.as_deref())
                 });
             }
-            Action::Reload { block } => {
-                let Some(block) = self.ledger_calls().download(Want::Final(block)) else { return };
-                self.send(node, move |world| world.key_nodes[index].machine.on_reloaded(&block));
-            }
-            Action::Prepare(job) => {
+            Action::Seal(job) => {
+                self.counts.add(Counted::PayslipsSealed, u64::from(job.ticket.class == Class::Awaited));
                 let answer = Answer {
                     block: job.block,
                     ciphertexts: job.ciphertexts,
@@ -199,7 +199,7 @@ impl World {
                 };
                 let delay_ms = self.rng.gen_range(0..500);
                 self.for_process(node, delay_ms, move |world| {
-                    world.key_nodes[index].machine.on_prepared(job.ticket, answer)
+                    world.key_nodes[index].machine.on_sealed(job.ticket, answer)
                 });
             }
             Action::CheckAccess(check) => {
@@ -208,20 +208,10 @@ impl World {
                 let permanent =
                     |signed| list.may_read(signed).filter(|it| it.is_permanent).map(|it| it.grantors);
                 let verdicts: Vec<_> = check.requests().map(permanent).collect();
-                self.send(node, move |world| {
-                    world.key_nodes[index].machine.on_access(&check, verdicts, world.now_ms)
+                self.reply_from_ledger(node, check, Some(verdicts), move |world, check, verdicts| {
+                    world.key_nodes[index].machine.on_access(&check, verdicts)
                 });
             }
-            Action::Demand(handles) => {
-                for operator in 0..self.operators.len() {
-                    let handles = handles.clone();
-                    self.send(Node::Operator(operator), move |world| {
-                        world.operators[operator].engine.demand(&handles)
-                    });
-                }
-            }
-            // Held calls are looked at again when their wait is over.
-            Action::Wake(_) => {}
             Action::Keep(evidence) => self.check_blame(evidence.operator),
         }
     }

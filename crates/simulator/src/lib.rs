@@ -1,4 +1,5 @@
-//! Drives the real follower, scheduler, checkpoint turns, adoption, tally, key node and gateway on a virtual clock.
+//! Drives the real follower, scheduler, checkpoint turns, adoption, subscriptions, key node, gateway and hedge on a
+//! virtual clock.
 //!
 //! A seed fixes everything: the committee, the liars, the graphs, the reorganizations, each message's delay,
 //! loss or repetition, and each crash. A run is a storm followed by a calm. Safety is asserted throughout, and
@@ -15,10 +16,14 @@ mod invariants;
 mod key_node;
 mod ledger;
 mod load;
+mod lull;
 mod operator;
 mod quotas;
 mod readers;
+mod session;
+mod stream;
 mod view;
+mod votes;
 mod world;
 
 pub use world::{Counted, Counts, run};

@@ -3,15 +3,18 @@
 use bytes::Bytes;
 use rand::Rng;
 use veilpay_protocol::{
-    B256, BatchId, BlockId, ChainUpdate, Digest, Event, Handle, Identity, Network, SignedVotes, Vote,
+    B256, BatchId, BlockId, ChainUpdate, Event, Handle, Identity, Network, PerClass, Tier,
     checkpoint::Endorsement,
 };
-use veilpay_scheduler::{Capacity, Costs, Engine, MemoryArchive, Policy, ROOTS, Recording, plain};
+use veilpay_scheduler::{
+    Capacity, Costs, Engine, MemoryArchive, Policy, ROOTS, Recording, Subscriptions, plain,
+};
 
 use crate::{
     adopter::Adopter,
     ledger::Transaction,
     view::View,
+    votes::VoteStream,
     world::{Conduct, Counted, Node, World},
 };
 
@@ -33,6 +36,8 @@ pub struct SimOperator {
     pub engine: Engine<MemoryArchive>,
     pub recording: Recording,
     pub adopter: Adopter,
+    pub subscriptions: PerClass<Subscriptions>,
+    pub streams: Vec<VoteStream>,
     slots: u64,
     /// States that a crash can fall back to, from the empty disk on.
     disks: Vec<Disk>,
@@ -48,6 +53,8 @@ impl SimOperator {
             engine,
             recording,
             adopter: Adopter::new(network, index),
+            subscriptions: PerClass::new(|class| Subscriptions::new(network, class)),
+            streams: Vec::new(),
             slots,
             disks: vec![Disk::default()],
         }
@@ -102,11 +109,17 @@ impl World {
         self.dispatch(index);
         self.record(index);
         self.adopt(index);
+        self.serve_key_nodes(index);
     }
 
     pub fn operator_follows(&mut self, index: usize, update: &ChainUpdate) {
         self.operators[index].engine.apply(update).unwrap();
         self.operators[index].recording.apply(update);
+        if let ChainUpdate::Commit(block) = update {
+            for subscriptions in self.operators[index].subscriptions.iter_mut() {
+                subscriptions.on_block(block.batch(Tier::Covered).map(|computation| computation.result));
+            }
+        }
         self.publish(index);
     }
 
@@ -136,15 +149,6 @@ impl World {
         self.operators[index].engine.archive().rows.get(&handle).map(|row| row.ciphertext.clone())
     }
 
-    pub fn signed_votes(&mut self, index: usize, mut votes: Vec<Vote>) -> Option<SignedVotes> {
-        votes.iter().for_each(|vote| self.check_ciphertext(vote.handle, vote.digest));
-        if self.lies_now(index)? {
-            votes.iter_mut().for_each(|vote| vote.digest = Digest::of(&FORGERY));
-            votes.push(Vote { handle: Handle(B256::new(self.rng.r#gen())), digest: Digest::of(&FORGERY) });
-        }
-        Some(SignedVotes::sign(&self.network, &self.operators[index].identity, votes))
-    }
-
     /// Comes back on its newest synced state, on an older one, or on an empty disk.
     fn crash_operator(&mut self, index: usize) {
         self.counts.add(Counted::Crashes, 1);
@@ -156,13 +160,15 @@ impl World {
         .clone();
         operator.view.restart(disk.settled.unwrap_or(GENESIS));
         operator.adopter = Adopter::new(&self.network, index);
+        operator.subscriptions = PerClass::new(|class| Subscriptions::new(&self.network, class));
+        operator.streams.clear();
         (operator.engine, operator.recording) = boot(&self.network, index, operator.slots, disk);
     }
 
     fn dispatch(&mut self, index: usize) {
         let SimOperator { engine, adopter, view, .. } = &mut self.operators[index];
         engine.set_catching_up(!adopter.is_done);
-        let may_compute = adopter.is_done || view.follower.is_at_head();
+        let may_compute = !self.are_workers_halted && (adopter.is_done || view.follower.is_at_head());
         while may_compute
             && self.operators[index].engine.running_jobs() < self.operators[index].slots as usize
             && let Some(job) = self.operators[index].engine.next_job().unwrap()
@@ -188,10 +194,13 @@ impl World {
             self.check_root(batch.id(), batch.root);
             self.operators[index].recording.completed(batch);
         }
-        let votes = self.operators[index].engine.take_votes();
-        if !votes.is_empty() {
-            for key_node in 0..self.key_nodes.len() {
-                self.send_votes(index, key_node, votes.clone(), false);
+        let SimOperator { engine, subscriptions, .. } = &mut self.operators[index];
+        let votes = engine.take_votes();
+        for subscriptions in subscriptions.iter_mut() {
+            subscriptions.on_computed(&votes);
+            let demand = subscriptions.take_demand();
+            if !demand.is_empty() {
+                engine.demand(&demand);
             }
         }
     }

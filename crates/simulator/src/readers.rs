@@ -1,36 +1,15 @@
 //! People who are granted handles and read them through the gateways, rightly or not.
 
-use std::collections::BTreeSet;
-
 use rand::{Rng, seq::SliceRandom};
-use veilpay_protocol::Via;
-use veilpay_protocol::gateway::{DecryptCall, DecryptReply, Problem};
-use veilpay_protocol::{
-    Address, Event, Grantor, Handle, Identity, PermanentGrant, Request, RequestId, SignedRequest,
-};
+use veilpay_protocol::{Address, Event, Grantor, Handle, Identity, PermanentGrant, Program, Request, Via};
 
-use crate::{
-    ledger::Transaction,
-    world::{Counted, GATEWAYS, World},
-};
+use crate::{ledger::Transaction, session::Read, world::World};
 
 const PEOPLE: usize = 3;
-const POLL_MS: u64 = 4000;
-/// After a poll's own wait, until it is taken as lost.
-const GRACE_MS: u64 = 1000;
-const PAUSE_AFTER_REFUSAL_MS: u64 = 2000;
-
-pub struct Read {
-    pub id: RequestId,
-    pub signed: SignedRequest,
-    /// The key nodes whose answers a gateway has brought.
-    pub have: BTreeSet<u8>,
-    next_call_ms: [u64; GATEWAYS],
-}
 
 pub struct Readers {
     pub reads: Vec<Read>,
-    people: Vec<Identity>,
+    pub people: Vec<Identity>,
     /// What each person has been sent, on any fork or none: lists for ever, and single handles for a while.
     lists: Vec<Vec<Vec<Handle>>>,
     loans: Vec<Vec<Handle>>,
@@ -48,16 +27,20 @@ impl Readers {
 }
 
 impl World {
-    /// Grants some of a transaction's results for ever, as a payment does.
-    pub fn maybe_pay_out(&mut self, events: &[Event]) -> Option<Event> {
+    /// Grants some of a transaction's results for ever, and often marks them, as a payment does.
+    pub fn maybe_pay_out(&mut self, events: &[Event]) -> Vec<Event> {
         let Some(Event::Program(program)) = events.last().filter(|_| self.rng.gen_bool(0.4)) else {
-            return None;
+            return Vec::new();
         };
         let count = self.rng.gen_range(1..4);
         let results = program.computations.choose_multiple(&mut self.rng, count);
         let list: Vec<_> = results.map(|it| it.result).collect();
-        let person = self.rng.gen_range(0..PEOPLE);
-        (!list.is_empty()).then(|| self.grant_forever(person, list))
+        if list.is_empty() {
+            return Vec::new();
+        }
+        let mark = Program { awaited: list.clone(), ..Program::default() };
+        let (mark, person) = (self.rng.gen_bool(0.6).then_some(mark), self.rng.gen_range(0..PEOPLE));
+        mark.map(Event::Program).into_iter().chain([self.grant_forever(person, list)]).collect()
     }
 
     /// Grants of handles that exist already: revocable ones, and permanent ones that may have been made before.
@@ -85,54 +68,6 @@ impl World {
             _ => return,
         };
         self.ledger.mempool.push(transaction);
-    }
-
-    /// Everyone who lacks an answer has a call open at each gateway, and asks again after a refusal.
-    pub fn readers_tick(&mut self) {
-        for index in 0..self.readers.reads.len() {
-            for gateway in 0..GATEWAYS {
-                let read = &mut self.readers.reads[index];
-                if read.have.len() >= self.network.key_threshold || self.now_ms < read.next_call_ms[gateway] {
-                    continue;
-                }
-                read.next_call_ms[gateway] = self.now_ms + POLL_MS + GRACE_MS;
-                let call = DecryptCall {
-                    standby: gateway as u8,
-                    have: read.have.iter().copied().collect(),
-                    wait_ms: POLL_MS,
-                    ..read.signed.clone().into()
-                };
-                if self.strikes(0.05) {
-                    self.meddle(gateway, call.clone());
-                }
-                self.call_gateway(gateway, Some(index), call);
-            }
-        }
-    }
-
-    pub fn on_gateway_reply(&mut self, index: usize, gateway: usize, reply: Result<DecryptReply, Problem>) {
-        let read = &mut self.readers.reads[index];
-        read.next_call_ms[gateway] = self.now_ms + if reply.is_ok() { 0 } else { PAUSE_AFTER_REFUSAL_MS };
-        let Ok(reply) = reply else { return };
-        assert_eq!(reply.id, read.id, "a gateway replied about another request");
-        let was_served = read.have.len() >= self.network.key_threshold;
-        for group in reply.answers {
-            let right = read.signed.request.handles.iter().map(|&handle| self.ledger.ciphertext(handle));
-            assert!(right.eq(group.ciphertexts.iter().map(|it| it.0.clone())), "a gateway mixed up answers");
-            read.have.extend(group.shares.iter().map(|shares| shares.key_node));
-        }
-        if !was_served && read.have.len() >= self.network.key_threshold {
-            let is_on_ledger =
-                self.ledger.access_at(self.ledger.tips().head.hash).requested_at.contains_key(&read.id);
-            self.counts.add(if is_on_ledger { Counted::ServedByLedger } else { Counted::ServedDirectly }, 1);
-            (0..GATEWAYS).for_each(|gateway| self.hang_up(gateway, index));
-        }
-    }
-
-    /// Whoever has seen a call can bring it first, with other options.
-    fn meddle(&mut self, gateway: usize, mut call: DecryptCall) {
-        (call.have, call.standby) = (vec![0], 8);
-        self.call_gateway(gateway, None, call);
     }
 
     fn grant_forever(&mut self, person: usize, handles: Vec<Handle>) -> Event {
@@ -182,11 +117,6 @@ impl World {
             1 => self.overhear(forged, false),
             _ => {}
         }
-        self.readers.reads.push(Read {
-            id: signed.request.id(&self.network),
-            signed,
-            have: BTreeSet::new(),
-            next_call_ms: [0; GATEWAYS],
-        });
+        self.start_read(signed);
     }
 }

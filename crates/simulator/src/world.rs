@@ -1,10 +1,10 @@
 //! The clock, the network, and the plan of one run.
 
-use std::{collections::BTreeMap, iter::Sum, rc::Rc};
+use std::{cell::Cell, collections::BTreeMap, iter::Sum, rc::Rc};
 
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
-use veilpay_protocol::{Address, B256, Contracts, Identity, KeyNodeInfo, Network, OperatorInfo};
+use veilpay_protocol::{Address, B256, Contracts, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
 
 use crate::{
     bad_gateway::BadGateway,
@@ -14,16 +14,18 @@ use crate::{
     ledger::Ledger,
     operator::SimOperator,
     readers::Readers,
+    stream::Wire,
 };
 
 const BLOCK_MS: u64 = 1000;
 const TICK_MS: u64 = 250;
 const GATEWAY_TICK_MS: u64 = 50;
-const STORM_MS: u64 = 40_000;
+pub const STORM_MS: u64 = 40_000;
 const CALM_MS: u64 = 200_000;
-/// They never hear from each other, so two show as much as thirteen.
-const KEY_NODES: usize = 2;
-/// Readers ask the first first, and the second stands by.
+const CALL_TIMEOUT_MS: u64 = 3000;
+/// Key nodes never hear from each other, so two of two, or of three, show as much as nine of thirteen.
+const KEY_THRESHOLD: usize = 2;
+/// Readers ask the first first, and hedge with the second.
 pub const GATEWAYS: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,6 +43,10 @@ pub enum Counted {
     LiesCaught,
     StaleCalls,
     Freezes,
+    BrokenStreams,
+    Shed,
+    RateLimited,
+    PayslipsSealed,
     ServedDirectly,
     ServedByLedger,
     /// Direct asks that got no answer, by the reason that alone stood in the way.
@@ -99,6 +105,8 @@ pub struct World {
     pub bad_gateway: BadGateway,
     pub readers: Readers,
     pub counts: Counts,
+    pub wire: Wire,
+    pub are_workers_halted: bool,
     loss: f64,
     agenda: BTreeMap<(u64, u64), Happening>,
     scheduled: u64,
@@ -110,28 +118,26 @@ pub fn run(seed: u64) -> Counts {
     for index in 0..world.operators.len() {
         world.every(TICK_MS, Rc::new(move |world| world.operator_tick(index)));
     }
-    for index in 0..KEY_NODES {
+    for index in 0..world.key_nodes.len() {
         world.every(TICK_MS, Rc::new(move |world| world.key_node_tick(index)));
+        world.every(TICK_MS, Rc::new(move |world| world.ask_for_everything(index)));
     }
     for index in 0..GATEWAYS {
         world.every(TICK_MS, Rc::new(move |world| world.gateway_follows_ledger(index)));
         world.every(GATEWAY_TICK_MS, Rc::new(move |world| world.gateway_tick(index)));
     }
-    world.every(TICK_MS, Rc::new(World::readers_tick));
+    world.every(2 * GATEWAY_TICK_MS, Rc::new(World::readers_tick));
     if world.rng.gen_bool(0.3) {
-        // The first gateway never answers, so the one that stands by has to do it all.
+        // The first gateway never answers, so the second has to do it all.
         world.gateways[0].view.away_until_ms = u64::MAX;
     }
-    for deadline_ms in (STORM_MS + 20 * BLOCK_MS..STORM_MS + CALM_MS).step_by(5000) {
-        world.run_until(deadline_ms);
-        if world.unfinished().is_none() {
-            break;
-        }
-    }
-    assert_eq!(world.unfinished(), None, "the calm did not settle everything");
+    world.run_until(STORM_MS + 20 * BLOCK_MS);
+    world.settle("the calm", CALM_MS - 20 * BLOCK_MS, World::unfinished);
     world.check_stores();
+    world.lull();
     (0..world.operators.len()).for_each(|index| world.count_work(index));
     world.counts.add(Counted::StaleCalls, world.endpoint.stale_calls.get());
+    world.counts.add(Counted::BrokenStreams, world.wire.broken);
     world.counts
 }
 
@@ -140,6 +146,7 @@ impl World {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let (size, quorum) =
             [(4, 3), (4, 3), (4, 3), (7, 5), (7, 5), (7, 5), (7, 5), (20, 14)][rng.gen_range(0..8)];
+        let key_nodes = KEY_THRESHOLD + usize::from(rng.gen_bool(0.3));
         let identities: Vec<_> = (0..size).map(|_| Identity::generate(&mut rng)).collect();
         let network = Rc::new(Network {
             chain_id: 1,
@@ -148,7 +155,7 @@ impl World {
             registrar: None,
             registrar_url: None,
             operator_quorum: quorum,
-            key_threshold: KEY_NODES,
+            key_threshold: KEY_THRESHOLD,
             contracts: Contracts::default(),
             operators: identities
                 .iter()
@@ -160,9 +167,9 @@ impl World {
                     sealing_key: B256::ZERO,
                     url: String::new()
                 };
-                KEY_NODES
+                key_nodes
             ],
-            gateways: Vec::new(),
+            gateways: vec![GatewayInfo { address: Address::ZERO, url: String::new() }; GATEWAYS + 1],
         });
 
         let mut conducts = if rng.gen_bool(0.2) {
@@ -175,7 +182,7 @@ impl World {
         conducts.resize(size, Conduct::Honest);
         conducts.shuffle(&mut rng);
 
-        let ledger = Ledger::new(seed);
+        let (ledger, loss) = (Ledger::new(seed), [0.0, 0.05, 0.3][rng.gen_range(0..3)]);
         let operators = identities.into_iter().zip(conducts).enumerate();
         Self {
             operators: operators
@@ -183,13 +190,17 @@ impl World {
                     SimOperator::new(&network, index, identity, conduct, rng.gen_range(1..12))
                 })
                 .collect(),
-            key_nodes: (0..KEY_NODES)
+            key_nodes: (0..key_nodes)
                 .map(|index| SimKeyNode::new(&network, index, &ledger, &mut rng))
                 .collect(),
-            gateways: (0..GATEWAYS).map(|_| SimGateway::new(&network, ledger.tips().finalized, 0)).collect(),
-            bad_gateway: BadGateway::default(),
+            gateways: (0..GATEWAYS)
+                .map(|_| SimGateway::new(&network, ledger.tips().finalized, &mut rng, 0))
+                .collect(),
+            bad_gateway: BadGateway::new(key_nodes),
             readers: Readers::new(&mut rng),
-            loss: [0.0, 0.05, 0.3][rng.gen_range(0..3)],
+            wire: Wire::new(seed, loss),
+            are_workers_halted: false,
+            loss,
             counts: Counts::default(),
             endpoint: Endpoint::new(seed),
             agenda: BTreeMap::new(),
@@ -230,6 +241,23 @@ impl World {
         }
     }
 
+    /// The ledger's reply to a call that must come back, or else its time-out.
+    pub fn reply_from_ledger<C: 'static, R: Clone + 'static>(
+        &mut self,
+        node: Node,
+        call: C,
+        reply: Option<R>,
+        end: impl Fn(&mut Self, C, Option<R>) + Clone + 'static,
+    ) {
+        self.wire.traffic += 1;
+        // Of the reply, its copies and the time-out, only the first to arrive finds the call still open.
+        let open = Rc::new(Cell::new(Some(call)));
+        let end = move |world: &mut Self, reply| _ = open.take().map(|call| end(world, call, reply));
+        let time_out = end.clone();
+        self.for_process(node, CALL_TIMEOUT_MS, move |world| time_out(world, None));
+        self.send(node, move |world| end(world, reply));
+    }
+
     /// Happens only if the node has not restarted meanwhile.
     pub fn for_process(&mut self, node: Node, delay_ms: u64, happening: impl FnOnce(&mut Self) + 'static) {
         let restarts = self.view(node).restarts;
@@ -247,9 +275,18 @@ impl World {
         });
     }
 
-    fn run_until(&mut self, deadline_ms: u64) {
+    /// Runs until nothing is `outstanding`, which must be soon enough.
+    pub fn settle(&mut self, phase: &str, longest_ms: u64, outstanding: fn(&Self) -> Option<String>) {
+        let deadline_ms = self.now_ms + longest_ms;
+        while let Some(what) = outstanding(self) {
+            assert!(self.now_ms < deadline_ms, "{phase} did not settle everything: {what}");
+            self.run_until(self.now_ms + 2 * BLOCK_MS);
+        }
+    }
+
+    pub fn run_until(&mut self, deadline_ms: u64) {
         while let Some(next) = self.agenda.first_entry().filter(|next| next.key().0 <= deadline_ms) {
-            self.now_ms = next.key().0;
+            (self.now_ms, self.wire.now_ms) = (next.key().0, next.key().0);
             next.remove()(self);
         }
     }

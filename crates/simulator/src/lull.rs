@@ -1,0 +1,106 @@
+//! The end of a run, which shows that waiting costs only memory, and that the memory comes back.
+
+use veilpay_protocol::gateway::Stage;
+use veilpay_protocol::{
+    Address, B256, Computation, Digest, Event, Grantor, Operation, PermanentGrant, Program, Request, Vote,
+};
+use veilpay_scheduler::plain;
+
+use crate::{gateway::SimGateway, ledger::Transaction, world::World};
+
+/// Longer than any node's longest pause between two tries.
+const SILENCE_MS: u64 = 20_000;
+/// For the last messages to arrive.
+const GRACE_MS: u64 = 3000;
+/// A stale backend can refuse a reader many times in a row, and the reader backs off.
+const LONGEST_MS: u64 = 200_000;
+
+impl World {
+    /// Everyone hangs up. Then a few read values that no worker computes, until the workers start again.
+    pub fn lull(&mut self) {
+        self.readers.reads.clear();
+        self.bad_gateway.has_given_up = true;
+        self.settle("hanging up", 5 * GRACE_MS, Self::leftover);
+
+        self.are_workers_halted = true;
+        self.read_new_values();
+        self.settle("asking", LONGEST_MS, Self::not_waiting_yet);
+        self.run_until(self.now_ms + GRACE_MS);
+        let before = self.wire.traffic;
+        self.run_until(self.now_ms + SILENCE_MS);
+        assert_eq!(self.wire.traffic, before, "requests that only waited caused traffic");
+
+        self.are_workers_halted = false;
+        self.settle("the end of the lull", LONGEST_MS, |world| {
+            let waiting = world.readers.reads.iter().find(|read| read.session.is_some());
+            waiting.map(|read| format!("no gateway has served request {}", read.id))
+        });
+        self.settle("the last answers", 5 * GRACE_MS, Self::leftover);
+        self.run_until(self.now_ms + GRACE_MS);
+        self.check_nothing_is_wanted();
+    }
+
+    /// A payslip, a value whose grantor has no quota, and one whose grant is revocable.
+    fn read_new_values(&mut self) {
+        let reader = self.readers.people[0].address();
+        for (value, has_quota) in [(100, Some(true)), (101, Some(false)), (102, None)] {
+            let operation = Operation::Constant(value);
+            let handle = plain::handle(&operation);
+            self.ledger.truth.insert(handle, plain::evaluate(&operation, &self.ledger.truth));
+            let computations = vec![Computation { result: handle, operation }];
+            let program = Program { computations, awaited: vec![handle], ..Program::default() };
+            let grant = has_quota.map_or(Transaction::Grant { reader, handle }, |has_quota| {
+                let (grantor, handles) = (Grantor { account: Address::ZERO, has_quota }, vec![handle]);
+                Transaction::Emit(vec![Event::GrantedForever(PermanentGrant { reader, grantor, handles })])
+            });
+            self.ledger.mempool.extend([Transaction::Emit(vec![Event::Program(program)]), grant]);
+
+            let request = Request::new(reader, vec![handle], B256::repeat_byte(value as u8), u64::MAX);
+            let signed = request.sign(&self.network, &self.readers.people[0]);
+            self.overhear(signed.clone(), true);
+            self.start_read(signed);
+        }
+    }
+
+    fn not_waiting_yet(&self) -> Option<String> {
+        let stages = self.readers.reads.iter().filter_map(|read| read.session.as_ref());
+        let stages = stages.flat_map(|session| session.stages.iter().zip(&self.gateways));
+        let mut stages = stages.filter(|(_, gateway)| gateway.view.away_until_ms <= self.now_ms);
+        let (stage, _) = stages.find(|(stage, _)| **stage != Some(Stage::Computing))?;
+        Some(format!("a call is at {stage:?}"))
+    }
+
+    /// What a gateway or a key node still holds. A want that has not been judged holds credit.
+    fn leftover(&self) -> Option<String> {
+        let is_open = |gateway: &SimGateway| gateway.pool.status(true, self.now_ms).open_requests > 0;
+        if let Some(index) = self.gateways.iter().position(is_open) {
+            return Some(format!("gateway {index} holds a request"));
+        }
+        self.key_nodes.iter().enumerate().find_map(|(index, key_node)| {
+            let stats = key_node.machine.stats();
+            if stats.waiting_requests + stats.waiting_handles > 0 {
+                return Some(format!("key node {index} holds {stats:?}"));
+            }
+            let is_in_debt = key_node.subscribers.iter().any(|it| Some(it.credit) != it.window);
+            is_in_debt.then(|| format!("key node {index} owes credit"))
+        })
+    }
+
+    /// If every handle of every fork were computed now, no operator would have a vote to send.
+    fn check_nothing_is_wanted(&mut self) {
+        let vote = |&handle| Vote { handle, digest: Digest(B256::ZERO) };
+        let votes: Vec<_> = self.ledger.truth.keys().map(vote).collect();
+        for (index, operator) in self.operators.iter_mut().enumerate() {
+            assert_eq!(
+                operator.streams.len(),
+                3 * self.key_nodes.len(),
+                "operator {index} keeps a dead stream"
+            );
+            operator.subscriptions.iter_mut().for_each(|subscriptions| subscriptions.on_computed(&votes));
+            for stream in &operator.streams {
+                let wanted = operator.subscriptions[stream.class].next_votes(stream.id);
+                assert_eq!(wanted, None, "operator {index} holds a want");
+            }
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! One person's wait for one request. The real client's [`Hedge`] decides when each gateway is called.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use rand::Rng;
+use veilpay_client::Hedge;
+use veilpay_protocol::gateway::{DecryptCall, DecryptUpdate, Problem, ProblemKind, Stage};
+use veilpay_protocol::{RequestId, SignedRequest};
+
+use crate::{
+    stream::End,
+    world::{Counted, GATEWAYS, World},
+};
+
+/// Whoever is rightly refused tries again, since a grant may yet come.
+const PAUSE_AFTER_REFUSAL_MS: u64 = 2000;
+
+pub type Line = Result<DecryptUpdate, Problem>;
+
+pub struct Read {
+    pub id: RequestId,
+    pub signed: SignedRequest,
+    /// The key nodes whose answers a gateway has brought.
+    pub have: BTreeSet<u8>,
+    /// Dropping it hangs up.
+    pub session: Option<Session>,
+}
+
+pub struct Session {
+    /// What each gateway last said on its open call.
+    pub stages: [Option<Stage>; GATEWAYS],
+    calls: [Option<End<DecryptCall, Line>>; GATEWAYS],
+    hedge: Hedge,
+    start_ms: u64,
+}
+
+impl Session {
+    fn at(start_ms: u64) -> Self {
+        Self { stages: Default::default(), calls: Default::default(), hedge: Hedge::new(GATEWAYS), start_ms }
+    }
+}
+
+impl World {
+    pub fn start_read(&mut self, signed: SignedRequest) {
+        let (id, session) = (signed.request.id(&self.network), Some(Session::at(self.now_ms)));
+        self.readers.reads.push(Read { id, signed, have: BTreeSet::new(), session });
+    }
+
+    pub fn readers_tick(&mut self) {
+        let mut reads = std::mem::take(&mut self.readers.reads);
+        for read in &mut reads {
+            read.session = read.session.take().and_then(|session| self.go_on(read, session));
+        }
+        self.readers.reads = reads;
+    }
+
+    fn go_on(&mut self, read: &mut Read, mut session: Session) -> Option<Session> {
+        let Some(now) = self.now_ms.checked_sub(session.start_ms).map(Duration::from_millis) else {
+            return Some(session);
+        };
+        for gateway in 0..GATEWAYS {
+            let Some(call) = &mut session.calls[gateway] else { continue };
+            let problem = match call.recv(&mut self.wire) {
+                Some(Ok(update)) => {
+                    session.stages[gateway] = Some(update.stage);
+                    session.hedge.on_stage(gateway, update.stage);
+                    if self.absorb(read, update) {
+                        return None;
+                    }
+                    continue;
+                }
+                Some(Err(problem)) if self.is_borne_out(read, &problem) => {
+                    return Some(Session::at(self.now_ms + PAUSE_AFTER_REFUSAL_MS));
+                }
+                Some(Err(problem)) => Some(problem),
+                None if call.has_ended(&mut self.wire) => None,
+                None => continue,
+            };
+            let is_limited = problem.as_ref().is_some_and(|it| it.error == ProblemKind::RateLimited);
+            self.counts.add(Counted::RateLimited, u64::from(is_limited));
+            (session.calls[gateway], session.stages[gateway]) = (None, None);
+            session.hedge.on_end(gateway, problem.as_ref(), now, self.rng.r#gen());
+        }
+        while let Some((gateway, hedge)) = session.hedge.next_call(now) {
+            let call = DecryptCall { hedge, ..read.signed.clone().into() };
+            if self.strikes(0.05) {
+                self.meddle(gateway, call.clone());
+            }
+            session.calls[gateway] = self.call_gateway(gateway, call);
+            if session.calls[gateway].is_none() {
+                session.hedge.on_end(gateway, None, now, self.rng.r#gen());
+            }
+        }
+        Some(session)
+    }
+
+    /// Returns whether the read is served.
+    fn absorb(&mut self, read: &mut Read, update: DecryptUpdate) -> bool {
+        assert_eq!(update.id, read.id, "a gateway replied about another request");
+        for group in update.answers {
+            let right = read.signed.request.handles.iter().map(|&handle| self.ledger.ciphertext(handle));
+            assert!(right.eq(group.ciphertexts.iter().map(|it| it.0.clone())), "a gateway mixed up answers");
+            read.have.extend(group.shares.iter().map(|shares| shares.key_node));
+        }
+        let is_served = read.have.len() >= self.network.key_threshold;
+        let is_on_ledger =
+            self.ledger.access_at(self.ledger.tips().head.hash).requested_at.contains_key(&read.id);
+        self.counts.add(
+            if is_on_ledger { Counted::ServedByLedger } else { Counted::ServedDirectly },
+            is_served.into(),
+        );
+        is_served
+    }
+
+    /// A client believes a refusal only if the ledger agrees.
+    fn is_borne_out(&self, read: &Read, problem: &Problem) -> bool {
+        let head = &self.ledger.chain[self.ledger.chain.len() - 1];
+        let list = self.ledger.access_at(head.hash);
+        matches!(problem.error, ProblemKind::Denied | ProblemKind::Expired)
+            && (list.may_read(&read.signed).is_none() || head.timestamp > read.signed.request.expiry)
+            && !list.requested_at.contains_key(&read.id)
+    }
+
+    /// Whoever has seen a call can bring it too, with any hedge, and hang up at any time.
+    fn meddle(&mut self, gateway: usize, call: DecryptCall) {
+        let (hedge, stay_ms) = (self.rng.gen_range(0..9), self.rng.gen_range(0..10_000));
+        let open = self.call_gateway(gateway, DecryptCall { hedge, ..call });
+        self.after(stay_ms, move |_| drop(open));
+    }
+}
