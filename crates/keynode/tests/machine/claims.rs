@@ -27,6 +27,8 @@ fn true_claim(world: &World, asked: &Requested) -> Claim {
 }
 
 fn submit(world: &mut World, claim: &Claim) -> Result<Vec<Signature>, ClaimRefusal> {
+    _ = world.node.claimable(claim.request, claim.block, GATEWAY, world.now_ms);
+    world.run_ms(100);
     world.sealer.attest(&world.node.claimable(claim.request, claim.block, GATEWAY, world.now_ms)?, claim)
 }
 
@@ -34,6 +36,7 @@ fn submit(world: &mut World, claim: &Claim) -> Result<Vec<Signature>, ClaimRefus
 fn true_values_are_signed_once_the_request_is_final() {
     let (mut world, asked) = asked(true);
     let claim = true_claim(&world, &asked);
+    world.ask(1, 1);
     assert_eq!(submit(&mut world, &claim), Err(ClaimRefusal::NotReady));
 
     world.finalize(1);

@@ -1,18 +1,20 @@
 //! A direct request is answered only if permanent grants allow it at the node's own finalized block.
 
 use proptest::prelude::*;
-use veilpay_keynode::{Action, CheckedRequest};
-use veilpay_protocol::wire::{ClaimRefusal, ShareState};
-use veilpay_protocol::{Address, Event, PermanentGrant, Requested, SignedRequest};
+use veilpay_keynode::Action;
+use veilpay_protocol::stream::{Refused, Want};
+use veilpay_protocol::wire::ClaimRefusal;
+use veilpay_protocol::{Address, Class, Event, PermanentGrant, Request, Requested, SignedRequest, Via};
 
-use crate::world::{Conduct, FIRM, GATEWAY, World, ciphertext, grant, grantor, handle, handles, request};
+use crate::committee::Conduct;
+use crate::world::{FIRM, GATEWAY, World, ciphertext, grant, grantor, handle, handles, reader, request};
 
 /// A node that has restarted since these grants became final, and whose operators have all the handles.
 fn with_old(grants: impl IntoIterator<Item = Event>) -> World {
     let mut world = World::new();
     world.commit_events(grants);
     world.commit_final([]);
-    world.compute_quietly(10..20);
+    world.compute(10..20);
     world.restart();
     world
 }
@@ -21,8 +23,9 @@ fn checks(world: &World) -> usize {
     world.total(|action| if let Action::CheckAccess(check) = action { check.requests().count() } else { 0 })
 }
 
-fn is_refused(world: &mut World, request: &CheckedRequest) -> bool {
-    world.read_within(request, 500).is_none() && world.ask_direct(request) == ShareState::NotAllowed
+fn is_refused(world: &mut World, signed: &SignedRequest) -> bool {
+    let id = world.ask_direct(signed);
+    world.outcome_within(id, 500) == Some(Err(Refused::NotAllowed))
 }
 
 #[test]
@@ -33,15 +36,12 @@ fn an_answer_is_sealed_early_and_released_the_moment_that_its_grant_is_final() {
     world.compute([10]);
     let payslip = world.direct(0, &[10], &[&[10, 11]]);
     world.finalize(1);
-    assert_eq!(world.read_within(&payslip, 100), None);
-    assert_eq!((world.ask_direct(&payslip), world.node.stats().held_answers), (ShareState::NotFinal, 1));
+    let id = world.ask_direct(&payslip);
+    assert_eq!((world.outcome_within(id, 100), world.node.stats().sealed), (None, 1));
 
     world.finalize(2);
-    let ShareState::Ready(answer) = world.ask_direct(&payslip) else { panic!("no answer") };
-    assert_eq!(
-        answer.signer(&world.network, world.signed(0, &[10], &[&[10, 11]]).request.id(&world.network)),
-        Some(0)
-    );
+    let answer = world.outcome(id).unwrap().unwrap();
+    assert_eq!(answer.signer(&world.network, id), Some(0));
     assert_eq!((answer.block, answer.ciphertexts, checks(&world)), (2, vec![ciphertext(handle(10))], 0));
 }
 
@@ -60,7 +60,7 @@ fn a_request_waits_for_the_newest_of_its_grants_and_not_for_a_needless_one() {
 fn an_old_value_is_read_in_under_a_second_whatever_six_operators_do() {
     for conduct in [Conduct::Silent, Conduct::Lying, Conduct::Corrupting, Conduct::Hoarding] {
         let mut world = with_old([grant(FIRM, &[10, 11])]);
-        world.conduct[..6].fill(conduct);
+        world.operators.conduct[..6].fill(conduct);
         let answer = world.read_within(&world.direct(0, &[10], &[&[10, 11]]), 500).expect("no answer");
         assert_eq!((answer.block, answer.ciphertexts), (2, vec![ciphertext(handle(10))]), "{conduct:?}");
     }
@@ -114,25 +114,34 @@ fn every_handle_needs_a_permanent_grant_to_this_very_reader() {
 #[test]
 fn what_the_ledger_allowed_once_by_a_revocable_grant_is_not_allowed_directly() {
     let mut world = World::new();
-    let signed = world.signed(0, &[10], &[]);
+    let signed = world.direct(0, &[10], &[]);
     let id = signed.request.id(&world.network);
     world.commit_final([Requested { id, reader: signed.request.reader, ..request(0, &[10]) }]);
     world.compute([10]);
-    world.run_ms(100);
-    assert!(matches!(world.node.ask(id, 1, GATEWAY, world.now_ms), ShareState::Ready(_)));
-    assert_eq!(world.node.ask_direct_again(id, &signed), None);
-    let same = world.direct(0, &[10], &[]);
-    assert!(is_refused(&mut world, &same));
+    world.want(Want::OnLedger { id, block: 1 });
+    assert!(matches!(world.outcome_within(id, 100), Some(Ok(_))));
+    assert!(is_refused(&mut world, &signed));
 }
 
 #[test]
 fn a_direct_request_is_not_on_the_ledger_and_cannot_be_claimed() {
     let mut world = with_old([grant(FIRM, &[10])]);
-    world.node.recall(&world.chain[1].clone());
-    assert!(world.read_within(&world.direct(0, &[10], &[]), 500).is_some());
-    let id = world.signed(0, &[10], &[&[10, 11]]).request.id(&world.network);
-    assert_eq!(world.node.ask(id, 1, GATEWAY, world.now_ms), ShareState::Unknown);
-    assert_eq!(world.node.claimable(id, 1, GATEWAY, world.now_ms), Err(ClaimRefusal::NotReady));
+    let id = world.ask_direct(&world.direct(0, &[10], &[]));
+    assert!(matches!(world.outcome_within(id, 500), Some(Ok(_))));
+    world.want(Want::OnLedger { id, block: 1 });
+    assert_eq!(world.outcome_within(id, 500), Some(Err(Refused::NotAllowed)));
+    for _ in 0..2 {
+        assert_eq!(world.node.claimable(id, 1, GATEWAY, world.now_ms), Err(ClaimRefusal::NotReady));
+        world.run_ms(500);
+    }
+}
+
+#[test]
+fn a_request_whose_reader_asked_for_a_record_on_the_ledger_is_not_answered_directly() {
+    let mut world = with_old([grant(FIRM, &[10])]);
+    let signed =
+        Request { via: Via::Ledger, ..world.direct(0, &[10], &[]).request }.sign(&world.network, &reader());
+    assert!(is_refused(&mut world, &signed));
 }
 
 #[test]
@@ -142,7 +151,7 @@ fn a_grant_on_an_abandoned_fork_releases_nothing() {
     world.compute([10]);
     let early = world.direct(0, &[10], &[]);
     world.read_within(&early, 100);
-    assert_eq!(world.node.stats().held_answers, 1);
+    assert_eq!(world.node.stats().sealed, 1);
     world.revert();
     world.commit_final([]);
     assert!(is_refused(&mut world, &early));
@@ -154,15 +163,13 @@ fn an_answer_made_for_a_reverted_block_is_not_passed_off_for_the_grants_new_one(
     world.commit_events([grant(FIRM, &[10])]);
     world.compute([10]);
     let payslip = world.direct(0, &[10], &[]);
-    world.read_within(&payslip, 0);
-    let Some(Action::Prepare(job)) = world.node.poll(world.now_ms).pop() else {
-        panic!("nothing to prepare")
-    };
+    world.ask_direct(&payslip);
+    let job = world.next_job();
     world.revert();
     world.commit([]);
     world.commit_events([grant(FIRM, &[10])]);
     world.ask_direct(&payslip);
-    world.node.on_prepared(job.ticket, world.sealer.answer(job, &mut rand::thread_rng()));
+    world.seal(job);
     world.finalize(2);
     assert_eq!(world.read_within(&payslip, 100).map(|answer| answer.block), Some(2));
 }
@@ -170,21 +177,27 @@ fn an_answer_made_for_a_reverted_block_is_not_passed_off_for_the_grants_new_one(
 #[test]
 fn a_forged_or_expired_request_is_refused_even_if_its_answer_is_held() {
     let mut world = with_old([grant(FIRM, &[10])]);
-    let (signed, checked) = (world.signed(0, &[10], &[]), world.direct(0, &[10], &[]));
-    let id = signed.request.id(&world.network);
-    assert!(world.read_within(&checked, 500).is_some());
-    assert!(matches!(world.node.ask_direct_again(id, &signed), Some(ShareState::Ready(_))));
+    let signed = world.direct(0, &[10], &[]);
+    assert!(world.read_within(&signed, 500).is_some());
 
-    let forged = SignedRequest { signature: world.signed(1, &[10], &[]).signature, ..signed.clone() };
-    assert_eq!(world.node.ask_direct_again(id, &forged), None);
-    assert_eq!(CheckedRequest::check(&world.network, forged), None);
+    let forged = SignedRequest { signature: world.direct(1, &[10], &[]).signature, ..signed.clone() };
+    assert!(is_refused(&mut world, &forged));
 
     while world.chain.len() as u64 <= signed.request.expiry + 1 {
-        assert!(matches!(world.ask_direct(&checked), ShareState::Ready(_)));
+        assert!(world.read_within(&signed, 0).is_some());
         world.commit([]);
     }
-    assert_eq!(world.node.ask_direct_again(id, &signed), None);
-    assert_eq!(world.ask_direct(&checked), ShareState::NotAllowed);
+    assert!(is_refused(&mut world, &signed));
+}
+
+#[test]
+fn a_request_that_expires_while_it_waits_is_not_answered() {
+    let mut world = with_old([grant(FIRM, &[20])]);
+    let id = world.ask_direct(&world.direct(0, &[20], &[]));
+    assert_eq!(world.outcome_within(id, 100), None);
+    (0..1_000).for_each(|_| world.commit([]));
+    world.compute([20]);
+    assert_eq!(world.outcome_within(id, 100), Some(Err(Refused::NotAllowed)));
 }
 
 #[test]
@@ -196,11 +209,13 @@ fn a_refusal_sticks_neither_to_a_request_whose_lists_were_stripped_nor_to_one_th
 
     assert!(is_refused(&mut world, &early));
     world.commit_events([grant(FIRM, &[12])]);
-    assert_eq!(world.ask_direct(&early), ShareState::NotFinal);
+    let id = world.ask_direct(&early);
+    world.finalize(3);
+    assert!(matches!(world.outcome_within(id, 200), Some(Ok(_))));
 }
 
 #[test]
-fn operators_hear_of_demand_only_for_unfinished_handles_of_direct_readers_with_a_quota() {
+fn operators_hear_on_their_urgent_streams_only_of_readers_with_a_quota_and_again_after_a_restart() {
     let mut world = World::new();
     world.commit_events([
         grant(FIRM, &[10, 11]),
@@ -210,17 +225,15 @@ fn operators_hear_of_demand_only_for_unfinished_handles_of_direct_readers_with_a
     world.compute([10]);
     world.ask_direct(&world.direct(0, &[10, 11], &[]));
     world.ask_direct(&world.direct(0, &[12], &[]));
-    let demand = |world: &World| -> Vec<_> {
-        world
-            .log
-            .iter()
-            .flat_map(|action| if let Action::Demand(all) = action { all.clone() } else { vec![] })
-            .collect()
-    };
-    world.run_ms(1_100);
-    assert_eq!(demand(&world), handles(&[11]));
-    world.run_ms(15_000);
-    assert_eq!(demand(&world), handles(&[11, 11]), "an operator may have restarted");
+    for _ in 0..2 {
+        world.run_ms(100);
+        let owed = |class| -> Vec<_> {
+            let owing = world.operators.owing[class].iter();
+            owing.filter(|(_, owing)| owing.contains(0)).map(|(&handle, _)| handle).collect()
+        };
+        assert_eq!(Class::ALL.map(owed), [vec![], handles(&[11]), handles(&[12])]);
+        world.restart_operator(0, Conduct::Honest);
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -253,9 +266,9 @@ proptest! {
     ) {
         let mut world = World::new();
         world.answers_per_tick = Some(1);
-        world.compute_quietly(10..14);
+        world.compute(10..14);
         let asked: [&[u64]; 5] = [&[10], &[12], &[10, 11], &[13, 10], &[11, 12, 13]];
-        let requests = asked.map(|asked| (world.signed(0, asked, &LISTS), world.direct(0, asked, &LISTS)));
+        let requests = asked.map(|asked| world.direct(0, asked, &LISTS));
         for step in steps {
             let (head, finalized) = (world.chain.len() as u64 - 1, world.node.finalized());
             match step {
@@ -266,16 +279,18 @@ proptest! {
                 Step::Restart if head == finalized => world.restart(),
                 _ => {}
             }
-            for (signed, checked) in &requests {
-                if let ShareState::Ready(answer) = world.ask_direct(checked) {
+            for signed in &requests {
+                let pushed = world.outcome(signed.request.id(&world.network));
+                let id = world.ask_direct(signed);
+                for answer in [pushed, world.outcome(id)].into_iter().flatten().flatten() {
                     prop_assert!(answer.block <= world.node.finalized() && world.access(signed, answer.block).is_some());
                 }
             }
         }
         world.commit_final([]);
-        for (signed, checked) in &requests {
+        for signed in &requests {
             let is_allowed = world.access(signed, world.node.finalized()).is_some();
-            prop_assert_eq!(world.read_within(checked, 3_000).is_some(), is_allowed);
+            prop_assert_eq!(world.read_within(signed, 3_000).is_some(), is_allowed);
         }
     }
 }

@@ -1,10 +1,14 @@
-//! The key node's state machine against scripted operators and chains, on a virtual clock.
+//! The key node's state machine against scripted gateways, operators and chains, on a virtual clock.
 
 mod claims;
+mod committee;
+mod credit;
 mod direct;
 mod fairness;
+mod gateways;
 mod memory;
 mod nuisances;
 mod operators;
+mod payslips;
 mod release;
 mod world;

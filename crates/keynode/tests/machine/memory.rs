@@ -1,51 +1,120 @@
 //! Everything is bounded, and reaching a bound or losing all memory costs only time.
 
-use veilpay_keynode::{Action, Asker, Bounds};
-use veilpay_protocol::wire::ShareState;
+use veilpay_keynode::{Action, Bounds, Caller};
+use veilpay_protocol::stream::{Refused, Want};
+use veilpay_protocol::wire::MAX_ASK;
+use veilpay_protocol::{B256, Class, Requested};
 
-use crate::world::{World, handle, request};
+use crate::world::{BAD_GATEWAY, GATEWAY, World, handle, request, word};
 
+/// It has room for twenty requests of one handle.
 const SMALL: Bounds = Bounds {
-    waiting_handles: 20,
+    waiting_handles: 60,
     answered_handles: 10,
     ciphertexts: 5,
-    votes_per_operator: 50,
-    grants: 4,
+    grants: 1_000,
     best_effort_limbs_per_s: 1_000,
 };
+
+fn unfinished() -> impl Iterator<Item = Requested> {
+    (100..200).map(|n| request(n, &[n]))
+}
+
+/// Asks again for each of these that was shed.
+fn ask_again(world: &mut World, ids: impl Iterator<Item = u64>, block: u64) {
+    let shed: Vec<_> = ids.filter(|&id| world.outcome(word(id)) == Some(Err(Refused::Shed))).collect();
+    shed.into_iter().for_each(|id| world.ask(id, block));
+}
 
 #[test]
 fn spam_evicts_only_the_spammers_own_votes() {
     let mut world = World::bounded(SMALL);
-    world.compute([10]);
-    for (spammer, round) in (0..6).flat_map(|spammer| (0..20).map(move |round| (spammer, round))) {
-        world.feed(spammer, &(0..25).map(|n| handle(1_000 + 25 * round + n)).collect::<Vec<_>>());
+    world.submit_final([request(1, &[10])]);
+    (6..19).for_each(|operator| world.vote(operator, Class::Covered, &[handle(10)]));
+    for (spammer, round) in (0..6).flat_map(|spammer| (0..6).map(move |round| (spammer, round))) {
+        let spam: Vec<_> = (0..1_024).map(|n| handle(1_000 + 1_024 * round + n)).collect();
+        world.vote(spammer, Class::Covered, &spam);
     }
-    assert_eq!(world.node.stats().held_votes, 14 + 6 * SMALL.votes_per_operator);
-    world.commit_final([request(1, &[10])]);
-    assert!(world.is_answered_within(1, 1, 100));
+    world.vote(19, Class::Covered, &[handle(10)]);
+    let stats = world.node.stats();
+    assert_eq!((stats.held_votes, stats.waiting_handles), (14 + 6 * MAX_ASK, 1));
+    world.run_ms(100);
+    assert!(world.is_answered(1));
 }
 
 #[test]
 fn a_pool_full_of_unfinished_requests_does_not_hold_up_a_ready_one() {
-    let mut world = World::bounded(SMALL);
-    world.commit_final((100..200).map(|n| request(n, &[n])));
-    world.commit_final([request(1, &[10])]);
-    world.compute([10]);
-    assert!(world.is_answered_within(1, 2, 50));
-    assert!(world.node.stats().waiting_handles <= SMALL.waiting_handles);
+    for (id, blocks) in
+        [B256::ZERO, word(1), B256::repeat_byte(0xff)].into_iter().flat_map(|id| [(id, 0), (id, 20)])
+    {
+        let mut world = World::bounded(SMALL);
+        world.submit_final(unfinished());
+        world.run_ms(100);
+        (0..blocks).for_each(|_| world.commit_final([]));
+        world.compute([10]);
+        world.submit_final([Requested { id, ..request(0, &[10]) }]);
+        assert!(world.node.stats().waiting_requests <= 20);
+        assert!(matches!(world.outcome_within(id, 50), Some(Ok(_))), "{id} after {blocks} blocks");
+    }
 }
 
 #[test]
 fn requests_and_answers_that_were_evicted_come_back_when_asked_for() {
     let mut world = World::bounded(SMALL);
-    world.commit_final((0..100).map(|n| request(n, &[n])));
+    world.submit_final((0..100).map(|n| request(n, &[n])));
     world.compute(0..100);
     for n in (0..100).chain(0..100) {
         assert!(world.is_answered_within(n, 1, 1_000), "request {n}");
-        assert!(world.node.stats().held_answers <= SMALL.answered_handles);
+        assert!(world.node.stats().held_answers as u64 <= SMALL.answered_handles);
     }
-    assert_eq!(world.node.stats().reloaded, 0);
+    assert_eq!(world.node.stats().loaded, 0);
+}
+
+#[test]
+fn a_caller_that_asks_at_once_for_all_that_is_shed_still_gets_every_answer() {
+    let mut world = World::slow(SMALL);
+    world.compute(100..200);
+    world.submit_final(unfinished());
+    for _ in 0..100 {
+        world.run_ms(10);
+        ask_again(&mut world, 100..200, 1);
+    }
+    assert!((100..200).all(|n| world.is_answered(n)));
+}
+
+#[test]
+fn requests_that_come_back_do_not_evict_one_whose_answer_is_being_made() {
+    let mut world = World::bounded(SMALL);
+    world.submit_final(unfinished());
+    world.submit_final([request(1, &[10])]);
+    world.compute([10]);
+    let job = world.next_job();
+    for _ in 0..10 {
+        world.commit_final([]);
+        ask_again(&mut world, 100..200, 1);
+    }
+    world.seal(job);
+    assert!(world.is_answered(1));
+}
+
+#[test]
+fn an_evicted_request_gets_its_turn_in_a_pool_full_of_unfinished_ones_that_keep_coming_back() {
+    let mut world = World::bounded(SMALL);
+    world.commit_final([request(255, &[10])]);
+    world.on(BAD_GATEWAY, Class::Covered).submit_final(unfinished());
+    world.compute([10]);
+    world.on(GATEWAY, Class::Covered).ask(255, 1);
+    ask_again(world.on(BAD_GATEWAY, Class::Covered), 100..200, 2);
+    assert_eq!(world.on(GATEWAY, Class::Covered).outcome(word(255)), Some(Err(Refused::Shed)));
+    for _ in 0..5 {
+        world.commit_final([]);
+        ask_again(world.on(GATEWAY, Class::Covered), 255..256, 1);
+        for _ in 0..10 {
+            ask_again(world.on(BAD_GATEWAY, Class::Covered), 100..200, 2);
+            world.run_ms(10);
+        }
+    }
+    assert!(world.on(GATEWAY, Class::Covered).is_answered(255));
 }
 
 #[test]
@@ -57,68 +126,70 @@ fn a_node_with_no_memory_answers_a_request_from_before_it_started() {
     world.restart();
     assert!(world.is_answered_within(1, 1, 500));
     assert!(!world.is_answered_within(2, 1, 500));
-    assert_eq!(world.ask(2, 1), ShareState::Unknown);
+    assert_eq!(world.outcome(word(2)), Some(Err(Refused::NotAllowed)));
 }
 
 #[test]
 fn asking_about_every_old_block_makes_only_a_bounded_stream_of_ledger_reads() {
-    // Each asker gets its rate, and a burst of eight seconds' worth.
-    for (asker, ticks, blocks) in [(Asker::Other, 200, 20), (Asker::Gateway(0), 500, 416)] {
+    // Each caller gets its rate, and a burst of eight seconds' worth.
+    for (caller, duration_ms, blocks) in [(Caller::Other, 2_010, 20), (GATEWAY, 5_010, 416)] {
         let mut world = World::new();
         (0..500).for_each(|_| world.commit_final([]));
         world.restart();
-        world.asker = asker;
-        for _ in 0..ticks {
-            (0..1_000).for_each(|block| drop(world.ask(1, block)));
-            world.run_ms(10);
-        }
-        assert_eq!(world.total(|action| usize::from(matches!(action, Action::Reload { .. }))), blocks);
+        world
+            .on(caller, Class::Covered)
+            .flood((0..500).map(|block| Want::OnLedger { id: word(block), block }));
+        world.run_ms(duration_ms);
+        assert_eq!(world.total(|action| usize::from(matches!(action, Action::Load { .. }))), blocks);
     }
 }
 
 #[test]
-fn a_node_that_fell_behind_prepares_only_what_is_still_asked_for() {
+fn wants_that_keep_coming_for_older_and_newer_blocks_starve_no_other() {
     let mut world = World::new();
-    world.node.on_ledger_finalized(50);
-    world.compute(0..30);
-    world.commit_final((0..30).map(|n| request(n, &[n])));
-    assert!(world.is_answered_within(7, 1, 500));
-    assert_eq!(world.node.stats().prepared, 1);
+    (0..10).for_each(|_| world.commit_final([]));
+    world.commit_final([request(1_000, &[10])]);
+    world.compute([10]);
+    world.restart();
+    for tick in 0..10 {
+        (0..10).for_each(|_| world.commit_final([]));
+        (0..10).chain(12 + 10 * tick..22 + 10 * tick).for_each(|block| world.ask(block, block));
+        if tick == 2 {
+            world.ask(1_000, 11);
+        }
+        world.run_ms(10);
+    }
+    assert!(world.is_answered(1_000));
 }
 
 #[test]
-fn many_requests_for_one_handle_fetch_it_once() {
+fn a_node_seals_only_what_is_still_asked_for_and_keeps_nothing_of_the_rest() {
     let mut world = World::new();
-    world.commit_final((0..5).map(|n| request(n, &[10])));
+    world.commit_final((0..30).map(|n| request(n, &[n])));
+    (0..20).for_each(|n| world.on(BAD_GATEWAY, Class::Covered).ask(n, 1));
+    (5..10).for_each(|n| world.on(GATEWAY, Class::Covered).ask(n, 1));
+    world.on(BAD_GATEWAY, Class::Covered).reconnect();
+    let stream = world.on(GATEWAY, Class::Covered).stream().id;
+    [5, 6, 8, 9].into_iter().for_each(|n| world.node.cancel(stream, word(n)));
+    world.compute(0..30);
+    world.run_ms(500);
+    let stats = world.node.stats();
+    assert!(world.is_answered(7));
+    assert_eq!((stats.sealed, stats.waiting_requests, stats.waiting_handles), (1, 0, 0));
+}
+
+#[test]
+fn many_requests_for_one_handle_fetch_it_once_and_many_gateways_for_one_request_seal_it_once() {
+    let mut world = World::new();
+    world.submit_final((0..5).map(|n| request(n, &[10])));
+    world.on(BAD_GATEWAY, Class::Covered).ask(0, 1);
     world.compute([10]);
     world.run_ms(100);
+    assert!(world.is_answered(0) && world.is_answered_within(1, 1, 0));
     world.commit_final([request(5, &[10])]);
-    assert!(world.is_answered_within(5, 2, 50) && (0..5).all(|n| world.is_answered(n, 1)));
-    assert_eq!(world.log.iter().filter(|action| matches!(action, Action::Fetch(_))).count(), 1);
-}
-
-#[test]
-fn requests_that_come_back_do_not_evict_one_whose_answer_is_being_made() {
-    let mut world = World::bounded(SMALL);
-    world.commit_final((100..200).map(|n| request(n, &[n])));
-    world.commit_final([request(1, &[10])]);
-    world.compute([10]);
-    world.ask(100, 1);
-    world.run_ms(10);
-    let Some(Action::Prepare(job)) = world.node.poll(world.now_ms).pop() else {
-        panic!("nothing to prepare")
-    };
-    (100..200).for_each(|n| drop(world.ask(n, 1)));
-    world.node.on_prepared(job.ticket, world.sealer.answer(job, &mut rand::thread_rng()));
-    assert!(world.is_answered(1, 2));
-}
-
-#[test]
-fn an_evicted_request_gets_its_turn_in_a_pool_full_of_unfinished_ones() {
-    let mut world = World::bounded(SMALL);
-    world.commit_final([request(255, &[10])]);
-    world.commit_final((100..200).map(|n| request(n, &[n])));
-    world.compute([10]);
-    assert_eq!(world.ask(255, 1), ShareState::Busy, "it is last in the common order");
-    assert!(world.is_answered_within(255, 1, 20_000));
+    assert!(
+        world.on(GATEWAY, Class::Covered).is_answered_within(5, 2, 50)
+            && (0..5).all(|n| world.is_answered(n))
+    );
+    assert_eq!((world.operators.fetched, world.node.stats().sealed), (1, 6));
 }

@@ -1,14 +1,15 @@
 //! What it takes for a ciphertext to be accepted, and what bad operators can and cannot do about it.
 
-use veilpay_keynode::{Action, CheckedVotes, Evidence};
-use veilpay_protocol::wire::{MAX_ASK, ShareState};
-use veilpay_protocol::{Digest, Vote};
+use veilpay_keynode::{CheckedVotes, Evidence};
+use veilpay_protocol::wire::MAX_ASK;
+use veilpay_protocol::{Class, Digest, Vote};
 
-use crate::world::{Conduct, World, ciphertext, handle, request};
+use crate::committee::Conduct;
+use crate::world::{World, ciphertext, handle, request, word};
 
 fn with_bad(count: usize, conduct: Conduct) -> World {
     let mut world = World::new();
-    world.conduct[..count].fill(conduct);
+    world.operators.conduct[..count].fill(conduct);
     world
 }
 
@@ -17,12 +18,13 @@ fn thirteen_votes_accept_nothing_however_often_they_are_cast_and_the_fourteenth_
     let mut world = with_bad(7, Conduct::Silent);
     world.commit_final([request(1, &[10])]);
     world.compute([10]);
-    world.compute([10]);
     assert!(!world.is_answered_within(1, 1, 30_000));
-    assert_eq!(world.ask(1, 1), ShareState::Computing);
+    (0..20).for_each(|operator| world.vote(operator, Class::Covered, &[handle(10)]));
+    assert_eq!(world.outcome_within(word(1), 1_000), None);
 
-    world.conduct[3] = Conduct::Honest;
-    assert!(world.is_answered_within(1, 1, 10_000));
+    world.restart_operator(3, Conduct::Honest);
+    world.run_ms(100);
+    assert!(world.is_answered(1));
 }
 
 #[test]
@@ -32,48 +34,52 @@ fn thirteen_liars_who_agree_accept_nothing_and_count_again_once_repaired() {
     world.compute([10]);
     assert!(!world.is_answered_within(1, 1, 30_000));
 
-    world.conduct = [Conduct::Honest; 20];
-    world.compute([10]);
-    assert!(world.is_answered_within(1, 1, 100));
+    (0..13).for_each(|operator| world.restart_operator(operator, Conduct::Honest));
+    world.run_ms(100);
+    assert!(world.is_answered(1));
 }
 
 #[test]
-fn votes_that_come_before_their_request_need_no_pull() {
+fn a_handle_is_voted_on_at_once_whether_it_is_computed_before_its_request_or_long_after() {
     let mut world = with_bad(6, Conduct::Silent);
-    world.compute([10]);
-    world.commit_final([request(1, &[10])]);
-    assert!(world.is_answered_within(1, 1, 100));
-    assert!(!world.log.iter().any(|action| matches!(action, Action::AskVotes { .. })));
-}
-
-#[test]
-fn votes_that_no_feed_carried_are_pulled_before_six_blocks_have_passed() {
-    let mut world = with_bad(6, Conduct::Silent);
-    world.commit_final((0..40).map(|n| request(n, &[n])));
-    world.compute_quietly(0..40);
-    world.run_ms(5_000);
-    assert!((0..40).all(|n| world.is_answered(n, 1)));
-}
-
-#[test]
-fn a_backlog_is_polled_at_a_small_fraction_of_the_operators() {
-    let mut world = World::new();
-    world.commit_final((0..100).map(|n| request(n, &[n])));
+    world.compute(0..20);
+    world.submit_final((0..40).map(|n| request(n, &[n])));
+    world.run_ms(100);
+    assert!((0..40).all(|n| world.is_answered(n) == (n < 20)));
     world.run_ms(60_000);
-    let asked = world.log.iter().map(|action| match action {
-        Action::AskVotes { handles, .. } | Action::AskProofs { handles, .. } => handles.len(),
-        _ => 0,
-    });
-    assert!(asked.sum::<usize>() < 100 * 60, "under one question a second for each handle");
+    world.compute(20..40);
+    world.run_ms(100);
+    assert!((0..40).all(|n| world.is_answered(n)));
+}
+
+#[test]
+fn each_operator_is_told_of_a_handle_once_however_long_it_waits() {
+    let mut world = World::new();
+    world.submit_final((0..100).map(|n| request(n, &[n])));
+    world.run_ms(60_000);
+    assert_eq!((world.operators.questions, world.log.len()), (100 * 20, 0));
+}
+
+#[test]
+fn an_operator_that_voted_on_an_earlier_stream_is_not_left_holding_a_want() {
+    let mut world = World::new();
+    world.submit_final([request(1, &[10])]);
+    world.run_ms(100);
+    world.vote(0, Class::Covered, &[handle(10)]);
+    world.restart_operator(0, Conduct::Honest);
+    world.run_ms(100);
+    world.reconnect();
+    world.run_ms(100);
+    assert!(world.operators.owing[Class::Covered][&handle(10)].is_empty());
 }
 
 #[test]
 fn a_checkpointed_handle_stays_readable_with_one_honest_operator_left() {
     let mut world = with_bad(19, Conduct::Silent);
-    world.conduct[..6].fill(Conduct::Lying);
-    world.compute_quietly([10, 11, 12]);
+    world.operators.conduct[..6].fill(Conduct::Lying);
+    world.compute([10, 11, 12]);
     world.checkpoint();
-    world.compute_quietly([13]);
+    world.compute([13]);
     world.commit_final([request(1, &[11]), request(2, &[13])]);
     assert!(world.is_answered_within(1, 1, 60_000));
     assert!(!world.is_answered_within(2, 1, 60_000), "handle 13 has neither a quorum nor a checkpoint");
@@ -82,7 +88,7 @@ fn a_checkpointed_handle_stays_readable_with_one_honest_operator_left() {
 #[test]
 fn a_checkpointed_handle_stays_readable_when_liars_outnumber_the_honest() {
     let mut world = with_bad(13, Conduct::Lying);
-    world.compute_quietly([10, 11]);
+    world.compute([10, 11]);
     world.checkpoint();
     world.commit_final([request(1, &[11])]);
     assert!(world.is_answered_within(1, 1, 60_000));
@@ -107,8 +113,9 @@ fn operators_that_serve_wrong_bytes_or_none_cost_time_once_and_are_then_passed_o
 #[test]
 fn liars_are_named_with_their_own_signatures_whether_they_vote_before_or_after_the_quorum() {
     let mut world = World::new();
-    (world.conduct[0], world.conduct[19]) = (Conduct::Lying, Conduct::Lying);
-    world.commit_final((0..10).map(|n| request(n, &[n])));
+    (world.operators.conduct[0], world.operators.conduct[19]) = (Conduct::Lying, Conduct::Lying);
+    world.submit_final((0..10).map(|n| request(n, &[n])));
+    world.run_ms(100);
     world.compute(0..10);
     world.run_ms(100);
 

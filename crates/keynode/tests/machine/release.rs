@@ -4,34 +4,36 @@ use std::collections::BTreeSet;
 
 use proptest::prelude::*;
 use veilpay_cipher::{Combiner, SealingKey, Subject};
-use veilpay_keynode::Action;
-use veilpay_protocol::wire::ShareState;
-use veilpay_protocol::{B256, Requested};
+use veilpay_protocol::stream::Refused;
+use veilpay_protocol::{B256, Class, Requested};
 
-use crate::world::{Conduct, READER_SECRET, World, ciphertext, request};
+use crate::committee::Conduct;
+use crate::world::{BAD_GATEWAY, GATEWAY, READER_SECRET, World, ciphertext, request, word};
 
 #[test]
 fn an_answer_is_prepared_early_and_held_until_the_moment_of_finality() {
     let mut world = World::new();
     world.commit_final([]);
-    world.commit([request(1, &[10])]);
+    world.submit([request(1, &[10])]);
     world.compute([10]);
     world.run_ms(100);
-    assert_eq!(world.node.stats().held_answers, 1);
-    assert_eq!(world.ask(1, 2), ShareState::NotFinal);
-    assert_eq!(world.ask(1, 1), ShareState::NotFinal, "naming a finalized block must not help");
+    assert_eq!((world.node.stats().sealed, world.outcome(word(1))), (1, None));
+    assert!(
+        !world.on(BAD_GATEWAY, Class::Covered).is_answered_within(1, 1, 100),
+        "naming a final block must not help"
+    );
 
     world.finalize(2);
-    assert!(world.is_answered(1, 2));
+    assert!(world.is_answered(1) && world.on(GATEWAY, Class::Covered).is_answered(1));
 }
 
 #[test]
 fn an_answer_is_signed_and_holds_a_valid_share_of_each_handle_in_order() {
     let (mut world, asked) = (World::new(), request(1, &[10, 70_000, 10]));
-    world.commit_final([asked.clone()]);
+    world.submit_final([asked.clone()]);
     world.compute([70_000, 10]);
     world.run_ms(100);
-    let ShareState::Ready(answer) = world.ask(1, 1) else { panic!("no answer") };
+    let answer = world.outcome(word(1)).unwrap().unwrap();
 
     assert_eq!(answer.signer(&world.network, asked.id), Some(0));
     let subjects: Vec<_> = asked
@@ -47,23 +49,24 @@ fn an_answer_is_signed_and_holds_a_valid_share_of_each_handle_in_order() {
 #[test]
 fn a_request_with_a_key_that_anyone_could_open_gets_no_shares() {
     let mut world = World::new();
-    world.commit_final([Requested { public_key: B256::ZERO, ..request(1, &[10]) }]);
+    world.submit_final([Requested { public_key: B256::ZERO, ..request(1, &[10]) }]);
     world.compute([10]);
     world.run_ms(100);
-    assert!(matches!(world.ask(1, 1), ShareState::Ready(answer) if answer.sealed.is_empty()));
+    assert!(world.outcome(word(1)).unwrap().unwrap().sealed.is_empty());
 }
 
 #[test]
 fn a_request_on_an_abandoned_fork_releases_nothing_and_is_forgotten() {
     let mut world = World::new();
-    world.commit([request(1, &[10]), request(2, &[11])]);
+    world.submit([request(1, &[10]), request(2, &[11])]);
     world.compute([10]);
     world.run_ms(100);
     world.revert();
     world.commit_final([]);
 
+    assert_eq!([1, 2].map(|id| world.outcome(word(id)).unwrap().unwrap_err()), [Refused::NotAllowed; 2]);
     assert!(!world.is_answered_within(1, 1, 5_000));
-    assert_eq!(world.ask(1, 1), ShareState::Unknown);
+    assert_eq!(world.outcome(word(1)), Some(Err(Refused::NotAllowed)));
     let stats = world.node.stats();
     assert_eq!((stats.held_answers, stats.waiting_requests, stats.waiting_handles), (0, 0, 0));
 }
@@ -71,15 +74,12 @@ fn a_request_on_an_abandoned_fork_releases_nothing_and_is_forgotten() {
 #[test]
 fn an_answer_that_is_finished_after_its_request_was_reverted_is_dropped() {
     let mut world = World::new();
-    world.commit([request(1, &[10])]);
+    world.submit([request(1, &[10])]);
     world.compute([10]);
-    world.run_ms(10);
-    let Some(Action::Prepare(job)) = world.node.poll(world.now_ms).pop() else {
-        panic!("nothing to prepare")
-    };
+    let job = world.next_job();
     world.revert();
     world.commit_final([]);
-    world.node.on_prepared(job.ticket, world.sealer.answer(job, &mut rand::thread_rng()));
+    world.seal(job);
     assert_eq!(world.node.stats().held_answers, 0);
     assert!(!world.is_answered_within(1, 1, 1_000));
 }
@@ -87,23 +87,22 @@ fn an_answer_that_is_finished_after_its_request_was_reverted_is_dropped() {
 #[test]
 fn a_request_that_moves_to_a_later_block_waits_for_that_block() {
     let mut world = World::new();
-    world.commit([request(1, &[10])]);
+    world.submit([request(1, &[10])]);
     world.compute([10]);
     world.run_ms(100);
     world.revert();
     world.commit_final([]);
-    world.commit([request(1, &[10])]);
+    world.submit([request(1, &[10])]);
     assert!(!world.is_answered_within(1, 1, 1_000));
     world.finalize(2);
-    assert!(world.is_answered(1, 2));
+    assert!(world.is_answered(1));
 }
 
 #[test]
 fn a_stale_fork_that_a_lagging_node_followed_releases_nothing() {
     let mut world = World::new();
-    world.node.on_ledger_finalized(9);
     world.compute([10]);
-    world.commit([request(1, &[10])]);
+    world.submit([request(1, &[10])]);
     assert!(!world.is_answered_within(1, 1, 1_000));
     world.revert();
     world.commit_final([request(2, &[10])]);
@@ -146,7 +145,7 @@ proptest! {
         bad in prop::array::uniform6(prop::sample::select(vec![Conduct::Silent, Conduct::Lying, Conduct::Corrupting, Conduct::Hoarding])),
     ) {
         let mut world = World::new();
-        world.conduct[..6].copy_from_slice(&bad);
+        world.operators.conduct[..6].copy_from_slice(&bad);
         for step in steps {
             let (head, finalized) = (world.chain.len() as u64 - 1, world.node.finalized());
             match step {
@@ -163,10 +162,12 @@ proptest! {
             }
             for (id, named_block) in (0..12).flat_map(|id| (0..=head).map(move |block| (id, block))) {
                 let is_final = block_of(&world, id).is_some_and(|block| block <= world.node.finalized());
-                prop_assert!(is_final || !matches!(world.ask(id, named_block), ShareState::Ready(_)));
+                prop_assert!(is_final || !matches!(world.outcome(word(id)), Some(Ok(_))));
+                world.ask(id, named_block);
+                prop_assert!(is_final || !matches!(world.outcome(word(id)), Some(Ok(_))));
             }
         }
-        world.compute_quietly(1..6);
+        world.compute(1..6);
         world.commit_final([]);
         for id in 0..12 {
             if let Some(block) = block_of(&world, id) {

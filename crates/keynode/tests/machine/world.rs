@@ -1,59 +1,48 @@
-//! One key node, a chain, and twenty operators that each behave as a test tells them.
+//! One key node with its workers, and a chain.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use veilpay_cipher::testing::Dealer;
 use veilpay_cipher::{Ciphertext, SealingKey};
-use veilpay_keynode::{Action, Asker, Bounds, CheckedRequest, CheckedVotes, Evidence, Job, KeyNode, Sealer};
-use veilpay_protocol::checkpoint::{BatchId, InclusionProof, Tree};
-use veilpay_protocol::wire::{Answer, ShareState};
+use veilpay_keynode::{Action, Bounds, Caller, Evidence, Job, KeyNode, Sealer, WantChecker};
+use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{
-    Address, B256, Block, ChainUpdate, Contracts, Digest, Event, Grantor, Handle, Identity, KeyNodeInfo,
-    Network, OperatorInfo, PermanentGrant, Program, Request, Requested, Signature, SignedRequest,
-    SignedVotes, Vote,
+    Address, B256, Block, ChainUpdate, Class, Contracts, Event, Grantor, Handle, Identity, KeyNodeInfo,
+    Network, OperatorInfo, PerClass, PermanentGrant, Program, Request, Requested, Signature, SignedRequest,
 };
 
-pub const READER_SECRET: [u8; 32] = [9; 32];
-pub const GATEWAY: Asker = Asker::Gateway(0);
-pub const FIRM: Grantor = grantor(1, true);
-const TICK_MS: u64 = 10;
+use crate::committee::Committee;
+use crate::gateways::Stream;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Conduct {
-    Honest,
-    Silent,
-    /// Wrong digests, with bytes and proofs to match.
-    Lying,
-    /// Right digests, wrong bytes.
-    Corrupting,
-    /// Right digests, and no reply to a call for bytes.
-    Hoarding,
-}
+pub const READER_SECRET: [u8; 32] = [9; 32];
+pub const GATEWAY: Caller = Caller::Gateway(0);
+pub const BAD_GATEWAY: Caller = Caller::Gateway(1);
+pub const FIRM: Grantor = grantor(1, true);
+pub const TICK_MS: u64 = 10;
 
 pub struct World {
     pub network: Arc<Network>,
     pub node: KeyNode,
     pub sealer: Sealer,
     pub dealer: Dealer,
-    pub conduct: [Conduct; 20],
-    /// What the operators have finished.
-    pub computed: BTreeSet<Handle>,
+    pub operators: Committee,
+    pub streams: BTreeMap<(Caller, Class), Stream>,
+    /// The stream on which the test speaks. At first it is the honest gateway's covered one.
+    pub speaker: (Caller, Class),
+    pub checker: WantChecker,
     /// Every action so far.
     pub log: Vec<Action>,
     pub now_ms: u64,
     /// By number. Block 0 is empty.
     pub chain: Vec<Arc<Block>>,
-    pub asker: Asker,
-    /// If set, workers seal only this many answers in a tick, in the order given, and leave out the shares.
+    /// If set, workers seal only this many answers in a tick, and leave out the shares. Classes take turns.
     pub answers_per_tick: Option<usize>,
-    jobs: VecDeque<Job>,
-    manifest: Vec<Vote>,
-    roots: BTreeMap<BatchId, B256>,
+    jobs: PerClass<VecDeque<Job>>,
 }
 
-fn word(number: u64) -> B256 {
+pub fn word(number: u64) -> B256 {
     B256::right_padding_from(&number.to_le_bytes())
 }
 
@@ -102,7 +91,11 @@ pub fn request(id: u64, handles: &[u64]) -> Requested {
     }
 }
 
-fn identity(number: usize) -> Identity {
+pub fn by(grantor: Grantor, id: u64, asked: &[u64]) -> Requested {
+    Requested { grantors: vec![grantor; asked.len()], ..request(id, asked) }
+}
+
+pub fn identity(number: usize) -> Identity {
     Identity::from_secret(&[number as u8 + 1; 32]).unwrap()
 }
 
@@ -141,22 +134,31 @@ impl World {
         );
         let genesis =
             Block { number: 0, hash: B256::ZERO, parent: B256::ZERO, timestamp: 0, events: Vec::new() };
-        Self {
+        let mut world = Self {
             node: KeyNode::new(&network, 0, bounds, genesis.id(), 0),
             sealer: sealer.unwrap(),
-            conduct: [Conduct::Honest; 20],
-            computed: BTreeSet::new(),
+            operators: Committee::default(),
+            streams: BTreeMap::new(),
+            speaker: (GATEWAY, Class::Covered),
+            checker: WantChecker::new(network.clone()),
             log: Vec::new(),
             now_ms: 0,
             chain: vec![Arc::new(genesis)],
-            asker: GATEWAY,
             answers_per_tick: None,
-            jobs: VecDeque::new(),
-            manifest: Vec::new(),
-            roots: BTreeMap::new(),
+            jobs: PerClass::default(),
             network,
             dealer,
-        }
+        };
+        world.connect();
+        world
+    }
+
+    /// A node that seals 1,000 answers a second, whose operators have handles 10 to 19.
+    pub fn slow(bounds: Bounds) -> Self {
+        let mut world = Self::bounded(bounds);
+        world.answers_per_tick = Some(10);
+        world.compute(10..20);
+        world
     }
 
     pub fn commit(&mut self, requests: impl IntoIterator<Item = Requested>) {
@@ -174,15 +176,15 @@ impl World {
             events,
         });
         self.chain.push(block.clone());
-        self.node.on_chain(&ChainUpdate::Commit(block), self.now_ms);
+        self.node.on_chain(&ChainUpdate::Commit(block));
     }
 
     pub fn revert(&mut self) {
-        self.node.on_chain(&ChainUpdate::Revert(self.chain.pop().unwrap()), self.now_ms);
+        self.node.on_chain(&ChainUpdate::Revert(self.chain.pop().unwrap()));
     }
 
     pub fn finalize(&mut self, number: u64) {
-        self.node.on_chain(&ChainUpdate::Finalize(self.chain[number as usize].id()), self.now_ms);
+        self.node.on_chain(&ChainUpdate::Finalize(self.chain[number as usize].id()));
     }
 
     pub fn commit_final(&mut self, requests: impl IntoIterator<Item = Requested>) {
@@ -194,34 +196,8 @@ impl World {
     pub fn restart(&mut self) {
         let finalized = &self.chain[self.node.finalized() as usize];
         self.node = KeyNode::new(&self.network, 0, Bounds::default(), finalized.id(), finalized.timestamp);
-    }
-
-    /// The operators finish these handles, but their feeds do not say so.
-    pub fn compute_quietly(&mut self, handles: impl IntoIterator<Item = u64>) -> Vec<Handle> {
-        let handles: Vec<Handle> = handles.into_iter().map(handle).collect();
-        self.computed.extend(&handles);
-        handles
-    }
-
-    pub fn compute(&mut self, handles: impl IntoIterator<Item = u64>) {
-        let handles = self.compute_quietly(handles);
-        (0..20).for_each(|operator| self.feed(operator, &handles));
-    }
-
-    pub fn feed(&mut self, operator: usize, handles: &[Handle]) {
-        if let Some(votes) = self.votes(operator, handles) {
-            self.node.on_votes(&votes, self.now_ms);
-        }
-    }
-
-    /// Records a checkpoint of all that is computed.
-    pub fn checkpoint(&mut self) {
-        self.manifest = self
-            .computed
-            .iter()
-            .map(|&handle| Vote { handle, digest: Digest::of(&ciphertext(handle)) })
-            .collect();
-        self.roots.insert(BatchId(0), Tree::new(&self.manifest).root());
+        (self.streams, self.jobs, self.operators.owing) = Default::default();
+        self.connect();
     }
 
     pub fn run_ms(&mut self, duration_ms: u64) {
@@ -231,49 +207,38 @@ impl World {
                 self.log.push(action.clone());
                 self.perform(action);
             }
-            for job in self.jobs.drain(..self.jobs.len().min(self.answers_per_tick.unwrap_or(usize::MAX))) {
-                let ticket = job.ticket;
-                let answer = match self.answers_per_tick {
-                    None => self.sealer.answer(job, &mut rand::thread_rng()),
-                    Some(_) => {
-                        let (sealed, signature) = (Bytes::new(), Signature(Default::default()));
-                        Answer { block: job.block, ciphertexts: job.ciphertexts, sealed, signature }
-                    }
-                };
-                self.node.on_prepared(ticket, answer);
-            }
+            self.serve_streams();
+            self.work();
+            self.exchange();
         }
     }
 
-    pub fn ask(&mut self, id: u64, block: u64) -> ShareState {
-        self.node.ask(word(id), block, self.asker, self.now_ms)
+    /// Runs until there is something to seal, and leaves that to the test.
+    pub fn next_job(&mut self) -> Job {
+        let before = self.answers_per_tick.replace(0);
+        self.run_ms(200);
+        self.answers_per_tick = before;
+        self.jobs.iter_mut().find_map(VecDeque::pop_front).expect("nothing to seal")
+    }
+
+    pub fn seal(&mut self, job: Job) {
+        let ticket = job.ticket;
+        let answer = match self.answers_per_tick {
+            None => self.sealer.answer(job, &mut rand::thread_rng()),
+            Some(_) => {
+                let (sealed, signature) = (Bytes::new(), Signature(Default::default()));
+                Answer { block: job.block, ciphertexts: job.ciphertexts, sealed, signature }
+            }
+        };
+        self.node.on_sealed(ticket, answer);
     }
 
     /// A request of [`reader`] that shows `lists`. Each `nonce` gives another id.
-    pub fn signed(&self, nonce: u64, asked: &[u64], lists: &[&[u64]]) -> SignedRequest {
+    pub fn direct(&self, nonce: u64, asked: &[u64], lists: &[&[u64]]) -> SignedRequest {
         let public_key = SealingKey::from_bytes(&READER_SECRET).public_key().into();
         let request = Request::new(reader().address(), handles(asked), public_key, 1_000 + nonce);
         let grants = lists.iter().map(|list| handles(list)).collect();
         Request { grants, ..request }.sign(&self.network, &reader())
-    }
-
-    pub fn direct(&self, nonce: u64, asked: &[u64], lists: &[&[u64]]) -> CheckedRequest {
-        CheckedRequest::check(&self.network, self.signed(nonce, asked, lists)).unwrap()
-    }
-
-    pub fn ask_direct(&mut self, request: &CheckedRequest) -> ShareState {
-        self.node.ask_direct(request, self.asker, self.now_ms)
-    }
-
-    /// Asks at every tick, until the request is answered or time is up.
-    pub fn read_within(&mut self, request: &CheckedRequest, duration_ms: u64) -> Option<Answer> {
-        (0..=duration_ms / TICK_MS).find_map(|_| match self.ask_direct(request) {
-            ShareState::Ready(answer) => Some(answer),
-            _ => {
-                self.run_ms(TICK_MS);
-                None
-            }
-        })
     }
 
     /// What the contract would say: each handle's grantor, if permanent grants allow the request at `block`.
@@ -295,24 +260,16 @@ impl World {
         self.log.iter().map(measure).sum()
     }
 
-    /// Whether the request is answered. An answer with any but the true ciphertexts fails the test.
-    pub fn is_answered(&mut self, id: u64, block: u64) -> bool {
-        let ShareState::Ready(answer) = self.ask(id, block) else { return false };
-        let request =
-            self.chain.iter().flat_map(|block| block.requests()).find(|request| request.id == word(id));
-        assert_eq!(
-            answer.ciphertexts,
-            request.unwrap().handles.iter().copied().map(ciphertext).collect::<Vec<_>>()
-        );
-        true
+    /// All that the workers were given, in order.
+    pub fn jobs(&self) -> impl Iterator<Item = &Job> {
+        self.log.iter().filter_map(|action| if let Action::Seal(job) = action { Some(job) } else { None })
     }
 
-    /// Asks as a gateway would, again and again.
-    pub fn is_answered_within(&mut self, id: u64, block: u64, duration_ms: u64) -> bool {
-        (0..duration_ms / 50).any(|_| {
-            self.run_ms(50);
-            self.is_answered(id, block)
-        })
+    pub fn handles_sealed_for(&self, grantor: Grantor) -> usize {
+        self.jobs()
+            .filter(|job| job.request.grantors[0] == grantor)
+            .map(|job| job.request.handles.len())
+            .sum()
     }
 
     pub fn evidence(&self) -> Vec<Evidence> {
@@ -322,64 +279,34 @@ impl World {
             .collect()
     }
 
-    pub fn sign(&self, operator: usize, votes: Vec<Vote>) -> SignedVotes {
-        SignedVotes::sign(&self.network, &identity(operator), votes)
+    fn connect(&mut self) {
+        (0..20).for_each(|operator| self.restart_operator(operator, self.operators.conduct[operator]));
+        self.on(self.speaker.0, self.speaker.1);
     }
 
-    fn votes(&self, operator: usize, handles: &[Handle]) -> Option<CheckedVotes> {
-        let bytes = |handle| match self.conduct[operator] {
-            Conduct::Lying => forged(),
-            _ => ciphertext(handle),
-        };
-        let votes =
-            handles.iter().map(|&handle| Vote { handle, digest: Digest::of(&bytes(handle)) }).collect();
-        CheckedVotes::check(&self.network, operator, self.sign(operator, votes))
-            .filter(|_| self.conduct[operator] != Conduct::Silent)
-    }
-
-    fn proof(&self, operator: usize, handle: Handle) -> Option<(Handle, InclusionProof)> {
-        let at = self.manifest.iter().position(|vote| vote.handle == handle)?;
-        let digest = if self.conduct[operator] == Conduct::Lying {
-            Digest::of(&forged())
-        } else {
-            self.manifest[at].digest
-        };
-        Some((handle, InclusionProof { batch: BatchId(0), digest, path: Tree::new(&self.manifest).path(at) }))
+    fn work(&mut self) {
+        let (mut room, mut turns) =
+            (self.answers_per_tick.unwrap_or(usize::MAX), Class::ALL.into_iter().cycle());
+        while room > 0 && self.jobs.iter().any(|jobs| !jobs.is_empty()) {
+            if let Some(job) = self.jobs[turns.next().unwrap()].pop_front() {
+                self.seal(job);
+                room -= 1;
+            }
+        }
     }
 
     fn perform(&mut self, action: Action) {
         match action {
-            Action::AskVotes { operator, mut handles } => {
-                handles.retain(|handle| self.computed.contains(handle));
-                if let Some(votes) = self.votes(operator, &handles) {
-                    self.node.on_pulled_votes(&votes, self.now_ms);
-                }
+            Action::AskProofs { operator, class, handles } => self.prove(operator, class, handles),
+            Action::Load { subscriber, block } => {
+                self.node.on_loaded(subscriber, block, Some(&self.chain[block as usize]))
             }
-            Action::AskProofs { operator, handles } if self.conduct[operator] != Conduct::Silent => {
-                let proofs: Vec<_> =
-                    handles.into_iter().filter_map(|handle| self.proof(operator, handle)).collect();
-                self.node.on_proofs(operator, &proofs, &self.roots, self.now_ms);
-            }
-            Action::Fetch(fetch) => {
-                let reply = match self.conduct[fetch.operator] {
-                    Conduct::Honest => fetch.handles.iter().map(|&handle| Some(ciphertext(handle))).collect(),
-                    Conduct::Lying | Conduct::Corrupting => vec![Some(forged()); fetch.handles.len()],
-                    Conduct::Silent | Conduct::Hoarding => return,
-                };
-                self.node.on_ciphertexts(&fetch, reply, self.now_ms);
-            }
-            Action::Reload { block } => self.node.on_reloaded(&self.chain[block as usize]),
             Action::CheckAccess(check) => {
-                let verdicts =
-                    check.requests().map(|request| self.access(request, check.block.number)).collect();
-                self.node.on_access(&check, verdicts, self.now_ms);
+                let verdicts = check.requests().map(|it| self.access(it, check.block.number)).collect();
+                self.node.on_access(&check, Some(verdicts));
             }
-            Action::Prepare(job) => self.jobs.push_back(job),
-            Action::AskProofs { .. } | Action::Demand(_) | Action::Wake(_) | Action::Keep(_) => {}
+            Action::Seal(job) => self.jobs[job.ticket.class].push_back(job),
+            Action::Keep(_) => {}
         }
     }
-}
-
-fn forged() -> Bytes {
-    Ciphertext::zero(3).to_bytes().into()
 }

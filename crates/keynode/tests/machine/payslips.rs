@@ -1,0 +1,109 @@
+//! A payslip stays one, and nothing else can take its place or its turn.
+
+use veilpay_keynode::Bounds;
+use veilpay_protocol::Class::{self, Awaited, BestEffort, Covered};
+use veilpay_protocol::stream::Want;
+use veilpay_protocol::{Event, Program, ProgramId, RequestId};
+
+use crate::world::{BAD_GATEWAY, FIRM, GATEWAY, World, by, grant, grantor, handles, mark, request, word};
+
+fn sealed_as(world: &World, id: RequestId) -> Vec<Class> {
+    world.jobs().filter(|job| job.request.id == id).map(|job| job.ticket.class).collect()
+}
+
+#[test]
+fn a_payslip_passes_its_own_firms_backlog_by_either_way() {
+    let mut world = World::slow(Bounds::default());
+    world.submit_final((1..10_000).map(|id| request(id, &[10])));
+    world.run_ms(100);
+    world.commit_events([mark(&[11, 12]), grant(FIRM, &[11]), Event::Requested(request(u64::MAX, &[12]))]);
+    world.finalize(2);
+    world.on(GATEWAY, Awaited).ask(u64::MAX, 2);
+    assert!(world.read_within(&world.direct(0, &[11], &[]), 100).is_some() && world.is_answered(u64::MAX));
+}
+
+#[test]
+fn a_restarted_node_serves_the_payslips_in_its_backlog_first() {
+    let mut world = World::slow(Bounds::default());
+    world.commit_events([mark(&[11]), grant(FIRM, &[10, 11])]);
+    (0..200).for_each(|_| world.commit_final([]));
+    world.restart();
+    (0..3_000).for_each(|nonce| _ = world.ask_direct(&world.direct(nonce, &[10], &[&[10, 11]])));
+    world.run_ms(100);
+    world.on(GATEWAY, Awaited);
+    let payslips = [0, 1, 2, 3].map(|nonce| world.ask_direct(&world.direct(nonce, &[11], &[&[10, 11]])));
+    world.run_ms(100);
+    assert!(payslips.iter().all(|&id| world.outcome(id).is_some() && sealed_as(&world, id) == [Awaited]));
+    world.run_ms(2_900);
+    assert_eq!(world.node.stats().sealed, 3_004, "the rest is cleared as fast as workers can seal");
+}
+
+#[test]
+fn a_payslip_stays_one_however_long_it_waits_and_however_often_it_is_brought() {
+    let mut world = World::slow(Bounds::default());
+    world.commit_events([mark(&[20]), grant(FIRM, &[20])]);
+    let (payslip, world) = (world.direct(0, &[20], &[]), world.on(GATEWAY, Awaited));
+    for _ in 0..9 {
+        world.reconnect();
+        world.ask_direct(&payslip);
+        (0..100).for_each(|_| world.commit_final([]));
+        world.run_ms(1_000);
+    }
+    world.compute([20]);
+    let id = payslip.request.id(&world.network);
+    assert!(matches!(world.outcome_within(id, 100), Some(Ok(_))));
+    assert_eq!(sealed_as(world, id), [Awaited]);
+}
+
+#[test]
+fn neither_reading_a_payslip_over_and_over_nor_a_best_effort_mark_gets_ahead_of_other_payslips() {
+    let mut world = World::slow(Bounds::default());
+    let id = Some(ProgramId { block: 1, index: 0 });
+    let junk = Program { id, awaited: handles(&(100..1_000).collect::<Vec<_>>()), ..Program::default() };
+    world.commit_events([mark(&[10, 11]), Event::Program(junk)]);
+    world.compute(100..1_000);
+    let again = (1..1_000).map(|id| request(id, &[10]));
+    world.on(BAD_GATEWAY, Awaited).submit_final(again.chain((100..1_000).map(|n| request(5_000 + n, &[n]))));
+    world.run_ms(100);
+    world.commit_final([request(u64::MAX, &[11])]);
+    assert!(world.on(GATEWAY, Awaited).is_answered_within(u64::MAX, 3, 100));
+    world.run_ms(3_000);
+    let awaited = world.jobs().filter(|job| job.ticket.class == Awaited).count();
+    assert_eq!((awaited, world.node.stats().sealed), (4 + 1, 1_900));
+}
+
+#[test]
+fn a_bad_gateway_neither_demotes_nor_delays_a_payslip_by_bringing_it_first() {
+    for (class, block) in [(Covered, 1), (BestEffort, 1), (Awaited, 2), (Awaited, u64::MAX)] {
+        let mut world = World::slow(Bounds::default());
+        world.commit_events([mark(&[11]), grant(FIRM, &[11])]);
+        world.commit_final([]);
+        world.restart();
+        world.submit_final((0..5_000).map(|id| request(id, &[10])));
+        world.run_ms(100);
+        let payslip = world.direct(0, &[11], &[]);
+        let id = world.on(BAD_GATEWAY, class).want(Want::Direct { signed: payslip.clone().into(), block });
+        world.run_ms(50);
+        world.on(GATEWAY, Awaited).ask_direct(&payslip);
+        world.on(BAD_GATEWAY, class).reconnect();
+        assert!(matches!(world.on(GATEWAY, Awaited).outcome_within(id, 100), Some(Ok(_))), "{class:?}");
+        assert!(sealed_as(&world, id).contains(&Awaited));
+    }
+}
+
+#[test]
+fn payslips_have_places_that_nothing_else_can_fill_on_whichever_stream_it_comes() {
+    let mut world = World::slow(Bounds { waiting_handles: 120, ..Bounds::default() });
+    world.commit_events([mark(&(20..30).collect::<Vec<_>>())]);
+    world.on(GATEWAY, Awaited).submit_final((20..30).map(|n| request(n, &[n])));
+    for class in Class::ALL {
+        let junk =
+            (0..500).map(|n| by(grantor(n as u8, n % 2 == 0), 1_000 * (class as u64 + 1) + n, &[1_000 + n]));
+        world.on(BAD_GATEWAY, class).submit_final(junk);
+        (0..10).for_each(|_| world.commit_final([]));
+    }
+    world.compute(20..30);
+    world.run_ms(100);
+    assert!(world.node.stats().shed > 500);
+    assert!((20..30).all(|n| matches!(world.on(GATEWAY, Awaited).outcome(word(n)), Some(Ok(_)))));
+}
