@@ -1,0 +1,183 @@
+//! Who is let in, who gives way, and what a refusal costs.
+
+use veilpay_gateway::Settings;
+use veilpay_gateway::pool::{Call, Signature, Verdict};
+use veilpay_protocol::gateway::DecryptCall;
+use veilpay_protocol::{Event, Identity, PermanentGrant, Request, RequestId, Via};
+
+use crate::world::{FIRM, NO_QUOTA, OTHER_FIRM, WIDE_LIMBS, World, handle, permanent, reader, revocable};
+
+fn with_room_for(wide_requests: u64) -> World {
+    World::with(Settings { open_limbs: wide_requests * WIDE_LIMBS, ..Settings::default() })
+}
+
+fn ask_wide(world: &mut World, reader: &Identity, count: usize) -> Vec<RequestId> {
+    let calls: Vec<_> = (0..count).map(|_| world.request_of(reader, &[handle(9); 32])).collect();
+    calls.iter().map(|call| world.call(call)).collect()
+}
+
+/// What the pool says before any signature is looked at.
+fn precheck(world: &mut World, call: &DecryptCall) -> Result<Signature, Option<u64>> {
+    let call = Call::new(&world.network, call.clone()).unwrap();
+    world.pool.precheck(&call, world.now_ms).map_err(|problem| problem.retry_after_ms)
+}
+
+#[test]
+fn copies_of_a_request_cost_no_signature_check_and_no_room_and_hold_up_neither_it_nor_its_readers_others() {
+    let (mut world, worker) = (with_room_for(1), reader());
+    let [overheard, other] = [1, 2].map(|n| world.request_of(&worker, &[handle(n)]));
+    let copies: Vec<_> =
+        (0..2100).map(|_| world.call(&DecryptCall { hedge: 9, ..overheard.clone() })).collect();
+    assert_eq!(precheck(&mut world, &overheard), Ok(Signature::Known));
+    let ids = [copies[0], world.call(&overheard), world.call(&other)];
+    assert_eq!((world.screen(permanent(FIRM)), world.answer(0..13)), (2, 2 * 13));
+    assert!(ids.iter().all(|&id| world.is_served(id)));
+}
+
+#[test]
+fn a_full_gateway_refuses_before_the_signature_and_sends_a_caller_away_for_as_long_as_others_have_waited() {
+    let (mut world, worker) = (with_room_for(1), reader());
+    let (_, payslip) = world.pay_to(&worker, handle(1));
+    let grants = payslip.request.grants;
+    let statement =
+        |world: &mut World| world.sign(&worker, &[handle(0)], |it| Request { grants: grants.clone(), ..it });
+    for _ in 0..7 {
+        let call = statement(&mut world);
+        world.call(&call);
+    }
+    for waited_ms in [1_000, 5_000, 20_000] {
+        world.pass(waited_ms - world.now_ms);
+        let call = statement(&mut world);
+        assert_eq!(precheck(&mut world, &call), Err(Some(waited_ms)));
+    }
+    // Strangers, of whom nothing is known before the ledger has been asked.
+    let calls: Vec<_> = (0..200).map(|_| world.request()).collect();
+    calls[1..].iter().for_each(|call| _ = world.call(call));
+    assert_eq!(precheck(&mut world, &calls[0]), Err(Some(1_000)));
+}
+
+#[test]
+fn a_reader_beyond_its_allowance_is_refused_unscreened_until_just_when_it_is_told_to_come_back() {
+    let (mut world, greedy) = (World::new(), reader());
+    let ids = ask_wide(&mut world, &greedy, 1000);
+    world.screen(permanent(FIRM));
+    assert!(world.limited(&ids[..300]) == 0 && world.limited(&ids) > 500);
+
+    let call = world.request_of(&greedy, &[handle(9); 32]);
+    ask_wide(&mut world, &greedy, 1);
+    world.screen(permanent(FIRM));
+    ask_wide(&mut world, &greedy, 1);
+    let retry_after_ms = precheck(&mut world, &call).unwrap_err().unwrap();
+    world.now_ms += retry_after_ms - 1;
+    assert!(precheck(&mut world, &call).is_err());
+    world.now_ms += 1;
+    assert_eq!(precheck(&mut world, &call), Ok(Signature::Unchecked));
+
+    let (_, payslip) = world.pay_to(&greedy, handle(1));
+    ask_wide(&mut world, &greedy, 10);
+    world.screen(permanent(FIRM));
+    assert_eq!(precheck(&mut world, &payslip), Ok(Signature::Unchecked), "a payslip does not count");
+}
+
+#[test]
+fn a_reader_whose_requests_without_a_quota_find_no_room_is_not_screened_for_a_while() {
+    let (mut world, attacker) = (World::new(), reader());
+    world.flood(500, permanent(NO_QUOTA));
+    let ask = |world: &mut World, count| {
+        ask_wide(world, &attacker, count);
+        world.screen(permanent(NO_QUOTA))
+    };
+    let screened: usize = (0..20).map(|_| ask(&mut world, 100)).sum();
+    assert!(screened <= 500, "{screened} were screened");
+    world.pass(5000);
+    assert_eq!(ask(&mut world, 1), 1);
+}
+
+#[test]
+fn when_memory_is_full_the_grantor_that_holds_most_gives_way_and_keeps_its_payslips() {
+    let mut world = with_room_for(10);
+    let flood = world.flood(10, permanent(FIRM));
+    let (_, payslip) = world.pay(handle(1));
+    let mut ids = vec![world.call(&payslip)];
+    ids.extend((0..21).map(|_| world.open(permanent(OTHER_FIRM)).1));
+    assert_eq!((world.limited(&flood), world.limited(&flood[7..]), world.limited(&ids)), (3, 3, 0));
+}
+
+#[test]
+fn places_come_free_when_their_callers_leave() {
+    let mut world = with_room_for(1);
+    let ids = world.flood(2, permanent(FIRM));
+    assert_eq!(world.limited(&ids), 1);
+    ids.into_iter().for_each(|id| world.pool.close(id));
+    let ids = world.flood(1, permanent(FIRM));
+    assert_eq!(world.limited(&ids), 0);
+}
+
+#[test]
+fn what_anyone_can_send_in_a_grantors_name_takes_nothing_from_its_readers() {
+    let public = Verdict { is_public: true, ..revocable(FIRM) };
+    let replay = Verdict { requested_at: Some(0), ..revocable(FIRM) };
+    for verdict in [public, replay] {
+        let mut world = with_room_for(100);
+        world.flood(500, verdict);
+        let ids = world.flood(49, revocable(FIRM));
+        assert_eq!(world.limited(&ids), 0);
+    }
+}
+
+#[test]
+fn a_reader_who_asks_for_seven_handles_forty_times_a_second_is_never_limited() {
+    let (mut world, busy) = (World::new(), reader());
+    for second in 1..=120 {
+        let calls: Vec<_> = (0..40).map(|_| world.request_of(&busy, &[handle(1); 7])).collect();
+        calls.iter().for_each(|call| _ = world.call(call));
+        world.screen(revocable(FIRM));
+        assert_eq!(world.submitted().len(), 40);
+        world.pass(1000 * second - world.now_ms);
+    }
+}
+
+#[test]
+fn fresh_accounts_cannot_multiply_the_allowance_of_a_public_handle() {
+    let (mut world, public) = (World::new(), Verdict { is_public: true, ..revocable(FIRM) });
+    let calls: Vec<_> = (0..250).map(|_| world.request_of(&reader(), &[handle(9); 4])).collect();
+    calls.iter().for_each(|call| _ = world.call(call));
+    world.screen(public.clone());
+    world.pass(500);
+    assert!((200..=201).contains(&world.submitted().len()));
+
+    let (_, other) = world.open(public);
+    assert_eq!(world.submitted(), [other]);
+}
+
+#[test]
+fn replaying_a_readers_requests_does_not_use_up_its_allowance() {
+    let (mut world, victim) = (World::new(), reader());
+    let replay = |_| world.sign(&victim, &[handle(9); 32], |it| Request { via: Via::Ledger, ..it });
+    let replays: Vec<_> = (0..400).map(replay).collect();
+    world.commit(replays.iter().map(|call| world.requested(call)).collect());
+    replays.iter().for_each(|call| _ = world.call(call));
+
+    let ids = ask_wide(&mut world, &victim, 1);
+    world.screen(revocable(FIRM));
+    assert_eq!(world.submitted(), ids);
+}
+
+#[test]
+fn opening_an_overheard_request_again_and_again_does_not_use_up_its_readers_allowance() {
+    let (mut world, victim) = (World::new(), reader());
+    let list = [handle(0), handle(1)];
+    world.commit(vec![Event::GrantedForever(PermanentGrant {
+        reader: victim.address(),
+        grantor: FIRM,
+        handles: list.into(),
+    })]);
+    let overheard = world.sign(&victim, &[handle(1); 32], |it| Request { grants: vec![list.into()], ..it });
+    for _ in 0..1000 {
+        let id = world.call(&overheard);
+        world.pool.close(id);
+    }
+    let ids = ask_wide(&mut world, &victim, 1);
+    world.screen(permanent(FIRM));
+    assert_eq!(world.asked_of(0), ids);
+}

@@ -1,0 +1,126 @@
+//! Requests that go by the ledger, and what the ledger is asked about every request that is not known.
+
+use veilpay_gateway::pool::{Verdict, Verdicts};
+use veilpay_protocol::gateway::{ProblemKind, Stage};
+use veilpay_protocol::stream::{Refused, Want};
+
+use crate::world::{FIRM, World, revocable, stranger};
+
+#[test]
+fn no_key_node_is_asked_before_the_request_is_in_a_block_and_then_all_are() {
+    let mut world = World::new();
+    let (call, id) = world.open(revocable(FIRM));
+    let batch = world.batches.remove(0);
+    assert_eq!((world.stage(id), world.told), (Stage::Queued, 0));
+
+    world.commit(vec![world.requested(&call)]);
+    world.pool.on_landed(batch, world.now_ms);
+    assert_eq!((world.stage(id), world.screen(stranger())), (Stage::NotFinal, 0));
+    assert!(world.held.iter().all(|held| held[0].want == Want::OnLedger { id, block: 1 }));
+    world.finalize(1);
+    assert_eq!(world.answer(0..13), 13);
+    assert!(world.is_served(id));
+}
+
+#[test]
+fn strangers_and_expired_requests_cost_no_gas() {
+    let mut world = World::new();
+    let (_, denied) = world.open(stranger());
+    world.commit_empty(1001);
+    let (_, expired) = world.open(revocable(FIRM));
+    assert_eq!(
+        [denied, expired].map(|id| world.refusal(id).unwrap()),
+        [ProblemKind::Denied, ProblemKind::Expired]
+    );
+    assert!(world.submitted().is_empty() && world.open_requests() == 0);
+}
+
+#[test]
+fn a_request_already_on_the_ledger_is_served_though_it_has_since_expired_and_been_revoked() {
+    let mut world = World::new();
+    world.commit_empty(1001);
+    world.finalize(995);
+    let (_, id) = world.open(Verdict { requested_at: Some(3), ..stranger() });
+    world.answer(0..13);
+    assert!(world.is_served(id) && world.submitted().is_empty());
+}
+
+#[test]
+fn a_request_that_its_block_denied_is_sent_again_only_if_it_is_allowed_now() {
+    let mut world = World::new();
+    let (_, id) = world.open(revocable(FIRM));
+    for verdict in [revocable(FIRM), stranger()] {
+        world.pool.on_landed(world.batches.remove(0), world.now_ms);
+        world.screen(verdict);
+    }
+    assert!(world.refusal(id) == Some(ProblemKind::Denied) && world.submitted().is_empty());
+}
+
+#[test]
+fn a_reorganization_sends_again_just_what_the_new_branch_lacks() {
+    let mut world = World::new();
+    let ((kept, kept_id), (lost, lost_id)) = (world.open(revocable(FIRM)), world.open(revocable(FIRM)));
+    world.submitted();
+    let abandoned = world.commit(vec![world.requested(&kept), world.requested(&lost)]);
+    world.pass(10);
+    world.revert(abandoned);
+    world.commit(Vec::new());
+    world.commit(vec![world.requested(&kept)]);
+    world.screen(revocable(FIRM));
+    assert_eq!((world.submitted(), world.asked_of(0)), (vec![lost_id], vec![kept_id]));
+
+    world.finalize(1);
+    assert_eq!((world.stage(kept_id), world.stage(lost_id)), (Stage::NotFinal, Stage::Queued));
+}
+
+#[test]
+fn a_block_outranks_a_screening_that_was_under_way() {
+    let mut world = World::new();
+    let call = world.request();
+    let id = world.call(&call);
+    world.pass(10);
+    world.commit(vec![world.requested(&call)]);
+    world.screen(stranger());
+    assert_eq!(world.stage(id), Stage::NotFinal);
+}
+
+#[test]
+fn a_wrong_block_is_looked_up_again_but_not_on_the_word_of_four_key_nodes() {
+    for (doubting, screened) in [(4, 0), (5, 1)] {
+        let mut world = World::new();
+        world.commit_empty(1);
+        world.finalize(1);
+        world.open(Verdict { requested_at: Some(1), ..revocable(FIRM) });
+        world.conclude(0..doubting, &Err(Refused::NotAllowed));
+        world.pass(250);
+        assert_eq!(world.screen(revocable(FIRM)), screened);
+    }
+}
+
+#[test]
+fn a_screening_that_takes_long_still_opens_the_request() {
+    let mut world = World::new();
+    let call = world.request();
+    let id = world.call(&call);
+    world.pass(15_000);
+    world.commit_empty(15);
+    world.finalize(9);
+    assert_eq!(world.heard[&id].stages, [Stage::Queued]);
+    let verdicts = Verdicts { block: 0, verdicts: vec![revocable(FIRM)] };
+    world.pool.on_screened(world.screenings.remove(0), Some(verdicts), world.now_ms);
+    assert_eq!(world.submitted(), [id]);
+}
+
+#[test]
+fn a_screening_that_fails_or_reaches_a_backend_from_before_finality_is_repeated() {
+    for given in [None, Some(Verdicts { block: 8, verdicts: vec![stranger()] })] {
+        let mut world = World::new();
+        world.commit_empty(15);
+        world.finalize(9);
+        let call = world.request();
+        world.call(&call);
+        world.pass(10);
+        world.pool.on_screened(world.screenings.remove(0), given, world.now_ms);
+        assert_eq!(world.screen(revocable(FIRM)), 1);
+    }
+}

@@ -1,0 +1,10 @@
+//! The gateway's pool against scripted callers, key nodes and ledger, on a virtual clock.
+
+mod admission;
+mod direct;
+mod hedging;
+mod ledger;
+mod payslips;
+mod serving;
+mod shares;
+mod world;

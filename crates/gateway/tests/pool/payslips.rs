@@ -1,0 +1,97 @@
+//! A payslip stays one, and nothing else can take its place or its turn.
+
+use veilpay_gateway::Settings;
+use veilpay_gateway::pool::{POLL_MS, Verdict};
+use veilpay_protocol::{Class, MAX_GRANTS, Request};
+
+use crate::world::{FIRM, NO_QUOTA, OTHER_FIRM, WIDE_LIMBS, World, handle, permanent, reader, revocable};
+
+#[test]
+fn a_payslip_does_not_wait_for_its_own_firms_other_reads() {
+    let mut world = World::busy();
+    world.flood(300, permanent(FIRM));
+    let (_, payslip) = world.pay(handle(1));
+    let id = world.call(&payslip);
+    world.give_credit(0, Class::Awaited, 1);
+    world.pass(POLL_MS);
+    assert_eq!(world.asked_of(0), [id]);
+}
+
+#[test]
+fn a_payslip_gets_in_while_strangers_and_all_other_reads_fill_the_gateway() {
+    let mut world = World::with(Settings { open_limbs: 20 * WIDE_LIMBS, ..Settings::default() });
+    let public = Verdict { is_public: true, ..revocable(FIRM) };
+    for verdict in [permanent(FIRM), permanent(OTHER_FIRM), permanent(NO_QUOTA), public] {
+        let ids = world.flood(30, verdict);
+        assert!(world.limited(&ids) > 0);
+    }
+    let strangers: Vec<_> = (0..200).map(|_| world.request()).collect();
+    let strangers: Vec<_> = strangers.iter().map(|call| world.call(call)).collect();
+    assert!(world.limited(&strangers) > 0);
+
+    let payslips: Vec<_> = (10..40).map(|net| world.pay(handle(net)).1).collect();
+    let payslips: Vec<_> = payslips.iter().map(|call| world.call(call)).collect();
+    world.answer(0..13);
+    assert!(payslips.iter().all(|&id| world.is_served(id)));
+}
+
+#[test]
+fn a_payslip_stays_one_however_long_it_waits_and_whoever_restarts() {
+    let mut world = World::new();
+    let (block, payslip) = world.pay(handle(1));
+    let id = world.call(&payslip);
+    for round in 1..9 {
+        world.commit_empty(100);
+        world.finalize(100 * round);
+        world.pass(20_000);
+        world.connect(0, u64::MAX);
+        world.pass(POLL_MS);
+        assert_eq!(world.class_of(id), Some(Class::Awaited));
+        world.pool.close(id);
+        world.call(&payslip);
+    }
+
+    // A gateway that starts reads the recent final blocks again.
+    let mut restarted = World::new();
+    restarted.commit(block.events.clone());
+    restarted.commit_empty(128);
+    restarted.finalize(128);
+    restarted.call(&payslip);
+    restarted.pass(POLL_MS);
+    assert_eq!(restarted.class_of(id), Some(Class::Awaited));
+}
+
+#[test]
+fn only_the_first_reads_of_a_payslip_are_awaited() {
+    let (mut world, worker) = (World::new(), reader());
+    let (_, first) = world.pay_to(&worker, handle(1));
+    let read = |_| {
+        let call =
+            world.sign(&worker, &[handle(1)], |it| Request { grants: first.request.grants.clone(), ..it });
+        let id = world.call(&call);
+        world.pass(POLL_MS);
+        world.class_of(id).unwrap()
+    };
+    assert_eq!([0; 6].map(read), [[Class::Awaited; 4].as_slice(), &[Class::Covered; 2]].concat()[..]);
+}
+
+/// The world holds every message to its bound in bytes.
+#[test]
+fn padded_requests_neither_burst_a_message_nor_delay_a_payslip_nor_take_more_than_their_firms_turn() {
+    let mut world = World::busy();
+    for _ in 0..200 {
+        let grants = vec![vec![handle(7); 32]; MAX_GRANTS];
+        let padded = world.sign(&reader(), &[handle(9)], |it| Request { grants: grants.clone(), ..it });
+        world.call(&padded);
+    }
+    world.screen(permanent(OTHER_FIRM));
+    let (_, payslip) = world.pay(handle(1));
+    let payslip = world.call(&payslip);
+    let plain: Vec<_> = (0..30).map(|_| world.open(permanent(FIRM)).1).collect();
+    world.connect(0, u64::MAX);
+    world.pass(POLL_MS);
+    assert_eq!(
+        (world.asked_of(0)[..31].to_vec(), world.asked_of(0).len()),
+        ([vec![payslip], plain].concat(), 231)
+    );
+}

@@ -1,0 +1,82 @@
+//! Who gets the gateway's gas, and the credit that key nodes give it.
+
+use std::num::NonZeroU64;
+
+use alloy_primitives::Address;
+use veilpay_gateway::Settings;
+use veilpay_gateway::pool::POLL_MS;
+use veilpay_protocol::{Class, Grantor};
+
+use crate::world::{FIRM, NO_QUOTA, OTHER_FIRM, World, permanent, revocable};
+
+#[test]
+fn a_backlog_waits_at_the_gateway_and_any_number_of_one_grantors_readers_do_not_keep_anothers_from_the_key_nodes()
+ {
+    let mut world = World::busy();
+    let flood = world.flood(1000, permanent(FIRM));
+    world.give_credit(0, Class::Covered, 10 * 264);
+    world.pass(2000);
+    assert_eq!(world.asked_of(0), flood[..10]);
+
+    let (_, id) = world.open(permanent(OTHER_FIRM));
+    world.give_credit(0, Class::Covered, 1);
+    world.pass(POLL_MS);
+    assert_eq!(world.asked_of(0)[10..], [id]);
+}
+
+#[test]
+fn a_firms_narrow_requests_alternate_with_its_wide_ones_and_each_kind_goes_oldest_first() {
+    let mut world = World::busy();
+    let wide = world.flood(3, permanent(FIRM));
+    let narrow: Vec<_> = (0..50).map(|_| world.open(permanent(FIRM)).1).collect();
+    world.connect(0, u64::MAX);
+    world.pass(POLL_MS);
+    // A wide one costs as much as sixteen and a half narrow ones.
+    let order =
+        [&narrow[..16], &wide[..1], &narrow[16..32], &wide[1..2], &narrow[32..49], &wide[2..], &narrow[49..]];
+    assert_eq!(world.asked_of(0), order.concat());
+}
+
+#[test]
+fn grantors_without_a_quota_share_a_little_room_and_their_own_credit_and_delay_nobody_who_has_one() {
+    let mut world = World::busy();
+    let flood = world.flood(1000, permanent(NO_QUOTA));
+    assert!(world.limited(&flood) > 550);
+
+    let modest = Grantor { account: Address::ZERO, ..NO_QUOTA };
+    let [(_, modest), (_, covered)] = [modest, FIRM].map(|grantor| world.open(permanent(grantor)));
+    world.give_credit(0, Class::Covered, u64::MAX);
+    world.pass(POLL_MS);
+    assert_eq!(world.asked_of(0), [covered]);
+    world.give_credit(0, Class::BestEffort, 1);
+    world.pass(POLL_MS);
+    assert_eq!(world.asked_of(0), [covered, modest]);
+}
+
+#[test]
+fn one_handle_without_a_quota_makes_the_whole_request_best_effort() {
+    let (mut world, mut mixed) = (World::new(), permanent(FIRM));
+    mixed.grantors[31] = NO_QUOTA;
+    let id = world.flood(1, mixed)[0];
+    assert_eq!(world.class_of(id), Some(Class::BestEffort));
+}
+
+#[test]
+fn gas_stays_within_its_budget_and_another_grantor_is_in_the_very_next_batch() {
+    let gas_per_s = 2_000_000;
+    let rate = NonZeroU64::new(gas_per_s).unwrap();
+    for grantor in [FIRM, NO_QUOTA] {
+        let mut world =
+            World::with(Settings { gas_per_s: rate, best_effort_gas_per_s: rate, ..Settings::default() });
+        world.flood(200, revocable(grantor));
+        world.pass(10_000 - world.now_ms);
+        let gas: u64 = world.batches.drain(..).map(|batch| batch.gas).sum();
+        // The last request may overdraw the budget.
+        let most_gas = 11 * gas_per_s + 50_000 + 32 * 20_000;
+        assert!((10 * gas_per_s..=most_gas).contains(&gas), "{gas} gas in ten seconds and a burst");
+
+        let (_, id) = world.open(revocable(OTHER_FIRM));
+        world.pass(1000);
+        assert!(world.submitted()[..2].contains(&id));
+    }
+}
