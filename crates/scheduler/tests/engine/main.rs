@@ -7,3 +7,4 @@ mod random;
 mod reorganizations;
 mod rig;
 mod shortcuts;
+mod subscriptions;

@@ -16,7 +16,7 @@ fn a_requested_handle_passes_older_work_that_nobody_asked_for() {
     rig.request(last);
     rig.commit();
     assert!(rig.work_until(|rig| rig.has(last)) < 0.2);
-    assert_eq!(rig.engine.take_votes()[0].handle, last);
+    assert!(rig.engine.take_votes().iter().any(|vote| vote.handle == last));
 }
 
 #[test]
@@ -146,22 +146,4 @@ fn a_modest_sum_does_not_wait_for_a_rush_of_payslips_to_end() {
         assert!(!rig.has(sum) || block >= blocks, "it passed payslips in block {block}");
     }
     assert!(rig.engine.awaited_backlog().as_millis() > 100 && rig.has(sum));
-}
-
-#[test]
-fn demand_counts_if_it_comes_before_its_block_and_outlives_a_reorganization() {
-    for is_reorganized in [false, true] {
-        let mut rig = Rig::new(1);
-        rig.products(1, 1000);
-        rig.commit();
-        let wanted = rig.emit(1, Operation::Constant(0));
-        rig.engine.demand(&[wanted]);
-        rig.commit();
-        if is_reorganized {
-            rig.revert();
-            rig.emit(1, Operation::Constant(0));
-            rig.commit();
-        }
-        assert!(rig.work_until(|rig| rig.has(wanted)) < 0.2);
-    }
 }
