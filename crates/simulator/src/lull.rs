@@ -16,11 +16,11 @@ const GRACE_MS: u64 = 3000;
 const LONGEST_MS: u64 = 200_000;
 
 impl World {
-    /// Everyone hangs up. Then a few read values that no worker computes, until the workers start again.
+    /// Everyone hangs up. Then a few read values that no worker computes, give up, and come back with the workers.
     pub fn lull(&mut self) {
         self.readers.reads.clear();
         self.bad_gateway.has_given_up = true;
-        self.settle("hanging up", 5 * GRACE_MS, Self::leftover);
+        self.check_nothing_is_held("hanging up");
 
         self.are_workers_halted = true;
         self.read_new_values();
@@ -30,13 +30,31 @@ impl World {
         self.run_until(self.now_ms + SILENCE_MS);
         assert_eq!(self.wire.traffic, before, "requests that only waited caused traffic");
 
+        // No answer can come, so only cancelling can clear these away.
+        let reads = std::mem::take(&mut self.readers.reads).into_iter().map(|read| read.signed);
+        let requests: Vec<_> = reads.collect();
+        self.check_nothing_is_held("giving up");
+
+        requests.into_iter().for_each(|signed| self.start_read(signed));
         self.are_workers_halted = false;
         self.settle("the end of the lull", LONGEST_MS, |world| {
             let waiting = world.readers.reads.iter().find(|read| read.session.is_some());
             waiting.map(|read| format!("no gateway has served request {}", read.id))
         });
-        self.settle("the last answers", 5 * GRACE_MS, Self::leftover);
+        self.check_nothing_is_held("the last answers");
+    }
+
+    fn check_nothing_is_held(&mut self, phase: &str) {
+        self.settle(phase, 5 * GRACE_MS, Self::leftover);
         self.run_until(self.now_ms + GRACE_MS);
+        // A budget pays a large debt slowly, but it never pauses. A want that has not been judged holds credit too.
+        while let owed @ 1.. = self.credit_owed() {
+            self.run_until(self.now_ms + GRACE_MS);
+            assert!(
+                self.credit_owed() < owed,
+                "after {phase}, key nodes keep {owed} of their streams' credit"
+            );
+        }
         self.check_nothing_is_wanted();
     }
 
@@ -70,7 +88,7 @@ impl World {
         Some(format!("a call is at {stage:?}"))
     }
 
-    /// What a gateway or a key node still holds. A want that has not been judged holds credit.
+    /// What a gateway or a key node still holds.
     fn leftover(&self) -> Option<String> {
         let is_open = |gateway: &SimGateway| gateway.pool.status(true, self.now_ms).open_requests > 0;
         if let Some(index) = self.gateways.iter().position(is_open) {
@@ -78,12 +96,14 @@ impl World {
         }
         self.key_nodes.iter().enumerate().find_map(|(index, key_node)| {
             let stats = key_node.machine.stats();
-            if stats.waiting_requests + stats.waiting_handles > 0 {
-                return Some(format!("key node {index} holds {stats:?}"));
-            }
-            let is_in_debt = key_node.subscribers.iter().any(|it| Some(it.credit) != it.window);
-            is_in_debt.then(|| format!("key node {index} owes credit"))
+            (stats.waiting_requests + stats.waiting_handles > 0)
+                .then(|| format!("key node {index} holds {stats:?}"))
         })
+    }
+
+    fn credit_owed(&self) -> i64 {
+        let streams = self.key_nodes.iter().flat_map(|key_node| &key_node.subscribers);
+        streams.map(|stream| stream.window.map_or(1, |window| window - stream.credit)).sum()
     }
 
     /// If every handle of every fork were computed now, no operator would have a vote to send.
