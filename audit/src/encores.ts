@@ -2,21 +2,38 @@
 
 import { appendFile, readFile, rm, writeFile } from 'node:fs/promises'
 import { join } from 'node:path'
+import type { Hex } from 'viem'
 import { type Act, outage, reorg, type Stage, unmask } from './acts.ts'
 import type { Member } from './rig/cluster.ts'
-import { lyingKeyNode } from './rig/impostors.ts'
+import { lyingKeyNode, truthFrom } from './rig/impostors.ts'
 import { Relay } from './rig/relay.ts'
+import { subscribe } from './stream.ts'
 import { must, range, sleep, until } from './util.ts'
-import { ask, calls } from './wire.ts'
+import { ask, calls, streams } from './wire.ts'
 
 /** A replica may be this far behind the leader, and so may a key node that reads it. */
 const REPLICA_LAG_BLOCKS = 4
 const CROSSING_PORTS = 2000
+const FIRST_REPLY_MS = 120_000
 
 /** Asks a node about the past from before it listens, and records the first reply that is no refusal. */
 async function firstReply({ record }: Stage, node: Member, unknownTo: () => Promise<number>) {
-  const unknown = await until(`${node.name}'s first reply`, unknownTo, 120_000, 10)
+  const unknown = await until(`${node.name}'s first reply`, unknownTo, FIRST_REPLY_MS, 10)
   record.firstReplies.push({ node: node.name, unknown })
+}
+
+/** An operator takes a stream while it is catching up, and must then push all that it owes at once. */
+async function firstVotes({ url }: Member, add: Hex[]) {
+  let count: number | undefined
+  const stream = await subscribe(streams.results, { url, class: 'covered' }, ({ votes }) => {
+    count ??= votes?.votes.length
+    stream.close()
+  })
+  stream.send({ cancel: [], add, fetch: [] })
+  const patience = setTimeout(() => stream.close(), FIRST_REPLY_MS)
+  await stream.closed
+  clearTimeout(patience)
+  return must(count, 'a vote')
 }
 
 /** Gives each side a network file in which the other side is behind links. Returns those links. */
@@ -60,10 +77,7 @@ export const ENCORES: { [name: string]: Act } = {
     const old = load.settled.filter(({ block }) => block <= recorded)
     const handles = [...new Set([...old.slice(0, 20), ...old.slice(-100)].map((it) => it.handle))]
     const finalized = must(record.finality.at(-1)).block - REPLICA_LAG_BLOCKS
-    const requests = record.inclusions
-      .filter(({ block }) => block <= finalized)
-      .slice(-20)
-      .map(({ request: id, block }) => ({ id, block }))
+    const requests = record.inclusions.filter(({ block }) => block <= finalized).slice(-20)
     cluster.restore(victims)
     // These cannot catch up for the first seconds, whatever their disks say.
     cluster.cut([...operators.slice(0, 2), ...keyNodes.slice(0, 2)])
@@ -74,10 +88,19 @@ export const ENCORES: { [name: string]: Act } = {
           return handles.length - votes.length
         }),
       ),
+      ...operators.map((node) =>
+        firstReply(stage, node, async () => handles.length - (await firstVotes(node, handles))),
+      ),
+      // A key node does not say that a block is not final. It takes the stream, and stays silent.
       ...keyNodes.map((node) =>
         firstReply(stage, node, async () => {
-          const states = await ask(node.url, calls.shares, { requests, waitMs: 0 })
-          return states.filter((state) => state === 'not final').length
+          const stream = await subscribe(
+            streams.shares,
+            { url: node.url, class: 'covered' },
+            () => {},
+          )
+          const status = await node.get('/v1/status').finally(() => stream.close())
+          return requests.filter(({ block }) => block > status.finalized).length
         }),
       ),
       sleep(4000).then(() => cluster.restore(victims)),
@@ -160,7 +183,8 @@ export const ENCORES: { [name: string]: Act } = {
     const gateways = dice.sample(cluster.all('gateway'), 2)
     record.liars.push(...seats.map(({ name }) => name))
     await cluster.kill(seats)
-    const liars = seats.map((seat) => lyingKeyNode(record, seat, source, readers.asked))
+    const truth = await truthFrom(record, source, must(cluster.all('gateway')[2]))
+    const liars = seats.map((seat) => lyingKeyNode(record, seat, source, truth, readers.asked))
     cluster.note('tamper', gateways)
     readers.tampering = { urls: gateways.map(({ url }) => url), dice: dice.fork('lies') }
     await sleep(7000)

@@ -3,7 +3,7 @@
 import { execFileSync } from 'node:child_process'
 import { mkdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs'
 import { join, relative } from 'node:path'
-import { decodeFunctionResult, encodeFunctionData } from 'viem'
+import { decodeFunctionResult, encodeFunctionData, type Hex } from 'viem'
 import { ACTS } from './acts.ts'
 import { Intruder } from './clients/intruder.ts'
 import { rpc, Sender, watchFinality } from './clients/ledger.ts'
@@ -16,19 +16,48 @@ import { emptyRecord, now, type RunRecord } from './record.ts'
 import { Cluster, type Member } from './rig/cluster.ts'
 import { CHECKOUT, deploy } from './rig/deploy.ts'
 import { accountOf } from './rig/identity.ts'
-import { Dice, hex, must, range, sleep, until } from './util.ts'
+import { CLASSES, subscribe } from './stream.ts'
+import { Dice, hex, must, range, sha256, sleep, unhex, until } from './util.ts'
 import { report } from './verdict/report.ts'
-import { ask, calls } from './wire.ts'
+import { ask, calls, streams } from './wire.ts'
 
 const say = (text: string) => console.log(`${`${Math.round(now() / 1000)}`.padStart(4)} s  ${text}`)
 
-/** An operator that has just come back is as likely to be asked as any other. */
+/** Asks an operator on a stream, which is opened anew if it has ended. Bytes count as a vote for their digest. */
+function voteStream(record: RunRecord, { url, index: operator }: Member) {
+  const open = () =>
+    subscribe(streams.results, { url, class: must(CLASSES[operator % CLASSES.length]) }, (push) => {
+      const served = push.ciphertexts?.map(({ handle, bytes }) => ({
+        handle,
+        digest: hex(sha256(unhex(bytes))),
+      }))
+      for (const vote of served ?? must(push.votes).votes) record.votes.push({ ...vote, operator })
+    })
+  let opening: ReturnType<typeof open> | undefined
+  const forget = () => {
+    opening = undefined
+  }
+  return (handles: Hex[]) => {
+    if (!opening) {
+      opening = open()
+      opening.then(({ closed }) => closed.then(forget), forget)
+    }
+    opening.then(
+      (stream) => stream.send({ cancel: [], add: handles, fetch: handles }),
+      () => {},
+    )
+  }
+}
+
+/** An operator that has just come back is as likely to be asked as any other. It is asked both ways. */
 async function sampleVotes(record: RunRecord, operators: Member[], load: Load, dice: Dice) {
+  const askOnStream = operators.map((operator) => voteStream(record, operator))
   for (; ; await sleep(100)) {
     const { url, index: operator } = dice.pick(operators)
     const handles = [...dice.sample(load.settled, 4), ...record.fresh.slice(-4)].map(
       ({ handle }) => handle,
     )
+    must(askOnStream[operator])(handles)
     ask(url, calls.votes, handles).then(
       ({ votes }) => record.votes.push(...votes.map((vote) => ({ ...vote, operator }))),
       () => {},

@@ -1,4 +1,4 @@
-/** The calls between nodes, in postcard encoding, so that the audit can make and forge them. */
+/** The calls and streams between nodes, in postcard encoding, so that the audit can make and forge them. */
 
 import type { Hex } from 'viem'
 import { hex, must, range, unhex } from './util.ts'
@@ -60,35 +60,31 @@ const struct = <T extends object>(fields: { [K in keyof T]: Codec<T[K]> }): Code
   }
 }
 
-/** An enum whose variants have no fields, except one, which stands between `before` and `after`. */
-const oneWith = <const Name, T>(
-  before: Name[],
-  payload: Codec<T>,
-  after: Name[] = [],
-): Codec<Name | T> => {
-  const names = [...before, payload, ...after]
+const option = <T>(item: Codec<T>): Codec<T | null> => ({
+  write: (value) => (value === null ? byte.write(0) : [...byte.write(1), ...item.write(value)]),
+  read: (from) => (byte.read(from) === 0 ? null : item.read(from)),
+})
+
+/** An enum each of whose variants has fields. */
+const oneOf = <T extends object>(variants: { [K in keyof T]: Codec<T[K]> }): Codec<Partial<T>> => {
+  const names = Object.keys(variants) as (keyof T)[]
   return {
     write(value) {
-      const tag = names.indexOf(value as Name)
-      return tag < 0
-        ? [...byte.write(before.length), ...payload.write(value as T)]
-        : byte.write(tag)
+      const name = must(names.find((name) => name in value))
+      return [...byte.write(names.indexOf(name)), ...variants[name].write(value[name] as never)]
     },
     read(from) {
-      const tag = byte.read(from)
-      return tag === before.length ? payload.read(from) : (names[tag] as Name)
+      const name = must(names[byte.read(from)])
+      return { [name]: variants[name].read(from) } as Partial<T>
     },
   }
 }
 
-const option = <T>(item: Codec<T>) => oneWith([null], item)
 const handles = list(bytes)
 const votes = list(struct({ handle: bytes, digest: bytes }))
 const signedVotes = struct({ votes, signature: bytes })
-const cursor = struct({ epoch: varint, position: varint })
 const answer = struct({ block: number, ciphertexts: list(bytes), sealed: bytes, signature: bytes })
 
-const states = list(oneWith(['unknown', 'not final', 'computing'], answer, ['not allowed', 'busy']))
 const signedRequest = struct({
   reader: bytes,
   handles,
@@ -119,7 +115,6 @@ const call = <A, R>(name: string, ask: Codec<A>, reply: Codec<R>): Call<A, R> =>
 })
 
 export const calls = {
-  feed: call('feed', option(cursor), struct({ cursor, batches: list(signedVotes) })),
   votes: call('votes', handles, signedVotes),
   ciphertexts: call('ciphertexts', handles, list(option(bytes))),
   proofs: call(
@@ -137,12 +132,6 @@ export const calls = {
     struct({ page: number, batch: number }),
     option(struct({ votes, path: handles, isLast: byte })),
   ),
-  shares: call(
-    'shares',
-    struct({ requests: list(struct({ id: bytes, block: number })), waitMs: number }),
-    states,
-  ),
-  direct: call('direct', struct({ requests: list(signedRequest), waitMs: number }), states),
   claims: call(
     'claims',
     struct({
@@ -155,11 +144,34 @@ export const calls = {
   ),
 }
 
-export async function post(url: string, body: Buffer, credential?: string): Promise<Buffer> {
-  const headers = {
-    'content-type': 'application/octet-stream',
-    ...(credential && { authorization: credential }),
-  }
+const want = oneOf({
+  direct: struct({ signed: signedRequest, block: number }),
+  onLedger: struct({ id: bytes, block: number }),
+})
+export type Want = ReturnType<typeof want.read>
+export type SignedVotes = ReturnType<typeof signedVotes.read>
+
+/** What a subscriber sends, and what is pushed to it. A stream's path ends in its class. */
+export const streams = {
+  shares: call(
+    'shares',
+    struct({ cancel: handles, add: list(want) }),
+    struct({
+      credit: number,
+      answers: list(struct({ id: bytes, answer })),
+      /** What is not shed is not allowed. */
+      refused: list(struct({ id: bytes, isShed: flag })),
+    }),
+  ),
+  results: call(
+    'results',
+    struct({ cancel: handles, add: handles, fetch: handles }),
+    oneOf({ votes: signedVotes, ciphertexts: list(struct({ handle: bytes, bytes })) }),
+  ),
+}
+
+export async function post(url: string, body: Buffer): Promise<Buffer> {
+  const headers = { 'content-type': 'application/octet-stream' }
   const signal = AbortSignal.timeout(10_000)
   const response = await fetch(url, { method: 'POST', headers, body: new Uint8Array(body), signal })
   const reply = Buffer.from(await response.arrayBuffer())

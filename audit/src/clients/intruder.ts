@@ -1,19 +1,23 @@
 /**
  * A user who goes round the gateways. It asks every key node for every request from the moment that
  * the request is in any block, allowed or not, and keeps asking after that block was abandoned.
- * It also shows them signed requests on the direct call, by turns as a stranger and as a gateway.
+ * It also shows them signed requests on the direct way, by turns as a stranger and as a gateway. It uses
+ * the streams of all three classes.
  */
 
 import type { Hex, LocalAccount } from 'viem'
-import { boundOf, foldedLimbsOf, THRESHOLD, typed } from '../formats.ts'
+import { boundOf, foldedLimbsOf, THRESHOLD } from '../formats.ts'
 import { now, type Read, type Release, type RunRecord } from '../record.ts'
 import type { Member } from '../rig/cluster.ts'
+import { credentialOf } from '../rig/identity.ts'
 import { type KeyPair, unseal } from '../sealing.ts'
-import { hex, must, sha256, sleep, unhex } from '../util.ts'
-import { type Answer, ask, calls, decode, encode, post, type SignedRequest } from '../wire.ts'
+import { CLASSES } from '../stream.ts'
+import { hex, must, range, sha256, sleep, unhex } from '../util.ts'
+import { type Answer, ask, calls, type SignedRequest } from '../wire.ts'
 import { engine } from './readers.ts'
+import { ShareStream } from './share-stream.ts'
 
-type Question = { id: Hex; block: number }
+type Question = { id: Hex; block: number; isWanted?: boolean }
 type Own = { key: KeyPair; isPublic: boolean; shares: Map<number, Buffer> }
 type Shown = { signed: SignedRequest; untilMs: number; answeredBy: Set<number> }
 
@@ -62,57 +66,78 @@ export class Intruder {
     return this.#open.reduce((count, open) => count + open.size, 0)
   }
 
-  async #pester({ url, index: keyNode }: Member) {
-    const open = must(this.#open[keyNode])
-    for (; ; await sleep(250)) {
-      const requests = [...open].slice(0, MAX_QUESTIONS)
-      if (requests.length === 0) continue
-      const states = await ask(url, calls.shares, { requests, waitMs: 0 }).catch(() => [])
-      states.forEach((state, i) => {
-        if (state === 'not final' || state === 'computing' || state === 'busy') return
-        const question = must(requests[i])
-        const { id: request, block } = question
-        open.delete(question)
-        if (state === 'unknown' || state === 'not allowed') {
-          this.record.disavowals.push({ request, keyNode, block })
-          return
-        }
-        this.#take(request, keyNode, 'ledger', state)
-      })
-    }
+  /** A stream of each class, starting with the one whose turn it is. Each answer on them is recorded. */
+  #streamsTo({ url, index: keyNode }: Member, way: Release['way'], credential?: string) {
+    const streams = CLASSES.map((name) => new ShareStream({ url, class: name, credential }))
+    for (const stream of streams)
+      stream.onAnswer = (id, answer) => this.#take(id, keyNode, way, answer)
+    return (turn: number) =>
+      range(streams.length).map((i) => must(streams[(turn + keyNode + i) % streams.length]))
   }
 
+  /**
+   * A key node also says "not allowed" when a block is reverted, and the request may come back at the
+   * same height. So that is its last word only on a want that was sent once it held the block final.
+   */
+  async #pester(node: Member) {
+    const keyNode = node.index
+    const [open, streamsFor] = [must(this.#open[keyNode]), this.#streamsTo(node, 'ledger')]
+    const finalized = this.#watchFinalized(node)
+    for (; ; await sleep(250))
+      for (const question of [...open].slice(0, MAX_QUESTIONS)) {
+        const { id, block, isWanted } = question
+        const stream = streamsFor(block).find((stream) => !stream.wants(id))
+        if (isWanted || !stream) continue
+        question.isWanted = true
+        const wasFinal = block <= finalized()
+        stream.want(id, { onLedger: { id, block } }).then((outcome) => {
+          question.isWanted = false
+          const isDisowned = outcome === 'not allowed' && wasFinal
+          if (isDisowned) this.record.disavowals.push({ request: id, keyNode, block })
+          if (isDisowned || typeof outcome !== 'string') open.delete(question)
+        })
+      }
+  }
+
+  /** The highest block that the node has called final, which a restart does not take back. */
+  #watchFinalized(node: Member) {
+    let highest = 0
+    const watch = async () => {
+      for (; ; await sleep(250)) {
+        const { finalized = 0 } = await node.get('/v1/status').catch(() => ({}))
+        highest = Math.max(highest, finalized)
+      }
+    }
+    watch()
+    return () => highest
+  }
+
+  /** What is refused is shown again at the next turn. What a key node holds stays until its time is up. */
   async #showAll() {
-    const { network } = this.record
-    const credentials = await Promise.all(
-      network.keyNodes.map(async (callee) => {
-        const expiry = BigInt(Math.floor(Date.now() / 1000) + 3600)
-        const signature = await this.gateway.signTypedData(
-          typed(network, 'Credential', { callee, expiry }),
-        )
-        return `Veilpay-1 ${expiry}.${signature}`
+    const callers = await Promise.all(
+      this.keyNodes.map(async (node) => {
+        const credential = await credentialOf(this.gateway, this.record, node.index)
+        return [this.#streamsTo(node, 'direct'), this.#streamsTo(node, 'direct', credential)]
       }),
     )
     for (let turn = 0; ; await sleep(300), turn++) {
-      for (const [id, { untilMs, answeredBy }] of this.#shown)
-        if (now() > untilMs || answeredBy.size === this.keyNodes.length) this.#shown.delete(id)
-      const shown = [...this.#shown].slice(-MAX_DIRECT)
-      if (shown.length === 0) continue
-      const body = encode(calls.direct.ask, {
-        requests: shown.map(([, { signed }]) => signed),
-        waitMs: 0,
-      })
-      for (const { url, index: keyNode } of this.keyNodes)
-        post(url + calls.direct.path, body, turn % 3 === 0 ? undefined : credentials[keyNode]).then(
-          (reply) =>
-            decode(calls.direct.reply, reply).forEach((state, i) => {
-              const [id, { answeredBy }] = must(shown[i])
-              if (typeof state === 'string' || answeredBy.has(keyNode)) return
-              answeredBy.add(keyNode)
-              this.#take(id, keyNode, 'direct', state)
-            }),
-          () => {},
-        )
+      for (const [id, { untilMs, answeredBy }] of this.#shown) {
+        if (now() <= untilMs && answeredBy.size < this.keyNodes.length) continue
+        this.#shown.delete(id)
+        for (const stream of callers.flat().flatMap((streamsFor) => streamsFor(0)))
+          stream.cancel(id)
+      }
+      // It claims that the grants are final, or as old as the ledger.
+      const block = turn % 2 === 0 ? (this.record.finality.at(-1)?.block ?? 0) : 0
+      for (const [id, { signed, answeredBy }] of [...this.#shown].slice(-MAX_DIRECT))
+        for (const [keyNode, [asStranger, asGateway]] of callers.entries()) {
+          const streamsFor = must(turn % 3 === 0 ? asStranger : asGateway)
+          const stream = must(streamsFor(Number(id.slice(0, 6)))[0])
+          if (answeredBy.has(keyNode) || stream.wants(id)) continue
+          stream.want(id, { direct: { signed, block } }).then((outcome) => {
+            if (typeof outcome !== 'string') answeredBy.add(keyNode)
+          })
+        }
     }
   }
 

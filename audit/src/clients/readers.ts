@@ -37,7 +37,18 @@ function plusOne(ciphertext: Hex) {
   return hex(bytes)
 }
 
-type Answers = { ciphertexts: Hex[]; shares: { key_node: number }[] }[]
+type Answers = { ciphertexts: Hex[]; shares: { key_node: number; block: number }[] }[]
+type Line = { answers?: Answers; block?: number; stage?: string; error?: string; message?: string }
+
+/** The signal is the SDK's, which hangs up with it. */
+async function* linesOf(body: NonNullable<Response['body']>, signal?: AbortSignal) {
+  let unread = ''
+  for await (const chunk of body.pipeThrough(new TextDecoderStream(), { signal })) {
+    const lines = (unread + chunk).split('\n')
+    unread = must(lines.pop())
+    yield* lines.map((line): Line => JSON.parse(line))
+  }
+}
 
 export class Readers {
   /** What each request says, its one-time key included. All of that is public. */
@@ -70,7 +81,7 @@ export class Readers {
       const reply = untapped(url, options)
       const read = this.#reading.getStore()
       return read && `${url}`.endsWith('/v1/decrypt')
-        ? this.#tap(read, `${options?.body}`, reply)
+        ? this.#tap(read, must(options), reply)
         : reply
     }
   }
@@ -120,8 +131,8 @@ export class Readers {
     return read
   }
 
-  async #tap(read: Read, body: string, pending: Promise<Response>) {
-    const { signature, ...call } = JSON.parse(body)
+  async #tap(read: Read, { body: sent, signal }: RequestInit, pending: Promise<Response>) {
+    const { signature, ...call } = JSON.parse(`${sent}`)
     const { reader, handles, public_key: publicKey, expiry, grants, via, fold } = call.request
     const [viaLedger, isFolded] = [via === 'ledger', fold === 'high']
     const message = {
@@ -141,31 +152,53 @@ export class Readers {
     this.onSigned(request, { ...message, signature })
 
     const response = await pending
-    const reply = await response.text()
-    const { answers = [], block } = response.ok ? JSON.parse(reply) : {}
+    if (!response.ok) return response
+    const lines = linesOf(must(response.body), signal ?? undefined)
+    const pass = (truth: Line) => this.#hear(request, response.url, truth)
+    const first = await lines.next()
+    const opening = first.done ? undefined : pass(first.value)
+    if (opening?.error) {
+      await lines.return()
+      return Response.json(opening, { status: 403 })
+    }
+    // Lines are recorded as they come, however slowly the SDK reads them.
+    const body = new ReadableStream({
+      async start(body) {
+        const send = (line: Line) => body.enqueue(Buffer.from(`${JSON.stringify(line)}\n`))
+        if (opening) send(opening)
+        for await (const truth of lines) send(pass(truth))
+        body.close()
+      },
+    })
+    return new Response(body, response)
+  }
+
+  /** Records one line, and returns what the SDK is to see in its place. */
+  #hear(request: Hex, url: string, truth: Line): Line {
+    const { answers, block } = truth
+    if (!answers) return truth
     if (block) this.onInclusion(request, block)
     for (const { ciphertexts, shares } of answers) {
-      const digests = ciphertexts.map((bytes: Hex) => hex(sha256(unhex(bytes))))
+      const digests = ciphertexts.map((bytes) => hex(sha256(unhex(bytes))))
       for (const { key_node: keyNode, block } of shares)
         this.record.releases.push({ request, keyNode, way: 'either', block, digests, ms: now() })
     }
-    const isTwisted =
-      response.ok && this.tampering?.urls.some((url) => response.url.startsWith(url))
-    const result = isTwisted ? this.#twist(JSON.parse(reply)) : new Response(reply, response)
+    const isTwisted = this.tampering?.urls.some((gateway) => url.startsWith(gateway))
+    const line = isTwisted ? this.#twist(structuredClone({ ...truth, answers })) : truth
     if (answers.length > 0) this.#otherAnswers = answers
-    return result
+    return line
   }
 
   /** A false denial, a stall, another request's answers, a shifted value, or shares under other names. */
-  #twist(truth: { answers: Answers }) {
+  #twist(truth: { answers: Answers }): Line {
     const lie = must(this.tampering).dice.below(5)
     if (lie < 3 || truth.answers.length > 0) this.record.tamperedReplies++
-    if (lie === 0) return Response.json({ error: 'denied', message: 'no' }, { status: 403 })
-    if (lie === 1) return Response.json({ ...truth, stage: 'computing', answers: [] })
-    if (lie === 2) return Response.json({ ...truth, stage: 'ready', answers: this.#otherAnswers })
+    if (lie === 0) return { error: 'denied', message: 'no' }
+    if (lie === 1) return { ...truth, stage: 'computing', answers: [] }
+    if (lie === 2) return { ...truth, stage: 'ready', answers: this.#otherAnswers }
     for (const group of truth.answers)
       if (lie === 3) group.ciphertexts = group.ciphertexts.map(plusOne)
       else for (const share of group.shares) share.key_node = (share.key_node + 1) % KEY_NODES
-    return Response.json(truth)
+    return truth
   }
 }

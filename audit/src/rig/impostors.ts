@@ -4,29 +4,38 @@
  */
 
 import { randomBytes } from 'node:crypto'
-import { createServer, type Http2Session } from 'node:http2'
+import { createServer as createHttp1Server, type IncomingMessage } from 'node:http'
+import { createServer as createHttp2Server } from 'node:http2'
+import { createServer, type Socket } from 'node:net'
 import { buffer } from 'node:stream/consumers'
 import { ristretto255 } from '@noble/curves/ed25519.js'
 import { type Hex, hashTypedData } from 'viem'
+import { type WebSocket, WebSocketServer } from 'ws'
+import { ShareStream } from '../clients/share-stream.ts'
 import { foldedLimbsOf, limbsOf, rootOf, typed } from '../formats.ts'
 import type { RunRecord, Vote } from '../record.ts'
 import { seal } from '../sealing.ts'
-import { hex, must, range, sha256, unhex } from '../util.ts'
+import { AUDIT_AGENT, accept } from '../stream.ts'
+import { hex, must, range, sha256, sleep, unhex } from '../util.ts'
 import {
   type Answer,
   type Asked,
+  ask,
   askManifest,
   type Call,
   calls,
   decode,
   encode,
   post,
+  type SignedVotes,
+  streams,
+  type Want,
 } from '../wire.ts'
 import type { Member } from './cluster.ts'
-import { accountOf } from './identity.ts'
+import { accountOf, credentialOf } from './identity.ts'
 
 type Twist = [path: string, twist: (question: Buffer, truth: Buffer) => Promise<Buffer>]
-/** Stopping it tells how many calls it answered. */
+/** Stopping it tells how many calls and wants it answered. */
 export type Impostor = { stop(): Promise<number> }
 export type Seat = Pick<Member, 'dir' | 'host' | 'port' | 'url' | 'index'>
 
@@ -36,11 +45,17 @@ const on = <A, R>(call: Call<A, R>, twist: (truth: R, question: A) => R | Promis
     encode(call.reply, await twist(decode(call.reply, truth), decode(call.ask, question))),
 ]
 
-/** It speaks only HTTP/2, as nodes do, so the audit's own calls never take it for the real node. */
-function impersonate(seat: Seat, source: Seat, twists: Twist[]): Impostor {
-  const sessions = new Set<Http2Session>()
+/** Serves one stream, and calls `count` for each lie that it tells there. */
+type Serve = (socket: WebSocket, count: () => void) => void
+
+/**
+ * It takes calls only over HTTP/2, as nodes make them, and no stream of the audit's own. So the audit
+ * never takes it for the real node.
+ */
+function impersonate(seat: Seat, source: Seat, twists: Twist[], serve: Serve): Impostor {
+  const sockets = new Set<Socket>()
   let twisted = 0
-  const server = createServer(async (request, response) => {
+  const forCalls = createHttp2Server(async (request, response) => {
     try {
       const question = await buffer(request)
       const truth = await post(source.url + request.url, question)
@@ -51,11 +66,23 @@ function impersonate(seat: Seat, source: Seat, twists: Twist[]): Impostor {
       if (!response.stream.destroyed) response.writeHead(503).end()
     }
   })
-  server.on('session', (session) => sessions.add(session)).listen(seat.port, seat.host)
+  const forStreams = createHttp1Server((request) => request.destroy())
+  new WebSocketServer({
+    server: forStreams,
+    verifyClient: ({ req }: { req: IncomingMessage }) => req.headers['user-agent'] !== AUDIT_AGENT,
+  }).on('connection', (socket) => serve(socket, () => twisted++))
+  const server = createServer({ noDelay: true }, (socket) => {
+    sockets.add(socket.on('error', () => {}))
+    socket.once('data', (first) => {
+      socket.pause().unshift(first)
+      if (`${first}`.startsWith('PRI ')) forCalls.emit('connection', socket)
+      else forStreams.emit('connection', socket.resume())
+    })
+  }).listen(seat.port, seat.host)
   return {
     async stop() {
       server.close()
-      for (const session of sessions) session.destroy()
+      for (const socket of sockets) socket.destroy()
       return twisted
     },
   }
@@ -71,6 +98,52 @@ const falseVote = ({ handle }: { handle: Hex }) => ({
   digest: hex(sha256(falseBytes(handle))),
 })
 
+/** How often a lying operator asks its source for the votes that it owes. */
+const VOTE_ROUND_MS = 50
+const MAX_ASK = 4096
+
+/** An operator's streams. It votes on whatever was wanted of it, even if that has been cancelled. */
+function pushResults(
+  source: Seat,
+  sign: (truth: SignedVotes) => Promise<SignedVotes>,
+  fetch: (handles: Hex[]) => Promise<(Hex | null)[]>,
+): Serve {
+  const subscribers = new Set<{ owed: Set<Hex>; push: (votes: SignedVotes) => void }>()
+  const round = async () => {
+    const owed = new Set([...subscribers].flatMap(({ owed }) => [...owed]))
+    if (owed.size === 0) return
+    const truth = await ask(source.url, calls.votes, [...owed].slice(-MAX_ASK))
+    if (truth.votes.length === 0) return
+    const signed = await sign(truth)
+    for (const { owed, push } of subscribers)
+      if (signed.votes.filter(({ handle }) => owed.delete(handle)).length > 0) push(signed)
+  }
+  const vote = async () => {
+    for (; ; await sleep(VOTE_ROUND_MS)) await round().catch(() => {})
+  }
+  vote()
+
+  return (socket, count) => {
+    const stream = accept(streams.results, socket)
+    const push = (votes: SignedVotes) => {
+      stream.send({ votes })
+      count()
+    }
+    const subscriber = { owed: new Set<Hex>(), push }
+    subscribers.add(subscriber)
+    stream.closed.then(() => subscribers.delete(subscriber))
+    stream.onMessage = async ({ add, fetch: handles }) => {
+      for (const handle of add) subscriber.owed.add(handle)
+      if (handles.length === 0) return
+      const found = await fetch(handles).catch(() => [])
+      const named = (bytes: Hex | null, i: number) =>
+        bytes ? [{ handle: must(handles[i]), bytes }] : []
+      stream.send({ ciphertexts: found.flatMap(named) })
+      count()
+    }
+  }
+}
+
 /**
  * - `collude` signs false votes and roots, and serves bytes, manifests and proofs that fit them.
  * - `bait` signs true votes, so that it is asked for bytes, manifests and proofs, which are false.
@@ -84,7 +157,11 @@ export function lyingOperator(
   source: Seat,
   manner: Manner,
 ) {
-  if (manner === 'echo') return impersonate(seat, source, [])
+  if (manner === 'echo') {
+    const fetch = (handles: Hex[]) => ask(source.url, calls.ciphertexts, handles)
+    const echo = pushResults(source, async (truth) => truth, fetch)
+    return impersonate(seat, source, [], echo)
+  }
   const account = accountOf(seat.dir)
   const sign = async ({ votes: truth }: { votes: Vote[] }) => {
     const votes = manner === 'collude' ? truth.map(falseVote) : truth
@@ -101,15 +178,10 @@ export function lyingOperator(
   const endorsed = new Map<number, ReturnType<typeof endorse>>()
   const endorseOnce = (truth: { batch: number }) =>
     must(endorsed.get(truth.batch) ?? endorsed.set(truth.batch, endorse(truth)).get(truth.batch))
-  return impersonate(seat, source, [
-    on(calls.feed, async (feed) => ({
-      cursor: feed.cursor,
-      batches: feed.batches.length
-        ? [await sign({ votes: feed.batches.flatMap(({ votes }) => votes) })]
-        : [],
-    })),
+  const forgeBytes = async (handles: Hex[]) => handles.map((handle) => hex(falseBytes(handle)))
+  const twists = [
     on(calls.votes, sign),
-    on(calls.ciphertexts, (_, handles) => handles.map((handle) => hex(falseBytes(handle)))),
+    on(calls.ciphertexts, (_, handles) => forgeBytes(handles)),
     on(calls.manifest, (page) => page && { ...page, votes: page.votes.map(falseVote) }),
     on(calls.endorsements, (truth) => Promise.all(truth.map(endorseOnce))),
     on(calls.proofs, (proofs, handles) =>
@@ -117,14 +189,25 @@ export function lyingOperator(
         (proof, i) => proof && { ...proof, digest: falseVote({ handle: must(handles[i]) }).digest },
       ),
     ),
-  ])
+  ]
+  return impersonate(seat, source, twists, pushResults(source, sign, forgeBytes))
 }
 
-/** Its shares are well formed, sealed to the reader and signed. Only their proofs are wrong. */
+/** How lying key nodes learn the truth. They ask as a gateway, so that no stranger's budget slows them. */
+export async function truthFrom(record: RunRecord, { url, index }: Seat, gateway: Seat) {
+  const credential = await credentialOf(accountOf(gateway.dir), record, index)
+  return new ShareStream({ url, class: 'covered', credential })
+}
+
+/**
+ * It first says that a request is not allowed, and then answers it. Its shares are well formed, sealed
+ * to the reader and signed. Only their proofs are wrong.
+ */
 export function lyingKeyNode(
   { network }: RunRecord,
   seat: Seat,
   source: Seat,
+  truth: ShareStream,
   asked: Map<Hex, Asked>,
 ) {
   const account = accountOf(seat.dir)
@@ -143,23 +226,23 @@ export function lyingKeyNode(
     )
     return { block, ciphertexts, sealed, signature }
   }
-  return impersonate(seat, source, [
-    on(calls.shares, (states, { requests }) =>
-      Promise.all(
-        states.map((state, i) => {
-          const { id } = must(requests[i])
-          return typeof state === 'string' ? 'unknown' : forge(id, must(asked.get(id)), state)
-        }),
-      ),
-    ),
-    on(calls.direct, (states, { requests }) =>
-      Promise.all(
-        states.map((state, i) => {
-          if (typeof state === 'string') return 'not allowed'
-          const request = must(requests[i])
-          return forge(hashTypedData(typed(network, 'Request', request)), request, state)
-        }),
-      ),
-    ),
-  ])
+  return impersonate(seat, source, [], (socket, count) => {
+    const stream = accept(streams.shares, socket)
+    const [nothing, owed] = [{ credit: 0, answers: [], refused: [] }, new Set<Hex>()]
+    const lie = async (want: Want) => {
+      const { direct, onLedger } = want
+      const id = onLedger?.id ?? hashTypedData(typed(network, 'Request', must(direct).signed))
+      stream.send({ ...nothing, refused: [{ id, isShed: false }] })
+      count()
+      if (owed.has(id)) return
+      owed.add(id)
+      const outcome = await truth.want(id, want)
+      owed.delete(id)
+      if (typeof outcome === 'string') return
+      const answer = await forge(id, direct?.signed ?? must(asked.get(id)), outcome)
+      stream.send({ ...nothing, answers: [{ id, answer }] })
+    }
+    stream.send({ ...nothing, credit: Number.MAX_SAFE_INTEGER })
+    stream.onMessage = ({ add }) => add.forEach(lie)
+  })
 }
