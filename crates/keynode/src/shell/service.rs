@@ -164,10 +164,11 @@ impl Service {
                 let verdicts = or_pause(self.check_access(&check).await).await;
                 self.state.lock().node.on_access(&check, verdicts);
             }
-            Action::Load { subscriber, block } => {
+            Action::Load { subscriber, block: number } => {
                 let block =
-                    or_pause(self.rpc.final_block(block, self.ctx.network.contracts, Scope::All).await).await;
-                self.state.lock().node.on_loaded(subscriber, block.as_ref());
+                    or_pause(self.rpc.final_block(number, self.ctx.network.contracts, Scope::All).await)
+                        .await;
+                self.state.lock().node.on_loaded(subscriber, number, block.as_ref());
             }
             Action::AskProofs { operator, class, handles } => {
                 if let Err(error) = self.fetch_proofs(operator, class, handles).await {
@@ -218,6 +219,7 @@ impl Service {
         gauge!("veilpay_keynode_held_answers").set(stats.held_answers as f64);
         counter!("veilpay_keynode_asked_total").absolute(stats.asked);
         counter!("veilpay_keynode_sealed_total").absolute(stats.sealed);
+        counter!("veilpay_keynode_released_total").absolute(stats.released);
         counter!("veilpay_keynode_shed_total").absolute(stats.shed);
         counter!("veilpay_keynode_loaded_blocks_total").absolute(stats.loaded);
         for (operator, &count) in stats.wrong_votes.iter().enumerate() {
