@@ -13,7 +13,10 @@ use veilpay_checker::{Checked, History, Verdict, Violations};
 use veilpay_scenario::PadMode;
 
 use crate::{
-    measure::{Class, Measurements, NEVER_S, Offered, OperatorWork, Percentiles, Wait, busiest_rate_per_s, rates_per_s},
+    measure::{
+        Class, Measurements, NEVER_S, Offered, OperatorWork, Percentiles, Wait, busiest_rate_per_s,
+        rates_per_s,
+    },
     quotas,
 };
 
