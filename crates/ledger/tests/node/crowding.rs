@@ -16,15 +16,18 @@ fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
     [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
 }
 
-/// Opens HTTP/2 streams that never send their bodies, and returns once the node has read them or hung up.
-async fn open_streams(stream: &mut TcpStream, count: u32) -> std::io::Result<()> {
+/// Opens HTTP/2 streams that never send their bodies, and once the node has read them says how many it refused.
+async fn open_streams(stream: &mut TcpStream, count: u32) -> std::io::Result<u32> {
     const HEADERS: u8 = 1;
+    const RESET: u8 = 3;
     const SETTINGS: u8 = 4;
     const PING: u8 = 6;
     const END_HEADERS: u8 = 4;
+    const REFUSED_STREAM: [u8; 4] = [0, 0, 0, 7];
     const POST_TO_ROOT: &[u8] = b"\x83\x86\x84\x01\x01x";
     stream.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await?;
     stream.write_all(&frame(SETTINGS, 0, 0, &[])).await?;
+    let mut refused = 0;
     for first in (0..count).step_by(500) {
         let opened =
             (first..count.min(first + 500)).map(|n| frame(HEADERS, END_HEADERS, 2 * n + 1, POST_TO_ROOT));
@@ -33,10 +36,12 @@ async fn open_streams(stream: &mut TcpStream, count: u32) -> std::io::Result<()>
         while header[3] != PING {
             stream.read_exact(&mut header).await?;
             let length = u32::from_be_bytes([0, header[0], header[1], header[2]]);
-            stream.read_exact(&mut vec![0; length as usize]).await?;
+            let mut payload = vec![0; length as usize];
+            stream.read_exact(&mut payload).await?;
+            refused += u32::from(header[3] == RESET && payload == REFUSED_STREAM);
         }
     }
-    Ok(())
+    Ok(refused)
 }
 
 #[tokio::test]
@@ -48,6 +53,14 @@ async fn one_connection_full_of_silent_streams_keeps_nobody_out_even_at_its_own_
     // More than the server has places for.
     open_streams(&mut stream, 140_000).await.ok();
     client.included(client.send(Wallet(0).count(0)).await).await;
+}
+
+#[tokio::test]
+async fn one_connection_holds_256_streams_and_no_more() {
+    let site = Site::new();
+    let (ledger, _client) = site.start(20).await;
+    let mut stream = TcpStream::connect(ledger.addr()).await.unwrap();
+    assert_eq!(open_streams(&mut stream, 300).await.unwrap(), 300 - 256);
 }
 
 /// Starts twenty batches of forty calls that loop.
@@ -76,7 +89,8 @@ async fn a_short_call_does_not_wait_for_calls_that_loop() {
     let _batches = loop_for_ever(&client).await;
     let passed_by =
         calls_ended_during(&client, client.call::<Value>("eth_call", json!([{"to": COUNTER}]))).await;
-    assert!(passed_by < 80, "it waited for {passed_by} of the 160 calls that were there before it");
+    // All their first tries together take the processor time of three full runs, and at most 16 of those end at once.
+    assert!(passed_by <= 32, "it waited for {passed_by} of the 160 calls that were there before it");
 }
 
 /// Only Linux answers on every loopback address.
