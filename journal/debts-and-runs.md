@@ -20,7 +20,7 @@ Only the chosen design was built. The figures for the others are arithmetic.
 | **Repay a public share of the debt.** | Chosen. |
 
 Cents times basis points are micro-dollars, so a debt splits exactly into public shares, and nobody has to read it. A debt is at most the limit that it was drawn under, and the employer can read that.
-So the employer can say which share a pay covers. Until it does, a pay after a change of salary repays nothing, which is the safe default. When withholding rises, the contract scales the share down itself.
+So the employer can say which share a pay covers, and does so with each new salary. When withholding rises, the contract scales the share down itself.
 A regular payment is unchanged, at 403,000 gas for a worker's first and 247,000 after. One with an instalment has a second program of three operations, and takes 104,000 more.
 
 What is left on trust is that a limit is within the net salary. The contract cannot see that, so both clients check it at every change of salary, limit or rates.
@@ -29,11 +29,27 @@ The benchmark broke that rule itself: its limit was half the salary, and its rat
 **A wrong guess.** I first let a worker draw again whenever none of the debt had been repaid. The random history found at once that a pay which repaid nothing, followed by a draw, left that pay
 out of the worker's balance. A debt now grows only until the next pay.
 
+**Two more, which a second review found.** I had taken a check in the client for a check at the moment of landing. But `salary 420` and `limit 2000`, started together, each passed against the old terms,
+and the whole finding was back. And the share was a second transaction, so a `salary` that was killed after the first suspended repayment, and nothing said so.
+
+The share is now an argument of `setSalary`, and `scheduleRepayment` is gone. For the race, only the last option was built.
+
+| Option | Why it lost |
+|---|---|
+| A lock in the client. | It binds neither another machine nor a transaction that is held up. |
+| A version for each worker. | A change of rates rests on every worker's terms, so it needs a version for the firm as well. |
+| One version for the firm, which every change names. | The batches of a hire are in flight together, and would void each other. |
+| **One version for the firm, but a hire names the net rate.** | Chosen. A new worker's terms rest on nothing else. A hire still raises the version, so it voids a change of rates that did not see it. |
+
+The price is that changes for two different workers also collide, and one must be run again. A payment does not touch the version.
+
 ## Reading an advance by dismissing
 
 A dismissal shows the debt to the employer, and hiring again handed it back to the next pay, so looking was free. Freezing the credit of a worker who comes back would still have shown the first advance.
-Now nobody is hired who still owes, so looking costs the debt. That deleted the code which took a debt back out of the treasury. The price is that a debt cannot be collected from a worker who returns.
-An employer can still learn an advance by paying its worker alone, and the threat model says so.
+Now nobody is hired who still owes, so looking in that way costs the debt. That deleted the code which took a debt back out of the treasury. The price is that a debt cannot be collected from a worker who returns.
+An employer can still learn an advance by paying its worker alone, and for free: at a salary of zero and a share of one basis point, the run's net shows the debt and repays next to none of it.
+We found no cure. The employer knows every gross pay and must see what a run pays out, and the difference is what was repaid. A least size for a run does not help, since the employer can fill it with workers
+who owe nothing, or with accounts of its own. So the threat model and the worker's page say that an advance is no secret from the employer.
 
 ## A half-paid run
 

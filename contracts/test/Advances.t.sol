@@ -54,7 +54,7 @@ contract AdvancesTest is Firm {
 
     function test_aDrawOnAStaleHeadroomPublishesNothing() public {
         (uint64 oldVersion, eint oldHeadroom) = payroll.creditOf(ANN);
-        payroll.setLimit(ANN, _encrypt(2 * LIMIT));
+        payroll.setLimit(payroll.termsVersion(), ANN, _encrypt(2 * LIMIT));
         (uint64 version, eint headroom) = payroll.creditOf(ANN);
 
         vm.startPrank(ANN);
@@ -67,7 +67,7 @@ contract AdvancesTest is Firm {
     function test_aNewLimitCountsWhatIsDrawnAndVoidsPendingDraws() public {
         _advance(60_000, 40_000);
         eint pending = _requestAdvance(40_000, 0);
-        payroll.setLimit(ANN, _encrypt(50_000));
+        payroll.setLimit(payroll.termsVersion(), ANN, _encrypt(50_000));
         vm.assertEq(_headroom(), -10_000);
         _assertUnsettled(pending, Advances.StaleHeadroom.selector);
     }

@@ -32,7 +32,7 @@ contract AttacksTest is Firm {
                 _pay(step, ANN, 0);
                 drawn = 0;
             } else if (move == 14) {
-                payroll.setLimit(ANN, abi.encode(limit = halves));
+                payroll.setLimit(payroll.termsVersion(), ANN, abi.encode(limit = halves));
             } else if (move == 15) {
                 payroll.dismiss(ANN);
                 if (payroll.workerOf(ANN).advances != 0) payroll.closeDebt(ANN);

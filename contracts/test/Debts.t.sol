@@ -46,7 +46,7 @@ contract DebtsTest is Firm {
 
     /// @dev Whatever left the treasury is with Ann or was withheld, but for the advances that later
     /// pays will repay. Her salary and the rates change under her debt. The employer keeps her limit
-    /// within her net salary, and at times forgets to schedule a repayment.
+    /// within her net salary, and at times schedules no repayment.
     function testFuzz_everyAdvanceLeavesTheTreasuryExactlyOnce(uint256 seed) public {
         _pay(0, ANN, 0);
         _withheld = int256(SALARY) * (10_000 - NET_RATE);
@@ -70,7 +70,7 @@ contract DebtsTest is Firm {
                 int256 headroom = int256(_netCents()) - _owed / 10_000;
                 if (headroom < 0) continue;
                 uint256 draw = pick % uint256(headroom + 1);
-                payroll.setLimit(ANN, _encrypt(_netCents()));
+                payroll.setLimit(payroll.termsVersion(), ANN, _encrypt(_netCents()));
                 _advance(draw, uint256(headroom) - draw);
                 _owed += int256(draw) * 10_000;
                 _haveTermsChanged = false;
@@ -84,11 +84,7 @@ contract DebtsTest is Firm {
 
     function test_aDebtIsRepaidInTheInstalmentsThatTheEmployerSchedules() public {
         _advance(LIMIT, 0);
-        eint oldSalary = payroll.workerOf(ANN).salary;
-        payroll.setSalary(ANN, _encrypt(80_000));
-        vm.expectPartialRevert(Advances.StaleSalary.selector);
-        payroll.scheduleRepayment(ANN, oldSalary, 10_000);
-        payroll.scheduleRepayment(ANN, payroll.workerOf(ANN).salary, 4_000);
+        _setSalary(80_000, 4_000);
 
         uint16[4] memory shares = [4_000, 4_000, 2_000, 0];
         for (uint32 run; run < shares.length; ++run) {
@@ -106,14 +102,14 @@ contract DebtsTest is Firm {
         _advance(60_000, 40_000);
         eint pending = _requestAdvance(0, 40_000);
         bytes memory signatures = _attest(pending);
-        payroll.setSalary(ANN, _encrypt(1));
+        _setSalary(1, 0);
         vm.expectPartialRevert(Advances.StaleHeadroom.selector);
         payroll.settleAdvance(pending, signatures);
     }
 
     function test_aPaySmallerThanTheDebtIsNotNegativeAndErasesNothing() public {
         _advance(LIMIT, 0);
-        payroll.setSalary(ANN, _encrypt(42_000));
+        _setSalary(42_000, 0);
         (PayRuns.Payslip memory slip,) = _pay(1, ANN, 0);
         vm.assertEq(_open(slip.amounts.net, ANN), 42_000 * NET_RATE);
         payroll.dismiss(ANN);
@@ -123,7 +119,7 @@ contract DebtsTest is Firm {
 
     function test_higherRatesMakeNoPayNegativeAndEraseNoDebt() public {
         _advance(LIMIT, 0);
-        payroll.setRates(PayRuns.Rates(9_000, 0, 0, 0));
+        payroll.setRates(payroll.termsVersion(), PayRuns.Rates(9_000, 0, 0, 0));
         (PayRuns.Payslip memory slip,) = _pay(1, ANN, 0);
         int256 net = _open(slip.amounts.net, ANN);
         vm.assertTrue(net >= 0);
@@ -131,7 +127,7 @@ contract DebtsTest is Firm {
         vm.assertEq(_open(payroll.workerOf(ANN).owed, ANN), int256(LIMIT) * 10_000 - repaid);
     }
 
-    function test_anEmployerCannotReadADebtAndThenCollectIt() public {
+    function test_anEmployerCannotReadADebtByDismissingAndThenCollectIt() public {
         _advance(60_000, 40_000);
         payroll.dismiss(ANN);
         vm.expectPartialRevert(Staff.StillOwes.selector);
@@ -151,15 +147,15 @@ contract DebtsTest is Firm {
     function _changeTerms(bool isSalary, uint256 pick) private {
         _haveTermsChanged = true;
         if (isSalary) {
-            payroll.setSalary(ANN, _encrypt(_salary = pick % SALARY));
+            _salary = pick % SALARY;
+            Staff.Worker memory ann = payroll.workerOf(ANN);
+            int256 mostOwed = ann.advances == 0 ? int256(0) : _open(ann.drawnUnder, address(this));
+            uint256 share = (pick >> 128 & 1) * _netCents() * 10_000 / uint256(mostOwed + 1);
+            _setSalary(_salary, uint16(share < 10_000 ? share : 10_000));
         } else {
-            payroll.setRates(PayRuns.Rates(uint16(pick % 10_001), 0, 0, 0));
+            payroll.setRates(payroll.termsVersion(), PayRuns.Rates(uint16(pick % 10_001), 0, 0, 0));
             _netRate = 10_000 - int256(pick % 10_001);
         }
-        Staff.Worker memory ann = payroll.workerOf(ANN);
-        if (ann.advances == 0 || pick >> 128 & 1 == 0) return;
-        uint256 share = _netCents() * 10_000 / uint256(_open(ann.drawnUnder, address(this)) + 1);
-        payroll.scheduleRepayment(ANN, ann.salary, uint16(share < 10_000 ? share : 10_000));
     }
 
     function _payAndCount(uint32 run) private {

@@ -36,7 +36,7 @@ contract DisclosuresTest is Firm {
         uint48 deposit
     ) public {
         payroll.fund(_newKey(), _encrypt(deposit));
-        payroll.setSalary(ANN, _encrypt(1));
+        _setSalary(1, 0);
         _advance(LIMIT, 0);
         _pay(1, ANN, bonuses[0]);
         _pay(1, BOB, bonuses[1]);

@@ -86,7 +86,7 @@ contract GasTest is Firm {
         for (uint256 i; i < hires.length; ++i) {
             hires[i] = Staff.Hire(address(uint160(0x1000 + i)), _input(), _input());
         }
-        payroll.hire(hires);
+        payroll.hire(0, hires);
         vm.assertLe(_used("hiring 20 with a limit"), 20 * 400_000);
         payroll.fund(_newKey(), _input());
         vm.assertLe(_used("a deposit"), 600_000);
@@ -109,7 +109,7 @@ contract GasTest is Firm {
         _payAll(1);
         uint256 plain = _payAll(2);
         _advance(1, LIMIT - 1);
-        payroll.setRates(PayRuns.Rates(9_000, 0, 0, 0));
+        payroll.setRates(payroll.termsVersion(), PayRuns.Rates(9_000, 0, 0, 0));
         uint256 extra = _payAll(3) - plain;
         emit log_named_uint("an instalment adds", extra);
         vm.assertLe(extra, 600_000 - FIRST_PAYMENT_GAS - 25_000);
@@ -209,7 +209,7 @@ contract GasTest is Firm {
             workers.push(vm.addr(0x1000 + i));
             hires[i] = Staff.Hire(workers[i], _input(), "");
         }
-        payroll.hire(hires);
+        payroll.hire(0, hires);
     }
 
     function _payAll(uint32 run) private returns (uint256) {

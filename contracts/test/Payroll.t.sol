@@ -24,8 +24,10 @@ contract PayrollTest is Firm {
             rates[i] %= 2_501;
             netRate -= int16(rates[i]);
         }
-        payroll.setRates(PayRuns.Rates(rates[0], rates[1], rates[2], rates[3]));
-        payroll.setSalary(ANN, _encrypt(salary));
+        payroll.setRates(
+            payroll.termsVersion(), PayRuns.Rates(rates[0], rates[1], rates[2], rates[3])
+        );
+        _setSalary(salary, 0);
 
         int256 centsToDate;
         PayRuns.Payslip memory slip;
@@ -133,7 +135,7 @@ contract PayrollTest is Firm {
 
     function test_theWorstPaymentFitsARunAMillionTimes() public {
         // The rates whose bytes have the largest sum, of all that add up to 100% at most.
-        payroll.setRates(PayRuns.Rates(2_559, 2_559, 2_559, 2_303));
+        payroll.setRates(payroll.termsVersion(), PayRuns.Rates(2_559, 2_559, 2_559, 2_303));
         for (uint256 i; i < payroll.MAX_ADVANCES_BETWEEN_PAYS(); ++i) {
             _advance(0, LIMIT);
         }
@@ -193,8 +195,9 @@ contract PayrollTest is Firm {
     }
 
     function test_ratesCannotTakeMoreThanTheWholePay() public {
+        uint256 version = payroll.termsVersion();
         vm.expectPartialRevert(PayRuns.RatesAboveWholePay.selector);
-        payroll.setRates(PayRuns.Rates(10_000, 0, 0, 1));
+        payroll.setRates(version, PayRuns.Rates(10_000, 0, 0, 1));
     }
 
     function test_anAuditorReadsTotalsUntilRevoked() public {
@@ -240,20 +243,19 @@ contract PayrollTest is Firm {
 
     function test_onlyTheEmployerRunsTheFirm() public {
         Payroll.Carries[] memory none;
-        bytes[16] memory calls = [
-            abi.encodeCall(Staff.hire, (new Staff.Hire[](1))),
-            abi.encodeCall(Staff.setSalary, (ANN, "")),
-            abi.encodeCall(Staff.setLimit, (ANN, "")),
+        bytes[15] memory calls = [
+            abi.encodeCall(Staff.hire, (0, new Staff.Hire[](1))),
+            abi.encodeCall(Staff.setSalary, (0, ANN, "", 0)),
+            abi.encodeCall(Staff.setLimit, (0, ANN, "")),
             abi.encodeCall(Staff.dismiss, (BOB)),
             abi.encodeCall(PayRuns.fund, (0, "")),
             abi.encodeCall(PayRuns.restartTreasury, (0, "")),
-            abi.encodeCall(PayRuns.setRates, (PayRuns.Rates(0, 0, 0, 0))),
+            abi.encodeCall(PayRuns.setRates, (0, PayRuns.Rates(0, 0, 0, 0))),
             abi.encodeCall(PayRuns.startYear, (3000)),
             abi.encodeCall(PayRuns.pay, (1, _only(ANN), new bytes[](1))),
             abi.encodeCall(Payroll.grantAuditor, (OUTSIDER, 0, 1, none)),
             abi.encodeCall(Payroll.prepareTaxes, (2027, _only(BOB))),
             abi.encodeCall(PayRuns.abandonRun, (1)),
-            abi.encodeCall(Advances.scheduleRepayment, (BOB, eint.wrap(0), 1)),
             abi.encodeCall(Advances.closeDebt, (BOB)),
             abi.encodeCall(Payroll.grantTaxAuthority, (OUTSIDER, 0, 2027, _only(BOB), none)),
             abi.encodeCall(Payroll.revokeAccess, (OUTSIDER))

@@ -37,7 +37,11 @@ abstract contract Firm is Network {
     function _hire(address worker, uint256 salary, bytes memory limit) internal {
         Staff.Hire[] memory hires = new Staff.Hire[](1);
         hires[0] = Staff.Hire(worker, _encrypt(salary), limit);
-        payroll.hire(hires);
+        payroll.hire(0, hires);
+    }
+
+    function _setSalary(uint256 salary, uint16 sharePerPay) internal {
+        payroll.setSalary(payroll.termsVersion(), ANN, _encrypt(salary), sharePerPay);
     }
 
     function _send(uint32 run, address[] memory workers, uint256 bonus) internal {

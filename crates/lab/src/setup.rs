@@ -185,6 +185,7 @@ async fn staff(stage: &Stage, venue: &Venue, index: usize, finalizing: &Finalizi
     finalizing.send(&employer, stage.client.quotas().sponsor(venue.apps.workbench)).await?;
     finalizing.send(&employer, contract::fund(to.app, funding.handle.0, funding.bytes)).await?;
 
+    let net_rate = 10_000 - firm.rates.iter().sum::<u16>();
     for workers in stage.cast.workers[firm.workers.clone()].chunks(MAX_BATCH) {
         let salaries = venue.prover.amounts(to, workers.iter().map(|worker| worker.salary_cents).collect());
         let limits =
@@ -197,7 +198,7 @@ async fn staff(stage: &Stage, venue: &Venue, index: usize, finalizing: &Finalizi
             limit: worker.limit_cents.and_then(|_| limits.next()).unwrap_or_default(),
         };
         let hires = workers.iter().zip(bytes_of(salaries)).map(hire).collect();
-        finalizing.send(&employer, contract::hire(to.app, hires)).await?;
+        finalizing.send(&employer, contract::hire(to.app, net_rate, hires)).await?;
     }
     Ok(())
 }

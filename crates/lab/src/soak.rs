@@ -124,7 +124,7 @@ fn prove(client: &Client) -> Result<Payday> {
         let workers: Vec<_> = (0..BATCH).map(|_| Address::new(rng.r#gen())).collect();
         let hires =
             workers.iter().map(|&worker| Hire { worker, salary: salary.clone(), limit: Bytes::new() });
-        transactions.push(contract::hire(payroll, hires.collect()));
+        transactions.push(contract::hire(payroll, 0, hires.collect()));
         let mut payments = Vec::new();
         for worker in workers {
             let bonus_cents = rng.gen_range(0..100_000);

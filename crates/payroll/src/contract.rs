@@ -69,9 +69,10 @@ pub fn fund(payroll: Address, key: B256, cents: Bytes) -> Tx {
     Tx::call(payroll, &Payroll::fundCall { idempotencyKey: key, cents }).gas(SMALL_CALL_GAS)
 }
 
-pub fn hire(payroll: Address, hires: Vec<Hire>) -> Tx {
+/// Reverts if the rates leave less of a pay than `net_rate`, at which the limits were checked.
+pub fn hire(payroll: Address, net_rate: u16, hires: Vec<Hire>) -> Tx {
     let gas = SMALL_CALL_GAS + GAS_PER_HIRE * hires.len() as u64;
-    Tx::call(payroll, &Payroll::hireCall { hires }).gas(gas)
+    Tx::call(payroll, &Payroll::hireCall { checkedNetRate: net_rate, hires }).gas(gas)
 }
 
 /// Pays each worker its salary and this encrypted bonus.

@@ -104,8 +104,9 @@ impl Employer {
         let (employed, new) = self.partition(rows, |accounts| Payroll::areEmployedCall { accounts }).await?;
         self.refuse_other_terms(&employed).await?;
         self.refuse_debtors(&new).await?;
-        self.refuse_uncovered_hires(&new).await?;
-        let batches = new.chunks(self.batch_size).map(|rows| (rows.len(), self.hire_tx(rows))).collect();
+        let rates = self.refuse_uncovered_hires(&new).await?;
+        let batches =
+            new.chunks(self.batch_size).map(|rows| (rows.len(), self.hire_tx(&rates, rows))).collect();
         let (now, rejections) = self.send_batches::<Payroll::Hired>(batches, report).await?;
         refuse_any(rejections)?;
         Ok(Outcome { now, before: rows.len() - now })
@@ -232,7 +233,7 @@ impl Employer {
         Ok((yes, no))
     }
 
-    async fn hire_tx(&self, rows: &[Row<Terms>]) -> Result<Tx, Error> {
+    async fn hire_tx(&self, rates: &Rates, rows: &[Row<Terms>]) -> Result<Tx, Error> {
         let amounts: Vec<_> =
             rows.iter().flat_map(|row| [Some(row.value.salary), row.value.limit]).flatten().collect();
         let mut inputs =
@@ -243,7 +244,7 @@ impl Employer {
             salary: next(),
             limit: row.value.limit.map(|_| next()).unwrap_or_default(),
         });
-        Ok(contract::hire(self.firm.address(), hires.collect()))
+        Ok(contract::hire(self.firm.address(), rates.net(), hires.collect()))
     }
 
     async fn pay_tx(&self, run: u32, file: &PayFile, rows: &[Row<Cents>]) -> Result<Tx, Error> {

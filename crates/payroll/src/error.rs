@@ -121,7 +121,7 @@ fn explain(revert: &Revert) -> String {
         PayrollErrors::DebtInInstalments(_) => {
             "there can be no more advances until the debt is repaid".into()
         }
-        PayrollErrors::StaleSalary(_) => "the salary changed meanwhile; set it again".into(),
+        PayrollErrors::StaleTerms(_) => "other terms changed since this was checked; run it again".into(),
         PayrollErrors::RevokedMeanwhile(_) => {
             "the reader was revoked meanwhile, and nothing was granted".into()
         }

@@ -72,9 +72,10 @@ function Hiring({ session, quota }: Pick<Props, 'session' | 'quota'>) {
     review.reset()
     hire.start(async (report, signal) => {
       // The file may have lain open while the rates changed.
-      const [problem] = (await sortWorkers(session, rows)).problems
+      const { problems, netRate } = await sortWorkers(session, rows)
+      const [problem] = problems
       if (problem) throw new Error(`Line ${problem.line}: ${problem.message} Nothing was sent.`)
-      await complete(session, hiring(session), rows, report, signal)
+      await complete(session, hiring(session, netRate), rows, report, signal)
       const rest =
         employed.length > 0 ? ` The terms of the other ${employed.length} did not change.` : ''
       return `Hired ${plural(newcomers.length, 'worker')}.${rest}`

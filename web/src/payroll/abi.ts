@@ -26,7 +26,7 @@ export const payrollAbi = parseAbi([
   'function disclosedTo(address reader) view returns (uint256)',
   'function revocationsOf(address reader) view returns (uint256)',
 
-  'function hire(Hire[] hires)',
+  'function hire(uint16 checkedNetRate, Hire[] hires)',
   'function payFromFile(uint32 run, PayFile file, address[] workers, bytes[] bonuses)',
   'function abandonRun(uint32 run)',
   'function requestAdvance(bytes32 idempotencyKey, uint64 creditVersion, bytes32 headroom, bytes draw, bytes remainder) returns (bytes32 check)',
@@ -52,6 +52,7 @@ export const payrollAbi = parseAbi([
   'error AlreadyEmployed(address account)',
   'error NotAnOutsider(address reader)',
   'error StaleCarries()',
+  'error StaleTerms()',
   'error NoDebt(address worker)',
   'error RunOfAnotherFile(uint32 run)',
   'error RunSuperseded(uint32 latest)',

@@ -30,8 +30,13 @@ export type Tally = {
   final: number
 }
 
-export function hiring(session: Session): Job {
-  const { read, write } = payrollOf(session)
+export function employment(session: Session): Pick<Job, 'areDone'> {
+  return { areDone: (workers, at) => payrollOf(session).read.areEmployed([workers], at) }
+}
+
+/** The contract refuses a batch once the rates leave less than the limits were checked at. */
+export function hiring(session: Session, checkedNetRate: number): Job {
+  const { write } = payrollOf(session)
   const encrypt = async (cents?: bigint) =>
     cents === undefined ? '0x' : (await encryptCents(session, cents)).input
   const terms = async ({ worker, cents }: Row) => ({
@@ -40,7 +45,7 @@ export function hiring(session: Session): Job {
     limit: await encrypt(cents.limit),
   })
   return {
-    areDone: (workers, at) => read.areEmployed([workers], at),
+    ...employment(session),
     prepare: async (rows) => {
       const hires = await Promise.all(rows.map(terms))
       const inputs = hires.flatMap(({ salary, limit }) => [salary, limit])
@@ -48,7 +53,7 @@ export function hiring(session: Session): Job {
         session,
         inputs.filter((input) => input !== '0x'),
       )
-      return () => write.hire([hires])
+      return () => write.hire([checkedNetRate, hires])
     },
   }
 }

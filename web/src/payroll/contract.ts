@@ -59,6 +59,7 @@ const REFUSALS: Record<string, string> = {
   AlreadyEmployed: 'One of these workers was hired in the meantime. Choose the file again.',
   NotAnOutsider: "An auditor cannot be the firm's employer, or one of its workers.",
   StaleCarries: 'A payment changed the totals in the meantime. Grant them again.',
+  StaleTerms: 'The rates rose in the meantime. Choose the file again.',
   NoDebt: 'This debt is closed already.',
   RunOfAnotherFile: 'Another file has begun this run in the meantime. Choose your file again.',
   RunSuperseded: 'A later run has begun in the meantime. Choose your file again.',

@@ -3,7 +3,7 @@
 import { readNewest } from '@veilpay/sdk'
 import { plural } from '../format.ts'
 import type { Session } from '../session.ts'
-import { hiring, remaining } from './batches.ts'
+import { employment, remaining } from './batches.ts'
 import { numberRuns, payrollOf } from './contract.ts'
 import { PAY_LAYOUT, type Problem, parseCsv, type Row } from './csv.ts'
 import { type FingerprintKey, fingerprintKey, keyRequest, type PayFile } from './fingerprint.ts'
@@ -51,7 +51,7 @@ export const isUnfinished = ({ workersPaid, size, isAbandoned }: RunRecord) =>
 
 export async function planPay(session: Session, csv: string): Promise<PayPlan> {
   const { rows, problems } = parseCsv(csv, PAY_LAYOUT)
-  const strangers = new Set(await remaining(session, hiring(session), rows, 'latest'))
+  const strangers = new Set(await remaining(session, employment(session), rows, 'latest'))
   const refuse = (among: Row[]): PayPlan => {
     for (const { line } of among.filter((row) => strangers.has(row)))
       problems.push({ line, message: 'This address does not work here. Hire it first.' })

@@ -19,7 +19,13 @@ function recordsAt(session: Session, rows: Row[], at: { blockHash: Hash }) {
 const recordsOf = (session: Session, rows: Row[]) =>
   readNewest(session.ledger, 'latest', (at) => recordsAt(session, rows, at))
 
-export type Roster = { newcomers: Row[]; employed: Row[]; dismissed: Row[]; problems: Problem[] }
+export type Roster = {
+  newcomers: Row[]
+  employed: Row[]
+  dismissed: Row[]
+  netRate: number
+  problems: Problem[]
+}
 
 /** The dismissed are among the newcomers too: an old file would take them back. */
 export async function sortWorkers(session: Session, rows: Row[]): Promise<Roster> {
@@ -27,6 +33,7 @@ export async function sortWorkers(session: Session, rows: Row[]): Promise<Roster
     recordsOf(session, rows),
     readNewest(session.ledger, 'latest', (at) => payrollOf(session).read.rates(at)),
   ])
+  const netRate = rates.reduce((rest, rate) => rest - rate, 10_000)
   const where = (test: (record: (typeof records)[number]) => boolean) =>
     records.filter(test).map(({ row }) => row)
   const newcomers = where(({ employed }) => !employed)
@@ -36,16 +43,16 @@ export async function sortWorkers(session: Session, rows: Row[]): Promise<Roster
     newcomers,
     employed: where(({ employed }) => employed),
     dismissed: where(({ employed, salary }) => !employed && isSet(salary)),
+    netRate,
     problems: [
       ...debtors.map(({ line }) => ({ line, message })),
-      ...newcomers.flatMap((row) => limitAbovePay(row, rates)),
+      ...newcomers.flatMap((row) => limitAbovePay(row, netRate)),
     ],
   }
 }
 
 /** The contract cannot compare a debt with a pay. It relies on the next pay covering the limit. */
-function limitAbovePay({ line, cents }: Row, rates: readonly number[]): Problem[] {
-  const netRate = rates.reduce((rest, rate) => rest - rate, 10_000)
+function limitAbovePay({ line, cents }: Row, netRate: number): Problem[] {
   const netMicros = (cents.salary ?? 0n) * BigInt(netRate)
   const message = `The limit is more than the ${formatMicros(netMicros)} that the salary leaves after withholding.`
   return (cents.limit ?? 0n) * 10_000n > netMicros ? [{ line, message }] : []

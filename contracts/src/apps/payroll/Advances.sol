@@ -33,7 +33,6 @@ abstract contract Advances is Staff, Idempotent {
     /// @param check Publicly decryptable. Settling needs the key nodes' word that it is zero.
     event AdvanceRequested(address indexed worker, eint indexed check, uint64 creditVersion);
     event AdvanceSettled(address indexed worker, eint indexed check, eint draw, eint headroom);
-    event RepaymentScheduled(address indexed worker, uint16 sharePerPay);
     event DebtClosed(address indexed worker);
 
     error NoCredit(address worker);
@@ -42,7 +41,6 @@ abstract contract Advances is Staff, Idempotent {
     error TooManyAdvances();
     error UnknownAdvance(eint check);
     error DebtInInstalments();
-    error StaleSalary();
 
     /// @notice Asks for `draw` cents, leaving `remainder`. The key is used up by settling.
     /// @dev The worker names the headroom that was split. Were it stale, the check would publish
@@ -119,19 +117,6 @@ abstract contract Advances is Staff, Idempotent {
         emit AdvanceSettled(advance.worker, check, advance.draw, advance.remainder);
     }
 
-    /// @notice Has each pay repay `sharePerPay` basis points of what a worker drew. It is the
-    /// employer's word that the net of `salary` covers that share of `drawnUnder`.
-    function scheduleRepayment(address account, eint salary, uint16 sharePerPay)
-        external
-        onlyEmployer
-    {
-        Worker storage worker = _employed(account);
-        require(eint.unwrap(salary) == eint.unwrap(worker.salary), StaleSalary());
-        (worker.repayment.sharePerPay, worker.repayment.netRate) = (sharePerPay, _netRate());
-        ++worker.creditVersion;
-        emit RepaymentScheduled(account, sharePerPay);
-    }
-
     /// @notice Ends a dismissed worker's debt, as it must before a new hire. The treasury stays
     /// charged: money that the worker handed back is a deposit like any other.
     function closeDebt(address account) external onlyEmployer {
@@ -146,9 +131,6 @@ abstract contract Advances is Staff, Idempotent {
         Worker storage worker = _workers[account];
         return (worker.creditVersion, _headroom(worker));
     }
-
-    /// @dev What the rates leave of a pay, in basis points.
-    function _netRate() internal view virtual returns (uint16);
 
     /// @dev Takes from a debt what one pay is known to cover, and returns that.
     function _repay(Worker storage worker, address account) internal returns (eint) {

@@ -127,7 +127,11 @@ abstract contract PayRuns is Advances {
         emit TreasuryRestarted(_setTreasury(p, _deposit(p, cents)));
     }
 
-    function setRates(Rates calldata rates_) external onlyEmployer {
+    function setRates(uint256 checkedVersion, Rates calldata rates_)
+        external
+        onlyEmployer
+        changesTerms(checkedVersion)
+    {
         _setRates(rates_);
     }
 

@@ -6,6 +6,9 @@ import {Program, Term, Veil, eint} from "../../Veil.sol";
 /// @title A firm's workers and their terms
 /// @notice Inputs are in cents. Everything derived from them is in micro-dollars (cents times basis
 /// points), so nothing is ever rounded.
+///
+/// The contract cannot compare, so the employer checks that each limit is within its net salary.
+/// Every change names what that check rested on, and reverts if it no longer holds.
 abstract contract Staff {
     /// @notice The split of one payment, or of a sum of payments.
     struct Amounts {
@@ -58,8 +61,7 @@ abstract contract Staff {
     /// @notice How a debt is being repaid. Shares are in basis points of all that was drawn.
     struct Repayment {
         uint16 shareOwed;
-        /// @dev What one pay is known to cover. Zero after a change of salary, until the employer
-        /// schedules the repayment anew.
+        /// @dev What one pay is known to cover.
         uint16 sharePerPay;
         /// @dev What the rates left of a pay when that was known.
         uint16 netRate;
@@ -91,6 +93,9 @@ abstract contract Staff {
 
     address public immutable employer;
 
+    /// @notice Raised by every hire, and by every change of a salary, a limit or the rates.
+    uint256 public termsVersion;
+
     address[] private _members;
     mapping(address account => Worker) internal _workers;
     /// @dev How the year's latest payslip ends: the balance, the six amounts to date and the bonuses
@@ -99,6 +104,7 @@ abstract contract Staff {
 
     event Hired(address indexed worker, eint salary, eint limit);
     event SalaryChanged(address indexed worker, eint salary);
+    event RepaymentScheduled(address indexed worker, uint16 sharePerPay);
     event LimitChanged(address indexed worker, eint limit);
     event Dismissed(address indexed worker);
 
@@ -107,9 +113,15 @@ abstract contract Staff {
     error AlreadyEmployed(address account);
     error StillOwes(address account);
     error BatchOutOfRange(uint256 size);
+    error StaleTerms();
 
     modifier onlyEmployer() {
         require(msg.sender == employer, NotEmployer(msg.sender));
+        _;
+    }
+
+    modifier changesTerms(uint256 checkedVersion) {
+        require(checkedVersion == termsVersion++, StaleTerms());
         _;
     }
 
@@ -120,8 +132,12 @@ abstract contract Staff {
     /// @notice Hires workers. One who comes back keeps the balance of before.
     /// @dev A debt must be closed first. A dismissal shows it to the employer, who could otherwise
     /// read every advance at no cost, by dismissing and hiring in one block.
-    function hire(Hire[] calldata hires) external onlyEmployer {
+    /// @param checkedNetRate What the rates must leave of a pay for these limits to fit. New terms
+    /// rest on nothing else, so the batches of a file may land in any order.
+    function hire(uint16 checkedNetRate, Hire[] calldata hires) external onlyEmployer {
         _checkBatch(hires.length);
+        require(checkedNetRate <= _netRate(), StaleTerms());
+        ++termsVersion;
         for (uint256 i; i < hires.length; ++i) {
             address account = hires[i].worker;
             Worker storage worker = _workers[account];
@@ -137,12 +153,20 @@ abstract contract Staff {
         }
     }
 
-    /// @notice Changes a salary. It may now be too small for the worker's debt, so no pay repays any
-    /// of that until `scheduleRepayment`.
-    function setSalary(address account, bytes calldata salary) external onlyEmployer {
+    /// @notice Changes a salary.
+    /// @param sharePerPay The basis points of a debt that each pay will repay. It is the employer's
+    /// word that the new net salary covers that share of `drawnUnder`. A draw that settles after the
+    /// employer's check is within the limit, which the salary covers whole.
+    function setSalary(
+        uint256 checkedVersion,
+        address account,
+        bytes calldata salary,
+        uint16 sharePerPay
+    ) external onlyEmployer changesTerms(checkedVersion) {
         Worker storage worker = _employed(account);
         if (worker.advances != 0) {
-            worker.repayment.sharePerPay = 0;
+            (worker.repayment.sharePerPay, worker.repayment.netRate) = (sharePerPay, _netRate());
+            emit RepaymentScheduled(account, sharePerPay);
             ++worker.creditVersion;
         }
         _setSalary(worker, account, salary);
@@ -150,7 +174,11 @@ abstract contract Staff {
     }
 
     /// @notice Changes a credit limit; an empty one is zero. What is already drawn counts against it.
-    function setLimit(address account, bytes calldata limit) external onlyEmployer {
+    function setLimit(uint256 checkedVersion, address account, bytes calldata limit)
+        external
+        onlyEmployer
+        changesTerms(checkedVersion)
+    {
         Worker storage worker = _employed(account);
         _setLimit(worker, account, limit);
         emit LimitChanged(account, worker.limit);
@@ -189,6 +217,9 @@ abstract contract Staff {
             else if (worker.advances != 0) member.owed = worker.owed;
         }
     }
+
+    /// @dev What the rates leave of a pay, in basis points.
+    function _netRate() internal view virtual returns (uint16);
 
     /// @dev A worker who owes advances has left.
     function _chargeDebt(Worker storage worker, address account) internal virtual;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use alloy_primitives::{eip191_hash_message, keccak256};
+use alloy_primitives::{U256, eip191_hash_message, keccak256};
 use serde_json::json;
 use veilpay_chain::{Sender, Tx};
 use veilpay_client::Client;
@@ -67,15 +67,20 @@ async fn every_rejected_amount_is_named_with_its_worker() {
         hire(cy, good.clone(), good.clone()),
     ];
     assert_eq!(
-        send("boss", contract::hire(payroll, hires)).await,
+        send("boss", contract::hire(payroll, 0, hires)).await,
         [Rejection::Salary(ann), Rejection::Limit(bob)]
     );
     office.write("staff.csv", format!("address,salary\n{ann},1000\n"));
     office.run("boss", "payroll hire staff.csv").await.failed(3, &format!("{ann} has a salary of $0.00"));
 
-    let raise = Payroll::setSalaryCall { account: cy, salary: bad.clone() };
+    let raise = Payroll::setSalaryCall {
+        checkedVersion: U256::from(1),
+        account: cy,
+        salary: bad.clone(),
+        sharePerPay: 0,
+    };
     assert_eq!(send("boss", Tx::call(payroll, &raise)).await, [Rejection::Salary(cy)]);
-    let limit = Payroll::setLimitCall { account: cy, limit: bad.clone() };
+    let limit = Payroll::setLimitCall { checkedVersion: U256::from(2), account: cy, limit: bad.clone() };
     assert_eq!(send("boss", Tx::call(payroll, &limit)).await, [Rejection::Limit(cy)]);
     // The key that `payroll fund 1000` derives.
     let intent = format!(

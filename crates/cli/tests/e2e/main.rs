@@ -26,4 +26,5 @@ mod registrar;
 mod repeats;
 mod support;
 mod tally;
+mod terms;
 mod workers;

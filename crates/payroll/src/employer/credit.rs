@@ -2,7 +2,8 @@
 //!
 //! The contract cannot compare a debt with a pay. But a debt is at most the limit that it was drawn under, and the
 //! employer can read limits and salaries. So no change of terms may leave a limit above its net salary, and a debt
-//! that was drawn under a higher limit is spread over several pays.
+//! that was drawn under a higher limit is spread over several pays. Each change names the terms that it was
+//! checked against, and the contract refuses it if another change has come first.
 
 use alloy_primitives::{Address, B256, U256};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -27,24 +28,31 @@ impl Employer {
     /// Changes a salary. If the worker owes advances, gives the share of them that each pay will repay.
     pub async fn set_salary(&self, account: Address, salary: Cents) -> Result<Option<Rate>, Error> {
         let input = self.encrypt(salary, AMOUNT_LIMBS).await?;
+        let version = self.terms_version().await?;
         let (record, rates) = self.present_terms(account).await?;
-        let [limit] = self.open_terms([record.limit]).await?;
+        let has_debt = record.advances != 0;
+        let debt_bound = if has_debt { record.drawnUnder } else { record.limit };
+        let [limit, most_owed] = self.open_terms([record.limit, debt_bound]).await?;
         refuse_uncovered([(account, salary, limit)], &rates)?;
-        self.transact(Payroll::setSalaryCall { account, salary: input }).await?;
-        self.schedule_repayment(account).await
+        let share = share_covered(rates.net_of(salary), most_owed);
+        let call =
+            Payroll::setSalaryCall { checkedVersion: version, account, salary: input, sharePerPay: share.0 };
+        self.transact(call).await?;
+        Ok(has_debt.then_some(share))
     }
 
     pub async fn set_limit(&self, account: Address, limit: Cents) -> Result<(), Error> {
         let input = self.encrypt(limit, AMOUNT_LIMBS).await?;
+        let version = self.terms_version().await?;
         let (record, rates) = self.present_terms(account).await?;
         let [salary] = self.open_terms([record.salary]).await?;
         refuse_uncovered([(account, salary, limit)], &rates)?;
-        self.transact(Payroll::setLimitCall { account, limit: input }).await
+        self.transact(Payroll::setLimitCall { checkedVersion: version, account, limit: input }).await
     }
 
     /// Higher withholding lowers every net salary, so all limits are checked against it first.
     pub async fn set_rates(&self, rates: Rates) -> Result<(), Error> {
-        self.wait_for_earlier_transactions().await?;
+        let version = self.terms_version().await?;
         if rates.net() < self.final_rates().await?.net() {
             let borrowers = self.staff_with_credit().await?;
             let requests: Vec<_> =
@@ -52,35 +60,26 @@ impl Employer {
             let terms: Vec<_> = stream::iter(requests).buffered(REQUESTS_IN_FLIGHT).try_concat().await?;
             refuse_uncovered(terms, &rates)?;
         }
-        self.transact(Payroll::setRatesCall { rates_: rates }).await
+        self.transact(Payroll::setRatesCall { checkedVersion: version, rates_: rates }).await
     }
 
-    pub(super) async fn refuse_uncovered_hires(&self, rows: &[Row<Terms>]) -> Result<(), Error> {
+    /// Gives the rates that the limits fit.
+    pub(super) async fn refuse_uncovered_hires(&self, rows: &[Row<Terms>]) -> Result<Rates, Error> {
         let rates = self.final_rates().await?;
         let reason = |row: &Row<Terms>| excess(row.value.salary, row.value.limit?, &rates);
         let uncovered: Vec<_> = rows.iter().filter(|row| reason(row).is_some()).cloned().collect();
-        Ok(SheetError::of_all(&uncovered, |row| reason(row).unwrap_or_default())?)
+        SheetError::of_all(&uncovered, |row| reason(row).unwrap_or_default())?;
+        Ok(rates)
     }
 
-    /// After a change of salary the contract repays nothing until it is told how much a pay covers.
-    async fn schedule_repayment(&self, account: Address) -> Result<Option<Rate>, Error> {
-        let (record, rates) = self.present_terms(account).await?;
-        if record.advances == 0 {
-            return Ok(None);
-        }
-        let [salary, drawn_under] = self.open_terms([record.salary, record.drawnUnder]).await?;
-        let share = share_covered(rates.net_of(salary), drawn_under);
-        self.transact(Payroll::scheduleRepaymentCall {
-            account,
-            salary: record.salary,
-            sharePerPay: share.0,
-        })
-        .await?;
-        Ok(Some(share))
+    /// To be read before the terms. Final reads never go back, so the terms are then of this version, or the
+    /// contract refuses it.
+    async fn terms_version(&self) -> Result<U256, Error> {
+        self.wait_for_earlier_transactions().await?;
+        self.firm.view_final(Payroll::termsVersionCall {}).await
     }
 
     async fn present_terms(&self, account: Address) -> Result<(WorkerRecord, Rates), Error> {
-        self.wait_for_earlier_transactions().await?;
         let record = self.firm.view_final(Payroll::workerOfCall { account }).await?;
         if !record.employed {
             return Err(Error::NotEmployed(account));
