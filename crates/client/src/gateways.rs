@@ -15,8 +15,8 @@ use veilpay_protocol::gateway::{
     DECRYPT_PATH, DecryptCall, DecryptLine, DecryptUpdate, Problem, ProblemKind,
 };
 
-/// One task drives each HTTP/2 connection, so a few of them spread a flood over several cores.
-const CONNECTIONS: usize = 4;
+use crate::connections::{Connection, Connections};
+
 const MAX_REPLY_BYTES: usize = 4 << 20;
 /// Far more than a request has stages and answers. Each line can cost its reader a verification.
 const MAX_LINES: usize = 64;
@@ -47,31 +47,29 @@ impl Blame {
 
 pub(crate) struct Gateways {
     gateways: Vec<Arc<Gateway>>,
-    connections: Arc<[reqwest::Client]>,
     picks: AtomicUsize,
 }
 
 struct Gateway {
     url: Arc<str>,
+    connections: Arc<Connections>,
     blame: Mutex<Option<(Blame, Instant)>>,
 }
 
 impl Gateways {
     pub fn new(gateways: &[GatewayInfo]) -> Self {
-        let urls = gateways.iter().map(|info| info.url.trim_end_matches('/').into());
-        Self::untried(urls, (0..CONNECTIONS).map(|_| http::multiplexed_client()).collect())
+        Self::untried(gateways.iter().map(|info| (info.url.trim_end_matches('/').into(), Arc::default())))
     }
 
     /// The same gateways over the same connections, with nothing learnt about them.
     pub fn separate(&self) -> Self {
-        Self::untried(self.gateways.iter().map(|gateway| gateway.url.clone()), self.connections.clone())
+        Self::untried(self.gateways.iter().map(|gateway| (gateway.url.clone(), gateway.connections.clone())))
     }
 
-    fn untried(urls: impl Iterator<Item = Arc<str>>, connections: Arc<[reqwest::Client]>) -> Self {
-        let gateway = |url| Arc::new(Gateway { url, blame: Mutex::default() });
+    fn untried(gateways: impl Iterator<Item = (Arc<str>, Arc<Connections>)>) -> Self {
+        let gateway = |(url, connections)| Arc::new(Gateway { url, connections, blame: Mutex::default() });
         Self {
-            gateways: urls.map(gateway).collect(),
-            connections,
+            gateways: gateways.map(gateway).collect(),
             picks: AtomicUsize::new(rand::random::<u16>().into()),
         }
     }
@@ -111,7 +109,11 @@ impl Gateways {
         if Instant::now() >= until {
             *held = (blame == Blame::Unreachable).then(|| (blame, Instant::now() + PROBE_INTERVAL));
             if held.is_some() {
-                let probe = self.connection().get(format!("{}/readyz", gateway.url)).timeout(PROBE_INTERVAL);
+                let probe = gateway
+                    .connections
+                    .least_busy()
+                    .get(format!("{}/readyz", gateway.url))
+                    .timeout(PROBE_INTERVAL);
                 let gateway = gateway.clone();
                 tokio::spawn(async move {
                     if probe.send().await.is_ok_and(|response| response.status().is_success()) {
@@ -131,14 +133,16 @@ impl Gateways {
         timeout: Duration,
     ) -> Result<T, Problem> {
         let gateway = &self.gateways[gateway];
-        exchange(self.connection().post(format!("{}{path}", gateway.url)).json(body).timeout(timeout)).await
+        let connection = gateway.connections.least_busy();
+        exchange(connection.post(format!("{}{path}", gateway.url)).json(body).timeout(timeout)).await
     }
 
     /// It has no time-out. A connection that dies in silence is found by its pings.
     pub fn decrypt(&self, gateway: usize, call: &DecryptCall) -> Updates {
-        let request =
-            self.connection().post(format!("{}{DECRYPT_PATH}", self.gateways[gateway].url)).json(call);
-        Updates { request: Some(request), response: None, unread: Vec::new(), lines: 0 }
+        let gateway = &self.gateways[gateway];
+        let connection = gateway.connections.least_busy();
+        let request = Some(connection.post(format!("{}{DECRYPT_PATH}", gateway.url)).json(call));
+        Updates { request, response: None, unread: Vec::new(), lines: 0, _connection: connection }
     }
 
     pub async fn get<T: DeserializeOwned>(
@@ -148,11 +152,8 @@ impl Gateways {
         timeout: Duration,
     ) -> Result<T, Problem> {
         let gateway = &self.gateways[gateway];
-        exchange(self.connection().get(format!("{}{path}", gateway.url)).timeout(timeout)).await
-    }
-
-    fn connection(&self) -> &reqwest::Client {
-        &self.connections[rand::random::<usize>() % CONNECTIONS]
+        let connection = gateway.connections.least_busy();
+        exchange(connection.get(format!("{}{path}", gateway.url)).timeout(timeout)).await
     }
 }
 
@@ -182,6 +183,7 @@ pub(crate) struct Updates {
     response: Option<Response>,
     unread: Vec<u8>,
     lines: usize,
+    _connection: Connection,
 }
 
 impl Updates {

@@ -18,6 +18,7 @@ mod app;
 mod carries;
 mod client;
 mod collector;
+mod connections;
 mod decrypt;
 mod error;
 mod gateways;

@@ -17,6 +17,7 @@ use veilpay_protocol::{Address, Identity, Network};
 
 use crate::{NodeConfig, Peer, Server, identify_callers, identity_file, network_file, telemetry, tls};
 
+/// So that one connection cannot take all of a server's places. A client with more calls opens more connections.
 const CALLS_PER_CONNECTION: u32 = 1024;
 
 /// A node met something that must never happen, and a person has to look before it runs again.
@@ -130,10 +131,7 @@ impl Context {
     pub async fn serve(&self, router: Router) -> Result<()> {
         let config = self.config();
         let mut server = Server::bind(config.listen).await?.with_limits(config.limits);
-        // Only a gateway holds calls open, so elsewhere no connection needs many of the server's places.
-        if self.network.gateways.iter().all(|gateway| gateway.address != self.identity.address()) {
-            server = server.with_max_streams(CALLS_PER_CONNECTION);
-        }
+        server = server.with_max_streams(CALLS_PER_CONNECTION);
         if let Some(files) = &config.tls {
             server = server.with_tls(files)?;
         }

@@ -46,10 +46,13 @@ async fn serve(operator: Arc<Operator>, account: Account, subscriber: Subscriber
     let Subscriber { caller, class, outbox, mut inbox, replaced } = subscriber;
     let key_node = if let Some(Seat::KeyNode(index)) = caller.seat() { Some(index) } else { None };
     let opening = operator.clone();
-    let Ok(Some(id)) = account.run(move || Ok(opening.subscriptions[class].lock().open(key_node))).await
-    else {
-        return;
+    let open = move || Ok(opening.subscriptions[class].lock().open(key_node));
+    // A key node's new stream clears out its old one, at its own expense. No socket may wait for that unbounded.
+    let opened = match key_node {
+        Some(_) => replaced.run_until_cancelled(account.run(open)).await,
+        None => Some(open()),
     };
+    let Some(Ok(Some(id))) = opened else { return };
     let stream = Stream { operator, class, id };
 
     let answer = async {
