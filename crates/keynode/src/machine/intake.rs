@@ -144,8 +144,8 @@ impl KeyNode {
         let held = self.pools[claimed].allowed(want.key());
         let is_held = held.is_some();
         let allowed = match &want.basis {
-            Basis::Nothing => return self.refuse(id, want),
-            _ if self.timestamp > want.expiry() => return self.refuse(id, want),
+            Basis::Nothing => return self.refuse(id, want, Refused::NotAllowed),
+            _ if self.timestamp > want.expiry() => return self.refuse(id, want, Refused::NotAllowed),
             Basis::Grants(signed, keys) => {
                 held.or(found).or_else(|| self.index.granted(want.id, &signed.request, keys))
             }
@@ -166,13 +166,16 @@ impl KeyNode {
                 Wait::Access
             }
             None if !is_final => Wait::Finality,
-            None => return self.refuse(id, want),
+            None => return self.refuse(id, want, Refused::NotAllowed),
         };
         self.subscriber(id).place(want.id, Place::Unproven(wait, unproven));
     }
 
     fn classify(&mut self, id: SubscriberId, want: &CheckedWant, allowed: Allowed) {
         let class = self.index.class_of(&allowed.request).max(self.subscribers[&id].class);
+        if !self.subscribers[&id].has_room_in(class) {
+            return self.refuse(id, want, Refused::Shed);
+        }
         if class == Class::Awaited {
             self.index.count_read(&allowed.request);
         }
@@ -187,10 +190,10 @@ impl KeyNode {
         self.deliver(class);
     }
 
-    fn refuse(&mut self, id: SubscriberId, want: &CheckedWant) {
+    fn refuse(&mut self, id: SubscriberId, want: &CheckedWant, refused: Refused) {
         let subscriber = self.subscriber(id);
         subscriber.charge(want, subscriber.class, 0);
-        subscriber.conclude(want.id, Err(Refused::NotAllowed));
+        subscriber.conclude(want.id, Err(refused));
     }
 
     fn take_unproven(

@@ -1,7 +1,8 @@
 //! One stream of wants: its credit, the wants that nothing is known to allow yet, and what is to be pushed to it.
 //!
 //! Credit is the only bound on what a caller can make a key node do. A want's credit comes back once the want has been
-//! judged, and its cost paid from the caller's [`Budget`].
+//! judged, and its cost paid from the caller's [`Budget`]. A want that turns out to have a less urgent class leaves a debt
+//! in that class, which holds no credit.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -88,16 +89,17 @@ pub struct Subscriber {
     /// The unproven wants, by the blocks that they name.
     waits: BTreeSet<(Wait, u64, RequestId)>,
     credit: i64,
-    /// The credit and the cost of each judged want, by the class that it turned out to have.
+    /// The credit and the cost of each judged want, by the budget that pays for it.
     unpaid: PerClass<VecDeque<(u64, u64)>>,
+    /// The credit that is unpaid in each class but its own.
+    borrowed: PerClass<u64>,
     outcomes: VecDeque<(RequestId, Result<Answer, Refused>)>,
 }
 
 impl Subscriber {
     pub fn new(caller: Caller, class: Class) -> Self {
-        let window = if caller == Caller::Other { Class::BestEffort } else { class }.part_of(WINDOW_LIMBS);
         let mut unpaid = PerClass::<VecDeque<_>>::default();
-        unpaid[class].push_back((window, 0));
+        unpaid[class].push_back((window(caller, class), 0));
         Self {
             caller,
             class,
@@ -108,6 +110,7 @@ impl Subscriber {
             waits: BTreeSet::new(),
             credit: 0,
             unpaid,
+            borrowed: PerClass::default(),
             outcomes: VecDeque::new(),
         }
     }
@@ -123,6 +126,17 @@ impl Subscriber {
     /// Notes that a want has been judged, and that serving it in `class` takes `cost`.
     pub fn charge(&mut self, want: &CheckedWant, class: Class, cost: u64) {
         self.unpaid[class].push_back((want.credit, cost.max(want.credit)));
+        // An insider can make an honest gateway mistake a request's class. If its credit came back at the slower
+        // class's pace, so would that of all else on the stream.
+        if class != self.class {
+            self.borrowed[class] += want.credit;
+            self.unpaid[self.class].push_back((want.credit, want.credit));
+        }
+    }
+
+    /// A stream may owe another class as much as a stream of that class could.
+    pub fn has_room_in(&self, class: Class) -> bool {
+        self.borrowed[class] < window(self.caller, class)
     }
 
     pub fn place(&mut self, id: RequestId, place: Place) {
@@ -209,7 +223,11 @@ impl Subscriber {
                 (&mut budgets[class].limbs, if is_congested(class) { CONGESTION_FACTOR } else { 1 });
             while let Some((credit, cost)) = self.unpaid[class].pop_front_if(|_| limbs.has_any(now_ms)) {
                 limbs.spend(cost * factor);
-                push.credit += credit;
+                if class == self.class {
+                    push.credit += credit;
+                } else {
+                    self.borrowed[class] -= credit;
+                }
             }
         }
         self.credit = self.credit.saturating_add_unsigned(push.credit);
@@ -226,4 +244,8 @@ impl Subscriber {
             budgets[self.class].limbs.spend(scaled);
         }
     }
+}
+
+fn window(caller: Caller, class: Class) -> u64 {
+    if caller == Caller::Other { Class::BestEffort } else { class }.part_of(WINDOW_LIMBS)
 }

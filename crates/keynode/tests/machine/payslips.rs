@@ -1,9 +1,9 @@
 //! A payslip stays one, and nothing else can take its place or its turn.
 
-use veilpay_keynode::Bounds;
+use veilpay_keynode::{Bounds, Caller};
 use veilpay_protocol::Class::{self, Awaited, BestEffort, Covered};
 use veilpay_protocol::stream::Want;
-use veilpay_protocol::{Event, Program, ProgramId, RequestId};
+use veilpay_protocol::{Event, MAX_GRANTS, Program, ProgramId, RequestId};
 
 use crate::world::{BAD_GATEWAY, FIRM, GATEWAY, World, by, grant, grantor, handles, mark, request, word};
 
@@ -106,4 +106,34 @@ fn payslips_have_places_that_nothing_else_can_fill_on_whichever_stream_it_comes(
     world.run_ms(100);
     assert!(world.node.stats().shed > 500);
     assert!((20..30).all(|n| matches!(world.on(GATEWAY, Awaited).outcome(word(n)), Some(Ok(_)))));
+}
+
+/// An insider makes an honest gateway take its reads for payslips by showing the key node something else first.
+#[test]
+fn padded_reads_that_only_the_gateway_takes_for_payslips_hold_none_of_the_payslips_credit() {
+    for has_quota in [true, false] {
+        let mut world = World::new();
+        world.answers_per_tick = Some(200);
+        world.compute((10..12).chain(1_000..3_000));
+        // It has used up its mark elsewhere, or has an earlier grant from a contract without a quota.
+        world.commit_events([mark(&[11]), grant(grantor(2, has_quota), &[11])]);
+        world.on(Caller::Other, Awaited).submit_final((0..4).map(|id| request(id, &[11])));
+        for gateway in [BAD_GATEWAY, GATEWAY] {
+            world.on(gateway, Covered).submit_final((100_000..108_000).map(|id| request(id, &[10; 32])));
+        }
+        world.run_ms(100);
+
+        world.commit_events([mark(&Vec::from_iter(1_000..3_000))]);
+        world.commit_final((1_000..9_000).map(|id| request(id, &[1_000 + id % 2_000])));
+        let (block, junk) = (world.node.finalized(), [[7; 32].as_slice(); MAX_GRANTS]);
+        // The gateway gives the two firms equal turns.
+        for turn in 0..250 {
+            let padded = Want::Direct { signed: world.direct(turn, &[11], &junk).into(), block: 1 };
+            let payslips = (0..32).map(|at| Want::OnLedger { id: word(1_000 + 32 * turn + at), block });
+            world.on(GATEWAY, Awaited).flood(payslips.chain([padded]));
+        }
+        let start_ms = world.now_ms;
+        assert!(matches!(world.outcome_within(word(8_999), 120_000), Some(Ok(_))));
+        assert!(world.now_ms - start_ms < 1_500, "{} ms, quota: {has_quota}", world.now_ms - start_ms);
+    }
 }
