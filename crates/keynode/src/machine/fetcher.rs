@@ -104,7 +104,7 @@ impl CiphertextFetcher {
     /// A new stream is told of all that is undecided, so an operator that has been repaired votes again.
     pub fn on_stream(&mut self, operator: usize, is_open: bool, now_ms: u64) {
         self.links[operator] = is_open.then(Link::default);
-        self.sources.on_reply(operator, 0, now_ms);
+        self.sources.on_reply(operator, |_| true, now_ms);
     }
 
     pub fn next_message(&mut self, operator: usize, now_ms: u64) -> Option<WantResults> {
@@ -168,22 +168,19 @@ impl CiphertextFetcher {
         mut reply: Vec<(Handle, Bytes)>,
         now_ms: u64,
     ) -> Vec<(Handle, Bytes)> {
-        let mut right = 0;
         reply.retain(|&(handle, ref bytes)| {
             let Some(Wanted { stage: Stage::Bytes { accepted, .. }, .. }) = self.wanted.get(&handle) else {
-                right += 1;
                 return false;
             };
             let digest = accepted.digest;
             let is_right = Digest::of(bytes) == digest;
             if is_right {
-                right += 1;
                 self.take(handle);
                 self.ciphertexts.put(handle, (digest, bytes.clone()));
             }
             is_right
         });
-        self.sources.on_reply(operator, right, now_ms);
+        self.sources.on_reply(operator, |handle| self.wanted.contains_key(handle), now_ms);
         reply
     }
 
@@ -237,7 +234,7 @@ impl CiphertextFetcher {
         }
         for (operator, (link, handles)) in self.links.iter_mut().zip(fetches).enumerate() {
             if let Some(link) = link.as_mut().filter(|_| !handles.is_empty()) {
-                self.sources.on_fetch(operator, handles.len(), now_ms);
+                self.sources.on_fetch(operator, handles.clone(), now_ms);
                 link.fetch = handles;
             }
         }

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use veilpay_protocol::Handle;
+
 /// Below this, waiting longer costs nobody anything that they would notice.
 const LEAST_PATIENCE_MS: u64 = 100;
 /// The wait is three times the median of this many fetches. So a busy network is not asked for everything twice.
@@ -17,10 +19,10 @@ pub struct Sources {
 
 #[derive(Clone)]
 struct Source {
-    /// How long its last fetch took. One that brought less than was asked counts as endless.
+    /// How long its last fetch took. One that left a ciphertext missing counts as endless.
     took_ms: u64,
-    /// When the fetch under way was sent, and how many handles it names.
-    fetch: Option<(u64, usize)>,
+    /// When the fetch under way was sent, and the handles that it names.
+    fetch: Option<(u64, Vec<Handle>)>,
 }
 
 impl Sources {
@@ -44,17 +46,18 @@ impl Sources {
         took_ms.get(took_ms.len() / 2).map_or(0, |median| 3 * median).max(LEAST_PATIENCE_MS)
     }
 
-    pub fn on_fetch(&mut self, operator: usize, handles: usize, now_ms: u64) {
+    pub fn on_fetch(&mut self, operator: usize, handles: Vec<Handle>, now_ms: u64) {
         self.sources[operator].fetch = Some((now_ms, handles));
     }
 
-    /// The fetch under way, if there is one, has brought this many `right` ciphertexts.
-    pub fn on_reply(&mut self, operator: usize, right: usize, now_ms: u64) {
+    /// The fetch under way, if there is one, has ended.
+    pub fn on_reply(&mut self, operator: usize, is_missing: impl Fn(&Handle) -> bool, now_ms: u64) {
         let patience_ms = self.patience_ms();
         let source = &mut self.sources[operator];
         let Some((sent_ms, asked)) = source.fetch.take() else { return };
-        source.took_ms = if right < asked { u64::MAX } else { now_ms.saturating_sub(sent_ms) };
-        if right >= asked {
+        let has_failed = asked.iter().any(is_missing);
+        source.took_ms = if has_failed { u64::MAX } else { now_ms.saturating_sub(sent_ms) };
+        if !has_failed {
             self.took_ms.truncate(REMEMBERED_FETCHES - 1);
             // Bad operators that reply after minutes must not stretch the wait to minutes.
             self.took_ms.push_front(source.took_ms.min(patience_ms));

@@ -23,6 +23,8 @@ pub enum Conduct {
     Corrupting,
     /// Right digests, and no reply to a fetch.
     Hoarding,
+    /// Right digests, and a prompt reply to a fetch that names other handles.
+    Evasive,
 }
 
 #[derive(Default)]
@@ -101,7 +103,11 @@ impl World {
             let conduct = conduct[operator];
             self.vote(operator, class, &done);
             if !fetch.is_empty() && !matches!(conduct, Conduct::Silent | Conduct::Hoarding) {
-                let bytes = |it| (it, if conduct == Conduct::Honest { ciphertext(it) } else { forged() });
+                let bytes = |it| match conduct {
+                    Conduct::Honest => (it, ciphertext(it)),
+                    Conduct::Evasive => (handle(u64::MAX), Bytes::new()),
+                    _ => (it, forged()),
+                };
                 self.node.on_ciphertexts(
                     operator,
                     class,

@@ -141,3 +141,17 @@ fn a_batch_counts_only_from_its_signer_untouched_and_of_bounded_size() {
     assert!(!check(3, batch));
     assert!(!check(3, world.sign(3, vec![vote; MAX_ASK + 1])));
 }
+
+#[test]
+fn operators_that_reply_at_once_with_other_handles_do_not_stay_the_first_to_be_asked() {
+    let mut world = with_bad(6, Conduct::Evasive);
+    world.compute(0..20);
+    world.commit_final((0..20).map(|n| request(n, &[n])));
+    let wait_ms = |n| {
+        let start_ms = world.now_ms;
+        assert!(world.is_answered_within(n, 1, 1_000));
+        world.now_ms - start_ms
+    };
+    let waits_ms: Vec<_> = (0..20).map(wait_ms).collect();
+    assert!(waits_ms[1..].iter().all(|&wait_ms| wait_ms < 100), "{waits_ms:?}");
+}
