@@ -24,8 +24,14 @@ const answerTypes = {
   ],
 } as const
 
+/**
+ * A key node that has been repaired answers again. But a bad one can sign any number of wrong answers
+ * before the right ones can exist, and each that is kept costs a verification then.
+ */
+const ANSWERS_PER_KEY_NODE = 2
+
 export class Collector {
-  /** In order of arrival. A key node may have several, since one that has been repaired answers again. */
+  /** Each key node's latest, in order of arrival. */
   readonly #answers = new Set<Answer>()
   /** The signed answers that have come, right or wrong, so that a copy costs only its hash. */
   readonly #heard = new Set<string>()
@@ -70,7 +76,7 @@ export class Collector {
         else if (share === 'heard') continue
         else if (share === 'malformed' || !this.#fits(ciphertexts, share))
           this.#blame(keyNode, 'its answer is malformed')
-        else this.#answers.add({ keyNode, ciphertexts, digests: `${digests}`, share })
+        else this.#keep({ keyNode, ciphertexts, digests: `${digests}`, share })
       }
     }
     return spoiled
@@ -112,6 +118,12 @@ export class Collector {
       key_node: keyNode,
       opened: bytesToHex(share),
     }))
+  }
+
+  #keep(answer: Answer) {
+    this.#answers.add(answer)
+    const its = [...this.#answers].filter(({ keyNode }) => keyNode === answer.keyNode)
+    for (const older of its.slice(0, -ANSWERS_PER_KEY_NODE)) this.#answers.delete(older)
   }
 
   #chosen() {

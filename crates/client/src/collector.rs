@@ -11,13 +11,18 @@ use veilpay_protocol::{Digest, Fold, Handle, Network, Request, RequestId};
 
 use crate::Opened;
 
+/// A key node that has been repaired answers again. But a bad one can sign any number of wrong answers before the right
+/// ones can exist, and each that is kept costs a verification then.
+const ANSWERS_PER_KEY_NODE: usize = 2;
+
 pub(crate) struct Collector {
     id: RequestId,
     handles: Vec<Handle>,
     fold: Fold,
     key: SealingKey,
-    /// Between replies, only signed answers. A key node may have several, since one that has been repaired answers again.
+    /// Between replies, only each key node's latest signed answers.
     groups: Vec<Group>,
+    replies: u64,
 }
 
 struct Group {
@@ -27,6 +32,8 @@ struct Group {
 
 struct Held {
     answer: SealedShares,
+    /// The number of the reply that brought it.
+    reply: u64,
     /// Once unsealed.
     share: Option<Share>,
     /// Its signature has been checked. In an outage a request holds too few answers over many replies.
@@ -51,10 +58,11 @@ pub(crate) struct Opening {
 
 impl Collector {
     pub fn new(id: RequestId, request: &Request, key: SealingKey) -> Self {
-        Self { id, handles: request.handles.clone(), fold: request.fold, key, groups: Vec::new() }
+        Self { id, handles: request.handles.clone(), fold: request.fold, key, groups: Vec::new(), replies: 0 }
     }
 
     pub fn absorb(&mut self, answers: Vec<AnswerGroup>, network: &Network, combiner: &Combiner) -> Findings {
+        self.replies += 1;
         // One reply has at most one answer from each key node, and the first that it names counts.
         let mut is_named = vec![false; network.key_nodes.len()];
         for AnswerGroup { ciphertexts, mut shares } in answers.into_iter().take(network.key_nodes.len()) {
@@ -70,7 +78,12 @@ impl Collector {
                 });
             let held = &mut self.groups[index].held;
             shares.retain(|answer| held.iter().all(|other| other.answer != *answer));
-            held.extend(shares.into_iter().map(|answer| Held { answer, share: None, is_signed: false }));
+            held.extend(shares.into_iter().map(|answer| Held {
+                answer,
+                reply: self.replies,
+                share: None,
+                is_signed: false,
+            }));
         }
         let mut groups = std::mem::take(&mut self.groups);
         let mut judge = Judge { id: self.id, network, findings: Findings::default() };
@@ -85,6 +98,7 @@ impl Collector {
             judge.findings.opening = Some(opening);
         } else {
             groups.iter_mut().for_each(|group| judge.drop_unsigned(group));
+            (0..network.key_nodes.len()).for_each(|key_node| keep_latest(&mut groups, key_node as u8));
             groups.retain(|group| !group.held.is_empty());
             self.groups = groups;
         }
@@ -165,6 +179,16 @@ impl Group {
             rest[..=next].rotate_right(1);
         }
         Some(())
+    }
+}
+
+fn keep_latest(groups: &mut [Group], key_node: u8) {
+    let its = groups.iter().flat_map(|group| &group.held).filter(|held| held.answer.key_node == key_node);
+    let mut replies: Vec<u64> = its.map(|held| held.reply).collect();
+    replies.sort_unstable();
+    let Some(&oldest_kept) = replies.iter().nth_back(ANSWERS_PER_KEY_NODE - 1) else { return };
+    for group in groups {
+        group.held.retain(|held| held.answer.key_node != key_node || held.reply >= oldest_kept);
     }
 }
 

@@ -305,3 +305,17 @@ async fn a_stale_head_does_not_disown_an_app_that_a_final_block_records() {
     assert!(verify("genuine").await.is_ok());
     assert!(matches!(verify("other").await, Err(Error::UnverifiedApp(_))));
 }
+
+#[tokio::test]
+async fn wrong_answers_that_were_piled_up_early_are_not_all_tried_before_the_right_ones() {
+    let world = World::new();
+    let gateway = world.scripted(|world, call| {
+        let junk = |_| world.reply(&call, |node| if node < 4 { Conduct::WrongShare } else { Conduct::Down });
+        let right = world.reply(&call, |node| if node < 4 { Conduct::Down } else { Conduct::Honest });
+        streamed(stream::iter(Vec::from_iter((0..60).map(junk).chain([right]))))
+    });
+    let tried = Arc::new(AtomicUsize::new(0));
+    let (client, counted) = (world.client(Ledger::default(), [gateway]).await, tried.clone());
+    read(&client.on_lie(move |_, _, _| _ = counted.fetch_add(1, Ordering::Relaxed)), &world).await.unwrap();
+    assert_eq!(tried.load(Ordering::Relaxed), 2 * 4);
+}
