@@ -169,9 +169,9 @@ impl SignedRequest {
     }
 }
 
-/// The [`Request::cost`] of these handles, with no lists to check.
+/// The [`Request::cost`] of these handles, with no lists to check. One that claims no limbs is junk, but not free to look up.
 pub fn cost_of_reading(handles: &[Handle]) -> u64 {
-    LIMBS_PER_ANSWER + handles.iter().map(|handle| u64::from(handle.limbs().min(MAX_LIMBS))).sum::<u64>()
+    LIMBS_PER_ANSWER + handles.iter().map(|handle| u64::from(handle.limbs().clamp(1, MAX_LIMBS))).sum::<u64>()
 }
 
 fn digest(network: &Network, struct_hash: B256) -> B256 {

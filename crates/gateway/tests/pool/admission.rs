@@ -3,7 +3,7 @@
 use veilpay_gateway::Settings;
 use veilpay_gateway::pool::{Call, Signature, Verdict};
 use veilpay_protocol::gateway::DecryptCall;
-use veilpay_protocol::{Event, Identity, PermanentGrant, Request, RequestId, Via};
+use veilpay_protocol::{Event, Handle, Identity, PermanentGrant, Request, RequestId, Via};
 
 use crate::world::{FIRM, NO_QUOTA, OTHER_FIRM, WIDE_LIMBS, World, handle, permanent, reader, revocable};
 
@@ -180,4 +180,16 @@ fn opening_an_overheard_request_again_and_again_does_not_use_up_its_readers_allo
     let ids = ask_wide(&mut world, &victim, 1);
     world.screen(permanent(FIRM));
     assert_eq!(world.asked_of(0), ids);
+}
+
+/// 512 of them in one screening took 31 million gas, and 171 with lists 45 million. Honest ones take 5.
+#[test]
+fn handles_that_claim_no_limbs_do_not_swell_a_screening() {
+    let mut world = World::new();
+    for _ in 0..600 {
+        let call = world.request_of(&reader(), &[Handle(Default::default()); 32]);
+        world.call(&call);
+    }
+    world.pass(1);
+    assert_eq!(world.screenings[0].requests.len(), 4_096_usize.div_ceil(8 + 32));
 }
