@@ -1,5 +1,6 @@
 //! Which calls are let in, in which class, and who gives way when the gateway is full.
 
+use std::collections::BTreeSet;
 use std::hash::Hash;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::sync::Arc;
@@ -60,6 +61,9 @@ pub struct Admission {
     open_limbs: u64,
     /// Every admitted request, by the memory that it takes.
     held: PerClass<FairQueue<Flow, Serial>>,
+    /// Those of `held` whose callers have long had a threshold of answers. Whoever has seen a request can hold it open
+    /// in its tenant's name, so these give way before any other.
+    lingering: PerClass<BTreeSet<Serial>>,
     /// These keep one reader from using up its tenant's turns.
     readers: TokenBuckets<Address>,
     /// Accounts are free, and any of them may read a public handle, so it is the handle that is limited.
@@ -73,6 +77,7 @@ impl Admission {
         Self {
             open_limbs: settings.open_limbs,
             held: PerClass::default(),
+            lingering: PerClass::default(),
             readers: allowances(settings.reader_handles_per_s),
             public_handles: allowances(settings.public_handle_requests_per_s),
             charged: TokenBuckets::new(TokenBucket::new(1, 1), REMEMBERED_ALLOWANCES),
@@ -81,6 +86,7 @@ impl Admission {
 
     pub fn remove(&mut self, route: Route, serial: Serial) {
         self.held[route.class].remove(route.flow, serial);
+        self.lingering[route.class].remove(&serial);
     }
 
     fn charge(&mut self, request: &Requested, route: Route, now_ms: u64) {
@@ -200,8 +206,19 @@ impl RequestPool {
         }
         self.admission.held[route.class].push(route.flow, serial, size);
         let limit = route.class.part_of(self.admission.open_limbs);
+        while self.admission.held[route.class].total() > limit
+            && let Some(&oldest) = self.admission.lingering[route.class].first()
+        {
+            self.refuse(oldest, rate_limited("this request has had its answers", LEAST_RETRY_AFTER_MS));
+        }
         while let Some((newest, problem)) = self.excess(&self.admission.held[route.class], limit, now_ms) {
             self.refuse(newest, problem);
+        }
+    }
+
+    pub(super) fn on_lingering(&mut self, serial: Serial) {
+        if let Some(route) = self.entries[&serial].route {
+            self.admission.lingering[route.class].insert(serial);
         }
     }
 
@@ -243,7 +260,9 @@ impl RequestPool {
         };
         let (held, limit) =
             (&self.admission.held[route.class], route.class.part_of(self.admission.open_limbs));
-        over_allowance.or_else(|| self.crowded(held, route.flow, size, limit, now_ms))
+        let none_lingers = self.admission.lingering[route.class].is_empty();
+        over_allowance
+            .or_else(|| self.crowded(held, route.flow, size, limit, now_ms).filter(|_| none_lingers))
     }
 
     fn over_allowance(&mut self, reader: Address, now_ms: u64) -> Option<Problem> {

@@ -125,6 +125,7 @@ impl Entry {
 enum Timer {
     Review,
     HeadStartEnds,
+    Lingers,
 }
 
 /// Times are milliseconds on any clock that never runs backward.
@@ -224,6 +225,7 @@ impl RequestPool {
             match (timer, self.entries.get(&serial).map(|entry| entry.phase)) {
                 (Timer::Review, Some(_)) => self.review(serial, now_ms),
                 (Timer::HeadStartEnds, Some(Phase::Hedging)) => self.subscribe(serial),
+                (Timer::Lingers, Some(_)) => self.on_lingering(serial),
                 _ => {}
             }
         }

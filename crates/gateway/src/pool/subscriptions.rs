@@ -9,10 +9,12 @@ use veilpay_protocol::wire::MAX_ASK;
 use veilpay_protocol::{Class, RequestId};
 use veilpay_reads::{Flow, NodeSet};
 
-use super::{Basis, Entry, Phase, RequestPool, Route, Serial};
+use super::{Basis, Entry, Phase, RequestPool, Route, Serial, Timer};
 
 /// Keeps a message well within its bound in bytes, however its requests are padded.
 const LIMBS_PER_MESSAGE: u64 = 4_096;
+/// Some of a threshold of answers may be wrong, so a request's place is safe for this long after it has them.
+const GRACE_MS: u64 = 5_000;
 
 /// One class's stream to one key node. Its queue outlives the stream.
 #[derive(Debug, Default)]
@@ -116,6 +118,9 @@ impl RequestPool {
             }
             if answers_before < self.threshold {
                 self.stats.served(now_ms - entry.opened_ms, now_ms);
+            }
+            if asked.answered.len() == self.threshold {
+                self.timers.insert((now_ms + GRACE_MS, serial, Timer::Lingers));
             }
             self.answered.push(id);
         }

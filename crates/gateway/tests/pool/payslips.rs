@@ -95,3 +95,24 @@ fn padded_requests_neither_burst_a_message_nor_delay_a_payslip_nor_take_more_tha
         ([vec![payslip], plain].concat(), 231)
     );
 }
+
+/// A bad gateway has seen other people's requests, and one silent key node keeps its copies from ever being complete.
+#[test]
+fn callers_that_hold_on_to_answered_payslips_keep_no_new_one_out() {
+    let mut world = World::with(Settings { open_limbs: 4 * 20 * 41, ..Settings::default() });
+    let open = |world: &mut World, net| {
+        let (_, call) = world.pay(handle(net));
+        world.call(&call)
+    };
+    let held: Vec<_> = (10..30).map(|net| open(&mut world, net)).collect();
+    world.answer(0..12);
+    let early = open(&mut world, 30);
+    assert_eq!((world.limited(&held), world.limited(&[early])), (0, 1), "some answers may be wrong");
+
+    world.pass(60_000);
+    assert_eq!(world.limited(&held), 0, "there is no need for their places yet");
+    let new: Vec<_> = (31..36).map(|net| open(&mut world, net)).collect();
+    world.answer(0..12);
+    assert!(new.iter().all(|&id| world.is_served(id)));
+    assert_eq!((world.limited(&held), world.open_requests()), (5, 20));
+}
