@@ -148,14 +148,17 @@ contract DebtsTest is Firm {
         _haveTermsChanged = true;
         if (isSalary) {
             _salary = pick % SALARY;
-            Staff.Worker memory ann = payroll.workerOf(ANN);
-            int256 mostOwed = ann.advances == 0 ? int256(0) : _open(ann.drawnUnder, address(this));
-            uint256 share = (pick >> 128 & 1) * _netCents() * 10_000 / uint256(mostOwed + 1);
-            _setSalary(_salary, uint16(share < 10_000 ? share : 10_000));
         } else {
             payroll.setRates(payroll.termsVersion(), PayRuns.Rates(uint16(pick % 10_001), 0, 0, 0));
             _netRate = 10_000 - int256(pick % 10_001);
         }
+        // Setting the same salary again is how a repayment is scheduled after a change of rates.
+        uint256 schedules = pick >> 128 & 1;
+        if (!isSalary && schedules == 0) return;
+        Staff.Worker memory ann = payroll.workerOf(ANN);
+        int256 mostOwed = ann.advances == 0 ? int256(0) : _open(ann.drawnUnder, address(this));
+        uint256 share = schedules * _netCents() * 10_000 / uint256(mostOwed + 1);
+        _setSalary(_salary, uint16(share < 10_000 ? share : 10_000));
     }
 
     function _payAndCount(uint32 run) private {
