@@ -12,6 +12,8 @@ use crate::{gateway::SimGateway, ledger::Transaction, world::World};
 const SILENCE_MS: u64 = 20_000;
 /// For the last messages to arrive.
 const GRACE_MS: u64 = 3000;
+/// What the slowest budget gives back in that time. It pays 1,500 limbs a second, and a credit of 16 can cost 264.
+const LEAST_CREDIT_PER_GRACE: i64 = 256;
 /// A stale backend can refuse a reader many times in a row, and the reader backs off.
 const LONGEST_MS: u64 = 200_000;
 
@@ -51,7 +53,7 @@ impl World {
         while let owed @ 1.. = self.credit_owed() {
             self.run_until(self.now_ms + GRACE_MS);
             assert!(
-                self.credit_owed() < owed,
+                self.credit_owed() <= (owed - LEAST_CREDIT_PER_GRACE).max(0),
                 "after {phase}, key nodes keep {owed} of their streams' credit"
             );
         }
