@@ -1,0 +1,65 @@
+# Checking the ported tests
+
+2027-01-05
+
+When reads moved from polls to streams, most of their tests had to change. An independent review, by someone who wrote neither the code nor the tests, read the tests that changed or went
+between `c5179cf` and `e4ce8a9`, but for those that [the third review](third-review.md) had covered. It asked of each whether its behaviour is held as strictly as before.
+
+**No test of safety is weaker.** Two tests were weaker by accident, and are repaired. Those listed under "Still weaker" hold less because the system now promises less, or because the protocol shows less.
+The audit's one failure was the fault of its check, but [the replacement that was offered is weaker](../docs/audit.md), and was not merged.
+
+The work was done by reading. No network was started, and the planted bugs were not run again. Only the two repaired tests were run, and the audit's check `final` on its two saved records.
+
+## The restored tests of finding 18
+
+| Test | Verdict |
+|---|---|
+| `a_pool_full_of_unfinished_requests…` | Stricter than its first version. It has the same 100 requests, 20 places and 50 ms, and now tries the lowest and the highest id, in a new pool and an old one. |
+| `a_reader_that_asks_too_often…` in `e2e/delays.rs` | As it was before `9b1a434`, and it adds a second reader who must not be told to wait. |
+| `a_callers_queue_stands_in_nobody_elses_way` | It is over real HTTP again, and as strict for a caller with a seat. **It is weaker for a stranger,** who now waits for the one piece of work that the hog has begun. That has been true of the system since `5a0d0be`, so no test can restore it. |
+
+## Repaired
+
+| Test | What was lost | The repair |
+|---|---|---|
+| The simulator's lull (`b4cf854`) | The old invariant was wrong. In seed 4684 a debt of credit falls by exactly 1,152 in every 3 s, and simply takes longer than the 15 s that were allowed. But its replacement passed a key node that gave back one limb in 3 s. | The debt must fall as fast as the slowest budget pays. Seeds 0 to 999 and 4,300 to 4,799 pass. The phase that the same commit added comes after the one in which that seed failed, so it hides nothing. |
+| `testFuzz_everyAdvanceLeavesTheTreasuryExactlyOnce` (`ead0df3`) | It no longer scheduled a repayment after a change of rates. | It does so half of the time, as before. |
+
+The reviewer made both repairs, so somebody else must check them.
+
+## Still weaker
+
+| Test | What it no longer holds |
+|---|---|
+| `gateways_that_stand_by_do_not_submit…` | It allowed no duplicate in any try. Now it judges only a try during which no block was made. It still fails if a hedged gateway submits at once. |
+| `it_submits_after_one_block…` | It was within the same block. The design gives up that block. |
+| `each_class_keeps_its_own_workers_busy…` | Covered reads got a sixteenth beside payslips. The kernel now decides, and **no test holds the ratio.** |
+| `grantors_get_equal_work…` | A tenant can have three flows, and so three turns. |
+| `checks_for_strangers_bad_gateways_and_heavy_reads…` | A gateway's heavy checks have a looser bound. Its two floods of 3,000 light requests are gone too. |
+| `grantors_without_a_quota_share…`, `a_reader_whose_requests_without_a_quota…` | 434 wide requests are held where under 150 were, and up to 500 are screened where 200 were. |
+| `it_fetches_an_old_value_at_once…` | A hedge is not held back when key nodes are slow. |
+| `a_caller_hears_of_each_stage`, and the two tests in which five key nodes deny a request | These take effect at the next review, up to 16 s later, and not at once. |
+| `a_rate_limit_is_told_apart_and_cannot_put_us_to_sleep`, and its twin in TypeScript | Their successors let one gateway put off its own next call by 30 s, where it was 2. The other gateways are called at once. |
+| The SDK's `one that hangs…` | A silent gateway is passed over, but no longer named. |
+| The prowler | It repeats 16 of its targets in a round with a false block, where it repeated all. Each target's first want stays open, so an early answer is still seen. |
+| The audit | It has the two spots that [its page](../docs/audit.md#changes-to-tests) describes. |
+
+The tests of reports, of shedding by id and of watching the ledger's pool went with those mechanisms.
+
+## The rest
+
+| Group | Verdict |
+|---|---|
+| The signed request: `Decryption.t.sol`, `Gas.t.sol`, `replays.rs`, the checker | Stricter. A change of the lists, the way or the fold is now a forgery. |
+| The single proof: `threshold.rs`, and the vectors in Rust and TypeScript | Stricter. Every old assertion is kept, and order and folds are added. |
+| The other tests of `ead0df3` | As strict. `StaleSalary` went with its call, and `Terms.t.sol` holds what replaces it. |
+| `59d55ce` | Stricter. A limit fell from 80 to 32, and the bound on streams has a test. |
+| The key node's machine | As strict or stricter, but for the above. Most limits on time fell. The random tests judge what is pushed as well as what is asked. |
+| The gateway's pool, the fair queue, the scheduler's subscriptions | As strict, but for the above. |
+| The simulator's other invariants | As strict. Every answer is still held against the final ledger, and a forged request is never counted as asked. |
+| The Rust client and the SDK | As strict, but for the above. One wait for a hang-up went from 2 to 4 s, and now nothing but a hang-up can end it. |
+| `faults/direct.rs`, `stale.rs`, `liars.rs`, `nuisances.rs` | As strict or stricter. They accept any refusal, but their helper asks again after `Shed`, so only `NotAllowed` passes. |
+| e2e `quorums`, `key_nodes`, `gateways`, `malformed`, `bad_input` | As strict. |
+| `lie` | As harsh. All five lies of a gateway remain, and each is now kept up over a whole reply. Operators and key nodes tell the same lies on streams. |
+| `stall` | Harsher, since it holds a call for ever. It no longer names a false block, which the Rust client does not read. |
+| `pester` | As harsh as the protocol allows. It has 16 calls or streams at each peer, spends all its credit, and signs new forbidden reads at each block. Its streams do not come from its own address. |
