@@ -1,0 +1,50 @@
+# Attacking the read path
+
+2027-01-05
+
+An independent review read the new proof and attacked the new read path. It found no wrong plaintext, no share that the access list or finality
+forbids, and no panic. It found five ways to delay or refuse reads, which are fixed, and one more of those and a timing leak, which remain.
+Attacks ran against the state machines, the client and the contracts, and never against a whole network. Waits are on a virtual clock.
+
+## What broke, and is fixed
+
+Each has a test in its commit. All but the last were seen to fail before the fix; the last was shown by its gas.
+
+| Who | Attack | Before | Now | Commit |
+|---|---|---|---|---|
+| An insider | Padded reads that the gateway takes for payslips and the key node does not. Their credit came back at the slower class's pace, and the stream's window drained into them. | 250 held up 8,000 payslips for 76 s as best effort. As covered reads in a backlog it was 1.7 s, or 10 s if the covered stream had connected first. | Under 1.5 s | `eb7468c` |
+| A bad gateway, with one key node silent | It holds payslips that it has seen open at an honest gateway. Without a 13th answer they never end. | With 50,000 held, a new payslip was told to stay away for 62 s. | Requests that have had nine answers for 5 s give way first. | `8a8b506` |
+| A bad gateway and bad key nodes | Wrong, signed answers are piled up before finality. Both collectors tried them all ahead of the right ones. | 61 rounds of verification for one call's 60 lines | 3 | `dd0ee28` |
+| Six operators | They reply to a fetch at once, with other handles. Those counted as right, so they stayed the first to be asked. | 230 ms for every read | Under 100 ms after the first | `11fd9de` |
+| A stranger | Junk handles that claim no limbs cost nothing, so a screening held many more of them. | 45 million gas, against 5 for honest ones and a common cap of 50 | At most 103 such requests, where it was 512 | `2fdaaef` |
+
+The first test plays the gateway's part itself. By the code, an insider causes the disagreement by spending a mark's four reads at the key nodes directly,
+or with an earlier grant from a contract without a quota, which only the key node has cached.
+
+## What remains
+
+1. **Old payslips can be replayed as payslips.** A request keeps its class and is free of its reader's allowance until it expires, an hour later. So a bad gateway
+   can bring those that it has seen to an honest one again and again, in the victim's own flow. In a trial, 200 that had each been served five times, 500 blocks before,
+   all stood ahead of a new payslip. The queue is bounded by the class's memory, about 50,000, and when it is full of them new ones are refused. A fix would end a mark's
+   standing some time after this gateway first served it. Counting the times would not do, since the attacker could use them up before the reader comes.
+2. **A gateway can time the decoding.** The reader hangs up once it has the plaintext, and a folded limb's search grows with the amount. In TypeScript, limbs of
+   10^3, 10^5, 10^6, 10^7 and 10^9 took 1.3, 2.4, 9.6, 62 and 490 ms (one run, in that order, as the table grew). Unfolded limbs say much less about magnitude.
+   The cure is to hang up when nine shares have verified, before the search. [cipher.md](../docs/cipher.md) now states the leak.
+3. A stream's debt to another class is paid only from what that class's own stream leaves. By the code, an insider can keep that debt full through a backlog, and an honest
+   read that the two nodes class differently is then shed and asked for again until the backlog ends. This was not run.
+
+## What held
+
+- **The proof,** by reading. A node's weights hash the request, every handle, digest and fold, its index and key, and all its own partial decryptions. Both equations are checked.
+  Rust draws the batch's weights from every challenge and response, and TypeScript at random. The nonce hashes the statement and the secret. Among nine verified shares
+  one is honest, and it binds the ciphertexts, so eight liars change nothing.
+- **The fold,** by reading. Its bound is the exact worst case and at most 2^36, so a legal handle always decodes, to one value. Its partial decryptions are linear
+  in the unfolded ones, which the reader may have anyway.
+- **Framing,** by reading. Both collectors blame a key node only for an answer that it signed, and the signature covers the request, the ciphertexts and the sealed bytes.
+- **The key node** took 90,000 random steps with tiny bounds: wants for any block on any stream, cancellations, claims, reorganizations and bad operators. Nothing panicked,
+  and every answer named a final block that allowed it. A first, stricter check did fail: a node that has confirmed a grant also serves a request that does not show
+  the grant's list. The reader holds that grant, so it is no leak.
+- **The gateway** took 200,000 random steps, with unasked and repeated pushes, failed screenings and batches, expiry and reorganizations. Nothing panicked, and nothing stayed open.
+- **400 requests with 32 junk lists each.** No message passed its bound, and a payslip reached the key nodes at the next poll.
+
+The operator's subscriptions and the sockets under the streams were read, and not attacked.
