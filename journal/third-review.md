@@ -43,6 +43,8 @@ Most of these held a system that was right, so they were not seen to fail before
 | The test of crowding over real HTTP had been deleted. | `892ae0d` | `a_callers_queue_stands_in_nobody_elses_way` |
 | A restarted replica was given both peers. **Not restored.** | `270f938` | `a_restarted_replica_and_one_other_are_no_majority_while_the_third_is_silent` |
 
+The test of crowding is as strict as it was for a caller with a seat. A stranger now waits for the one call that another stranger has begun, and for none in its queue, because all strangers share an account.
+
 The last must not be restored. A replica with an old disk looks exactly like one that was merely down, and if it goes on with one other replica, the chain can fork. The planted bug
 `replica-asks-only-one` does what the old test required, and forks. The price is that with one replica dead, a restart of another stops blocks until the dead one's seat is filled.
 
