@@ -11,6 +11,7 @@ mod settings;
 
 use std::sync::Arc;
 
+use tokio::runtime::{Builder, Runtime};
 use veilpay_chain::{Rpc, wait_until_verified};
 use veilpay_node::Context;
 
@@ -18,18 +19,35 @@ use gateway::Gateway;
 pub use pool::RequestPool;
 pub use settings::Settings;
 
+const BACKEND_THREADS: usize = 2;
+
 /// Runs a gateway until shutdown.
 pub async fn run(ctx: Context) -> anyhow::Result<()> {
     let settings = ctx.settings::<Settings>()?;
     let (gateway, actions) = Gateway::new(ctx.clone(), Rpc::new(&ctx.ledger_url)?, settings);
     let gateway = Arc::new(gateway);
-    let _tasks = gateway.spawn_tasks();
-    let work = async {
-        wait_until_verified(&gateway.rpc, &ctx.network).await?;
-        Err(ctx.halt(ledger::run(&gateway, actions).await).into())
-    };
+    let backend =
+        Backend(Some(Builder::new_multi_thread().worker_threads(BACKEND_THREADS).enable_all().build()?));
+    let work = backend.0.as_ref().expect("it was just built").spawn({
+        let gateway = gateway.clone();
+        async move {
+            let _tasks = gateway.spawn_tasks();
+            wait_until_verified(&gateway.rpc, &gateway.ctx.network).await?;
+            Err(gateway.ctx.halt(ledger::run(&gateway, actions).await).into())
+        }
+    });
     tokio::select! {
-        served = ctx.serve(api::router(gateway.clone())) => served,
-        failed = work => failed,
+        served = ctx.serve(api::router(gateway)) => served,
+        failed = work => failed?,
+    }
+}
+
+/// The threads that deal with key nodes and the ledger. Callers are served on others, so that however many of them
+/// come, the work that sends them home does not queue behind the work of letting them in.
+struct Backend(Option<Runtime>);
+
+impl Drop for Backend {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }

@@ -96,7 +96,9 @@ impl Server {
         let service = Arc::new(Service {
             router: router
                 .layer(DefaultBodyLimit::max(self.limits.body_bytes))
-                .layer(RequestBodyTimeoutLayer::new(idle)),
+                .layer(RequestBodyTimeoutLayer::new(idle))
+                // Otherwise every handler and its layers are built anew for each request.
+                .with_state(()),
             tls: self.tls,
             room: Room::new(self.limits),
             lobby: Semaphore::new(LOBBY),
