@@ -3,7 +3,7 @@
 2027-01-05
 
 An independent review read the new proof and attacked the new read path. It found no wrong plaintext, no share that the access list or finality
-forbids, and no panic. It found five ways to delay or refuse reads, which are fixed, and one more of those and a timing leak, which remain.
+forbids, and no panic. It found five ways to delay or refuse reads and a timing leak, which are fixed, and one more way to delay reads, which remains.
 Attacks ran against the state machines, the client and the contracts, and never against a whole network. Waits are on a virtual clock.
 
 ## What broke, and is fixed
@@ -21,15 +21,28 @@ Each has a test in its commit. All but the last were seen to fail before the fix
 The first test plays the gateway's part itself. By the code, an insider causes the disagreement by spending a mark's four reads at the key nodes directly,
 or with an earlier grant from a contract without a quota, which only the key node has cached.
 
+## A gateway could time the decoding
+
+The reader hung up once it had the plaintext, and a folded limb's search grows with the amount. In TypeScript, limbs of 10^3, 10^5, 10^6, 10^7 and 10^9 took
+1.3, 2.4, 9.6, 62 and 490 ms (one run, in that order, as the table grew). Unfolded limbs say much less about magnitude.
+
+Both clients now hang up when nine shares have verified, and search afterwards. A search in constant time would have cost every read the worst case.
+Each client has a test that holds the decoding back until the gateway has seen the hang-up, and both failed before the change.
+
+Changing the order was not enough in Node. Its `fetch` connects again after an abort, on the event loop's next turn. With 400 ms of work straight after the abort,
+a server in another process saw the close after 9 ms, but the new connection after 416. With one turn of the loop in between, it saw them after 4 and 7 ms.
+So the engine that runs on the caller's thread yields before it decodes. Browsers were not measured.
+
+The price is that a read queues once more for a thread, which was not measured either.
+
 ## What remains
 
 1. **Old payslips can be replayed as payslips.** A request keeps its class and is free of its reader's allowance until it expires, an hour later. So a bad gateway
    can bring those that it has seen to an honest one again and again, in the victim's own flow. In a trial, 200 that had each been served five times, 500 blocks before,
    all stood ahead of a new payslip. The queue is bounded by the class's memory, about 50,000, and when it is full of them new ones are refused. A fix would end a mark's
    standing some time after this gateway first served it. Counting the times would not do, since the attacker could use them up before the reader comes.
-2. **A gateway can time the decoding.** The reader hangs up once it has the plaintext, and a folded limb's search grows with the amount. In TypeScript, limbs of
-   10^3, 10^5, 10^6, 10^7 and 10^9 took 1.3, 2.4, 9.6, 62 and 490 ms (one run, in that order, as the table grew). Unfolded limbs say much less about magnitude.
-   The cure is to hang up when nine shares have verified, before the search. [cipher.md](../docs/cipher.md) now states the leak.
+2. **A gateway can time what follows a decoding.** A read that an application starts once it has a value comes later for a larger one. So does the hang-up of
+   another read whose verification waits for the thread that is decoding. [cipher.md](../docs/cipher.md) states both.
 3. A stream's debt to another class is paid only from what that class's own stream leaves. By the code, an insider can keep that debt full through a backlog, and an honest
    read that the two nodes class differently is then shed and asked for again until the backlog ends. This was not run.
 

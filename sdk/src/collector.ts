@@ -2,7 +2,7 @@
 
 import { bytesToHex, concat, type Hex, hashTypedData, hexToBytes, sha256, size } from 'viem'
 import { at, ELEMENT_BYTES } from './cipher/group.ts'
-import { shareLength } from './cipher/share.ts'
+import { type Plaintext, shareLength } from './cipher/share.ts'
 import type { Context } from './context.ts'
 import type { DecryptUpdate } from './gateway/api.ts'
 import { foldedLimbs, type Shape, shapeOf } from './handle.ts'
@@ -82,8 +82,8 @@ export class Collector {
     return spoiled
   }
 
-  /** Each handle's limbs, or undefined if dropping wrong shares has left too few. */
-  async open(): Promise<bigint[][] | undefined> {
+  /** Each handle's plaintext, not yet decoded, or undefined if dropping wrong shares has left too few. */
+  async open(): Promise<Plaintext[] | undefined> {
     const publicKeys = await this.context.publicKeys()
     while (this.hasEnough()) {
       const chosen = this.#chosen()
@@ -96,11 +96,11 @@ export class Collector {
       const shares = chosen.map(({ keyNode, share }) => ({ keyNode, bytes: share }))
       const job = { publicKeys, requestId: hexToBytes(this.request.id), subjects, shares }
       const outcome = await this.context.engine('openShares', job, this.options)
-      if ('limbs' in outcome) {
+      if ('plaintexts' in outcome) {
         // A threshold vouches for these ciphertexts, so any others are wrong.
         for (const { keyNode, digests } of this.#answers)
           if (digests !== at(chosen, 0).digests) this.#blame(keyNode, 'its ciphertext is wrong')
-        return outcome.limbs
+        return outcome.plaintexts
       }
       for (const answer of chosen.filter(({ keyNode }) =>
         outcome.wrongKeyNodes.includes(keyNode),

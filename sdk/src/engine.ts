@@ -2,12 +2,12 @@
 
 import { openAnswer } from './cipher/answer.ts'
 import { encryptInput, verifyInput } from './cipher/input.ts'
-import { openShares } from './cipher/share.ts'
+import { decodeLimbs, openShares } from './cipher/share.ts'
 import { warmUp } from './cipher/warm-up.ts'
 import { type JobOptions, JobQueue } from './job-queue.ts'
 
 /** Pure functions whose arguments and results can be copied between threads. */
-const JOBS = { encryptInput, verifyInput, openAnswer, openShares, warmUp }
+const JOBS = { encryptInput, verifyInput, openAnswer, openShares, decodeLimbs, warmUp }
 
 type Jobs = typeof JOBS
 
@@ -19,9 +19,14 @@ export type Engine = <Name extends keyof Jobs>(
   options?: JobOptions,
 ) => Promise<ReturnType<Jobs[Name]>>
 
+const runJob: Engine = async (name, argument) => JOBS[name](argument as never) as never
+
 export const inlineEngine: Engine = async (name, argument, options) => {
+  // Decoding holds this thread, so a hang-up must be over first. Node's `fetch` ends one by
+  // connecting again, on the event loop's next turn, and a gateway could time that.
+  if (name === 'decodeLimbs') await new Promise((resume) => setTimeout(resume))
   options?.signal?.throwIfAborted()
-  return JOBS[name](argument as never) as never
+  return runJob(name, argument)
 }
 
 type Question = { id: number; name: keyof Jobs; argument: never }
@@ -35,7 +40,7 @@ type Port = {
 /** Call this with `self` in a worker's script. */
 export function serveEngine(port: Port) {
   port.addEventListener('message', ({ data: { id, name, argument } }: MessageEvent<Question>) => {
-    inlineEngine(name, argument).then(
+    runJob(name, argument).then(
       (result) => port.postMessage({ id, result }),
       (error: unknown) => port.postMessage({ id, error }),
     )

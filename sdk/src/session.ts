@@ -3,6 +3,7 @@
 import { getBlock, readContract } from 'viem/actions'
 import { decryptionAbi } from './abi.ts'
 import { untilFound } from './blocks.ts'
+import type { Plaintext } from './cipher/share.ts'
 import { Collector } from './collector.ts'
 import type { Context } from './context.ts'
 import type { Priority } from './engine.ts'
@@ -35,18 +36,20 @@ export class DecryptSession {
   }
 
   /** The verified limbs of every handle. */
-  run(): Promise<bigint[][]> {
+  async run(): Promise<bigint[][]> {
     const [{ report, priority }, { signal }] = [this.options, this.wait]
     const onStage = (stage: Stage) => {
       if (!this.#isOpening) report({ stage, shares: this.collector.count() })
     }
     report({ stage: 'queued' })
-    return this.context.reads.run({ priority, signal }, () =>
+    const plaintexts = await this.context.reads.run({ priority, signal }, () =>
       raceGateways(this.context, { call: (call) => this.#call(call), onStage, signal }),
     )
+    // Hanging up comes first, because the time that decoding takes shows how large the values are.
+    return this.context.engine('decodeLimbs', plaintexts, { priority, signal })
   }
 
-  async #call({ gateway, hedge, onStage, blame }: Call): Promise<bigint[][] | undefined> {
+  async #call({ gateway, hedge, onStage, blame }: Call): Promise<Plaintext[] | undefined> {
     // No gateway is troubled while the shares that are here may turn out to be enough.
     if (await this.#absorbing) return undefined
 

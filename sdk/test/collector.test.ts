@@ -9,6 +9,7 @@ import type { Request } from '../src/request.ts'
 
 const ADDRESS = toHex(1, { size: 20 })
 const HANDLE = `0x${'ab'.repeat(25)}010000000000ff`
+const PLAINTEXTS = [[{ point: Uint8Array.of(7), bound: 255n }]]
 const LIARS = [0, 1, 2, 3]
 
 test('wrong answers that were piled up early are not all tried before the right ones', async () => {
@@ -16,7 +17,7 @@ test('wrong answers that were piled up early are not all tried before the right 
   const openShares = ({ shares }: OpenJob) => {
     tries++
     const wrongKeyNodes = shares.map((it) => it.keyNode).filter((it) => LIARS.includes(it))
-    return wrongKeyNodes.length > 0 ? { wrongKeyNodes } : { limbs: [[7n]] }
+    return wrongKeyNodes.length > 0 ? { wrongKeyNodes } : { plaintexts: PLAINTEXTS }
   }
   const context = {
     network: {
@@ -44,6 +45,6 @@ test('wrong answers that were piled up early are not all tried before the right 
 
   for (let line = 0; line < 60; line++) await add(LIARS, line)
   await add([4, 5, 6, 7, 8, 9, 10, 11, 12], 0)
-  expect(await collector.open()).toEqual([[7n]])
+  expect(await collector.open()).toEqual(PLAINTEXTS)
   expect(tries).toBe(3)
 })

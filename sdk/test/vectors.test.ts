@@ -9,7 +9,7 @@ import { at, commit, G } from '../src/cipher/group.ts'
 import { encryptInput, verifyInput } from '../src/cipher/input.ts'
 import { proveRange, verifyRange } from '../src/cipher/range-proof.ts'
 import { unsealAnswer } from '../src/cipher/seal.ts'
-import { type OpenJob, openShares, type Subject } from '../src/cipher/share.ts'
+import { decodeLimbs, type OpenJob, openShares, type Subject } from '../src/cipher/share.ts'
 import { Transcript } from '../src/cipher/transcript.ts'
 import { GatewayError } from '../src/gateway/api.ts'
 import { Hedge } from '../src/gateway/hedge.ts'
@@ -77,7 +77,7 @@ describe('decryption', () => {
 
   test('shares combine to the values, negative ones too', () => {
     const opened = openShares(job())
-    const values = 'limbs' in opened && opened.limbs.map(valueOfLimbs)
+    const values = 'plaintexts' in opened && decodeLimbs(opened.plaintexts).map(valueOfLimbs)
     expect(values).toEqual(decryption.handles.map(({ value }) => BigInt(value)))
   })
 

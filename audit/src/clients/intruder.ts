@@ -167,10 +167,11 @@ export class Intruder {
       })),
       shares: [...own.shares].map(([keyNode, bytes]) => ({ keyNode, bytes })),
     })
-    if (!('limbs' in opened))
+    if (!('plaintexts' in opened))
       throw new Error(`honest key nodes ${opened.wrongKeyNodes} gave wrong shares`)
     const handle = must(handles[0])
-    const value = must(opened.limbs[0]).reduceRight((high, limb) => high * 256n + limb)
+    const [limbs] = await engine('decodeLimbs', opened.plaintexts)
+    const value = must(limbs).reduceRight((high, limb) => high * 256n + limb)
     const read: Read = {
       reader,
       handles: [handle],

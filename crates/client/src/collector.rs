@@ -1,10 +1,10 @@
-//! Gathers one request's shares, from any number of replies, until they open its handles. No IO.
+//! Gathers one request's shares, from any number of replies, until a threshold of them has been verified. No IO.
 //!
 //! Shares are judged by their proofs. A signature is looked at only to settle who is to blame for a bad one: the
 //! key node if it signed it, and otherwise whoever carried it.
 
 use alloy_primitives::Bytes;
-use veilpay_cipher::{Combiner, Error, SealingKey, Share, Subject, value_of};
+use veilpay_cipher::{Combiner, Error, Plaintext, SealingKey, Share, Subject, value_of};
 use veilpay_protocol::gateway::{AnswerGroup, OpenedShares, SealedShares};
 use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{Digest, Fold, Handle, Network, Request, RequestId};
@@ -43,11 +43,19 @@ struct Held {
 /// What one reply came to.
 #[derive(Default)]
 pub(crate) struct Findings {
-    pub opening: Option<Result<Opening, Error>>,
+    pub verified: Option<Result<Verified, Error>>,
     /// Wrong answers that their key nodes signed.
     pub lies: Vec<(u8, Answer)>,
     /// Key nodes in whose name came something useless that they did not sign.
     pub spoiled: Vec<u8>,
+}
+
+/// What a threshold of shares came to. The values are still in the exponent.
+pub(crate) struct Verified {
+    /// In the request's order.
+    plaintexts: Vec<(Handle, Digest, Plaintext)>,
+    fold: Fold,
+    shares: Vec<Share>,
 }
 
 pub(crate) struct Opening {
@@ -87,15 +95,15 @@ impl Collector {
         }
         let mut groups = std::mem::take(&mut self.groups);
         let mut judge = Judge { id: self.id, network, findings: Findings::default() };
-        let opened = groups
+        let found = groups
             .iter_mut()
             .enumerate()
             .find_map(|(index, group)| Some((index, self.open(group, combiner, &mut judge)?)));
-        if let Some((index, opening)) = opened {
+        if let Some((index, verified)) = found {
             // A threshold vouches for these ciphertexts, so any others are wrong.
             groups.swap_remove(index);
             groups.iter_mut().for_each(|group| judge.convict(group, |_| true));
-            judge.findings.opening = Some(opening);
+            judge.findings.verified = Some(verified);
         } else {
             groups.iter_mut().for_each(|group| judge.drop_unsigned(group));
             (0..network.key_nodes.len()).for_each(|key_node| keep_latest(&mut groups, key_node as u8));
@@ -111,7 +119,7 @@ impl Collector {
         group: &mut Group,
         combiner: &Combiner,
         judge: &mut Judge<'_>,
-    ) -> Option<Result<Opening, Error>> {
+    ) -> Option<Result<Verified, Error>> {
         let threshold = judge.network.key_threshold;
         group.choose(threshold)?;
         let Some(subjects) = self.subjects(&group.ciphertexts) else {
@@ -146,25 +154,34 @@ impl Collector {
         subjects: &[Subject],
         ciphertexts: &[Bytes],
         combiner: &Combiner,
-    ) -> Result<Opening, Error> {
+    ) -> Result<Verified, Error> {
         for Held { answer, share, .. } in chosen.iter_mut().filter(|held| held.share.is_none()) {
             *share = Some(self.key.open_answer(&self.id.0, answer.key_node, &answer.sealed)?);
         }
         let shares: Vec<Share> = chosen.iter().filter_map(|held| held.share.clone()).collect();
         let plaintexts = combiner.combine(&self.id.0, subjects, &shares)?;
-        let mut values = Vec::with_capacity(subjects.len());
-        for ((&handle, ciphertext), plaintext) in self.handles.iter().zip(ciphertexts).zip(plaintexts) {
+        let plaintexts = (self.handles.iter().zip(ciphertexts).zip(plaintexts))
+            .map(|((&handle, ciphertext), plaintext)| (handle, Digest::of(ciphertext), plaintext));
+        Ok(Verified { plaintexts: plaintexts.collect(), fold: self.fold, shares })
+    }
+}
+
+impl Verified {
+    /// Takes longer for larger values, so no gateway may be able to time it.
+    pub fn decode(self) -> Result<Opening, Error> {
+        let mut values = Vec::with_capacity(self.plaintexts.len());
+        for (handle, digest, plaintext) in self.plaintexts {
             let limbs = plaintext.decode_limbs(handle.bound())?;
             values.push(Opened {
                 handle,
                 value: value_of(&limbs),
                 limbs: (self.fold == Fold::None).then_some(limbs),
-                digest: Digest::of(ciphertext),
-                key_nodes: shares.iter().map(|share| share.key_node).collect(),
+                digest,
+                key_nodes: self.shares.iter().map(|share| share.key_node).collect(),
             });
         }
         let opened = |Share { key_node, bytes }| OpenedShares { key_node, opened: bytes.into() };
-        Ok(Opening { values, shares: shares.into_iter().map(opened).collect() })
+        Ok(Opening { values, shares: self.shares.into_iter().map(opened).collect() })
     }
 }
 

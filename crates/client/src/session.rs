@@ -1,4 +1,4 @@
-//! Calls the gateways for one request, as its [`Hedge`] says, until its [`Collector`] opens it.
+//! Calls the gateways for one request, as its [`Hedge`] says, until its [`Collector`] has enough shares.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use veilpay_protocol::gateway::{AnswerGroup, DecryptCall, DecryptUpdate, Problem
 use veilpay_protocol::{RequestId, SignedRequest};
 
 use crate::client::off_thread;
-use crate::collector::{Collector, Opening};
+use crate::collector::{Collector, Opening, Verified};
 use crate::gateways::{Blame, Updates};
 use crate::hedge::Hedge;
 use crate::{Client, Error, Waiting};
@@ -61,12 +61,17 @@ impl<'a> DecryptSession<'a> {
 
     pub async fn run(mut self, key: SealingKey) -> Result<Opening, Error> {
         let collector = Collector::new(self.query.id, &self.query.signed.request, key);
-        let opening = timeout_at(self.deadline, self.collect(collector)).await;
+        let opening = timeout_at(self.deadline, async {
+            // Hanging up comes first, because the time that decoding takes shows how large the values are.
+            let verified = self.collect(collector).await?;
+            Ok(off_thread(self.client.verifiers.as_deref(), || verified.decode()).await?)
+        })
+        .await;
         opening.unwrap_or_else(|_| Err(self.hedge.waiting().into()))
     }
 
     /// Returning drops the calls that are still open, which tells their gateways that they are not needed.
-    async fn collect(&mut self, mut collector: Collector) -> Result<Opening, Error> {
+    async fn collect(&mut self, mut collector: Collector) -> Result<Verified, Error> {
         let (started, mut calls) = (Instant::now(), SelectAll::new());
         loop {
             while let Some((rank, hedge)) = self.hedge.next_call(started.elapsed()) {
@@ -81,11 +86,11 @@ impl<'a> DecryptSession<'a> {
             };
             match event {
                 Event::Update(DecryptUpdate { stage, answers, .. }) => {
-                    let opening;
-                    (collector, opening) = self.absorb(collector, answers, rank).await;
-                    if let Some(opening) = opening {
+                    let verified;
+                    (collector, verified) = self.absorb(collector, answers, rank).await;
+                    if let Some(verified) = verified {
                         (0..rank).for_each(|earlier| self.blame(earlier, Blame::Slow));
-                        return opening;
+                        return verified;
                     }
                     self.hedge.on_stage(rank, stage);
                 }
@@ -126,7 +131,7 @@ impl<'a> DecryptSession<'a> {
         mut collector: Collector,
         answers: Vec<AnswerGroup>,
         rank: usize,
-    ) -> (Collector, Option<Result<Opening, Error>>) {
+    ) -> (Collector, Option<Result<Verified, Error>>) {
         if answers.is_empty() {
             return (collector, None);
         }
@@ -144,7 +149,7 @@ impl<'a> DecryptSession<'a> {
         if findings.spoiled.len() > network.key_nodes.len() - network.key_threshold {
             self.blame(rank, Blame::Lied);
         }
-        (collector, findings.opening.map(|opening| Ok(opening?)))
+        (collector, findings.verified.map(|verified| Ok(verified?)))
     }
 
     fn blame(&self, rank: usize, blame: Blame) {

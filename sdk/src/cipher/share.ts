@@ -10,7 +10,7 @@ import {
   ELEMENT_BYTES,
   Fn,
   G,
-  type Point,
+  Point,
   pointsFromBytes,
   randomWeight,
   scalarFromBytes,
@@ -40,8 +40,10 @@ export type OpenJob = {
   shares: Share[]
 }
 
-/** Each subject's limbs. Those that were folded come out as one. */
-export type Opened = { limbs: bigint[][] } | { wrongKeyNodes: number[] }
+/** A subject's limbs, decrypted but still in the exponent. Those that were folded come out as one. */
+export type Plaintext = { point: Uint8Array; bound: bigint }[]
+
+export type Opened = { plaintexts: Plaintext[] } | { wrongKeyNodes: number[] }
 
 /** A partial decryption of each limb that is left after folding, then two commitments and a response. */
 export const shareLength = (limbs: number) => (limbs + 3) * ELEMENT_BYTES
@@ -69,15 +71,21 @@ export function openShares(job: OpenJob): Opened {
 
   const coefficients = lagrangeAtZero(proofs.map(({ keyNode }) => BigInt(keyNode + 1)))
   let position = 0
-  const decode = ({ masked, bound }: Limb) => {
+  const unmask = ({ masked, bound }: Limb) => {
     const masks = proofs.map(({ partials }, j) =>
       shortTerm(-SCALE * at(coefficients, j), at(partials, position)),
     )
     position++
-    return logarithm(sum([[SCALE, masked], ...masks]), bound)
+    return { point: sum([[SCALE, masked], ...masks]).toBytes(), bound }
   }
-  return { limbs: subjects.map((limbs) => limbs.map(decode)) }
+  return { plaintexts: subjects.map((limbs) => limbs.map(unmask)) }
 }
+
+/** Takes longer for larger values, so no gateway may be able to time it. */
+export const decodeLimbs = (plaintexts: Plaintext[]): bigint[][] =>
+  plaintexts.map((limbs) =>
+    limbs.map(({ point, bound }) => logarithm(Point.fromBytes(point), bound)),
+  )
 
 type Limb = { hint: Point; masked: Point; bound: bigint }
 

@@ -1,4 +1,4 @@
-//! Replies that are late, long, or endless.
+//! Replies that are late, long, or endless, and when the reader hangs up.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -113,4 +113,38 @@ async fn a_refusal_that_says_when_to_come_back_is_obeyed_before_the_first_line_a
         let [first, second] = calls.lock()[..] else { panic!("not two calls") };
         assert!(second - first >= Duration::from_millis(PAUSE_MS));
     }
+}
+
+/// Decoding takes longer for a larger value, so a gateway could time it.
+#[tokio::test]
+async fn the_reader_hangs_up_before_it_decodes() {
+    let (world, (hang_up, mut hang_ups)) = (World::new(), mpsc::unbounded_channel());
+    let gateway = world.scripted(move |world, call| {
+        let reply = world.reply(&call, |node| if node == 0 { Conduct::WrongShare } else { Conduct::Honest });
+        let (lines, mut body) = mpsc::unbounded_channel();
+        lines.send(reply).unwrap();
+        let hang_up = hang_up.clone();
+        tokio::spawn(async move {
+            lines.closed().await;
+            hang_up.send(())
+        });
+        streamed(stream::poll_fn(move |context| body.poll_recv(context)))
+    });
+    // The lie is reported when the shares have been verified. From then on the reader's only thread is taken.
+    let threads = Arc::new(rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap());
+    let (release, released) = std::sync::mpsc::channel::<()>();
+    let released = Mutex::new(Some(released));
+    let client = world.client(Ledger::default(), [gateway]).await.verifying_on(threads.clone());
+    let client = client.on_lie(move |_, _, _| {
+        let released = released.lock().take().unwrap();
+        threads.spawn_fifo(move || _ = released.recv());
+    });
+
+    let mut reading = std::pin::pin!(read(&client, &world));
+    tokio::select! {
+        biased;
+        outcome = &mut reading => panic!("the call was open until the end: {outcome:?}"),
+        _ = hang_ups.recv() => drop(release),
+    }
+    reading.await.unwrap();
 }

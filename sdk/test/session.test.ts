@@ -1,0 +1,90 @@
+/** What a gateway can see of a read. Its answers are stand-ins, and the vectors' shares are opened instead. */
+
+import { readFileSync } from 'node:fs'
+import { inspect } from 'node:util'
+import { type Hex, hexToBytes, toHex, zeroAddress } from 'viem'
+import { expect, test } from 'vitest'
+import { valueOfLimbs } from '../src/cipher/carries.ts'
+import { type OpenJob, shareLength } from '../src/cipher/share.ts'
+import type { Context } from '../src/context.ts'
+import { type Engine, inlineEngine } from '../src/engine.ts'
+import { GatewayRanking } from '../src/gateway/ranking.ts'
+import { ReadLimiter } from '../src/gateway/read-limiter.ts'
+import { Wait } from '../src/gateway/wait.ts'
+import { shapeOf } from '../src/handle.ts'
+import type { Request } from '../src/request.ts'
+import { DecryptSession } from '../src/session.ts'
+import { serve } from './support/fronts.ts'
+
+const vectors: {
+  public_keys: Hex
+  decryption: {
+    request_id: Hex
+    handles: { handle: Hex; ciphertext: Hex; folded_limbs: number; value: string }[]
+    answers: { key_node: number; share: Hex }[]
+  }
+} = JSON.parse(readFileSync(new URL('../../vectors/cipher.json', import.meta.url), 'utf8'))
+
+const { request_id: id, handles, answers } = vectors.decryption
+const OPEN_JOB: OpenJob = {
+  publicKeys: hexToBytes(vectors.public_keys),
+  requestId: hexToBytes(id),
+  subjects: handles.map(({ handle, ciphertext, folded_limbs }) => ({
+    handle: hexToBytes(handle),
+    bound: shapeOf(handle).bound,
+    ciphertext: hexToBytes(ciphertext),
+    foldedLimbs: folded_limbs,
+  })),
+  shares: answers.map(({ key_node, share }) => ({ keyNode: key_node, bytes: hexToBytes(share) })),
+}
+const HANDLE = `0x${'ab'.repeat(25)}010000000000ff`
+
+test('the reader hangs up on every gateway before it decodes, which takes longer for larger values', async () => {
+  const ciphertexts = [toHex(0, { size: 64 })]
+  const shares = answers.map(({ key_node }) => ({
+    key_node,
+    block: 1,
+    sealed: '0x',
+    signature: '0x',
+  }))
+  let [calls, hangUps] = [0, 0]
+  const url = await serve(async (_, response) => {
+    response.on('close', () => hangUps++)
+    if (++calls < 2) return
+    response.write(`${JSON.stringify({ stage: 'ready', answers: [{ ciphertexts, shares }] })}\n`)
+  })
+
+  // Whichever job finds the vectors' 70,000 does not end until both gateways have seen the reader go.
+  let decodings = 0
+  const engine = async (...[name, job]: Parameters<Engine>) => {
+    if (name === 'openAnswer') return new Uint8Array(shareLength(1))
+    const result = await inlineEngine(name, (name === 'openShares' ? OPEN_JOB : job) as never)
+    if (inspect(result, { depth: null }).includes(' 70000n ')) {
+      decodings++
+      await expect.poll(() => hangUps).toBe(2)
+    }
+    return result
+  }
+  const context = {
+    network: {
+      chainId: 1,
+      contracts: { decryption: zeroAddress },
+      keyNodes: Array(13).fill({ address: zeroAddress }),
+      keyThreshold: 9,
+    },
+    gateways: new GatewayRanking([url, url]),
+    reads: new ReadLimiter(2),
+    publicKeys: async () => OPEN_JOB.publicKeys,
+    engine,
+  } as unknown as Context
+  const request = {
+    id,
+    signed: { request: { handles: [HANDLE], fold: 'high' } },
+  } as unknown as Request
+
+  const limbs = await Wait.run({ timeoutMs: 240_000 }, (wait) =>
+    new DecryptSession(context, wait, request, { report: () => {} }).run(),
+  )
+  expect(limbs.map(valueOfLimbs)).toEqual(handles.map(({ value }) => BigInt(value)))
+  expect({ calls, decodings }).toEqual({ calls: 2, decodings: 1 })
+})
