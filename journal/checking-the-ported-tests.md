@@ -63,3 +63,17 @@ The tests of reports, of shedding by id and of watching the ledger's pool went w
 | `lie` | As harsh. All five lies of a gateway remain, and each is now kept up over a whole reply. Operators and key nodes tell the same lies on streams. |
 | `stall` | Harsher, since it holds a call for ever. It no longer names a false block, which the Rust client does not read. |
 | `pester` | As harsh as the protocol allows. It has 16 calls or streams at each peer, spends all its credit, and signs new forbidden reads at each block. Its streams do not come from its own address. |
+
+## The check of the repairs
+
+A second independent review, by someone who wrote none of them, checked the two repairs and the new replacement for the audit's check.
+
+| Change | As strict as what it replaced? | Can it fail? |
+|---|---|---|
+| The lull, `2c3ef4b` | **Stricter** than `b4cf854`: a debt that falls by 256, or to nothing, has fallen. It is not the fixed 15 s of before that, which a large debt cannot meet. It sums all streams, so one that pays can hide a slow one while it pays, but not a stuck one. | Yes. With best-effort credit coming back 8 times too slowly, it fails 16 of seeds 0 to 99, and the old rule none. Other invariants fail 15 more under both. Unchanged, all 100 pass. |
+| The debts, `2b6ef43` | **As strict,** and it has the moves of before `ead0df3` again. No assertion changed, and a change of salary draws the same share from the same seed. | Yes. A probe shows that it reaches instalments that are scheduled after a change of rates. It fails if `setSalary` does not record the net rate. |
+| The audit's `final`, `b366abf` | **No, so it was not merged.** It calls a replica silent only 250 ms after its last poll. Within that time its key nodes may answer for any block, however far from final. | Yes: 53,844 violations with every answer 500 ms sooner, against the present check's 53,379. But of 218 answers that were moved into that gap, up to 5 s early, it finds none, and the present check all. |
+
+`a380dda`, on the branch `final-check-2`, holds a key node against seat 0 for the whole of any silence of over 250 ms, and also when a paused replica answers a poll late. It finds all 218, and nothing in the record as it was.
+For 19% of the answers of key nodes on other replicas it still consults seat 0, so a false failure becomes rarer but stays possible. The second reviewer wrote it, so somebody else must check it.
+All figures for the audit are from the saved record of the run that passed. No new run was played.
