@@ -22,6 +22,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use veilpay_fair::FairQueue;
 use veilpay_protocol::gateway::{HEDGE_STEP_MS, Problem, ProblemKind};
 use veilpay_protocol::{ChainUpdate, Class, Network, PerClass, RequestId, SignedRequest};
 use veilpay_reads::{Flow, GrantKeys, LedgerIndex};
@@ -146,6 +147,8 @@ pub struct RequestPool {
     admission: Admission,
     screener: Screener,
     submitter: Submitter,
+    /// Subscribed requests that are in no key node's queue yet.
+    backlogs: PerClass<FairQueue<Flow, Serial>>,
     /// By key node.
     links: PerClass<Vec<Link>>,
     /// Requests that have a threshold of answers, and got one since the last poll.
@@ -170,6 +173,7 @@ impl RequestPool {
             admission: Admission::new(settings),
             screener: Screener::default(),
             submitter: Submitter::new(settings),
+            backlogs: PerClass::default(),
             links: PerClass::new(|_| network.key_nodes.iter().map(|_| Link::default()).collect()),
             answered: Vec::new(),
             stats: Stats::default(),

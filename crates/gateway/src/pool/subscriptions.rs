@@ -1,7 +1,8 @@
 //! What each key node is told, and what its pushes lead to.
 //!
 //! A key node is told of a request once, in its flow's turn, when it has given credit. So when key nodes are behind,
-//! the backlog waits here, where it costs them nothing.
+//! the backlog waits here, where it costs them nothing. It waits in one queue, and only its head is in one for each
+//! key node, so it costs the gateway little too.
 
 use veilpay_fair::FairQueue;
 use veilpay_protocol::stream::{Refused, Shares, Want, WantShares};
@@ -15,6 +16,9 @@ use super::{Basis, Entry, Phase, RequestPool, Route, Serial, Timer};
 const LIMBS_PER_MESSAGE: u64 = 4_096;
 /// Some of a threshold of answers may be wrong, so a request's place is safe for this long after it has them.
 const GRACE_MS: u64 = 5_000;
+
+/// No key node is told of more than this beyond what a threshold of them have taken.
+const LEAD_LIMBS: u64 = 1 << 15;
 
 /// One class's stream to one key node. Its queue outlives the stream.
 #[derive(Debug, Default)]
@@ -72,12 +76,10 @@ impl RequestPool {
         let link = &mut self.links[class][key_node];
         let cancel = link.cancel.drain(..link.cancel.len().min(MAX_ASK)).collect();
         let (mut message, mut limbs) = (WantShares { cancel, add: Vec::new() }, 0);
-        // A request may be cancelled and then wanted again, so no addition passes a cancellation.
-        while link.cancel.is_empty()
-            && link.credit > 0
-            && limbs < LIMBS_PER_MESSAGE
-            && let Some((serial, cost)) = link.queue.pop()
+        while limbs < LIMBS_PER_MESSAGE
+            && let Some((serial, cost)) = self.next_for(key_node, class)
         {
+            let link = &mut self.links[class][key_node];
             let entry = self.entries.get_mut(&serial).expect("a queued entry is open");
             let want = entry.want();
             entry.asked.sent = entry.asked.sent.with(key_node);
@@ -127,11 +129,16 @@ impl RequestPool {
     }
 
     pub(super) fn subscribe(&mut self, serial: Serial) {
-        self.entries.get_mut(&serial).expect("only an open entry subscribes").phase = Phase::Subscribed;
-        self.queue_for(NodeSet::all(self.key_nodes), serial);
+        let entry = self.entries.get_mut(&serial).expect("only an open entry subscribes");
+        let route = entry.route.expect("only an admitted entry subscribes");
+        entry.phase = Phase::Subscribed;
+        self.backlogs[route.class].push(route.flow, serial, entry.signed.request.cost());
     }
 
     pub(super) fn unsubscribe(&mut self, entry: &Entry, route: Route, serial: Serial) {
+        if self.backlogs[route.class].remove(route.flow, serial) {
+            return;
+        }
         for (key_node, link) in self.links[route.class].iter_mut().enumerate() {
             if entry.asked.owing().contains(key_node) {
                 link.cancel.push(entry.id);
@@ -159,6 +166,22 @@ impl RequestPool {
         (0..self.key_nodes)
             .filter(|&at| self.links[class][at].is_open)
             .fold(NodeSet::default(), NodeSet::with)
+    }
+
+    /// The key node that is furthest ahead takes from the backlog, and the others follow it.
+    fn next_for(&mut self, key_node: usize, class: Class) -> Option<(Serial, u64)> {
+        let links = &self.links[class];
+        // A request may be cancelled and then wanted again, so no addition passes a cancellation.
+        if links[key_node].credit <= 0 || !links[key_node].cancel.is_empty() {
+            return None;
+        }
+        let open = || links.iter().filter(|link| link.is_open);
+        let following = || open().filter(|link| link.queue.total() < LEAD_LIMBS).count();
+        if links[key_node].queue.is_empty() && following() >= open().count().min(self.threshold) {
+            let (serial, _) = self.backlogs[class].pop()?;
+            self.queue_for(NodeSet::all(self.key_nodes), serial);
+        }
+        self.links[class][key_node].queue.pop()
     }
 
     fn queue_for(&mut self, key_nodes: NodeSet, serial: Serial) {
