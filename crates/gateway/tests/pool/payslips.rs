@@ -88,8 +88,8 @@ fn padded_requests_neither_burst_a_message_nor_delay_a_payslip_nor_take_more_tha
     let (_, payslip) = world.pay(handle(1));
     let payslip = world.call(&payslip);
     let plain: Vec<_> = (0..30).map(|_| world.open(permanent(FIRM)).1).collect();
-    world.connect(0, u64::MAX);
-    world.pass(POLL_MS);
+    (0..13).for_each(|key_node| world.connect(key_node, u64::MAX));
+    world.pass(10 * POLL_MS);
     assert_eq!(
         (world.asked_of(0)[..31].to_vec(), world.asked_of(0).len()),
         ([vec![payslip], plain].concat(), 231)

@@ -80,3 +80,16 @@ fn gas_stays_within_its_budget_and_another_grantor_is_in_the_very_next_batch() {
         assert!(world.submitted()[..2].contains(&id));
     }
 }
+
+#[test]
+fn key_nodes_with_endless_credit_take_little_of_the_backlog_until_a_threshold_keeps_up() {
+    let mut world = World::busy();
+    (0..5_000).for_each(|_| drop(world.open(permanent(FIRM))));
+    (0..8).for_each(|key_node| world.connect(key_node, u64::MAX));
+    world.pass(10 * POLL_MS);
+    assert_eq!(world.asked_of(0).len(), 2_048, "32,768 limbs of them");
+
+    world.connect(8, u64::MAX);
+    world.pass(10 * POLL_MS);
+    assert_eq!([0, 8].map(|key_node| world.asked_of(key_node).len()), [5_000; 2]);
+}
