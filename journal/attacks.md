@@ -1,5 +1,7 @@
 # Playing attacks in the benchmark
 
+2027-01-04
+
 An attack has to hurt the network and not the benchmark, and the report has to show that it was real.
 [The benchmark's page](../docs/benchmark.md#attacks) says what each one does. These are the choices behind it.
 

@@ -1,5 +1,7 @@
 # The benchmark
 
+2027-01-04
+
 The problem: measure a payday so that the figure cannot flatter the system, and the harness is not what is measured.
 
 **A wait is entered when it is due, not when its request is sent.** The checker counts only requests that were sent. A

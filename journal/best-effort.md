@@ -1,5 +1,7 @@
 # Work that nobody paid for
 
+2027-01-04. **Its window is superseded by [best-effort-window](best-effort-window.md).**
+
 ## The problem
 
 Gas is a poor price for compute. An empty input costs about 95 gas for each millisecond of pad and an honest payment 3,000, so

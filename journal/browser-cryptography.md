@@ -1,5 +1,7 @@
 # Cryptography in the browser
 
+2027-01-04
+
 ## The problem
 
 An employer proves one input for each worker in each run, and a worker verifies 9 shares for each of the 14 handles that a payslip page opens.

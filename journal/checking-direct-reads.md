@@ -1,5 +1,7 @@
 # Checking direct reads
 
+2027-01-04
+
 [Direct reads](direct-reads.md) move the access check from a contract, whose verdict is on the ledger for all to see, into each key node, where it leaves no trace.
 The old checker asked one question of a share: does the finalized ledger hold its request? Every direct answer would have failed that, and excusing them all would have checked nothing.
 This work was done by someone who wrote neither the key node nor the gateway.

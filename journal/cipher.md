@@ -1,5 +1,7 @@
 # The cipher: what each step costs, and why it is built so
 
+2027-01-04. **Its proof for each handle is superseded by [one-proof](one-proof.md).**
+
 **The problem.** At full rate each operator evaluates 5,625 operations a second with about 200 us of overhead to spend on each, every key node answers
 2,000 requests a second, and a benchmark must verify and decode all those answers.
 

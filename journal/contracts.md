@@ -1,5 +1,7 @@
 # The contracts
 
+2027-01-04. **Its gas and access list are superseded by [programs-and-grants](programs-and-grants.md).**
+
 This is the first design. [Programs and grants](programs-and-grants.md) has today's gas and access list.
 
 ## Gas

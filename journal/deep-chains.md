@@ -1,5 +1,7 @@
 # Deep chains and hot accounts
 
+2027-01-04
+
 ## The problem
 
 5,000 additions in a row are 25 s on one core however many are idle, and an account that takes 300 additions a second

@@ -1,5 +1,7 @@
 # Direct reads, and sharing a node's time
 
+2027-01-04. **Superseded, but for reading without the ledger, by [reads-that-cannot-collapse](reads-that-cannot-collapse.md).**
+
 **The problem.** Every read took 7 s, because its request had to reach a final block. And nothing at a key node or an operator was shared: requests were sealed in order of
 arrival, and callers were told apart only by address. A reader of 32 wide handles took the payslip p99 to 38 s, and a peer that kept asking for proofs took it to 19 s.
 

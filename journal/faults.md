@@ -1,5 +1,7 @@
 # Faults and the checker
 
+2027-01-04
+
 The problem: make real nodes fail and lie under load, and know afterward whether any promise broke.
 [docs/faults.md](../docs/faults.md) describes the result. Only the chosen designs were built.
 

@@ -1,5 +1,7 @@
 # First use
 
+2027-01-04
+
 Somebody who had not read the source took a clean clone and followed the README, with its commands typed as they stood.
 On a shared 32-core machine `make` took 83 s (crates already downloaded), `make demo` 75 s, and `veilpay up --sample` 45 s.
 

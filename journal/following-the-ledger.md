@@ -1,5 +1,7 @@
 # Following the ledger
 
+2027-01-04
+
 Thirty-six nodes read every block, twenty of them perhaps on one machine, and a payslip waits on the moment that they learn of finality.
 [docs/chain.md](../docs/chain.md) says what the result promises.
 

@@ -1,5 +1,7 @@
 # Gateways and the client
 
+2027-01-04. **Superseded by [hedged-reads](hedged-reads.md), and then by [reads-that-cannot-collapse](reads-that-cannot-collapse.md).**
+
 A gateway must carry 2,000 requests a second at the finality floor, spend no gas on strangers, and be trusted with nothing.
 [docs/gateways.md](../docs/gateways.md) describes the result. This page is about the first design, in which every request went by the ledger and a client
 used one gateway at a time. [hedged-reads.md](hedged-reads.md) says what replaced the time-outs and the limits by reader.

@@ -1,5 +1,7 @@
 # Two bad gateways in under a second
 
+2027-01-04. **Superseded by [reads-that-cannot-collapse](reads-that-cannot-collapse.md).**
+
 A client used to stay with one gateway until a time-out. A silent gateway cost 4 to 9 s, and one that reported believable stages cost 12.6 s
 ([separate-people.md](separate-people.md)). No time-out can be short, because an honest gateway also says "not final" for six seconds.
 

@@ -1,5 +1,7 @@
 # Key nodes: nothing left to do after finality
 
+2027-01-04. **Its polls and queues are superseded by [reads-that-cannot-collapse](reads-that-cannot-collapse.md).**
+
 **The problem.** A payslip's floor is eight blocks, and whatever a key node does after the last of them adds to it. A block can hold 2,000 requests, at 356 us each
 ([cipher.md](cipher.md)). With six bad operators every honest vote is needed, and with four bad key nodes every honest share.
 

@@ -1,5 +1,7 @@
 # The ledger: durable, on time, and no slower with age
 
+2027-01-04. **Its mirrors are superseded by [replicating-the-ledger](replicating-the-ledger.md).**
+
 **The problem.** The ledger must take 208 payments a second (700 in bursts) for two hours, keep every final block through crashes and a lost
 disk, and add nothing that matters to a payslip's 8 s.
 

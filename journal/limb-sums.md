@@ -1,5 +1,7 @@
 # Showing a sum without its parts
 
+2027-01-04
+
 ## The problem
 
 Limbs never carry, so whoever opens a sum sees the sum of each byte of what was added. The threat model called that "a little more than the value".

@@ -1,5 +1,7 @@
 # Running 37 processes, and leaving none behind
 
+2027-01-04
+
 `veilpay up`, the demo, the end-to-end tests and the benchmark all start networks through `crates/localnet`,
 often several at once, and all of them get killed now and then.
 

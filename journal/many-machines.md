@@ -1,5 +1,7 @@
 # Payday on many machines
 
+2027-01-04
+
 **The problem.** The pad alone needs 58 cores of each operator, so one machine can only emulate payday. Emulation hides
 three things: whether an operator can keep a dozen machines busy, what distance costs, and what a power cut does.
 

@@ -1,5 +1,7 @@
 # Scenarios that nobody wrote
 
+2027-01-04
+
 **The problem.** Every scenario so far was written by someone who knew the design, and ran on one kind of machine.
 
 ## At random

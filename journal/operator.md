@@ -1,5 +1,7 @@
 # The operator's state, and reorganizations
 
+2027-01-04
+
 These choices were made by reasoning and then tested; no rival was built, so there are no comparisons here.
 
 ## The problem

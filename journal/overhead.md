@@ -1,5 +1,7 @@
 # Overhead, and the highest rate of one machine
 
+2027-01-04
+
 **The problem.** Twenty operators at the full 5,625 operations a second share 32 cores with 17 other processes and every
 client. That leaves about 200 us for all that an operation costs beside its pad. All runs here are **emulated**: the pad waits.
 

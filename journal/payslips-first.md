@@ -1,5 +1,7 @@
 # Payslips, then statements and totals
 
+2027-01-04
+
 This continues [scheduling.md](scheduling.md), which was written for workers who read one number.
 
 ## The problem

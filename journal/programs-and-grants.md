@@ -1,5 +1,7 @@
 # Programs, kept lists, permanent grants and quotas
 
+2027-01-04
+
 Three problems met in the executor. A payment took 871,000 gas, and the ledger was the first thing to saturate. Gas was the only price of compute, so 1% of a block
 could fill every operator. And every grant could be revoked, so every read had to reach a final block. One change to the contracts serves all three.
 

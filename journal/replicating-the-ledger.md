@@ -1,5 +1,7 @@
 # A ledger that survives its leader
 
+2027-01-04
+
 **The problem.** The ledger was the one machine whose death stopped payday. Its mirrors kept copies but could not take over, and the protocol between them
 was our own. In `failures-at-peak` the payslip p99 was 30 s.
 

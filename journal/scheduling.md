@@ -1,5 +1,7 @@
 # Which operation goes next
 
+2027-01-04. **Partly superseded by [payslips-first](payslips-first.md) and [best-effort](best-effort.md).**
+
 This is the first design. [Marks](payslips-first.md) and [quotas](best-effort.md) came later, and changed some of its numbers.
 
 ## The problem

@@ -1,5 +1,7 @@
 # The second review
 
+2027-01-04
+
 A second independent review broke promises that the first audit had passed. Each finding was shown on running processes of `4127358`.
 
 | # | What was wrong | Fixed in | Test that failed before |

@@ -1,5 +1,7 @@
 # Sending transactions, and repeating commands
 
+2027-01-04
+
 ## The problem
 
 An independent review lost one reply between a mirror and the producer. `payroll fund 100000` failed, was repeated, and deposited $200,000.

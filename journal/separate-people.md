@@ -1,5 +1,7 @@
 # Separate people, stalling gateways and pesterers
 
+2027-01-04. **Its time-outs are superseded by [hedged-reads](hedged-reads.md).**
+
 All of the benchmark's workers used to read through one client. The first to meet a bad gateway or key node warned
 everyone else, and a gateway that answered one worker earned more time with all the others. Real workers have no such luck.
 The figures here are single runs of 200 payments, with a pad that only waits, on a machine that was overloaded by other work.

@@ -1,5 +1,7 @@
 # Nobody can hold up a block
 
+2027-01-04
+
 **The problem.** One sender who queued transactions that each burned half a block made payslips wait 25 s. Senders took turns, and a transaction
 that did not fit kept its turn, so everyone got one transaction in for each billion gas that the attacker burned. That attack used no processor
 time. The same gas spent on BLAKE2F, curve arithmetic or hashing would hold the producer's one thread for many seconds, and no block would be sealed meanwhile.

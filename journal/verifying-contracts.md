@@ -1,5 +1,7 @@
 # Verifying the contracts, and each firm
 
+2027-01-04
+
 ## The problem
 
 An independent review deployed an executor that let its deployer read everything, and every documented check passed. It also wrote a
