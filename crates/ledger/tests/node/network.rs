@@ -178,6 +178,15 @@ impl Network {
         (0..3).for_each(|seat| self.kill(seat));
         (0..3).for_each(|seat| self.start(seat));
         self.ready().await;
+        // Replicas can be ready before the new leader has sealed its first block.
+        let leader = &self.clients[self.seats().await[0]];
+        let has_sealed = async || leader.metric("blocks_total").await.filter(|&blocks| blocks > 0);
+        eventually("the leader's first block", has_sealed).await;
+        let head = leader.height("latest").await;
+        for client in &self.clients {
+            client.reach("latest", head).await;
+            client.reach("finalized", head.saturating_sub(DEPTH)).await;
+        }
     }
 }
 
