@@ -58,3 +58,10 @@ The leader refuses a transaction that others may hold only once a list without i
 With mirrors, killing both and restarting one brought finality back. The review asked for that test again. But the same two replicas see exactly the same when the leader was cut off, the others finalized blocks
 without it, and the restarted one has lost them. `a_restarted_replica_and_one_other_are_no_majority_while_the_third_is_silent` plays that. With the planted bug `replica-asks-only-one`, which is what the old test would require,
 the chain forks. Mirrors had no such case because they could never lead. To go on without a replica, start an empty one in its seat.
+
+## A test that noted its baseline too early
+
+2027-01-05. The test of a replica that is wiped during a reorganization once found block 61 final where it expected 60. That could have been a replica calling a block final too soon, so we reproduced it:
+3 times in 147 on four crowded cores, each time with the replica at its leader's height. The test had stopped the clock by restarting the replicas, and noted the height before the new leader's first block.
+It now waits for that block (`8d00571`), and passed 400 times in 400. An independent review delayed that block by 400 ms, which failed the old test every time and the new one never. It also put four faults into
+the rule for readiness, and the tests caught the same ones as before.
