@@ -77,3 +77,37 @@ A second independent review, by someone who wrote none of them, checked the two 
 `a380dda`, on the branch `final-check-2`, holds a key node against seat 0 for the whole of any silence of over 250 ms, and also when a paused replica answers a poll late. It finds all 218, and nothing in the record as it was.
 For 19% of the answers of key nodes on other replicas it still consults seat 0, so a false failure becomes rarer but stays possible. The second reviewer wrote it, so somebody else must check it.
 All figures for the audit are from the saved record of the run that passed. No new run was played.
+
+## The last check
+
+2027-01-05
+
+A third independent review read the tests that changed between `c41e68e` and `1dcb7c2`, where the code was frozen. **One replacement is weaker,** and a scenario was for a time. Only the gateway's two tests were run, and no planted bug was.
+
+| Change | As strict as what it replaced? |
+|---|---|
+| `padded_requests_neither_burst…`, `1dcb7c2` | **No.** See below. |
+| `key_nodes_with_endless_credit…`, `1dcb7c2` | It is new, and replaces nothing. It holds the bound exactly, with eight key nodes and with nine. |
+| `scenarios/ramp.toml`, `03bfa6e` | **No.** It dropped the steps of 12,500 and 30,000 reads a second from a scenario that had shown a collapse. `3462042` put them back. `03bfa6e` changes no other test. |
+| The lab's `attacks.rs`, `6d2d662` | Stricter. The count is still exact. The first reader of a payslip starts cold and opens 13 more amounts, and the test now also demands that there is exactly one such reader. |
+| The SDK's `network.test.ts`, `d798669` | As strict. Only the set-up changed. A net rate of 0 always passes the contract's check, which these tests are not about. |
+| The SDK's `collector.test.ts` | It is new, and replaces nothing. It demands exactly 3 verifications, where there were 61. |
+| The SDK's `vectors.test.ts` | As strict since `c41e68e`, and stricter than at `c5179cf`. The same values are compared after a separate call that decodes them. |
+| The audit's intruder, `0d9993f` | As strict. It decodes in a second call, and records the same value and makes the same false claims. The port to streams keeps the two spots that [the audit's page](../docs/audit.md#changes-to-tests) describes. |
+| `eight-shares.patch`, `bytes-unchecked.patch` | The same bugs. Only line numbers and lines of context changed, and both apply. |
+| The other tests of the client, the gateway and the key node | All are additions. No assertion changed. |
+
+The test of padded requests gave credit to one key node, and expected all 231 requests within one poll of 10 ms. Since `03bfa6e` no key node may run far ahead of the others, so that test fails, and rightly so.
+Giving all 13 credit is therefore fair, and the order and the bound in bytes are held as before. The first key node then has 93 requests after one poll, 156 after two and all after three.
+But the replacement looks only after ten polls. So it no longer holds what its name says, that padded requests do not delay a payslip: the payslip and the 30 plain reads could come 90 ms late.
+
+The system needs none of that slack. This form passes on `1dcb7c2`. It is not in the tree, since the code was frozen, and the reviewer wrote it, so somebody else must check it.
+
+```rust
+world.pass(POLL_MS);
+assert_eq!(world.asked_of(0)[..31], [vec![payslip], plain].concat());
+world.pass(2 * POLL_MS);
+assert_eq!(world.asked_of(0).len(), 231);
+```
+
+The same review repeated [the audit](../docs/audit.md#every-run) once on `1dcb7c2`, with seed 4100 on 16 cores. It passed.
