@@ -89,11 +89,10 @@ fn padded_requests_neither_burst_a_message_nor_delay_a_payslip_nor_take_more_tha
     let payslip = world.call(&payslip);
     let plain: Vec<_> = (0..30).map(|_| world.open(permanent(FIRM)).1).collect();
     (0..13).for_each(|key_node| world.connect(key_node, u64::MAX));
-    world.pass(10 * POLL_MS);
-    assert_eq!(
-        (world.asked_of(0)[..31].to_vec(), world.asked_of(0).len()),
-        ([vec![payslip], plain].concat(), 231)
-    );
+    world.pass(POLL_MS);
+    assert_eq!(world.asked_of(0)[..31], [vec![payslip], plain].concat());
+    world.pass(2 * POLL_MS);
+    assert_eq!(world.asked_of(0).len(), 231);
 }
 
 /// A bad gateway has seen other people's requests, and one silent key node keeps its copies from ever being complete.
