@@ -101,13 +101,6 @@ The test of padded requests gave credit to one key node, and expected all 231 re
 Giving all 13 credit is therefore fair, and the order and the bound in bytes are held as before. The first key node then has 93 requests after one poll, 156 after two and all after three.
 But the replacement looks only after ten polls. So it no longer holds what its name says, that padded requests do not delay a payslip: the payslip and the 30 plain reads could come 90 ms late.
 
-The system needs none of that slack. This form passes on `1dcb7c2`. It is not in the tree, since the code was frozen, and the reviewer wrote it, so somebody else must check it.
-
-```rust
-world.pass(POLL_MS);
-assert_eq!(world.asked_of(0)[..31], [vec![payslip], plain].concat());
-world.pass(2 * POLL_MS);
-assert_eq!(world.asked_of(0).len(), 231);
-```
+The system needs none of that slack. The reviewer wrote a form that wants those 31 after one poll, as the old test did, and all 231 after three. The author of the gateway checked it, and it is in the tree (`f9e1e14`).
 
 The same review repeated [the audit](../docs/audit.md#every-run) once on `1dcb7c2`, with seed 4100 on 16 cores. It passed.
