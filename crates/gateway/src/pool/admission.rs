@@ -145,7 +145,8 @@ impl RequestPool {
                 asked: Asked::default(),
                 answers: Answers::default(),
                 reviews: 0,
-                is_review_due: false,
+                denials: 0,
+                review_ms: None,
             };
             return self.arrive(entry, now_ms);
         };

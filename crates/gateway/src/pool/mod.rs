@@ -44,7 +44,8 @@ use crate::Settings;
 /// How often [`RequestPool::poll`] should be called. What comes in between goes out together.
 pub const POLL_MS: u64 = 10;
 /// News that opens nothing, such as a stage, reaches a caller after this long, by when it is often moot. Key nodes
-/// that refused are asked again at the same time. The wait doubles with each review of a request.
+/// that refused are asked again at the same time. The wait doubles with each review of a request, but that is the
+/// doing of key nodes that may be bad. So it does not hold up what the ledger says, or more key nodes than may be bad.
 const FIRST_REVIEW_MS: u64 = 250;
 const MAX_DOUBLINGS: u32 = 6;
 
@@ -78,7 +79,9 @@ struct Entry {
     asked: Asked,
     answers: Answers,
     reviews: u32,
-    is_review_due: bool,
+    /// How often more key nodes than may be bad have denied it.
+    denials: u32,
+    review_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -216,7 +219,7 @@ impl RequestPool {
                         let ends_ms = now_ms + u64::from(entry.hedge) * HEDGE_STEP_MS;
                         self.timers.insert((ends_ms, serial, Timer::HeadStartEnds));
                     }
-                    self.review_soon(serial, now_ms);
+                    self.review_within(serial, 0, now_ms);
                 }
             }
         }
@@ -262,16 +265,24 @@ impl RequestPool {
     }
 
     fn review_soon(&mut self, serial: Serial, now_ms: u64) {
-        if let Some(entry) = self.entries.get_mut(&serial).filter(|entry| !entry.is_review_due) {
-            entry.is_review_due = true;
-            let due_ms = now_ms + (FIRST_REVIEW_MS << entry.reviews.min(MAX_DOUBLINGS));
-            self.timers.insert((due_ms, serial, Timer::Review));
+        if let Some(entry) = self.entries.get(&serial) {
+            self.review_within(serial, entry.reviews, now_ms);
         }
+    }
+
+    fn review_within(&mut self, serial: Serial, doublings: u32, now_ms: u64) {
+        let due_ms = now_ms + (FIRST_REVIEW_MS << doublings.min(MAX_DOUBLINGS));
+        let is_sooner = |entry: &&mut Entry| entry.review_ms.is_none_or(|later_ms| due_ms < later_ms);
+        let Some(entry) = self.entries.get_mut(&serial).filter(is_sooner) else { return };
+        if let Some(later_ms) = entry.review_ms.replace(due_ms) {
+            self.timers.remove(&(later_ms, serial, Timer::Review));
+        }
+        self.timers.insert((due_ms, serial, Timer::Review));
     }
 
     fn review(&mut self, serial: Serial, now_ms: u64) {
         let entry = self.entries.get_mut(&serial).expect("only an open entry is reviewed");
-        (entry.reviews, entry.is_review_due) = (entry.reviews + 1, false);
+        (entry.reviews, entry.review_ms) = (entry.reviews + 1, None);
         self.actions.push(Action::Notify(entry.id));
         self.ask_again(serial, now_ms);
     }
@@ -308,7 +319,7 @@ impl RequestPool {
             phase: Phase::Screening,
             route: None,
             asked: Asked::default(),
-            is_review_due: false,
+            review_ms: None,
             ..entry
         })
     }

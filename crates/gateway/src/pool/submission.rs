@@ -88,6 +88,7 @@ impl RequestPool {
             if let Some(route) = route.filter(|route| route.basis == Basis::Ledger(None)) {
                 route.basis = Basis::Ledger(Some(block.number));
                 self.submitter.remove(*route, serial);
+                self.review_within(serial, 0, now_ms);
                 self.on_allowed(serial, now_ms);
             }
         }

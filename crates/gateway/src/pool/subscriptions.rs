@@ -91,7 +91,7 @@ impl RequestPool {
     }
 
     pub fn on_push(&mut self, key_node: usize, class: Class, push: Shares, now_ms: u64) {
-        let link = &mut self.links[class][key_node];
+        let (tolerated, link) = (self.tolerated(), &mut self.links[class][key_node]);
         link.credit = link.credit.saturating_add_unsigned(push.credit);
         let answers = push.answers.into_iter().map(|(id, answer)| (id, Ok(answer)));
         for (id, outcome) in answers.chain(push.refused.into_iter().map(|(id, refused)| (id, Err(refused)))) {
@@ -115,7 +115,8 @@ impl RequestPool {
                 }
             }
             if entry.answers.len() < self.threshold || !asked.answered.contains(key_node) {
-                self.review_soon(serial, now_ms);
+                let doublings = if asked.doubting.len() > tolerated { entry.denials } else { entry.reviews };
+                self.review_within(serial, doublings, now_ms);
                 continue;
             }
             if answers_before < self.threshold {
@@ -151,10 +152,11 @@ impl RequestPool {
     /// Asks the key nodes that refused once more. If an honest one is among those that doubt, so does the gateway.
     pub(super) fn ask_again(&mut self, serial: Serial, now_ms: u64) {
         let tolerated = self.tolerated();
-        let Entry { asked, reviews, .. } =
+        let Entry { asked, reviews, denials, .. } =
             self.entries.get_mut(&serial).expect("only an open entry is reviewed");
         let (refused, reviews) = (asked.refused, *reviews);
         if asked.doubting.len() > tolerated {
+            *denials += 1;
             self.start_over(serial, reviews, now_ms);
         } else if !refused.is_empty() {
             asked.forget(refused);

@@ -167,7 +167,7 @@ fn a_grant_that_the_key_nodes_go_on_denying_is_screened_again_but_not_on_the_wor
     assert_eq!(world.screen(stranger()), 0);
     world.pass(16_000);
     world.conclude(0..5, &Err(Refused::NotAllowed));
-    world.pass(16_000);
+    world.pass(250);
     world.screen(stranger());
     assert_eq!(world.refusal(id), Some(ProblemKind::Denied));
 }

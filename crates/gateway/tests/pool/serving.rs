@@ -100,6 +100,17 @@ fn a_key_node_that_refuses_or_answers_wrongly_is_asked_again_after_ever_longer_p
 }
 
 #[test]
+fn key_nodes_that_all_go_on_denying_what_the_ledger_allows_are_asked_again_after_ever_longer_pauses() {
+    let mut world = World::new();
+    let (_, call) = world.pay(handle(1));
+    world.call(&call);
+    let deny = |_| (world.conclude(0..13, &Err(Refused::NotAllowed)) > 0).then_some(world.now_ms);
+    let asks: Vec<_> = (0..5_000).filter_map(deny).collect();
+    let pauses: Vec<_> = asks.windows(2).map(|pair| (pair[1] - pair[0] + 125) / 250).collect();
+    assert_eq!(pauses, [1, 2, 4, 8, 16, 32, 64, 64, 64, 64, 64]);
+}
+
+#[test]
 fn a_dead_key_node_is_sent_nothing_and_once_it_is_back_the_payslip_first_and_then_the_whole_backlog() {
     let mut world = World::new();
     world.disconnect(0);
@@ -121,14 +132,24 @@ fn a_dead_key_node_is_sent_nothing_and_once_it_is_back_the_payslip_first_and_the
 }
 
 #[test]
-fn a_caller_hears_of_each_stage() {
-    let mut world = World::new();
-    let (call, id) = world.open(revocable(FIRM));
-    world.pass(1000);
-    world.commit(vec![world.requested(&call)]);
-    world.pass(1000);
-    world.finalize(1);
-    world.pass(1000);
-    world.answer(0..13);
-    assert_eq!(world.heard[&id].stages, [Stage::Queued, Stage::NotFinal, Stage::Computing, Stage::Ready]);
+fn a_caller_hears_of_each_stage_within_a_quarter_of_a_second_however_often_a_key_node_has_refused() {
+    let stages = [Stage::Queued, Stage::NotFinal, Stage::Computing, Stage::Ready];
+    for refusals in [0, 100] {
+        let mut world = World::new();
+        let (call, id) = world.open(revocable(FIRM));
+        world.pass(250);
+        assert_eq!(world.heard[&id].stages, stages[..1]);
+        world.commit(vec![world.requested(&call)]);
+        world.pass(250);
+        assert_eq!(world.heard[&id].stages, stages[..2]);
+        for _ in 0..refusals {
+            world.conclude([0], &Err(Refused::Shed));
+            world.pass(1000);
+        }
+        world.finalize(1);
+        world.pass(250);
+        assert_eq!(world.heard[&id].stages, stages[..3]);
+        world.answer(0..13);
+        assert_eq!(world.heard[&id].stages, stages);
+    }
 }
