@@ -24,7 +24,7 @@ pub struct FairQueue<F, K> {
 
 #[derive(Debug)]
 struct Flow<K> {
-    /// The virtual time since which its first item has been waiting.
+    /// The virtual time from which its first item waits.
     start: u64,
     held: u64,
     costs: BTreeMap<K, u64>,
@@ -53,12 +53,20 @@ impl<F: Copy + Ord + Hash, K: Copy + Ord> FairQueue<F, K> {
 
     /// The item whose turn it is, and its cost.
     pub fn pop(&mut self) -> Option<(K, u64)> {
+        self.pop_sharing(|_| [])
+    }
+
+    /// The same, for flows that share one turn with their `siblings`. A flow pays for its item once more for each
+    /// sibling that waits.
+    pub fn pop_sharing<const N: usize>(&mut self, siblings: impl Fn(F) -> [F; N]) -> Option<(K, u64)> {
         let &(finish, key, flow) = self.turns.first()?;
         self.now = self.now.max(finish);
-        let (now, cost) = (self.now, self.flows[&flow].costs[&key]);
+        let cost = self.flows[&flow].costs[&key];
+        let waiting = siblings(flow).iter().filter(|sibling| self.flows.contains_key(sibling)).count();
+        let start = self.now + cost * waiting as u64;
         self.change(flow, |flow| {
             flow.costs.remove(&key);
-            (flow.held, flow.start) = (flow.held - cost, now);
+            (flow.held, flow.start) = (flow.held - cost, start);
         });
         Some((key, cost))
     }

@@ -2,7 +2,7 @@
 
 use veilpay_protocol::{Address, Grantor, Requested};
 
-/// Requests that are served oldest first. Within a class, flows are served equal cost.
+/// Requests that are served oldest first. Within a class, tenants are served equal cost, and so are one tenant's flows.
 ///
 /// A flow belongs to a tenant, and never to a reader, because an attacker can create any number of accounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -38,5 +38,15 @@ impl Flow {
         };
         // An old request whose grants have since been revoked has no grantor.
         Self { tenant: limbs.into_iter().max().map_or(request.reader, |(_, account)| account), kind }
+    }
+
+    /// Its tenant's other flows, with which it shares a turn.
+    pub fn siblings(self) -> [Self; 2] {
+        let kinds = match self.kind {
+            Kind::Narrow => [Kind::Wide, Kind::Public],
+            Kind::Wide => [Kind::Narrow, Kind::Public],
+            Kind::Public => [Kind::Narrow, Kind::Wide],
+        };
+        kinds.map(|kind| Self { kind, ..self })
     }
 }

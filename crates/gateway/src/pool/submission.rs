@@ -120,7 +120,7 @@ impl RequestPool {
         for Budget { queue, gas } in [&mut self.submitter.best_effort, &mut self.submitter.with_quota] {
             while batch.gas < FULL_BATCH_GAS
                 && gas.has_any(now_ms)
-                && let Some((serial, cost)) = queue.pop()
+                && let Some((serial, cost)) = queue.pop_sharing(Flow::siblings)
             {
                 gas.spend(cost + if batch.serials.is_empty() { BATCH_GAS } else { 0 });
                 let entry = self.entries.get_mut(&serial).expect("a queued entry is open");

@@ -180,10 +180,10 @@ impl RequestPool {
         let open = || links.iter().filter(|link| link.is_open);
         let following = || open().filter(|link| link.queue.total() < LEAD_LIMBS).count();
         if links[key_node].queue.is_empty() && following() >= open().count().min(self.threshold) {
-            let (serial, _) = self.backlogs[class].pop()?;
+            let (serial, _) = self.backlogs[class].pop_sharing(Flow::siblings)?;
             self.queue_for(NodeSet::all(self.key_nodes), serial);
         }
-        self.links[class][key_node].queue.pop()
+        self.links[class][key_node].queue.pop_sharing(Flow::siblings)
     }
 
     fn queue_for(&mut self, key_nodes: NodeSet, serial: Serial) {

@@ -31,10 +31,24 @@ fn a_firms_narrow_requests_alternate_with_its_wide_ones_and_each_kind_goes_oldes
     let narrow: Vec<_> = (0..50).map(|_| world.open(permanent(FIRM)).1).collect();
     world.connect(0, u64::MAX);
     world.pass(POLL_MS);
-    // A wide one costs as much as sixteen and a half narrow ones.
+    // A wide one costs as much as sixteen and a half narrow ones, and goes in the middle of them.
     let order =
-        [&narrow[..16], &wide[..1], &narrow[16..32], &wide[1..2], &narrow[32..49], &wide[2..], &narrow[49..]];
+        [&narrow[..8], &wide[..1], &narrow[8..25], &wide[1..2], &narrow[25..41], &wide[2..], &narrow[41..]];
     assert_eq!(world.asked_of(0), order.concat());
+}
+
+#[test]
+fn a_firm_gains_no_turns_by_asking_for_narrow_and_wide_values_at_once() {
+    let mut world = World::busy();
+    let wide = world.flood(40, permanent(FIRM));
+    let narrow: Vec<_> = (0..600).map(|_| world.open(permanent(FIRM)).1).collect();
+    let other = world.flood(40, permanent(OTHER_FIRM));
+    world.connect(0, 40 * 264);
+    world.pass(POLL_MS);
+    let asked = world.asked_of(0);
+    let count = |ids: &[_]| asked.iter().filter(|&id| ids.contains(id)).count();
+    let limbs = [count(&wide) * 264 + count(&narrow) * 16, count(&other) * 264];
+    assert!(limbs[0].abs_diff(limbs[1]) <= 2 * 264, "{limbs:?}");
 }
 
 #[test]

@@ -195,7 +195,7 @@ impl RequestPool {
         if self.sealing_limbs >= SEALING_LIMBS {
             return None;
         }
-        let (serial, cost) = self.to_seal.pop()?;
+        let (serial, cost) = self.to_seal.pop_sharing(Flow::siblings)?;
         self.sealing_limbs += cost;
         Some(self.entries[&serial].job(Ticket { class: self.class, serial, cost }))
     }

@@ -2,7 +2,7 @@
 
 use veilpay_keynode::Bounds;
 use veilpay_protocol::Class::{Awaited, BestEffort, Covered};
-use veilpay_protocol::Requested;
+use veilpay_protocol::{Requested, cost_of_reading};
 
 use crate::world::{FIRM, GATEWAY, World, by, grant, grantor, mark, request};
 
@@ -48,6 +48,25 @@ fn grantors_get_equal_work_however_many_and_however_wide_their_requests() {
     // A request for 32 handles costs 264 limbs, and one for a single handle 16.
     let limbs = [world.handles_sealed_for(wide) / 32 * 264, world.handles_sealed_for(FIRM) * 16];
     assert!((25_000..50_000).contains(&limbs[0]) && limbs[0].abs_diff(limbs[1]) <= 264, "{limbs:?}");
+}
+
+#[test]
+fn a_grantor_gains_no_work_by_having_narrow_wide_and_public_requests_at_once() {
+    let (mut world, greedy) = (World::slow(Bounds::default()), grantor(2, true));
+    let kinds = |id| {
+        let public = Requested { is_public: true, ..by(greedy, 10_000 + id, &[10]) };
+        [request(id, &[10]), public, by(greedy, 20_000 + id, &[10]), by(greedy, 30_000 + id, &[10; 3])]
+    };
+    world.submit_final((1..1_000).flat_map(kinds));
+    // From when the workers are full, until before the modest firm has nothing left at the key node.
+    world.run_ms(200);
+    world.log.clear();
+    world.run_ms(500);
+    let limbs = [greedy, FIRM].map(|grantor| {
+        let jobs = world.jobs().filter(|job| job.request.grantors[0] == grantor);
+        jobs.map(|job| cost_of_reading(&job.request.handles)).sum::<u64>()
+    });
+    assert!(limbs[1] > 2_000 && limbs[0].abs_diff(limbs[1]) <= 64, "{limbs:?}");
 }
 
 #[test]
