@@ -106,6 +106,26 @@ fn checks_for_strangers_bad_gateways_and_heavy_reads_delay_no_payslips_check() {
 }
 
 #[test]
+fn floods_of_light_requests_that_nothing_allows_delay_no_payslips_check() {
+    let mut world = World::new();
+    world.commit_events([grant(FIRM, &[10, 11])]);
+    world.commit_final([]);
+    world.compute([10]);
+    world.restart();
+    let want =
+        |nonce, asked: &[u64]| Want::Direct { signed: world.direct(nonce, asked, &[]).into(), block: 2 };
+    let light: Vec<_> = (0..3_000).map(|nonce| want(nonce, &[12])).collect();
+    let heavy: Vec<_> = (0..300).map(|nonce| want(nonce, &Vec::from_iter(100..132))).collect();
+    for caller in [Caller::Other, BAD_GATEWAY] {
+        world.on(caller, Awaited).flood(light.clone());
+    }
+    world.on(GATEWAY, Covered).flood(heavy);
+    let signed = world.direct(0, &[10], &[&[10, 11]]).into();
+    let id = world.on(GATEWAY, Awaited).want(Want::Direct { signed, block: 2 });
+    assert!(matches!(world.outcome_within(id, 50), Some(Ok(_))));
+}
+
+#[test]
 fn strangers_who_replay_old_requests_get_a_small_allowance_and_use_up_no_gateways() {
     let mut world = World::new();
     world.answers_per_tick = Some(100);
