@@ -91,3 +91,24 @@ async fn answers_to_the_first_alone(net: &Localnet, requests: &[SignedRequest]) 
     };
     join_all(net.network().key_nodes.iter().map(|node| answer(&node.url))).await
 }
+
+/// The kernel weighs two threads that are five steps of niceness apart as three to one, and starves neither.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn payslips_have_three_quarters_of_a_busy_key_node_and_covered_reads_keep_the_rest() {
+    let net = TestNet::start(Options::small()).await;
+    let pid = net.pid(NodeId::key(0)).unwrap();
+    let niceness_of = |name: &str| -> Vec<i32> {
+        let threads = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap();
+        let stats = threads.filter_map(|it| std::fs::read_to_string(it.ok()?.path().join("stat")).ok());
+        let niceness = |stat: String| stat.split_once(name)?.1.split_whitespace().nth(16)?.parse().ok();
+        stats.filter_map(niceness).collect()
+    };
+    eventually("each class has as many threads, and the covered ones give way", async || {
+        let own = niceness_of("(veilpay)")[0];
+        let [awaited, covered] = ["(seal-awaited)", "(seal-covered)"].map(niceness_of);
+        let all_at = |niceness: i32| vec![niceness.min(19); awaited.len().max(1)];
+        (awaited == all_at(own) && covered == all_at(own + 5)).then_some(())
+    })
+    .await;
+}
