@@ -6,7 +6,7 @@ use axum::Router;
 use serde::Deserialize;
 use tempfile::TempDir;
 use veilpay_node::{Context, identity_file, network_file};
-use veilpay_protocol::{Address, Contracts, KeyNodeInfo, Network, OperatorInfo, Platform};
+use veilpay_protocol::{Address, KeyNodeInfo, Network, OperatorInfo, Platform};
 
 const CONFIG: &str = r#"
     network = "network.toml"
@@ -24,15 +24,11 @@ impl Folder {
         let mut network = Network {
             chain_id: 1,
             ledger: "http://shared".into(),
-            deployed_at: 0,
-            registrar: None,
-            registrar_url: None,
             operator_quorum: 1,
             key_threshold: 1,
-            contracts: Contracts::default(),
             operators: vec![OperatorInfo { address: address(1), url: url() }],
             key_nodes: vec![KeyNodeInfo { address: address(2), sealing_key: Default::default(), url: url() }],
-            gateways: Vec::new(),
+            ..Network::default()
         };
         network.contracts = Platform::derive(&network, Address::ZERO).contracts;
         network_file::write(&folder.path("network.toml"), &network).unwrap();

@@ -11,7 +11,7 @@ use crate::Platform;
 /// Sets of committee members fit in one machine word.
 pub(crate) const MAX_COMMITTEE: usize = 64;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Network {
     pub chain_id: u64,

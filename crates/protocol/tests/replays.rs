@@ -14,10 +14,6 @@ fn network(chain_id: u64, deployment: u8, address: Address) -> Network {
     let contract = Address::repeat_byte(deployment);
     Network {
         chain_id,
-        ledger: String::new(),
-        deployed_at: 0,
-        registrar: None,
-        registrar_url: None,
         operator_quorum: 1,
         key_threshold: 1,
         contracts: Contracts {
@@ -28,7 +24,7 @@ fn network(chain_id: u64, deployment: u8, address: Address) -> Network {
         },
         operators: vec![OperatorInfo { address, url: String::new() }],
         key_nodes: vec![KeyNodeInfo { address, sealing_key: WORD, url: String::new() }],
-        gateways: Vec::new(),
+        ..Network::default()
     }
 }
 

@@ -122,16 +122,10 @@ pub fn block(number: u64, logs: Vec<Log>) -> Record {
 pub fn network() -> Network {
     Network {
         chain_id: 9,
-        ledger: String::new(),
-        deployed_at: 0,
-        registrar: None,
-        registrar_url: None,
         operator_quorum: 3,
         key_threshold: 3,
         contracts: Contracts { checkpoints: CHECKPOINTS, decryption: DECRYPTION, ..Contracts::default() },
-        operators: Vec::new(),
-        key_nodes: Vec::new(),
-        gateways: Vec::new(),
+        ..Network::default()
     }
 }
 

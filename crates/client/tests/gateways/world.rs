@@ -20,7 +20,7 @@ use veilpay_protocol::gateway::{
     AnswerGroup, DECRYPT_PATH, DecryptCall, DecryptUpdate, Problem, ProblemKind, SealedShares, Stage,
 };
 use veilpay_protocol::wire::Answer;
-use veilpay_protocol::{Contracts, GatewayInfo, Handle, Identity, KeyNodeInfo, Network, Platform};
+use veilpay_protocol::{GatewayInfo, Handle, Identity, KeyNodeInfo, Network, Platform};
 
 pub const VALUE: u64 = 123_456;
 
@@ -66,16 +66,9 @@ impl World {
         };
         let mut network = Network {
             chain_id: 1,
-            ledger: String::new(),
-            deployed_at: 0,
-            registrar: None,
-            registrar_url: None,
-            operator_quorum: 0,
             key_threshold: 9,
-            contracts: Contracts::default(),
-            operators: Vec::new(),
             key_nodes: key_nodes.iter().map(info).collect(),
-            gateways: Vec::new(),
+            ..Network::default()
         };
         network.contracts = Platform::derive(&network, Address::ZERO).contracts;
         let context = InputContext { chain_id: 1, executor: [0; 20], app: [0; 20], sender: [0; 20] };

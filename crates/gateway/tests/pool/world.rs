@@ -10,8 +10,8 @@ use veilpay_protocol::gateway::{DecryptCall, Problem, ProblemKind, Stage};
 use veilpay_protocol::stream::{MAX_MESSAGE_BYTES, Refused, Shares, Want};
 use veilpay_protocol::wire::{self, Answer};
 use veilpay_protocol::{
-    Block, BlockId, ChainUpdate, Class, Contracts, Event, GatewayInfo, Grantor, Handle, Identity,
-    KeyNodeInfo, Network, PermanentGrant, Program, Request, RequestId, Requested, Signature, SignedRequest,
+    Block, BlockId, ChainUpdate, Class, Event, GatewayInfo, Grantor, Handle, Identity, KeyNodeInfo, Network,
+    PermanentGrant, Program, Request, RequestId, Requested, Signature, SignedRequest,
 };
 
 pub const FIRM: Grantor = Grantor { account: Address::repeat_byte(1), has_quota: true };
@@ -89,16 +89,10 @@ impl World {
         let key_node = KeyNodeInfo { address: Address::ZERO, sealing_key: B256::ZERO, url: String::new() };
         let network = Network {
             chain_id: 1,
-            ledger: String::new(),
-            deployed_at: 0,
-            registrar: None,
-            registrar_url: None,
-            operator_quorum: 0,
             key_threshold: 9,
-            contracts: Contracts::default(),
-            operators: Vec::new(),
             key_nodes: vec![key_node; 13],
             gateways: vec![GatewayInfo { address: Address::ZERO, url: String::new() }; 3],
+            ..Network::default()
         };
         let (screenings, batches, held, heard) = Default::default();
         let pool = RequestPool::new(&network, settings);

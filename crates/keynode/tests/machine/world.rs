@@ -9,8 +9,8 @@ use veilpay_cipher::{Ciphertext, SealingKey};
 use veilpay_keynode::{Action, Bounds, Caller, Evidence, Job, KeyNode, Sealer, WantChecker};
 use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{
-    Address, B256, Block, ChainUpdate, Class, Contracts, Event, Grantor, Handle, Identity, KeyNodeInfo,
-    Network, OperatorInfo, PerClass, PermanentGrant, Program, Request, Requested, Signature, SignedRequest,
+    Address, B256, Block, ChainUpdate, Class, Event, Grantor, Handle, Identity, KeyNodeInfo, Network,
+    OperatorInfo, PerClass, PermanentGrant, Program, Request, Requested, Signature, SignedRequest,
 };
 
 use crate::committee::Committee;
@@ -105,16 +105,11 @@ fn network() -> Network {
         |i| KeyNodeInfo { address: identity(i).address(), sealing_key: B256::ZERO, url: String::new() };
     Network {
         chain_id: 1,
-        ledger: String::new(),
-        deployed_at: 0,
-        registrar: None,
-        registrar_url: None,
         operator_quorum: 14,
         key_threshold: 9,
-        contracts: Contracts::default(),
         operators: (0..20).map(operator).collect(),
         key_nodes: (20..33).map(key_node).collect(),
-        gateways: Vec::new(),
+        ..Network::default()
     }
 }
 

@@ -10,19 +10,12 @@ use crate::rig::Rig;
 fn subscribed(class: Class) -> (Subscriptions, [SubscriptionId; 13]) {
     let network = Network {
         chain_id: 1,
-        ledger: String::new(),
-        deployed_at: 0,
-        registrar: None,
-        registrar_url: None,
-        operator_quorum: 0,
         key_threshold: 9,
-        contracts: Default::default(),
-        operators: Vec::new(),
         key_nodes: vec![
             KeyNodeInfo { address: Address::ZERO, sealing_key: B256::ZERO, url: String::new() };
             13
         ],
-        gateways: Vec::new(),
+        ..Network::default()
     };
     let mut subscriptions = Subscriptions::new(&network, class);
     let streams = std::array::from_fn(|index| subscriptions.open(Some(index)).unwrap());
