@@ -25,6 +25,7 @@ interface IExecutor {
     function neg(bytes32 a) external returns (bytes32);
     function mul(bytes32 a, uint16 k) external returns (bytes32);
     function fold(bytes32 a) external returns (bytes32);
+    function markAwaited(bytes32 a) external;
     function allow(bytes32 handle, address account) external;
     function allowRead(bytes32 handle, address account) external;
     function allowReadForever(bytes32[] calldata handles, address reader) external;
@@ -67,6 +68,7 @@ contract Probe {
     mapping(uint256 bank => bytes32[8]) private _banks;
 
     event Made(bytes32 handle);
+    event Mark(bytes32 handle);
     event Grant(bytes32 handle, address account, address grantor);
     event GrantForever(bytes32 handle, address account);
     event Revoke(bytes32 handle, address account, address grantor);
@@ -92,6 +94,15 @@ contract Probe {
         bytes32 result = _mix(bank, seed, count);
         _grantForever(result, reader);
         emit Made(result);
+    }
+
+    /// @notice The same, with a result that is new if `salt` is, and marked as awaited.
+    function payslip(uint256 bank, uint256 seed, uint64 salt, address reader, bool isPermanent) external {
+        bytes32 net = _executor.add(_mix(bank, seed, 3), _executor.constantOf(salt));
+        _executor.markAwaited(net);
+        emit Mark(net);
+        if (isPermanent) _grantForever(net, reader);
+        _show(net, isPermanent ? address(0) : reader);
     }
 
     function _mix(uint256 bank, uint256 seed, uint256 count) private returns (bytes32 result) {

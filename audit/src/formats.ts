@@ -31,14 +31,20 @@ export const networkAbi = parseAbi([
   'function publicKeys() view returns (bytes)',
 ])
 
+export const quotasAbi = parseAbi([
+  'function setQuota(address sponsor, uint64 capacityMs, uint64 refillMsPerSecond)',
+])
+
 export const probeAbi = parseAbi([
   signedRequest,
   'function put(uint256 bank, uint256 slot, bytes input, uint8 limbs, address reader)',
   'function mix(uint256 bank, uint256 seed, uint256 count, address reader)',
   'function pay(uint256 bank, uint256 seed, uint256 count, address reader)',
+  'function payslip(uint256 bank, uint256 seed, uint64 salt, address reader, bool isPermanent)',
   'function chain(uint256 bank, uint256 seed, uint256 length, address reader)',
   'function script(bytes32 base, uint64 salt, uint8[] steps, SignedRequest[] request)',
   'event Made(bytes32 handle)',
+  'event Mark(bytes32 handle)',
   'event Grant(bytes32 handle, address account, address grantor)',
   'event GrantForever(bytes32 handle, address account)',
   'event Revoke(bytes32 handle, address account, address grantor)',
@@ -118,14 +124,15 @@ export function* operationsOf({ code, operands, inputs, results }: Program) {
 
 const preimage = parseAbiParameters('uint256, address, address, uint8, bytes32, bytes32')
 
-/** The handle of an operation that the probe contract makes. */
+/** The handle of an operation that a probe contract makes. */
 export function handleOf(
   { chainId, contracts }: Network,
   op: number,
   lhs: Hex,
   rhs = word(0n),
+  app = contracts.probe,
 ): Hex {
-  const fields = [BigInt(chainId), contracts.executor, contracts.probe, op, lhs, rhs] as const
+  const fields = [BigInt(chainId), contracts.executor, app, op, lhs, rhs] as const
   const hash = BigInt(keccak256(encodeAbiParameters(preimage, fields)))
   const [limbs, bound] = shapeAfter(op, lhs, rhs)
   return word(((hash >> 56n) << 56n) | (BigInt(limbs) << 48n) | bound)

@@ -5,6 +5,7 @@ import { mkdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs'
 import { join, relative } from 'node:path'
 import { decodeFunctionResult, encodeFunctionData, type Hex } from 'viem'
 import { ACTS } from './acts.ts'
+import { BROKEN_STREAMS } from './broken-streams.ts'
 import { Intruder } from './clients/intruder.ts'
 import { rpc, Sender, watchFinality } from './clients/ledger.ts'
 import { Load } from './clients/load.ts'
@@ -75,14 +76,22 @@ async function play(record: RunRecord, root: string) {
     ...range(3).map((i) => dice.fork(`bait/${i}`).bytes()),
   ]
   const users = keys.map((key) => new Sender(record, hex(key), ledger))
+  const registrar = new Sender(record, hex(dice.fork('registrar').bytes()), ledger)
   say(
     `Seed ${record.seed}: setting up 20 operators, 13 key nodes, 3 gateways and ${ledgerNodes} ledger nodes`,
   )
   const addresses = users.map(({ account }) => account.address)
-  const network = await deploy(cluster, record, root, ledgerNodes, addresses)
+  const network = await deploy(
+    cluster,
+    record,
+    root,
+    ledgerNodes,
+    addresses,
+    registrar.account.address,
+  )
   ledger.url = network.ledger
   for (const member of cluster.all('ledger', 'replica')) watchFinality(record, member)
-  for (const user of users) user.keepResending()
+  for (const user of [...users, registrar]) user.keepResending()
   cluster.restore()
 
   const readers = new Readers(record, network)
@@ -98,7 +107,7 @@ async function play(record: RunRecord, root: string) {
     readers,
     intruder,
   )
-  await load.deploy()
+  await load.deploy(registrar)
   await cluster.ready()
   const publicKeys = { abi: networkAbi, functionName: 'publicKeys' } as const
   const call = { to: network.contracts.keyGeneration, data: encodeFunctionData(publicKeys) }
@@ -114,7 +123,7 @@ async function play(record: RunRecord, root: string) {
     work.catch((error) => record.mishaps.push(`${what}: ${error}`))
   for (const [name, act] of dice
     .sample(Object.entries(ACTS))
-    .concat(dice.sample(Object.entries(ENCORES)))) {
+    .concat(dice.sample(Object.entries(ENCORES)), Object.entries(BROKEN_STREAMS))) {
     say(name)
     cluster.note(name)
     await attempt(name, act({ record, cluster, load, readers }, dice.fork(name)))

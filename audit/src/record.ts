@@ -77,6 +77,8 @@ export function emptyRecord(seed: number, commit: string) {
 
     faults: [] as { ms: number; what: string; nodes: string[] }[],
     outages: [] as Outage[],
+    /** The moments at which the gateways' streams were cut, or one of their ends was killed. */
+    breaks: [] as { what: string; ms: number }[],
     returns: [] as { node: string; finalizedAtStart: number; headWhenReady: number }[],
     /** How much of the settled past a returning node did not know when it first answered. */
     firstReplies: [] as { node: string; unknown: number }[],

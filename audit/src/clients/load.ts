@@ -9,6 +9,7 @@ import {
   type Address,
   concat,
   encodeFunctionData,
+  getContractAddress,
   type Hex,
   hashTypedData,
   pad,
@@ -16,12 +17,12 @@ import {
   zeroAddress,
 } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
-import { handleOf, networkAbi, Op, probeAbi, typed, word } from '../formats.ts'
+import { handleOf, networkAbi, Op, probeAbi, quotasAbi, typed, word } from '../formats.ts'
 import { now, type RunRecord } from '../record.ts'
 import { CHECKOUT } from '../rig/deploy.ts'
 import { type Dice, hex, lower, must, range, sleep, unhex } from '../util.ts'
 import type { Intruder } from './intruder.ts'
-import type { Receipt, Sender } from './ledger.ts'
+import type { Receipt, Sender, Sent } from './ledger.ts'
 import type { Readers } from './readers.ts'
 
 const Step = {
@@ -38,6 +39,9 @@ const Step = {
 const EVERYBODY: Address = pad('0x01', { size: 20 })
 const SHARED_BANKS = 4
 const BASE_BANK = 99
+const PAYSLIP_BANK = 200
+/** More than a run can spend. */
+const QUOTA_MS = 10n ** 12n
 /** An amount that is easy to search for in the nodes' files. */
 export const CANARY = 7_391_846_205_517_382_649n
 
@@ -64,7 +68,11 @@ export class Load {
   readonly #readers: Account[]
   readonly #tasks = new Set<Promise<unknown>>()
   #base: Hex = '0x'
+  /** A second probe, which has no quota. All its work is best effort, and so is each read of it. */
+  #unsponsored: Address = '0x'
+  readonly #oldPayslips: Load['settled'] = []
   #salt = 0n
+  #payslipSalt = 0n
   #isOn = true
 
   constructor(
@@ -79,10 +87,23 @@ export class Load {
     this.#readers = range(24).map(() => privateKeyToAccount(hex(dice.bytes())))
   }
 
-  async deploy() {
-    const code = concat([compileProbe(), pad(this.record.network.contracts.decryption)])
-    const { contract } = await (await must(this.senders[0]).send(undefined, code, 20e6)).final()
-    this.record.network.contracts.probe = lower(must(contract))
+  async deploy(registrar: Sender) {
+    const { contracts } = this.record.network
+    const code = concat([compileProbe(), pad(contracts.decryption)])
+    const create = async (sender: Sender) =>
+      lower(must((await (await sender.send(undefined, code, 20e6)).final()).contract))
+    const [probe, unsponsored] = await Promise.all([
+      create(must(this.senders[0])),
+      create(registrar),
+    ])
+    contracts.probe = probe
+    this.#unsponsored = unsponsored
+    // The deputy grants too, and a read is covered only if all its grantors have a quota.
+    for (const sponsor of [probe, getContractAddress({ from: probe, nonce: 1n })]) {
+      const args = [sponsor, QUOTA_MS, 0n] as const
+      const data = encodeFunctionData({ abi: quotasAbi, functionName: 'setQuota', args })
+      await (await registrar.send(contracts.executor, data, 1e6)).final()
+    }
   }
 
   async start() {
@@ -102,6 +123,9 @@ export class Load {
     this.#every(700, 'payments', (dice) => this.#payment(dice))
     this.#every(1500, 'permanent scripts', (dice) => this.#script(dice, true))
     this.#every(1000, 'old', (dice) => this.#readOld(dice))
+    this.#every(700, 'payslips', (dice) => this.#payslip(dice, this.record.network.contracts.probe))
+    this.#every(1000, 'best effort', (dice) => this.#payslip(dice, this.#unsponsored))
+    this.#every(2000, 'old payslips', (dice) => this.#readOld(dice, this.#oldPayslips))
     this.#every(1500, 'strangers', (dice) =>
       this.readers.read(privateKeyToAccount(hex(dice.bytes())), [this.#base], 'denial'),
     )
@@ -117,9 +141,9 @@ export class Load {
     this.#spawn(this.#chain(dice, SHARED_BANKS + dice.below(8), 5000))
   }
 
-  async #readOld(dice: Dice) {
-    if (this.settled.length === 0) return
-    const { handle, reader } = dice.pick(this.settled)
+  async #readOld(dice: Dice, settled = this.settled) {
+    if (settled.length === 0) return
+    const { handle, reader } = dice.pick(settled)
     await this.readers.read(reader, [handle], 'values')
   }
 
@@ -165,7 +189,6 @@ export class Load {
     return sender.send(this.record.network.contracts.probe, data, gas, resent)
   }
 
-  /** Reads the results as soon as they are in a block, and again if finality brings other ones. */
   async #work(
     sender: Sender,
     name: string,
@@ -173,13 +196,17 @@ export class Load {
     gas: number,
     reader: Account | 'anyone',
   ) {
-    const sent = await this.#call(sender, name, args, gas)
+    await this.#readResults(await this.#call(sender, name, args, gas), reader, this.settled)
+  }
+
+  /** Reads the results as soon as they are in a block, and again if finality brings other ones. */
+  async #readResults(sent: Sent, reader: Account | 'anyone', settled: Load['settled']) {
     const early = madeIn(await sent.included())
     const reading = this.readers.read(reader, early, 'either')
     const receipt = await sent.final()
     const handles = madeIn(receipt)
     if (reader !== 'anyone')
-      this.settled.push(...handles.map((handle) => ({ handle, block: receipt.block, reader })))
+      settled.push(...handles.map((handle) => ({ handle, block: receipt.block, reader })))
     if ((await reading).error === 'denied' || `${early}` !== `${handles}`)
       await this.readers.read(reader, handles, 'values')
   }
@@ -220,6 +247,19 @@ export class Load {
     const reader = dice.pick(this.#readers)
     const args = [dice.below(SHARED_BANKS), dice.below(2 ** 40), 2 + dice.below(6), reader.address]
     return this.#work(dice.pick(this.senders), 'pay', args, 10e6, reader)
+  }
+
+  /** A marked value. One in four has a revocable grant, so its request goes on the ledger. */
+  async #payslip(dice: Dice, app: Address) {
+    const [reader, sentMs] = [dice.pick(this.#readers), now()]
+    const bank = BigInt(PAYSLIP_BANK + dice.below(SHARED_BANKS))
+    const salt = 2n ** 24n + ++this.#payslipSalt
+    const args = [bank, BigInt(dice.below(2 ** 40)), salt, reader.address, dice.chance(75)] as const
+    const data = encodeFunctionData({ abi: probeAbi, functionName: 'payslip', args })
+    const sent = await dice.pick(this.senders).send(app, data, 10e6)
+    for (const handle of madeIn(await sent.included()))
+      this.record.fresh.push({ handle, ms: sentMs })
+    await this.#readResults(sent, reader, this.#oldPayslips)
   }
 
   #chain(dice: Dice, bank: number, length: number) {

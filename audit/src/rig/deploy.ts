@@ -35,6 +35,7 @@ export async function deploy(
   root: string,
   ledgerNodes: number,
   users: Address[],
+  registrar: Address,
 ) {
   // An address of its own keeps ports free while their nodes are down.
   const host = `127.${randomInt(1, 255)}.${randomInt(1, 255)}.${randomInt(1, 255)}`
@@ -58,7 +59,7 @@ export async function deploy(
     JSON.parse(await run('keygen', join(dir, 'identity.key'), '--json'))
 
   const firstSeat = must(ledgers[0])
-  const funded = [(await keygen(root)).address, ...users].join()
+  const funded = [(await keygen(root)).address, registrar, ...users].join()
   writeFileSync(join(root, 'ledger-secret'), randomUUID())
   for (const [seat, ledger] of ledgers.entries()) {
     const control = `${host}:${CONTROL_PORT - seat}`
@@ -83,7 +84,7 @@ export async function deploy(
   await cluster.ready(ledgers)
 
   const sealingKeys = new Map<string, string>()
-  let committee = table({ operator_quorum: QUORUM, key_threshold: THRESHOLD })
+  let committee = table({ operator_quorum: QUORUM, key_threshold: THRESHOLD, registrar })
   for (const [name, members] of Object.entries(committees))
     for (const { dir, url, role } of members) {
       const { address, sealing_key } = await keygen(dir)
@@ -142,6 +143,7 @@ export async function deploy(
     deployed_at: 0,
     operator_quorum: QUORUM,
     key_threshold: THRESHOLD,
+    registrar,
     contracts: JSON.parse(deployed).contracts,
     ...Object.fromEntries(
       Object.entries(committees).map(([name, members]) => [name, entries(members)]),

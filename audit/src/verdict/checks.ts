@@ -4,6 +4,7 @@ import { ristretto255 } from '@noble/curves/ed25519.js'
 import { decodeFunctionData, type Hex, hashTypedData, recoverAddress } from 'viem'
 import { KEY_NODES, networkAbi, QUORUM, rootOf, THRESHOLD, typed } from '../formats.ts'
 import type { RunRecord } from '../record.ts'
+import { CLASSES } from '../stream.ts'
 import { hex, lower, must, range, unhex } from '../util.ts'
 import type { Reference } from './reference.ts'
 
@@ -183,6 +184,19 @@ export const CHECKS = {
     }
     for (const request of requests.keys())
       if (!opened.has(request)) yield `${request} is final, and was never opened`
+  },
+
+  /** `answered` and `right` judge each of these reads. This sees that there were some to judge. */
+  *everyClass({ breaks, reads }, { classOf }) {
+    if (breaks.length === 0) yield 'no stream was broken'
+    for (const { what, ms } of breaks) {
+      const outlived = reads.filter(
+        ({ values, startMs, endMs = 0 }) => values && startMs < ms && ms < endMs,
+      )
+      for (const name of CLASSES)
+        if (!outlived.some(({ handles }) => handles.every((handle) => classOf(handle) === name)))
+          yield `no ${name} read outlived this, at ${ms} ms: ${what}`
+    }
   },
 
   *accepting({ outages, transactions }) {

@@ -3,6 +3,7 @@
 import { type Hex, toEventSelector } from 'viem'
 import { word } from '../formats.ts'
 import type { RunRecord } from '../record.ts'
+import type { Class } from '../stream.ts'
 import { must } from '../util.ts'
 import type { CheckName } from './checks.ts'
 import type { Reference } from './reference.ts'
@@ -57,7 +58,40 @@ export const LEDGER_FORGERIES: Forgery[] = [
   ],
 ]
 
+/** What must be caught for a payslip and for a best-effort value, as for any other. */
+const forgeriesOf = (name: Class): Forgery[] => {
+  const readsOf = ({ reads }: RunRecord, { classOf }: Reference) =>
+    reads.filter(({ values, handles }) => values && classOf(must(handles[0])) === name)
+  return [
+    [
+      'right',
+      `a value is wrong: ${name}`,
+      (r, ref) => edit(readsOf(r, ref)[0], { values: [`${2n ** 99n}`] }),
+    ],
+    [
+      'answered',
+      `a read times out: ${name}`,
+      (r, ref) => edit(readsOf(r, ref)[0], { values: undefined, error: 'WaitTimeoutError' }),
+    ],
+    [
+      'final',
+      `shares come a block early: ${name}`,
+      (r, ref) => {
+        const requests = new Set(readsOf(r, ref).map(({ request }) => request))
+        for (const release of r.releases) if (requests.has(release.request)) release.ms -= 500
+      },
+    ],
+    [
+      'everyClass',
+      `no read outlives its stream: ${name}`,
+      (r, ref) => readsOf(r, ref).map((read) => edit(read, { endMs: read.startMs })),
+    ],
+  ]
+}
+
 export const FORGERIES: Forgery[] = [
+  ...forgeriesOf('awaited'),
+  ...forgeriesOf('best_effort'),
   [
     'saved',
     'a final block is replaced',

@@ -3,6 +3,7 @@
 import { decodeEventLog, type Hex, toEventSelector } from 'viem'
 import { handleOf, networkAbi, Op, operationsOf, probeAbi } from '../formats.ts'
 import type { RunRecord } from '../record.ts'
+import type { Class } from '../stream.ts'
 import { lower } from '../util.ts'
 
 const abi = [...networkAbi, ...probeAbi] as const
@@ -20,6 +21,11 @@ export function replay({ network, logs, inputs, requests: sent }: RunRecord) {
   const roots = new Map<number, { root: Hex; block: number; tx: Hex }>()
   const errors = { handles: [] as string[], access: [] as string[], twice: [] as string[] }
   const counts = { operations: 0, rejectedInputs: 0, denials: 0, trespasses: 0 }
+
+  const [marked, unsponsored] = [new Set<Hex>(), new Set<Hex>()]
+  /** The class of a value's first reads. */
+  const classOf = (handle: Hex): Class =>
+    unsponsored.has(handle) ? 'best_effort' : marked.has(handle) ? 'awaited' : 'covered'
 
   const grantors = new Map<string, Set<string>>()
   const published = new Set<Hex>()
@@ -77,8 +83,14 @@ export function replay({ network, logs, inputs, requests: sent }: RunRecord) {
     })
     if (eventName === 'ProgramRan') {
       const batch = 2 * block + (args.id === 0n ? 0 : 1)
-      for (const { op, lhs, rhs, result } of operationsOf(args))
-        define(batch, result, handleOf(network, op, lhs, rhs), evaluate(op, lhs, rhs))
+      for (const { op, lhs, rhs, result } of operationsOf(args)) {
+        define(batch, result, handleOf(network, op, lhs, rhs, args.app), evaluate(op, lhs, rhs))
+        if (args.id !== 0n) unsponsored.add(result)
+      }
+      if ((args.id === 0n) !== (lower(args.app) === network.contracts.probe))
+        errors.handles.push(`a program of ${args.app} in block ${block} has the wrong tier`)
+    } else if (eventName === 'Mark') {
+      marked.add(args.handle)
     } else if (eventName === 'Grant') {
       grantorsOf(args.handle, args.account).add(args.grantor)
     } else if (eventName === 'GrantForever') {
@@ -111,5 +123,5 @@ export function replay({ network, logs, inputs, requests: sent }: RunRecord) {
       roots.set(of, { root: args.root, block, tx })
     }
   }
-  return { values, emitted, requests, grantedAt, roots, errors, counts }
+  return { values, emitted, requests, grantedAt, classOf, roots, errors, counts }
 }

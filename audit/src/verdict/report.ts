@@ -1,19 +1,23 @@
 /** Prints how much a record covers, its violations, and whether doctored copies of it are caught. */
 
 import type { RunRecord } from '../record.ts'
+import type { Class } from '../stream.ts'
 import { CHECKS, type CheckName, violations } from './checks.ts'
 import { FORGERIES, LEDGER_FORGERIES } from './forgeries.ts'
 import { type Reference, replay } from './reference.ts'
 
 const SHOWN = 4
 
-function coverage(record: RunRecord, { counts, requests, roots }: Reference) {
+function coverage(record: RunRecord, { counts, requests, roots, classOf }: Reference) {
   const { reads, faults, inclusions, releases } = record
   const waitsMs = reads.flatMap(({ values, startMs, endMs = 0 }) =>
     values ? [endMs - startMs] : [],
   )
   const refused = inclusions.filter(({ request }) => !requests.has(request))
   const distinct = (seen: typeof inclusions) => new Set(seen.map(({ request }) => request)).size
+  const opened = (name: Class) =>
+    reads.filter(({ values, handles }) => values && handles.every((it) => classOf(it) === name))
+      .length
   return {
     ...counts,
     blocks: record.blocks.length,
@@ -23,6 +27,8 @@ function coverage(record: RunRecord, { counts, requests, roots }: Reference) {
     refusedRequestsPursued: distinct(refused),
     ofThoseAllowedOnAFork: distinct(refused.filter(({ allowed }) => allowed)),
     readsOpened: waitsMs.length,
+    ofThosePayslips: opened('awaited'),
+    ofThoseBestEffort: opened('best_effort'),
     publicValues: reads.filter(({ signatures }) => signatures).length,
     longestWaitS: Math.round(Math.max(...waitsMs) / 1000),
     sharesSeen: releases.length,
@@ -31,6 +37,7 @@ function coverage(record: RunRecord, { counts, requests, roots }: Reference) {
     badClaims: record.badClaims.length,
     nodeFaults: faults.reduce((count, { nodes }) => count + nodes.length, 0),
     reorganizations: faults.filter(({ what }) => what.startsWith('reorganization')).length,
+    brokenStreams: record.breaks.length,
     returnsChecked: record.returns.length,
     firstReplies: record.firstReplies.length,
     tamperedReplies: record.tamperedReplies,
