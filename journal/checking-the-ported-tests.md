@@ -27,22 +27,34 @@ The work was done by reading. No network was started, and the planted bugs were 
 
 The reviewer made both repairs, so somebody else must check them.
 
+## Restored
+
+The review listed twelve groups as weaker. An independent test engineer then went through them, and restored these. Each test of a changed behaviour was seen to fail first.
+
+| Test | What was lost | What holds now |
+|---|---|---|
+| `a_caller_hears_of_each_stage…`, and the two tests in which five key nodes deny a request | These took effect at the next review, which one key node could put 16 s away by refusing. | **The gateway was fixed** (`c7567b0`). They take at most 250 ms, however often up to four key nodes have refused. Only a repeated denial by five waits longer. |
+| `grantors_get_equal_work…` | A tenant had three flows, and so three turns: 6,864 limbs against another's 2,288. | **The fair queue was fixed** (`1dc8adf`). A flow pays for its item once more for each of its tenant's flows that waits. A new test each holds the gateway and the key node to equal work. |
+| `each_class_keeps_its_own_workers_busy…` | No test held the ratio of payslips to covered reads. | A test reads the priorities of a real key node's threads, from which the kernel makes three to one. It does not measure the shares, which would depend on the machine. |
+| `checks_for_strangers_bad_gateways_and_heavy_reads…` | Its two floods of 3,000 light requests. | They are back, in a test of their own with the same 50 ms. The system had not got worse. |
+
+Acting on five denials at once was considered. But key nodes also deny what a reorganization has reverted, often before the gateway hears of it, so every request in those blocks would be sent once more for nothing.
+A queue of tenants, each with a queue of flows, was considered too. It would be exact, but is a second mechanism. The price of the simple rule is that a flow which empties is forgotten with its debt,
+and that shedding still compares flows, so a tenant can hold three shares of memory.
+
 ## Still weaker
 
-| Test | What it no longer holds |
-|---|---|
-| `gateways_that_stand_by_do_not_submit…` | It allowed no duplicate in any try. Now it judges only a try during which no block was made. It still fails if a hedged gateway submits at once. |
-| `it_submits_after_one_block…` | It was within the same block. The design gives up that block. |
-| `each_class_keeps_its_own_workers_busy…` | Covered reads got a sixteenth beside payslips. The kernel now decides, and **no test holds the ratio.** |
-| `grantors_get_equal_work…` | A tenant can have three flows, and so three turns. |
-| `checks_for_strangers_bad_gateways_and_heavy_reads…` | A gateway's heavy checks have a looser bound. Its two floods of 3,000 light requests are gone too. |
-| `grantors_without_a_quota_share…`, `a_reader_whose_requests_without_a_quota…` | 434 wide requests are held where under 150 were, and up to 500 are screened where 200 were. |
-| `it_fetches_an_old_value_at_once…` | A hedge is not held back when key nodes are slow. |
-| `a_caller_hears_of_each_stage`, and the two tests in which five key nodes deny a request | These take effect at the next review, up to 16 s later, and not at once. |
-| `a_rate_limit_is_told_apart_and_cannot_put_us_to_sleep`, and its twin in TypeScript | Their successors let one gateway put off its own next call by 30 s, where it was 2. The other gateways are called at once. |
-| The SDK's `one that hangs…` | A silent gateway is passed over, but no longer named. |
-| The prowler | It repeats 16 of its targets in a round with a false block, where it repeated all. Each target's first want stays open, so an early answer is still seen. |
-| The audit | It has the two spots that [its page](../docs/audit.md#changes-to-tests) describes. |
+| Test | What it no longer holds | Why it is left |
+|---|---|---|
+| `gateways_that_stand_by_do_not_submit…` | It allowed no duplicate in any try. Now it judges only a try during which no block was made. It still fails if a hedged gateway submits at once. | Gateways no longer watch the ledger's pool, so a block that just misses a request makes a duplicate by design. |
+| `it_submits_after_one_block…` | It was within the same block. | The design gives up that block. |
+| `checks_for_strangers_bad_gateways_and_heavy_reads…` | A gateway's heavy checks have a looser bound. | Credit is now the only bound on a caller, and a gateway has much. |
+| `grantors_without_a_quota_share…`, `a_reader_whose_requests_without_a_quota…` | 434 wide requests are held where under 150 were, and up to 500 are screened where 200 were. | Best effort has a 64th of the memory in place of a rate, and its readers the same allowance as others. Those numbers follow from the settings. |
+| `it_fetches_an_old_value_at_once…` | A hedge is not held back when key nodes are slow. | By design a long wait ends with all three gateways asked. |
+| `a_rate_limit_is_told_apart_and_cannot_put_us_to_sleep`, and its twin in TypeScript | Their successors let one gateway put off its own next call by 30 s, where it was 2. The other gateways are called at once. | Readers that came back within 2 s, whatever they were told, caused a collapse. |
+| The SDK's `one that hangs…` | A silent gateway is passed over, but no longer named. | A call has no time-out. An honest gateway's first line takes 250 ms and the hedge 300, so naming the one that was overtaken would blame honest ones. The old tests had to ignore such blame. |
+| The prowler | It repeats 16 of its targets in a round with a false block, where it repeated all. Each target's first want stays open, so an early answer is still seen. | All strangers together get credit for 94 wants a second in a class. More repeats would take it from the probe of direct reads, and weaken that. |
+| The audit | It has the two spots that [its page](../docs/audit.md#changes-to-tests) describes. | The protocol no longer shows either. |
 
 The tests of reports, of shedding by id and of watching the ledger's pool went with those mechanisms.
 
