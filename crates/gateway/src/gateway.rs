@@ -8,22 +8,27 @@ use std::time::Duration;
 use foldhash::HashMap;
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
+use tokio::runtime;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use veilpay_chain::Rpc;
 use veilpay_node::{Context, Outbox, Peer, StreamEvent};
-use veilpay_protocol::gateway::{DecryptUpdate, Problem, ProblemKind};
+use veilpay_protocol::gateway::{DecryptCall, DecryptUpdate, Problem, ProblemKind};
 use veilpay_protocol::stream::WantShares;
 use veilpay_protocol::{Class, RequestId};
+use veilpay_reads::Marks;
 
+use crate::gate::{Full, Gate, Turn};
 use crate::ledger::LedgerAction;
-use crate::pool::{Action, Call, Cursor, POLL_MS, Signature, Status};
+use crate::pool::{Action, Call, Cursor, POLL_MS, Signature, Status, queued_ms, too_many};
 use crate::{RequestPool, Settings};
 
 const METRICS_INTERVAL: Duration = Duration::from_secs(1);
 /// The part of a core that one key node's stream may take. An honest one needs a third of it at its peak.
 const KEY_NODE_PERCENT: u32 = 15;
+/// With more turns at once, callers would keep the key nodes' answers from the pool's lock.
+const THREADS_PER_TURN: usize = 2;
 
 pub struct Gateway {
     pub ctx: Context,
@@ -31,6 +36,10 @@ pub struct Gateway {
     pub operators: Vec<Peer>,
     pub key_nodes: Vec<Peer>,
     state: Mutex<State>,
+    gate: Gate,
+    marks: Marks,
+    /// Requests that have lost a caller since the last poll.
+    hung_up: Mutex<Vec<RequestId>>,
     /// The pool bounds how many of these are under way.
     for_ledger: mpsc::UnboundedSender<LedgerAction>,
     started: Instant,
@@ -38,25 +47,32 @@ pub struct Gateway {
 
 struct State {
     pool: RequestPool,
-    /// Wakes the callers of each open request, and at last tells them why it was refused.
-    callers: HashMap<RequestId, watch::Sender<Option<Problem>>>,
+    callers: HashMap<RequestId, watch::Sender<News>>,
     key_nodes: BTreeMap<(Class, usize), Outbox<WantShares>>,
 }
+
+/// What wakes the callers of an open request: its class, once it has one, or at last why it was refused.
+type News = Result<Option<Class>, Problem>;
 
 /// One caller's hold on a request. Dropping the last closes the request.
 pub struct Subscription {
     gateway: Arc<Gateway>,
     id: RequestId,
     cursor: Cursor,
-    /// It is only ever taken to be dropped under the gateway's lock.
-    news: Option<watch::Receiver<Option<Problem>>>,
+    /// It is only ever taken to be dropped.
+    news: Option<watch::Receiver<News>>,
 }
 
 impl Gateway {
     pub fn new(ctx: Context, rpc: Rpc, settings: Settings) -> (Self, mpsc::UnboundedReceiver<LedgerAction>) {
         let (for_ledger, actions) = mpsc::unbounded_channel();
         let pool = RequestPool::new(&ctx.network, settings);
+        let turns = runtime::Handle::current().metrics().num_workers().div_ceil(THREADS_PER_TURN);
         let gateway = Self {
+            // With the pool's own bounds, this leaves the server room for payslips.
+            gate: Gate::new(turns, ctx.config().limits.requests / 4),
+            marks: pool.marks(),
+            hung_up: Mutex::default(),
             operators: ctx.operators(),
             key_nodes: ctx.key_nodes(),
             state: Mutex::new(State { pool, callers: HashMap::default(), key_nodes: BTreeMap::new() }),
@@ -90,17 +106,19 @@ impl Gateway {
         self.with_state(|state, now_ms| act(&mut state.pool, now_ms))
     }
 
-    pub fn subscribe(self: &Arc<Self>, call: Call) -> Result<Subscription, Problem> {
+    pub async fn subscribe(self: &Arc<Self>, call: DecryptCall) -> Result<Subscription, Problem> {
         if !self.ctx.is_ready() {
             return Err(Problem::new(ProblemKind::Unavailable, "catching up with the ledger"));
         }
+        let _turn = self.turn_for(&call).await?;
+        let call = Call::new(&self.ctx.network, call)?;
         if self.pool(|pool, now_ms| pool.precheck(&call, now_ms))? == Signature::Unchecked {
             call.verify(&self.ctx.network)?;
         }
         let id = call.id;
         let news = self.with_state(|State { pool, callers, .. }, now_ms| {
             let was_open = callers.contains_key(&id);
-            let mut news = callers.entry(id).or_default().subscribe();
+            let mut news = callers.entry(id).or_insert_with(|| watch::Sender::new(Ok(None))).subscribe();
             // A reader who comes back finds the answers that have gathered.
             if was_open {
                 news.mark_changed();
@@ -115,19 +133,35 @@ impl Gateway {
         self.pool(|pool, now_ms| pool.status(self.ctx.is_ready(), now_ms))
     }
 
+    async fn turn_for(&self, call: &DecryptCall) -> Result<Option<Turn>, Problem> {
+        let queued_ms = queued_ms(self.now_ms(), Call::bounded_hedge(&self.ctx.network, call.hedge));
+        let turn = self.gate.call_turn(queued_ms, || self.marks.await_reads_of(&call.request.handles));
+        turn.await.map_err(|Full { oldest_ms }| {
+            counter!("veilpay_gateway_turned_away_total").increment(1);
+            too_many(self.now_ms().saturating_sub(oldest_ms))
+        })
+    }
+
     fn with_state<T>(&self, act: impl FnOnce(&mut State, u64) -> T) -> T {
-        let state = &mut *self.state.lock();
-        let result = act(state, self.now_ms());
+        let (mut state, mut woken) = (self.state.lock(), Vec::new());
+        let result = act(&mut state, self.now_ms());
         for action in state.pool.take_actions() {
             // Nobody listens to the ledger's actions only while the gateway shuts down.
             match action {
-                Action::Notify(id) => _ = state.callers.get(&id).map(|callers| callers.send_replace(None)),
+                Action::Notify(id) => {
+                    woken.extend(state.callers.get(&id).map(|it| (it.clone(), state.pool.class_of(id))));
+                }
                 Action::Refuse(id, problem) => {
-                    state.callers.remove(&id).map(|callers| callers.send_replace(Some(problem)));
+                    _ = state.callers.remove(&id).map(|callers| callers.send_replace(Err(problem)));
                 }
                 Action::Screen(screening) => _ = self.for_ledger.send(LedgerAction::Screen(screening)),
                 Action::Submit(batch) => _ = self.for_ledger.send(LedgerAction::Submit(batch)),
             }
+        }
+        // Waking another thread is slow.
+        drop(state);
+        for (callers, class) in woken {
+            callers.send_modify(|news| _ = news.as_mut().map(|known| *known = class));
         }
         result
     }
@@ -137,7 +171,14 @@ impl Gateway {
         polls.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             polls.tick().await;
-            self.with_state(|State { pool, key_nodes, .. }, now_ms| {
+            let hung_up = std::mem::take(&mut *self.hung_up.lock());
+            self.with_state(|State { pool, callers, key_nodes }, now_ms| {
+                for id in hung_up {
+                    if callers.get(&id).is_some_and(watch::Sender::is_closed) {
+                        callers.remove(&id);
+                        pool.close(id);
+                    }
+                }
                 pool.poll(now_ms);
                 for (&(class, key_node), outbox) in key_nodes.iter() {
                     outbox.fill(|| pool.next_message(key_node, class));
@@ -168,6 +209,7 @@ impl Gateway {
             let status = self.status();
             gauge!("veilpay_gateway_finalized").set(status.finalized as f64);
             gauge!("veilpay_gateway_open_requests").set(status.open_requests as f64);
+            gauge!("veilpay_gateway_waiting_callers").set(self.gate.waiting() as f64);
             gauge!("veilpay_gateway_key_nodes_up").set(status.key_nodes_up as f64);
             counter!("veilpay_gateway_served_total").absolute(status.served);
             counter!("veilpay_gateway_denied_total").absolute(status.denied);
@@ -183,9 +225,11 @@ impl Subscription {
         let news = self.news.as_mut().filter(|_| !self.cursor.is_complete())?;
         loop {
             news.changed().await.ok()?;
+            let is_payslip = *news.borrow() == Ok(Some(Class::Awaited));
+            let _turn = if is_payslip { None } else { Some(self.gateway.gate.reply_turn().await) };
             let state = self.gateway.state.lock();
             // Under the lock, so that a request which was refused and opened again is not taken for this one.
-            if let Some(problem) = news.borrow_and_update().clone() {
+            if let Err(problem) = news.borrow_and_update().clone() {
                 return Some(Err(problem));
             }
             if let Some(update) = state.pool.next_update(self.id, &mut self.cursor) {
@@ -197,12 +241,7 @@ impl Subscription {
 
 impl Drop for Subscription {
     fn drop(&mut self) {
-        self.gateway.with_state(|State { pool, callers, .. }, _| {
-            drop(self.news.take());
-            if callers.get(&self.id).is_some_and(watch::Sender::is_closed) {
-                callers.remove(&self.id);
-                pool.close(self.id);
-            }
-        });
+        drop(self.news.take());
+        self.gateway.hung_up.lock().push(self.id);
     }
 }

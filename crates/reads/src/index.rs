@@ -7,6 +7,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use lru::LruCache;
+use parking_lot::Mutex;
 use veilpay_protocol::{Block, Class, Digest, Grantor, Handle, Request, RequestId, Requested, Tier};
 
 use crate::grants::{GrantKeys, grant_key};
@@ -43,8 +44,21 @@ pub struct LedgerIndex {
     /// These two by whether the grantors have a quota, so that junk pushes out only junk.
     grants: [LruCache<Digest, Grant>; 2],
     requests: [LruCache<RequestId, Allowed>; 2],
-    /// The first requests for each marked handle, by a short form of their ids.
-    marks: LruCache<Handle, Vec<u64>>,
+    marks: Marks,
+}
+
+/// The first requests for each marked handle, by a short form of their ids. Clones share them, so that a payslip can
+/// be told from the rest without waiting for whoever has the index.
+#[derive(Clone, Debug)]
+pub struct Marks(Arc<Mutex<LruCache<Handle, Vec<u64>>>>);
+
+impl Marks {
+    /// Whether a new request for these handles would be awaited, if it is allowed.
+    pub fn await_reads_of(&self, handles: &[Handle]) -> bool {
+        let marks = self.0.lock();
+        let is_awaited = |handle| marks.peek(handle).is_some_and(|reads| reads.len() < READS_OF_A_MARK);
+        !handles.is_empty() && handles.iter().all(is_awaited)
+    }
 }
 
 impl LedgerIndex {
@@ -54,7 +68,7 @@ impl LedgerIndex {
         Self {
             grants: by_quota.map(cache),
             requests: by_quota.map(|capacity| cache(capacity / 4)),
-            marks: cache(capacity),
+            marks: Marks(Arc::new(Mutex::new(cache(capacity)))),
         }
     }
 
@@ -70,7 +84,7 @@ impl LedgerIndex {
         }
         let covered = block.programs().filter(|program| program.tier() == Tier::Covered);
         for &handle in covered.flat_map(|program| &program.awaited) {
-            self.marks.get_or_insert(handle, Vec::new);
+            self.marks.0.lock().get_or_insert(handle, Vec::new);
         }
     }
 
@@ -116,8 +130,12 @@ impl LedgerIndex {
         self.requests.iter().find_map(|requests| requests.peek(&id)).cloned()
     }
 
+    pub fn marks(&self) -> Marks {
+        self.marks.clone()
+    }
+
     pub fn are_marked(&self, handles: &[Handle]) -> bool {
-        handles.iter().all(|handle| self.marks.contains(handle))
+        handles.iter().all(|handle| self.marks.0.lock().contains(handle))
     }
 
     /// The one definition of a request's class. Asking again gives the same, however much later.
@@ -127,7 +145,10 @@ impl LedgerIndex {
         if !has_quota(request) {
             Class::BestEffort
         } else if !request.is_public
-            && request.handles.iter().all(|handle| self.marks.peek(handle).is_some_and(is_among_first))
+            && request
+                .handles
+                .iter()
+                .all(|handle| self.marks.0.lock().peek(handle).is_some_and(is_among_first))
         {
             Class::Awaited
         } else {
@@ -137,8 +158,9 @@ impl LedgerIndex {
 
     /// Counts an awaited request among the first reads of its handles. Its signature must have been checked.
     pub fn count_read(&mut self, request: &Requested) {
+        let mut marks = self.marks.0.lock();
         for handle in &request.handles {
-            if let Some(reads) = self.marks.get_mut(handle).filter(|reads| !reads.contains(&tag(request))) {
+            if let Some(reads) = marks.get_mut(handle).filter(|reads| !reads.contains(&tag(request))) {
                 reads.push(tag(request));
             }
         }

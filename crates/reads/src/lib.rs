@@ -9,5 +9,5 @@ mod node_set;
 
 pub use flow::Flow;
 pub use grants::GrantKeys;
-pub use index::{Allowed, LedgerIndex};
+pub use index::{Allowed, LedgerIndex, Marks};
 pub use node_set::NodeSet;

@@ -11,12 +11,12 @@ use veilpay_protocol::gateway::{DecryptLine, Problem};
 
 use super::parse;
 use crate::Gateway;
-use crate::pool::Call;
 
 /// The reply begins only with the first news, so a refusal has its own status, and a quick answer is one write.
 pub async fn decrypt(gateway: &Arc<Gateway>, body: Bytes) -> Result<Response, Problem> {
-    let mut subscription = gateway.subscribe(Call::new(&gateway.ctx.network, parse(&body)?)?)?;
+    let call = parse(&body)?;
     drop(body);
+    let mut subscription = gateway.subscribe(call).await?;
     let first = subscription.next().await.transpose()?.map(DecryptLine::Update);
     let rest = stream::unfold(subscription, async |mut subscription| {
         let line = subscription.next().await?.map_or_else(DecryptLine::Problem, DecryptLine::Update);

@@ -39,9 +39,12 @@ impl Call {
         let signed = SignedRequest { request, signature };
         signed.check_sizes().map_err(|error| Problem::new(ProblemKind::Malformed, error))?;
         let (id, grant_keys) = (signed.request.id(network), GrantKeys::of(&signed.request));
-        // Whoever has seen a request can bring it with any number, so this one must not matter much.
-        let hedge = hedge.min(network.gateways.len().saturating_sub(1) as u8);
-        Ok(Self { id, signed: Arc::new(signed), grant_keys, hedge })
+        Ok(Self { id, signed: Arc::new(signed), grant_keys, hedge: Self::bounded_hedge(network, hedge) })
+    }
+
+    /// Whoever has seen a request can bring it with any number, so this one must not matter much.
+    pub fn bounded_hedge(network: &Network, hedge: u8) -> u8 {
+        hedge.min(network.gateways.len().saturating_sub(1) as u8)
     }
 
     pub fn verify(&self, network: &Network) -> Result<(), Problem> {
@@ -151,8 +154,12 @@ impl RequestPool {
             return self.arrive(entry, now_ms);
         };
         let entry = self.entries.get_mut(&serial).expect("a serial names an entry");
+        let (route, place) = (entry.route, entry.place_in_backlog(serial));
         entry.hedge = entry.hedge.min(hedge);
         match entry.phase {
+            Phase::Subscribed if route.is_some_and(|it| self.backlogs[it.class].remove(it.flow, place)) => {
+                self.subscribe(serial);
+            }
             Phase::Watching if hedge == 0 => self.queue_for_ledger(serial),
             Phase::Hedging if hedge == 0 => self.subscribe(serial),
             _ => {}
@@ -295,13 +302,16 @@ impl RequestPool {
         (size_of(&self.entries[&newest].signed) < queue.total()).then(|| (newest, self.full(queue, now_ms)))
     }
 
-    /// A caller is sent away for as long as those who are inside have waited. So the worse things get, the fewer
-    /// come back each second.
     fn full<F: Copy + Ord + Hash>(&self, queue: &FairQueue<F, Serial>, now_ms: u64) -> Problem {
         let oldest = queue.largest().and_then(|flow| queue.keys(flow).next());
-        let waited_ms = oldest.map_or(0, |serial| now_ms - self.entries[&serial].opened_ms);
-        rate_limited("too many requests are waiting", waited_ms.max(LEAST_RETRY_AFTER_MS))
+        too_many(oldest.map_or(0, |serial| now_ms - self.entries[&serial].opened_ms))
     }
+}
+
+/// A caller is sent away for as long as those who are inside have waited. So the worse things get, the fewer come
+/// back each second.
+pub fn too_many(waited_ms: u64) -> Problem {
+    rate_limited("too many requests are waiting", waited_ms.max(LEAST_RETRY_AFTER_MS))
 }
 
 fn size_of(signed: &SignedRequest) -> u64 {

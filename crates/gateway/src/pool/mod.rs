@@ -25,10 +25,10 @@ use foldhash::HashMap;
 use veilpay_fair::FairQueue;
 use veilpay_protocol::gateway::{HEDGE_STEP_MS, Problem, ProblemKind};
 use veilpay_protocol::{ChainUpdate, Class, Network, PerClass, RequestId, SignedRequest};
-use veilpay_reads::{Flow, GrantKeys, LedgerIndex};
+use veilpay_reads::{Flow, GrantKeys, LedgerIndex, Marks};
 
 use admission::Admission;
-pub use admission::{Call, Signature};
+pub use admission::{Call, Signature, too_many};
 use answers::Answers;
 pub use answers::Cursor;
 use screening::Screener;
@@ -48,6 +48,14 @@ pub const POLL_MS: u64 = 10;
 /// doing of key nodes that may be bad. So it does not hold up what the ledger says, or more key nodes than may be bad.
 const FIRST_REVIEW_MS: u64 = 250;
 const MAX_DOUBLINGS: u32 = 6;
+/// Wherever there is a backlog, a hedged call stands in it as if it had come this much later. If the gateway that was
+/// asked first is honest, it serves the reader meanwhile, so being slow does not triple the work.
+const HEDGE_SETBACK_MS: u64 = 5_000;
+
+/// The time by which a call stands in a queue.
+pub fn queued_ms(arrived_ms: u64, hedge: u8) -> u64 {
+    arrived_ms + u64::from(hedge) * HEDGE_SETBACK_MS
+}
 
 /// What the pool wants done.
 #[derive(Debug)]
@@ -116,6 +124,10 @@ enum Basis {
 }
 
 impl Entry {
+    fn place_in_backlog(&self, serial: Serial) -> (u64, Serial) {
+        (queued_ms(self.opened_ms, self.hedge), serial)
+    }
+
     /// The block that must be final before any answer can exist.
     fn block(&self) -> Option<u64> {
         match self.route?.basis {
@@ -129,6 +141,7 @@ impl Entry {
 enum Timer {
     Review,
     HeadStartEnds,
+    AskTheRest,
     Lingers,
 }
 
@@ -147,11 +160,12 @@ pub struct RequestPool {
     timers: BTreeSet<(u64, Serial, Timer)>,
     index: LedgerIndex,
     head_timestamp: u64,
+    polled_ms: u64,
     admission: Admission,
     screener: Screener,
     submitter: Submitter,
     /// Subscribed requests that are in no key node's queue yet.
-    backlogs: PerClass<FairQueue<Flow, Serial>>,
+    backlogs: PerClass<FairQueue<Flow, (u64, Serial)>>,
     /// By key node.
     links: PerClass<Vec<Link>>,
     /// Requests that have a threshold of answers, and got one since the last poll.
@@ -173,6 +187,7 @@ impl RequestPool {
             timers: BTreeSet::new(),
             index: LedgerIndex::new(settings.grants),
             head_timestamp: 0,
+            polled_ms: 0,
             admission: Admission::new(settings),
             screener: Screener::default(),
             submitter: Submitter::new(settings),
@@ -182,6 +197,15 @@ impl RequestPool {
             stats: Stats::default(),
             actions: Vec::new(),
         }
+    }
+
+    pub fn marks(&self) -> Marks {
+        self.index.marks()
+    }
+
+    /// None until the request is admitted.
+    pub fn class_of(&self, id: RequestId) -> Option<Class> {
+        Some(self.entries[self.serials.get(&id)?].route?.class)
     }
 
     /// The request's last caller has gone.
@@ -227,11 +251,13 @@ impl RequestPool {
 
     /// Lets time pass. Afterwards, send what the key nodes' streams have room for.
     pub fn poll(&mut self, now_ms: u64) {
+        self.polled_ms = now_ms;
         while let Some(&(_, serial, timer)) = self.timers.first().filter(|&&(due_ms, ..)| due_ms <= now_ms) {
             self.timers.pop_first();
             match (timer, self.entries.get(&serial).map(|entry| entry.phase)) {
                 (Timer::Review, Some(_)) => self.review(serial, now_ms),
                 (Timer::HeadStartEnds, Some(Phase::Hedging)) => self.subscribe(serial),
+                (Timer::AskTheRest, Some(_)) => self.ask_the_rest(serial),
                 (Timer::Lingers, Some(_)) => self.on_lingering(serial),
                 _ => {}
             }

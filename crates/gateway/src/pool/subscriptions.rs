@@ -3,6 +3,9 @@
 //! A key node is told of a request once, in its flow's turn, when it has given credit. So when key nodes are behind,
 //! the backlog waits here, where it costs them nothing. It waits in one queue, and only its head is in one for each
 //! key node, so it costs the gateway little too.
+//!
+//! Asking every key node is quickest, but a threshold of answers is enough. So in a backlog the others are asked only
+//! if the reader is not soon satisfied, and spend their time on other requests. Payslips always go to all.
 
 use veilpay_fair::FairQueue;
 use veilpay_protocol::stream::{Refused, Shares, Want, WantShares};
@@ -19,6 +22,8 @@ const GRACE_MS: u64 = 5_000;
 
 /// No key node is told of more than this beyond what a threshold of them have taken.
 const LEAD_LIMBS: u64 = 1 << 15;
+/// What it costs a request in a backlog if one of the key nodes that were asked first is bad.
+const ASK_THE_REST_MS: u64 = 1_000;
 
 /// One class's stream to one key node. Its queue outlives the stream.
 #[derive(Debug, Default)]
@@ -133,11 +138,15 @@ impl RequestPool {
         let entry = self.entries.get_mut(&serial).expect("only an open entry subscribes");
         let route = entry.route.expect("only an admitted entry subscribes");
         entry.phase = Phase::Subscribed;
-        self.backlogs[route.class].push(route.flow, serial, entry.signed.request.cost());
+        self.backlogs[route.class].push(
+            route.flow,
+            entry.place_in_backlog(serial),
+            entry.signed.request.cost(),
+        );
     }
 
     pub(super) fn unsubscribe(&mut self, entry: &Entry, route: Route, serial: Serial) {
-        if self.backlogs[route.class].remove(route.flow, serial) {
+        if self.backlogs[route.class].remove(route.flow, entry.place_in_backlog(serial)) {
             return;
         }
         for (key_node, link) in self.links[route.class].iter_mut().enumerate() {
@@ -172,18 +181,46 @@ impl RequestPool {
 
     /// The key node that is furthest ahead takes from the backlog, and the others follow it.
     fn next_for(&mut self, key_node: usize, class: Class) -> Option<(Serial, u64)> {
-        let links = &self.links[class];
+        let link = &self.links[class][key_node];
         // A request may be cancelled and then wanted again, so no addition passes a cancellation.
-        if links[key_node].credit <= 0 || !links[key_node].cancel.is_empty() {
+        if link.credit <= 0 || !link.cancel.is_empty() {
             return None;
         }
-        let open = || links.iter().filter(|link| link.is_open);
-        let following = || open().filter(|link| link.queue.total() < LEAD_LIMBS).count();
-        if links[key_node].queue.is_empty() && following() >= open().count().min(self.threshold) {
-            let (serial, _) = self.backlogs[class].pop_sharing(Flow::siblings)?;
-            self.queue_for(NodeSet::all(self.key_nodes), serial);
+        if link.queue.is_empty() {
+            let key_nodes = self.first_asked(class, key_node)?;
+            let ((_, serial), _) = self.backlogs[class].pop_sharing(Flow::siblings)?;
+            self.queue_for(key_nodes, serial);
+            if key_nodes.len() < self.key_nodes {
+                self.timers.insert((self.polled_ms + ASK_THE_REST_MS, serial, Timer::AskTheRest));
+            }
         }
         self.links[class][key_node].queue.pop_sharing(Flow::siblings)
+    }
+
+    /// Whom to tell of the backlog's next request, unless `leader` is too far ahead.
+    fn first_asked(&self, class: Class, leader: usize) -> Option<NodeSet> {
+        let links = &self.links[class];
+        let mut open: Vec<usize> = self.reachable(class).iter().collect();
+        open.sort_by_key(|&at| {
+            (at != leader, i128::from(links[at].queue.total()) - i128::from(links[at].credit))
+        });
+        let is_behind = |last: &Link| {
+            self.backlogs[class].total() > LIMBS_PER_MESSAGE.max(last.credit.try_into().unwrap_or(0))
+        };
+        match open.get(..self.threshold) {
+            Some(least_busy @ [.., last]) if class != Class::Awaited && is_behind(&links[*last]) => {
+                let has_room = links[*last].queue.total() < LIMBS_PER_MESSAGE;
+                has_room.then(|| least_busy.iter().copied().fold(NodeSet::default(), NodeSet::with))
+            }
+            _ => {
+                let following = open.iter().filter(|&&at| links[at].queue.total() < LEAD_LIMBS).count();
+                (following >= open.len().min(self.threshold)).then(|| NodeSet::all(self.key_nodes))
+            }
+        }
+    }
+
+    pub(super) fn ask_the_rest(&mut self, serial: Serial) {
+        self.queue_for(NodeSet::all(self.key_nodes).except(self.entries[&serial].asked.sent), serial);
     }
 
     fn queue_for(&mut self, key_nodes: NodeSet, serial: Serial) {

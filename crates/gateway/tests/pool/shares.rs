@@ -5,9 +5,10 @@ use std::num::NonZeroU64;
 use alloy_primitives::Address;
 use veilpay_gateway::Settings;
 use veilpay_gateway::pool::POLL_MS;
-use veilpay_protocol::{Class, Grantor};
+use veilpay_protocol::gateway::DecryptCall;
+use veilpay_protocol::{Class, Grantor, RequestId};
 
-use crate::world::{FIRM, NO_QUOTA, OTHER_FIRM, World, permanent, revocable};
+use crate::world::{FIRM, NO_QUOTA, OTHER_FIRM, World, handle, permanent, revocable};
 
 #[test]
 fn a_backlog_waits_at_the_gateway_and_any_number_of_one_grantors_readers_do_not_keep_anothers_from_the_key_nodes()
@@ -101,9 +102,86 @@ fn key_nodes_with_endless_credit_take_little_of_the_backlog_until_a_threshold_ke
     (0..5_000).for_each(|_| drop(world.open(permanent(FIRM))));
     (0..8).for_each(|key_node| world.connect(key_node, u64::MAX));
     world.pass(10 * POLL_MS);
-    assert_eq!(world.asked_of(0).len(), 2_048, "32,768 limbs of them");
+    assert_eq!(world.asked_of(0).len(), 1_280, "4,096 limbs for each of the five that could be the ninth");
 
     world.connect(8, u64::MAX);
     world.pass(10 * POLL_MS);
+    assert_eq!(world.asked_of(0).len(), 5_000);
+    world.pass(1_000);
     assert_eq!([0, 8].map(|key_node| world.asked_of(key_node).len()), [5_000; 2]);
+}
+
+/// A backlog of narrow requests, and key nodes that each give credit for this many.
+fn backlog(requests: usize, credit: [u64; 13]) -> (World, Vec<RequestId>) {
+    let mut world = World::busy();
+    let ids = (0..requests).map(|_| world.open(permanent(FIRM)).1).collect();
+    (0..13).for_each(|key_node| world.give_credit(key_node, Class::Covered, 16 * credit[key_node]));
+    world.pass(5 * POLL_MS);
+    (world, ids)
+}
+
+fn times_asked(world: &World, id: RequestId) -> usize {
+    (0..13).filter(|&key_node| world.asked_of(key_node).contains(&id)).count()
+}
+
+#[test]
+fn in_a_backlog_the_work_of_thirteen_key_nodes_answers_thirteen_ninths_as_many_requests() {
+    let (mut world, ids) = backlog(1_000, [90; 13]);
+    assert_eq!(world.answer(0..13), 13 * 90);
+    assert_eq!(ids.iter().filter(|&&id| world.is_served(id)).count(), 130);
+}
+
+#[test]
+fn in_a_backlog_slow_key_nodes_are_given_less_and_hold_up_no_others() {
+    let mut credit = [300; 13];
+    credit[..4].fill(0);
+    let (mut world, ids) = backlog(2_000, credit);
+    world.answer(0..13);
+    assert_eq!(ids.iter().filter(|&&id| world.is_served(id)).count(), 300);
+}
+
+#[test]
+fn a_reader_in_a_backlog_whom_nine_key_nodes_do_not_satisfy_gets_the_other_four_a_second_later() {
+    let (mut world, ids) = backlog(1_000, [90; 13]);
+    let (unsatisfied, satisfied) = (ids[0], ids[1]);
+    world.pool.close(satisfied);
+    (0..13).for_each(|key_node| world.give_credit(key_node, Class::Covered, u64::MAX));
+    world.pass(900);
+    assert_eq!(times_asked(&world, unsatisfied), 9);
+    world.pass(100);
+    assert_eq!([unsatisfied, satisfied].map(|id| times_asked(&world, id)), [13, 0]);
+}
+
+#[test]
+fn a_backlog_of_payslips_goes_to_every_key_node_at_once() {
+    let mut world = World::busy();
+    let call = |world: &mut World, net| {
+        let (_, call) = world.pay(handle(net));
+        world.call(&call)
+    };
+    let ids: Vec<_> = (1..=255).map(|net| call(&mut world, net)).collect();
+    (0..13).for_each(|key_node| world.give_credit(key_node, Class::Awaited, 1));
+    world.pass(POLL_MS);
+    assert_eq!(times_asked(&world, ids[0]), 13);
+}
+
+#[test]
+fn a_hedged_call_stands_five_seconds_back_in_its_own_firms_backlog_and_in_no_others() {
+    let mut world = World::busy();
+    let open = |world: &mut World, hedge, grantor| {
+        let call = DecryptCall { hedge, ..world.request() };
+        let id = world.call(&call);
+        world.screen(permanent(grantor));
+        (id, call)
+    };
+    let [(hedged, _), (promoted, call)] = [1, 2].map(|hedge| open(&mut world, hedge, FIRM));
+    world.pass(4_000);
+    let (early, _) = open(&mut world, 0, FIRM);
+    world.pass(1_000);
+    let (late, _) = open(&mut world, 0, FIRM);
+    let (others, _) = open(&mut world, 2, OTHER_FIRM);
+    world.call(&DecryptCall { hedge: 0, ..call });
+    world.connect(0, u64::MAX);
+    world.pass(POLL_MS);
+    assert_eq!(world.asked_of(0), [promoted, others, early, hedged, late]);
 }
