@@ -35,5 +35,5 @@ pub use server::Server;
 pub use stream::{Inbox, Outbox, StreamEvent};
 pub use subscribers::{Subscriber, Subscribers, accept_stream};
 pub use telemetry::{init_logs, metrics_routes};
-pub use time_share::{Account, Allowance, Paid, TimeShare};
+pub use time_share::{Account, Paid, TimeShare};
 pub use tokio_util::sync::CancellationToken;

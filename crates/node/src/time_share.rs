@@ -33,16 +33,13 @@ const COST_PER_BYTE: Duration = Duration::from_nanos(4);
 /// Strangers' addresses are hashed to these, so that nothing is kept for each.
 const STRANGER_QUEUES: usize = 1024;
 
-/// The percentage of one core that a seat may use in the long run. `None` stands for all strangers together.
-pub type Allowance = fn(Option<Seat>) -> u32;
-
 /// Threads for one kind of call. Clones share them.
 #[derive(Clone)]
 pub struct TimeShare(Arc<Shared>);
 
 struct Shared {
     name: &'static str,
-    allowance: Allowance,
+    allowance: Box<dyn Fn(Option<Seat>) -> u32 + Send + Sync>,
     threads: Arc<Semaphore>,
     budgets: Mutex<HashMap<Option<Seat>, Arc<Queue<CpuBudget>>>>,
     /// An address has one call in the strangers' queue at a time, so that strangers take turns too.
@@ -68,11 +65,16 @@ impl<C: Call> Paid<C> {
 }
 
 impl TimeShare {
-    /// `name` labels the metric of the time that each caller used.
-    pub fn new(name: &'static str, threads: usize, allowance: Allowance) -> Self {
+    /// `name` labels the metric of the time that each caller used. `allowance` gives the percentage of one core that
+    /// a seat may use in the long run, and `None` stands for all strangers together.
+    pub fn new(
+        name: &'static str,
+        threads: usize,
+        allowance: impl Fn(Option<Seat>) -> u32 + Send + Sync + 'static,
+    ) -> Self {
         Self(Arc::new(Shared {
             name,
-            allowance,
+            allowance: Box::new(allowance),
             threads: Arc::new(Semaphore::new(threads)),
             budgets: Mutex::default(),
             strangers: (0..STRANGER_QUEUES).map(|_| Queue::new(())).collect(),

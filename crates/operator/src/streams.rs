@@ -22,15 +22,11 @@ const STREAMS_OF_STRANGERS: usize = 16;
 /// Each class has its own threads and accounts, so a key node that has overdrawn one is still served the others.
 pub fn router(operator: Arc<Operator>) -> Router {
     let shares = PerClass::new(|class| {
-        TimeShare::new(
-            class.name(),
-            THREADS,
-            match class {
-                Class::Awaited => |seat| if matches!(seat, Some(Seat::KeyNode(_))) { 3 } else { 1 },
-                Class::Covered => |seat| if matches!(seat, Some(Seat::KeyNode(_))) { 8 } else { 1 },
-                Class::BestEffort => |_| 1,
-            },
-        )
+        TimeShare::new(class.name(), THREADS, move |seat| match (class, seat) {
+            (Class::Awaited, Some(Seat::KeyNode(_))) => 3,
+            (Class::Covered, Some(Seat::KeyNode(_))) => 8,
+            _ => 1,
+        })
     });
     // An operator that is catching up takes streams too, so that it knows what to start on. It sends nothing.
     Subscribers::router(
