@@ -22,18 +22,31 @@ async function firstReply({ record }: Stage, node: Member, unknownTo: () => Prom
   record.firstReplies.push({ node: node.name, unknown })
 }
 
-/** An operator takes a stream while it is catching up, and must then push all that it owes at once. */
-async function firstVotes({ url }: Member, add: Hex[]) {
-  let count: number | undefined
-  const stream = await subscribe(streams.results, { url, class: 'covered' }, ({ votes }) => {
-    count ??= votes?.votes.length
-    stream.close()
-  })
+/**
+ * An operator takes a stream while it is catching up. It must push nothing until it has passed `finalized`,
+ * and then every vote that it owes, on that same stream. Returns how many came too soon or never.
+ */
+async function votesAmiss(node: Member, add: Hex[], finalized: number) {
+  const owed = new Set(add)
+  let first: Promise<number> | undefined
+  const stream = await subscribe(
+    streams.results,
+    { url: node.url, class: 'covered' },
+    ({ votes }) => {
+      if (!votes) return
+      first ??= node.get('/v1/status').then(
+        ({ head }) => (head < finalized ? votes.votes.length : 0),
+        () => votes.votes.length,
+      )
+      for (const { handle } of votes.votes) owed.delete(handle)
+      if (owed.size === 0) stream.close()
+    },
+  )
   stream.send({ cancel: [], add, fetch: [] })
   const patience = setTimeout(() => stream.close(), FIRST_REPLY_MS)
   await stream.closed
   clearTimeout(patience)
-  return must(count, 'a vote')
+  return (await must(first, 'a vote')) + owed.size
 }
 
 /** Gives each side a network file in which the other side is behind links. Returns those links. */
@@ -89,7 +102,7 @@ export const ENCORES: { [name: string]: Act } = {
         }),
       ),
       ...operators.map((node) =>
-        firstReply(stage, node, async () => handles.length - (await firstVotes(node, handles))),
+        firstReply(stage, node, () => votesAmiss(node, handles, finalized)),
       ),
       // A key node does not say that a block is not final. It takes the stream, and stays silent.
       ...keyNodes.map((node) =>

@@ -3,59 +3,42 @@
 
 use std::{
     convert::Infallible,
-    sync::atomic::Ordering,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context as _, Result, ensure};
 use futures::future::join_all;
-use tokio::{
-    sync::{mpsc, oneshot},
-    time::sleep,
-};
+use tokio::{sync::mpsc, time::sleep};
 use veilpay_node::Peer;
 use veilpay_protocol::wire::{AskCiphertexts, MAX_ASK};
-use veilpay_scheduler::{Gap, PageSearch, Round, Sources};
+use veilpay_scheduler::{PageSearch, Round};
 
 use crate::{Operator, coordinator::Command};
 
 const POLL: Duration = Duration::from_millis(100);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Also declares the operator ready, once it has adopted all that it can.
 pub async fn run(operator: &Operator) -> Infallible {
-    let mut sources = Sources::new(operator.index, operator.peers.len());
     loop {
-        let had_read_all = operator.has_read_all.load(Ordering::Relaxed);
-        let Some(gaps) = gaps(operator).await.filter(|_| !operator.store.is_congested()) else {
+        let round =
+            if operator.store.is_congested() { None } else { operator.ask(Command::BeginRound).await };
+        let Some((peer, mut searches)) = round else {
             sleep(POLL).await;
             continue;
         };
-        let (peer, start) = (&operator.peers[sources.favourite()], Instant::now());
-        let mut searches: Vec<_> = gaps.into_iter().map(|gap| sources.begin_search(gap)).collect();
+        let (peer, start) = (&operator.peers[peer], Instant::now());
         let outcomes = join_all(searches.iter_mut().map(|it| adopt(&operator.commands, peer, it))).await;
-        searches.into_iter().for_each(|search| sources.end_search(search));
         let failure = outcomes.iter().find_map(|outcome| outcome.as_ref().err());
         if let Some(error) = failure {
             tracing::debug!(peer = peer.url(), "cannot adopt: {error:#}");
         }
         let (adopted, failed) = (outcomes.iter().flatten().sum(), failure.is_some());
-        sources.note(Round { adopted, failed, took: start.elapsed() });
-
-        // Until then it neither votes nor answers.
-        if had_read_all && sources.are_exhausted() {
-            operator.ctx.set_ready(true);
-        }
+        let round = Round { adopted, failed, took: start.elapsed() };
+        _ = operator.commands.send(Command::EndRound(searches, round)).await;
         if failed || adopted == 0 {
             sleep(POLL).await;
         }
     }
-}
-
-async fn gaps(operator: &Operator) -> Option<Vec<Gap>> {
-    let (reply, gaps) = oneshot::channel();
-    _ = operator.commands.send(Command::Gaps(reply)).await;
-    gaps.await.ok()
 }
 
 /// Returns how many handles it adopted.
@@ -83,6 +66,7 @@ mod tests {
     use tokio_util::sync::CancellationToken;
     use veilpay_node::{RouterExt, Server};
     use veilpay_protocol::{B256, BatchId, Digest, Handle, Vote, checkpoint::Tree, wire::AskManifest};
+    use veilpay_scheduler::{Gap, Sources};
 
     use super::*;
 

@@ -1,51 +1,78 @@
 //! The calls that an operator answers. All that it gives out is public; what it guards is its own time.
 
-use std::{io, sync::Arc};
+use std::sync::Arc;
 
 use axum::{Json, Router, routing::get};
+use bytes::Bytes;
 use tokio::sync::oneshot;
 use veilpay_node::{Account, Paid, Refusal, RouterExt, TimeShare};
 use veilpay_protocol::{
-    Seat, SignedVotes,
-    checkpoint::Endorsement,
-    wire::{AskCiphertexts, AskEndorsements, AskHandle, AskManifest, AskProofs, AskVotes, Call, MAX_ASK},
+    Handle, Seat, SignedVotes,
+    checkpoint::{Endorsement, InclusionProof},
+    wire::{
+        AskCiphertexts, AskEndorsements, AskHandle, AskManifest, AskOperands, AskProofs, AskSettled,
+        AskVotes, Call, MAX_ASK, MAX_OPERANDS,
+    },
 };
-use veilpay_scheduler::{Archive, MANIFESTS, ROOTS};
+use veilpay_scheduler::{Archive, MANIFESTS, ROOTS, Stage};
 
-use crate::{Operator, Status, coordinator::Command, streams};
+use crate::{Operator, Status, coordinator::Command, proofs::Prover, streams};
 
 /// Some seconds of direct reads, for each of which every key node wants a vote.
 pub const KEPT_DIGESTS: usize = 1 << 16;
 const MAX_ENDORSEMENTS: usize = 256;
+/// The most leaves that one call may have hashed. A few seconds of payments use operands of dozens of batches.
+const LEAVES_PER_PROOFS: usize = 1 << 14;
+const LEAVES_PER_OPERANDS: usize = 1 << 17;
 
 /// Each kind of call has its own threads and accounts, so a caller that has overdrawn one is still served the others.
 pub fn router(operator: Arc<Operator>) -> Router {
-    let lookups = TimeShare::new("lookups", 4, |seat| match seat {
-        Some(Seat::Operator(_)) => 4,
+    // Whatever the committee's size, one who copies the past gets about a core from all its peers together, and
+    // the bad ones together can take a third of a core from each.
+    let for_copying = 100 / (operator.peers.len() as u32 - 1).max(1);
+    let lookups = TimeShare::new("lookups", 4, move |seat| match seat {
+        Some(Seat::Operator(_)) => for_copying,
         Some(Seat::KeyNode(_) | Seat::Gateway(_)) | None => 2,
     });
     let checkpoints = TimeShare::new("checkpoints", 2, |_| 2);
     // These wait for the coordinator, whose own time is not measured.
     let commands = TimeShare::new("commands", 2, |_| 1);
 
+    // A returning operator's votes wait for these, so they have threads and trees that no other call can take.
+    let operands =
+        TimeShare::new("operands", 1, |seat| if matches!(seat, Some(Seat::Operator(_))) { 25 } else { 1 });
+
     let api = Api { operator: operator.clone() };
     let for_handles = api.clone();
+    let [for_proofs, for_operands] = [LEAVES_PER_PROOFS, LEAVES_PER_OPERANDS].map(Prover::new);
     streams::router(operator)
         .merge(api.reading(&lookups, |ask: &AskVotes| ask.0.len(), votes))
         .merge(api.reading(&lookups, |ask: &AskCiphertexts| ask.0.len(), ciphertexts))
         .merge(api.reading(
             &checkpoints,
             |ask: &AskProofs| ask.0.len(),
-            |operator, AskProofs(handles)| {
-                let is_unsettled = |batch| operator.recording.lock().is_unsettled(batch);
-                operator.prover.prove(&operator.store, &handles, is_unsettled)
+            move |operator, AskProofs(handles)| {
+                check_knows(operator, &handles)?;
+                prove(operator, &for_proofs, &handles)
             },
         ))
         .merge(api.reading(&checkpoints, |ask: &AskEndorsements| ask.0.len(), endorsements))
         .merge(api.reading(
             &checkpoints,
             |_| 1,
-            |operator, AskManifest { batch, page }| MANIFESTS.get(&operator.store, (batch, page)),
+            |operator, AskManifest { batch, page }| {
+                MANIFESTS.get(&operator.store, (batch, page)).map_err(Refusal::unavailable)
+            },
+        ))
+        .merge(api.reading(
+            &operands,
+            |ask: &AskOperands| ask.0.len(),
+            move |operator, call| proved_operands(operator, &for_operands, call),
+        ))
+        .merge(api.reading(
+            &checkpoints,
+            |_| 1,
+            |operator, AskSettled| Ok(operator.recording.lock().settled().map_or(0, |block| block.number)),
         ))
         .answer_metered(&commands, move |account, call| for_handles.clone().locate(account, call))
         .route("/v1/status", get(async move || Json(current_status(&api.operator))))
@@ -66,15 +93,15 @@ impl Api {
         &self,
         share: &TimeShare,
         size: fn(&C) -> usize,
-        read: fn(&Operator, C) -> io::Result<C::Reply>,
+        read: impl Fn(&Operator, C) -> Result<C::Reply, Refusal> + Send + Sync + 'static,
     ) -> Router {
-        let api = self.clone();
+        let (api, read) = (self.clone(), Arc::new(read));
         Router::new().answer_metered(share, move |account: Account, call: C| {
-            let api = api.clone();
+            let (api, read) = (api.clone(), read.clone());
             async move {
                 api.check_ready()?;
-                check_size(size(&call))?;
-                account.reply(move || read(&api.operator, call).map_err(Refusal::unavailable)).await
+                check_size(size(&call), MAX_ASK)?;
+                account.reply(move || read(&api.operator, call)).await
             }
         })
     }
@@ -88,7 +115,7 @@ impl Api {
         let locate = move || {
             let (reply, state) = oneshot::channel();
             self.command(Command::Locate(handle, reply))?;
-            state.blocking_recv().map_err(|_| Refusal::unavailable("stopping"))
+            state.blocking_recv().map_err(|_| Refusal::unavailable("stopping"))?.ok_or_else(backfilling)
         };
         account.reply(locate).await
     }
@@ -98,12 +125,22 @@ impl Api {
     }
 }
 
-fn check_size(size: usize) -> Result<(), Refusal> {
-    if size <= MAX_ASK {
-        Ok(())
-    } else {
-        Err(Refusal::bad_call(format!("ask for at most {MAX_ASK} at once")))
+fn check_size(size: usize, most: usize) -> Result<(), Refusal> {
+    if size <= most { Ok(()) } else { Err(Refusal::bad_call(format!("ask for at most {most} at once"))) }
+}
+
+fn backfilling() -> Refusal {
+    Refusal::unavailable("still copying the past")
+}
+
+/// A reply that leaves a handle out says that it is not computed, which only an operator with all the past can know.
+fn check_knows(operator: &Operator, handles: &[Handle]) -> Result<(), Refusal> {
+    if operator.status.lock().stage == Stage::Complete {
+        return Ok(());
     }
+    let has =
+        |&handle| operator.store.row(handle).map_err(Refusal::unavailable)?.map(drop).ok_or_else(backfilling);
+    handles.iter().try_for_each(has)
 }
 
 fn current_status(operator: &Operator) -> Status {
@@ -111,25 +148,50 @@ fn current_status(operator: &Operator) -> Status {
     Status { ready: operator.ctx.is_ready(), ..status.with_own_usage() }
 }
 
-fn votes(operator: &Operator, AskVotes(handles): AskVotes) -> io::Result<SignedVotes> {
-    let votes = streams::votes(operator, &handles)?;
+fn votes(operator: &Operator, AskVotes(handles): AskVotes) -> Result<SignedVotes, Refusal> {
+    check_knows(operator, &handles)?;
+    let votes = streams::votes(operator, &handles).map_err(Refusal::unavailable)?;
     Ok(SignedVotes::sign(&operator.ctx.network, &operator.ctx.identity, votes))
 }
 
 fn ciphertexts(
     operator: &Operator,
     AskCiphertexts(handles): AskCiphertexts,
-) -> io::Result<<AskCiphertexts as Call>::Reply> {
-    handles.into_iter().map(|handle| Ok(operator.store.row(handle)?.map(|row| row.ciphertext))).collect()
+) -> Result<Vec<Option<Bytes>>, Refusal> {
+    check_knows(operator, &handles)?;
+    handles.into_iter().map(|handle| ciphertext(operator, handle)).collect()
+}
+
+fn ciphertext(operator: &Operator, handle: Handle) -> Result<Option<Bytes>, Refusal> {
+    Ok(operator.store.row(handle).map_err(Refusal::unavailable)?.map(|row| row.ciphertext))
+}
+
+fn prove(
+    operator: &Operator,
+    prover: &Prover,
+    handles: &[Handle],
+) -> Result<Vec<Option<InclusionProof>>, Refusal> {
+    let is_unsettled = |batch| operator.recording.lock().is_unsettled(batch);
+    prover.prove(&operator.store, handles, is_unsettled).map_err(Refusal::unavailable)
+}
+
+fn proved_operands(
+    operator: &Operator,
+    prover: &Prover,
+    AskOperands(handles): AskOperands,
+) -> Result<<AskOperands as Call>::Reply, Refusal> {
+    check_size(handles.len(), MAX_OPERANDS)?;
+    let proofs = prove(operator, prover, &handles)?.into_iter().zip(handles);
+    proofs.map(|(proof, handle)| Ok(proof.zip(ciphertext(operator, handle)?))).collect()
 }
 
 fn endorsements(
     operator: &Operator,
     AskEndorsements(batches): AskEndorsements,
-) -> io::Result<Vec<Endorsement>> {
+) -> Result<Vec<Endorsement>, Refusal> {
     let Operator { ctx, store, .. } = operator;
     let endorse = |batch| {
-        let root = ROOTS.get(store, batch).transpose()?;
+        let root = ROOTS.get(store, batch).map_err(Refusal::unavailable).transpose()?;
         Some(root.map(|root| Endorsement::sign(&ctx.network, &ctx.identity, batch, root)))
     };
     batches.into_iter().filter_map(endorse).take(MAX_ENDORSEMENTS).collect()

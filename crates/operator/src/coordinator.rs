@@ -1,8 +1,8 @@
 //! Drives the scheduler: chain updates and results in, jobs and votes out.
 
 use std::{
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
+    sync::Arc,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
@@ -10,10 +10,13 @@ use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot};
 use veilpay_chain::{Scope, Updates, follow};
 use veilpay_protocol::{ChainUpdate, Handle, Tier, wire::HandleState};
-use veilpay_scheduler::{Computed, Engine, Gap, Policy, SETTLED};
+use veilpay_scheduler::{
+    CatchUp, CheckedOperands, Computed, Engine, OldBlock, PageSearch, Policy, Recording, Round, SETTLED,
+};
 
 use crate::{
     Operator, Settings,
+    catch_up::{choose_start, fetch_operands},
     store::Store,
     workers::{Crew, InputRules, Task, WorkerEvent, Workers},
 };
@@ -22,11 +25,17 @@ const REPORT_EVERY: Duration = Duration::from_millis(100);
 
 pub enum Command {
     Recalibrate(Settings),
-    /// What is still to be adopted, once all earlier commands have had their effect?
-    Gaps(oneshot::Sender<Vec<Gap>>),
+    /// What is still to be adopted, and from which peer, once all earlier commands have had their effect?
+    BeginRound(oneshot::Sender<(usize, Vec<PageSearch>)>),
+    EndRound(Vec<PageSearch>, Round),
     /// These match a recorded checkpoint.
     Adopt(Vec<Computed>),
-    Locate(Handle, oneshot::Sender<HandleState>),
+    /// The end of a call to this peer.
+    Operands(usize, CheckedOperands),
+    WantedBlocks(oneshot::Sender<Vec<u64>>),
+    OldBlock(OldBlock),
+    /// The reply is `None` if the handle may be of a block that has not been taken in yet.
+    Locate(Handle, oneshot::Sender<Option<HandleState>>),
 }
 
 pub struct Coordinator {
@@ -34,12 +43,14 @@ pub struct Coordinator {
     settings: Settings,
     rules: InputRules,
     engine: Engine<Store>,
+    catch_up: CatchUp,
     updates: Updates,
     commands: mpsc::Receiver<Command>,
     workers: Workers,
     crew: Crew,
     /// Blocks reverted since the last commit.
     reverted: u64,
+    started: Instant,
 }
 
 impl Coordinator {
@@ -50,23 +61,25 @@ impl Coordinator {
         commands: mpsc::Receiver<Command>,
     ) -> Result<Self> {
         let network = &operator.ctx.network;
-        let settled = operator.recording.lock().settled();
+        let own = SETTLED.get(&operator.store, ())?;
+        let (settled, capacity) = (own.map_or(0, |block| block.number), settings.capacity(settings.slots));
+        let mut engine = Engine::new(operator.store.clone(), settled, capacity, Policy::default())?;
+        let start = choose_start(&operator, &mut engine, own).await?;
+        *operator.recording.lock() = Recording::new(network, operator.index, start);
+        operator.status.lock().recorded_through = settled;
         Ok(Self {
             rules: InputRules {
                 chain_id: network.chain_id,
                 executor: network.contracts.executor,
                 public_keys,
             },
-            engine: Engine::new(
-                operator.store.clone(),
-                settled.map_or(0, |block| block.number),
-                settings.capacity(settings.slots),
-                Policy::default(),
-            )?,
-            updates: follow(operator.rpc.clone(), network, Scope::All, settled),
+            engine,
+            catch_up: CatchUp::new(operator.index, network.operators.len()),
+            updates: follow(operator.rpc.clone(), network, Scope::All, start),
             workers: Workers::start(&settings).await?,
             crew: Crew::default(),
             reverted: 0,
+            started: Instant::now(),
             operator,
             settings,
             commands,
@@ -87,12 +100,29 @@ impl Coordinator {
                 Some(command) = self.commands.recv() => self.on_command(command)?,
                 _ = reports.tick() => self.report()?,
             }
+            self.catch_up()?;
             self.serve_subscribers();
             self.dispatch()?;
             for batch in self.engine.take_complete()? {
                 self.operator.recording.lock().completed(batch);
             }
         }
+    }
+
+    fn catch_up(&mut self) -> Result<()> {
+        let before = self.catch_up.stage();
+        self.catch_up.advance(&mut self.engine, self.updates.caught_up())?;
+        let stage = self.catch_up.stage();
+        if stage != before {
+            tracing::info!(?stage, "catching up");
+            self.operator.status.lock().stage = stage;
+            self.operator.ctx.set_ready(true);
+        }
+        let now_ms = self.started.elapsed().as_millis() as u64;
+        for (peer, call) in self.catch_up.operand_calls(&mut self.engine, now_ms) {
+            tokio::spawn(fetch_operands(self.operator.clone(), peer, call));
+        }
+        Ok(())
     }
 
     fn serve_subscribers(&mut self) {
@@ -164,26 +194,22 @@ impl Coordinator {
                 self.operator.status.lock().show_pad(&settings);
                 self.settings = settings;
             }
-            Command::Gaps(reply) => {
-                let gaps = self.engine.gaps(self.operator.recording.lock().adoptable());
-                // Best-effort work can be any amount, so being ready does not wait for it.
-                let is_done = gaps.is_empty() && self.operator.ctx.is_ready();
-                _ = reply.send(if is_done { self.engine.best_effort_gaps()? } else { gaps });
+            Command::BeginRound(reply) => {
+                let recorded = self.operator.recording.lock().adoptable().collect::<Vec<_>>();
+                _ = reply.send(self.catch_up.begin_round(&mut self.engine, recorded.into_iter())?);
             }
+            Command::EndRound(searches, round) => self.catch_up.end_round(searches, round),
             Command::Adopt(accepted) => self.engine.adopt(accepted),
-            Command::Locate(handle, reply) => _ = reply.send(self.engine.state(handle)?),
+            Command::Operands(peer, checked) => self.catch_up.on_operands(&mut self.engine, peer, checked),
+            Command::WantedBlocks(reply) => _ = reply.send(self.catch_up.wanted_blocks(&self.engine)),
+            Command::OldBlock(block) => self.engine.take_old_block(block)?,
+            Command::Locate(handle, reply) => _ = reply.send(self.catch_up.state(&self.engine, handle)?),
         }
         Ok(())
     }
 
-    /// Until it has read the ledger, an operator computes nothing: most of what it reads is about to turn out
-    /// recorded, and is adopted for a fraction of the cost. It starts on the rest at once, but votes only when ready.
     fn dispatch(&mut self) -> Result<()> {
-        let ctx = &self.operator.ctx;
-        let has_read_all = self.updates.caught_up() || self.engine.is_full();
-        self.operator.has_read_all.store(has_read_all, Ordering::Relaxed);
-        self.engine.set_catching_up(!ctx.is_ready());
-        while (has_read_all || ctx.is_ready())
+        while self.catch_up.may_work(&self.engine)
             && self.engine.running_jobs() < self.crew.room
             && !self.operator.store.is_congested()
             && let Some(job) = self.engine.next_job()?
@@ -196,7 +222,7 @@ impl Coordinator {
     fn report(&self) -> Result<()> {
         let (settled, outvoted) = {
             let recording = self.operator.recording.lock();
-            (recording.settled(), recording.outvoted())
+            (self.engine.resumable(&recording), recording.outvoted())
         };
         if let Some(batch) = outvoted {
             let reason = format!("the checkpoint of {batch} differs from this operator's results");

@@ -7,11 +7,13 @@
 //!             |    |
 //!           store  subscriptions -> streams -> key nodes
 //!             ^
-//!           adopter <- peers -> recorder -> ledger
+//!   adopter, catch_up <- peers -> recorder -> ledger
 //! ```
 
 mod adopter;
 mod api;
+mod catch_up;
+mod checkpoints;
 mod coordinator;
 mod memo;
 mod proofs;
@@ -22,27 +24,24 @@ mod store;
 mod streams;
 mod workers;
 
-use std::{
-    sync::{Arc, atomic::AtomicBool},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::{
     signal::unix::{SignalKind, signal},
-    sync::mpsc,
+    sync::{mpsc, oneshot},
 };
 use veilpay_chain::{Rpc, Tag, wait_until_verified};
 use veilpay_node::{Context, Peer};
 use veilpay_protocol::{Digest, Handle, PerClass, abi::KeyGeneration};
-use veilpay_scheduler::{Recording, SETTLED, Subscriptions};
+pub use veilpay_scheduler::Stage;
+use veilpay_scheduler::{Recording, Subscriptions};
 
 use crate::{
     coordinator::{Command, Coordinator},
     memo::Memo,
-    proofs::Prover,
     store::Store,
 };
 pub use crate::{
@@ -64,12 +63,18 @@ struct Operator {
     store: Store,
     subscriptions: PerClass<Mutex<Subscriptions>>,
     digests: Memo<Handle, Digest>,
-    prover: Prover,
     recording: Mutex<Recording>,
-    /// The coordinator is at the ledger's head, or has taken in as large a backlog as it may.
-    has_read_all: AtomicBool,
     status: Mutex<Status>,
     commands: mpsc::Sender<Command>,
+}
+
+impl Operator {
+    /// `None` if the coordinator has stopped.
+    async fn ask<T>(&self, command: fn(oneshot::Sender<T>) -> Command) -> Option<T> {
+        let (reply, answer) = oneshot::channel();
+        _ = self.commands.send(command(reply)).await;
+        answer.await.ok()
+    }
 }
 
 /// Runs an operator until `ctx` is shut down.
@@ -87,10 +92,8 @@ pub async fn run(ctx: Context) -> Result<()> {
         peers: ctx.operators(),
         subscriptions: PerClass::new(|class| Mutex::new(Subscriptions::new(&ctx.network, class))),
         digests: Memo::new(api::KEPT_DIGESTS, |_| 1),
-        prover: Prover::new(),
-        recording: Mutex::new(Recording::new(&ctx.network, index, SETTLED.get(&store, ())?)),
+        recording: Mutex::new(Recording::new(&ctx.network, index, None)),
         status: Mutex::new(Status::new(index, &settings)),
-        has_read_all: AtomicBool::new(false),
         store,
         commands,
         ctx: ctx.clone(),
@@ -110,6 +113,7 @@ pub async fn run(ctx: Context) -> Result<()> {
         ended = coordinate(operator.clone(), settings, inbox) => ended,
         never = recorder::run(&operator) => match never {},
         never = adopter::run(&operator) => match never {},
+        never = catch_up::read_history(&operator) => match never {},
         () = reload_on(hangups, &operator) => Ok(()),
     };
     ctx.shutdown.cancel();

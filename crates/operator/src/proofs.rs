@@ -10,10 +10,9 @@ use veilpay_scheduler::{batches_listing, whole_manifest};
 
 use crate::{memo::Memo, store::Store};
 
-/// A call ends after this many batches, or once it has hashed this many leaves. The caller asks again for the
+/// A call ends after this many batches, or once it has hashed its prover's most leaves. The caller asks again for the
 /// rest, and others have their turn in between.
 const MAX_BATCHES: usize = 128;
-const MAX_HASHED_LEAVES: usize = 1 << 14;
 /// About 40 MB.
 const KEPT_LEAVES: usize = 1 << 18;
 
@@ -30,12 +29,13 @@ impl IndexedTree {
 }
 
 pub struct Prover {
+    max_hashed_leaves: usize,
     trees: Memo<BatchId, Arc<IndexedTree>>,
 }
 
 impl Prover {
-    pub fn new() -> Self {
-        Self { trees: Memo::new(KEPT_LEAVES, |tree| tree.leaves.len()) }
+    pub fn new(max_hashed_leaves: usize) -> Self {
+        Self { max_hashed_leaves, trees: Memo::new(KEPT_LEAVES, |tree| tree.leaves.len()) }
     }
 
     /// Of the batches that list a handle, one that `is_unsettled` is used last, since its proof does not hold yet.
@@ -63,7 +63,7 @@ impl Prover {
         for (batch, mut unproved) in batches {
             unproved.retain(|&at| proofs[at].is_none());
             let is_over_budget =
-                hashed_leaves >= MAX_HASHED_LEAVES && !unproved.iter().any(|&at| Some(at) == first);
+                hashed_leaves >= self.max_hashed_leaves && !unproved.iter().any(|&at| Some(at) == first);
             if unproved.is_empty() || is_over_budget {
                 continue;
             }
@@ -123,7 +123,7 @@ mod tests {
             let handle = first.steps[0].result;
             let is_unsettled = |batch: BatchId| batch.block() == 1;
             let root = || {
-                let proofs = Prover::new().prove(&store, &[handle], is_unsettled).unwrap();
+                let proofs = Prover::new(1).prove(&store, &[handle], is_unsettled).unwrap();
                 proofs[0].as_ref().map(|proof| (proof.batch, proof.root(handle)))
             };
             assert_eq!(root(), Some((BatchId::new(2, tier), batch.root)));

@@ -7,13 +7,15 @@ use rustix::time::ClockId;
 use serde::{Deserialize, Serialize};
 use veilpay_node::usage::Usage;
 
-use crate::{PadMode, Settings, workers::cpu_time};
+use crate::{PadMode, Settings, Stage, workers::cpu_time};
 
 /// Totals count from the start of the process.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
     pub index: usize,
     pub ready: bool,
+    /// While it is backfilling, `recorded_through` shows how far it has come.
+    pub stage: Stage,
     pub head: u64,
     pub finalized: u64,
     /// Up to this block all covered work is computed, and its checkpoint is final on the ledger.
@@ -75,6 +77,7 @@ impl Status {
     }
 
     pub(crate) fn export(&self) {
+        gauge!("veilpay_operator_backfilling").set(f64::from(self.stage == Stage::Backfilling));
         gauge!("veilpay_operator_head").set(self.head as f64);
         gauge!("veilpay_operator_finalized").set(self.finalized as f64);
         gauge!("veilpay_operator_recorded_through").set(self.recorded_through as f64);

@@ -16,6 +16,8 @@ use crate::{
 
 /// The most handles, requests or blocks that one call may name, and the most votes in one batch.
 pub const MAX_ASK: usize = 4096;
+/// The most handles in one [`AskOperands`].
+pub const MAX_OPERANDS: usize = 1024;
 
 pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     const PATH: &'static str;
@@ -46,6 +48,8 @@ calls! {
     AskProofs => "/v1/proofs" -> Vec<Option<InclusionProof>>, by decode_list;
     AskEndorsements => "/v1/endorsements" -> Vec<Endorsement>;
     AskManifest => "/v1/manifest" -> Option<ManifestPage>;
+    AskOperands => "/v1/operands" -> Vec<Option<(InclusionProof, Bytes)>>, by decode_list;
+    AskSettled => "/v1/settled" -> u64;
     AskHandle => "/v1/handle" -> HandleState;
     Claim => "/v1/claims" -> Result<Vec<Signature>, ClaimRefusal>;
 }
@@ -84,6 +88,14 @@ pub struct AskManifest {
     pub page: u32,
     pub batch: BatchId,
 }
+
+/// To an operator: the bytes and the proofs of those of these handles that it can prove at once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskOperands(pub Vec<Handle>);
+
+/// To an operator: the newest block up to which it has seen a final checkpoint of all covered work.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskSettled;
 
 /// To an operator: how far it is with this handle. The reply is for display, and proves nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]

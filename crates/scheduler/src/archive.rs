@@ -34,6 +34,11 @@ pub struct Home {
     hash: [u8; 8],
 }
 
+impl Home {
+    /// Of an operand that was fetched before its block was read. Any block that emits it takes it over.
+    pub(crate) const UNREAD: Self = Self { number: u64::MAX, hash: [0; 8] };
+}
+
 impl From<BlockId> for Home {
     fn from(block: BlockId) -> Self {
         Self { number: block.number, hash: std::array::from_fn(|index| block.hash[index]) }

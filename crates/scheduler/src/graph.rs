@@ -75,8 +75,8 @@ pub fn node_bytes(operation: &Operation) -> u64 {
     450 + if let Operation::Input(input) = operation { input.bytes.len() as u64 } else { 0 }
 }
 
-/// A handle that the committee has recorded and this operator lacks. It is to be copied from a peer, since
-/// computing it could take any amount of work that nobody paid for.
+/// A handle that this operator lacks, and that it means to copy from a peer. It is of a block that was skipped, or of
+/// recorded best-effort work, so computing it could take any amount of work that nobody waits or paid for.
 pub struct Expected {
     pub home: Home,
     pub cost: CostClass,
@@ -182,7 +182,14 @@ impl Graph {
     }
 
     pub fn expect(&mut self, handle: Handle, home: Home, cost: CostClass) {
-        self.expected.entry(handle).or_insert(Expected { home, cost, dependents: Vec::new() });
+        let expected = self.expected.entry(handle).or_insert(Expected { home, cost, dependents: Vec::new() });
+        if home < expected.home {
+            (expected.home, expected.cost) = (home, cost);
+        }
+    }
+
+    pub fn is_expected(&self, handle: Handle) -> bool {
+        self.expected.contains_key(&handle)
     }
 
     pub fn take_expected(&mut self, handle: Handle) -> Option<Expected> {

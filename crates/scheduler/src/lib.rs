@@ -6,13 +6,13 @@
 //!
 //! The scheduler sees graphs, sponsors, marks and requests, and nothing of any application.
 
-mod adoption;
 mod archive;
 mod backlog;
 mod blocks;
+mod catch_up;
 mod engine;
-mod gap;
 mod graph;
+mod history;
 mod job;
 mod manifest;
 #[cfg(feature = "testing")]
@@ -25,10 +25,12 @@ mod shortcut;
 mod sponsors;
 mod subscriptions;
 
-pub use adoption::{Round, Sources};
 pub use archive::{Archive, Home, MANIFESTS, MemoryArchive, ROOTS, Row, SETTLED, Table};
+pub use catch_up::{
+    Accepted, CatchUp, CheckedOperands, Gap, OfferedOperands, PageSearch, Round, Sources, Stage, StartSurvey,
+};
 pub use engine::{Counters, Engine};
-pub use gap::{Accepted, Gap, PageSearch};
+pub use history::OldBlock;
 pub use job::{Computed, Job, JobId, Step};
 pub use manifest::{CompleteBatch, Record, batches_listing, whole_manifest};
 pub use policy::{Capacity, Costs, Policy};

@@ -5,7 +5,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use veilpay_protocol::{B256, BatchId, BlockId, Digest, Handle, Tier, Vote, checkpoint::Tree};
 
-use crate::{Archive, MANIFESTS, ROOTS, archive::REPEATS};
+use crate::{Archive, Home, MANIFESTS, ROOTS, archive::REPEATS};
 
 /// What a manifest needs to know of a computed handle.
 #[derive(Clone, Copy)]
@@ -79,13 +79,20 @@ pub struct Record {
     pub root: B256,
 }
 
+impl Record {
+    /// Which block holds a final record no longer matters.
+    pub(crate) fn long_final(root: B256) -> Self {
+        Self { holder: 0, root }
+    }
+}
+
 /// A finalized batch whose every handle is computed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CompleteBatch {
     pub block: BlockId,
     pub tier: Tier,
     pub root: B256,
-    /// For a best-effort batch, its checkpoint if the others got there first.
+    /// For a best-effort batch or a skipped one, its checkpoint if the others got there first.
     pub record: Option<Record>,
 }
 
@@ -131,6 +138,7 @@ pub fn whole_manifest(archive: &impl Archive, batch: BatchId) -> io::Result<Opti
 /// The batches whose checkpoints may prove this handle. If any complete batch lists it, one of these does.
 pub fn batches_listing(archive: &impl Archive, handle: Handle) -> io::Result<Vec<BatchId>> {
     let Some(row) = archive.row(handle)? else { return Ok(Vec::new()) };
-    let own = [Tier::Covered, Tier::BestEffort].map(|tier| BatchId::new(row.listed_in, tier));
-    Ok(own.into_iter().chain(REPEATS.get(archive, handle)?).collect())
+    let tiers =
+        [Tier::Covered, Tier::BestEffort].into_iter().filter(|_| row.listed_in != Home::UNREAD.number);
+    Ok(tiers.map(|tier| BatchId::new(row.listed_in, tier)).chain(REPEATS.get(archive, handle)?).collect())
 }

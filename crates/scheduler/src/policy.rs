@@ -26,6 +26,11 @@ impl CostClass {
             Operation::Constant(_) | Operation::Add(..) | Operation::Sub(..) | Operation::Neg(_) => Self::Add,
         }
     }
+
+    /// Whether this is the result of an input whose proof failed.
+    pub fn is_rejected(self, ciphertext: &[u8]) -> bool {
+        self == Self::Input && ciphertext.iter().all(|&byte| byte == 0)
+    }
 }
 
 impl Costs {
@@ -85,6 +90,8 @@ pub struct Policy {
     pub best_effort_window_bytes: u64,
     /// Once the undone operations take this much memory, further blocks are left on the ledger.
     pub max_backlog_bytes: u64,
+    /// The same for an operator that catches up, while it has recorded work to copy.
+    pub max_copying_bytes: u64,
     /// An awaited chain that would take longer than this is worth summing in parallel.
     pub long_chain_ms: u64,
 }
@@ -106,6 +113,7 @@ impl Default for Policy {
             best_effort_percent: 2,
             best_effort_window_bytes: 32 << 20,
             max_backlog_bytes: 3_600_000_000,
+            max_copying_bytes: 256 << 20,
             long_chain_ms: 3000,
         }
     }

@@ -56,9 +56,18 @@ impl Recording {
         }
     }
 
-    /// Up to here every covered batch is complete and its record is final, so a restart need not look back further.
+    /// Up to here every covered batch that has been read is complete, and its record is final.
     pub fn settled(&self) -> Option<BlockId> {
         self.settled
+    }
+
+    /// Whether no skipped batch up to this block has turned out to lack a final record, as peers had said it would not.
+    pub(crate) fn is_recorded_through(&self, block: u64) -> bool {
+        let settled = self.settled.map_or(0, |block| block.number);
+        let mut duties = self.duties.range(..=BatchId::new(block, Tier::Covered));
+        duties.all(|(batch, duty)| {
+            batch.tier() == Tier::BestEffort || duty.record.is_some_and(|it| it.holder <= settled)
+        })
     }
 
     pub fn apply(&mut self, update: &ChainUpdate) {

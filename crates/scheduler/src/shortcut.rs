@@ -42,11 +42,17 @@ pub fn is_partial_sum(handle: Handle) -> bool {
 }
 
 impl Chain {
-    pub fn to(graph: &Graph, last: Handle) -> Self {
+    /// Only links of blocks after `oldest` count.
+    pub fn to(graph: &Graph, last: Handle, oldest: u64) -> Self {
         let deeper = |node: &Node| node.operation.operands().max_by_key(|&operand| graph.depth(operand));
         let (mut links, mut serial_us, mut next) = (Vec::new(), 0, Some(last));
         // Partial sums belong to the covered batch of the link that they lead to.
-        let link = |handle| Some((handle, graph.get(handle).filter(|it| it.is_listed_in(it.home.number))?));
+        let link = |handle| {
+            Some((
+                handle,
+                graph.get(handle).filter(|it| it.home.number > oldest && it.is_listed_in(it.home.number))?,
+            ))
+        };
         while let Some((handle, node)) = next.and_then(link).filter(|_| links.len() < MAX_CHAIN_LINKS) {
             links.push(handle);
             serial_us += node.work_us;

@@ -1,108 +1,87 @@
-//! An operator's catching up, from peers that lag, forge or say nothing.
+//! An operator's copying of whole batches, from peers that lag, forge or say nothing.
 
-use std::time::Duration;
+use std::{collections::HashMap, time::Duration};
 
 use bytes::Bytes;
 use rand::Rng;
-use veilpay_protocol::{Digest, Network, checkpoint::ManifestPage};
-use veilpay_scheduler::{Gap, MANIFESTS, Round, Sources};
+use veilpay_protocol::{BatchId, Digest, Handle, Tier, checkpoint::ManifestPage};
+use veilpay_scheduler::{MANIFESTS, PageSearch, Round};
 
 use crate::{
     operator::FORGERY,
     world::{Counted, Node, World},
 };
 
-const TIMEOUT_MS: u64 = 3000;
-
-pub struct Adopter {
-    /// It has once had all that its peers could give. Until then the operator computes nothing that is recorded.
-    pub is_done: bool,
-    sources: Sources,
-    /// When the round that is under way began.
-    began_ms: Option<u64>,
-    had_read_all: bool,
-}
-
-/// What was asked about one batch, and what the peer gave. A manifest here has only one page.
+/// What a peer gave of one batch. A manifest here has only one page.
 #[derive(Clone)]
-struct Exchange {
-    gap: Gap,
+struct Offer {
     manifest: Option<ManifestPage>,
-    given: Vec<Option<Bytes>>,
-}
-
-impl Adopter {
-    pub fn new(network: &Network, index: usize) -> Self {
-        let sources = Sources::new(index, network.operators.len());
-        Self { is_done: false, sources, began_ms: None, had_read_all: false }
-    }
-
-    fn end_round(&mut self, adopted: usize, failed: bool, now_ms: u64) {
-        let took = Duration::from_millis(now_ms - self.began_ms.take().expect("a round is under way"));
-        self.sources.note(Round { adopted, failed, took });
-        self.is_done |= self.had_read_all && self.sources.are_exhausted();
-    }
+    given: HashMap<Handle, Bytes>,
 }
 
 impl World {
     pub fn adopt(&mut self, index: usize) {
-        let (now_ms, operator) = (self.now_ms, &mut self.operators[index]);
-        if let Some(began_ms) = operator.adopter.began_ms {
-            if now_ms >= began_ms + TIMEOUT_MS {
-                operator.adopter.end_round(0, true, now_ms);
-            }
+        let (began_ms, operator) = (self.now_ms, &mut self.operators[index]);
+        if std::mem::replace(&mut operator.process.is_adopting, true) {
             return;
         }
-        operator.adopter.began_ms = Some(now_ms);
-        operator.adopter.had_read_all = operator.view.follower.is_at_head();
-        let mut gaps = operator.engine.gaps(operator.recording.adoptable());
-        if gaps.is_empty() && operator.adopter.is_done {
-            gaps = operator.engine.best_effort_gaps().unwrap();
-            self.counts.add(Counted::BestEffortAdopted, gaps.len() as u64);
+        let recorded = operator.recording.adoptable();
+        let (peer, searches) = operator.process.catch_up.begin_round(&mut operator.engine, recorded).unwrap();
+        if searches.is_empty() {
+            return self.take_offers(index, searches, Vec::new(), began_ms);
         }
-        if gaps.is_empty() {
-            return operator.adopter.end_round(0, false, now_ms);
-        }
-        let peer = operator.adopter.sources.favourite();
-        let Some(lies) = self.lies_now(peer) else { return };
-        let exchanges: Vec<_> = gaps.into_iter().map(|gap| self.offer(peer, lies, gap)).collect();
-        self.send(Node::Operator(index), move |world| {
-            if world.operators[index].adopter.began_ms == Some(now_ms) {
-                world.take_offers(index, exchanges);
-            }
+        let batches: Vec<_> = searches.iter().filter_map(|search| Some(search.next_call()?.batch)).collect();
+        let best_effort = batches.iter().filter(|batch| batch.tier() == Tier::BestEffort);
+        self.counts.add(Counted::BestEffortAdopted, best_effort.count() as u64);
+        let offers =
+            self.answers_now(peer).map(|lies| batches.iter().map(|&it| self.offer(peer, lies, it)).collect());
+        self.reply(Node::Operator(index), searches, offers, move |world, searches, offers| {
+            world.take_offers(index, searches, offers.unwrap_or_default(), began_ms);
         });
     }
 
     /// A liar forges some of the bytes, and gives either the true manifest or one that fits them.
-    fn offer(&mut self, peer: usize, lies: bool, gap: Gap) -> Exchange {
-        let Gap { batch, ref missing, .. } = gap;
+    fn offer(&mut self, peer: usize, lies: bool, batch: BatchId) -> Offer {
         let mut manifest = MANIFESTS.get(self.operators[peer].engine.archive(), (batch, 0)).unwrap();
-        let mut given: Vec<_> = missing.iter().map(|&handle| self.stored(peer, handle)).collect();
+        let listed = manifest.iter().flat_map(|manifest| &manifest.votes);
+        let mut given: HashMap<_, _> =
+            listed.filter_map(|it| Some((it.handle, self.stored(peer, it.handle)?))).collect();
         if let Some(manifest) = manifest.as_mut().filter(|_| lies) {
             self.counts.add(Counted::ForgeriesOffered, 1);
-            let from = self.rng.gen_range(0..given.len());
-            given[from..].fill(Some(FORGERY));
-            if self.rng.gen_bool(0.5) {
-                let forged =
-                    manifest.votes.iter_mut().filter(|entry| missing[from..].contains(&entry.handle));
-                forged.for_each(|entry| entry.digest = Digest::of(&FORGERY));
+            let (from, fits) = (self.rng.gen_range(0..manifest.votes.len()), self.rng.gen_bool(0.5));
+            for entry in &mut manifest.votes[from..] {
+                given.insert(entry.handle, FORGERY);
+                entry.digest = if fits { Digest::of(&FORGERY) } else { entry.digest };
             }
         }
-        Exchange { gap, manifest, given }
+        Offer { manifest, given }
     }
 
-    fn take_offers(&mut self, index: usize, exchanges: Vec<Exchange>) {
-        let (operator, mut adopted, mut failed) = (&mut self.operators[index], 0, false);
-        for Exchange { gap, manifest, given } in exchanges {
-            let missing = gap.missing.clone();
-            let accepted = operator.adopter.sources.begin_search(gap).take(manifest);
-            let right = accepted.map(|accepted| accepted.sift(&missing, given)).unwrap_or_default();
+    fn take_offers(
+        &mut self,
+        index: usize,
+        mut searches: Vec<PageSearch>,
+        offers: Vec<Offer>,
+        began_ms: u64,
+    ) {
+        let (operator, mut adopted, mut failed) =
+            (&mut self.operators[index], 0, offers.len() < searches.len());
+        for (search, Offer { manifest, given }) in searches.iter_mut().zip(offers) {
+            let Some(accepted) = search.take(manifest) else {
+                failed = true;
+                continue;
+            };
+            let mut missing = accepted.handles();
+            missing.sort_unstable();
+            let right = accepted.sift(&missing, missing.iter().map(|handle| given.get(handle).cloned()));
             match right.len() == missing.len() {
                 true => adopted += right.len(),
                 false => failed = true,
             }
             operator.engine.adopt(right);
         }
-        operator.adopter.end_round(adopted, failed, self.now_ms);
+        let took = Duration::from_millis(self.now_ms - began_ms);
+        operator.process.catch_up.end_round(searches, Round { adopted, failed, took });
+        operator.process.is_adopting = false;
     }
 }

@@ -2,16 +2,19 @@
 
 use std::collections::BTreeSet;
 
+use rand::Rng;
 use veilpay_protocol::{
     B256, BatchId, BlockId, Digest, Handle, RequestId, Signature, SignedRequest, Tier, Via,
     abi::Checkpoints::SignedCheckpoint,
     checkpoint::{Endorsement, Tree},
-    wire::Answer,
+    wire::{Answer, HandleState},
 };
+use veilpay_scheduler::Stage;
 
 use crate::{
     bad_gateway::Way,
     key_node::Ways,
+    operator::SimOperator,
     world::{Conduct, Counted, World},
 };
 
@@ -27,6 +30,24 @@ impl World {
 
     pub fn check_ciphertext(&self, handle: Handle, digest: Digest) {
         assert_eq!(digest, Digest::of(&self.ledger.ciphertext(handle)), "{handle} has a wrong ciphertext");
+    }
+
+    /// By what the ledger has told the operator, and not by what the operator made of that.
+    pub fn check_may_vote(&mut self, index: usize) {
+        let SimOperator { view, process, .. } = &self.operators[index];
+        assert!(view.has_reached_head, "operator {index} voted before it had reached the head");
+        self.counts
+            .add(Counted::VotesWhileBackfilling, u64::from(process.catch_up.stage() == Stage::Backfilling));
+    }
+
+    /// An operator that answers never disowns covered work of a block that it holds final.
+    pub fn check_knows_the_past(&mut self, index: usize) {
+        let SimOperator { view, process, engine, .. } = &self.operators[index];
+        let block = &self.ledger.chain[self.rng.gen_range(0..=view.follower.finalized().number as usize)];
+        for computation in block.batch(Tier::Covered).take(2).filter(|_| process.is_ready()) {
+            let state = process.catch_up.state(engine, computation.result).unwrap();
+            assert_ne!(state, Some(HandleState::Unknown), "operator {index} disowned {}", computation.result);
+        }
     }
 
     pub fn check_root(&self, batch: BatchId, root: B256) {
@@ -101,7 +122,9 @@ impl World {
         let last_record = self.ledger.records.values().map(|&(_, holder)| holder).max().unwrap_or(0);
         let settled_by = (last_busy.max(self.ledger.last_reorganized) + QUIET_BLOCKS).max(last_record);
         for (index, operator) in self.operators.iter().enumerate() {
-            let settled = operator.recording.settled().map_or(0, |block| block.number);
+            let settled = operator.engine.resumable(&operator.recording).map_or(0, |block| block.number);
+            // It clears nothing away while it is backfilling.
+            let settled_by = settled_by.max(operator.process.complete_at.unwrap_or(u64::MAX));
             if settled < settled_by || TIERS.iter().any(|&tier| operator.engine.backlog(tier) > 0) {
                 return Some(format!("operator {index} has settled only through block {settled}"));
             }
@@ -139,6 +162,10 @@ impl World {
                 let row = operator.engine.archive().rows.get(&handle);
                 let row = row.unwrap_or_else(|| panic!("operator {index} has lost {handle}"));
                 self.check_ciphertext(handle, Digest::of(&row.ciphertext));
+                assert!(
+                    row.home.number <= self.ledger.finalized as u64,
+                    "operator {index} has no block for {handle}"
+                );
                 assert!(self.proof(index, handle, false).is_some(), "operator {index} cannot prove {handle}");
             }
             let rows = operator.engine.archive().rows.len();

@@ -1,4 +1,4 @@
-//! Drives the real follower, scheduler, checkpoint turns, adoption, subscriptions, key node, gateway and hedge on a
+//! Drives the real follower, scheduler, checkpoint turns, catch-up, subscriptions, key node, gateway and hedge on a
 //! virtual clock.
 //!
 //! A seed fixes everything: the committee, the liars, the graphs, the reorganizations, each message's delay,
@@ -10,6 +10,7 @@
 mod access;
 mod adopter;
 mod bad_gateway;
+mod catch_up;
 mod endpoint;
 mod gateway;
 mod invariants;

@@ -7,11 +7,11 @@ use veilpay_protocol::{
     checkpoint::Endorsement,
 };
 use veilpay_scheduler::{
-    Capacity, Costs, Engine, MemoryArchive, Policy, ROOTS, Recording, Subscriptions, plain,
+    Capacity, Costs, Engine, MemoryArchive, Policy, ROOTS, Recording, Stage, Subscriptions, plain,
 };
 
 use crate::{
-    adopter::Adopter,
+    catch_up::{Process, Start},
     ledger::Transaction,
     view::View,
     votes::VoteStream,
@@ -35,7 +35,7 @@ pub struct SimOperator {
     pub view: View,
     pub engine: Engine<MemoryArchive>,
     pub recording: Recording,
-    pub adopter: Adopter,
+    pub process: Process,
     pub subscriptions: PerClass<Subscriptions>,
     pub streams: Vec<VoteStream>,
     slots: u64,
@@ -52,7 +52,7 @@ impl SimOperator {
             view: View::new(GENESIS),
             engine,
             recording,
-            adopter: Adopter::new(network, index),
+            process: Process::new(network, index, None, Start::Chosen),
             subscriptions: PerClass::new(|class| Subscriptions::new(network, class)),
             streams: Vec::new(),
             slots,
@@ -96,9 +96,22 @@ impl World {
         if self.is_away(node) {
             return;
         }
-        if self.strikes(0.1) {
-            let SimOperator { engine, recording, disks, .. } = &mut self.operators[index];
-            disks.push(Disk { archive: engine.archive().clone(), settled: recording.settled() });
+        let stage = self.operators[index].process.catch_up.stage();
+        if self.strikes(if stage == Stage::Backfilling { 0.3 } else { 0.1 }) {
+            let SimOperator { engine, recording, process, disks, .. } = &mut self.operators[index];
+            process.settled = engine.resumable(recording).or(process.settled);
+            disks.push(Disk { archive: engine.archive().clone(), settled: process.settled });
+        }
+        let mishap = match stage {
+            Stage::Syncing => 0.01,
+            Stage::Backfilling => 0.15,
+            Stage::Complete => 0.0,
+        };
+        if self.strikes(mishap) {
+            return self.crash_operator(index);
+        }
+        if !matches!(self.operators[index].process.start, Start::Chosen) {
+            return self.ask_where_to_start(index);
         }
         self.poll_ledger(node);
         if self.strikes(0.2)
@@ -109,6 +122,9 @@ impl World {
         self.dispatch(index);
         self.record(index);
         self.adopt(index);
+        self.fetch_operands(index);
+        self.read_history(index);
+        self.check_knows_the_past(index);
         self.serve_key_nodes(index);
     }
 
@@ -145,6 +161,11 @@ impl World {
         }
     }
 
+    /// The same for a call, which an operator refuses until it has reached the head.
+    pub fn answers_now(&mut self, index: usize) -> Option<bool> {
+        self.lies_now(index).filter(|_| self.operators[index].process.is_ready())
+    }
+
     pub fn stored(&self, index: usize, handle: Handle) -> Option<Bytes> {
         self.operators[index].engine.archive().rows.get(&handle).map(|row| row.ciphertext.clone())
     }
@@ -154,21 +175,30 @@ impl World {
         self.counts.add(Counted::Crashes, 1);
         self.count_work(index);
         let operator = &mut self.operators[index];
+        match (&operator.process.start, operator.process.catch_up.stage()) {
+            (Start::Unasked | Start::Asking(_), _) => self.counts.add(Counted::CrashesBeforeStarting, 1),
+            (_, Stage::Syncing) => self.counts.add(Counted::CrashesWhileSyncing, 1),
+            (_, Stage::Backfilling) => self.counts.add(Counted::CrashesWhileBackfilling, 1),
+            (_, Stage::Complete) => {}
+        }
         let newest = operator.disks.len() - 1;
         let disk = operator.disks
             [[newest, newest, self.rng.gen_range(0..=newest), 0][self.rng.gen_range(0..4)]]
         .clone();
         operator.view.restart(disk.settled.unwrap_or(GENESIS));
-        operator.adopter = Adopter::new(&self.network, index);
+        operator.process = Process::new(&self.network, index, disk.settled, Start::Unasked);
         operator.subscriptions = PerClass::new(|class| Subscriptions::new(&self.network, class));
         operator.streams.clear();
         (operator.engine, operator.recording) = boot(&self.network, index, operator.slots, disk);
     }
 
     fn dispatch(&mut self, index: usize) {
-        let SimOperator { engine, adopter, view, .. } = &mut self.operators[index];
-        engine.set_catching_up(!adopter.is_done);
-        let may_compute = !self.are_workers_halted && (adopter.is_done || view.follower.is_at_head());
+        let SimOperator { engine, process, view, .. } = &mut self.operators[index];
+        process.catch_up.advance(engine, view.is_at_head()).unwrap();
+        if process.catch_up.stage() == Stage::Complete {
+            process.complete_at.get_or_insert(self.ledger.tips().head.number);
+        }
+        let may_compute = !self.are_workers_halted && process.catch_up.may_work(engine);
         while may_compute
             && self.operators[index].engine.running_jobs() < self.operators[index].slots as usize
             && let Some(job) = self.operators[index].engine.next_job().unwrap()
@@ -208,7 +238,7 @@ impl World {
     fn record(&mut self, index: usize) {
         self.publish(index);
         for peer in 0..self.operators.len() {
-            let Some(lies) = self.lies_now(peer) else { continue };
+            let Some(lies) = self.answers_now(peer) else { continue };
             let lies = lies && self.operators[peer].conduct != Conduct::Besieges;
             let other = &self.operators[peer];
             let endorse = |batch| {

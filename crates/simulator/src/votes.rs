@@ -63,7 +63,7 @@ impl World {
                 self.operators[index].subscriptions[stream.class].close(stream.id);
                 continue;
             }
-            while self.operators[index].adopter.is_done
+            while self.operators[index].process.is_ready()
                 && stream.end.has_room()
                 && let Some(votes) = self.operators[index].subscriptions[stream.class].next_votes(stream.id)
             {
@@ -86,7 +86,7 @@ impl World {
             self.operators[index].subscriptions[*class].on_computed(&computed);
 
             let Some(lies) = self.lies_now(index).filter(|_| !fetch.is_empty()) else { continue };
-            let is_ready = self.operators[index].adopter.is_done;
+            let is_ready = self.operators[index].process.is_ready();
             let bytes =
                 |handle| if lies { Some(FORGERY) } else { self.stored(index, handle).filter(|_| is_ready) };
             let found = fetch.into_iter().filter_map(|handle| Some((handle, bytes(handle)?))).collect();
@@ -96,6 +96,7 @@ impl World {
     }
 
     fn signed_votes(&mut self, index: usize, mut votes: Vec<Vote>) -> Option<SignedVotes> {
+        self.check_may_vote(index);
         votes.iter().for_each(|vote| self.check_ciphertext(vote.handle, vote.digest));
         if self.lies_now(index)? {
             votes.iter_mut().for_each(|vote| vote.digest = Digest::of(&FORGERY));

@@ -33,6 +33,15 @@ pub enum Counted {
     Messages,
     Reorganizations,
     Crashes,
+    /// Of operators that had not caught up from the last one, by how far they had come.
+    CrashesBeforeStarting,
+    CrashesWhileSyncing,
+    CrashesWhileBackfilling,
+    BlocksSkipped,
+    OperandsOffered,
+    ForgedOperandsOffered,
+    VotesWhileBackfilling,
+    PromotedFromHistory,
     Evaluated,
     Adopted,
     ForgeriesOffered,
@@ -250,6 +259,17 @@ impl World {
         end: impl Fn(&mut Self, C, Option<R>) + Clone + 'static,
     ) {
         self.wire.traffic += 1;
+        self.reply(node, call, reply, end);
+    }
+
+    /// The same for a call to anyone.
+    pub fn reply<C: 'static, R: Clone + 'static>(
+        &mut self,
+        node: Node,
+        call: C,
+        reply: Option<R>,
+        end: impl Fn(&mut Self, C, Option<R>) + Clone + 'static,
+    ) {
         // Of the reply, its copies and the time-out, only the first to arrive finds the call still open.
         let open = Rc::new(Cell::new(Some(call)));
         let end = move |world: &mut Self, reply| _ = open.take().map(|call| end(world, call, reply));

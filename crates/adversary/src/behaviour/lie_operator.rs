@@ -65,6 +65,19 @@ pub fn proofs(handles: &[Handle], proofs: &mut [Option<InclusionProof>]) {
     }
 }
 
+/// Every other proof is left true, so that only its bytes give it away.
+pub fn operands(handles: &[Handle], operands: &mut [Option<(InclusionProof, Bytes)>]) {
+    for (handle, operand) in handles.iter().zip(operands) {
+        if let Some((proof, bytes)) = operand {
+            let (forged, digest) = forgery(handle.limbs());
+            *bytes = forged.clone();
+            if handle.0[0] % 2 == 0 {
+                proof.digest = *digest;
+            }
+        }
+    }
+}
+
 pub fn state(handle: Handle, state: &mut HandleState) {
     if let HandleState::Computed { digest, .. } = state {
         *digest = forgery(handle.limbs()).1;

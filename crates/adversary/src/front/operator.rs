@@ -9,7 +9,9 @@ use veilpay_checker::{Record, Recorder, now_ms};
 use veilpay_node::Peer;
 use veilpay_protocol::checkpoint::Endorsement;
 use veilpay_protocol::stream::{Results, WantResults};
-use veilpay_protocol::wire::{AskCiphertexts, AskEndorsements, AskHandle, AskManifest, AskProofs, AskVotes};
+use veilpay_protocol::wire::{
+    AskCiphertexts, AskEndorsements, AskHandle, AskManifest, AskOperands, AskProofs, AskSettled, AskVotes,
+};
 use veilpay_protocol::{B256, SignedVotes, Vote};
 
 use super::Exchange;
@@ -58,6 +60,12 @@ impl OperatorFront {
         } else if let Some((_, Some(mut manifest))) = exchange.open::<AskManifest>() {
             lie_operator::manifest(&mut manifest.votes);
             exchange.replace::<AskManifest>(&Some(manifest));
+        } else if let Some((AskOperands(handles), mut operands)) = exchange.open() {
+            lie_operator::operands(&handles, &mut operands);
+            exchange.replace::<AskOperands>(&operands);
+        } else if exchange.open::<AskSettled>().is_some() {
+            // A returning operator that believed this would skip work that needs its vote.
+            exchange.replace::<AskSettled>(&u64::MAX);
         } else if let Some((AskHandle(handle), mut state)) = exchange.open() {
             lie_operator::state(handle, &mut state);
             exchange.replace::<AskHandle>(&state);

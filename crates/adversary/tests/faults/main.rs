@@ -7,6 +7,7 @@ mod disks;
 mod liars;
 mod nuisances;
 mod outages;
+mod returning;
 mod scene;
 #[path = "../../../cli/tests/e2e/support/shares.rs"]
 mod shares;

@@ -88,6 +88,10 @@ impl User {
 
     /// Adds an encrypted amount to itself `additions` times, in a contract of its own, and waits for finality.
     pub async fn compute(&self, amount: u64, additions: u32) -> Sum {
+        self.compute_in_new_app(amount, additions).await.0
+    }
+
+    pub async fn compute_in_new_app(&self, amount: u64, additions: u32) -> (Sum, Address) {
         let network = self.client.network();
         let code = [hex::decode(CALCULATOR).unwrap(), network.contracts.decryption.abi_encode()].concat();
         let app: Address = deploy(&self.sender, code).await.unwrap();
@@ -103,7 +107,18 @@ impl User {
         }
         let pending = self.sender.send(Tx::call(app, &runCall { steps })).await.unwrap();
         let block = pending.finalized().await.unwrap().block.number;
-        Sum { handle, value: i128::from(amount) * i128::from(additions + 1), block }
+        (Sum { handle, value: i128::from(amount) * i128::from(additions + 1), block }, app)
+    }
+
+    /// Adds a sum of so many `additions` to itself, and waits for finality.
+    pub async fn double(&self, sum: Sum, app: Address, additions: u32) -> Sum {
+        let network = self.client.network();
+        let steps = vec![Step { op: 2, a: additions, b: additions, number: 0, input: Default::default() }];
+        let pending = self.sender.send(Tx::call(app, &runCall { steps })).await.unwrap();
+        let block = pending.finalized().await.unwrap().block.number;
+        let addition = Operation::Add(sum.handle, sum.handle);
+        let handle = addition.handle(network.chain_id, network.contracts.executor, app).unwrap();
+        Sum { handle, value: 2 * sum.value, block }
     }
 
     /// Asserts that the values are right, if they come in time.

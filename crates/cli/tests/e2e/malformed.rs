@@ -28,6 +28,7 @@ fn paths(role: Role) -> &'static [&'static str] {
             wire::AskProofs::PATH,
             wire::AskEndorsements::PATH,
             wire::AskManifest::PATH,
+            wire::AskOperands::PATH,
             wire::AskHandle::PATH,
         ],
         Role::Key => &[wire::Claim::PATH],

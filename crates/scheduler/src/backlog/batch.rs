@@ -34,8 +34,7 @@ pub struct Batch {
 
 impl Batch {
     pub fn new(stored: StoredBatch) -> Self {
-        // Which block holds a final record no longer matters.
-        let record = stored.recorded_root.map(|root| Record { holder: 0, root });
+        let record = stored.recorded_root.map(Record::long_final);
         Self { stored, record, is_needed: false, started: FixedBitSet::new(), unfinished: stored.programs }
     }
 

@@ -6,6 +6,7 @@
 //!
 //! A program in the window may wait for one on disk, by way of covered work, but only for an older one. The half
 //! that is filled in order has no older one on disk. So it always drains, and every handle resolves in the end.
+//! For the same reason that half does not pass a block that was skipped and is still unread.
 
 mod batch;
 mod rotation;
@@ -13,6 +14,7 @@ mod rotation;
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    ops::{RangeBounds, RangeInclusive},
 };
 
 use alloy_primitives::map::HashMap;
@@ -59,6 +61,7 @@ pub struct Backlog {
     finalized: u64,
     /// Every program before this one has been started.
     oldest: ProgramId,
+    first_unread: Option<u64>,
     rotation: Rotation,
     rescan: Option<ProgramId>,
     oldest_goes_next: bool,
@@ -93,6 +96,7 @@ impl Backlog {
             early_records: BTreeMap::new(),
             rescan: Some(first),
             oldest: first,
+            first_unread: None,
             batches,
             finalized,
             rotation: Rotation::default(),
@@ -126,7 +130,21 @@ impl Backlog {
         self.operations += operations;
     }
 
-    /// Call it with each block, once all batches up to `finalized` have been deferred.
+    /// The same for a block that was skipped, and whose checkpoint may have come and gone unseen.
+    pub fn defer_old(&mut self, archive: &mut impl Archive, block: &Block, record: Option<Record>) {
+        self.defer(archive, block);
+        if let Some(record) = record {
+            self.on_record(block.number, record);
+            self.keep_final_record(archive, block.number);
+        }
+    }
+
+    /// Older batches than those of this block have all been deferred. `None` if no block is left out.
+    pub fn set_first_unread(&mut self, block: Option<u64>) {
+        self.first_unread = block;
+    }
+
+    /// Call it with each block, once all batches up to `finalized` have been deferred or skipped.
     pub fn advance(&mut self, archive: &mut impl Archive, finalized: u64) -> io::Result<()> {
         self.finalized = finalized;
         self.rotation.unpark();
@@ -204,8 +222,9 @@ impl Backlog {
         if !self.has_room(Half::InOrder) {
             return Ok(None);
         }
-        let id = self.waiting_from(self.oldest);
-        self.oldest = id.unwrap_or(ProgramId { block: self.finalized + 1, index: 0 });
+        let end = self.first_unread.unwrap_or(self.finalized + 1);
+        let id = self.waiting_from(self.oldest).filter(|id| id.block < end);
+        self.oldest = id.unwrap_or(ProgramId { block: end, index: 0 });
         id.map(|id| Ok((id, PROGRAMS.require(archive, id)?))).transpose()
     }
 
@@ -271,6 +290,20 @@ impl Backlog {
         batches.retain(|batch| !batch.is_complete());
         batches.sort_by_key(|batch| !batch.is_needed);
         batches.iter().filter_map(|batch| Some((batch.stored.block.number, batch.record?.root))).collect()
+    }
+
+    /// Those of these blocks that have such a batch.
+    pub fn uncopied(&self, blocks: impl RangeBounds<u64>) -> impl Iterator<Item = u64> {
+        self.recorded.range(blocks).copied().filter(|block| !self.batches[block].is_complete())
+    }
+
+    /// The blocks whose batches have no checkpoint that this operator knows of.
+    pub fn unrecorded(&self) -> impl Iterator<Item = u64> {
+        self.batches.iter().filter(|(_, batch)| batch.record.is_none()).map(|(&block, _)| block)
+    }
+
+    pub fn has_unfinished(&self, blocks: RangeInclusive<u64>) -> bool {
+        self.batches.range(blocks).any(|(_, batch)| !batch.is_complete())
     }
 
     /// The programs of this block that are not finished, and the handles of those that are in the window.

@@ -59,6 +59,10 @@ impl<A: Archive> Engine<A> {
             if self.promoted.contains(&id) {
                 continue;
             }
+            if let Some(history) = self.history.as_mut().filter(|history| history.is_unread(id.block)) {
+                history.need(id, sponsor);
+                continue;
+            }
             let (home, program) = match self.blocks.promote(&mut self.archive, id) {
                 Some(not_final) => not_final,
                 None => match self.backlog.need(id) {
@@ -117,11 +121,11 @@ impl<A: Archive> Engine<A> {
     }
 
     /// Makes whatever uses this program's results wait for them, and returns those that are missing.
-    fn expect(&mut self, home: Home, program: &Program) -> io::Result<Vec<Handle>> {
+    pub(super) fn expect(&mut self, home: Home, program: &Program) -> io::Result<Vec<Handle>> {
         let mut missing = Vec::new();
         for computation in &program.computations {
             let handle = computation.result;
-            if self.graph.is_pending(handle) || self.claim_row(handle, home)?.is_none() {
+            if self.graph.is_pending(handle) || self.claim_row(computation, home)?.is_none() {
                 self.graph.expect(handle, home, CostClass::of(&computation.operation));
                 missing.push(handle);
             }

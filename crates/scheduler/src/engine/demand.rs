@@ -153,7 +153,8 @@ impl<A: Archive> Engine<A> {
         if self.counters.walked_links >= self.walk_limit {
             return self.long_chains.push((handle, estimate_us));
         }
-        let chain = Chain::to(&self.graph, handle);
+        // A skipped block can take over links that were shortened once, and no partial sum may be made twice.
+        let chain = Chain::to(&self.graph, handle, self.skipped_through());
         self.counters.walked_links += chain.links.len() as u64;
         if chain.serial_us < long_us {
             return;

@@ -4,7 +4,9 @@ use std::{io, sync::Arc};
 
 use alloy_primitives::map::HashSet;
 use smallvec::SmallVec;
-use veilpay_protocol::{Address, Block, ChainUpdate, Computation, Digest, Event, Handle, Program, Tier};
+use veilpay_protocol::{
+    Address, BatchId, Block, ChainUpdate, Computation, Digest, Event, Handle, Program, Tier,
+};
 
 use super::Engine;
 use crate::{
@@ -12,6 +14,7 @@ use crate::{
     blocks::OpenBatch,
     graph::{Entry, Node, Priority, Rank},
     manifest::{PartialManifest, Resolved},
+    policy::CostClass,
 };
 
 /// Where an operation comes from, and whether it is paid for.
@@ -45,10 +48,29 @@ impl<A: Archive> Engine<A> {
             self.blocks.open.entry(recorded).and_modify(|open| open.was_recorded = true);
         }
 
-        let (mut manifest, mut listed) = (PartialManifest::new(block.number), HashSet::<Handle>::default());
+        if let Some(history) = &mut self.history {
+            for tier in [Tier::Covered, Tier::BestEffort] {
+                let first = if tier == Tier::Covered { *history.blocks.start() } else { history.next };
+                let skipped =
+                    records(block, tier).filter(|(of, _)| (first..=*history.blocks.end()).contains(of));
+                history.records.extend(skipped.map(|(of, record)| (BatchId::new(of, tier), record)));
+            }
+        }
         for program in covered(block) {
             self.queue.sponsors.charge(program.sponsor, self.work_us(program));
-            self.promote(&program.builds_on, program.sponsor)?;
+        }
+        self.open_batch(block, true)?;
+        self.take_demand(block, covered(block).flat_map(|program| &program.awaited).copied());
+        Ok(())
+    }
+
+    /// Admits a block's covered operations. Unless it `may_compute` any, it has no use for what they build on.
+    pub(super) fn open_batch(&mut self, block: &Block, may_compute: bool) -> io::Result<()> {
+        let (mut manifest, mut listed) = (PartialManifest::new(block.number), HashSet::<Handle>::default());
+        for program in covered(block) {
+            if may_compute {
+                self.promote(&program.builds_on, program.sponsor)?;
+            }
             let origin = Origin { home: block.id().into(), sponsor: program.sponsor, tier: Tier::Covered };
             for computation in program.computations.iter().filter(|it| listed.insert(it.result)) {
                 let entry = Entry::Covered { block: block.number, index: manifest.next_index() };
@@ -61,14 +83,13 @@ impl<A: Archive> Engine<A> {
             self.blocks.open.insert(block.number, open);
             self.queue.reassess();
         }
-        self.take_demand(block, covered(block).flat_map(|program| &program.awaited).copied());
         Ok(())
     }
 
     /// Puts an operation into the graph, or returns its digest if it was computed before.
     pub(super) fn admit(
         &mut self,
-        Computation { result: handle, operation }: &Computation,
+        computation @ Computation { result: handle, operation }: &Computation,
         Origin { home, sponsor, tier }: Origin,
         entry: Option<Entry>,
     ) -> io::Result<Option<Resolved>> {
@@ -79,11 +100,13 @@ impl<A: Archive> Engine<A> {
             if may_be_ready {
                 // The node now outlives the block that brought it, and so any shortcut made for that block.
                 node.home = home;
+                self.expect_operands(operation, home)?;
                 self.graph.rewrite(handle, operation.clone());
             }
-        } else if let Some(resolved) = self.claim_row(handle, home)? {
+        } else if let Some(resolved) = self.claim_row(computation, home)? {
             return Ok(Some(resolved));
         } else {
+            self.expect_operands(operation, home)?;
             self.next_position += 1;
             let deepest = operation.operands().map(|operand| self.graph.depth(operand)).max();
             let node = Node {
@@ -118,11 +141,17 @@ impl<A: Archive> Engine<A> {
     }
 
     /// Returns a computed handle's digest, and sees to it that its row lives at least as long as `home`.
-    pub(super) fn claim_row(&mut self, handle: Handle, home: Home) -> io::Result<Option<Resolved>> {
-        let Some(row) = self.archive.row(handle)? else { return Ok(None) };
+    pub(super) fn claim_row(
+        &mut self,
+        Computation { result: handle, operation }: &Computation,
+        home: Home,
+    ) -> io::Result<Option<Resolved>> {
+        let Some(row) = self.archive.row(*handle)? else { return Ok(None) };
         let (digest, listed_in) = (Digest::of(&row.ciphertext), row.listed_in);
         if row.home != home && (home.number < row.home.number || !self.blocks.is_canonical(row.home)) {
-            self.archive.put_row(handle, Row { home, ..row });
+            // A fetched operand came without its operation.
+            let rejected = CostClass::of(operation).is_rejected(&row.ciphertext);
+            self.archive.put_row(*handle, Row { home, rejected, ..row });
         }
         Ok(Some(Resolved { digest, listed_in }))
     }
@@ -132,6 +161,9 @@ impl<A: Archive> Engine<A> {
     fn revert(&mut self, block: &Block) {
         records(block, Tier::BestEffort)
             .for_each(|(recorded, _)| self.backlog.on_record_reverted(recorded, block.number));
+        if let Some(history) = &mut self.history {
+            history.records.retain(|_, record| record.holder != block.number);
+        }
         for program in covered(block) {
             self.queue.sponsors.refund(program.sponsor, self.work_us(program));
         }
@@ -157,7 +189,8 @@ impl<A: Archive> Engine<A> {
             self.complete_if_done(block.number);
         }
         self.backlog.advance(&mut self.archive, self.blocks.finalized)?;
-        self.blocks.reclaim(&mut self.archive)
+        // What only an abandoned block seems to emit may be of a skipped one too, and in use.
+        if self.history.is_some() { Ok(()) } else { self.blocks.reclaim(&mut self.archive) }
     }
 
     fn work_us(&self, program: &Program) -> u64 {

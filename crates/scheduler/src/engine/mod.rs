@@ -1,9 +1,11 @@
 //! Joins the graph, the queue, the open blocks and the backlog. [`follow`] takes in the chain, [`demand`] decides
-//! what is urgent, [`best_effort`] brings deferred work into memory, and [`work`] hands out jobs.
+//! what is urgent, [`best_effort`] brings deferred work into memory, [`history`] takes in the blocks that were skipped,
+//! and [`work`] hands out jobs.
 
 mod best_effort;
 mod demand;
 mod follow;
+mod history;
 mod work;
 
 use std::{
@@ -21,6 +23,7 @@ use crate::{
     backlog::Backlog,
     blocks::{Blocks, OpenBatch},
     graph::{Graph, Priority},
+    history::History,
     queue::Queue,
 };
 
@@ -55,6 +58,10 @@ pub struct Engine<A> {
     queue: Queue,
     blocks: Blocks,
     backlog: Backlog,
+    /// Until all work of the skipped blocks is done.
+    history: Option<History>,
+    /// Operands of skipped blocks that nobody has been asked for yet.
+    lacking: Vec<Handle>,
     /// Best-effort programs that covered work builds on, and whose handles are therefore pending or done. It only
     /// saves reading them again.
     promoted: BTreeSet<ProgramId>,
@@ -86,6 +93,8 @@ impl<A: Archive> Engine<A> {
         Ok(Self {
             blocks: Blocks::new(&archive, settled)?,
             backlog: Backlog::new(&archive, settled, policy.best_effort_window_bytes)?,
+            history: None,
+            lacking: Vec::new(),
             archive,
             policy,
             capacity,
@@ -132,7 +141,9 @@ impl<A: Archive> Engine<A> {
     /// The covered batches that were completed since the last call, and at most one best-effort batch.
     pub fn take_complete(&mut self) -> io::Result<Vec<CompleteBatch>> {
         let save = |OpenBatch { block, manifest, .. }| {
-            CompleteBatch::save(&mut self.archive, block, Tier::Covered, manifest.leaves)
+            let batch = CompleteBatch::save(&mut self.archive, block, Tier::Covered, manifest.leaves)?;
+            let record = self.history.as_mut().and_then(|history| history.records.remove(&batch.id()));
+            Ok(CompleteBatch { record, ..batch })
         };
         let mut complete = self.closed.drain(..).map(save).collect::<io::Result<Vec<_>>>()?;
         if let Some(batch) = self.backlog.take_complete(&mut self.archive)? {
@@ -144,6 +155,10 @@ impl<A: Archive> Engine<A> {
 
     pub fn archive(&self) -> &A {
         &self.archive
+    }
+
+    pub(crate) fn head(&self) -> u64 {
+        self.head
     }
 
     pub fn counters(&self) -> Counters {
@@ -170,7 +185,10 @@ impl<A: Archive> Engine<A> {
 
     /// While this holds, further blocks should be left on the ledger. Only covered work can bring it about.
     pub fn is_full(&self) -> bool {
-        self.graph.bytes() >= self.policy.max_backlog_bytes
+        let mut recent = self.blocks.open.range(self.skipped_through() + 1..);
+        let is_copying = self.is_catching_up && recent.next().is_some_and(|(_, oldest)| oldest.was_recorded);
+        self.graph.bytes()
+            >= if is_copying { self.policy.max_copying_bytes } else { self.policy.max_backlog_bytes }
     }
 
     pub fn running_jobs(&self) -> usize {

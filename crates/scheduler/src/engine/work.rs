@@ -156,7 +156,7 @@ impl<A: Archive> Engine<A> {
             self.partial_sums.insert(handle, ciphertext);
         } else {
             let (digest, listed_in) = (Digest::of(&ciphertext), home.number);
-            let rejected = cost == CostClass::Input && ciphertext.iter().all(|&byte| byte == 0);
+            let rejected = cost.is_rejected(&ciphertext);
             self.archive.put_row(handle, Row { home, listed_in, rejected, ciphertext });
             self.votes.push(Vote { handle, digest });
             if let Some(node) = &node {

@@ -2,6 +2,7 @@
 
 mod adoption;
 mod best_effort;
+mod history;
 mod order;
 mod random;
 mod reorganizations;

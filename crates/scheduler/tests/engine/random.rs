@@ -3,12 +3,15 @@
 //! The ledger records best-effort batches whenever it likes, as if the others had finished them and then lost
 //! their disks. `HISTORIES=100000` plays more of them.
 
-use std::collections::{BTreeSet, HashSet};
+use std::{
+    collections::{BTreeSet, HashSet},
+    ops::Range,
+};
 
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use veilpay_protocol::{B256, BatchId, Event, Handle, Operation, Program, Tier};
-use veilpay_scheduler::{Job, MemoryArchive, Policy, ROOTS, batches_listing, plain};
+use veilpay_scheduler::{Job, MemoryArchive, Policy, ROOTS, Stage, batches_listing, plain};
 
 use crate::rig::Rig;
 
@@ -16,8 +19,17 @@ const TIERS: [Tier; 2] = [Tier::Covered, Tier::BestEffort];
 
 #[test]
 fn every_final_handle_resolves_with_a_tiny_window_and_no_peer() {
+    play_all(false);
+}
+
+#[test]
+fn the_same_when_each_restart_skips_old_blocks_and_peers_come_and_go() {
+    play_all(true);
+}
+
+fn play_all(skips: bool) {
     let histories = std::env::var("HISTORIES").map_or(1500, |count| count.parse().unwrap());
-    let fails = |&seed: &u64| std::panic::catch_unwind(|| History::new(seed).play()).is_err();
+    let fails = |&seed: &u64| std::panic::catch_unwind(|| History::new(seed, skips).play()).is_err();
     let failed: Vec<_> = (0..histories).filter(fails).collect();
     assert!(failed.is_empty(), "{} of {histories} histories failed: {failed:?}", failed.len());
 }
@@ -26,17 +38,28 @@ struct History {
     rig: Rig,
     rng: ChaCha8Rng,
     jobs: Vec<Job>,
+    skips: bool,
+    /// The skipped blocks that the engine has not read in order yet.
+    unread: Range<u64>,
+    now_ms: u64,
 }
 
 impl History {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, skips: bool) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let policy = Policy {
             best_effort_window_bytes: rng.gen_range(1000..8000),
             long_chain_ms: 50,
             ..Policy::default()
         };
-        Self { rig: Rig::with_policy([1, 4, 64][rng.gen_range(0..3)], policy), rng, jobs: Vec::new() }
+        Self {
+            rig: Rig::with_policy([1, 4, 64][rng.gen_range(0..3)], policy),
+            rng,
+            jobs: Vec::new(),
+            skips,
+            unread: 0..0,
+            now_ms: 0,
+        }
     }
 
     fn play(mut self) {
@@ -50,10 +73,23 @@ impl History {
                 14 => _ = self.rig.engine.best_effort_gaps().unwrap(),
                 _ => self.work(),
             }
+            if self.skips {
+                self.backfill();
+            }
             self.take_complete();
         }
         self.rig.finalize();
         self.jobs.drain(..).for_each(|job| self.rig.finish(job));
+        for round in 0.. {
+            if !self.skips || self.rig.catch_up.stage() == Stage::Complete {
+                break;
+            }
+            assert!(round < 10_000, "the history is stuck");
+            self.rig.fail_to_copy();
+            self.read_history();
+            self.rig.next_job().into_iter().for_each(|job| self.rig.finish(job));
+            self.rig.take_complete();
+        }
         self.rig.drain();
         self.take_complete();
         for batch in self.batches(self.rig.chain.len()) {
@@ -67,7 +103,7 @@ impl History {
             let is_its_record =
                 |event: &Event| matches!(event, Event::Recorded { batch: it, .. } if *it == batch);
             let is_recorded = self.rig.chain.iter().flat_map(|block| &block.events).any(is_its_record);
-            if batch.tier() == Tier::BestEffort && !is_recorded && self.rng.gen_bool(0.5) {
+            if (self.skips || batch.tier() == Tier::BestEffort) && !is_recorded && self.rng.gen_bool(0.5) {
                 self.rig.record(batch, B256::ZERO);
             }
         }
@@ -118,12 +154,47 @@ impl History {
     fn restart(&mut self) {
         self.jobs.clear();
         if self.rng.gen_bool(0.5) {
-            return self.rig.replay(MemoryArchive::default(), 0);
+            return self.resume(MemoryArchive::default(), 0);
         }
         let mut batches = self.batches(self.rig.finalized).into_iter();
         let open = batches.find(|&batch| batch.tier() == Tier::Covered && !self.is_complete(batch));
         let settled = open.map_or(self.rig.finalized, |batch| batch.block() as usize - 1);
-        self.rig.replay(self.rig.engine.archive().clone(), settled);
+        let read = if self.unread.is_empty() { settled } else { self.unread.start as usize - 1 };
+        self.resume(self.rig.engine.archive().clone(), settled.min(read));
+    }
+
+    /// It skips to any final block, as if its peers had lied about where to start.
+    fn resume(&mut self, archive: MemoryArchive, settled: usize) {
+        let start = if self.skips { self.rng.gen_range(settled..=self.rig.finalized) } else { settled };
+        self.unread = settled as u64 + 1..start as u64 + 1;
+        self.rig.skip(archive, settled, start);
+    }
+
+    fn backfill(&mut self) {
+        self.now_ms += 1000;
+        match self.rng.gen_range(0..12) {
+            0 => self.read_history(),
+            1 => self.rig.copy(),
+            2 => self.rig.fail_to_copy(),
+            3..6 => {
+                let mut asked = self.rig.ask_for_operands(self.now_ms);
+                let old = self.rig.chain[..self.rig.finalized].iter().flat_map(|block| block.computations());
+                let old: HashSet<_> = old.map(|it| it.result).collect();
+                assert!(
+                    asked.iter().all(|handle| old.contains(handle)),
+                    "no checkpoint could prove one of these"
+                );
+                asked.retain(|_| self.rng.gen_bool(0.5));
+                self.rig.adopt(asked);
+            }
+            _ => {}
+        }
+    }
+
+    fn read_history(&mut self) {
+        for block in self.rig.read_history() {
+            self.unread.start += u64::from(block == self.unread.start);
+        }
     }
 
     /// Whatever else is unfinished, each handle of a complete batch can be proved.

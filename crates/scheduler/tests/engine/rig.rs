@@ -1,8 +1,9 @@
 //! An engine on a toy ledger, with plain integers for ciphertexts.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
+    time::Duration,
 };
 
 use alloy_primitives::keccak256;
@@ -10,12 +11,17 @@ use veilpay_protocol::{
     Address, B256, BatchId, Block, ChainUpdate, Computation, Event, Handle, Operation, Program, ProgramId,
     Requested, Tier,
 };
-use veilpay_scheduler::{Archive, Capacity, CompleteBatch, Costs, Engine, Job, MemoryArchive, Policy, plain};
+use veilpay_scheduler::{
+    Archive, Capacity, CatchUp, CompleteBatch, Computed, Costs, Engine, Job, MemoryArchive, OldBlock, Policy,
+    Round, plain,
+};
 
+const PEERS: usize = 4;
 const COSTS: Costs = Costs { add_us: 5000, mul_us: 25_000, input_us: 50_000 };
 
 pub struct Rig {
     pub engine: Engine<MemoryArchive>,
+    pub catch_up: CatchUp,
     pub chain: Vec<Arc<Block>>,
     pub finalized: usize,
     /// Of the operations that are emitted from now on.
@@ -40,6 +46,7 @@ impl Rig {
         Self {
             engine: Engine::new(MemoryArchive::default(), 0, Capacity { slots, costs: COSTS }, policy)
                 .unwrap(),
+            catch_up: CatchUp::new(0, PEERS),
             chain: Vec::new(),
             tier: Tier::Covered,
             slots,
@@ -177,14 +184,79 @@ impl Rig {
 
     /// A new engine on `archive`, which reads the whole chain again from after block `settled`.
     pub fn replay(&mut self, archive: MemoryArchive, settled: usize) {
+        self.skip(archive, settled, settled);
+    }
+
+    /// The same, but the blocks through `start` are left for later.
+    pub fn skip(&mut self, archive: MemoryArchive, settled: usize, start: usize) {
         let capacity = Capacity { slots: self.slots, costs: COSTS };
         self.engine = Engine::new(archive, settled as u64, capacity, self.policy).unwrap();
-        for position in settled..self.chain.len() {
+        self.catch_up = CatchUp::new(0, PEERS);
+        if start > settled {
+            self.engine
+                .skip(settled as u64 + 1..=start as u64, &self.final_roots(&self.engine.unrecorded_batches()))
+                .unwrap();
+        }
+        for position in start..self.chain.len() {
             self.apply(ChainUpdate::Commit(self.chain[position].clone()));
             if position < self.finalized {
                 self.apply(ChainUpdate::Finalize(self.chain[position].id()));
             }
         }
+    }
+
+    /// Gives the engine the old blocks that it wants, and says which those were.
+    pub fn read_history(&mut self) -> Vec<u64> {
+        self.catch_up.advance(&mut self.engine, true).unwrap();
+        let wanted = self.catch_up.wanted_blocks(&self.engine);
+        for &number in &wanted {
+            let roots =
+                self.final_roots(&[Tier::Covered, Tier::BestEffort].map(|it| BatchId::new(number, it)));
+            self.engine
+                .take_old_block(OldBlock::new(self.chain[number as usize - 1].clone(), &roots))
+                .unwrap();
+        }
+        wanted
+    }
+
+    /// The operands that the engine would ask peers for, none of which replies.
+    pub fn ask_for_operands(&mut self, now_ms: u64) -> Vec<Handle> {
+        self.catch_up.advance(&mut self.engine, true).unwrap();
+        let calls = self.catch_up.operand_calls(&mut self.engine, now_ms);
+        calls
+            .iter()
+            .for_each(|&(peer, _)| self.catch_up.on_operands(&mut self.engine, peer, Default::default()));
+        calls.into_iter().flat_map(|(_, call)| call.0).collect()
+    }
+
+    pub fn adopt(&mut self, handles: impl IntoIterator<Item = Handle>) {
+        let copy = |handle| Computed { handle, ciphertext: self.ciphertext(handle) };
+        self.engine.adopt(handles.into_iter().map(copy).collect());
+    }
+
+    /// One round with a peer that has everything.
+    pub fn copy(&mut self) {
+        let (_, searches) = self.catch_up.begin_round(&mut self.engine, std::iter::empty()).unwrap();
+        for batch in searches.iter().filter_map(|search| Some(search.next_call()?.batch)) {
+            let block = self.chain[batch.block() as usize - 1].clone();
+            self.adopt(block.batch(batch.tier()).map(|it| it.result));
+        }
+        self.catch_up.end_round(searches, Round { adopted: 1, failed: false, took: Duration::ZERO });
+    }
+
+    pub fn fail_to_copy(&mut self) {
+        for _ in 0..PEERS {
+            self.catch_up.end_round(Vec::new(), Round { adopted: 0, failed: true, took: Duration::ZERO });
+        }
+    }
+
+    fn final_roots(&self, batches: &[BatchId]) -> BTreeMap<BatchId, B256> {
+        let events = self.chain[..self.finalized].iter().flat_map(|block| &block.events);
+        let root = |event: &Event| match *event {
+            Event::Recorded { batch, root } if batches.contains(&batch) => Some((batch, root)),
+            _ => None,
+        };
+        events.filter_map(root).collect()
     }
 
     pub fn next_job(&mut self) -> Option<Job> {

@@ -32,7 +32,6 @@ pub struct Sources {
     /// By peer: its last round failed, or was slow.
     disappointed: Vec<bool>,
     failures_in_a_row: usize,
-    lacked_nothing: bool,
     /// The page at which each batch's last search ended. A large batch takes many rounds, and its gaps come in order.
     bookmarks: HashMap<BatchId, u32>,
 }
@@ -46,7 +45,6 @@ impl Sources {
             taken: 0,
             disappointed: vec![false; peers],
             failures_in_a_row: 0,
-            lacked_nothing: false,
             bookmarks: HashMap::default(),
         }
     }
@@ -64,9 +62,9 @@ impl Sources {
         self.bookmarks.extend(search.bookmark());
     }
 
-    /// Nothing was missing in the last round, or no peer can give it, as when all have lost their disks.
-    pub fn are_exhausted(&self) -> bool {
-        self.lacked_nothing || self.failures_in_a_row >= self.peers
+    /// No peer can give what is missing, as when all have lost their disks.
+    pub fn have_all_failed(&self) -> bool {
+        self.failures_in_a_row >= self.peers
     }
 
     /// Right bytes are not enough: a peer could send each just inside the time-out, and keep this operator
@@ -83,8 +81,7 @@ impl Sources {
                 (next.find(|&peer| !self.disappointed[peer]).unwrap_or(self.favourite), 0);
         }
         self.failures_in_a_row = if failed && adopted == 0 { self.failures_in_a_row + 1 } else { 0 };
-        self.lacked_nothing = !failed && adopted == 0;
-        if self.lacked_nothing {
+        if !failed && adopted == 0 {
             self.bookmarks.clear();
         }
     }
@@ -124,9 +121,9 @@ mod tests {
         for _ in 0..20 {
             let slow = Round { took: Duration::from_secs(8), ..PROMPT };
             sources.note(if sources.favourite() == 2 { slow } else { FAILED });
-            assert!(!sources.are_exhausted());
+            assert!(!sources.have_all_failed());
         }
         (0..4).for_each(|_| sources.note(FAILED));
-        assert!(sources.are_exhausted());
+        assert!(sources.have_all_failed());
     }
 }

@@ -1,0 +1,104 @@
+//! The IO of [`CatchUp`](veilpay_scheduler::CatchUp), apart from the [adopter](crate::adopter): where to start, the
+//! operands that new work lacks, and the blocks that were skipped.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use tokio::time::sleep;
+use veilpay_chain::{RpcError, Scope, Tag};
+use veilpay_protocol::{
+    BatchId, BlockId, Tier,
+    wire::{AskOperands, AskSettled},
+};
+use veilpay_scheduler::{Engine, OfferedOperands, OldBlock, StartSurvey};
+
+use crate::{Operator, checkpoints::final_roots, coordinator::Command, store::Store};
+
+const POLL: Duration = Duration::from_millis(100);
+/// A silent peer can add this much to a start.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
+const OPERANDS_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Returns the block to follow the ledger after. `engine` is told to skip those between `own` and that.
+pub async fn choose_start(
+    operator: &Operator,
+    engine: &mut Engine<Store>,
+    own: Option<BlockId>,
+) -> Result<Option<BlockId>> {
+    let Operator { rpc, ctx, .. } = operator;
+    let settled = own.map_or(ctx.network.deployed_at.saturating_sub(1), |block| block.number);
+    let finalized = until_answered(|| rpc.header(Tag::Finalized)).await.number;
+    let number = survey(operator, StartSurvey::new(&ctx.network, settled, finalized)).await;
+    if number == settled {
+        return Ok(own);
+    }
+    // A disk that contradicts the ledger is left to the follower, which raises the alarm.
+    if own.is_some() && own != Some(until_answered(|| rpc.final_header(settled)).await.id()) {
+        return Ok(own);
+    }
+    let (start, unrecorded) =
+        (until_answered(|| rpc.final_header(number)).await, engine.unrecorded_batches());
+    engine.skip(settled + 1..=number, &until_answered(|| final_roots(operator, &unrecorded)).await)?;
+    tracing::info!(from = settled + 1, through = number, "leaving old blocks for later");
+    Ok(Some(start.id()))
+}
+
+async fn survey(operator: &Operator, mut survey: StartSurvey) -> u64 {
+    loop {
+        let pause = sleep(SURVEY_TIMEOUT);
+        let peers = operator.peers.iter().enumerate();
+        let mut replies: FuturesUnordered<_> =
+            peers.map(async |(index, peer)| (index, peer.call(&AskSettled, SURVEY_TIMEOUT).await)).collect();
+        while let Some((peer, reply)) = replies.next().await {
+            if reply.is_ok_and(|settled| survey.on_claim(peer, settled)) {
+                break;
+            }
+        }
+        match survey.end_round() {
+            Some(start) => return start,
+            None => pause.await,
+        }
+    }
+}
+
+pub async fn fetch_operands(operator: Arc<Operator>, peer: usize, call: AskOperands) {
+    let reply = operator.peers[peer].call(&call, OPERANDS_TIMEOUT).await.unwrap_or_default();
+    let offered = OfferedOperands::new(call, reply);
+    let roots = final_roots(&operator, &offered.batches()).await.unwrap_or_default();
+    _ = operator.commands.send(Command::Operands(peer, offered.check(&roots))).await;
+}
+
+pub async fn read_history(operator: &Operator) -> Infallible {
+    loop {
+        let wanted = operator.ask(Command::WantedBlocks).await.unwrap_or_default();
+        if wanted.is_empty() || operator.store.is_congested() {
+            sleep(POLL).await;
+            continue;
+        }
+        for block in until_answered(|| old_blocks(operator, &wanted)).await {
+            _ = operator.commands.send(Command::OldBlock(block)).await;
+        }
+    }
+}
+
+async fn old_blocks(operator: &Operator, numbers: &[u64]) -> Result<Vec<OldBlock>, RpcError> {
+    let read = |&number| operator.rpc.final_block(number, operator.ctx.network.contracts, Scope::All);
+    let blocks = try_join_all(numbers.iter().map(read)).await?;
+    let busy = blocks.iter().filter(|block| block.computations().next().is_some());
+    let batches =
+        busy.flat_map(|block| [Tier::Covered, Tier::BestEffort].map(|it| BatchId::new(block.number, it)));
+    let roots = final_roots(operator, &batches.collect::<Vec<_>>()).await?;
+    Ok(blocks.into_iter().map(|block| OldBlock::new(Arc::new(block), &roots)).collect())
+}
+
+/// Waits out an unreachable ledger, which whoever watches its tips reports.
+async fn until_answered<T, F: Future<Output = Result<T, RpcError>>>(call: impl Fn() -> F) -> T {
+    loop {
+        match call().await {
+            Ok(answer) => return answer,
+            Err(error) => tracing::debug!(%error, "cannot read the ledger; trying again"),
+        }
+        sleep(POLL).await;
+    }
+}

@@ -1,0 +1,91 @@
+//! Chooses the block after which a returning operator starts to read.
+//!
+//! That is the newest block up to which all covered work has a final checkpoint. The ledger cannot say which that is
+//! without being read in full, so peers are asked. Their word decides only what is read first: every block is read in
+//! the end, and no ciphertext is taken on it.
+
+use veilpay_protocol::Network;
+
+/// An operator this far behind gains more by asking again than by starting on the next block that it lacks.
+const FAR_BEHIND_BLOCKS: u64 = 256;
+const MAX_ROUNDS: u32 = 10;
+
+pub struct StartSurvey {
+    may_be_bad: usize,
+    own: u64,
+    finalized: u64,
+    /// By peer.
+    claims: Vec<Option<u64>>,
+    rounds: u32,
+}
+
+impl StartSurvey {
+    /// `own` is the block that this operator's disk has settled.
+    pub fn new(network: &Network, own: u64, finalized: u64) -> Self {
+        let peers = network.operators.len();
+        Self {
+            may_be_bad: peers - network.operator_quorum,
+            own,
+            finalized,
+            claims: vec![None; peers],
+            rounds: 0,
+        }
+    }
+
+    /// Notes that `peer` says that it has settled this block. Returns whether the round need wait for no other:
+    /// the honest are then the majority, and liars can move the start neither way.
+    pub fn on_claim(&mut self, peer: usize, settled: u64) -> bool {
+        self.claims[peer] = Some(settled);
+        self.claims.iter().flatten().count() > 2 * self.may_be_bad
+    }
+
+    /// The block to start after, or `None` if all peers should be asked again in a moment.
+    pub fn end_round(&mut self) -> Option<u64> {
+        self.rounds += 1;
+        let mut claims: Vec<_> = self.claims.iter().flatten().collect();
+        claims.sort_unstable_by(|a, b| b.cmp(a));
+        // At least one honest peer has settled this much.
+        match claims.get(self.may_be_bad) {
+            Some(&&settled) => Some(settled.min(self.finalized).max(self.own)),
+            None if self.own + FAR_BEHIND_BLOCKS < self.finalized && self.rounds < MAX_ROUNDS => None,
+            None => Some(self.own),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn survey(own: u64) -> StartSurvey {
+        StartSurvey { may_be_bad: 6, own, finalized: 1000, claims: vec![None; 20], rounds: 0 }
+    }
+
+    #[test]
+    fn six_liars_who_answer_first_move_the_start_neither_way() {
+        for lie in [0, u64::MAX] {
+            let mut survey = survey(5);
+            let claims = [lie; 6].into_iter().chain([900; 13]).enumerate();
+            let heard = claims.take_while(|&(peer, claim)| !survey.on_claim(peer, claim)).count() + 1;
+            assert_eq!((heard, survey.end_round()), (13, Some(900)));
+        }
+    }
+
+    #[test]
+    fn the_start_lies_between_the_own_disk_and_the_finalized_block() {
+        for (claim, start) in [(3, 5), (2000, 1000)] {
+            let mut survey = survey(5);
+            (0..13).for_each(|peer| _ = survey.on_claim(peer, claim));
+            assert_eq!(survey.end_round(), Some(start));
+        }
+    }
+
+    #[test]
+    fn with_too_few_claims_it_starts_from_its_own_disk_but_asks_again_if_that_is_far_behind() {
+        assert_eq!(survey(990).end_round(), Some(990));
+        let mut survey = survey(5);
+        (0..6).for_each(|peer| _ = survey.on_claim(peer, 900));
+        assert_eq!(survey.end_round(), None);
+        assert_eq!((0..MAX_ROUNDS).find_map(|_| survey.end_round()), Some(5));
+    }
+}

@@ -1,0 +1,164 @@
+//! Works at the head while older blocks are still unread, and takes those in behind.
+//!
+//! An operand that the engine knows nothing of must come from an unread block. It is marked as expected, and what uses
+//! it waits until it is fetched, copied with its batch, or computed again. Whichever comes first gives the same bytes.
+
+use std::{collections::BTreeMap, io, ops::RangeInclusive};
+
+use veilpay_protocol::{B256, BatchId, BlockId, Handle, Operation, Tier};
+
+use super::{Engine, GAPS_AT_ONCE};
+use crate::{
+    Archive, Gap, Home, OldBlock, Record, Recording,
+    history::{History, Pending},
+    policy::CostClass,
+};
+
+/// Nothing is handed out while old blocks are started, so each call starts about this many operations at most.
+const OPERATIONS_PER_ADVANCE: usize = 4096;
+/// Each batch in the backlog takes some memory, so reading waits for copying once this many can be copied.
+const MAX_BATCHES_TO_COPY: usize = 64;
+
+impl<A: Archive> Engine<A> {
+    /// The batches on disk whose checkpoints, if they have any, may be in blocks that are about to be skipped.
+    pub fn unrecorded_batches(&self) -> Vec<BatchId> {
+        self.backlog.unrecorded().map(|block| BatchId::new(block, Tier::BestEffort)).collect()
+    }
+
+    /// Leaves these final blocks for later, before any block is applied. Feed it the chain from after the last of them.
+    ///
+    /// `roots` holds the checkpoints of [`Self::unrecorded_batches`], as of that block or a later final one.
+    pub fn skip(&mut self, blocks: RangeInclusive<u64>, roots: &BTreeMap<BatchId, B256>) -> io::Result<()> {
+        self.blocks.finalized = *blocks.end();
+        self.backlog.set_first_unread(Some(*blocks.start()));
+        for (batch, &root) in roots {
+            self.backlog.on_record(batch.block(), Record::long_final(root));
+        }
+        self.history = Some(History::new(blocks));
+        self.backlog.advance(&mut self.archive, self.blocks.finalized)
+    }
+
+    /// The block that a restart can resume after. `None` says only that none is newer than this process began with.
+    pub fn resumable(&self, recording: &Recording) -> Option<BlockId> {
+        let unread = self.history.as_ref().filter(|history| !history.is_read());
+        let block = unread.map_or(recording.settled(), |history| history.done);
+        block.filter(|block| recording.is_recorded_through(block.number))
+    }
+
+    /// Takes in one of the blocks that were wanted. Any other is ignored.
+    pub fn take_old_block(&mut self, old: OldBlock) -> io::Result<()> {
+        let (OldBlock { block, .. }, Some(history)) = (&old, &mut self.history) else { return Ok(()) };
+        let (number, home) = (block.number, Home::from(block.id()));
+        let (is_next, mut needed) =
+            (number == history.next && history.blocks.contains(&number), BTreeMap::new());
+        if history.is_unread(number) {
+            needed = history.read(number);
+            let seen_later = history.records.remove(&BatchId::new(number, Tier::BestEffort));
+            let record = old.best_effort_root.map(Record::long_final).or(seen_later);
+            self.blocks.drop_draft(&mut self.archive, home);
+            self.backlog.defer_old(&mut self.archive, block, record);
+        }
+        if is_next {
+            let mut missing = Vec::new();
+            for program in block.programs().filter(|program| program.tier() == Tier::Covered) {
+                missing.extend(self.expect(home, program)?);
+            }
+            let history = self.history.as_mut().expect("it has unread blocks");
+            let batch = BatchId::new(number, Tier::Covered);
+            history.records.extend(old.covered_root.map(|root| (batch, Record::long_final(root))));
+            history.push(Pending { block: block.clone(), missing });
+            self.backlog.set_first_unread(Some(history.next).filter(|next| history.blocks.contains(next)));
+        }
+        needed.into_iter().try_for_each(|(program, sponsor)| self.promote(&[program], sponsor))
+    }
+
+    pub(crate) fn wanted_blocks(&self, must_recompute: bool) -> Vec<u64> {
+        let Some(history) = &self.history else { return Vec::new() };
+        history.wanted(
+            must_recompute || self.backlog.uncopied(..history.next).nth(MAX_BATCHES_TO_COPY).is_none(),
+        )
+    }
+
+    /// The oldest covered batches of the page that lack something.
+    pub(crate) fn history_gaps(&self) -> Vec<Gap> {
+        let Some(history) = &self.history else { return Vec::new() };
+        let gaps = history.page.iter().filter_map(|Pending { block, missing }| {
+            let root = history.covered_root(block.number)?;
+            let missing: Vec<_> = missing.iter().copied().filter(|&it| self.graph.is_pending(it)).collect();
+            (!missing.is_empty()).then(|| Gap {
+                batch: BatchId::new(block.number, Tier::Covered),
+                root,
+                missing,
+            })
+        });
+        gaps.take(GAPS_AT_ONCE).collect()
+    }
+
+    /// Starts the page's blocks in order. One that has been copied is complete at once, and any other is computed.
+    pub(crate) fn advance_history(&mut self, must_recompute: bool) -> io::Result<()> {
+        let mut operations = 0;
+        while operations < OPERATIONS_PER_ADVANCE
+            && let Some(history) = &mut self.history
+            && let Some(Pending { block, missing }) = history.page.get_mut(history.started)
+        {
+            while missing.pop_if(|handle| !self.graph.is_pending(*handle)).is_some() {}
+            let (block, is_copied) = (block.clone(), missing.is_empty());
+            if !is_copied && !must_recompute && history.covered_root(block.number).is_some() {
+                break;
+            }
+            history.started += 1;
+            operations += block.batch(Tier::Covered).count();
+            self.open_batch(&block, !is_copied)?;
+            self.complete_if_done(block.number);
+        }
+        let Some(history) = &mut self.history else { return Ok(()) };
+        let (open, closed) = (&self.blocks.open, &self.closed);
+        history.pop_while(|block| {
+            !open.contains_key(&block) && closed.iter().all(|it| it.block.number != block)
+        });
+        if history.is_read() && !self.backlog.has_unfinished(history.blocks.clone()) {
+            self.history = None;
+        }
+        Ok(())
+    }
+
+    /// Whether a covered batch up to this block is recorded, and not complete here. Skipped blocks do not count.
+    pub(crate) fn lacks_recorded_work(&self, through: u64) -> bool {
+        self.blocks.open.range(..=through).any(|(_, open)| open.was_recorded && !open.manifest.is_complete())
+    }
+
+    /// The same for best-effort batches, and for all work of the skipped blocks.
+    pub(crate) fn lacks_history(&self, through: u64) -> bool {
+        self.history.is_some() || self.backlog.uncopied(..=through).next().is_some()
+    }
+
+    /// The operands that have come to be expected since this was last called.
+    pub(crate) fn take_lacking(&mut self) -> Vec<Handle> {
+        std::mem::take(&mut self.lacking)
+    }
+
+    pub(crate) fn is_expected(&self, handle: Handle) -> bool {
+        self.graph.is_expected(handle)
+    }
+
+    /// Call it before `operation` enters the graph from `home`.
+    pub(super) fn expect_operands(&mut self, operation: &Operation, home: Home) -> io::Result<()> {
+        for operand in operation.operands().filter(|_| self.history.is_some()) {
+            let is_lacking = match self.graph.get(operand) {
+                // A newer block repeats an old operation, and would take it away again if it were reverted.
+                Some(node) => node.home.number > home.number,
+                None => self.graph.is_expected(operand) || self.archive.row(operand)?.is_none(),
+            };
+            if is_lacking {
+                self.graph.expect(operand, Home::UNREAD, CostClass::Add);
+                self.lacking.push(operand);
+            }
+        }
+        Ok(())
+    }
+
+    /// The last block that was skipped, for as long as any of their work is undone.
+    pub(super) fn skipped_through(&self) -> u64 {
+        self.history.as_ref().map_or(0, |history| *history.blocks.end())
+    }
+}

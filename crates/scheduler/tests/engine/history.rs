@@ -1,0 +1,182 @@
+//! An operator that has skipped to a recent block.
+
+use veilpay_protocol::{
+    B256, BatchId, Handle,
+    Operation::{Constant, Mul, Neg},
+    Tier,
+    wire::HandleState,
+};
+use veilpay_scheduler::{MemoryArchive, Policy, Stage};
+
+use crate::rig::Rig;
+
+/// Final blocks of products, each recorded by the next. Returns the products.
+fn past(rig: &mut Rig, blocks: usize, products: usize) -> Vec<Handle> {
+    let mut handles = Vec::new();
+    for _ in 0..blocks {
+        handles.extend(rig.products(1, products));
+        rig.commit();
+        rig.record(BatchId::new(rig.chain.len() as u64, rig.tier), B256::ZERO);
+    }
+    rig.commit();
+    rig.finalize();
+    handles
+}
+
+fn wipe(rig: &mut Rig) {
+    rig.skip(MemoryArchive::default(), 0, rig.finalized);
+}
+
+fn backfill(rig: &mut Rig, mut step: impl FnMut(&mut Rig)) {
+    for _ in 0..1000 {
+        rig.read_history();
+        if rig.catch_up.stage() == Stage::Complete {
+            return;
+        }
+        step(rig);
+        rig.take_complete();
+    }
+    panic!("the history is stuck");
+}
+
+#[test]
+fn it_does_no_work_and_has_no_vote_until_it_has_reached_the_head() {
+    let mut rig = Rig::new(1);
+    past(&mut rig, 3, 1);
+    wipe(&mut rig);
+    rig.fresh(1);
+    rig.commit();
+    rig.catch_up.advance(&mut rig.engine, false).unwrap();
+    assert_eq!((rig.catch_up.stage(), rig.catch_up.may_work(&rig.engine)), (Stage::Syncing, false));
+    rig.catch_up.advance(&mut rig.engine, true).unwrap();
+    assert_eq!((rig.catch_up.stage(), rig.catch_up.may_work(&rig.engine)), (Stage::Backfilling, true));
+}
+
+#[test]
+fn new_work_waits_for_its_own_operands_and_for_nothing_else_of_the_past() {
+    let mut rig = Rig::new(1);
+    let old = past(&mut rig, 30, 10);
+    wipe(&mut rig);
+    let new = rig.emit(1, Neg(old[200]));
+    rig.commit();
+    assert!(rig.next_job().is_none());
+    assert_eq!(rig.ask_for_operands(0), [old[200]]);
+    rig.adopt([old[200]]);
+    rig.work_until(|rig| rig.has(new));
+    assert_eq!(rig.engine.archive().rows.len(), 2);
+}
+
+#[test]
+fn it_calls_no_handle_unknown_until_it_has_all_the_past() {
+    for tier in [Tier::Covered, Tier::BestEffort] {
+        let mut rig = Rig::new(1);
+        rig.tier = tier;
+        let old = past(&mut rig, 30, 1);
+        wipe(&mut rig);
+        let state = |rig: &Rig, handle| rig.catch_up.state(&rig.engine, handle).unwrap();
+        backfill(&mut rig, |rig| {
+            assert!(old.iter().all(|&handle| state(rig, handle) != Some(HandleState::Unknown)));
+            rig.copy();
+            rig.take_complete();
+        });
+        assert!(matches!(state(&rig, old[29]), Some(HandleState::Computed { block: 30, .. })));
+        assert_eq!(state(&rig, Handle(B256::ZERO)), Some(HandleState::Unknown));
+        assert_eq!((rig.engine.counters().adopted, rig.engine.counters().evaluated), (60, 0));
+    }
+}
+
+#[test]
+fn it_reads_no_further_than_a_page_ahead_of_what_it_has_copied() {
+    for (tier, products) in [(Tier::Covered, 500), (Tier::BestEffort, 1)] {
+        let mut rig = Rig::new(1);
+        rig.tier = tier;
+        past(&mut rig, 100, products);
+        wipe(&mut rig);
+        let read: usize = (0..100).map(|_| rig.read_history().len()).sum();
+        assert!(read < 80, "{read} blocks are in memory");
+        backfill(&mut rig, Rig::copy);
+    }
+}
+
+#[test]
+fn an_operand_that_no_peer_has_is_computed_again_from_the_ledger() {
+    let mut rig = Rig::new(1);
+    let old = past(&mut rig, 30, 2);
+    wipe(&mut rig);
+    let new = rig.emit(1, Neg(old[50]));
+    rig.commit();
+    (0..10).for_each(|_| _ = rig.read_history());
+    assert!(rig.next_job().is_none(), "peers have not been asked yet");
+
+    rig.fail_to_copy();
+    backfill(&mut rig, |rig| rig.next_job().into_iter().for_each(|job| rig.finish(job)));
+    rig.work_until(|rig| rig.has(new));
+    assert!(old.iter().all(|&handle| rig.has(handle)));
+}
+
+#[test]
+fn unfinished_best_effort_work_that_new_work_pays_for_is_read_ahead_of_its_turn() {
+    let mut rig = Rig::new(1);
+    let old = past(&mut rig, 30, 1);
+    rig.tier = Tier::BestEffort;
+    let first = rig.emit(1, Neg(old[0]));
+    rig.commit_empty(10);
+    let second = rig.emit(1, Mul(first, 2));
+    rig.commit();
+    rig.finalize();
+    wipe(&mut rig);
+    rig.tier = Tier::Covered;
+    let payslip = rig.emit(1, Mul(second, 3));
+    rig.commit();
+
+    assert_eq!([rig.read_history(), rig.read_history()], [[42], [32]]);
+    assert!(rig.ask_for_operands(0).contains(&old[0]));
+    rig.adopt([old[0]]);
+    rig.work_until(|rig| rig.has(payslip));
+}
+
+#[test]
+fn junk_that_was_recorded_in_a_skipped_block_is_not_computed_for_work_that_builds_on_it() {
+    let mut rig = Rig::new(1);
+    rig.tier = Tier::BestEffort;
+    let junk = rig.products(1, 1)[0];
+    rig.commit();
+    rig.finalize();
+    let disk = rig.engine.archive().clone();
+    rig.record(BatchId::new(1, Tier::BestEffort), B256::ZERO);
+    rig.commit();
+    rig.finalize();
+    rig.skip(disk, 1, 2);
+    rig.tier = Tier::Covered;
+    rig.emit(1, Neg(junk));
+    rig.commit();
+    assert_eq!(rig.engine.backlog(Tier::Covered), 1, "nobody paid for the junk");
+}
+
+#[test]
+fn an_old_value_that_only_an_abandoned_block_seems_to_emit_is_kept_for_those_who_use_it() {
+    let mut rig = Rig::new(1);
+    let old = rig.emit(1, Constant(1000));
+    past(&mut rig, 1, 1);
+    wipe(&mut rig);
+    rig.emit(1, Constant(1000));
+    rig.commit();
+    rig.work_until(|rig| rig.has(old));
+    rig.revert();
+    let new = rig.emit(1, Neg(old));
+    rig.commit_empty(20);
+    rig.finalize();
+    rig.work_until(|rig| rig.has(new));
+}
+
+#[test]
+fn one_that_could_not_skip_holds_only_a_little_of_what_it_can_copy() {
+    let mut rig = Rig::with_policy(1, Policy { max_copying_bytes: 10_000, ..Policy::default() });
+    rig.catch_up.advance(&mut rig.engine, false).unwrap();
+    rig.products(1, 100);
+    rig.commit();
+    assert!(!rig.engine.is_full(), "nobody else has this");
+    rig.record(BatchId::new(1, Tier::Covered), B256::ZERO);
+    rig.commit();
+    assert!(rig.engine.is_full());
+}
