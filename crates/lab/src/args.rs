@@ -9,7 +9,11 @@ use veilpay_node::{identity_file, network_file};
 use veilpay_protocol::{Identity, Network};
 use veilpay_scenario::Scenario;
 
-use crate::{playable, soak::SoakArgs, start::StartArgs};
+use crate::{
+    playable,
+    soak::{SoakArgs, wipe::WipeArgs},
+    start::StartArgs,
+};
 
 /// Veilpay's payday benchmark and promise checker.
 #[derive(Debug, Parser)]
@@ -28,6 +32,8 @@ pub enum Command {
     Front(FrontArgs),
     /// Put a whole payday through the ledger and one unpadded operator, to see whether cost grows with history
     Soak(SoakArgs),
+    /// Wipe an operator under payday's load after a long history, and time its return
+    Wipe(WipeArgs),
 }
 
 #[derive(Debug, Args)]

@@ -64,6 +64,11 @@ async fn run(command: Command) -> Result<bool> {
         Command::Soak(args) => {
             on_signal()?.run_until_cancelled(soak::run(&args)).await.context("interrupted")?.map(|()| true)
         }
+        Command::Wipe(args) => on_signal()?
+            .run_until_cancelled(soak::wipe::run(&args))
+            .await
+            .context("interrupted")?
+            .map(|()| true),
         Command::Front(args) => veilpay_adversary::run_front(args, on_signal()?).await.map(|()| true),
     }
 }

@@ -1,6 +1,9 @@
 //! Shows whether cost grows with history: a whole payday's operations through the ledger and a committee of one
 //! operator, unpadded and as fast as they go, each worker a new one.
 
+mod firms;
+pub mod wipe;
+
 use std::{
     fs,
     path::{Path, PathBuf},
@@ -11,37 +14,22 @@ use std::{
     time::{Duration, Instant},
 };
 
-use alloy_primitives::{Address, Bytes};
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
-use rand::Rng;
-use rayon::prelude::*;
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
     time::sleep,
 };
-use veilpay_chain::{Sender, Tx};
 use veilpay_client::Client;
 use veilpay_localnet::{Localnet, NodeId, Options, Plan};
 use veilpay_node::{Peer, usage::Usage};
-use veilpay_payroll::{
-    Firm,
-    contract::{self, AMOUNT_LIMBS, FUNDING_LIMBS, Hire, Rates},
-};
-use veilpay_protocol::Identity;
+use veilpay_payroll::Firm;
 
+use self::firms::{Employer, OPERATIONS_PER_FIRM, offer};
 use crate::commit;
 
 const OPERATOR: NodeId = NodeId::operator(0);
-const WORKERS_PER_FIRM: usize = 500;
-const BATCH: usize = 100;
-const OPERATIONS_PER_PAYMENT: u64 = 27;
-const FIRMS_AT_ONCE: usize = 8;
-/// The load waits while this many of its operations are not computed, so that memory shows history, not a queue.
-const MAX_AHEAD: u64 = 200_000;
-const SALARY_CENTS: u64 = 412_300;
 const POLL: Duration = Duration::from_millis(50);
 
 #[derive(Debug, clap::Args)]
@@ -57,14 +45,6 @@ pub struct SoakArgs {
     report: PathBuf,
 }
 
-/// One firm's whole life, proved ahead.
-struct Payday {
-    employer: Arc<Identity>,
-    payroll: Address,
-    transactions: Vec<Tx>,
-    gross_micros: i128,
-}
-
 pub async fn run(args: &SoakArgs) -> Result<()> {
     let dir = tempfile::tempdir()?;
     let mut options = Options { operators: 1, operator_quorum: 1, block_ms: 250, ..Options::small() };
@@ -75,16 +55,10 @@ pub async fn run(args: &SoakArgs) -> Result<()> {
     let net = plan.start().await?;
     let client = Client::connect(net.network().clone()).await?;
 
-    eprintln!("proving {} bonuses", args.firms * WORKERS_PER_FIRM);
-    let prove_all = || (0..args.firms).into_par_iter().map(|_| prove(&client)).collect::<Result<Vec<_>>>();
-    let paydays = tokio::task::block_in_place(prove_all)?;
-    net.fund(&paydays.iter().map(|payday| payday.employer.address()).collect::<Vec<_>>()).await?;
-    let samples: Vec<_> = [0, args.firms / 2, args.firms - 1]
-        .map(|index| (paydays[index].employer.clone(), paydays[index].payroll, paydays[index].gross_micros))
-        .into();
+    let paydays = firms::found(&net, &client, args.firms, 0).await?;
+    let samples = [0, args.firms / 2, args.firms - 1].map(|index| paydays[index].employer.clone());
 
-    let (total, evaluated) =
-        ((args.firms * WORKERS_PER_FIRM) as u64 * OPERATIONS_PER_PAYMENT, AtomicU64::new(0));
+    let (total, evaluated) = (args.firms as u64 * OPERATIONS_PER_FIRM, AtomicU64::new(0));
     let ((), tenths) = tokio::try_join!(offer(&net, paydays, &evaluated), watch(&net, total, &evaluated))?;
     let done = status(&net).await?;
     while status(&net).await?["recorded_through"].as_u64() < done["head"].as_u64() {
@@ -95,10 +69,8 @@ pub async fn run(args: &SoakArgs) -> Result<()> {
     let (ledger, operator) =
         (restart(&net, NodeId::LEDGER, operations).await?, restart(&net, OPERATOR, operations).await?);
 
-    for (employer, payroll, gross_micros) in samples {
-        let firm = Firm::open(&client, net.watcher(), payroll).await?;
-        let gross = firm.totals(&employer, None).await?.amounts.gross;
-        ensure!(gross.0 == gross_micros, "a firm's gross is {} and should be {gross_micros}", gross.0);
+    for employer in samples {
+        check_gross(&net, &client, &employer).await?;
     }
     net.stop().await;
     let report = json!({
@@ -109,49 +81,12 @@ pub async fn run(args: &SoakArgs) -> Result<()> {
     Ok(fs::write(&args.report, format!("{report:#}\n"))?)
 }
 
-fn prove(client: &Client) -> Result<Payday> {
-    let mut rng = rand::thread_rng();
-    let employer = Arc::new(Identity::generate(&mut rng));
-    let (sender, contracts) = (employer.address(), &client.network().contracts);
-    let rates = Rates { federal: 1800, state: 520, social: 765, retirement: 400 };
-    let (payroll, create) = contract::deploy(contracts, sender, rates, 2027, Default::default());
-    let input =
-        |cents, limbs| -> Result<Bytes> { Ok(client.encrypt_blocking(cents, limbs, payroll, sender)?.bytes) };
-    let mut transactions =
-        vec![create, contract::fund(payroll, Default::default(), input(1 << 40, FUNDING_LIMBS)?)];
-    let (salary, mut gross_micros) = (input(SALARY_CENTS, AMOUNT_LIMBS)?, 0);
-    for _ in 0..WORKERS_PER_FIRM / BATCH {
-        let workers: Vec<_> = (0..BATCH).map(|_| Address::new(rng.r#gen())).collect();
-        let hires =
-            workers.iter().map(|&worker| Hire { worker, salary: salary.clone(), limit: Bytes::new() });
-        transactions.push(contract::hire(payroll, 0, hires.collect()));
-        let mut payments = Vec::new();
-        for worker in workers {
-            let bonus_cents = rng.gen_range(0..100_000);
-            gross_micros += i128::from(SALARY_CENTS + bonus_cents) * 10_000;
-            payments.push((worker, input(bonus_cents, AMOUNT_LIMBS)?));
-        }
-        transactions.push(contract::pay(payroll, 1, payments));
-    }
-    Ok(Payday { employer, payroll, transactions, gross_micros })
-}
-
-async fn offer(net: &Localnet, paydays: Vec<Payday>, evaluated: &AtomicU64) -> Result<()> {
-    let send = async |(index, payday): (usize, Payday)| {
-        while (index * WORKERS_PER_FIRM) as u64 * OPERATIONS_PER_PAYMENT > evaluated.load(Relaxed) + MAX_AHEAD
-        {
-            sleep(POLL).await;
-        }
-        let (sender, mut pending) = (Sender::new(net.watcher(), payday.employer), Vec::new());
-        for transaction in payday.transactions {
-            pending.push(sender.send(transaction).await?);
-        }
-        for transaction in pending {
-            transaction.included().await?;
-        }
-        Ok(())
-    };
-    stream::iter(paydays).enumerate().map(send).buffer_unordered(FIRMS_AT_ONCE).try_collect().await
+async fn check_gross(net: &Localnet, client: &Client, employer: &Employer) -> Result<()> {
+    let firm = Firm::open(client, net.watcher(), employer.payroll).await?;
+    let (gross, right) =
+        (firm.totals(&employer.identity, None).await?.amounts.gross.0, employer.gross_micros);
+    ensure!(gross == right, "a firm's gross is {gross} and should be {right}");
+    Ok(())
 }
 
 /// The speed of each tenth, and its CPU time, which other load on the machine disturbs less.
