@@ -3,11 +3,11 @@
 use std::{collections::HashMap, iter::Peekable, vec};
 
 use bytes::Bytes;
-use rand::{Rng, SeedableRng};
+use rand::{Rng, SeedableRng, distributions::WeightedIndex};
 use rand_chacha::ChaCha8Rng;
 use veilpay_protocol::{
     Address, B256, Block, Computation, Event, Handle, Input,
-    Operation::{self, Add, Mul, Sub},
+    Operation::{self, Add, Mul, Neg, Sub},
     Program, ProgramId,
 };
 use veilpay_scenario::{AttackKind, PayTransaction, Scenario};
@@ -27,6 +27,13 @@ enum Action {
     Chain {
         firm: usize,
         depth: usize,
+    },
+    Advance {
+        firm: usize,
+    },
+    /// An insider's costliest operation, which it marks and asks for.
+    CoveredJunk {
+        account: usize,
     },
     HotAdd {
         account: usize,
@@ -87,14 +94,17 @@ impl Load {
             );
             actions.extend(hot.read_times_s().map(|due_s| (due_s, Action::HotRead { account })));
         }
+        let by_size = WeightedIndex::new(scenario.firm_sizes()).expect("every firm has a worker");
+        for due_s in scenario.credits.iter().flat_map(|credit| credit.stream().due_times_s()) {
+            actions.push((due_s, Action::Advance { firm: rng.sample(&by_size) }));
+        }
         for attack in &scenario.attacks {
-            assert!(attack.quota_s == 0.0, "insiders are not modelled");
-            let (is_link, times) = (attack.kind == AttackKind::Chain, attack.stream().due_times_s());
-            let accounts = (firms..firms + attack.accounts).cycle();
+            let is_link = attack.kind == AttackKind::Chain;
             if is_link || attack.kind == AttackKind::Junk {
-                actions.extend(
-                    times.zip(accounts).map(|(due_s, account)| (due_s, Action::Junk { account, is_link })),
-                );
+                let mut turns = attack.stream().due_times_s().zip((firms..firms + attack.accounts).cycle());
+                let paid_for = turns.by_ref().take((attack.quota_s * 1e3 / scenario.pad.input_ms) as usize);
+                actions.extend(paid_for.map(|(due_s, account)| (due_s, Action::CoveredJunk { account })));
+                actions.extend(turns.map(|(due_s, account)| (due_s, Action::Junk { account, is_link })));
             }
         }
         actions.sort_by(|a, b| a.0.total_cmp(&b.0));
@@ -139,6 +149,20 @@ impl Load {
                 let sum = (0..depth).fold(first, |sum, _| self.emit(Add(sum, STORED)));
                 self.end_program(firm, Program::default());
                 self.reads.push(Read { classes: &["chain_sum"], due_s, handles: vec![sum] });
+            }
+            Action::Advance { firm } => {
+                let parts = Add(self.input(), self.input());
+                let parts = self.emit(parts);
+                let excess = self.emit(Sub(parts, STORED));
+                let masked = (0..2).fold(excess, |value, _| self.emit(Mul(value, 1)));
+                let check = (0..2).fold(masked, |value, _| self.emit(Neg(value)));
+                self.end_program(firm, Program::default());
+                self.reads.push(Read { classes: &["advance_check"], due_s, handles: vec![check] });
+            }
+            Action::CoveredJunk { account } => {
+                let junk = self.input();
+                self.end_program(account, Program { awaited: vec![junk], ..Program::default() });
+                self.reads.push(Read { classes: &[], due_s, handles: vec![junk] });
             }
             Action::HotAdd { account, firm } => {
                 let balance = self.emit(Add(*self.hot_accounts.get(&account).unwrap_or(&STORED), STORED));

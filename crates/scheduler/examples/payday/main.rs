@@ -1,7 +1,8 @@
 //! Plays a scenario against the real scheduler on a virtual clock, and prints the waits as one line of JSON.
 //!
-//! It models one honest operator with no overhead: pay runs, statements, chains, hot accounts and junk, but no
-//! faults, floods or advances. Small runs hide long backlogs, and this plays the whole two-hour payday in a minute or two.
+//! It models one honest operator with no overhead: pay runs, statements, advances, chains, hot accounts, junk, and
+//! the times when operators have no quorum. It has no other faults and no floods, and decryption is free.
+//! Small runs hide long backlogs, and this plays the whole two-hour payday in a minute or two.
 //!
 //! `cargo run --release -p veilpay-scheduler --example payday -- scenarios/payday.toml --slots 72`
 
@@ -11,6 +12,7 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, BinaryHeap, HashMap, VecDeque},
     io,
+    ops::Range,
     path::PathBuf,
     sync::Arc,
 };
@@ -20,7 +22,7 @@ use bytes::Bytes;
 use clap::Parser;
 use serde_json::json;
 use veilpay_protocol::{B256, BlockId, ChainUpdate, Handle, Tier};
-use veilpay_scenario::{FINALITY_BLOCKS, Scenario};
+use veilpay_scenario::{FINALITY_BLOCKS, Fault, Role, Scenario};
 use veilpay_scheduler::{
     Archive, Capacity, Computed, Costs, Engine, JobId, MANIFESTS, MemoryArchive, Policy, Row,
 };
@@ -29,6 +31,7 @@ use crate::load::{Load, Read, serial};
 
 /// From a block until operators hear that people ask for what it holds, by way of a gateway and the key nodes.
 const DEMAND_DELAY_US: u64 = 500_000;
+const MOST_BAD_OPERATORS: usize = 6;
 
 #[derive(Parser)]
 struct Args {
@@ -97,6 +100,7 @@ fn play(scenario: &Scenario, policy: Policy) -> Result<serde_json::Value> {
     let mut running = BinaryHeap::<Reverse<(u64, JobId, Vec<Handle>)>>::new();
     let (mut unread, mut demand) = (VecDeque::new(), VecDeque::<(u64, Vec<Handle>)>::new());
     let (mut head, mut idle_at_us, mut peak_backlog) = (0, 0, 0);
+    let outages_s = outages_s(scenario);
 
     while !load.is_spent() || engine.backlog(Tier::Covered) > 0 || !unread.is_empty() {
         let next_us = demand.front().map_or(u64::MAX, |&(at_us, _)| at_us).min((head + 1) * block_us);
@@ -127,6 +131,7 @@ fn play(scenario: &Scenario, policy: Policy) -> Result<serde_json::Value> {
         }
         peak_backlog = peak_backlog.max(engine.backlog(Tier::Covered));
         while engine.running_jobs() < pad.slots
+            && !outages_s.iter().any(|outage_s| outage_s.contains(&(now_us as f64 / 1e6)))
             && let Some(job) = engine.next_job()?
         {
             running.push(Reverse((
@@ -143,9 +148,21 @@ fn play(scenario: &Scenario, policy: Policy) -> Result<serde_json::Value> {
     Ok(json!({
         "scenario": scenario.name, "seed": scenario.seed, "slots": pad.slots, "simulated": true,
         "operations": counters.evaluated, "extra_adds": counters.extra_adds, "peak_backlog": peak_backlog,
+        "recovery_s": outages_s.iter().map(|outage_s| waits.recovery_s(outage_s.end)).reduce(f64::max),
         "wait_s": waits.summary(),
         "computed_after_last_due_s": tenths(idle_at_us as f64 / 1e6 - scenario.last_due_s()),
     }))
+}
+
+/// When an operator is away whose vote is needed. Nothing is accepted meanwhile, so it must compute all of that itself.
+fn outages_s(scenario: &Scenario) -> Vec<Range<f64>> {
+    let faults = || scenario.faults.iter().filter(|fault| fault.role == Role::Operator);
+    let span_s = |fault: &Fault| fault.at_s..fault.at_s + fault.for_s.unwrap_or(f64::INFINITY);
+    let bad = |at_s| faults().filter(|it| span_s(it).contains(&at_s)).map(|it| it.nodes.len()).sum::<usize>();
+    faults()
+        .filter(|fault| fault.for_s.is_some() && bad(fault.at_s) > MOST_BAD_OPERATORS)
+        .map(span_s)
+        .collect()
 }
 
 /// Remembers one bit for each handle, and no manifests.
@@ -213,6 +230,12 @@ impl Waits {
         for index in self.by_handle.remove(&handle).unwrap_or_default() {
             self.reads[index].2 = self.reads[index].2.max(now_us);
         }
+    }
+
+    fn recovery_s(&self, repaired_s: f64) -> f64 {
+        let ends_us =
+            self.reads.iter().filter(|(_, due_s, _)| *due_s < repaired_s).map(|&(.., end_us)| end_us);
+        tenths(ends_us.max().unwrap_or(0) as f64 / 1e6 - repaired_s)
     }
 
     fn summary(self) -> BTreeMap<&'static str, serde_json::Value> {
