@@ -17,20 +17,24 @@ pub enum Priority {
     BestEffort,
     /// A quota paid for it, and nobody waits.
     Covered,
-    /// Its contract says that someone will wait for it.
-    Marked,
+    /// Requested, of a program that marked another of its results: the rest of a statement.
+    Secondary,
+    /// The same, but a sum over many programs: a firm's totals.
+    Total,
+    /// Requested, of a program that marked nothing: an advance, or a long sum.
     Requested,
     /// Both marked and requested: a payslip that a worker is waiting for.
     Awaited,
 }
 
-/// A place in line: earlier is more urgent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Rank {
-    /// In the ledger's time.
-    pub due_s: u64,
-    /// In order of admission, which for covered work is the ledger's.
-    pub position: u64,
+impl Priority {
+    pub const ALL: [Self; 6] =
+        [Self::BestEffort, Self::Covered, Self::Secondary, Self::Total, Self::Requested, Self::Awaited];
+
+    /// Statements and totals wait in one line. They differ only in that totals have a lane.
+    pub fn rank(self) -> Self {
+        if self == Self::Total { Self::Secondary } else { self }
+    }
 }
 
 /// A place in a manifest that waits for a node's digest.
@@ -45,18 +49,17 @@ pub struct Node {
     pub home: Home,
     pub sponsor: Address,
     pub priority: Priority,
-    pub rank: Rank,
-    /// The time of the block that covered it.
-    pub covered_at_s: u64,
+    /// Its place in line. Covered work is in the order in which the ledger covered it.
+    pub position: u64,
+    /// The block that covered it.
+    pub covered_in: u64,
     pub work_us: u64,
     /// The longest path of unfinished operations that led here when the node was added.
     pub depth: u32,
-    /// Its contract marked this very handle.
-    pub marked: bool,
-    /// A request names this very handle, so key nodes wait for the vote.
+    /// The priority that a request for this very handle gives it.
+    pub if_requested: Priority,
+    /// A request names this very handle.
     pub requested: bool,
-    /// A request that needs it has waited long enough for the lane.
-    pub overdue: bool,
     pub entries: SmallVec<[Entry; 1]>,
     /// May still name nodes that are gone, or no longer depend on this one.
     pub dependents: SmallVec<[Handle; 1]>,
@@ -91,7 +94,7 @@ pub struct Graph {
     running: HashSet<Handle>,
     bytes: u64,
     /// By priority.
-    work_us: [u64; Priority::Awaited as usize + 1],
+    work_us: [u64; Priority::ALL.len()],
     best_effort_nodes: usize,
 }
 

@@ -20,9 +20,7 @@ pub mod plain;
 mod policy;
 mod queue;
 mod recording;
-mod share;
 mod shortcut;
-mod sponsors;
 mod subscriptions;
 
 pub use archive::{Archive, Home, MANIFESTS, MemoryArchive, ROOTS, Row, SETTLED, Table};
@@ -33,6 +31,6 @@ pub use engine::{Counters, Engine};
 pub use history::OldBlock;
 pub use job::{Computed, Job, JobId, Step};
 pub use manifest::{CompleteBatch, Record, batches_listing, whole_manifest};
-pub use policy::{Capacity, Costs, Policy};
+pub use policy::{Capacity, Costs, LanePolicy, Policy};
 pub use recording::Recording;
 pub use subscriptions::{MustClose, SubscriptionId, Subscriptions};

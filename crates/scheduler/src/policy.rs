@@ -1,4 +1,4 @@
-//! What an operator can do, and how it shares that out. `journal/scheduling.md` has the evidence.
+//! What an operator can do, and how it shares that out. `journal/lanes.md` has the evidence.
 
 use veilpay_protocol::Operation;
 
@@ -59,31 +59,40 @@ pub struct Capacity {
     pub costs: Costs,
 }
 
+/// Who may go out of turn among the work of one priority, and how much.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LanePolicy {
+    /// Work gets into the lane once it has waited this long.
+    pub after_blocks: u64,
+    /// The most of the slots' time that the lane may take.
+    pub percent: u64,
+    /// It is open to the lightest sponsors that together brought this much of such work lately.
+    pub lightest_percent: u64,
+    /// Sponsors take equal turns, where otherwise the lightest goes first.
+    pub equal_shares: bool,
+}
+
+impl LanePolicy {
+    const fn new(after_blocks: u64, percent: u64, lightest_percent: u64) -> Self {
+        Self { after_blocks, percent, lightest_percent, equal_shares: false }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Policy {
-    /// Covered work that nobody asked for ranks as a payslip would that came this much later.
-    pub ageing_s: u64,
-    /// So does a requested handle that its contract did not mark.
-    pub request_delay_s: u64,
-    /// An unmarked request is put back further, by this many seconds for each core-second that it needs. An
-    /// operator's slots play no part, so that large and small operators put it in the same place.
-    pub patience: u64,
+    /// Small firms' payslips pass those of large firms.
+    pub awaited_lane: LanePolicy,
+    /// An advance does not wait for a rush to end.
+    pub requested_lane: LanePolicy,
+    /// Nor do most firms' totals, if the rush is long.
+    pub total_lane: LanePolicy,
+    pub covered_lane: LanePolicy,
+    /// Whether requests of a program that marked another result are a priority of their own.
+    pub has_secondary: bool,
+    /// Covered work that has waited this long goes first, so that no checkpoint waits for ever.
+    pub ageing_blocks: u64,
     /// A shortcut must promise to be this many times as fast.
     pub least_speedup: u64,
-    /// A sponsor is small while its recent operations would keep all slots busy for less than this.
-    pub small_sponsor_ms: u64,
-    /// So are the smallest sponsors that together sent this much of the recent work.
-    pub small_sponsors_percent: u64,
-    /// The most of the slots' time that small sponsors may take ahead of their turn.
-    pub lane_percent: u64,
-    /// The same for their requests that are not marked, which pass only others of that kind.
-    pub unmarked_lane_percent: u64,
-    /// A request gets into the lane only after this many blocks. Until then finality hides its wait.
-    pub lane_after_blocks: u64,
-    /// A requested sum that has waited this many blocks is taken like a payslip.
-    pub escalate_after_blocks: u64,
-    /// That is, if it would keep all slots busy for no longer than this.
-    pub escalate_up_to_ms: u64,
     /// The share of the slots' time that best-effort work gets while covered work is waiting.
     pub best_effort_percent: u64,
     /// The memory for best-effort programs that are being computed. The rest wait on disk.
@@ -96,20 +105,37 @@ pub struct Policy {
     pub long_chain_ms: u64,
 }
 
+/// The orders that the default is compared with.
+impl Policy {
+    /// Each priority waits for all above it, and is served in the ledger's order.
+    pub fn strict() -> Self {
+        let closed = LanePolicy::new(0, 0, 100);
+        Self { awaited_lane: closed, requested_lane: closed, total_lane: closed, ..Self::default() }
+    }
+
+    /// Payslips get most of the slots, and all other requests an eighth, which sponsors share equally.
+    pub fn weighted() -> Self {
+        let weight = |percent| LanePolicy { equal_shares: true, ..LanePolicy::new(0, percent, 100) };
+        Self {
+            requested_lane: weight(12),
+            total_lane: weight(0),
+            covered_lane: weight(1),
+            has_secondary: false,
+            ..Self::default()
+        }
+    }
+}
+
 impl Default for Policy {
     fn default() -> Self {
         Self {
-            ageing_s: 1800,
-            request_delay_s: 600,
-            patience: 16,
+            awaited_lane: LanePolicy::new(4, 50, 25),
+            requested_lane: LanePolicy::new(6, 4, 100),
+            total_lane: LanePolicy::new(90, 6, 100),
+            covered_lane: LanePolicy::new(0, 0, 100),
+            has_secondary: true,
+            ageing_blocks: 1800,
             least_speedup: 2,
-            small_sponsor_ms: 100,
-            small_sponsors_percent: 25,
-            lane_percent: 50,
-            unmarked_lane_percent: 5,
-            lane_after_blocks: 3,
-            escalate_after_blocks: 85,
-            escalate_up_to_ms: 100,
             best_effort_percent: 2,
             best_effort_window_bytes: 32 << 20,
             max_backlog_bytes: 3_600_000_000,

@@ -99,8 +99,7 @@ impl Link {
 
 fn bypass(graph: &mut Graph, stretch: &[Link], changed: &mut Vec<Handle>) {
     let [first, .., last] = stretch else { return };
-    let Some(&Node { home, sponsor, priority, rank, covered_at_s, overdue, work_us, .. }) =
-        graph.get(last.result)
+    let Some(&Node { home, sponsor, priority, position, covered_in, work_us, .. }) = graph.get(last.result)
     else {
         return;
     };
@@ -117,13 +116,12 @@ fn bypass(graph: &mut Graph, stretch: &[Link], changed: &mut Vec<Handle>) {
             home,
             sponsor,
             priority,
-            rank,
-            covered_at_s,
+            position,
+            covered_in,
             work_us,
             depth: 0,
-            marked: false,
+            if_requested: priority,
             requested: false,
-            overdue,
             entries,
             dependents,
         };

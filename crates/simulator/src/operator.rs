@@ -7,7 +7,7 @@ use veilpay_protocol::{
     checkpoint::Endorsement,
 };
 use veilpay_scheduler::{
-    Capacity, Costs, Engine, MemoryArchive, Policy, ROOTS, Recording, Stage, Subscriptions, plain,
+    Capacity, Costs, Engine, LanePolicy, MemoryArchive, Policy, ROOTS, Recording, Stage, Subscriptions, plain,
 };
 
 use crate::{
@@ -66,9 +66,8 @@ fn boot(network: &Network, index: usize, slots: u64, disk: Disk) -> (Engine<Memo
     let best_effort_window_bytes = if slots.is_multiple_of(2) { 4000 } else { 1 << 20 };
     let policy = Policy {
         long_chain_ms: 500,
-        ageing_s: 10,
-        request_delay_s: 3,
-        escalate_after_blocks: 5,
+        ageing_blocks: 10,
+        total_lane: LanePolicy { after_blocks: 5, ..Policy::default().total_lane },
         best_effort_window_bytes,
         ..Policy::default()
     };

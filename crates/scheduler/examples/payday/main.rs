@@ -17,14 +17,14 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use bytes::Bytes;
 use clap::Parser;
 use serde_json::json;
 use veilpay_protocol::{B256, BlockId, ChainUpdate, Handle, Tier};
 use veilpay_scenario::{FINALITY_BLOCKS, Fault, Role, Scenario};
 use veilpay_scheduler::{
-    Archive, Capacity, Computed, Costs, Engine, JobId, MANIFESTS, MemoryArchive, Policy, Row,
+    Archive, Capacity, Computed, Costs, Engine, JobId, LanePolicy, MANIFESTS, MemoryArchive, Policy, Row,
 };
 
 use crate::load::{Load, Read, serial};
@@ -45,26 +45,23 @@ struct Args {
     /// Instead of the scenario's
     #[arg(long)]
     payslip_share: Option<f64>,
-    #[arg(long, default_value_t = Policy::default().escalate_up_to_ms)]
-    escalate_up_to_ms: u64,
-    #[arg(long, default_value_t = Policy::default().escalate_after_blocks)]
-    escalate_after_blocks: u64,
-    #[arg(long, default_value_t = Policy::default().small_sponsors_percent)]
-    small_sponsors_percent: u64,
-    #[arg(long, default_value_t = Policy::default().request_delay_s)]
-    request_delay_s: u64,
-    #[arg(long, default_value_t = Policy::default().best_effort_percent)]
-    best_effort_percent: u64,
-    #[arg(long, default_value_t = Policy::default().ageing_s)]
-    ageing_s: u64,
-    #[arg(long, default_value_t = Policy::default().patience)]
-    patience: u64,
-    #[arg(long, default_value_t = Policy::default().small_sponsor_ms)]
-    small_sponsor_ms: u64,
-    #[arg(long, default_value_t = Policy::default().lane_percent)]
-    lane_percent: u64,
-    #[arg(long, default_value_t = Policy::default().unmarked_lane_percent)]
-    unmarked_lane_percent: u64,
+    #[arg(long, value_parser = ["lanes", "strict", "weighted"], default_value = "lanes")]
+    order: String,
+    /// Instead of the policy's, as AFTER_BLOCKS/PERCENT/LIGHTEST_PERCENT
+    #[arg(long, value_parser = lane)]
+    awaited_lane: Option<LanePolicy>,
+    /// The same
+    #[arg(long, value_parser = lane)]
+    requested_lane: Option<LanePolicy>,
+    /// The same
+    #[arg(long, value_parser = lane)]
+    total_lane: Option<LanePolicy>,
+}
+
+fn lane(text: &str) -> Result<LanePolicy> {
+    let numbers = text.split('/').map(str::parse).collect::<Result<Vec<_>, _>>()?;
+    let [after_blocks, percent, lightest_percent] = numbers[..] else { bail!("it takes three numbers") };
+    Ok(LanePolicy { after_blocks, percent, lightest_percent, equal_shares: false })
 }
 
 fn main() -> Result<()> {
@@ -73,19 +70,14 @@ fn main() -> Result<()> {
     scenario.pad.slots = args.slots.unwrap_or(scenario.pad.slots);
     scenario.seed = args.seed.unwrap_or(scenario.seed);
     scenario.pay.payslip_share = args.payslip_share.unwrap_or(scenario.pay.payslip_share);
-    let policy = Policy {
-        request_delay_s: args.request_delay_s,
-        best_effort_percent: args.best_effort_percent,
-        escalate_up_to_ms: args.escalate_up_to_ms,
-        escalate_after_blocks: args.escalate_after_blocks,
-        small_sponsors_percent: args.small_sponsors_percent,
-        unmarked_lane_percent: args.unmarked_lane_percent,
-        ageing_s: args.ageing_s,
-        patience: args.patience,
-        small_sponsor_ms: args.small_sponsor_ms,
-        lane_percent: args.lane_percent,
-        ..Policy::default()
+    let mut policy = match args.order.as_str() {
+        "strict" => Policy::strict(),
+        "weighted" => Policy::weighted(),
+        _ => Policy::default(),
     };
+    policy.awaited_lane = args.awaited_lane.unwrap_or(policy.awaited_lane);
+    policy.requested_lane = args.requested_lane.unwrap_or(policy.requested_lane);
+    policy.total_lane = args.total_lane.unwrap_or(policy.total_lane);
     println!("{}", play(&scenario, policy)?);
     Ok(())
 }

@@ -21,7 +21,7 @@ impl<A: Archive> Engine<A> {
     /// there is covered work, they are charged to a share of their own.
     pub(super) fn fill_window(&mut self) -> io::Result<()> {
         // Credit comes only from jobs, so covered work that can give none must not stop the reading.
-        let has_jobs = !self.jobs.is_empty() || self.queue.has_covered(&self.graph);
+        let has_jobs = !self.jobs.is_empty() || self.queue.covered_turn(&self.graph).is_some();
         let (mut read, is_busy) = (0, has_jobs && self.graph.covered_len() > 0);
         while read < OPERATIONS_PER_FILL
             && (!is_busy || self.queue.may_read_repeats())

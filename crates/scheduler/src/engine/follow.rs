@@ -12,7 +12,7 @@ use super::Engine;
 use crate::{
     Archive, Home, Record, Row,
     blocks::OpenBatch,
-    graph::{Entry, Node, Priority, Rank},
+    graph::{Entry, Node, Priority},
     manifest::{PartialManifest, Resolved},
     policy::CostClass,
 };
@@ -39,9 +39,9 @@ impl<A: Archive> Engine<A> {
 
     /// Best-effort programs cost nothing here. They stay in their block until it is final.
     fn commit(&mut self, block: &Arc<Block>) -> io::Result<()> {
-        (self.head, self.now_s) = (block.number, block.timestamp);
+        self.head = block.number;
         self.blocks.commit(&mut self.archive, block);
-        self.queue.sponsors.advance(block.timestamp);
+        self.queue.advance(&self.graph, block.number);
         records(block, Tier::BestEffort)
             .for_each(|(recorded, record)| self.backlog.on_record(recorded, record));
         for (recorded, _) in records(block, Tier::Covered) {
@@ -56,11 +56,9 @@ impl<A: Archive> Engine<A> {
                 history.records.extend(skipped.map(|(of, record)| (BatchId::new(of, tier), record)));
             }
         }
-        for program in covered(block) {
-            self.queue.sponsors.charge(program.sponsor, self.work_us(program));
-        }
         self.open_batch(block, true)?;
-        self.take_demand(block, covered(block).flat_map(|program| &program.awaited).copied());
+        covered(block).for_each(|program| self.take_marks(program));
+        self.take_demand(block);
         Ok(())
     }
 
@@ -81,7 +79,6 @@ impl<A: Archive> Engine<A> {
             let open =
                 OpenBatch { block: block.id(), manifest, partial_sums: Vec::new(), was_recorded: false };
             self.blocks.open.insert(block.number, open);
-            self.queue.reassess();
         }
         Ok(())
     }
@@ -114,13 +111,12 @@ impl<A: Archive> Engine<A> {
                 home,
                 sponsor,
                 priority: Priority::BestEffort,
-                rank: Rank { due_s: u64::MAX, position: self.next_position },
-                covered_at_s: 0,
+                position: self.next_position,
+                covered_in: 0,
                 work_us: self.capacity.costs.work_us(operation),
                 depth: deepest.unwrap_or(0).saturating_add(1),
-                marked: false,
+                if_requested: Priority::Requested,
                 requested: false,
-                overdue: false,
                 entries: entry.into_iter().collect(),
                 dependents: SmallVec::new(),
             };
@@ -129,8 +125,8 @@ impl<A: Archive> Engine<A> {
         if tier == Tier::Covered
             && let Some(node) = self.graph.raise(handle, Priority::Covered)
         {
-            (node.sponsor, node.covered_at_s) = (sponsor, self.now_s);
-            node.rank.due_s = self.now_s + self.policy.ageing_s;
+            self.next_position += 1;
+            (node.sponsor, node.covered_in, node.position) = (sponsor, self.head, self.next_position);
             may_be_ready = true;
             self.inherit_urgency(handle);
         }
@@ -164,14 +160,12 @@ impl<A: Archive> Engine<A> {
         if let Some(history) = &mut self.history {
             history.records.retain(|_, record| record.holder != block.number);
         }
-        for program in covered(block) {
-            self.queue.sponsors.refund(program.sponsor, self.work_us(program));
-        }
         for computation in block.computations() {
             let Some(node) = self.graph.get_mut(computation.result) else { continue };
             node.entries
                 .retain(|entry| !matches!(entry, Entry::Covered { block: of, .. } if *of == block.number));
             if node.home.number == block.number {
+                self.queue.refund(node);
                 self.graph.remove(computation.result);
             }
         }
@@ -191,10 +185,6 @@ impl<A: Archive> Engine<A> {
         self.backlog.advance(&mut self.archive, self.blocks.finalized)?;
         // What only an abandoned block seems to emit may be of a skipped one too, and in use.
         if self.history.is_some() { Ok(()) } else { self.blocks.reclaim(&mut self.archive) }
-    }
-
-    fn work_us(&self, program: &Program) -> u64 {
-        program.computations.iter().map(|it| self.capacity.costs.work_us(&it.operation)).sum()
     }
 }
 

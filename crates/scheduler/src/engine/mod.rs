@@ -8,11 +8,7 @@ mod follow;
 mod history;
 mod work;
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    io,
-    time::Duration,
-};
+use std::{collections::BTreeSet, io, time::Duration};
 
 use alloy_primitives::map::HashMap;
 use bytes::Bytes;
@@ -69,16 +65,10 @@ pub struct Engine<A> {
     partial_sums: HashMap<Handle, Bytes>,
     /// Requested handles at the end of long chains, which wait for slots to spare, and their serial time.
     long_chains: Vec<(Handle, u64)>,
-    /// What recent requests raised, and the block from which it may use the lane.
-    demands: VecDeque<(u64, Vec<Handle>)>,
-    /// Requested sums, and the block from which each is taken like a payslip.
-    escalations: VecDeque<(u64, Handle)>,
     /// No search for a shortcut starts in this block once `walked_links` has reached this.
     walk_limit: u64,
     is_catching_up: bool,
     head: u64,
-    /// The head's time.
-    now_s: u64,
     next_position: u64,
     next_job: JobId,
     votes: Vec<Vote>,
@@ -104,12 +94,9 @@ impl<A: Archive> Engine<A> {
             jobs: HashMap::default(),
             partial_sums: HashMap::default(),
             long_chains: Vec::new(),
-            demands: VecDeque::new(),
-            escalations: VecDeque::new(),
             walk_limit: 0,
             is_catching_up: false,
             head: 0,
-            now_s: 0,
             next_position: 0,
             next_job: 0,
             votes: Vec::new(),
@@ -175,7 +162,7 @@ impl<A: Archive> Engine<A> {
 
     /// How long all slots would take over the work that people wait for.
     pub fn awaited_backlog(&self) -> Duration {
-        Duration::from_micros(self.graph.work_us(Priority::Marked) / self.capacity.slots.max(1))
+        Duration::from_micros(self.graph.work_us(Priority::Secondary) / self.capacity.slots.max(1))
     }
 
     /// Roughly what the undone operations take in memory.

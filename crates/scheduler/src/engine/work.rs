@@ -13,7 +13,7 @@ use crate::{
     graph::{Entry, Node},
     manifest::Resolved,
     policy::CostClass,
-    queue::Line,
+    queue::Turn,
     shortcut::is_partial_sum,
 };
 
@@ -42,12 +42,17 @@ impl<A: Archive> Engine<A> {
     /// The most urgent work, for a slot that is free. Every job must end in [`Self::finish`].
     pub fn next_job(&mut self) -> io::Result<Option<Job>> {
         let mut draft = Draft::default();
-        for line in self.queue.turns(&self.graph) {
-            self.draw(&mut draft, line)?;
-            if !draft.steps.is_empty() {
-                self.queue.spend(line, draft.work_us);
-                break;
-            }
+        if self.queue.is_best_efforts_turn() {
+            self.draw(&mut draft, Turn::BEST_EFFORT)?;
+        }
+        // While it catches up, a turn may hold nothing but work that is left to be adopted.
+        while draft.steps.is_empty()
+            && let Some(turn) = self.queue.covered_turn(&self.graph)
+        {
+            self.draw(&mut draft, turn)?;
+        }
+        if draft.steps.is_empty() && !self.queue.is_best_efforts_turn() {
+            self.draw(&mut draft, Turn::BEST_EFFORT)?;
         }
         if draft.steps.is_empty() {
             return Ok(None);
@@ -63,23 +68,26 @@ impl<A: Archive> Engine<A> {
         Ok(Some(Job { id: self.next_job, operands, steps }))
     }
 
-    fn draw(&mut self, draft: &mut Draft, line: Line) -> io::Result<()> {
-        let limit_us = if line == Line::BestEffort { LARGE_BEST_EFFORT_JOB_US } else { LARGE_JOB_US };
-        if line == Line::BestEffort {
+    fn draw(&mut self, draft: &mut Draft, turn: Turn) -> io::Result<()> {
+        let limit_us = if turn == Turn::BEST_EFFORT { LARGE_BEST_EFFORT_JOB_US } else { LARGE_JOB_US };
+        if turn == Turn::BEST_EFFORT {
             self.fill_window()?;
         }
         while draft.has_room(SMALL_JOB_US)
-            && let Some(first) = self.queue.pop(&self.graph, line)
+            && let Some(first) = self.queue.pop(&self.graph, turn)
         {
+            let before_us = draft.work_us;
             self.extend(draft, first, limit_us);
+            self.queue.served(turn, draft.work_us - before_us);
         }
+        self.queue.spend(turn, draft.work_us);
         Ok(())
     }
 
     /// Adds `first`, and then what it makes possible and is at least as urgent, in ledger order.
     fn extend(&mut self, draft: &mut Draft, first: Handle, limit_us: u64) {
-        let Some(rank) = self.graph.get(first).map(|node| node.rank) else { return };
-        let mut candidates = BinaryHeap::from([Reverse((rank.position, first))]);
+        let Some(&Node { priority, position, .. }) = self.graph.get(first) else { return };
+        let mut candidates = BinaryHeap::from([Reverse((position, first))]);
         while draft.has_room(limit_us)
             && let Some(Reverse((_, handle))) = candidates.pop()
         {
@@ -91,8 +99,8 @@ impl<A: Archive> Engine<A> {
                 continue;
             }
             for &dependent in &node.dependents {
-                let urgent = self.graph.get(dependent).filter(|next| next.rank.due_s <= rank.due_s);
-                candidates.extend(urgent.map(|next| Reverse((next.rank.position, dependent))));
+                let urgent = self.graph.get(dependent).filter(|next| next.priority >= priority);
+                candidates.extend(urgent.map(|next| Reverse((next.position, dependent))));
             }
             let pad_us = self.capacity.costs.pad_us(&node.operation);
             draft.steps.push(Step { result: handle, operation: node.operation.clone(), pad_us });

@@ -40,7 +40,7 @@ fn neither_marks_nor_requests_nor_age_put_junk_ahead_of_covered_work() {
         rig.mark(handle);
         rig.request(handle);
     }
-    rig.commit_empty(2 * Policy::default().ageing_s as usize);
+    rig.commit_empty(2 * Policy::default().ageing_blocks as usize);
     let covered = rig.products(2, 100);
     rig.commit();
     assert!(rig.work_until(|rig| covered.iter().all(|&handle| rig.has(handle))) < 3.0 * 1.05);

@@ -1,5 +1,5 @@
 use veilpay_protocol::{Handle, Operation};
-use veilpay_scheduler::Policy;
+use veilpay_scheduler::{LanePolicy, Policy};
 
 use crate::rig::Rig;
 
@@ -7,6 +7,24 @@ fn requested_products(rig: &mut Rig, sponsor: u8, count: usize) -> Vec<Handle> {
     let handles = rig.products(sponsor, count);
     handles.iter().for_each(|&handle| rig.request(handle));
     handles
+}
+
+fn payslips(rig: &mut Rig, sponsor: u8, count: usize) -> Vec<Handle> {
+    let handles = requested_products(rig, sponsor, count);
+    handles.iter().for_each(|&handle| rig.mark(handle));
+    handles
+}
+
+/// Commits what was emitted, and lets it wait until the lane takes it.
+fn wait_for(rig: &mut Rig, lane: LanePolicy) {
+    rig.commit_empty(1 + lane.after_blocks as usize);
+}
+
+type Ask = fn(&mut Rig, u8, usize) -> Vec<Handle>;
+
+/// Each way of asking, and its lane.
+fn kinds() -> [(Ask, LanePolicy); 2] {
+    [(requested_products, Policy::default().requested_lane), (payslips, Policy::default().awaited_lane)]
 }
 
 #[test]
@@ -21,31 +39,55 @@ fn a_requested_handle_passes_older_work_that_nobody_asked_for() {
 
 #[test]
 fn a_small_sponsor_passes_a_large_one_that_floods_requests() {
-    let mut rig = Rig::new(1);
-    let large = requested_products(&mut rig, 1, 1000);
-    large.iter().cycle().take(5000).for_each(|&handle| rig.request(handle));
-    rig.commit();
-    let small = requested_products(&mut rig, 2, 3);
-    rig.commit_empty(4);
-    assert!(rig.work_until(|rig| small.iter().all(|&handle| rig.has(handle))) < 0.5);
+    for (ask, lane) in kinds() {
+        let mut rig = Rig::new(1);
+        let large = ask(&mut rig, 1, 1000);
+        large.iter().cycle().take(5000).for_each(|&handle| rig.request(handle));
+        rig.commit();
+        let small = ask(&mut rig, 2, 3);
+        wait_for(&mut rig, lane);
+        assert!(rig.work_until(|rig| small.iter().all(|&handle| rig.has(handle))) < 0.5);
+    }
 }
 
 #[test]
 fn a_crowd_of_small_sponsors_leaves_the_rest_half_of_the_slots() {
-    let mut rig = Rig::new(1);
-    let large = requested_products(&mut rig, 0, 100);
-    rig.commit();
-    (1..=250).for_each(|sponsor| _ = requested_products(&mut rig, sponsor, 10));
-    rig.commit_empty(4);
-    let alone_s = 3.0;
-    assert!(rig.work_until(|rig| large.iter().all(|&handle| rig.has(handle))) < 2.2 * alone_s);
+    // The lane of payslips starts with a second's savings, which must not count for much.
+    for ((ask, lane), count) in kinds().into_iter().zip([100, 600]) {
+        let mut rig = Rig::new(1);
+        let large = ask(&mut rig, 0, count);
+        rig.commit();
+        (1..=250).for_each(|sponsor| _ = ask(&mut rig, sponsor, 10));
+        wait_for(&mut rig, lane);
+        let alone_s = 0.03 * count as f64;
+        assert!(rig.work_until(|rig| large.iter().all(|&handle| rig.has(handle))) < 2.2 * alone_s);
+    }
+}
+
+#[test]
+fn a_sponsors_place_does_not_depend_on_the_order_in_which_demand_arrives() {
+    let votes = |is_reversed: bool| {
+        let mut rig = Rig::new(1);
+        let mut wanted: Vec<_> =
+            (1..=5).rev().flat_map(|sponsor| rig.products(sponsor, 20 * sponsor as usize)).collect();
+        wanted.iter().step_by(2).for_each(|&handle| rig.mark(handle));
+        rig.commit();
+        if is_reversed {
+            wanted.reverse();
+        }
+        wanted.iter().for_each(|&handle| rig.engine.demand(&[handle]));
+        wait_for(&mut rig, Policy::default().requested_lane);
+        rig.drain();
+        rig.engine.take_votes()
+    };
+    assert_eq!(votes(false), votes(true));
 }
 
 #[test]
 fn work_that_nobody_asks_for_ages_past_new_requests() {
     let mut rig = Rig::new(1);
     let old = rig.products(1, 1)[0];
-    rig.commit_empty(Policy::default().ageing_s as usize + 1);
+    rig.commit_empty(Policy::default().ageing_blocks as usize + 1);
     requested_products(&mut rig, 1, 1000);
     rig.commit();
     assert!(rig.work_until(|rig| rig.has(old)) < 0.2);
@@ -74,7 +116,6 @@ fn a_sum_is_not_put_back_for_terms_that_its_own_block_asks_for_too() {
     let sum = terms[1..].iter().fold(terms[0], |sum, &term| rig.emit(1, Operation::Add(sum, term)));
     rig.request(sum);
     terms.iter().for_each(|&term| rig.request(term));
-    // Its own half second of additions puts it back by 8 s. With the terms it would be 56 s.
     rig.commit_empty(30);
     requested_products(&mut rig, 1, 1000);
     rig.commit();
@@ -95,13 +136,28 @@ fn a_marked_handle_passes_older_requests_once_it_is_asked_for() {
 }
 
 #[test]
-fn a_small_sponsors_other_requests_do_not_pass_a_large_ones_payslips() {
+fn other_requests_pass_payslips_only_after_a_wait_and_by_their_lanes_share() {
+    let lane = Policy::default().requested_lane;
+    for (blocks, limit_s) in [(lane.after_blocks, 3.1), (lane.after_blocks + 1, 3.3)] {
+        let mut rig = Rig::new(1);
+        let payslips = payslips(&mut rig, 1, 100);
+        requested_products(&mut rig, 2, 20);
+        rig.commit_empty(blocks as usize);
+        assert!(rig.work_until(|rig| payslips.iter().all(|&payslip| rig.has(payslip))) < limit_s);
+    }
+}
+
+#[test]
+fn an_advance_waits_neither_for_its_own_firms_payslips_nor_for_its_statements() {
     let mut rig = Rig::new(1);
-    let payslips = requested_products(&mut rig, 1, 100);
-    payslips.iter().for_each(|&payslip| rig.mark(payslip));
-    requested_products(&mut rig, 2, 20);
-    rig.commit_empty(4);
-    assert!(rig.work_until(|rig| payslips.iter().all(|&payslip| rig.has(payslip))) < 3.1);
+    for payslip in payslips(&mut rig, 1, 1000) {
+        let to_date = rig.emit(1, Operation::Neg(payslip));
+        rig.mark_in_last_program(payslip);
+        rig.request(to_date);
+    }
+    let advance = requested_products(&mut rig, 1, 1)[0];
+    wait_for(&mut rig, Policy::default().requested_lane);
+    assert!(rig.work_until(|rig| rig.has(advance)) < 0.2);
 }
 
 #[test]
@@ -135,12 +191,12 @@ fn a_modest_sum_does_not_wait_for_a_rush_of_payslips_to_end() {
     let mut rig = Rig::new(8);
     let (term, mut sum) = (rig.fresh(1), rig.fresh(1));
     (0..30).for_each(|_| sum = rig.emit(1, Operation::Add(sum, term)));
+    rig.mark_in_last_program(term);
     rig.request(sum);
-    let blocks = Policy::default().escalate_after_blocks;
+    let blocks = Policy::default().total_lane.after_blocks;
     for block in 0..blocks + 10 {
         // Each block brings a little more than the slots can do until the next.
-        let payslips = requested_products(&mut rig, 1, 20);
-        payslips.iter().for_each(|&payslip| rig.mark(payslip));
+        payslips(&mut rig, 1, 20);
         rig.commit();
         (0..9).for_each(|_| _ = rig.next_job().map(|job| rig.finish(job)));
         assert!(!rig.has(sum) || block >= blocks, "it passed payslips in block {block}");

@@ -114,6 +114,12 @@ impl Rig {
         self.events.push(Event::Program(Program { awaited: vec![handle], ..Program::default() }));
     }
 
+    /// Has the program that was emitted last mark `handle`.
+    pub fn mark_in_last_program(&mut self, handle: Handle) {
+        let Some(Event::Program(program)) = self.events.last_mut() else { panic!("no program came last") };
+        program.awaited.push(handle);
+    }
+
     pub fn record(&mut self, batch: BatchId, root: B256) {
         self.events.push(Event::Recorded { batch, root });
     }

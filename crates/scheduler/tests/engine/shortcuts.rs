@@ -39,6 +39,28 @@ fn an_awaited_chain_is_summed_in_parallel_and_every_link_still_resolves() {
 }
 
 #[test]
+fn less_urgent_work_does_not_keep_an_awaited_chain_serial() {
+    let mut rig = Rig::new(32);
+    rig.products(2, 15_000);
+    let links = awaited_chain(&mut rig);
+    assert!(rig.work_until(|rig| rig.has(links[5000])) < 8.0);
+    assert!(rig.engine.counters().extra_adds > 4000);
+}
+
+#[test]
+fn a_long_total_beside_a_marked_value_stays_serial() {
+    let mut rig = Rig::new(32);
+    let term = rig.fresh(1);
+    let total = (0..5000).fold(term, |sum, _| rig.emit(1, Operation::Add(sum, term)));
+    rig.mark_in_last_program(term);
+    rig.request(total);
+    rig.commit();
+    rig.drain();
+    assert!(rig.has(total));
+    assert_eq!(rig.engine.counters().extra_adds, 0);
+}
+
+#[test]
 fn every_extra_addition_owes_its_pad() {
     let owed_us = |slots| {
         let mut rig = Rig::new(slots);

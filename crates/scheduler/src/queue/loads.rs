@@ -1,20 +1,20 @@
-//! How much work each sponsor has sent lately.
+//! How much work each sponsor has brought lately.
 //!
-//! Only operations count. A sponsor cannot look smaller or more urgent by sending requests.
+//! An operation counts once, however often it is requested.
 
 use alloy_primitives::map::HashMap;
 use veilpay_protocol::Address;
 
 /// A load halves this often.
-const HALF_LIFE_S: u64 = 120;
+const HALF_LIFE_BLOCKS: u64 = 120;
 
 #[derive(Default)]
-pub struct Sponsors {
+pub struct Loads {
     load_us: HashMap<Address, u64>,
     era: u64,
 }
 
-impl Sponsors {
+impl Loads {
     pub fn load_us(&self, sponsor: Address) -> u64 {
         self.load_us.get(&sponsor).copied().unwrap_or(0)
     }
@@ -23,15 +23,17 @@ impl Sponsors {
         *self.load_us.entry(sponsor).or_default() += work_us;
     }
 
-    /// A reverted transaction is usually sent again, and must not count twice.
     pub fn refund(&mut self, sponsor: Address, work_us: u64) {
         if let Some(load_us) = self.load_us.get_mut(&sponsor) {
             *load_us = load_us.saturating_sub(work_us);
         }
     }
 
-    /// The load up to which the smallest sponsors together have sent `percent` of all recent work.
-    pub fn smallest_us(&self, percent: u64) -> u64 {
+    /// The load up to which the lightest sponsors together have brought `percent` of all recent work.
+    pub fn lightest_us(&self, percent: u64) -> u64 {
+        if percent >= 100 {
+            return u64::MAX;
+        }
         let mut loads: Vec<u64> = self.load_us.values().copied().collect();
         loads.sort_unstable();
         let mut left_us = loads.iter().sum::<u64>() / 100 * percent;
@@ -39,8 +41,8 @@ impl Sponsors {
         loads.into_iter().take_while(fits).last().unwrap_or(0)
     }
 
-    pub fn advance(&mut self, now_s: u64) {
-        let halvings = (now_s / HALF_LIFE_S).saturating_sub(self.era);
+    pub fn advance(&mut self, head: u64) {
+        let halvings = (head / HALF_LIFE_BLOCKS).saturating_sub(self.era);
         if halvings > 0 {
             self.era += halvings;
             self.load_us.retain(|_, load_us| {

@@ -1,0 +1,118 @@
+//! A way past the queue for operations that have waited, lightest sponsor first.
+//!
+//! A lane runs on credit, which it earns as a share of all work that is handed out. So however it is abused, everyone
+//! else keeps the rest; and it costs nothing while nobody has waited long enough.
+
+use std::collections::BTreeSet;
+
+use alloy_primitives::map::HashMap;
+use veilpay_protocol::{Address, Handle};
+
+use super::{line::Line, loads::Loads, share::Share};
+use crate::{
+    LanePolicy,
+    graph::{Graph, Node, Priority},
+};
+
+/// A lane can save up what it earns in this long, to absorb a few sponsors that arrive at once.
+const SAVINGS_US: u64 = 2_000_000;
+
+pub struct Lane {
+    pub priority: Priority,
+    pub share: Share,
+    /// Only work of this priority counts, so a large firm's advance is as light as a small firm's.
+    pub loads: Loads,
+    policy: LanePolicy,
+    /// Operations that have not waited long enough yet.
+    early: Line,
+    lines: HashMap<Address, Line>,
+    /// The sponsors of `lines`, each by a load that it has had in this block.
+    sponsors: BTreeSet<(u64, Address)>,
+    /// The largest load that is let through.
+    limit_us: u64,
+    head: u64,
+    virtual_us: u64,
+}
+
+impl Lane {
+    pub fn new(priority: Priority, policy: LanePolicy, slots: u64) -> Self {
+        let (loads, lines, sponsors) = Default::default();
+        let (share, early) = (share(policy, slots), Line::new(priority));
+        Self { priority, share, loads, policy, early, lines, sponsors, limit_us: 0, head: 0, virtual_us: 0 }
+    }
+
+    pub fn resize(&mut self, slots: u64) {
+        self.share = share(self.policy, slots);
+    }
+
+    pub fn len(&self) -> usize {
+        self.lines.values().chain([&self.early]).map(Line::len).sum()
+    }
+
+    pub fn advance(&mut self, graph: &Graph, head: u64) {
+        self.head = head;
+        self.loads.advance(head);
+        self.limit_us = self.loads.lightest_us(self.policy.lightest_percent);
+        if !self.policy.equal_shares {
+            self.sponsors =
+                self.lines.keys().map(|&sponsor| (self.loads.load_us(sponsor), sponsor)).collect();
+        }
+        while let Some((handle, node)) = self.early.head(graph).filter(|(_, node)| self.has_waited(node)) {
+            self.early.pop(graph);
+            self.offer(node, handle);
+        }
+    }
+
+    pub fn offer(&mut self, node: &Node, handle: Handle) {
+        if !self.has_waited(node) {
+            return self.early.push(node, handle);
+        }
+        let line = self.lines.entry(node.sponsor).or_insert_with(|| {
+            let load_us =
+                if self.policy.equal_shares { self.virtual_us } else { self.loads.load_us(node.sponsor) };
+            self.sponsors.insert((load_us, node.sponsor));
+            Line::new(self.priority)
+        });
+        line.push(node, handle);
+    }
+
+    pub fn is_open(&mut self, graph: &Graph) -> bool {
+        self.share.has_credit() && self.line(graph).is_some()
+    }
+
+    /// The line of the lightest sponsor that has an operation ready.
+    pub fn line(&mut self, graph: &Graph) -> Option<&mut Line> {
+        loop {
+            let &(_, sponsor) = self.sponsors.first().filter(|(load_us, _)| *load_us <= self.limit_us)?;
+            if self.lines.get_mut(&sponsor).is_some_and(|line| line.head(graph).is_some()) {
+                return self.lines.get_mut(&sponsor);
+            }
+            self.sponsors.pop_first();
+            self.lines.remove(&sponsor);
+        }
+    }
+
+    /// With equal shares, the sponsor at the head goes back by what it was served.
+    pub fn served(&mut self, work_us: u64) {
+        if self.policy.equal_shares
+            && let Some((virtual_us, sponsor)) = self.sponsors.pop_first()
+        {
+            self.virtual_us = virtual_us;
+            self.sponsors.insert((virtual_us + work_us, sponsor));
+        }
+    }
+
+    pub fn prune(&mut self, graph: &Graph) {
+        self.lines.values_mut().chain([&mut self.early]).for_each(|line| line.prune(graph));
+        self.lines.retain(|_, line| line.len() > 0);
+        self.sponsors.retain(|(_, sponsor)| self.lines.contains_key(sponsor));
+    }
+
+    fn has_waited(&self, node: &Node) -> bool {
+        node.covered_in + self.policy.after_blocks <= self.head
+    }
+}
+
+fn share(policy: LanePolicy, slots: u64) -> Share {
+    Share::new(policy.percent, slots * SAVINGS_US * policy.percent / 100)
+}

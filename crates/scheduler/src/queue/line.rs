@@ -1,0 +1,50 @@
+//! Ready operations of one priority, oldest first.
+
+use std::{cmp::Reverse, collections::BinaryHeap};
+
+use veilpay_protocol::Handle;
+
+use crate::graph::{Graph, Node, Priority};
+
+pub struct Line {
+    priority: Priority,
+    entries: BinaryHeap<Reverse<(u64, Handle)>>,
+}
+
+impl Line {
+    pub fn new(priority: Priority) -> Self {
+        Self { priority, entries: BinaryHeap::new() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn push(&mut self, node: &Node, handle: Handle) {
+        self.entries.push(Reverse((node.position, handle)));
+    }
+
+    pub fn head<'a>(&mut self, graph: &'a Graph) -> Option<(Handle, &'a Node)> {
+        loop {
+            let &Reverse(entry) = self.entries.peek()?;
+            if let Some(node) = holder(graph, self.priority, entry) {
+                return Some((entry.1, node));
+            }
+            self.entries.pop();
+        }
+    }
+
+    pub fn pop(&mut self, graph: &Graph) -> Option<Handle> {
+        self.head(graph).map(|(handle, _)| handle).inspect(|_| _ = self.entries.pop())
+    }
+
+    pub fn prune(&mut self, graph: &Graph) {
+        self.entries.retain(|&Reverse(entry)| holder(graph, self.priority, entry).is_some());
+    }
+}
+
+/// A node that was raised, or came back after a reorganization, has another entry.
+fn holder(graph: &Graph, priority: Priority, (position, handle): (u64, Handle)) -> Option<&Node> {
+    graph.get(handle).filter(|node| (node.priority, node.position) == (priority, position))?;
+    graph.ready(handle)
+}

@@ -1,0 +1,230 @@
+//! Which ready operation goes next.
+//!
+//! Priorities are strict, and each is served in the ledger's order. That alone gives payslips their best p99, but makes
+//! everyone else wait for a whole rush. So payslips, totals and other requests each have a [`Lane`], through which a bounded share of
+//! the slots' time goes out of turn. Best effort has a small share too, and covered work of great age passes everything.
+//!
+//! An entry that no longer holds is skipped when it comes up, or pruned with all others once they have doubled.
+
+mod lane;
+mod line;
+mod loads;
+mod share;
+
+use std::cmp::Reverse;
+
+use veilpay_protocol::Handle;
+
+use self::{lane::Lane, line::Line, share::Share};
+use crate::{
+    Capacity, Policy,
+    graph::{Graph, Node, Priority},
+};
+
+/// Best effort saves up next to nothing, or it would take its savings at the start of a rush.
+const BEST_EFFORT_BURST_US: u64 = 10_000;
+/// What reading an operation that is known already counts as. At 2% of 96 slots, that allows 10,000 a second.
+const REPEAT_US: u64 = 200;
+const LEAST_ENTRIES_TO_PRUNE: usize = 4096;
+
+/// Where a job's operations come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Turn {
+    Line(Priority),
+    Lane(Priority),
+}
+
+impl Turn {
+    pub const BEST_EFFORT: Self = Self::Line(Priority::BestEffort);
+}
+
+pub struct Queue {
+    /// By priority.
+    lines: [Line; Priority::ALL.len()],
+    lanes: Vec<Lane>,
+    best_effort: Share,
+    repeats: Share,
+    /// Entries that were made since the last pruning, and those that it left.
+    offers: usize,
+    kept: usize,
+    ageing_blocks: u64,
+    head: u64,
+}
+
+impl Queue {
+    pub fn new(policy: Policy, capacity: Capacity) -> Self {
+        // The narrow lanes come first, so that a wide one which spends its savings does not hold them up.
+        let lanes = [
+            (Priority::Requested, policy.requested_lane),
+            (Priority::Total, policy.total_lane),
+            (Priority::Covered, policy.covered_lane),
+            (Priority::Awaited, policy.awaited_lane),
+        ];
+        Self {
+            lines: Priority::ALL.map(Line::new),
+            lanes: lanes.map(|(priority, policy)| Lane::new(priority, policy, capacity.slots)).into(),
+            best_effort: Share::new(policy.best_effort_percent, BEST_EFFORT_BURST_US),
+            repeats: Share::new(policy.best_effort_percent.max(1), BEST_EFFORT_BURST_US),
+            offers: 0,
+            kept: 0,
+            ageing_blocks: policy.ageing_blocks,
+            head: 0,
+        }
+    }
+
+    pub fn resize(&mut self, capacity: Capacity) {
+        self.lanes.iter_mut().for_each(|lane| lane.resize(capacity.slots));
+    }
+
+    /// Moves on to a new head, before any of its operations is offered.
+    pub fn advance(&mut self, graph: &Graph, head: u64) {
+        self.head = head;
+        self.lanes.iter_mut().for_each(|lane| lane.advance(graph, head));
+    }
+
+    /// Counts a node that has just been given its priority toward its sponsor's load.
+    pub fn charge(&mut self, graph: &Graph, handle: Handle) {
+        if let Some(node) = graph.get(handle)
+            && let Some(lane) = self.lane(node.priority)
+        {
+            lane.loads.charge(node.sponsor, node.work_us);
+        }
+    }
+
+    /// A reverted transaction is usually sent again, and must not count twice.
+    pub fn refund(&mut self, node: &Node) {
+        if let Some(lane) = self.lane(node.priority) {
+            lane.loads.refund(node.sponsor, node.work_us);
+        }
+    }
+
+    /// Puts the node in line if it is ready.
+    pub fn offer(&mut self, graph: &Graph, handle: Handle) {
+        let Some(node) = graph.ready(handle) else { return };
+        self.lines[node.priority as usize].push(node, handle);
+        if let Some(lane) = self.lane(node.priority) {
+            lane.offer(node, handle);
+        }
+        self.offers += 1;
+        if self.offers >= self.kept.max(LEAST_ENTRIES_TO_PRUNE) {
+            self.prune(graph);
+        }
+    }
+
+    pub fn is_best_efforts_turn(&self) -> bool {
+        self.best_effort.has_credit()
+    }
+
+    /// Where the next covered job should come from.
+    pub fn covered_turn(&mut self, graph: &Graph) -> Option<Turn> {
+        let heads = self.lines[Priority::Covered as usize..].iter_mut().filter_map(|line| line.head(graph));
+        let heads: smallvec::SmallVec<[&Node; 5]> = heads.map(|(_, node)| node).collect();
+        let oldest = heads.iter().min_by_key(|node| node.position)?;
+        let most_urgent = heads.iter().max_by_key(|node| (node.priority.rank(), Reverse(node.position)))?;
+        if oldest.covered_in + self.ageing_blocks < self.head {
+            return Some(Turn::Line(oldest.priority));
+        }
+        let lane = self.lanes.iter_mut().find_map(|lane| lane.is_open(graph).then_some(lane.priority));
+        Some(lane.map_or(Turn::Line(most_urgent.priority), Turn::Lane))
+    }
+
+    pub fn has_best_effort(&mut self, graph: &Graph) -> bool {
+        self.lines[Priority::BestEffort as usize].head(graph).is_some()
+    }
+
+    pub fn pop(&mut self, graph: &Graph, turn: Turn) -> Option<Handle> {
+        match turn {
+            Turn::Line(priority) => self.lines[priority as usize].pop(graph),
+            Turn::Lane(priority) => self.lane(priority)?.line(graph)?.pop(graph),
+        }
+    }
+
+    /// Accounts for a job that was handed out.
+    pub fn spend(&mut self, turn: Turn, work_us: u64) {
+        self.repeats.account(work_us, false);
+        // Without credit, best effort has taken a slot that was idle anyway.
+        self.best_effort.account(work_us, turn == Turn::BEST_EFFORT && self.best_effort.has_credit());
+        for lane in &mut self.lanes {
+            lane.share.account(work_us, turn == Turn::Lane(lane.priority));
+        }
+    }
+
+    pub fn served(&mut self, turn: Turn, work_us: u64) {
+        if let Turn::Lane(priority) = turn
+            && let Some(lane) = self.lane(priority)
+        {
+            lane.served(work_us);
+        }
+    }
+
+    pub fn may_read_repeats(&self) -> bool {
+        self.repeats.has_credit()
+    }
+
+    pub fn spend_on_repeats(&mut self, operations: u64) {
+        self.repeats.account(operations * REPEAT_US, true);
+    }
+
+    fn lane(&mut self, priority: Priority) -> Option<&mut Lane> {
+        self.lanes.iter_mut().find(|lane| lane.priority == priority)
+    }
+
+    fn entries(&self) -> usize {
+        self.lines.iter().map(Line::len).chain(self.lanes.iter().map(Lane::len)).sum()
+    }
+
+    /// An operator that is catching up, or has no workers, only adopts. Then no entry ever comes up.
+    fn prune(&mut self, graph: &Graph) {
+        self.lines.iter_mut().for_each(|line| line.prune(graph));
+        self.lanes.iter_mut().for_each(|lane| lane.prune(graph));
+        (self.offers, self.kept) = (0, self.entries());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alloy_primitives::keccak256;
+    use smallvec::SmallVec;
+    use veilpay_protocol::{Address, B256, BlockId, Operation};
+
+    use super::*;
+    use crate::Costs;
+
+    fn add(queue: &mut Queue, graph: &mut Graph, position: u64) -> Handle {
+        let handle = Handle(keccak256(position.to_be_bytes()));
+        let node = Node {
+            operation: Operation::Constant(position),
+            home: BlockId { number: 1, hash: B256::ZERO }.into(),
+            sponsor: Address::ZERO,
+            priority: Priority::Requested,
+            position,
+            // Half are old enough for the lane, and half still wait to enter it.
+            covered_in: position % 2 * 100,
+            work_us: 1,
+            depth: 1,
+            if_requested: Priority::Requested,
+            requested: true,
+            entries: SmallVec::new(),
+            dependents: SmallVec::new(),
+        };
+        graph.insert(handle, node);
+        queue.offer(graph, handle);
+        handle
+    }
+
+    #[test]
+    fn the_lines_do_not_grow_with_history_while_everything_is_adopted() {
+        let mut queue = Queue::new(Policy::default(), Capacity { slots: 1, costs: Costs::default() });
+        let mut graph = Graph::default();
+        queue.advance(&graph, 100);
+        let undone = add(&mut queue, &mut graph, 0);
+        for position in 1..100_000 {
+            let adopted = add(&mut queue, &mut graph, position);
+            graph.remove(adopted);
+        }
+        let entries = queue.entries();
+        assert!(entries < 10_000, "{entries} entries for one operation");
+        assert_eq!(queue.pop(&graph, Turn::Lane(Priority::Requested)), Some(undone));
+        assert_eq!(queue.pop(&graph, Turn::Line(Priority::Requested)), Some(undone));
+    }
+}
