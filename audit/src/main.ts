@@ -90,7 +90,8 @@ async function play(record: RunRecord, root: string) {
     registrar.account.address,
   )
   ledger.url = network.ledger
-  for (const member of cluster.all('ledger', 'replica')) watchFinality(record, member)
+  const ledgers = cluster.all('ledger', 'replica')
+  for (const member of ledgers) watchFinality(record, member, ledgers)
   for (const user of [...users, registrar]) user.keepResending()
   cluster.restore()
 

@@ -8,6 +8,11 @@ export const now = () => Math.round(performance.now())
 export type Log = { address: Address; topics: Hex[]; data: Hex; block: number; tx: Hex }
 export type Vote = { handle: Hex; digest: Hex }
 
+/** What a replica calls final, and what would be final if all that it has logged were committed. */
+export type Heights = { finalized: number; ceiling: number }
+/** By seat, the replies of all replicas to calls that were made at one moment. Null if a call failed. */
+export type Survey = { askedMs: number; heights: (Heights | null)[] }
+
 /** Shares that a key node gave out, to the intruder or through a gateway. */
 export type Release = {
   request: Hex
@@ -55,6 +60,8 @@ export function emptyRecord(seed: number, commit: string) {
       },
       operators: [] as Address[],
       keyNodes: [] as Address[],
+      /** By key node, the seat of the ledger node that it reads. */
+      seats: [] as number[],
       publicKeys: '0x' as Hex,
     },
 
@@ -66,6 +73,8 @@ export function emptyRecord(seed: number, commit: string) {
     reads: [] as Read[],
 
     releases: [] as Release[],
+    /** Answers that an impostor made, once the honest key node `source` had given it its own. */
+    forged: [] as { request: Hex; keyNode: number; source: number; ms: number }[],
     /** A key node's word that a final block does not hold a request. */
     disavowals: [] as { request: Hex; keyNode: number; block: number }[],
     /** The intruder's requests as they were seen in blocks, which may have been abandoned since. */
@@ -74,6 +83,8 @@ export function emptyRecord(seed: number, commit: string) {
     badClaims: [] as { request: Hex; keyNode: number; signed: boolean }[],
     votes: [] as (Vote & { operator: number })[],
     finality: [] as { node: string; askedMs: number; block: number; hash: Hex }[],
+    /** With replicas, one at the moment of each poll of seat 0, and more while that poll is unanswered. */
+    surveys: [] as Survey[],
 
     faults: [] as { ms: number; what: string; nodes: string[] }[],
     outages: [] as Outage[],

@@ -19,11 +19,24 @@ export async function rpc<T = any>(url: string, method: string, ...params: unkno
   return result
 }
 
+async function survey(record: RunRecord, replicas: Member[], askedMs: number) {
+  const heightsOf = ({ url }: Member) =>
+    rpc<[Hex, Hex]>(url, 'ledger_getFinalizedRange')
+      .then(([finalized, ceiling]) => ({ finalized: Number(finalized), ceiling: Number(ceiling) }))
+      .catch(() => null)
+  record.surveys.push({ askedMs, heights: await Promise.all(replicas.map(heightsOf)) })
+}
+
 /** Records what each ledger node calls final, for as long as the process lives. */
-export async function watchFinality(record: RunRecord, { name, url, role }: Member) {
+export async function watchFinality(record: RunRecord, { name, url, role }: Member, all: Member[]) {
   for (; ; await sleep(role === 'ledger' ? 50 : 400)) {
     const askedMs = now()
+    const surveyAt = (ms: number) => role === 'ledger' && all.length > 1 && survey(record, all, ms)
+    surveyAt(askedMs)
+    // The other replicas must not go unwatched while seat 0 is slow or paused.
+    const meanwhile = setInterval(() => surveyAt(now()), 50)
     const block = await rpc(url, 'eth_getHeaderByNumber', 'finalized').catch(() => undefined)
+    clearInterval(meanwhile)
     if (block)
       record.finality.push({ node: name, askedMs, block: Number(block.number), hash: block.hash })
   }

@@ -105,6 +105,7 @@ export async function deploy(
   for (const node of Object.values(committees).flat()) {
     const endpoint =
       node.role === 'keynode' ? must(ledgers[node.index % ledgers.length]) : firstSeat
+    if (node.role === 'keynode') record.network.seats.push(ledgers.indexOf(endpoint))
     node.readsOtherSeat = endpoint !== firstSeat
     node.link = new Relay({ host, port: node.port + 1000, targetPort: endpoint.port })
     let config = table({

@@ -13,7 +13,7 @@ import { type Hex, hashTypedData } from 'viem'
 import { type WebSocket, WebSocketServer } from 'ws'
 import { ShareStream } from '../clients/share-stream.ts'
 import { foldedLimbsOf, limbsOf, rootOf, typed } from '../formats.ts'
-import type { RunRecord, Vote } from '../record.ts'
+import { now, type RunRecord, type Vote } from '../record.ts'
 import { seal } from '../sealing.ts'
 import { AUDIT_AGENT, accept } from '../stream.ts'
 import { hex, must, range, sha256, sleep, unhex } from '../util.ts'
@@ -204,7 +204,7 @@ export async function truthFrom(record: RunRecord, { url, index }: Seat, gateway
  * to the reader and signed. Only their proofs are wrong.
  */
 export function lyingKeyNode(
-  { network }: RunRecord,
+  { network, forged }: RunRecord,
   seat: Seat,
   source: Seat,
   truth: ShareStream,
@@ -240,6 +240,7 @@ export function lyingKeyNode(
       owed.delete(id)
       if (typeof outcome === 'string') return
       const answer = await forge(id, direct?.signed ?? must(asked.get(id)), outcome)
+      forged.push({ request: id, keyNode: seat.index, source: source.index, ms: now() })
       stream.send({ ...nothing, answers: [{ id, answer }] })
     }
     stream.send({ ...nothing, credit: Number.MAX_SAFE_INTEGER })

@@ -6,6 +6,7 @@ import { KEY_NODES, networkAbi, QUORUM, rootOf, THRESHOLD, typed } from '../form
 import type { RunRecord } from '../record.ts'
 import { CLASSES } from '../stream.ts'
 import { hex, lower, must, range, unhex } from '../util.ts'
+import { earliestReleases } from './finality.ts'
 import type { Reference } from './reference.ts'
 
 type Check = (record: RunRecord, reference: Reference) => Iterable<string> | AsyncIterable<string>
@@ -116,21 +117,19 @@ export const CHECKS = {
       if (expect === 'denial' && values) yield `a stranger read ${handles}`
   },
 
-  *final({ releases, finality, requests: sent }, { requests, grantedAt, errors }) {
+  *final(record, { requests, grantedAt, errors }) {
     yield* errors.twice
-    const lastSeenBelow = new Map<number, number>()
-    const polls = finality.filter(({ node }) => node === 'ledger-0')
-    for (const { request, keyNode, way, block, ms } of releases) {
-      const { reader, handles, valid } = must(sent[request])
+    const earliestMs = earliestReleases(record)
+    for (const release of record.releases) {
+      const { request, keyNode, way, block, ms } = release
+      const { reader, handles, valid } = must(record.requests[request])
       const isTaken = way !== 'direct' && requests.get(request)?.block === block
       const isGranted = way !== 'ledger' && valid && grantedAt(reader, handles) <= block
       if (!isTaken && !isGranted) {
         yield `key node ${keyNode} answered ${request}, which final block ${block} does not allow`
         continue
       }
-      if (!lastSeenBelow.has(block))
-        lastSeenBelow.set(block, polls.findLast((poll) => poll.block < block)?.askedMs ?? 0)
-      if (ms < must(lastSeenBelow.get(block)))
+      if (ms < earliestMs(release))
         yield `key node ${keyNode} answered ${request} before block ${block} was final`
     }
   },

@@ -182,6 +182,15 @@ export const FORGERIES: Forgery[] = [
     (r) => r.releases.map((release) => edit(release, { ms: release.ms - 500 })),
   ],
   [
+    'final',
+    'the key nodes of one replica answer a block early',
+    (r) => {
+      const { seats } = r.network
+      for (const release of r.releases)
+        if (seats[release.keyNode] === Math.max(...seats)) release.ms -= 500
+    },
+  ],
+  [
     'keyThreshold',
     'only 8 key nodes took part',
     (r) => edit(r, { releases: r.releases.filter(({ keyNode }) => keyNode < 8) }),
