@@ -6,7 +6,7 @@ use alloy_primitives::Address;
 use veilpay_gateway::Settings;
 use veilpay_gateway::pool::POLL_MS;
 use veilpay_protocol::gateway::DecryptCall;
-use veilpay_protocol::{Class, Grantor, RequestId};
+use veilpay_protocol::{Class, Grantor, Request, RequestId};
 
 use crate::world::{FIRM, NO_QUOTA, OTHER_FIRM, World, handle, permanent, revocable};
 
@@ -106,8 +106,27 @@ fn key_nodes_with_endless_credit_take_little_of_the_backlog_until_a_threshold_ke
 
     world.connect(8, u64::MAX);
     world.pass(10 * POLL_MS);
-    assert_eq!(world.asked_of(0).len(), 5_000);
-    world.pass(1_000);
+    let asked = |world: &World| [0, 8].map(|key_node| world.asked_of(key_node).len());
+    assert_eq!(asked(&world), [5_000, 5_000 - 1_024], "all but those that had another ninth");
+    world.pass(900);
+    assert_eq!(asked(&world), [5_000; 2]);
+}
+
+#[test]
+fn key_nodes_with_endless_credit_take_few_payslips_until_a_threshold_keeps_up() {
+    let mut world = World::busy();
+    for number in 0..5_000_u16 {
+        let mut net = handle(1);
+        net.0[..2].copy_from_slice(&number.to_be_bytes());
+        let (_, call) = world.pay(net);
+        world.call(&DecryptCall { request: Request { expiry: u64::MAX, ..call.request }, ..call });
+    }
+    (0..8).for_each(|key_node| world.connect(key_node, u64::MAX));
+    world.pass(10 * POLL_MS);
+    assert_eq!(world.asked_of(0).len(), 1_928, "32,768 limbs of them");
+
+    world.connect(8, u64::MAX);
+    world.pass(10 * POLL_MS);
     assert_eq!([0, 8].map(|key_node| world.asked_of(key_node).len()), [5_000; 2]);
 }
 
