@@ -116,3 +116,34 @@ But the replacement looks only after ten polls. So it no longer holds what its n
 The system needs none of that slack. The reviewer wrote a form that wants those 31 after one poll, as the old test did, and all 231 after three. The author of the gateway checked it, and it is in the tree (`f9e1e14`).
 
 The same review repeated [the audit](../docs/audit.md#every-run) once on `1dcb7c2`, with seed 4100 on 16 cores. It passed.
+
+## The fourth replacement of `final`
+
+2027-01-05
+
+An independent review, by someone who wrote none of the four, checked it on the two saved records of seed 4101. No new run was played, and no bug was planted.
+
+**The old check is wrong.** Its 136 violations are answers for blocks that two of the three replicas had called final, while the third was waking from a pause.
+**The new one is as strict,** and is merged. The reviewer compared it with a rule that uses no ceiling: an answer is early if all three replicas were asked later, and none called its block final.
+For seats 1 and 2 the new check is never looser than that, for any block of either record. Seat 0 is held exactly as before.
+
+| The second record, with every answer 500 ms sooner | Violations on seats 1 and 2 |
+|---|---|
+| The old check | 53,585 |
+| The new check | 54,322 |
+| The same, if neither seat ever replied | 53,867 |
+| If seat 1 claimed five blocks too many | 53,957 |
+| If every ceiling were endless | 54,236 |
+| If both seats claimed one block too many | 426 |
+| If no survey were answered at all | 0. The run then fails, since the new doctored record goes uncaught. |
+
+So it trusts two replicas that agree, where the old check trusted seat 0 alone. Only once does it allow an answer sooner without a replica's word that the block was final: by 142 ms, for a block that both survivors had logged when the third was killed.
+
+The same review read these changes of other tests.
+
+| Change | As strict as what it replaced? |
+|---|---|
+| The two tests of stages and denials, `c7567b0` | Stricter. The same outcomes are wanted after 250 ms, where it was 1 and 16 s. |
+| `a_firms_narrow_requests_alternate…`, `1dc8adf` | Yes. It is still one exact order, with 16.5 narrow requests to a wide one. The first wide one comes sooner since each flow now pays for its sibling afterwards. |
+| The fixtures of `8c45e92`, the chapters of `fc90047`, and the audit's additions | Yes, by their diffs. |
+| `key_nodes_with_endless_credit…`, `79d7d53` | **Only in its first half,** though its commit calls it stricter. The ninth key node had all 5,000 requests within 100 ms, and was now given 1.1 s for all of them. The design needs that second only for 1,024. And no test held the bound of 32,768 limbs any longer, which still governs payslips. [The review of the gate](attacking-the-read-path.md#the-gate) restored both. |
