@@ -154,8 +154,12 @@ impl RequestPool {
             return self.arrive(entry, now_ms);
         };
         let entry = self.entries.get_mut(&serial).expect("a serial names an entry");
+        // A flow that is emptied, even for a moment, loses its place. So a mere copy of a call must move nothing.
+        if hedge >= entry.hedge {
+            return;
+        }
         let (route, place) = (entry.route, entry.place_in_backlog(serial));
-        entry.hedge = entry.hedge.min(hedge);
+        entry.hedge = hedge;
         match entry.phase {
             Phase::Subscribed if route.is_some_and(|it| self.backlogs[it.class].remove(it.flow, place)) => {
                 self.subscribe(serial);

@@ -8,7 +8,7 @@ use veilpay_gateway::pool::POLL_MS;
 use veilpay_protocol::gateway::DecryptCall;
 use veilpay_protocol::{Class, Grantor, Request, RequestId};
 
-use crate::world::{FIRM, NO_QUOTA, OTHER_FIRM, World, handle, permanent, revocable};
+use crate::world::{FIRM, NO_QUOTA, OTHER_FIRM, World, handle, permanent, reader, revocable};
 
 #[test]
 fn a_backlog_waits_at_the_gateway_and_any_number_of_one_grantors_readers_do_not_keep_anothers_from_the_key_nodes()
@@ -203,4 +203,19 @@ fn a_hedged_call_stands_five_seconds_back_in_its_own_firms_backlog_and_in_no_oth
     world.connect(0, u64::MAX);
     world.pass(POLL_MS);
     assert_eq!(world.asked_of(0), [promoted, others, early, hedged, late]);
+}
+
+#[test]
+fn whoever_has_seen_a_request_cannot_put_off_its_turn_by_calling_for_it_again() {
+    let mut world = World::busy();
+    (0..200).for_each(|_| drop(world.open(permanent(FIRM))));
+    let call = world.request_of(&reader(), &[handle(1); 4]);
+    let id = world.call(&call);
+    world.screen(permanent(OTHER_FIRM));
+    for _ in 0..10 {
+        world.call(&call);
+        world.give_credit(0, Class::Covered, 16);
+        world.pass(POLL_MS);
+    }
+    assert_eq!(world.asked_of(0).iter().position(|&asked| asked == id), Some(2));
 }
