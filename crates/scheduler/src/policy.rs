@@ -68,14 +68,6 @@ pub struct LanePolicy {
     pub percent: u64,
     /// It is open to the lightest sponsors that together brought this much of such work lately.
     pub lightest_percent: u64,
-    /// Sponsors take equal turns, where otherwise the lightest goes first.
-    pub equal_shares: bool,
-}
-
-impl LanePolicy {
-    const fn new(after_blocks: u64, percent: u64, lightest_percent: u64) -> Self {
-        Self { after_blocks, percent, lightest_percent, equal_shares: false }
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,9 +78,6 @@ pub struct Policy {
     pub requested_lane: LanePolicy,
     /// Nor do most firms' totals, if the rush is long.
     pub total_lane: LanePolicy,
-    pub covered_lane: LanePolicy,
-    /// Whether requests of a program that marked another result are a priority of their own.
-    pub has_secondary: bool,
     /// Covered work that has waited this long goes first, so that no checkpoint waits for ever.
     pub ageing_blocks: u64,
     /// A shortcut must promise to be this many times as fast.
@@ -105,35 +94,12 @@ pub struct Policy {
     pub long_chain_ms: u64,
 }
 
-/// The orders that the default is compared with.
-impl Policy {
-    /// Each priority waits for all above it, and is served in the ledger's order.
-    pub fn strict() -> Self {
-        let closed = LanePolicy::new(0, 0, 100);
-        Self { awaited_lane: closed, requested_lane: closed, total_lane: closed, ..Self::default() }
-    }
-
-    /// Payslips get most of the slots, and all other requests an eighth, which sponsors share equally.
-    pub fn weighted() -> Self {
-        let weight = |percent| LanePolicy { equal_shares: true, ..LanePolicy::new(0, percent, 100) };
-        Self {
-            requested_lane: weight(12),
-            total_lane: weight(0),
-            covered_lane: weight(1),
-            has_secondary: false,
-            ..Self::default()
-        }
-    }
-}
-
 impl Default for Policy {
     fn default() -> Self {
         Self {
-            awaited_lane: LanePolicy::new(4, 50, 25),
-            requested_lane: LanePolicy::new(6, 4, 100),
-            total_lane: LanePolicy::new(90, 6, 100),
-            covered_lane: LanePolicy::new(0, 0, 100),
-            has_secondary: true,
+            awaited_lane: LanePolicy { after_blocks: 4, percent: 50, lightest_percent: 25 },
+            requested_lane: LanePolicy { after_blocks: 6, percent: 4, lightest_percent: 100 },
+            total_lane: LanePolicy { after_blocks: 90, percent: 6, lightest_percent: 100 },
             ageing_blocks: 1800,
             least_speedup: 2,
             best_effort_percent: 2,

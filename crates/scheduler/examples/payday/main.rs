@@ -45,8 +45,6 @@ struct Args {
     /// Instead of the scenario's
     #[arg(long)]
     payslip_share: Option<f64>,
-    #[arg(long, value_parser = ["lanes", "strict", "weighted"], default_value = "lanes")]
-    order: String,
     /// Instead of the policy's, as AFTER_BLOCKS/PERCENT/LIGHTEST_PERCENT
     #[arg(long, value_parser = lane)]
     awaited_lane: Option<LanePolicy>,
@@ -61,7 +59,7 @@ struct Args {
 fn lane(text: &str) -> Result<LanePolicy> {
     let numbers = text.split('/').map(str::parse).collect::<Result<Vec<_>, _>>()?;
     let [after_blocks, percent, lightest_percent] = numbers[..] else { bail!("it takes three numbers") };
-    Ok(LanePolicy { after_blocks, percent, lightest_percent, equal_shares: false })
+    Ok(LanePolicy { after_blocks, percent, lightest_percent })
 }
 
 fn main() -> Result<()> {
@@ -70,11 +68,7 @@ fn main() -> Result<()> {
     scenario.pad.slots = args.slots.unwrap_or(scenario.pad.slots);
     scenario.seed = args.seed.unwrap_or(scenario.seed);
     scenario.pay.payslip_share = args.payslip_share.unwrap_or(scenario.pay.payslip_share);
-    let mut policy = match args.order.as_str() {
-        "strict" => Policy::strict(),
-        "weighted" => Policy::weighted(),
-        _ => Policy::default(),
-    };
+    let mut policy = Policy::default();
     policy.awaited_lane = args.awaited_lane.unwrap_or(policy.awaited_lane);
     policy.requested_lane = args.requested_lane.unwrap_or(policy.requested_lane);
     policy.total_lane = args.total_lane.unwrap_or(policy.total_lane);

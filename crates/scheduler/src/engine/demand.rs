@@ -31,9 +31,10 @@ impl<A: Archive> Engine<A> {
 
     /// A program that marks a result says that its other results are less urgent.
     pub(super) fn take_marks(&mut self, program: &Program) {
-        for computation in
-            program.computations.iter().filter(|_| !program.awaited.is_empty() && self.policy.has_secondary)
-        {
+        if program.awaited.is_empty() {
+            return;
+        }
+        for computation in &program.computations {
             let Some(node) = self.graph.get_mut(computation.result) else { continue };
             if node.if_requested == Priority::Requested {
                 node.if_requested =

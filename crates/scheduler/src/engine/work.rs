@@ -76,9 +76,7 @@ impl<A: Archive> Engine<A> {
         while draft.has_room(SMALL_JOB_US)
             && let Some(first) = self.queue.pop(&self.graph, turn)
         {
-            let before_us = draft.work_us;
             self.extend(draft, first, limit_us);
-            self.queue.served(turn, draft.work_us - before_us);
         }
         self.queue.spend(turn, draft.work_us);
         Ok(())

@@ -31,14 +31,13 @@ pub struct Lane {
     /// The largest load that is let through.
     limit_us: u64,
     head: u64,
-    virtual_us: u64,
 }
 
 impl Lane {
     pub fn new(priority: Priority, policy: LanePolicy, slots: u64) -> Self {
         let (loads, lines, sponsors) = Default::default();
         let (share, early) = (share(policy, slots), Line::new(priority));
-        Self { priority, share, loads, policy, early, lines, sponsors, limit_us: 0, head: 0, virtual_us: 0 }
+        Self { priority, share, loads, policy, early, lines, sponsors, limit_us: 0, head: 0 }
     }
 
     pub fn resize(&mut self, slots: u64) {
@@ -53,10 +52,7 @@ impl Lane {
         self.head = head;
         self.loads.advance(head);
         self.limit_us = self.loads.lightest_us(self.policy.lightest_percent);
-        if !self.policy.equal_shares {
-            self.sponsors =
-                self.lines.keys().map(|&sponsor| (self.loads.load_us(sponsor), sponsor)).collect();
-        }
+        self.sponsors = self.lines.keys().map(|&sponsor| (self.loads.load_us(sponsor), sponsor)).collect();
         while let Some((handle, node)) = self.early.head(graph).filter(|(_, node)| self.has_waited(node)) {
             self.early.pop(graph);
             self.offer(node, handle);
@@ -68,9 +64,7 @@ impl Lane {
             return self.early.push(node, handle);
         }
         let line = self.lines.entry(node.sponsor).or_insert_with(|| {
-            let load_us =
-                if self.policy.equal_shares { self.virtual_us } else { self.loads.load_us(node.sponsor) };
-            self.sponsors.insert((load_us, node.sponsor));
+            self.sponsors.insert((self.loads.load_us(node.sponsor), node.sponsor));
             Line::new(self.priority)
         });
         line.push(node, handle);
@@ -89,16 +83,6 @@ impl Lane {
             }
             self.sponsors.pop_first();
             self.lines.remove(&sponsor);
-        }
-    }
-
-    /// With equal shares, the sponsor at the head goes back by what it was served.
-    pub fn served(&mut self, work_us: u64) {
-        if self.policy.equal_shares
-            && let Some((virtual_us, sponsor)) = self.sponsors.pop_first()
-        {
-            self.virtual_us = virtual_us;
-            self.sponsors.insert((virtual_us + work_us, sponsor));
         }
     }
 

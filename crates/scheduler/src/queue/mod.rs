@@ -13,6 +13,7 @@ mod share;
 
 use std::cmp::Reverse;
 
+use smallvec::SmallVec;
 use veilpay_protocol::Handle;
 
 use self::{lane::Lane, line::Line, share::Share};
@@ -41,7 +42,7 @@ impl Turn {
 pub struct Queue {
     /// By priority.
     lines: [Line; Priority::ALL.len()],
-    lanes: Vec<Lane>,
+    lanes: [Lane; 3],
     best_effort: Share,
     repeats: Share,
     /// Entries that were made since the last pruning, and those that it left.
@@ -57,12 +58,11 @@ impl Queue {
         let lanes = [
             (Priority::Requested, policy.requested_lane),
             (Priority::Total, policy.total_lane),
-            (Priority::Covered, policy.covered_lane),
             (Priority::Awaited, policy.awaited_lane),
         ];
         Self {
             lines: Priority::ALL.map(Line::new),
-            lanes: lanes.map(|(priority, policy)| Lane::new(priority, policy, capacity.slots)).into(),
+            lanes: lanes.map(|(priority, policy)| Lane::new(priority, policy, capacity.slots)),
             best_effort: Share::new(policy.best_effort_percent, BEST_EFFORT_BURST_US),
             repeats: Share::new(policy.best_effort_percent.max(1), BEST_EFFORT_BURST_US),
             offers: 0,
@@ -118,7 +118,7 @@ impl Queue {
     /// Where the next covered job should come from.
     pub fn covered_turn(&mut self, graph: &Graph) -> Option<Turn> {
         let heads = self.lines[Priority::Covered as usize..].iter_mut().filter_map(|line| line.head(graph));
-        let heads: smallvec::SmallVec<[&Node; 5]> = heads.map(|(_, node)| node).collect();
+        let heads: SmallVec<[&Node; 5]> = heads.map(|(_, node)| node).collect();
         let oldest = heads.iter().min_by_key(|node| node.position)?;
         let most_urgent = heads.iter().max_by_key(|node| (node.priority.rank(), Reverse(node.position)))?;
         if oldest.covered_in + self.ageing_blocks < self.head {
@@ -149,14 +149,6 @@ impl Queue {
         }
     }
 
-    pub fn served(&mut self, turn: Turn, work_us: u64) {
-        if let Turn::Lane(priority) = turn
-            && let Some(lane) = self.lane(priority)
-        {
-            lane.served(work_us);
-        }
-    }
-
     pub fn may_read_repeats(&self) -> bool {
         self.repeats.has_credit()
     }
@@ -184,7 +176,6 @@ impl Queue {
 #[cfg(test)]
 mod tests {
     use alloy_primitives::keccak256;
-    use smallvec::SmallVec;
     use veilpay_protocol::{Address, B256, BlockId, Operation};
 
     use super::*;
