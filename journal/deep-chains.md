@@ -1,6 +1,6 @@
 # Deep chains and hot accounts
 
-2027-01-04
+2027-01-04. **When a shortcut is taken has changed since: see [lanes](lanes.md).**
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Payslips, then statements and totals
 
-2027-01-04
+2027-01-04. **Its order is superseded by [lanes](lanes.md).** Marks and demand stand.
 
 This continues [scheduling.md](scheduling.md), which was written for workers who read one number.
 

@@ -1,6 +1,6 @@
 # Which operation goes next
 
-2027-01-04. **Partly superseded by [payslips-first](payslips-first.md) and [best-effort](best-effort.md).**
+2027-01-04. **Partly superseded by [payslips-first](payslips-first.md), [best-effort](best-effort.md) and [lanes](lanes.md).**
 
 This is the first design. [Marks](payslips-first.md) and [quotas](best-effort.md) came later, and changed some of its numbers.
 
