@@ -172,6 +172,19 @@ fn a_reader_in_a_backlog_whom_nine_key_nodes_do_not_satisfy_gets_the_other_four_
 }
 
 #[test]
+fn four_key_nodes_that_take_everything_and_answer_nothing_waste_none_of_the_others_work() {
+    let mut credit = [0; 13];
+    credit[..4].fill(1 << 40);
+    let (mut world, ids) = backlog(5_000, credit);
+    for _ in 0..300 {
+        (4..13).for_each(|key_node| world.give_credit(key_node, Class::Covered, 10 * 16));
+        world.answer(4..13);
+    }
+    let served = ids.iter().filter(|&&id| world.is_served(id)).count();
+    assert_eq!(served, 3_000, "as many as each of the nine had credit for");
+}
+
+#[test]
 fn a_backlog_of_payslips_goes_to_every_key_node_at_once() {
     let mut world = World::busy();
     let call = |world: &mut World, net| {
