@@ -21,6 +21,7 @@ use crate::{
 pub struct SimGateway {
     pub view: View,
     pub pool: RequestPool,
+    pub is_tiny: bool,
     is_ready: bool,
     head: u64,
     /// The calls whose requests have not arrived yet.
@@ -42,11 +43,13 @@ impl SimGateway {
     /// Some gateways have hardly any memory, since reaching a bound must cost only time.
     pub fn new(network: &Network, start: BlockId, rng: &mut impl Rng, now_ms: u64) -> Self {
         let tiny = Settings { open_limbs: 1024, grants: 8, ..Settings::default() };
-        let mut pool = RequestPool::new(network, if rng.gen_bool(0.3) { tiny } else { Settings::default() });
+        let is_tiny = rng.gen_bool(0.3);
+        let mut pool = RequestPool::new(network, if is_tiny { tiny } else { Settings::default() });
         pool.on_chain(&ChainUpdate::Finalize(start), now_ms);
         Self {
             view: View::new(start),
             pool,
+            is_tiny,
             is_ready: false,
             head: start.number,
             connections: Vec::new(),

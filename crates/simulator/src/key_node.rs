@@ -28,8 +28,10 @@ pub struct SimKeyNode {
     pub machine: KeyNode,
     pub subscribers: Vec<Subscriber>,
     pub operators: PerClass<Vec<Option<End<WantResults, Results>>>>,
+    /// It gives credit as usual, and keeps its answers.
+    pub withholds: bool,
     checker: WantChecker,
-    bounds: Bounds,
+    pub bounds: Bounds,
     /// Until then it hears of no block, and goes on answering.
     frozen_until_ms: u64,
 }
@@ -68,6 +70,7 @@ impl SimKeyNode {
             machine: KeyNode::new(network, index, bounds, ledger.tips().finalized, 0),
             subscribers: Vec::new(),
             operators: PerClass::new(|_| network.operators.iter().map(|_| None).collect()),
+            withholds: false,
             checker: WantChecker::new(Arc::new(network.clone())),
             bounds,
             frozen_until_ms: 0,
@@ -158,10 +161,13 @@ impl World {
             }
         }
         while end.has_room()
-            && let Some(push) = self.key_nodes[index].machine.next_push(*id, self.now_ms)
+            && let Some(mut push) = self.key_nodes[index].machine.next_push(*id, self.now_ms)
         {
             for (request, answer) in &push.answers {
                 self.check_answer(*request, answer, asked.get(request).copied().unwrap_or_default());
+            }
+            if self.key_nodes[index].withholds {
+                push.answers.clear();
             }
             *credit += push.credit as i64;
             assert!(*credit <= *window.get_or_insert(*credit), "a stream got more credit than its window");

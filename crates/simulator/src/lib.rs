@@ -11,6 +11,7 @@ mod access;
 mod adopter;
 mod bad_gateway;
 mod catch_up;
+mod crowd;
 mod endpoint;
 mod gateway;
 mod invariants;

@@ -39,14 +39,16 @@ impl World {
 
         requests.into_iter().for_each(|signed| self.start_read(signed));
         self.are_workers_halted = false;
-        self.settle("the end of the lull", LONGEST_MS, |world| {
-            let waiting = world.readers.reads.iter().find(|read| read.session.is_some());
-            waiting.map(|read| format!("no gateway has served request {}", read.id))
-        });
+        self.settle("the end of the lull", LONGEST_MS, Self::still_waiting);
         self.check_nothing_is_held("the last answers");
     }
 
-    fn check_nothing_is_held(&mut self, phase: &str) {
+    pub fn still_waiting(&self) -> Option<String> {
+        let waiting = self.readers.reads.iter().find(|read| read.session.is_some());
+        waiting.map(|read| format!("no gateway has served request {}", read.id))
+    }
+
+    pub fn check_nothing_is_held(&mut self, phase: &str) {
         self.settle(phase, 5 * GRACE_MS, Self::leftover);
         self.run_until(self.now_ms + GRACE_MS);
         // A budget pays a large debt slowly, but it never pauses. A want that has not been judged holds credit too.

@@ -58,6 +58,7 @@ pub enum Counted {
     PayslipsSealed,
     ServedDirectly,
     ServedByLedger,
+    ServedInACrowd,
     /// Direct asks that got no answer, by the reason that alone stood in the way.
     RefusedAsNotFinal,
     RefusedAsRevocable,
@@ -144,6 +145,7 @@ pub fn run(seed: u64) -> Counts {
     world.settle("the calm", CALM_MS - 20 * BLOCK_MS, World::unfinished);
     world.check_stores();
     world.lull();
+    world.crowd();
     (0..world.operators.len()).for_each(|index| world.count_work(index));
     world.counts.add(Counted::StaleCalls, world.endpoint.stale_calls.get());
     world.counts.add(Counted::BrokenStreams, world.wire.broken);

@@ -31,6 +31,7 @@ fn three_hundred_seeds_keep_every_invariant_and_reach_every_hazard() {
         Counted::PayslipsSealed,
         Counted::ServedDirectly,
         Counted::ServedByLedger,
+        Counted::ServedInACrowd,
         Counted::RefusedAsNotFinal,
         Counted::RefusedAsRevocable,
         Counted::RefusedAsRevokedSince,
