@@ -61,3 +61,54 @@ The price is that a read queues once more for a thread, which was not measured e
 - **400 requests with 32 junk lists each.** No message passed its bound, and a payslip reached the key nodes at the next poll.
 
 The operator's subscriptions and the sockets under the streams were read, and not attacked.
+
+## The gate
+
+2027-01-05
+
+A second independent review attacked [the gate](gate.md) and the other changes of `79d7d53`. It used a real network of four key nodes, with one gateway on two cores, built for tests and not for release.
+The machine was busy, with a load average of 57 to 290, so only the ratios mean much. Each figure is from one run. The attacker kept a fixed number of calls in flight, on 16 HTTP/2 connections.
+
+### A stranger can still slow payslips
+
+| The stranger's calls | In flight | Refused each second | Median of nine payslips, ms |
+|---|---|---|---|
+| Forged | 1 | 5,300 | 40 |
+| Forged | 16,000 | 12,700 | 50 |
+| Forged, and naming somebody's marked handle | 4,000 | 23,500 | 186 |
+| The same | 16,000 | 22,300 | 676 |
+| A body of one byte | 16,000 | 49,000 | 329 |
+
+The gate does its work for those who must stop at it. But marks are public, and a forged call is no read, so one mark lets any number of calls pass. Checking for that would gain little, since a malformed call is
+nearly as good: whoever is refused at once comes back at once. The review proposed that a refusal should need a turn too. That would not stop a caller who never waits for a reply.
+
+### Two bad gateways and a full gate keep a reader out
+
+The gate was made small, with 4,000 places. Forty honest calls were made with each number of other gateways named.
+
+| Forged calls in flight | None named | One | Two |
+|---|---|---|---|
+| 2,000 | All served, within 0.25 s | All, within 5.3 s | All, within 10.2 s |
+| 12,000 | 29 served | None | None |
+
+A hedged call stands last, and the last is the one that a full gate refuses. The reader comes back with the same number for as long as the bad gateways hold their calls open.
+The review proposed to refuse by the order of arrival, and to use the set-back only for the order of serving.
+
+### Copies of one request can fill the server
+
+The pool bounds requests, and not their callers. With one key node down a reply never ends. Of 17,000 copies of one call, the server held all the 16,000 that it had been given room for, and then refused payslips from
+the same address. By the code, a caller from another address would have had the attacker cut off. So this matters behind a proxy. The review proposed a bound on one request's callers.
+
+### What was fixed
+
+- **A copy of a call moved its request** out of the backlog and back, and a flow with no other request lost its place each time. A bad gateway could so keep a small tenant behind a large one for as long as it liked (`398062d`).
+- **The simulator never asked only a threshold first,** in any of 300 seeds. It now ends with a crowd in 43 of them, and 39 of those fail if the other key nodes are never asked. The crowd's first draft allowed 200 s, and three seeds took longer.
+  In each, a needed key node had room for one request, and was asked for the others every 16 s. Such seeds now get 16 s for each read.
+- **Two bounds had lost their tests,** as [the check of the tests](checking-the-ported-tests.md#the-fourth-replacement-of-final) tells (`19a3a3c`).
+
+### What held
+
+- **Slow readers.** 10,000 callers with a window of one byte, who never read, took no turn away. That rests on the HTTP library, which goes on polling a reply that is waiting. If it stopped, the turn given to that reply would be lost.
+- **Large bodies.** 1,000 forged calls in flight, each with 32 full lists, left the gateway at 88 MB, and the median payslip at 46 ms, or 76 if they named a mark. By the code, what waits at the gate counts against the server's bound on bytes.
+- **Four key nodes with endless credit that answer nothing** are always among the first nine. The other nine still served as many requests as each had credit for.
+- **Hang-ups and wake-ups** were only read. No lost wake-up and no deadlock was found.
