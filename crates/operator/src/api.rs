@@ -1,6 +1,6 @@
 //! The calls that an operator answers. All that it gives out is public; what it guards is its own time.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{Json, Router, routing::get};
 use bytes::Bytes;
@@ -20,6 +20,8 @@ use crate::{Operator, Status, coordinator::Command, proofs::Prover, streams};
 
 /// Some seconds of direct reads, for each of which every key node wants a vote.
 pub const KEPT_DIGESTS: usize = 1 << 16;
+/// A key node that lags by less than this finds what the others asked for, and so catches up with them.
+pub const DIGEST_LIFETIME: Duration = Duration::from_secs(30);
 const MAX_ENDORSEMENTS: usize = 256;
 /// The most leaves that one call may have hashed. A few seconds of payments use operands of dozens of batches.
 const LEAVES_PER_PROOFS: usize = 1 << 14;

@@ -91,7 +91,7 @@ pub async fn run(ctx: Context) -> Result<()> {
         rpc: Rpc::new(&ctx.ledger_url)?,
         peers: ctx.operators(),
         subscriptions: PerClass::new(|class| Mutex::new(Subscriptions::new(&ctx.network, class))),
-        digests: Memo::new(api::KEPT_DIGESTS, |_| 1),
+        digests: Memo::new(api::DIGEST_LIFETIME, api::KEPT_DIGESTS, |_| 1),
         recording: Mutex::new(Recording::new(&ctx.network, index, None)),
         status: Mutex::new(Status::new(index, &settings)),
         store,

@@ -1,4 +1,4 @@
-//! Remembers for a few seconds what was worked out for one key node, since the others are about to ask the same.
+//! Remembers for a while what was worked out for one key node, since the others are about to ask the same.
 
 use std::{
     collections::HashMap,
@@ -9,10 +9,9 @@ use std::{
 
 use parking_lot::Mutex;
 
-/// The store can change, as when it adopts other bytes, and the memo is not told.
-const LIFETIME: Duration = Duration::from_secs(4);
-
 pub struct Memo<K, V> {
+    /// The store can change, as when it adopts other bytes, and the memo is not told.
+    lifetime: Duration,
     max_weight: usize,
     weigh: fn(&V) -> usize,
     kept: Mutex<Kept<K, V>>,
@@ -32,8 +31,8 @@ impl<K, V> Kept<K, V> {
 }
 
 impl<K: Hash + Eq, V: Clone> Memo<K, V> {
-    pub fn new(max_weight: usize, weigh: fn(&V) -> usize) -> Self {
-        Self { max_weight, weigh, kept: Mutex::new(Kept::new(Instant::now())) }
+    pub fn new(lifetime: Duration, max_weight: usize, weigh: fn(&V) -> usize) -> Self {
+        Self { lifetime, max_weight, weigh, kept: Mutex::new(Kept::new(Instant::now())) }
     }
 
     /// `None` is not remembered: what is missing now may be there in a moment.
@@ -44,7 +43,7 @@ impl<K: Hash + Eq, V: Clone> Memo<K, V> {
         make: impl FnOnce() -> io::Result<Option<V>>,
     ) -> io::Result<Option<V>> {
         let kept = self.kept.lock();
-        if now < kept.since + LIFETIME
+        if now < kept.since + self.lifetime
             && let Some(value) = kept.values.get(&key)
         {
             return Ok(Some(value.clone()));
@@ -52,7 +51,7 @@ impl<K: Hash + Eq, V: Clone> Memo<K, V> {
         drop(kept);
         let Some(value) = make()? else { return Ok(None) };
         let (weight, mut kept) = ((self.weigh)(&value), self.kept.lock());
-        if now >= kept.since + LIFETIME || kept.weight + weight > self.max_weight {
+        if now >= kept.since + self.lifetime || kept.weight + weight > self.max_weight {
             *kept = Kept::new(now);
         }
         kept.weight += weight;
@@ -65,9 +64,11 @@ impl<K: Hash + Eq, V: Clone> Memo<K, V> {
 mod tests {
     use super::*;
 
+    const LIFETIME: Duration = Duration::from_secs(4);
+
     #[test]
     fn a_value_is_made_again_only_if_it_was_missing_or_the_memo_is_old_or_full() {
-        let (memo, now) = (Memo::new(10, |&value: &usize| value), Instant::now());
+        let (memo, now) = (Memo::new(LIFETIME, 10, |&value: &usize| value), Instant::now());
         let get = |key, now, made| memo.get(key, now, || Ok(made)).unwrap();
         assert_eq!(
             [get('a', now, None), get('a', now, Some(1)), get('a', now, Some(2))],

@@ -1,6 +1,11 @@
 //! Proofs of handles against their batches' checkpoints.
 
-use std::{collections::HashMap, io, sync::Arc, time::Instant};
+use std::{
+    collections::HashMap,
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use veilpay_protocol::{
     BatchId, Digest, Handle, Vote,
@@ -15,6 +20,7 @@ use crate::{memo::Memo, store::Store};
 const MAX_BATCHES: usize = 128;
 /// About 40 MB.
 const KEPT_LEAVES: usize = 1 << 18;
+const TREE_LIFETIME: Duration = Duration::from_secs(4);
 
 struct IndexedTree {
     tree: Tree,
@@ -35,7 +41,7 @@ pub struct Prover {
 
 impl Prover {
     pub fn new(max_hashed_leaves: usize) -> Self {
-        Self { max_hashed_leaves, trees: Memo::new(KEPT_LEAVES, |tree| tree.leaves.len()) }
+        Self { max_hashed_leaves, trees: Memo::new(TREE_LIFETIME, KEPT_LEAVES, |tree| tree.leaves.len()) }
     }
 
     /// Of the batches that list a handle, one that `is_unsettled` is used last, since its proof does not hold yet.

@@ -102,8 +102,9 @@ impl Stream {
         let subscriptions = &self.operator.subscriptions[self.class];
         // The store is read only afterwards, so a result that comes in between is found one way or the other.
         let changed = subscriptions.lock().change(self.id, &wants.cancel, &wants.add);
-        changed.map_err(|MustClose| Refusal::bad_call("the stream wants too much, or has been replaced"))?;
-        let computed = votes(&self.operator, &wants.add).map_err(Refusal::unavailable)?;
+        let unknown = changed
+            .map_err(|MustClose| Refusal::bad_call("the stream wants too much, or has been replaced"))?;
+        let computed = votes(&self.operator, &unknown).map_err(Refusal::unavailable)?;
         subscriptions.lock().on_computed(&computed);
         Ok((if computed.is_empty() { None } else { self.next_votes() }, wants.fetch))
     }

@@ -69,8 +69,14 @@ impl Subscriptions {
         }
     }
 
-    /// The caller must then pass those of `add` that are computed already to [`Self::on_computed`].
-    pub fn change(&mut self, id: SubscriptionId, cancel: &[Handle], add: &[Handle]) -> Result<(), MustClose> {
+    /// Returns those of `add` for which nobody was waiting. The caller must look them up, and pass those that are
+    /// computed already to [`Self::on_computed`]. So the store is searched once for a handle, and not for each key node.
+    pub fn change(
+        &mut self,
+        id: SubscriptionId,
+        cancel: &[Handle],
+        add: &[Handle],
+    ) -> Result<Vec<Handle>, MustClose> {
         let subscriber =
             self.subscribers.get_mut(&id.slot).filter(|it| it.serial == id.serial).ok_or(MustClose)?;
         let bit = 1 << id.slot;
@@ -90,15 +96,17 @@ impl Subscriptions {
         {
             return Err(MustClose);
         }
+        let mut unknown = Vec::new();
         for &handle in add {
             let slots = self.wanted.entry(handle).or_default();
+            unknown.extend((*slots == 0).then_some(handle));
             subscriber.waiting += usize::from(*slots & bit == 0);
             *slots |= bit;
             if self.class != Class::BestEffort && key_nodes_in(*slots) == self.key_nodes_for_demand {
                 self.new_demand.insert(handle);
             }
         }
-        Ok(())
+        Ok(unknown)
     }
 
     /// Each subscriber that waits for one of these gets its vote, once.

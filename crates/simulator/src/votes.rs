@@ -80,9 +80,9 @@ impl World {
         while end.has_room()
             && let Some(WantResults { cancel, add, fetch }) = end.recv(&mut self.wire)
         {
-            self.operators[index].subscriptions[*class].change(*id, &cancel, &add).ok()?;
+            let unknown = self.operators[index].subscriptions[*class].change(*id, &cancel, &add).ok()?;
             let vote = |handle| Some(Vote { handle, digest: Digest::of(&self.stored(index, handle)?) });
-            let computed: Vec<_> = add.into_iter().filter_map(vote).collect();
+            let computed: Vec<_> = unknown.into_iter().filter_map(vote).collect();
             self.operators[index].subscriptions[*class].on_computed(&computed);
 
             let Some(lies) = self.lies_now(index).filter(|_| !fetch.is_empty()) else { continue };

@@ -32,7 +32,7 @@ fn vote(number: u64) -> Vote {
 
 /// Each of `streams` wants `handles`. Returns what is then newly demanded.
 fn want(subscriptions: &mut Subscriptions, streams: &[SubscriptionId], handles: &[Handle]) -> Vec<Handle> {
-    streams.iter().for_each(|&stream| subscriptions.change(stream, &[], handles).unwrap());
+    streams.iter().for_each(|&stream| _ = subscriptions.change(stream, &[], handles).unwrap());
     subscriptions.take_demand()
 }
 
@@ -81,6 +81,19 @@ fn a_vote_goes_once_to_each_stream_that_still_wants_it() {
 
     subscriptions.on_computed(&[vote(1), vote(2)]);
     assert!(open.iter().all(|&stream| subscriptions.next_votes(stream).is_none()));
+}
+
+#[test]
+fn a_handle_is_looked_up_once_however_many_wait_for_it_and_again_once_nobody_does() {
+    let (mut subscriptions, streams) = subscribed(Class::Covered);
+    let handles = [1, 2, 3].map(handle);
+    let looked_up = streams.map(|stream| subscriptions.change(stream, &[], &handles).unwrap());
+    assert_eq!(looked_up.concat(), handles);
+
+    subscriptions.on_computed(&[vote(1)]);
+    assert!(streams.iter().all(|&stream| subscriptions.next_votes(stream) == Some(vec![vote(1)])));
+    streams.iter().for_each(|&stream| _ = subscriptions.change(stream, &[handle(2)], &[]).unwrap());
+    assert_eq!(subscriptions.change(streams[0], &[], &handles), Ok(vec![handle(1), handle(2)]));
 }
 
 #[test]
