@@ -24,6 +24,8 @@ const SEALING_LIMBS: u64 = 8_192;
 const HANDLES_PER_REQUEST: u64 = 2;
 /// In a full pool, a request has about this long to get its ciphertexts before a newcomer takes its place.
 const GRACE_S: u64 = 3;
+/// Of a flow's parked requests, only the newer half can be shed, and no more than this many.
+const MAX_EXPOSED: usize = 512;
 
 pub type Key = (RequestId, ReadPath);
 
@@ -250,17 +252,19 @@ impl RequestPool {
         self.released.put(key, Released { allowed, answer, job });
     }
 
-    /// One of the flow that holds most. Its oldest parked request goes once it has had its time, so that those which are
-    /// never computed cannot keep their places. Until then newcomers take each other's place, or a caller that asked
-    /// for whatever was shed would turn the pool over before anything in it was done.
+    /// One of the flow that holds most, and never one of its oldest: operators are asked for those first, so all their
+    /// work would be thrown away. The oldest of the others goes once it has had its time, so that requests which are
+    /// never computed cannot keep every place. Until then newcomers take each other's place, or a caller that asked for
+    /// whatever was shed would turn them over before any was done.
     fn next_to_shed(&self, newcomer: u64) -> Option<u64> {
         let flow = self.held.largest()?;
-        let mut parked = self.held.keys_in(flow, ..(true, 0)).map(|(_, serial)| serial);
-        let Some(oldest) = parked.next() else { return Some(self.held.keys(flow).next_back()?.1) };
+        let newest_first = || self.held.keys_in(flow, ..(true, 0)).rev().map(|(_, serial)| serial);
+        let exposed = || newest_first().take(newest_first().take(2 * MAX_EXPOSED).count() / 2 + 1);
+        let Some(oldest) = exposed().last() else { return Some(self.held.keys(flow).next_back()?.1) };
         if self.timestamp >= self.entries[&oldest].admitted_at + GRACE_S {
             return Some(oldest);
         }
-        Some(parked.rev().take(2).min_by_key(|&serial| serial == newcomer).unwrap_or(oldest))
+        newest_first().take(2).min_by_key(|&serial| serial == newcomer)
     }
 
     fn queue_if_complete(&mut self, serial: u64) {

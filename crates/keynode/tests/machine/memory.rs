@@ -193,3 +193,19 @@ fn many_requests_for_one_handle_fetch_it_once_and_many_gateways_for_one_request_
     );
     assert_eq!((world.operators.fetched, world.node.stats().sealed), (1, 6));
 }
+
+/// As when operators are slow to answer a long queue of wants, which they take in order.
+#[test]
+fn requests_that_keep_coming_back_to_a_full_pool_do_not_push_out_those_that_operators_will_answer_next() {
+    let mut world = World::bounded(SMALL);
+    world.submit_final(unfinished());
+    for _ in 0..20 {
+        world.commit_final([]);
+        ask_again(&mut world, 100..200, 1);
+        world.run_ms(100);
+    }
+    assert!((100..110).all(|n| world.outcome(word(n)).is_none()), "the oldest were shed");
+    world.compute(100..110);
+    world.run_ms(100);
+    assert!((100..110).all(|n| world.is_answered(n)));
+}
