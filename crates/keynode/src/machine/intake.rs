@@ -153,14 +153,19 @@ impl KeyNode {
         };
         let (is_direct, is_final) = (matches!(want.basis, Basis::Grants(..)), want.block <= self.finalized());
         // Only its block tells a payslip from another read, and this node may have started since.
-        let may_be_awaited = claimed == Class::Awaited;
-        let lacks_marks =
-            |allowed: &Allowed| may_be_awaited && !self.index.are_marked(&allowed.request.handles);
+        let lacks_marks = |handles| claimed == Class::Awaited && !self.index.are_marked(handles);
+        // The ledger answers for hundreds of grants at once, and reading a block is slow.
+        let needs_block = match &want.basis {
+            Basis::Grants(signed, _) => lacks_marks(&signed.request.handles),
+            _ => true,
+        };
         let wait = match allowed {
             Some(allowed) if is_held => return self.admit(id, want, allowed, claimed),
-            Some(allowed) if !lacks_marks(&allowed) => return self.classify(id, want, allowed),
+            Some(allowed) if !lacks_marks(&allowed.request.handles) => {
+                return self.classify(id, want, allowed);
+            }
             _ if want.block > self.head => Wait::Head,
-            _ if is_final && !unproven.has_loaded && (may_be_awaited || !is_direct) => Wait::Load,
+            _ if is_final && !unproven.has_loaded && needs_block => Wait::Load,
             Some(allowed) => return self.classify(id, want, allowed),
             None if is_direct && unproven.denied_at.is_none_or(|at| is_final && at < want.block) => {
                 Wait::Access

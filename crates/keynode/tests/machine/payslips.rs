@@ -137,3 +137,16 @@ fn padded_reads_that_only_the_gateway_takes_for_payslips_hold_none_of_the_paysli
         assert!(world.now_ms - start_ms < 1_500, "{} ms, quota: {has_quota}", world.now_ms - start_ms);
     }
 }
+
+#[test]
+fn an_old_payslip_whose_mark_is_remembered_takes_none_of_the_few_blocks_that_a_stream_may_read() {
+    let mut world = World::slow(Bounds { grants: 64, ..Bounds::default() });
+    world.commit_events([mark(&[11]), grant(FIRM, &[10, 11])]);
+    world.commit_events((100..200).map(|handle| grant(FIRM, &[handle])));
+    world.finalize(2);
+    world.compute([11]);
+    let payslip = world.direct(0, &[11], &[&[10, 11]]);
+    assert!(world.on(GATEWAY, Awaited).read_within(&payslip, 200).is_some());
+    assert_eq!(sealed_as(&world, payslip.request.id(&world.network)), [Awaited]);
+    assert_eq!(world.node.stats().loaded, 0);
+}
