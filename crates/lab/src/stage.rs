@@ -30,8 +30,9 @@ pub struct Stage {
     pub network: Arc<Network>,
     /// For encrypting. People read through clients of their own; see [`Stage::person`].
     pub client: Client,
-    /// People have devices of their own. With one queue for all, a payslip would be verified after a whole flood.
-    pub flood_verifiers: Arc<rayon::ThreadPool>,
+    /// People have devices of their own. With one queue for all, a payslip would be verified after a whole flood,
+    /// or after other people's statements.
+    pub bulk_verifiers: Arc<rayon::ThreadPool>,
     pub recorder: Recorder,
     /// When answers stop counting.
     pub deadline_s: f64,
@@ -60,7 +61,7 @@ impl Stage {
             deadline_s: cast.scenario.last_due_s() + cast.scenario.drain_s,
             cast: Arc::new(cast),
             client: Client::connect(network.clone()).await?,
-            flood_verifiers: Arc::new(rayon::ThreadPoolBuilder::new().build()?),
+            bulk_verifiers: Arc::new(rayon::ThreadPoolBuilder::new().build()?),
             network,
             recorder,
             waits: Waits::default(),
@@ -85,10 +86,10 @@ impl Stage {
 
     pub fn start(self: &Arc<Self>, clock: Clock) {
         self.clock.set(clock).expect("the clock starts once");
-        let flood_verifiers = self.flood_verifiers.clone();
+        let bulk_verifiers = self.bulk_verifiers.clone();
         self.time_queue("clients", on_runtime(tokio::runtime::Handle::current()));
         self.time_queue("verifiers", rayon::spawn_fifo);
-        self.time_queue("flood_verifiers", move |job| flood_verifiers.spawn_fifo(job));
+        self.time_queue("bulk_verifiers", move |job| bulk_verifiers.spawn_fifo(job));
     }
 
     /// Samples how long work waits in one of the benchmark's own queues, for as long as there is load.

@@ -156,7 +156,7 @@ async fn open(stage: Arc<Stage>, venue: Arc<Venue>, payment: Payment) -> Result<
         ended_s
     };
     let read_rest = async {
-        stage.read_seen(&person, rest.as_ref()?, |id| stage.gas.requested(id)).await;
+        stage.read_seen(&stage.in_bulk(&person), rest.as_ref()?, |id| stage.gas.requested(id)).await;
         Some(stage.now_s())
     };
     let (net_at_s, rest_at_s) = tokio::join!(read_net, read_rest);

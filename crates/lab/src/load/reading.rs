@@ -40,6 +40,12 @@ impl Stage {
         Person { identity: identity.clone(), client: self.client.separate(), is_via_ledger: false }
     }
 
+    /// The same person, whose answers are verified apart from payslips.
+    pub fn in_bulk(&self, person: &Person) -> Person {
+        let client = person.client.clone().verifying_on(self.bulk_verifiers.clone());
+        Person { identity: person.identity.clone(), client, ..*person }
+    }
+
     /// Signs a request of someone who has just arrived. `entitled` says that it is owed an answer even if it
     /// never reaches the ledger.
     pub fn request(&self, reader: &Identity, handles: &[Handle], entitled: bool) -> Decrypt {
@@ -79,7 +85,7 @@ impl Stage {
         handles: impl Fn() -> Vec<Handle>,
     ) {
         let wait = self.waits.begin(class, due_s);
-        let client = reader.client.clone().verifying_on(self.flood_verifiers.clone());
+        let client = self.in_bulk(reader).client;
         loop {
             let grant = grant.map(<[_]>::to_vec);
             let request = self.request_through(
