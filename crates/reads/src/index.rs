@@ -62,13 +62,13 @@ impl Marks {
 }
 
 impl LedgerIndex {
-    /// It holds this many grants and marks, and a quarter as many requests.
-    pub fn new(capacity: u64) -> Self {
+    /// It holds `capacity` grants, and a quarter as many requests.
+    pub fn new(capacity: u64, marks: u64) -> Self {
         let by_quota = [Class::BestEffort, Class::Covered].map(|class| class.part_of(capacity));
         Self {
             grants: by_quota.map(cache),
             requests: by_quota.map(|capacity| cache(capacity / 4)),
-            marks: Marks(Arc::new(Mutex::new(cache(capacity)))),
+            marks: Marks(Arc::new(Mutex::new(cache(marks)))),
         }
     }
 

@@ -51,6 +51,9 @@ const MAX_DOUBLINGS: u32 = 6;
 /// Wherever there is a backlog, a hedged call stands in it as if it had come this much later. If the gateway that was
 /// asked first is honest, it serves the reader meanwhile, so being slow does not triple the work.
 const HEDGE_SETBACK_MS: u64 = 5_000;
+/// A gateway forgets a mark well before key nodes do. Otherwise it would send them old payslips whose marks they must
+/// first read from the ledger again, and new payslips would wait behind those.
+const MARKS_DIVISOR: u64 = 4;
 
 /// The time by which a call stands in a queue.
 pub fn queued_ms(arrived_ms: u64, hedge: u8) -> u64 {
@@ -185,7 +188,7 @@ impl RequestPool {
             unsettled: BTreeSet::new(),
             expiries: BTreeSet::new(),
             timers: BTreeSet::new(),
-            index: LedgerIndex::new(settings.grants),
+            index: LedgerIndex::new(settings.grants, settings.grants / MARKS_DIVISOR),
             head_timestamp: 0,
             polled_ms: 0,
             admission: Admission::new(settings),

@@ -115,3 +115,12 @@ fn callers_that_hold_on_to_answered_payslips_keep_no_new_one_out() {
     assert!(new.iter().all(|&id| world.is_served(id)));
     assert_eq!((world.limited(&held), world.open_requests()), (5, 20));
 }
+
+#[test]
+fn a_gateway_takes_nothing_for_a_payslip_that_key_nodes_are_near_to_forgetting() {
+    let mut world = World::with(Settings { grants: 200, ..Settings::default() });
+    let calls: Vec<_> = (1..=100).map(|net| world.pay(handle(net)).1).collect();
+    let ids = [49, 50].map(|at| world.call(&calls[at]));
+    world.pass(POLL_MS);
+    assert_eq!(ids.map(|id| world.class_of(id)), [Some(Class::Covered), Some(Class::Awaited)]);
+}

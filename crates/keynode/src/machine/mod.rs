@@ -63,7 +63,7 @@ impl KeyNode {
             head: finalized.number,
             timestamp,
             finalized,
-            index: LedgerIndex::new(bounds.grants),
+            index: LedgerIndex::new(bounds.grants, bounds.grants),
             subscribers: BTreeMap::new(),
             last_subscriber: 0,
             claimants: BTreeMap::new(),
