@@ -26,7 +26,7 @@ enum Work {
     Call { queued_ms: u64 },
 }
 
-/// Too many are waiting, and this call would have been the last.
+/// Too many are waiting.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Full {
     /// Of the call that is served next.
@@ -38,7 +38,7 @@ pub struct Gate(Arc<Mutex<Queue>>);
 struct Queue {
     free_turns: usize,
     capacity: usize,
-    waiting: BTreeMap<Place, oneshot::Sender<Result<Turn, Full>>>,
+    waiting: BTreeMap<Place, oneshot::Sender<Turn>>,
     arrivals: u64,
 }
 
@@ -46,6 +46,11 @@ type Place = (Work, u64);
 
 /// Dropping it passes it on.
 pub struct Turn(Arc<Mutex<Queue>>);
+
+enum Entered<'a> {
+    Served(Turn),
+    Queued(Waiter<'a>, oneshot::Receiver<Turn>),
+}
 
 /// Takes a caller who hangs up out of the queue.
 struct Waiter<'a>(&'a Gate, Place);
@@ -92,31 +97,36 @@ impl Gate {
     }
 
     async fn turn(&self, work: Work) -> Result<Turn, Full> {
-        let turn = match self.enter(work) {
-            Ok(turn) => turn,
-            Err((_waiter, given)) => given.await.expect("a waiter is answered before it is removed")?,
+        let turn = match self.enter(work)? {
+            Entered::Served(turn) => turn,
+            Entered::Queued(_waiter, given) => {
+                given.await.expect("a waiter gets a turn before it is removed")
+            }
         };
         tokio::task::yield_now().await;
         Ok(turn)
     }
 
-    fn enter(&self, work: Work) -> Result<Turn, (Waiter<'_>, oneshot::Receiver<Result<Turn, Full>>)> {
+    /// It is the newcomer that is refused, wherever it would stand. A reader whose first two gateways are bad would
+    /// otherwise always be the one to go.
+    fn enter(&self, work: Work) -> Result<Entered<'_>, Full> {
         let queue = &mut *self.0.lock();
         if queue.free_turns > 0 {
             queue.free_turns -= 1;
-            return Ok(Turn(self.0.clone()));
+            return Ok(Entered::Served(Turn(self.0.clone())));
+        }
+        if let Work::Call { queued_ms } = work
+            && queue.waiting.len() >= queue.capacity
+        {
+            return Err(match queue.waiting.range((Work::Call { queued_ms: 0 }, 0)..).next() {
+                Some((&(Work::Call { queued_ms }, _), _)) => Full { oldest_ms: queued_ms },
+                _ => Full { oldest_ms: queued_ms },
+            });
         }
         queue.arrivals += 1;
         let (place, (give, given)) = ((work, queue.arrivals), oneshot::channel());
         queue.waiting.insert(place, give);
-        if queue.waiting.len() > queue.capacity
-            && let Some((&(Work::Call { queued_ms }, _), _)) =
-                queue.waiting.range((Work::Call { queued_ms: 0 }, 0)..).next()
-            && let Some((_, last)) = queue.waiting.pop_last()
-        {
-            _ = last.send(Err(Full { oldest_ms: queued_ms }));
-        }
-        Err((Waiter(self, place), given))
+        Ok(Entered::Queued(Waiter(self, place), given))
     }
 }
 
@@ -126,7 +136,7 @@ impl Drop for Turn {
         let Some((_, next)) = queue.waiting.pop_first() else { return queue.free_turns += 1 };
         drop(queue);
         // If that caller has just hung up, the turn is dropped again.
-        _ = next.send(Ok(Self(self.0.clone())));
+        _ = next.send(Self(self.0.clone()));
     }
 }
 
@@ -167,10 +177,10 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_full_gate_refuses_the_call_that_it_would_serve_last_and_never_a_reply() {
+    async fn a_full_gate_refuses_a_new_call_wherever_it_would_stand_and_never_a_reply() {
         let order = served(2, &[call(9), call(3), call(5)]).await;
-        assert_eq!(order, [Err((call(9), 3)), Ok(call(3)), Ok(call(5))]);
-        let order = served(1, &[call(4), Work::Reply, Work::Reply]).await;
+        assert_eq!(order, [Err((call(5), 3)), Ok(call(3)), Ok(call(9))]);
+        let order = served(1, &[Work::Reply, Work::Reply, call(4)]).await;
         assert_eq!(order, [Err((call(4), 4)), Ok(Work::Reply), Ok(Work::Reply)]);
     }
 

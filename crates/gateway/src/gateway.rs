@@ -69,7 +69,7 @@ impl Gateway {
         let pool = RequestPool::new(&ctx.network, settings);
         let turns = runtime::Handle::current().metrics().num_workers().div_ceil(THREADS_PER_TURN);
         let gateway = Self {
-            // With the pool's own bounds, this leaves the server room for payslips.
+            // With one caller for each request of a full pool, this leaves the server room for payslips.
             gate: Gate::new(turns, ctx.config().limits.requests / 4),
             marks: pool.marks(),
             hung_up: Mutex::default(),
@@ -110,7 +110,21 @@ impl Gateway {
         if !self.ctx.is_ready() {
             return Err(Problem::new(ProblemKind::Unavailable, "catching up with the ledger"));
         }
-        let _turn = self.turn_for(&call).await?;
+        let turn = self.turn_for(&call).await?;
+        match self.open(call) {
+            Err(problem) if turn.is_none() => Err(self.refuse(problem).await),
+            opened => opened,
+        }
+    }
+
+    /// For a call that has had no turn. Anyone can name a payslip, or send nonsense, and one who was refused at once
+    /// could come back at once.
+    pub async fn refuse(&self, problem: Problem) -> Problem {
+        _ = self.gate.call_turn(self.now_ms(), || false).await;
+        problem
+    }
+
+    fn open(self: &Arc<Self>, call: DecryptCall) -> Result<Subscription, Problem> {
         let call = Call::new(&self.ctx.network, call)?;
         if self.pool(|pool, now_ms| pool.precheck(&call, now_ms))? == Signature::Unchecked {
             call.verify(&self.ctx.network)?;

@@ -14,9 +14,12 @@ use crate::Gateway;
 
 /// The reply begins only with the first news, so a refusal has its own status, and a quick answer is one write.
 pub async fn decrypt(gateway: &Arc<Gateway>, body: Bytes) -> Result<Response, Problem> {
-    let call = parse(&body)?;
+    let call = parse(&body);
     drop(body);
-    let mut subscription = gateway.subscribe(call).await?;
+    let mut subscription = match call {
+        Ok(call) => gateway.subscribe(call).await?,
+        Err(problem) => return Err(gateway.refuse(problem).await),
+    };
     let first = subscription.next().await.transpose()?.map(DecryptLine::Update);
     let rest = stream::unfold(subscription, async |mut subscription| {
         let line = subscription.next().await?.map_or_else(DecryptLine::Problem, DecryptLine::Update);
