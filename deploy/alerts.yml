@@ -77,6 +77,13 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} operations to do and runs no job. Check its workers and its disk."
+      - alert: OperatorBackfillStalled
+        expr: >-
+          min_over_time(veilpay_operator_backfilling[30m]) == 1
+          and changes(veilpay_operator_recorded_through[30m]) == 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} votes, but gets no further with the past. Check that its ledger endpoint serves old blocks."
       - alert: KeyNodeShedding
         # Anyone can fill the room for best effort, so this alone is no reason to wake someone.
         expr: increase(veilpay_keynode_shed_total[5m]) > 0
