@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use futures::{TryFutureExt, future::try_join_all};
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -38,6 +38,8 @@ use crate::commit;
 /// The first peer that the wiped operator turns to.
 const SILENT: NodeId = NodeId::operator(1);
 const PAD: Pad = Pad { mode: PadMode::Wait, slots: 96, add_ms: 5.0, mul_ms: 25.0, input_ms: 50.0 };
+/// With no pad to wait for, each slot takes a core.
+const UNPADDED_SLOTS: usize = 8;
 const OPERATIONS_PER_S: u64 = 5625;
 const BEFORE_WIPE_S: u64 = 20;
 const AFTER_WIPE_S: u64 = 60;
@@ -59,7 +61,7 @@ pub struct WipeArgs {
 
 pub async fn run(args: &WipeArgs) -> Result<()> {
     let dir = tempfile::tempdir()?;
-    let pad = Pad { add_ms: 0.0, mul_ms: 0.0, input_ms: 0.0, ..PAD };
+    let pad = Pad { slots: UNPADDED_SLOTS, add_ms: 0.0, mul_ms: 0.0, input_ms: 0.0, ..PAD };
     let net = Plan::new(&dir, Options { block_ms: 1000, pad, ..Options::small() })?.start().await?;
     net.pause(SILENT)?;
     let client = Client::connect(net.network().clone()).await?;
@@ -69,24 +71,35 @@ pub async fn run(args: &WipeArgs) -> Result<()> {
     let again = second_runs(&client, &history, args.seed)?;
     let employers: Vec<_> = again.iter().map(|payday| payday.employer.clone()).collect();
     let operations = make_history(&net, history).await?;
-    (0..net.network().operators.len()).try_for_each(|operator| net.set_pad(operator, PAD))?;
+    for operator in (0..net.network().operators.len()).map(NodeId::operator).filter(|&it| it != SILENT) {
+        // Only a restart changes the number of slots.
+        net.terminate(operator).await;
+        net.set_pad(operator.index, PAD)?;
+        net.start(operator)?;
+        net.wait_ready(operator).await?;
+    }
 
     let wipe = async {
         sleep(Duration::from_secs(BEFORE_WIPE_S)).await;
         let (wiped, head) = (Instant::now(), net.rpc().header(Tag::Head).await?.number);
-        net.wipe(OPERATOR)?;
+        net.kill(OPERATOR);
+        // Deleting a long history takes seconds, which are no part of the return.
+        let lost = dir.path().join("lost");
+        fs::rename(net.plan().node(OPERATOR).data_dir(), &lost)?;
+        tokio::task::spawn_blocking(|| fs::remove_dir_all(lost));
         net.start(OPERATOR)?;
         let ready = async { net.wait_ready(OPERATOR).await.map(|()| wiped.elapsed()) };
-        let (ready, votes) = tokio::try_join!(ready, watch_votes(&net, head, wiped))?;
-        Ok((wiped, ready, votes))
+        let ready = ready.and_then(async |ready| {
+            while status(&net).await?["stage"] != "complete" {
+                sleep(POLL).await;
+            }
+            Ok((ready, wiped.elapsed()))
+        });
+        tokio::try_join!(ready, watch_votes(&net, head, wiped))
     };
-    let ((), (wiped, ready, votes)) = tokio::try_join!(pay_at_paydays_rate(&net, again), wipe)?;
+    let ((), ((ready, complete), votes)) = tokio::try_join!(pay_at_paydays_rate(&net, again), wipe)?;
     let (first, last) = votes.first().zip(votes.last()).context("no payment came after the wipe")?;
-    eprintln!("it voted on new work after {:.1?}, and is now copying the past", first.voted);
-    while status(&net).await?["stage"] != "complete" {
-        sleep(POLL).await;
-    }
-    let (complete, done) = (wiped.elapsed(), status(&net).await?);
+    let done = status(&net).await?;
     let peak_rss_mb = usage(&net, OPERATOR).peak_rss_mb.round();
     try_join_all(employers.iter().take(3).map(|employer| check_gross(&net, &client, employer))).await?;
     net.kill(SILENT);
