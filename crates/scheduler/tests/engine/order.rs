@@ -1,5 +1,5 @@
 use veilpay_protocol::{Handle, Operation};
-use veilpay_scheduler::{LanePolicy, Policy};
+use veilpay_scheduler::Policy;
 
 use crate::rig::Rig;
 
@@ -15,16 +15,20 @@ fn payslips(rig: &mut Rig, sponsor: u8, count: usize) -> Vec<Handle> {
     handles
 }
 
-/// Commits what was emitted, and lets it wait until the lane takes it.
-fn wait_for(rig: &mut Rig, lane: LanePolicy) {
-    rig.commit_empty(1 + lane.after_blocks as usize);
+/// How long work may wait for its lane. They are not the policy's own numbers, so that a longer wait fails a test.
+const REQUESTS_WAIT_BLOCKS: usize = 6;
+const PAYSLIPS_WAIT_BLOCKS: usize = 4;
+
+/// Commits what was emitted, and lets it wait so many blocks.
+fn wait_for(rig: &mut Rig, blocks: usize) {
+    rig.commit_empty(1 + blocks);
 }
 
 type Ask = fn(&mut Rig, u8, usize) -> Vec<Handle>;
 
-/// Each way of asking, and its lane.
-fn kinds() -> [(Ask, LanePolicy); 2] {
-    [(requested_products, Policy::default().requested_lane), (payslips, Policy::default().awaited_lane)]
+/// Each way of asking, and its wait.
+fn kinds() -> [(Ask, usize); 2] {
+    [(requested_products, REQUESTS_WAIT_BLOCKS), (payslips, PAYSLIPS_WAIT_BLOCKS)]
 }
 
 #[test]
@@ -39,13 +43,13 @@ fn a_requested_handle_passes_older_work_that_nobody_asked_for() {
 
 #[test]
 fn a_small_sponsor_passes_a_large_one_that_floods_requests() {
-    for (ask, lane) in kinds() {
+    for (ask, blocks) in kinds() {
         let mut rig = Rig::new(1);
         let large = ask(&mut rig, 1, 1000);
         large.iter().cycle().take(5000).for_each(|&handle| rig.request(handle));
         rig.commit();
         let small = ask(&mut rig, 2, 3);
-        wait_for(&mut rig, lane);
+        wait_for(&mut rig, blocks);
         assert!(rig.work_until(|rig| small.iter().all(|&handle| rig.has(handle))) < 0.5);
     }
 }
@@ -53,12 +57,12 @@ fn a_small_sponsor_passes_a_large_one_that_floods_requests() {
 #[test]
 fn a_crowd_of_small_sponsors_leaves_the_rest_half_of_the_slots() {
     // The lane of payslips starts with a second's savings, which must not count for much.
-    for ((ask, lane), count) in kinds().into_iter().zip([100, 600]) {
+    for ((ask, blocks), count) in kinds().into_iter().zip([100, 600]) {
         let mut rig = Rig::new(1);
         let large = ask(&mut rig, 0, count);
         rig.commit();
         (1..=250).for_each(|sponsor| _ = ask(&mut rig, sponsor, 10));
-        wait_for(&mut rig, lane);
+        wait_for(&mut rig, blocks);
         let alone_s = 0.03 * count as f64;
         assert!(rig.work_until(|rig| large.iter().all(|&handle| rig.has(handle))) < 2.2 * alone_s);
     }
@@ -76,7 +80,7 @@ fn a_sponsors_place_does_not_depend_on_the_order_in_which_demand_arrives() {
             wanted.reverse();
         }
         wanted.iter().for_each(|&handle| rig.engine.demand(&[handle]));
-        wait_for(&mut rig, Policy::default().requested_lane);
+        wait_for(&mut rig, REQUESTS_WAIT_BLOCKS);
         rig.drain();
         rig.engine.take_votes()
     };
@@ -137,12 +141,11 @@ fn a_marked_handle_passes_older_requests_once_it_is_asked_for() {
 
 #[test]
 fn other_requests_pass_payslips_only_after_a_wait_and_by_their_lanes_share() {
-    let lane = Policy::default().requested_lane;
-    for (blocks, limit_s) in [(lane.after_blocks, 3.1), (lane.after_blocks + 1, 3.3)] {
+    for (blocks, limit_s) in [(REQUESTS_WAIT_BLOCKS, 3.1), (REQUESTS_WAIT_BLOCKS + 1, 3.3)] {
         let mut rig = Rig::new(1);
         let payslips = payslips(&mut rig, 1, 100);
         requested_products(&mut rig, 2, 20);
-        rig.commit_empty(blocks as usize);
+        rig.commit_empty(blocks);
         assert!(rig.work_until(|rig| payslips.iter().all(|&payslip| rig.has(payslip))) < limit_s);
     }
 }
@@ -156,7 +159,7 @@ fn an_advance_waits_neither_for_its_own_firms_payslips_nor_for_its_statements() 
         rig.request(to_date);
     }
     let advance = requested_products(&mut rig, 1, 1)[0];
-    wait_for(&mut rig, Policy::default().requested_lane);
+    wait_for(&mut rig, REQUESTS_WAIT_BLOCKS);
     assert!(rig.work_until(|rig| rig.has(advance)) < 0.2);
 }
 
