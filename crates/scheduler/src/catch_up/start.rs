@@ -6,7 +6,7 @@
 
 use veilpay_protocol::Network;
 
-/// An operator this far behind gains more by asking again than by starting on the next block that it lacks.
+/// An operator whose start would be this far behind gains more by asking again than by reading from there.
 const FAR_BEHIND_BLOCKS: u64 = 256;
 const MAX_ROUNDS: u32 = 10;
 
@@ -36,6 +36,10 @@ impl StartSurvey {
     /// the honest are then the majority, and liars can move the start neither way.
     pub fn on_claim(&mut self, peer: usize, settled: u64) -> bool {
         self.claims[peer] = Some(settled);
+        self.has_honest_majority()
+    }
+
+    fn has_honest_majority(&self) -> bool {
         self.claims.iter().flatten().count() > 2 * self.may_be_bad
     }
 
@@ -45,11 +49,11 @@ impl StartSurvey {
         let mut claims: Vec<_> = self.claims.iter().flatten().collect();
         claims.sort_unstable_by(|a, b| b.cmp(a));
         // At least one honest peer has settled this much.
-        match claims.get(self.may_be_bad) {
-            Some(&&settled) => Some(settled.min(self.finalized).max(self.own)),
-            None if self.own + FAR_BEHIND_BLOCKS < self.finalized && self.rounds < MAX_ROUNDS => None,
-            None => Some(self.own),
-        }
+        let settled = claims.get(self.may_be_bad).map_or(0, |&&settled| settled);
+        let start = settled.min(self.finalized).max(self.own);
+        // Among few claims, a low one may be a liar's.
+        let may_gain = start + FAR_BEHIND_BLOCKS < self.finalized && !self.has_honest_majority();
+        (!may_gain || self.rounds >= MAX_ROUNDS).then_some(start)
     }
 }
 
@@ -69,6 +73,15 @@ mod tests {
             let heard = claims.take_while(|&(peer, claim)| !survey.on_claim(peer, claim)).count() + 1;
             assert_eq!((heard, survey.end_round()), (13, Some(900)));
         }
+    }
+
+    #[test]
+    fn liars_cannot_end_the_survey_far_behind_while_honest_peers_are_slow_to_answer() {
+        let mut survey = survey(5);
+        (0..12).for_each(|peer| _ = survey.on_claim(peer, if peer < 6 { 0 } else { 900 }));
+        assert_eq!(survey.end_round(), None);
+        survey.on_claim(12, 900);
+        assert_eq!(survey.end_round(), Some(900));
     }
 
     #[test]
