@@ -84,8 +84,19 @@ impl History {
         if !self.needed.is_empty() {
             return self.needed.keys().copied().take(BLOCKS_AT_ONCE).collect();
         }
-        let has_room = has_room && self.page_operations < PAGE_OPERATIONS;
+        let has_room = has_room && !self.is_page_full();
         (self.next..=*self.blocks.end()).take(if has_room { BLOCKS_AT_ONCE } else { 0 }).collect()
+    }
+
+    /// Whether this block goes into the page. One that was wanted out of turn does not enter a full page even if it is
+    /// the next, since anyone's program can have any block wanted. It is read again in its turn.
+    pub fn is_for_page(&self, block: u64) -> bool {
+        let is_next = block == self.next && self.blocks.contains(&block);
+        is_next && !(self.is_page_full() && self.needed.contains_key(&block))
+    }
+
+    fn is_page_full(&self) -> bool {
+        self.page_operations >= PAGE_OPERATIONS
     }
 
     /// Notes that an unread block has been read, and returns what was needed of it.

@@ -49,8 +49,7 @@ impl<A: Archive> Engine<A> {
     pub fn take_old_block(&mut self, old: OldBlock) -> io::Result<()> {
         let (OldBlock { block, .. }, Some(history)) = (&old, &mut self.history) else { return Ok(()) };
         let (number, home) = (block.number, Home::from(block.id()));
-        let (is_next, mut needed) =
-            (number == history.next && history.blocks.contains(&number), BTreeMap::new());
+        let (is_for_page, mut needed) = (history.is_for_page(number), BTreeMap::new());
         if history.is_unread(number) {
             needed = history.read(number);
             let seen_later = history.records.remove(&BatchId::new(number, Tier::BestEffort));
@@ -58,7 +57,7 @@ impl<A: Archive> Engine<A> {
             self.blocks.drop_draft(&mut self.archive, home);
             self.backlog.defer_old(&mut self.archive, block, record);
         }
-        if is_next {
+        if is_for_page {
             let mut missing = Vec::new();
             for program in block.programs().filter(|program| program.tier() == Tier::Covered) {
                 missing.extend(self.expect(home, program)?);

@@ -180,3 +180,30 @@ fn one_that_could_not_skip_holds_only_a_little_of_what_it_can_copy() {
     rig.commit();
     assert!(rig.engine.is_full());
 }
+
+#[test]
+fn work_that_builds_on_junk_of_every_old_block_does_not_bring_them_all_into_memory() {
+    let (mut rig, mut junk, mut salaries) = (Rig::new(1), Vec::new(), Vec::new());
+    for block in 1..=100 {
+        rig.tier = Tier::BestEffort;
+        junk.push(rig.fresh(2));
+        rig.tier = Tier::Covered;
+        salaries.push(rig.products(1, 500)[0]);
+        rig.commit();
+        rig.record(BatchId::new(block, Tier::Covered), B256::ZERO);
+        rig.record(BatchId::new(block, Tier::BestEffort), B256::ZERO);
+    }
+    rig.commit();
+    rig.finalize();
+    wipe(&mut rig);
+    junk.iter().for_each(|&handle| _ = rig.emit(2, Neg(handle)));
+    rig.commit();
+    (0..100).for_each(|_| _ = rig.read_history());
+
+    // The engine takes a ciphertext only if it holds the block.
+    rig.adopt(salaries.iter().copied());
+    let held = salaries.iter().filter(|&&handle| rig.has(handle)).count();
+    assert!(held < 80, "{held} blocks are in memory");
+    backfill(&mut rig, Rig::copy);
+    assert!(salaries.iter().all(|&handle| rig.has(handle)));
+}
