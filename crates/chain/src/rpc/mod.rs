@@ -216,13 +216,23 @@ fn parse<T: DeserializeOwned>(bytes: &[u8], compressed: bool) -> Result<T, RpcEr
     if !compressed {
         return serde_json::from_slice(bytes).map_err(RpcError::malformed);
     }
-    // A frame usually states its size. Growing into it instead would hold a full block's receipts three times over.
-    let stated = zstd::zstd_safe::get_frame_content_size(bytes).ok().flatten().unwrap_or(0);
-    let mut plain = Vec::with_capacity(stated.min(MAX_REPLY_BYTES as u64) as usize);
+    // Growing into the size instead would allocate a full block's receipts three times over.
+    let mut plain = Vec::with_capacity(stated_size(bytes).min(MAX_REPLY_BYTES as u64) as usize);
     zstd::Decoder::with_buffer(bytes)
         .and_then(|decoder| decoder.take(MAX_REPLY_BYTES as u64).read_to_end(&mut plain))
         .map_err(RpcError::malformed)?;
     serde_json::from_slice(&plain).map_err(RpcError::malformed)
+}
+
+/// What the frames say that they hold. The ledger sends a result as a frame of its own, between those of its envelope.
+fn stated_size(mut frames: &[u8]) -> u64 {
+    let mut total = 0_u64;
+    while let Ok(Some(size)) = zstd::zstd_safe::get_frame_content_size(frames)
+        && let Ok(length) = zstd::zstd_safe::find_frame_compressed_size(frames)
+    {
+        (total, frames) = (total.saturating_add(size), &frames[length..]);
+    }
+    total
 }
 
 /// Runs CPU-heavy decoding away from the async threads.
@@ -241,6 +251,14 @@ mod tests {
     #[test]
     fn a_compressed_reply_reads_like_a_plain_one() {
         let packed = zstd::encode_all(&br#"{"id":0,"result":7}"#[..], 1).unwrap();
+        assert_eq!(parse::<Envelope<u8>>(&packed, true).unwrap().open().unwrap(), Some(7));
+    }
+
+    #[test]
+    fn a_reply_in_several_frames_has_the_size_of_them_all() {
+        let pieces = [r#"{"id":0,"result":"#, "7", "}"];
+        let packed = pieces.map(|piece| zstd::bulk::compress(piece.as_bytes(), 1).unwrap()).concat();
+        assert_eq!(stated_size(&packed), pieces.concat().len() as u64);
         assert_eq!(parse::<Envelope<u8>>(&packed, true).unwrap().open().unwrap(), Some(7));
     }
 
