@@ -104,7 +104,12 @@ impl Stream {
         let changed = subscriptions.lock().change(self.id, &wants.cancel, &wants.add);
         let unknown = changed
             .map_err(|MustClose| Refusal::bad_call("the stream wants too much, or has been replaced"))?;
-        let computed = votes(&self.operator, &unknown).map_err(Refusal::unavailable)?;
+        // Other streams rely on this look-up, and would wait for ever if the operator carried on without it.
+        let computed = votes(&self.operator, &unknown).map_err(|error| {
+            tracing::error!(%error, "cannot read the store; stopping");
+            self.operator.ctx.shutdown.cancel();
+            Refusal::unavailable(error)
+        })?;
         subscriptions.lock().on_computed(&computed);
         Ok((if computed.is_empty() { None } else { self.next_votes() }, wants.fetch))
     }
