@@ -203,8 +203,8 @@ fn requests_that_keep_coming_back_to_a_full_pool_do_not_push_out_those_that_oper
         world.commit_final([]);
         ask_again(&mut world, 100..200, 1);
         world.run_ms(100);
+        assert!((100..110).all(|n| world.outcome(word(n)).is_none()), "the oldest were shed");
     }
-    assert!((100..110).all(|n| world.outcome(word(n)).is_none()), "the oldest were shed");
     world.compute(100..110);
     world.run_ms(100);
     assert!((100..110).all(|n| world.is_answered(n)));
