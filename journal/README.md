@@ -7,7 +7,9 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 | Entry | Date | Superseded? |
 |---|---|---|
-| [Reads that wait without asking again](reads-that-cannot-collapse.md) | 2027-01-05 | |
+| [A quarter of payday, and two more ways to collapse](a-quarter-of-payday.md) | 2027-01-05 | |
+| [A gateway that finishes before it begins](gate.md) | 2027-01-05 | |
+| [Reads that wait without asking again](reads-that-cannot-collapse.md) | 2027-01-05 | Its account of overload is superseded by [gate](gate.md) and [a-quarter-of-payday](a-quarter-of-payday.md) |
 | [Attacking the read path](attacking-the-read-path.md) | 2027-01-05 | |
 | [One proof for a request](one-proof.md) | 2027-01-04 | |
 | [A payslip in seven calls, and pages that do not age](cheap-payslips.md) | 2027-01-04 | |

@@ -69,6 +69,8 @@ The operator's subscriptions and the sockets under the streams were read, and no
 A second independent review attacked [the gate](gate.md) and the other changes of `79d7d53`. It used a real network of four key nodes, with one gateway on two cores, built for tests and not for release.
 The machine was busy, with a load average of 57 to 290, so only the ratios mean much. Each figure is from one run. The attacker kept a fixed number of calls in flight, on 16 HTTP/2 connections.
 
+`6af079a` followed the review's proposals for the first two findings. The third is documented, and not fixed: an attacker with many requests would get round a bound on each.
+
 ### A stranger can still slow payslips
 
 | The stranger's calls | In flight | Refused each second | Median of nine payslips, ms |

@@ -5,7 +5,7 @@
 This replaces most of [hedged-reads.md](hedged-reads.md) and [direct-reads.md](direct-reads.md). [docs/reads.md](../docs/reads.md) describes the result, and
 [results/round-3.md](../results/round-3.md) has every figure.
 
-**The work is not finished.** A backlog no longer feeds itself, and a network that lost its key nodes recovers. But a gateway that is called faster than it can take calls still collapses.
+This design alone still collapsed. [The gate](gate.md) and [a quarter of payday](a-quarter-of-payday.md) tell what else it took, and supersede what is said here of those runs.
 
 ## The problem
 
@@ -58,7 +58,7 @@ The review had estimated 1,700 lines and 60 constants. We did not get there. Som
 
 ## What failed, and wrong guesses
 
-**"The new path cannot collapse." It did, in four runs of four, and it still does.** The scenario `ramp` offers ever more old values, up to 30,000 a second. Neither the simulator nor any scenario of ordinary size showed these faults.
+**"The new path cannot collapse." It did, in four runs of four.** The scenario `ramp` offers ever more old values, up to 30,000 a second. Neither the simulator nor any scenario of ordinary size showed these faults.
 
 1. *The client queued its calls in its own HTTP/2 stack.* It had four connections to a gateway, and a connection starts its calls one at a time, each with a hand-over between two tasks. On a busy machine that is a few hundred
    a second. On one machine, 125,000 reads were waiting while each gateway held under 2,000, and payslips behind them never opened. On many machines the gateways filled up with half a million calls.
@@ -68,11 +68,11 @@ The review had estimated 1,700 lines and 60 constants. We did not get there. Som
    Answers then held at about 6,000 a second, but payslips starved.
 3. *The backlog stood in 13 queues, one for each key node.* Keeping them took two thirds of the time under the pool's lock. There is now one, and only its head is in each key node's (`03bfa6e`).
    We guessed that this would free the lock. It gave 6,300 to 7,000 answers a second, and payslips starved as before.
-4. *One lock, and one run queue, serve all classes.* **This is not fixed.** From about 7,500 offered reads a second, most of a gateway's threads wait for the lock in `Gateway::subscribe`, at 40% of its eight cores.
+4. *One lock, and one run queue, serve all classes.* [The gate](gate.md) fixed this later. From about 7,500 offered reads a second, most of a gateway's threads wait for the lock in `Gateway::subscribe`, at 40% of its eight cores.
    No single thing holds it: samples are spread over admission, pushes, messages, the fair queue and waking callers. Once a call takes over 300 ms, each reader calls all three gateways, which triples the load
    and keeps it there. A payslip's call waits in the same line as all the others, since its class is only known behind the lock.
 
-`payday-quarter` with two-core gateways collapsed too, when its flood began, and sooner than `c5179cf` had. We did not sample that run. Its gateways were busy and its key nodes idle, so we take it for the same fault.
+`payday-quarter` with two-core gateways collapsed too, when its flood began, and sooner than `c5179cf` had. We did not sample that run. Its gateways were busy and its key nodes idle, so we took it for the same fault. That was wrong.
 
 The lesson is that "waiting costs only memory" must also hold for the run queue and for the transport, and that only an overload of real processes tests that.
 
@@ -83,21 +83,13 @@ The lesson is that "waiting costs only memory" must also hold for the run queue 
 
 ## What remains
 
-**First, the gateway's intake.** The classes are separate everywhere but where a call comes in. These are untried:
-
-- A pool and a lock for each class, with the class decided before any lock that a flood contends for, and with payslips' connections on threads of their own.
-- One task that owns each pool, and takes calls from a bounded queue. A full queue refuses at once, and callers are woken outside it.
-- A gateway that is behind refuses hedged calls first, from their head alone. That would end the tripling. It must still serve the reader whose first two gateways are bad.
-- A cheaper call. One costs a gateway about 400 us, so two cores cannot take more than 5,000 a second, whatever the lock does.
-
-`ramp` shows the fault in about two minutes, and is the test of any of these. Its last run had lost its highest steps, to match the measured peak. That changed the workload of a failing test, so they are back.
+The last of those runs of `ramp` had lost its highest steps, to match the measured peak. That changed the workload of a failing test, so they are back.
 
 **Smaller things,** none of which loses data or gives a wrong answer:
 
-- A bad gateway can replay old payslips in their own class, and a gateway can time what follows a decoding ([attacking-the-read-path.md](attacking-the-read-path.md)).
+- A bad gateway can replay recent payslips in their own class, and a gateway can time what follows a decoding ([attacking-the-read-path.md](attacking-the-read-path.md)).
 - A gateway that restarts serves a payslip that is older than 128 blocks as covered.
 - One liar's vote makes a key node ask for a proof, every 16 s in the end. It is the last poll on the path.
-- Key nodes tell operators of handles in order of arrival, with no turns among tenants. A tenant has up to three flows, and so up to three turns.
+- Key nodes tell operators of handles in order of arrival, with no turns among tenants.
 - A peer that connects anew escapes the slower credit that it had earned.
-- News of a stage can reach a reader 16 s late.
 - All 13 answers repeat the ciphertexts.
