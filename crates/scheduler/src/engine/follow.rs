@@ -157,6 +157,12 @@ impl<A: Archive> Engine<A> {
     fn revert(&mut self, block: &Block) {
         records(block, Tier::BestEffort)
             .for_each(|(recorded, _)| self.backlog.on_record_reverted(recorded, block.number));
+        // Without its checkpoint a batch cannot be copied, so what was left to be adopted is computed after all.
+        for (recorded, _) in records(block, Tier::Covered) {
+            let Some(open) = self.blocks.open.get_mut(&recorded) else { continue };
+            open.was_recorded = false;
+            open.manifest.handles().for_each(|handle| self.queue.offer(&self.graph, handle));
+        }
         if let Some(history) = &mut self.history {
             history.records.retain(|_, record| record.holder != block.number);
         }

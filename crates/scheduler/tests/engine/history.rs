@@ -207,3 +207,22 @@ fn work_that_builds_on_junk_of_every_old_block_does_not_bring_them_all_into_memo
     backfill(&mut rig, Rig::copy);
     assert!(salaries.iter().all(|&handle| rig.has(handle)));
 }
+
+#[test]
+fn work_that_it_meant_to_copy_is_computed_if_its_checkpoint_is_reverted() {
+    let mut rig = Rig::new(1);
+    let products = rig.products(1, 3);
+    rig.commit();
+    rig.finalize();
+    rig.record(BatchId::new(1, Tier::Covered), B256::ZERO);
+    rig.commit();
+    rig.catch_up.advance(&mut rig.engine, true).unwrap();
+    assert!(rig.next_job().is_none(), "peers have this");
+
+    // Nothing can be copied without a checkpoint, and the next one may need this operator's endorsement.
+    rig.revert();
+    rig.commit();
+    rig.catch_up.advance(&mut rig.engine, true).unwrap();
+    rig.work_until(|rig| products.iter().all(|&handle| rig.has(handle)));
+    assert_eq!(rig.catch_up.stage(), Stage::Complete);
+}
