@@ -49,6 +49,8 @@ because its liars never repented.
 
 ## Catching up
 
+**Superseded by [catching-up](catching-up.md).**
+
 An operator computes nothing until it has read to the head and copied every recorded block that a peer will give it.
 What no peer has, it computes. Copying goes on afterward, which lets a slow operator keep up.
 
