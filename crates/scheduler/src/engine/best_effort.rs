@@ -68,6 +68,8 @@ impl<A: Archive> Engine<A> {
                 None => match self.backlog.need(id) {
                     Standing::Finished => continue,
                     Standing::Unfinished(home) => (home, PROGRAMS.require(&self.archive, id)?),
+                    // It cost no quota, and there may be a whole history of such. Operands are expected one by one.
+                    Standing::Recorded(_) if self.was_skipped(id.block) => continue,
                     Standing::Recorded(home) => {
                         self.promoted.insert(id);
                         self.expect(home, &PROGRAMS.require(&self.archive, id)?)?;

@@ -156,6 +156,10 @@ impl<A: Archive> Engine<A> {
         Ok(())
     }
 
+    pub(super) fn was_skipped(&self, block: u64) -> bool {
+        self.history.as_ref().is_some_and(|history| history.blocks.contains(&block))
+    }
+
     /// The last block that was skipped, for as long as any of their work is undone.
     pub(super) fn skipped_through(&self) -> u64 {
         self.history.as_ref().map_or(0, |history| *history.blocks.end())

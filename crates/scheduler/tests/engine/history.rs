@@ -226,3 +226,27 @@ fn work_that_it_meant_to_copy_is_computed_if_its_checkpoint_is_reverted() {
     rig.work_until(|rig| products.iter().all(|&handle| rig.has(handle)));
     assert_eq!(rig.catch_up.stage(), Stage::Complete);
 }
+
+#[test]
+fn of_recorded_junk_in_old_blocks_it_holds_only_the_operands_that_work_uses() {
+    let (mut rig, mut junk) = (Rig::new(1), Vec::new());
+    rig.tier = Tier::BestEffort;
+    for block in 1..=20 {
+        let program = rig.run(2, (0..100).map(|n| Constant(block * 1000 + n)).collect(), Default::default());
+        junk.push(program.computations.iter().map(|it| it.result).collect::<Vec<_>>());
+        rig.commit();
+        rig.record(BatchId::new(block, Tier::BestEffort), B256::ZERO);
+    }
+    rig.commit();
+    rig.finalize();
+    wipe(&mut rig);
+    rig.tier = Tier::Covered;
+    junk.iter().for_each(|handles| _ = rig.emit(2, Neg(handles[0])));
+    rig.commit();
+    (0..100).for_each(|_| _ = rig.read_history());
+    rig.adopt(junk.concat());
+    assert_eq!(rig.engine.counters().adopted, 20, "it takes only what it holds in memory");
+    backfill(&mut rig, Rig::copy);
+    rig.drain();
+    assert!(junk.concat().iter().all(|&handle| rig.has(handle)));
+}
