@@ -147,3 +147,21 @@ The same review read these changes of other tests.
 | `a_firms_narrow_requests_alternate…`, `1dc8adf` | Yes. It is still one exact order, with 16.5 narrow requests to a wide one. The first wide one comes sooner since each flow now pays for its sibling afterwards. |
 | The fixtures of `8c45e92`, the chapters of `fc90047`, and the audit's additions | Yes, by their diffs. |
 | `key_nodes_with_endless_credit…`, `79d7d53` | **Only in its first half,** though its commit calls it stricter. The ninth key node had all 5,000 requests within 100 ms, and was now given 1.1 s for all of them. The design needs that second only for 1,024. And no test held the bound of 32,768 limbs any longer, which still governs payslips. [The review of the gate](attacking-the-read-path.md#the-gate) restored both. |
+
+## The operator's return, the new order of work, and the gate
+
+2027-01-05
+
+An independent review read these changes. It planted no bug, and did not run the audit. **One change was weaker and is restored, and one is a little weaker.**
+
+| Change | As strict as what it replaced? |
+|---|---|
+| `a_small_sponsor_passes…` and `a_crowd_of_small_sponsors…`, `ef86144` | **No.** They had waited a fixed number of blocks, and now read the wait from the policy, so any wait would pass. `6c130c7` fixes it at 6 blocks, and 4 for payslips. It was 3, and the new order chose that on purpose. |
+| `other_requests_pass_payslips…`, `ef86144` | Yes, until the lane opens. After that the old behaviour is gone by design, and the new limit is 3.3 s for 3.1. |
+| The other tests of `ef86144` | Yes. They have the same assertions under new names of settings. `a0603b0` and `c6e1c3b` change no test. |
+| The audit's `votesAmiss`, `81e5f91` | **A little weaker.** That the first push holds the whole past is gone by design, and every vote must still come. But it asks for the operator's head only after the first push, so a push that is early by less than that call goes unseen. The simulator checks each vote at the moment that it is sent. |
+| The simulator, `81e5f91` | Stricter. It has the same limits, more crashes and three more invariants, and wants every operator complete. |
+| The other tests of `81e5f91` | Yes. The old random histories draw the same numbers, and the prover's test has a smaller budget. |
+| `key_nodes_with_endless_credit…`, `19a3a3c` | Yes. It wants exact counts after 100 ms and all requests after 1 s, and a second test holds the 32,768 limbs. |
+| The simulator's crowd, `41bfe46` | It is new and comes last, so it loosens nothing. With a cramped key node its limit is 3,200 s where it is otherwise 200, which shows only that the reads end. |
+| `a_full_gate_refuses…`, `6af079a` | Yes. Who is refused changed by design. It still wants one exact order and the time in the refusal, and a reply still comes to a full gate. |

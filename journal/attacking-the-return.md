@@ -1,0 +1,40 @@
+# Attacking an operator's return
+
+2027-01-05
+
+An independent review read [the new way of catching up](../docs/catching-up.md), and tried to break promises 1, 2, 5 and 6 with it.
+It found no wrong vote, unchecked operand, early answer, wrong checkpoint or lost value. It found one way to stand still for good, two to fill memory, and three to waste time.
+All evidence is from the engine and the simulator. No real process was run.
+
+## Fixed
+
+Each has a test. The first three were seen to fail before the fix, and the fourth is a smaller copy of the measurement.
+
+| What happened | How it showed |
+|---|---|
+| **A reverted checkpoint stopped the committee for good.** An operator that catches up leaves recorded batches to be copied. When a reorganization dropped the checkpoint, it could not copy and would not compute. The next checkpoint needed its endorsement. | Seed 702438 of the simulator, the only one of 2,500 new seeds to fail. The reviewer had read those lines and missed it. |
+| **The page had no bound.** A block that new work builds on is read at once, and joined the page if it was the next in order. Anyone with a small quota can build on a little junk of every old block. | All 100 blocks of a history were in memory, where a page holds 66. |
+| **Liars could end the survey.** With too few claims an operator asks again, but liars who claimed block 0 made up the number. If seven honest peers missed one second, it read the whole ledger before it voted. | Six false claims and six true ones gave the start of its own disk. |
+| **Recorded junk was expected whole.** It costs no quota to build on, and all handles of such a program were held until they were copied. | 200 operations made it hold 200,000 handles. A program that is on the operator's own disk is still expected whole. |
+
+## Not fixed
+
+Both need every honest operator to lack some of the past, and both cost only time.
+
+**One liar with the only copy prevents recomputation.** Any round that gives something ends the run of failures. With five silent peers, and one that gave one batch in each of its turns,
+a payslip that needed a value of the 200th block took 4,000 s on a virtual clock. It took 21 s when that peer gave nothing. The blocks were tiny, so computing real ones would take longer, but
+the liar's 20 s for each block would stay. A remedy is to compute as well while every peer's last round has failed or was slow.
+
+**One covered operation on recorded junk puts all older junk ahead of later salaries.** When it is computed again, it waits for the best-effort queue, and the page cannot move past its block.
+A payslip took 3,915 core-seconds with that one operation in the history, and 933 without. A remedy is to compute such junk as covered work once every peer has failed.
+
+## What held
+
+| Tried | Result |
+|---|---|
+| 60,000 random histories of the engine with skips, and 40,000 after the last fix | All passed. They cannot show the standstill, since in the end their peers always fail, and then the operator computes. |
+| 7,000 more seeds of the simulator after the first three fixes, and 1,500 after the last | All passed. |
+| By reading: values that both a skipped and an abandoned block emit, a kill at each position of the disk's cursor, and checkpoints that arrive between the skip and the reading of their block | Nothing found. |
+| By reading: a backfilling operator refuses a whole call for proofs if it lacks one handle | Key nodes ask only those who voted for a handle, so a stranger cannot spoil the call. |
+
+An operator is `backfilling` until the best-effort work of its skipped blocks is done. Under a flood of junk that can be hours after an ordinary restart, and it deletes no abandoned value meanwhile.
