@@ -96,3 +96,17 @@ above the ideal, not 3.8. Letting in every sponsor, lightest first, gave 8.2. So
 
 Means of 30 and of 8 seeds. The last row surprised me. Summed in parallel, the largest firm's totals are 5,000 core-seconds that stand ahead of every newer statement. Left serial they take seven slots,
 and the slowest totals of a payday still take 260 s on average, where they took 430 s.
+
+## Real runs
+
+All are of seed 71001, **emulated** (the pad waits), on 32 cores that had other work too. None had a violation. The first row's ideal payslip p99 is 7.0, so it is an easy seed for payslips.
+
+| Scenario | Load average | Result, with the simulation's in brackets |
+|---|---|---|
+| `rush-mixed` | 15 to 58 | Payslip p99 7.06 (7.0), advances 9.1 (7.7 and a block), slowest chain sum 30.2 (29.5), totals p99 43.4 (41.6) |
+| `hostile-tenants` | 23 to 79 under attack | Payslip p99 7.05, totals p99 7.08 |
+| `rush-mixed`, twice before that | Over 200 | Payslip p99 44 and 42. Old values, which need no computing, took as long. |
+| `outage`, twice | Up to 320 | Payslip max 106 and 77 (22.5), recovery 79 and 56 (12.2) |
+
+In the last two rows the benchmark names the machine's load as a bottleneck. In the second run of `outage`, operators mostly had next to nothing to compute while 25,000 to 40,000 requests waited.
+So those runs do not test the order, and **`outage` has not been confirmed on real processes.**

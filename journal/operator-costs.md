@@ -2,7 +2,7 @@
 
 2027-01-05
 
-This continues [overhead](overhead.md). All runs are **emulated**: the pad waits. They shared 32 cores with other work, at load averages of 100 to 300, so they say nothing about waits.
+This continues [overhead](overhead.md). All runs are **emulated**: the pad waits. They shared 32 cores with other work, mostly at load averages of 100 to 300, so they say nothing about waits.
 To compare versions in spite of that, different operators of one network ran different binaries, and so did the same work at the same time. Each comparison is of one run.
 
 ## The problem
@@ -62,5 +62,6 @@ and the first holds only the envelope. So the buffer doubled its way to 33 MB, i
 | It gives memory back after 0.1 s | 474, 519 | 55 s |
 | It gives memory back at once | 392, 406 | 58 s |
 
-These are the honest operators. The margin is thin: one of the two liars reached 619 MB. The allocator's delay can be set only by `unsafe` code or by the environment, so it is left to whoever runs a node.
+These are the honest operators. A whole run of the final code then reported a mean of **596 MB**, so the limit of 600 is only just met.
+The allocator's delay can be set only by `unsafe` code or by the environment, so it is left to whoever runs a node.
 Every node that follows the ledger shares this buffer, and should gain too. Only operators were measured.
