@@ -17,16 +17,21 @@ Each has a test. The first three were seen to fail before the fix, and the fourt
 | **Liars could end the survey.** With too few claims an operator asks again, but liars who claimed block 0 made up the number. If seven honest peers missed one second, it read the whole ledger before it voted. | Six false claims and six true ones gave the start of its own disk. |
 | **Recorded junk was expected whole.** It costs no quota to build on, and all handles of such a program were held until they were copied. | 200 operations made it hold 200,000 handles. A program that is on the operator's own disk is still expected whole. |
 
-## Not fixed
+## Two that cost only time
 
-Both need every honest operator to lack some of the past, and both cost only time.
+Both need every honest operator to lack some of the past. The first is fixed, and the second is not.
 
-**One liar with the only copy prevents recomputation.** Any round that gives something ends the run of failures. With five silent peers, and one that gave one batch in each of its turns,
+**One liar with the only copy prevented recomputation.** Any round that gave something ended the run of failures. With five silent peers, and one that gave one batch in each of its turns,
 a payslip that needed a value of the 200th block took 4,000 s on a virtual clock. It took 21 s when that peer gave nothing. The blocks were tiny, so computing real ones would take longer, but
-the liar's 20 s for each block would stay. A remedy is to compute as well while every peer's last round has failed or was slow.
+the liar's 20 s for each block would stay. Now an operator computes as well while every peer's last round has failed or was slow, and the count of failures in a row is gone.
+Counting slow rounds in that run would not have done, since one prompt round in each turn would end it. The price is wasted work when all peers are honest and slow: blocks that were
+started are computed until their copies come. The test was seen to fail first. An older test held that a slow peer is better than computing, and now holds that it is still asked in every lap.
+A second new one holds that such a peer can give the whole past.
 
 **One covered operation on recorded junk puts all older junk ahead of later salaries.** When it is computed again, it waits for the best-effort queue, and the page cannot move past its block.
 A payslip took 3,915 core-seconds with that one operation in the history, and 933 without. A remedy is to compute such junk as covered work once every peer has failed.
+It was not taken. Covered work is read into memory with everything beneath it, and only the sponsor's quota bounds that. Recorded junk costs no quota, so one operation at the end of a long chain of junk
+would bring the whole chain into memory, on every operator at once. That follows from reading, and was not measured. A remedy has to read the junk a window at a time.
 
 ## What held
 

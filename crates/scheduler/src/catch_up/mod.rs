@@ -2,7 +2,7 @@
 //!
 //! It [starts](start) at a recent block, reads on to the head, and votes from then on. What that work needs of the
 //! past it [fetches](operands) with proofs. The rest it copies in the background, a [gap](gap) at a time from the
-//! [peers that deliver](sources), and what no peer has it computes again.
+//! [peers that deliver](sources), and what no peer gives promptly it computes again.
 
 mod gap;
 mod operands;
@@ -69,7 +69,7 @@ impl CatchUp {
             (self.stage, self.reached) = (Stage::Backfilling, engine.head());
         }
         self.has_recent_work |= self.stage > Stage::Syncing && !engine.lacks_recorded_work(self.reached);
-        let must_recompute = self.sources.have_all_failed();
+        let must_recompute = self.sources.have_all_disappointed();
         engine.set_catching_up(!self.has_recent_work && !must_recompute);
         engine.advance_history(must_recompute)?;
         if self.stage == Stage::Backfilling && self.has_recent_work && !engine.lacks_history(self.reached) {
@@ -92,7 +92,11 @@ impl CatchUp {
 
     /// The final blocks to read now, each for [`Engine::take_old_block`].
     pub fn wanted_blocks(&self, engine: &Engine<impl Archive>) -> Vec<u64> {
-        if self.may_work(engine) { engine.wanted_blocks(self.sources.have_all_failed()) } else { Vec::new() }
+        if self.may_work(engine) {
+            engine.wanted_blocks(self.sources.have_all_disappointed())
+        } else {
+            Vec::new()
+        }
     }
 
     /// A peer, and what to copy from it. Every round must end in [`Self::end_round`], an empty one too.
@@ -105,7 +109,7 @@ impl CatchUp {
     ) -> io::Result<(usize, Vec<PageSearch>)> {
         let mut gaps = engine.gaps(recorded);
         // A round is as slow as its largest gap, and new work may be waiting for the recent ones.
-        if self.may_work(engine) && (gaps.is_empty() || self.sources.have_all_failed()) {
+        if self.may_work(engine) && (gaps.is_empty() || self.sources.have_all_disappointed()) {
             gaps.extend(engine.best_effort_gaps()?);
             gaps.extend(engine.history_gaps());
         }

@@ -1,4 +1,4 @@
-//! Catching up by copying: which peer to ask, and when to give up on them all.
+//! Catching up by copying: which peer to ask, and when to stop relying on them.
 
 use std::time::Duration;
 
@@ -31,7 +31,6 @@ pub struct Sources {
     taken: usize,
     /// By peer: its last round failed, or was slow.
     disappointed: Vec<bool>,
-    failures_in_a_row: usize,
     /// The page at which each batch's last search ended. A large batch takes many rounds, and its gaps come in order.
     bookmarks: HashMap<BatchId, u32>,
 }
@@ -44,7 +43,6 @@ impl Sources {
             favourite: (own_index + 1) % peers,
             taken: 0,
             disappointed: vec![false; peers],
-            failures_in_a_row: 0,
             bookmarks: HashMap::default(),
         }
     }
@@ -62,9 +60,10 @@ impl Sources {
         self.bookmarks.extend(search.bookmark());
     }
 
-    /// No peer can give what is missing, as when all have lost their disks.
-    pub fn have_all_failed(&self) -> bool {
-        self.failures_in_a_row >= self.peers
+    /// No peer gives what is missing promptly, as when all have lost their disks. One that gives a little in each
+    /// turn may be a liar with the only copy, so it is still asked, but not waited for.
+    pub fn have_all_disappointed(&self) -> bool {
+        self.disappointed.iter().all(|&it| it)
     }
 
     /// Right bytes are not enough: a peer could send each just inside the time-out, and keep this operator
@@ -80,7 +79,6 @@ impl Sources {
             (self.favourite, self.taken) =
                 (next.find(|&peer| !self.disappointed[peer]).unwrap_or(self.favourite), 0);
         }
-        self.failures_in_a_row = if failed && adopted == 0 { self.failures_in_a_row + 1 } else { 0 };
         if !failed && adopted == 0 {
             self.bookmarks.clear();
         }
@@ -116,14 +114,25 @@ mod tests {
     }
 
     #[test]
-    fn one_slow_peer_among_failing_ones_is_still_better_than_computing() {
-        let mut sources = Sources::new(0, 4);
-        for _ in 0..20 {
-            let slow = Round { took: Duration::from_secs(8), ..PROMPT };
-            sources.note(if sources.favourite() == 2 { slow } else { FAILED });
-            assert!(!sources.have_all_failed());
+    fn one_slow_peer_among_failing_ones_is_still_asked_but_not_waited_for() {
+        let (mut sources, mut rounds) = (Sources::new(0, 4), [0; 4]);
+        for round in 1..=20 {
+            let (peer, slow) = (sources.favourite(), Round { took: Duration::from_secs(8), ..PROMPT });
+            rounds[peer] += 1;
+            sources.note(if peer == 2 { slow } else { FAILED });
+            assert_eq!(sources.have_all_disappointed(), round >= 4);
         }
+        assert_eq!(rounds, [5; 4]);
+    }
+
+    #[test]
+    fn one_prompt_peer_among_failing_ones_is_better_than_computing() {
+        let mut sources = Sources::new(0, 4);
         (0..4).for_each(|_| sources.note(FAILED));
-        assert!(sources.have_all_failed());
+        assert!(sources.have_all_disappointed());
+        for _ in 0..20 {
+            sources.note(if sources.favourite() == 1 { PROMPT } else { FAILED });
+            assert!(!sources.have_all_disappointed());
+        }
     }
 }

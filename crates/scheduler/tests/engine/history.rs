@@ -1,14 +1,16 @@
 //! An operator that has skipped to a recent block.
 
+use std::time::Duration;
+
 use veilpay_protocol::{
     B256, BatchId, Handle,
     Operation::{Constant, Mul, Neg},
     Tier,
     wire::HandleState,
 };
-use veilpay_scheduler::{MemoryArchive, Policy, Stage};
+use veilpay_scheduler::{MemoryArchive, Policy, Round, Stage};
 
-use crate::rig::Rig;
+use crate::rig::{PEERS, Rig};
 
 /// Final blocks of products, each recorded by the next. Returns the products.
 fn past(rig: &mut Rig, blocks: usize, products: usize) -> Vec<Handle> {
@@ -249,4 +251,45 @@ fn of_recorded_junk_in_old_blocks_it_holds_only_the_operands_that_work_uses() {
     backfill(&mut rig, Rig::copy);
     rig.drain();
     assert!(junk.concat().iter().all(|&handle| rig.has(handle)));
+}
+
+/// One lap of the peers, of which all fail but one. That one gives the first batch that it is asked for, in `rounds`.
+fn copy_from_one_peer(rig: &mut Rig, rounds: &[Round]) {
+    let failed = Round { adopted: 0, failed: true, took: Duration::ZERO };
+    for &round in rounds.iter().chain(&[failed; PEERS - 1]) {
+        let (_, searches) = rig.catch_up.begin_round(&mut rig.engine, std::iter::empty()).unwrap();
+        if let Some(call) = searches.first().and_then(|it| it.next_call()).filter(|_| round.adopted > 0) {
+            let block = rig.chain[call.batch.block() as usize - 1].clone();
+            rig.adopt(block.batch(Tier::Covered).map(|it| it.result));
+        }
+        rig.catch_up.end_round(searches, round);
+    }
+}
+
+const PROMPT: Round = Round { adopted: 2, failed: false, took: Duration::ZERO };
+const SLOW: Round = Round { took: Duration::from_secs(3), ..PROMPT };
+
+#[test]
+fn a_liar_with_the_only_copy_cannot_prevent_recomputation_by_giving_a_batch_in_each_turn() {
+    for turn in [&[SLOW][..], &[Round { failed: true, ..PROMPT }], &[PROMPT, SLOW]] {
+        let mut rig = Rig::new(1);
+        let old = past(&mut rig, 30, 1);
+        wipe(&mut rig);
+        let payslip = rig.emit(1, Neg(old[29]));
+        rig.commit();
+        (0..10).for_each(|_| _ = rig.read_history());
+        copy_from_one_peer(&mut rig, turn);
+        rig.read_history();
+        rig.work_until(|rig| rig.has(payslip));
+    }
+}
+
+#[test]
+fn one_slow_peer_among_failing_ones_gives_the_whole_past_if_computing_is_slower_still() {
+    let mut rig = Rig::new(1);
+    let old = past(&mut rig, 30, 1);
+    wipe(&mut rig);
+    backfill(&mut rig, |rig| copy_from_one_peer(rig, &[SLOW]));
+    assert!(old.iter().all(|&handle| rig.has(handle)));
+    assert_eq!((rig.engine.counters().adopted, rig.engine.counters().evaluated), (60, 0));
 }

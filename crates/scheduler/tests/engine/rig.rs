@@ -16,7 +16,7 @@ use veilpay_scheduler::{
     Round, plain,
 };
 
-const PEERS: usize = 4;
+pub const PEERS: usize = 4;
 const COSTS: Costs = Costs { add_us: 5000, mul_us: 25_000, input_us: 50_000 };
 
 pub struct Rig {
