@@ -33,6 +33,13 @@ A payslip took 3,915 core-seconds with that one operation in the history, and 93
 It was not taken. Covered work is read into memory with everything beneath it, and only the sponsor's quota bounds that. Recorded junk costs no quota, so one operation at the end of a long chain of junk
 would bring the whole chain into memory, on every operator at once. That follows from reading, and was not measured. A remedy has to read the junk a window at a time.
 
+## The audit's check of early votes
+
+The audit asked for an operator's head after its first push, so a push that was early by less than that call went unseen. No order of calls from outside closes the gap: a status that is asked
+for before the push may be older than the push, and would accuse an honest operator. A block number in every push would change the wire for the audit's sake.
+So the operator notes its head as it makes its first push on any stream, and shows it as `head_at_first_push`. The audit wants both heads to have reached the finalized block.
+Like `head`, this is the operator's own word. With a stand-in that pushes early and has caught up when it is asked, the old check counted nothing, and the new one counts the vote.
+
 ## What held
 
 | Tried | Result |

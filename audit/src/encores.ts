@@ -26,7 +26,7 @@ async function firstReply({ record }: Stage, node: Member, unknownTo: () => Prom
  * An operator takes a stream while it is catching up. It must push nothing until it has passed `finalized`,
  * and then every vote that it owes, on that same stream. Returns how many came too soon or never.
  */
-async function votesAmiss(node: Member, add: Hex[], finalized: number) {
+export async function votesAmiss(node: Pick<Member, 'url' | 'get'>, add: Hex[], finalized: number) {
   const owed = new Set(add)
   let first: Promise<number> | undefined
   const stream = await subscribe(
@@ -35,7 +35,9 @@ async function votesAmiss(node: Member, add: Hex[], finalized: number) {
     ({ votes }) => {
       if (!votes) return
       first ??= node.get('/v1/status').then(
-        ({ head }) => (head < finalized ? votes.votes.length : 0),
+        // By now it may have caught up, so its present head is not enough.
+        ({ head, head_at_first_push }) =>
+          head >= finalized && (head_at_first_push ?? -1) >= finalized ? 0 : votes.votes.length,
         () => votes.votes.length,
       )
       for (const { handle } of votes.votes) owed.delete(handle)

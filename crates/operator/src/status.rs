@@ -18,6 +18,8 @@ pub struct Status {
     pub stage: Stage,
     pub head: u64,
     pub finalized: u64,
+    /// Its head when it first pushed a vote. Asking for `head` afterward cannot show that the push came too soon.
+    pub head_at_first_push: Option<u64>,
     /// Up to this block all covered work is computed, and its checkpoint is final on the ledger.
     pub recorded_through: u64,
     /// Operations that are not computed yet.
@@ -62,6 +64,10 @@ impl Status {
         status.show_pad(settings);
         status.export();
         status
+    }
+
+    pub(crate) fn note_push(&mut self) {
+        self.head_at_first_push.get_or_insert(self.head);
     }
 
     pub(crate) fn show_pad(&mut self, settings: &Settings) {

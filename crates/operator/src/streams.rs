@@ -117,6 +117,7 @@ impl Stream {
     fn next_votes(&self) -> Option<Results> {
         let Operator { ctx, subscriptions, .. } = &*self.operator;
         let votes = ctx.is_ready().then(|| subscriptions[self.class].lock().next_votes(self.id))??;
+        self.operator.status.lock().note_push();
         Some(Results::Votes(SignedVotes::sign(&ctx.network, &ctx.identity, votes)))
     }
 }

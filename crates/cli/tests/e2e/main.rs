@@ -8,6 +8,7 @@ mod delays;
 mod direct;
 mod employer;
 mod files;
+mod first_push;
 mod gateways;
 mod graphs;
 mod impostors;
