@@ -33,6 +33,13 @@ A payslip took 3,915 core-seconds with that one operation in the history, and 93
 It was not taken. Covered work is read into memory with everything beneath it, and only the sponsor's quota bounds that. Recorded junk costs no quota, so one operation at the end of a long chain of junk
 would bring the whole chain into memory, on every operator at once. That follows from reading, and was not measured. A remedy has to read the junk a window at a time.
 
+## A fault of the key node that the new seeds found
+
+Of seeds 930000 to 931999, run after the change to recomputation, 931167 failed: ten final requests were never answered, long after every operator had settled.
+A cramped key node held six requests, and the flow that held most had two. A newcomer takes the place of the request before it, which in a flow of two is the oldest. The gateway brought that one back at once, and it evicted the other.
+All 1,190 requests that were shed in the last 90 s were the older of two, and none had waited three seconds. Now the newcomer goes in that case, until the older has had its time.
+Any change plays a seed differently, so the evidence is a test with two requests and room for one, which failed first. Those 2,000 seeds then passed, and so did 2,000 from 940000 on. A flow's only request can still be shed at once for another flow's newcomer.
+
 ## The audit's check of early votes
 
 The audit asked for an operator's head after its first push, so a push that was early by less than that call went unseen. No order of calls from outside closes the gap: a status that is asked

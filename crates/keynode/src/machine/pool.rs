@@ -264,7 +264,9 @@ impl RequestPool {
         if self.timestamp >= self.entries[&oldest].admitted_at + GRACE_S {
             return Some(oldest);
         }
-        newest_first().take(2).min_by_key(|&serial| serial == newcomer)
+        // The one before the newcomer goes, unless it is the flow's oldest: two would evict each other for ever.
+        let spares_newcomer = newest_first().nth(2).is_some();
+        newest_first().find(|&serial| !spares_newcomer || serial != newcomer)
     }
 
     fn queue_if_complete(&mut self, serial: u64) {

@@ -83,6 +83,18 @@ fn a_caller_that_asks_at_once_for_all_that_is_shed_still_gets_every_answer() {
 }
 
 #[test]
+fn two_requests_of_a_flow_that_has_room_for_one_do_not_keep_evicting_each_other() {
+    let mut world = World::slow(Bounds { waiting_handles: 3, ..SMALL });
+    world.compute(100..102);
+    world.submit_final(unfinished().take(2));
+    for _ in 0..100 {
+        world.run_ms(10);
+        ask_again(&mut world, 100..102, 1);
+    }
+    assert!((100..102).all(|n| world.is_answered(n)));
+}
+
+#[test]
 fn requests_that_come_back_do_not_evict_one_whose_answer_is_being_made() {
     let mut world = World::bounded(SMALL);
     world.submit_final(unfinished());
