@@ -50,6 +50,7 @@ pub struct Coordinator {
     crew: Crew,
     /// Blocks reverted since the last commit.
     reverted: u64,
+    last_block_took: Duration,
     started: Instant,
 }
 
@@ -79,6 +80,7 @@ impl Coordinator {
             workers: Workers::start(&settings).await?,
             crew: Crew::default(),
             reverted: 0,
+            last_block_took: Duration::ZERO,
             started: Instant::now(),
             operator,
             settings,
@@ -94,7 +96,7 @@ impl Coordinator {
             tokio::select! {
                 () = ctx.shutdown.cancelled() => return Ok(()),
                 Some(update) = self.updates.recv(), if self.has_room() => {
-                    self.on_update(&update.map_err(|fatal| ctx.halt(fatal))?)?;
+                    self.take_in(&update.map_err(|fatal| ctx.halt(fatal))?)?;
                 }
                 event = self.workers.next_event() => self.on_worker(event?),
                 Some(command) = self.commands.recv() => self.on_command(command)?,
@@ -102,7 +104,7 @@ impl Coordinator {
             }
             self.catch_up()?;
             self.serve_subscribers();
-            self.dispatch()?;
+            self.dispatch(self.crew.room, Duration::MAX)?;
             for batch in self.engine.take_complete()? {
                 self.operator.recording.lock().completed(batch);
             }
@@ -141,6 +143,16 @@ impl Coordinator {
 
     fn has_room(&self) -> bool {
         !self.engine.is_full() && !self.operator.store.is_congested()
+    }
+
+    /// No job is handed out while a block is taken in. So workers first get work for as long as the last one took.
+    fn take_in(&mut self, update: &ChainUpdate) -> Result<()> {
+        let ChainUpdate::Commit(_) = update else { return self.on_update(update) };
+        self.dispatch(self.crew.room + self.crew.reserve, self.last_block_took * self.crew.slots as u32)?;
+        let started = Instant::now();
+        self.on_update(update)?;
+        self.last_block_took = started.elapsed();
+        Ok(())
     }
 
     fn on_update(&mut self, update: &ChainUpdate) -> Result<()> {
@@ -208,12 +220,15 @@ impl Coordinator {
         Ok(())
     }
 
-    fn dispatch(&mut self) -> Result<()> {
-        while self.catch_up.may_work(&self.engine)
-            && self.engine.running_jobs() < self.crew.room
+    /// Hands out jobs until `room` are out, or until these new ones have `pad` between them.
+    fn dispatch(&mut self, room: usize, mut pad: Duration) -> Result<()> {
+        while !pad.is_zero()
+            && self.catch_up.may_work(&self.engine)
+            && self.engine.running_jobs() < room
             && !self.operator.store.is_congested()
             && let Some(job) = self.engine.next_job()?
         {
+            pad = pad.saturating_sub(Duration::from_micros(job.pad_us()));
             self.workers.send(Task::new(job, self.settings.mode, self.rules.clone()));
         }
         Ok(())

@@ -24,6 +24,9 @@ pub use self::{
 };
 use crate::{PadMode, Settings};
 
+/// Enough to last through a block of the rush.
+const RESERVE_PER_SLOT: usize = 7;
+
 /// What an input's proof is checked against, beside what the input itself names.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct InputRules {
@@ -69,6 +72,9 @@ pub struct Crew {
     pub slots: usize,
     /// Jobs that may be out at once. Above `slots` it hides the round trip.
     pub room: usize,
+    /// More that may be out while the coordinator takes in a block. To queue as many all the time would delay every
+    /// step of a payslip.
+    pub reserve: usize,
     /// Used by other processes so far.
     pub cpu: Duration,
 }
@@ -83,7 +89,7 @@ pub enum WorkerEvent {
     Crew(Crew),
 }
 
-/// The channels need no bound of their own, since the coordinator keeps within [`Crew::room`].
+/// The channels need no bound of their own, since the coordinator keeps within [`Crew::room`] and its reserve.
 pub struct Workers {
     send: Box<dyn Fn(Task) + Send>,
     events: mpsc::UnboundedReceiver<WorkerEvent>,
@@ -97,7 +103,13 @@ impl Workers {
             let tasks = nats::dispatch(server, slots, tell).await?;
             Box::new(move |task| _ = tasks.send(task))
         } else {
-            _ = tell.send(WorkerEvent::Crew(Crew { workers: 1, slots, room: slots, cpu: Duration::ZERO }));
+            _ = tell.send(WorkerEvent::Crew(Crew {
+                workers: 1,
+                slots,
+                room: slots,
+                reserve: RESERVE_PER_SLOT * slots,
+                cpu: Duration::ZERO,
+            }));
             let tasks =
                 threads::spawn(slots, move |(), report| _ = tell.send(WorkerEvent::Finished(report)))?;
             Box::new(move |task| _ = tasks.send(((), task)))

@@ -69,7 +69,13 @@ impl Roster {
         } else {
             self.members.values().map(Member::room).sum()
         };
-        Crew { workers: self.members.len(), slots: threads.min(self.max_slots), room, cpu: self.cpu }
+        Crew {
+            workers: self.members.len(),
+            slots: threads.min(self.max_slots),
+            room,
+            reserve: 0,
+            cpu: self.cpu,
+        }
     }
 
     pub fn heard(&mut self, heartbeat: Heartbeat, now: Instant) {
