@@ -23,10 +23,14 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 | Entry | Date | Superseded? |
 |---|---|---|
-| [The operator's state, and reorganizations](operator.md) | 2027-01-04 | |
-| [Which operation goes next](scheduling.md) | 2027-01-04 | Partly superseded by [payslips-first](payslips-first.md) and [best-effort](best-effort.md) |
-| [Payslips, then statements and totals](payslips-first.md) | 2027-01-04 | |
-| [Deep chains and hot accounts](deep-chains.md) | 2027-01-04 | |
+| [Returning in seconds](catching-up.md) | 2027-01-05 | |
+| [Attacking an operator's return](attacking-the-return.md) | 2027-01-05 | |
+| [Strict priorities, and one kind of lane](lanes.md) | 2027-01-05 | |
+| [Where an operator's time, disk and memory go](operator-costs.md) | 2027-01-05 | |
+| [The operator's state, and reorganizations](operator.md) | 2027-01-04 | Its copying of the past is superseded by [catching-up](catching-up.md) |
+| [Which operation goes next](scheduling.md) | 2027-01-04 | Partly superseded by [payslips-first](payslips-first.md), [best-effort](best-effort.md) and [lanes](lanes.md) |
+| [Payslips, then statements and totals](payslips-first.md) | 2027-01-04 | Its order is superseded by [lanes](lanes.md) |
+| [Deep chains and hot accounts](deep-chains.md) | 2027-01-04 | When a shortcut is taken is superseded by [lanes](lanes.md) |
 | [Work that nobody paid for](best-effort.md) | 2027-01-04 | Its window is superseded by [best-effort-window](best-effort-window.md) |
 | [A window that cannot jam, and copies of any size](best-effort-window.md) | 2027-01-04 | |
 | [Overhead, and the highest rate of one machine](overhead.md) | 2027-01-04 | |

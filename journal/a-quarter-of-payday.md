@@ -45,7 +45,30 @@ A gateway now keeps a quarter as many marks as a key node (`fa3c1c7`), and a key
 
 - It verified statements and payslips in one queue, where a payslip once waited 20 s. People have devices of their own, so they are apart now (`51c4ab9`).
 - Three cores are too few for an operator at the peak, even when the pad only waits. One that we looked at kept its slots 90% busy, and the two slowest fell 500,000 operations behind the rest. With six bad operators, the slowest decides.
-  Payslips took 28 s for that reason alone. The next run gave them five cores.
+  We take that for the reason why payslips took 28 s before they stopped. The next run gave them five cores.
+
+## The second run: no collapse, and slots that stand idle
+
+`6af079a` ran on 39 other machines, slower ones, with five-core operators. The backlog cleared by itself soon after the rush, and a key node used under a third of its share of an operator.
+
+| | Payslip p99 | Statement p99 | Drain |
+|---|---|---|---|
+| The limit | 9 | 82 | 30 |
+| [The run](../results/payday-quarter.json) | **17.6** | **239** | 15.2 |
+| The scheduler's simulation, with all 96 slots | 8.0 | 73 | |
+| With 93 | 9.3 | 110 | |
+| With 90 | 11.7 | 148 | |
+| With 84 | 16.1 | 230 | |
+
+In the rush, payslips alone need about 85% of the slots, and statements get what is left. So a small loss of capacity multiplies their wait. The operators kept their slots 85 to 97% busy, with half of their cores idle,
+and the slowest one decides. The simulation with an eighth of its slots taken away gives nearly what we measured.
+
+Slots stood idle because the coordinator hands out no job while it takes in a block, and each slot had only the job that it was running. It now first gives them work for as long as the last block took (`594281d`).
+To keep such a queue all the time would delay every step of a payslip. In a short rush on the same machines, seven operators with the change were **96.2 to 98.1%** busy, and seven without it 90.1 to 95.4%.
+
+**The quarter was not run again with that.** By the table, it would still narrowly miss for payslips, and clearly for statements. Workers on other machines get no such reserve.
+
+Two other things were short in that run. The two-core gateways fell behind, with up to 54,000 callers seen at one gate, and old values then took 60 s. And the one machine that verifies all statements had a queue of 27 s at p99.
 
 ## Wrong guesses
 
@@ -53,6 +76,8 @@ We first blamed the gateway's lock, then the operators' processors, then their b
 
 ## What remains
 
+- **An operator that restarts during a long rush is not back in seconds.** Checkpoints were then 350 blocks behind, and it reads all of those before it works. Four bad operators, on three cores, took 50 to 70 s.
+  One that was wiped after the rush, at 9.6 million operations, was at the head within the first few seconds, and took 1.2 GB.
 - Wants for operators have no window. When a key node has used up its share, its fetches wait behind megabytes of wants.
 - While operators are at different places in a backlog, key nodes keep asking them for proofs that cannot exist yet. That takes a fifth of an operator's core.
 - A bad gateway can still make a key node read old blocks, and so push out its marks.

@@ -42,9 +42,12 @@ All on 44 or 45 machines, with four-core key nodes. The figures are answers a se
 | First draft, with a turn for every four threads | 7,694 | 11,191 | 10,934 | 9,733 | 7.07, **30.6** |
 | Second draft | 7,693 | 10,413 | 11,242 | 10,610 | 7.07, 7.12 |
 | `79d7d53` | 7,596 | 9,689 | 9,866 | 9,643 | 7.07, 7.12 |
+| `79d7d53`, on slower machines | 6,549 | 6,957 | 6,770 | 6,267 | 7.13, 7.36 |
+| `6af079a`, on those, two seeds | 6,791, 6,668 | 6,638, 6,686 | 6,760, 6,310 | 5,496, 5,686 | 7.14, 7.21 |
 | `79d7d53`, with each gateway on two cores of its eight | 7,743 | 9,819 | 4,615 | 2,087 | 7.31, 8.04 |
 
-Each row is one run, and the two drafts were not kept. On two cores the answers fall from 20,000 a second on, since each gateway then receives and refuses some 40,000 calls a second, and has little time left.
+Each figure is from one run, and the two drafts were not kept. The second set of machines took 30% longer for a seal, so we ran the older code on them too, to be sure that the fall was theirs.
+On the first set, with two cores, the answers fall from 20,000 a second on, since each gateway then receives and refuses some 40,000 calls a second, and has little time left.
 Payslips hardly notice, and the rate comes back by itself when the crowd thins.
 
 ## What failed, and wrong guesses
@@ -53,10 +56,13 @@ Payslips hardly notice, and the rate comes back by itself when the crowd thins.
 A call that is not served at once is now looked at again after a second, before it is refused.
 
 **"A full gate should shed the hedged calls."** Then a reader with two bad gateways never gets in, as [an independent review showed](attacking-the-read-path.md#the-gate). The gate now refuses the newcomer (`6af079a`).
+That seems to cost a tenth of the answers at over four times the capacity, where hedged copies then take most of its places.
 
 **"`payday-quarter` collapsed for the same reason."** It did not. The old gateway kept up with a rehearsal of that flood on two cores. [Two other faults](a-quarter-of-payday.md) were hidden behind it.
 
 ## What remains
 
-- The gate knows no tenants, so while a gateway is short of processor time, all but payslips wait in one line. In `ramp` a firm's totals took 40 s.
+- On one overloaded machine, `flood` is no better for old values, and on one seed of three much worse. There the readers' own verifying is short of cores. With a lying key node, asking nine first
+  may make them verify more often. We did not separate that from the machine's noise.
+- The gate knows no tenants, so while a gateway is short of processor time, all but payslips wait in one line. In `ramp` a firm's totals took 40 to 150 s.
 - A caller who never waits for a reply, or who holds very many copies of one call open, can still slow payslips. A limit by address or connection in front of the gateway must stop that.

@@ -51,7 +51,7 @@ def main():
         label = f"{name}, seed {report['seed']}: payslip p99 {report['wait_s']['payslip']['p99']:.2f} s"
         print(label, *steps(report), file=sys.stderr)
         parts += [line(steps(report), f'stroke="{colour}" stroke-width="2"')]
-        parts += [text(LEFT + 130, BOTTOM - 12 - 16 * row, label, "start", colour)]
+        parts += [text(LEFT + 95, BOTTOM - 12 - 16 * row, label, "start", colour)]
     print('<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 740 375" font-family="sans-serif" font-size="12">')
     print(*parts, "</svg>", sep="\n")
 
