@@ -165,3 +165,23 @@ An independent review read these changes. It planted no bug, and did not run the
 | `key_nodes_with_endless_credit…`, `19a3a3c` | Yes. It wants exact counts after 100 ms and all requests after 1 s, and a second test holds the 32,768 limbs. |
 | The simulator's crowd, `41bfe46` | It is new and comes last, so it loosens nothing. With a cramped key node its limit is 3,200 s where it is otherwise 200, which shows only that the reads end. |
 | `a_full_gate_refuses…`, `6af079a` | Yes. Who is refused changed by design. It still wants one exact order and the time in the refusal, and a reply still comes to a full gate. |
+
+## The round's last fixes
+
+2027-01-05
+
+An independent review read these changes at `594281d`. It planted no bug, and ran no test but [the audit](../docs/audit.md#every-run).
+
+| Change | As strict as what it replaced? |
+|---|---|
+| The waits for a lane, `6c130c7` | Stricter. The assertions are the same, and a longer wait in the policy now fails them. The test of the totals' lane, `a_modest_sum…`, still reads its 90 blocks from the policy, so no test holds that number. |
+| `one_slow_peer_among_failing_ones…`, `045953e` | Yes. The old test was wrong: it demanded that nothing be computed beside a slow peer, which let one liar set the pace. The new one wants the exact round in which computing begins, and equal turns for all peers. Other tests hold that nothing is computed beside a prompt peer, that computing begins when that peer turns slow, and that a slow peer can give the whole past. |
+| The audit's `votesAmiss`, `c7be6b1` | Stricter. The old condition is whole, a missing `head_at_first_push` counts as early, and no limit, timing, load or seed changed. It closes the gap that `81e5f91` left, though on the operator's own word. |
+
+It also read three changes of the system, and **found no broken promise.**
+
+| Change | Why it is safe, and what it costs |
+|---|---|
+| The workers' reserve, `594281d` | It changes only when jobs leave. Each still pays its pad, and none leaves before the operator may work. A new payslip can now stand behind jobs that are already queued, best effort among them: about as long as the last block took, and at most seven for each slot. It has no test, and workers over NATS get no reserve. |
+| Shedding in a flow of two, `3c16904` | It changes only which request is refused, and a gateway asks for that one again. The older still goes after three seconds, so one that is never computed cannot keep its place. |
+| One look-up for a wanted handle, `e29e86c` | A handle is wanted before the store is read, and the only place that stores a new value also makes its vote. So no stream misses one. As committed, a failed look-up left the other streams waiting; `99bd6b1` stops the operator instead. A remembered digest may outlive an abandoned value by 30 s, but is still the only digest that the handle can have. |
