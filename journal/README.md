@@ -23,7 +23,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 | Entry | Date | Superseded? |
 |---|---|---|
-| [Returning in seconds](catching-up.md) | 2027-01-05 | |
+| [An operator returns in seconds](catching-up.md) | 2027-01-05 | |
 | [Attacking an operator's return](attacking-the-return.md) | 2027-01-05 | |
 | [Strict priorities, and one kind of lane](lanes.md) | 2027-01-05 | |
 | [Where an operator's time, disk and memory go](operator-costs.md) | 2027-01-05 | |
