@@ -16,10 +16,10 @@ no shorter scenario shows. The run was on 39 machines, with two-core gateways an
 
 At 1,740 s the operators had nothing left to compute. Yet 98,000 requests were waiting, and 150 were answered a second. We looked at the nodes while it lasted.
 
-1. Each of 13 key nodes made each operator search its store for every handle of every statement, although the handle was not computed yet. That is 56,000 useless searches a second.
+1. Each of 13 key nodes made each operator search its store for every handle of every statement, although the handle was not computed yet. By arithmetic, that is some 56,000 useless searches a second.
 2. A key node may use 8% of an operator's core. With the flood, they all used that up. Their wants then queued in the sockets, 4 MB in each.
 3. Statements piled up until the key nodes were full. A full key node shed its oldest request, and the gateway brought it back a little later.
-4. But operators are asked for the oldest first. So nearly every vote came for a request that had just been shed. One key node shed 3,000 requests a second, and sealed 70.
+4. But operators are asked for the oldest first. So nearly every vote came for a request that had just been shed. In about six seconds, one key node shed 15,600 requests and sealed 430.
 
 It is the classic mistake: serve the oldest, and time out the oldest. Only a backlog of more than 70,000 statements reaches it.
 
@@ -28,7 +28,7 @@ An operator now searches once for a handle, for whoever asks first (`e29e86c`). 
 | Also tried, and not committed | What happened |
 |---|---|
 | Shed from the middle of the flow, with no grace period | A bad gateway turned the newer half over faster than a ciphertext could come. An existing test caught that. |
-| Slow all credit while the pool is full | One tenant could then hold every other to a 32nd of the rate. |
+| Slow all credit while the pool is full | By our reading, one tenant could then hold every other to a 32nd of the rate. |
 | Charge a gateway 32 times for each request that is shed | The debt outlasted the overload, which the simulator forbids. It did not protect a newcomer either. |
 
 ## Payslips: two caches of the same size
@@ -76,7 +76,7 @@ We first blamed the gateway's lock, then the operators' processors, then their b
 
 ## What remains
 
-- **An operator that restarts during a long rush is not back in seconds.** Checkpoints were then 350 blocks behind, and it reads all of those before it works. Four bad operators, on three cores, took 50 to 70 s.
+- **An operator that restarts during a long rush is not back in seconds.** Checkpoints were then 350 blocks behind, and it reads all of those before it works. Four bad operators, on three cores, took about 65 to 75 s.
   One that was wiped after the rush, at 9.6 million operations, was at the head within the first few seconds, and took 1.2 GB.
 - Wants for operators have no window. When a key node has used up its share, its fetches wait behind megabytes of wants.
 - While operators are at different places in a backlog, key nodes keep asking them for proofs that cannot exist yet. That takes a fifth of an operator's core.

@@ -44,7 +44,7 @@ The machine had 32 cores and was far overloaded by other work, so the times are 
 The runs of seed 1 used a first version of the command, whose clock also ran while the old folder, of about 5 GB after ten million, was deleted. Seed 2 at ten million was stopped because the disk was nearly full, and has no figures.
 One second of the time to the head is the wait for the silent peer. The peers that were not wiped held 500 to 1,150 MB.
 
-With a committee of twenty, [only the time to the head was seen](a-quarter-of-payday.md#what-remains), and in a long rush that is about a minute. There a start need not wait for silent peers, but work that was recorded during the start is copied from one peer at a time, and each silent one costs 3 s.
+With a committee of twenty, [only the time to the head was seen](a-quarter-of-payday.md#what-remains), and in a long rush that is over a minute. There a start need not wait for silent peers, but work that was recorded during the start is copied from one peer at a time, and each silent one costs 3 s.
 
 ## What went wrong
 

@@ -35,10 +35,10 @@ We first meant to put hedged calls strictly last. But a reader whose first gatew
 ## What it came to
 
 All on 44 or 45 machines, with four-core key nodes. The figures are answers a second, during the step that offers so many.
+Before the gate there are no figures by step. It gave 6,300 to 7,000 beyond its peak, on other machines, and payslips starved.
 
 | Code | 7,500 | 12,500 | 20,000 | 30,000 | Payslip p99, and longest |
 |---|---|---|---|---|---|
-| Before the gate | about 7,000 | about 6,500 | about 6,500 | not reached | Starved |
 | First draft, with a turn for every four threads | 7,694 | 11,191 | 10,934 | 9,733 | 7.07, **30.6** |
 | Second draft | 7,693 | 10,413 | 11,242 | 10,610 | 7.07, 7.12 |
 | `79d7d53` | 7,596 | 9,689 | 9,866 | 9,643 | 7.07, 7.12 |
@@ -46,7 +46,7 @@ All on 44 or 45 machines, with four-core key nodes. The figures are answers a se
 | `6af079a`, on those, two seeds | 6,791, 6,668 | 6,638, 6,686 | 6,760, 6,310 | 5,496, 5,686 | 7.14, 7.21 |
 | `79d7d53`, with each gateway on two cores of its eight | 7,743 | 9,819 | 4,615 | 2,087 | 7.31, 8.04 |
 
-Each figure is from one run, and the two drafts were not kept. The second set of machines took 30% longer for a seal, so we ran the older code on them too, to be sure that the fall was theirs.
+Each figure is from one run, and the two drafts were not kept. The second set of machines took about 30% longer for a seal, so we ran the older code on them too, to be sure that the fall was theirs.
 On the first set, with two cores, the answers fall from 20,000 a second on, since each gateway then receives and refuses some 40,000 calls a second, and has little time left.
 Payslips hardly notice, and the rate comes back by itself when the crowd thins.
 
@@ -58,7 +58,8 @@ A call that is not served at once is now looked at again after a second, before 
 **"A full gate should shed the hedged calls."** Then a reader with two bad gateways never gets in, as [an independent review showed](attacking-the-read-path.md#the-gate). The gate now refuses the newcomer (`6af079a`).
 That seems to cost a tenth of the answers at over four times the capacity, where hedged copies then take most of its places.
 
-**"`payday-quarter` collapsed for the same reason."** It did not. The old gateway kept up with a rehearsal of that flood on two cores. [Two other faults](a-quarter-of-payday.md) were hidden behind it.
+**"`payday-quarter` collapsed for the same reason."** We could not show that. The old gateway kept up with a rehearsal of that flood on two cores, and the first collapse was never reproduced.
+The run with the gate showed [two other faults](a-quarter-of-payday.md).
 
 ## What remains
 

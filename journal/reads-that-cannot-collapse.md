@@ -72,7 +72,7 @@ The review had estimated 1,700 lines and 60 constants. We did not get there. Som
    No single thing holds it: samples are spread over admission, pushes, messages, the fair queue and waking callers. Once a call takes over 300 ms, each reader calls all three gateways, which triples the load
    and keeps it there. A payslip's call waits in the same line as all the others, since its class is only known behind the lock.
 
-`payday-quarter` with two-core gateways collapsed too, when its flood began, and sooner than `c5179cf` had. We did not sample that run. Its gateways were busy and its key nodes idle, so we took it for the same fault. That was wrong.
+`payday-quarter` with two-core gateways collapsed too, when its flood began, and sooner than `c5179cf` had. We did not sample that run. Its gateways were busy and its key nodes idle, so we took it for the same fault. That was never shown.
 
 The lesson is that "waiting costs only memory" must also hold for the run queue and for the transport, and that only an overload of real processes tests that.
 
