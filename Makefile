@@ -6,7 +6,7 @@ SEED ?= 4101
 
 export PATH := $(CURDIR)/.tools/bin:$(CURDIR)/bin:$(PATH)
 
-.PHONY: build demo bench mutants audit test lint test-rust test-contracts test-web programs pages tools
+.PHONY: build demo bench mutants audit payroll-under-faults powercut test lint test-rust test-contracts test-web programs pages tools
 
 # bin/veilpay, bin/veilpay-lab, and the pages that `veilpay up` serves.
 build: programs pages
@@ -28,6 +28,14 @@ audit: tools node_modules/.package-lock.json
 	cargo build --release -p veilpay-cli
 	npm run build -w sdk -w audit
 	failed=0; for seed in $(SEED); do node audit/dist/main.js $$seed || failed=1; done; exit $$failed
+
+# Firms and workers on the command line while nodes fail: about seven minutes for each seed in SEED.
+payroll-under-faults: programs
+	failed=0; for seed in $(SEED); do VEILPAY_BIN=$(CURDIR)/bin/veilpay payroll-under-faults/main.py $$seed || failed=1; done; exit $$failed
+
+# Takes from the ledger's disks whatever was not synced, first with one node and then with three.
+powercut: programs
+	for nodes in 1 3; do VEILPAY_BIN=$(CURDIR)/bin/veilpay powercut/powercut.py power --nodes $$nodes || exit 1; done
 
 test: lint test-contracts test-rust test-web
 
