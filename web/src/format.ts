@@ -6,7 +6,7 @@ const grouped = new Intl.NumberFormat('en-US')
 
 /** `1234.5` or `$1,234.50` as cents; undefined for anything else. */
 export function parseCents(text: string): bigint | undefined {
-  const match = /^\$?(\d+|\d{1,3}(?:,\d{3})+)(?:\.(\d{1,2}))?$/.exec(text.trim())
+  const match = /^\$?(\d+|[1-9]\d{0,2}(?:,\d{3})+)(?:\.(\d{1,2}))?$/.exec(text.trim())
   if (!match?.[1]) return undefined
   return BigInt(match[1].replaceAll(',', '') + (match[2] ?? '').padEnd(2, '0'))
 }

@@ -1,5 +1,6 @@
 /** The parts of the pages that need neither a browser nor a network. */
 
+import { readFileSync } from 'node:fs'
 import {
   appRegistryAbi,
   checkpointsAbi,
@@ -7,10 +8,10 @@ import {
   executorAbi,
   keyGenerationAbi,
 } from '@veilpay/sdk'
-import { type Abi, type AbiParameter, encodeAbiParameters, getAddress, type Hex } from 'viem'
+import { type Abi, type AbiParameter, encodeAbiParameters, type Hex } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
 import { describe, expect, test } from 'vitest'
-import { artifact } from '../../sdk/test/support/localnet.ts'
+import { artifact, inRepository } from '../../sdk/test/support/localnet.ts'
 import { parseCents } from '../src/format.ts'
 import { extend, type Overview } from '../src/network/overview.ts'
 import { payrollAbi } from '../src/payroll/abi.ts'
@@ -66,33 +67,28 @@ describe('amounts', () => {
   })
 })
 
-describe('CSV files', () => {
-  const address = (digit: string) => getAddress(`0x${digit.repeat(40)}`)
-  const [a, b] = [address('a'), address('b')]
+describe('a CSV file is taken or refused as on the command line', () => {
+  type Sheet = {
+    name: string
+    kind: 'hire' | 'pay'
+    lines: string[]
+    rows?: [line: number, worker: Hex, cents: number[]][]
+    refused?: [line: number, words: string][]
+  }
+  const sheets: Sheet[] = JSON.parse(readFileSync(inRepository('vectors/sheets.json'), 'utf8'))
 
-  test("a spreadsheet's export is read by its header", () => {
-    const file = `\uFEFFName,Salary,Address,Limit\r\n"Doe, ""J""","1,500.25",${a},\r\n\r\nKim,20,${b},3\r\n`
-    expect(parseCsv(file, HIRE_LAYOUT)).toEqual({
-      problems: [],
-      rows: [
-        { line: 2, worker: a, cents: { salary: 150_025n } },
-        { line: 4, worker: b, cents: { salary: 2000n, limit: 300n } },
-      ],
-    })
-  })
-
-  test.each([
-    [`address,bonsu\n${a},1`, 1, 'named "bonus"'],
-    ['address,bonus\n', 2, 'no rows'],
-    [`address,bonus\n${a},1,500.00`, 2, '3 cells'],
-    [`address,bonus\n${a},"1`, 2, 'quotation mark'],
-    [`address,bonus\n${a},-5`, 2, 'not an amount'],
-    [`address,bonus\n${a},42949672.96`, 2, 'above $42,949,672.95'],
-    [`address,bonus\n${a.replace('A', 'a')},1`, 2, 'checksum'],
-    [`address,bonus\n${a},1\n${a.toLowerCase()},2`, 3, 'already on line 2'],
-  ])('%j is refused at line %i', (file, line, words) => {
-    const { problems } = parseCsv(file, PAY_LAYOUT)
-    expect(problems).toEqual([{ line, message: expect.stringContaining(words) }])
+  test.each(sheets)('$name', ({ kind, lines, rows, refused = [] }) => {
+    for (const ending of ['\n', '\r\n', '\r']) {
+      const read = parseCsv(lines.join(ending), kind === 'hire' ? HIRE_LAYOUT : PAY_LAYOUT)
+      expect(read.problems).toEqual(
+        refused.map(([line, words]) => ({ line, message: expect.stringContaining(words) })),
+      )
+      const taken = read.rows.map(({ line, worker, cents: { salary, limit, bonus = 0n } }) => {
+        const cents = kind === 'hire' ? [salary, limit] : [bonus]
+        return [line, worker, cents.filter((each) => each !== undefined).map(Number)]
+      })
+      if (rows) expect(taken).toEqual(rows)
+    }
   })
 })
 

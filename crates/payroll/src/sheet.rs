@@ -2,11 +2,13 @@
 //!
 //! A file is read whole, and every bad line is named, before anything is encrypted or sent. Columns are
 //! found by the header, so a file may have others, such as names, which never leave this machine.
+//!
+//! One line is one worker. CSV lets a quoted cell go on over several lines, but then one stray quotation mark
+//! hides every worker after it. The pages read files in the same way, and `vectors/sheets.json` holds both to that.
 
 use std::{collections::HashMap, fmt};
 
 use alloy_primitives::Address;
-use csv::{ByteRecord, ReaderBuilder, Trim};
 
 use crate::{Cents, contract::AMOUNT_LIMBS};
 
@@ -61,7 +63,7 @@ impl fmt::Display for SheetError {
 
 /// Reads the columns `address`, `salary` and, if it is there, `limit`. An empty limit gives no credit.
 pub fn hires(file: &[u8]) -> Result<Vec<Row<Terms>>, SheetError> {
-    read(file, &["address", "salary"], |cells| {
+    read(file, &["address", "salary"], &["limit"], |cells| {
         let salary = cells.amount("salary")?.ok_or("the salary is missing")?;
         Ok(Terms { salary, limit: cells.amount("limit")? })
     })
@@ -69,36 +71,40 @@ pub fn hires(file: &[u8]) -> Result<Vec<Row<Terms>>, SheetError> {
 
 /// Reads the columns `address` and `bonus`. An empty bonus is zero.
 pub fn bonuses(file: &[u8]) -> Result<Vec<Row<Cents>>, SheetError> {
-    read(file, &["address", "bonus"], |cells| Ok(cells.amount("bonus")?.unwrap_or_default()))
+    read(file, &["address", "bonus"], &[], |cells| Ok(cells.amount("bonus")?.unwrap_or_default()))
 }
 
 /// Reads the column `address` alone.
 pub fn workers(file: &[u8]) -> Result<Vec<Address>, SheetError> {
-    Ok(read(file, &["address"], |_| Ok(()))?.into_iter().map(|row| row.worker).collect())
+    Ok(read(file, &["address"], &[], |_| Ok(()))?.into_iter().map(|row| row.worker).collect())
 }
 
 fn read<T>(
     file: &[u8],
     required: &[&str],
+    optional: &[&str],
     parse: impl Fn(&Cells) -> Result<T, String>,
 ) -> Result<Vec<Row<T>>, SheetError> {
     let bad_file = |reason: String| SheetError(vec![Problem { line: 1, reason }]);
-    let mut reader = ReaderBuilder::new().trim(Trim::All).flexible(true).from_reader(file);
-    let header = reader.byte_headers().map_err(|error| bad_file(error.to_string()))?.clone();
-    for name in required {
-        if columns(&header, name).count() != 1 {
+    // Names may be in any encoding that leaves ASCII alone.
+    let text = String::from_utf8_lossy(file).replace("\r\n", "\n");
+    let mut lines = text.trim_start_matches('\u{feff}').split(['\r', '\n']);
+    let header = split_cells(lines.next().unwrap_or_default()).map_err(bad_file)?;
+    for name in required.iter().chain(optional) {
+        let count = columns(&header, name).count();
+        if count > 1 || (count == 0 && required.contains(name)) {
             return Err(bad_file(format!("the header must have one column named {name:?}")));
         }
     }
 
     let (mut rows, mut problems, mut first_lines) = (Vec::new(), Vec::new(), HashMap::new());
-    for record in reader.byte_records() {
-        let record = record.map_err(|error| bad_file(error.to_string()))?;
-        let line = line_of(&record, file);
-        let cells = Cells { header: &header, record: &record };
-        let row = cells.worker().and_then(|worker| match *first_lines.entry(worker).or_insert(line) {
-            first if first != line => Err(format!("{worker} is already on line {first}")),
-            _ => Ok(Row { line, worker, value: parse(&cells)? }),
+    for (line, text) in (2..).zip(lines).filter(|(_, text)| !text.trim().is_empty()) {
+        let row = Cells::of(text, &header).and_then(|cells| {
+            let worker = cells.worker()?;
+            match *first_lines.entry(worker).or_insert(line) {
+                first if first != line => Err(format!("{worker} is already on line {first}")),
+                _ => Ok(Row { line, worker, value: parse(&cells)? }),
+            }
         });
         match row {
             Ok(row) => rows.push(row),
@@ -114,39 +120,67 @@ fn read<T>(
     Ok(rows)
 }
 
-/// A record's position is where the one before it ended, so blank lines and a CRLF's line feed lie between.
-fn line_of(record: &ByteRecord, file: &[u8]) -> u64 {
-    let Some(position) = record.position() else { return 1 };
-    let gap = file.iter().skip(position.byte() as usize).take_while(|byte| matches!(byte, b'\r' | b'\n'));
-    position.line() + gap.filter(|&&byte| byte == b'\n').count() as u64
+/// A cell is either quoted whole, with the quotation marks inside it doubled, or has none.
+fn split_cells(line: &str) -> Result<Vec<&str>, String> {
+    // An editor may show any of these as the end of a line.
+    if line.contains(|it: char| (it.is_control() && it != '\t') || matches!(it, '\u{2028}' | '\u{2029}')) {
+        return Err("it holds a control character".into());
+    }
+    let mut is_quoted = false;
+    let cells = line.split(|it| {
+        is_quoted ^= it == '"';
+        it == ',' && !is_quoted
+    });
+    cells
+        .map(|cell| match cell.trim().strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
+            Some(inner) if !inner.replace("\"\"", "").contains('"') => Ok(inner.trim()),
+            None if !cell.contains('"') => Ok(cell.trim()),
+            _ => Err("a quotation mark is left open, or misplaced".into()),
+        })
+        .collect()
 }
 
-fn columns(header: &ByteRecord, name: &str) -> impl Iterator<Item = usize> {
-    (0..header.len()).filter(move |&column| header[column].eq_ignore_ascii_case(name.as_bytes()))
+fn columns(header: &[&str], name: &str) -> impl Iterator<Item = usize> {
+    (0..header.len()).filter(move |&column| header[column].eq_ignore_ascii_case(name))
+}
+
+/// `$1,234.50`, as a spreadsheet exports it, becomes `1234.50`. Commas that do not part thousands stay.
+fn without_currency_format(text: &str) -> String {
+    let text = text.strip_prefix('$').unwrap_or(text);
+    let (whole, fraction) = text.split_at(text.find('.').unwrap_or(text.len()));
+    let mut groups = whole.split(',');
+    let is_grouped = groups.next().is_some_and(|first| (1..=3).contains(&first.len()))
+        && groups.all(|group| group.len() == 3)
+        && !whole.starts_with('0');
+    if is_grouped { whole.replace(',', "") + fraction } else { text.to_owned() }
 }
 
 struct Cells<'a> {
-    header: &'a ByteRecord,
-    record: &'a ByteRecord,
+    header: &'a [&'a str],
+    cells: Vec<&'a str>,
 }
 
-impl Cells<'_> {
-    fn text(&self, name: &str) -> String {
-        let cell = columns(self.header, name).next().and_then(|column| self.record.get(column));
-        String::from_utf8_lossy(cell.unwrap_or_default()).into_owned()
+impl<'a> Cells<'a> {
+    fn of(line: &'a str, header: &'a [&'a str]) -> Result<Self, String> {
+        let cells = split_cells(line)?;
+        // An unquoted `1,500.00` would otherwise be read as one dollar.
+        if cells.len() != header.len() {
+            return Err(format!("it has {} cells, and the header has {}", cells.len(), header.len()));
+        }
+        Ok(Self { header, cells })
+    }
+
+    fn text(&self, name: &str) -> &str {
+        columns(self.header, name).next().map_or("", |column| self.cells[column])
     }
 
     fn worker(&self) -> Result<Address, String> {
-        // An unquoted `1,500.00` would otherwise be read as one dollar.
-        let (cells, expected) = (self.record.len(), self.header.len());
-        if cells != expected {
-            return Err(format!("it has {cells} cells, and the header has {expected}"));
-        }
         let text = self.text("address");
-        let address: Address = text.parse().map_err(|_| format!("{text:?} is not an address"))?;
-        let digits = text.trim_start_matches("0x");
+        let address = text.parse::<Address>().ok().filter(|_| text.starts_with("0x"));
+        let address = address.ok_or_else(|| format!("{text:?} is not an address"))?;
+        let digits = &text[2..];
         let is_mixed_case = digits != digits.to_lowercase() && digits != digits.to_uppercase();
-        if is_mixed_case && !address.to_checksum(None).ends_with(digits) {
+        if is_mixed_case && address.to_checksum(None) != text {
             return Err(format!("{text} fails its checksum, so it was probably mistyped"));
         }
         Ok(address)
@@ -157,74 +191,7 @@ impl Cells<'_> {
         if text.is_empty() {
             return Ok(None);
         }
-        let amount = text.parse().and_then(|cents: Cents| cents.within(AMOUNT_LIMBS));
+        let amount = without_currency_format(text).parse().and_then(|cents: Cents| cents.within(AMOUNT_LIMBS));
         amount.map(Some).map_err(|error| format!("the {name} {error}"))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-
-    const ANN: &str = "0x7E5F4552091A69125d5DfCb7b8C2659029395Bdf";
-
-    fn account(number: u8) -> Address {
-        Address::with_last_byte(number)
-    }
-
-    fn bad_lines<T: fmt::Debug>(result: Result<T, SheetError>) -> Vec<u64> {
-        result.unwrap_err().0.iter().map(|problem| problem.line).collect()
-    }
-
-    #[test]
-    fn a_spreadsheets_export_is_read_by_its_header() {
-        let bob = account(2);
-        let file = format!(
-            "\u{feff}Salary,Name,Address,Limit\r\n5000.5,\"Lee, Ann\",{ANN},100\r\n7, Bob, {bob} ,\r\n"
-        );
-        let ann = Terms { salary: Cents(500_050), limit: Some(Cents(10_000)) };
-        assert_eq!(
-            hires(file.as_bytes()).unwrap(),
-            [
-                Row { line: 2, worker: ANN.parse().unwrap(), value: ann },
-                Row { line: 3, worker: bob, value: Terms { salary: Cents(700), limit: None } }
-            ]
-        );
-    }
-
-    #[test]
-    fn every_bad_line_is_named_whatever_ends_the_lines() {
-        let lines = [
-            "address,bonus".to_owned(),
-            format!("{ANN},"),
-            String::new(),
-            format!("{},1", ANN.to_lowercase()),
-            format!("{},1", ANN.replace("7E5F", "7E5E")),
-            "bob,1".to_owned(),
-            format!("{},1,500.00", account(3)),
-            format!("{},42949672.95", account(4)),
-            format!("{},42949672.96", account(5)),
-            format!("{},-1", account(6)),
-        ];
-        for ending in ["\n", "\r\n"] {
-            assert_eq!(bad_lines(bonuses(lines.join(ending).as_bytes())), [4, 5, 6, 7, 9, 10]);
-        }
-    }
-
-    #[test]
-    fn a_misspelt_column_is_an_error_not_a_run_without_bonuses() {
-        assert_eq!(bad_lines(bonuses(format!("address,bonsu\n{ANN},5").as_bytes())), [1]);
-        assert_eq!(bad_lines(bonuses(b"address,bonus\n")), [1]);
-        assert_eq!(bad_lines(hires(format!("address,salary\n{ANN},").as_bytes())), [2]);
-    }
-
-    proptest! {
-        #[test]
-        fn arbitrary_files_never_panic(bytes: Vec<u8>, text in "[0-9x,.\"\r\n]{0,80}") {
-            let _ = hires(&bytes);
-            let _ = hires(&[b"address,salary\n", text.as_bytes(), &bytes].concat());
-        }
     }
 }

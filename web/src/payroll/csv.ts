@@ -1,4 +1,7 @@
-/** The employer's files, which are the same as the command line's. */
+/**
+ * The employer's files, in which one line is one worker. The command line reads them in the same way, and
+ * `vectors/sheets.json` holds both to that.
+ */
 
 import { type Address, getAddress, isAddress } from 'viem'
 import { formatCents, parseCents } from '../format.ts'
@@ -20,70 +23,94 @@ export type Layout = { column: AmountColumn; mayBeEmpty: boolean; optional: Amou
 export const HIRE_LAYOUT: Layout = { column: 'salary', mayBeEmpty: false, optional: ['limit'] }
 export const PAY_LAYOUT: Layout = { column: 'bonus', mayBeEmpty: true, optional: [] }
 
-/** Undefined if a quote is left open or misplaced. */
-function splitCells(line: string): string[] | undefined {
-  const cell = /(?:\s*"((?:[^"]|"")*)"\s*|([^,"]*))(,|$)/y
+/** Unlike `String.trim`, this has Unicode's idea of a space, as Rust has. */
+const trim = (text: string) => text.replace(/^\p{White_Space}+|\p{White_Space}+$/gu, '')
+
+/** A cell is either quoted whole, with the quotation marks inside it doubled, or has none. */
+function splitCells(line: string): string[] {
+  // An editor may show any of these as the end of a line.
+  if (/(?!\t)[\p{Cc}\u2028\u2029]/u.test(line)) throw new Error('It holds a control character.')
+  const cell = /(?:\p{White_Space}*"((?:[^"]|"")*)"\p{White_Space}*|([^,"]*))(,|$)/uy
   const cells: string[] = []
   for (let match = cell.exec(line); match; match = cell.exec(line)) {
-    cells.push((match[1] ?? match[2] ?? '').trim())
+    cells.push(trim(match[1] ?? match[2] ?? ''))
     if (!match[3]) return cells
   }
-  return undefined
+  throw new Error('A quotation mark is left open, or misplaced.')
+}
+
+function readHeader(line: string, { column, optional }: Layout): string[] {
+  const columns = splitCells(line.toLowerCase())
+  const required = ['address', column]
+  for (const name of [...required, ...optional]) {
+    const count = columns.filter((each) => each === name).length
+    if (count > 1 || (count === 0 && required.includes(name)))
+      throw new Error(`The header must have one column named "${name}".`)
+  }
+  return columns
+}
+
+/** Gives each cell by the name of its column. */
+function readCells(line: string, columns: string[]) {
+  const cells = splitCells(line)
+  if (cells.length !== columns.length)
+    throw new Error(`It has ${cells.length} cells, and the header has ${columns.length}.`)
+  return (name: string) => cells[columns.indexOf(name)] ?? ''
 }
 
 function readAddress(text: string): Address {
-  if (isAddress(text)) return getAddress(text)
-  if (isAddress(text, { strict: false }))
+  if (!isAddress(text, { strict: false })) throw new Error(`"${text}" is not an address.`)
+  const isMixedCase = /[a-f]/.test(text) && /[A-F]/.test(text)
+  if (isMixedCase && getAddress(text) !== text)
     throw new Error('The address has a typo: its checksum fails.')
-  throw new Error(`"${text}" is not an address.`)
+  return getAddress(text)
 }
 
 function readAmount(column: AmountColumn, text: string): bigint {
-  const cents = parseCents(text)
+  const cents = /\s/.test(text) ? undefined : parseCents(text)
   if (cents === undefined)
     throw new Error(`The ${column} "${text}" is not an amount in dollars, such as 1250.50.`)
   if (cents > MAX_CENTS) throw new Error(`The ${column} is above ${formatCents(MAX_CENTS)}.`)
   return cents
 }
 
-function readRow(text: string, columns: string[], layout: Layout): Omit<Row, 'line'> {
-  const cells = splitCells(text)
-  if (!cells) throw new Error('A quotation mark is left open, or misplaced.')
-  if (cells.length !== columns.length)
-    throw new Error(`It has ${cells.length} cells, and the header has ${columns.length}.`)
-  const cell = (name: string) => cells[columns.indexOf(name)] ?? ''
-  const worker = readAddress(cell('address'))
+function readAmounts(cell: (name: string) => string, layout: Layout): Row['cents'] {
   if (!layout.mayBeEmpty && !cell(layout.column))
     throw new Error(`The ${layout.column} is missing.`)
   const given = [layout.column, ...layout.optional].filter((name) => cell(name) !== '')
-  return { worker, cents: Object.fromEntries(given.map((n) => [n, readAmount(n, cell(n))])) }
+  return Object.fromEntries(given.map((name) => [name, readAmount(name, cell(name))]))
 }
 
 /** Reads every line, so that all problems can be shown before anything is sent. */
 export function parseCsv(text: string, layout: Layout): { rows: Row[]; problems: Problem[] } {
-  const [header = '', ...lines] = text.replace(/^\uFEFF/, '').split(/\r\n|\r|\n/)
-  const columns = splitCells(header.toLowerCase()) ?? []
-  const problems = ['address', layout.column]
-    .filter((name) => columns.filter((column) => column === name).length !== 1)
-    .map((name) => ({ line: 1, message: `The header must have one column named "${name}".` }))
-  if (problems.length > 0) return { rows: [], problems }
+  const [header = '', ...lines] = text.replace(/^\uFEFF+/, '').split(/\r\n|\r|\n/)
+  const badFile = (message: string) => ({ rows: [], problems: [{ line: 1, message }] })
+  let columns: string[]
+  try {
+    columns = readHeader(header, layout)
+  } catch (error) {
+    return badFile((error as Error).message)
+  }
 
-  const rows = new Map<Address, Row>()
+  const rows: Row[] = []
+  const problems: Problem[] = []
+  const firstLines = new Map<Address, number>()
   for (const [i, text] of lines.entries()) {
-    if (text.trim() === '') continue
+    if (trim(text) === '') continue
     const line = i + 2
     try {
-      const row = { line, ...readRow(text, columns, layout) }
-      const earlier = rows.get(row.worker)
-      if (earlier) throw new Error(`This worker is already on line ${earlier.line}.`)
-      rows.set(row.worker, row)
+      const cell = readCells(text, columns)
+      const worker = readAddress(cell('address'))
+      const first = firstLines.get(worker)
+      if (first) throw new Error(`This worker is already on line ${first}.`)
+      firstLines.set(worker, line)
+      rows.push({ line, worker, cents: readAmounts(cell, layout) })
     } catch (error) {
       problems.push({ line, message: (error as Error).message })
     }
   }
-  if (rows.size + problems.length === 0)
-    problems.push({ line: 2, message: 'The file has no rows.' })
-  return { rows: [...rows.values()], problems }
+  if (rows.length + problems.length === 0) return badFile('There is a header but no worker.')
+  return { rows, problems }
 }
 
 /** Offers `rows` as a download. No cell may hold a comma or a quotation mark. */
