@@ -41,6 +41,7 @@ export const payrollAbi = parseAbi([
   'event Paid(uint32 indexed run, address indexed worker, uint64 previousPaidAt, Payslip payslip)',
   'event BatchPaid(uint32 indexed run, uint32 workersPaid, Amounts totals, bytes32 treasury)',
   'event AdvanceRequested(address indexed worker, bytes32 indexed check, uint64 creditVersion)',
+  'event AdvanceSettled(address indexed worker, bytes32 indexed check, bytes32 draw, bytes32 headroom)',
   'event DebtCharged(address indexed worker, bytes32 owed, bytes32 treasury)',
   'event DebtClosed(address indexed worker)',
   'event AuditorGranted(address indexed auditor, uint32 indexed run, uint32 workersPaid, bytes32[7] figures)',

@@ -1,7 +1,14 @@
 /** Taking an advance: split the headroom, have the split checked in public, and settle. */
 
-import { describeProgress, type Handle } from '@veilpay/sdk'
-import { parseEventLogs } from 'viem'
+import {
+  describeProgress,
+  getNewestBlock,
+  type Handle,
+  type NewestTag,
+  readNewest,
+  untilFound,
+} from '@veilpay/sdk'
+import { type Hex, parseEventLogs } from 'viem'
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
 import {
@@ -9,10 +16,15 @@ import {
   encryptCents,
   finalized,
   included,
+  nextPoll,
   payrollOf,
+  REFUSALS,
+  reasonOf,
   UnknownOutcomeError,
+  unknown,
 } from './contract.ts'
 import { idempotencyKeys } from './idempotency.ts'
+import { logsIn } from './logs.ts'
 import { refuseAny, rejectionsOf } from './rejections.ts'
 import type { Credit } from './worker.ts'
 
@@ -29,49 +41,54 @@ type Advance = {
   credit: Credit
   drawCents: bigint
   remainderCents: bigint
-  /** How many advances of this amount the worker knows to have taken. */
-  equalBefore: number
+  /** The sum of the advances since the last pay. */
+  drawnCents: bigint
+  /** The version of the credit at which the worker was told of earlier advances, and asked for another. */
+  confirmedVersion?: bigint
   report: (status: AdvanceStatus) => void
   signal: AbortSignal
 }
 
-/** The worker has drawn this amount more often than they knew, or may have. Nothing was sent. */
+/** The worker has drawn this amount before, or may have. Nothing was sent. */
 export class RepeatedAdvanceError extends Error {
   readonly drawCents: bigint
+  readonly version: bigint
   readonly count: number
   /** If not, `count` is of all advances since the last pay, whatever their amounts. */
   readonly isCertain: boolean
 
-  constructor(drawCents: bigint, count: number, isCertain: boolean) {
+  constructor({ drawCents, credit }: Advance, count: number, isCertain: boolean) {
     super('This amount was drawn before.')
     this.drawCents = drawCents
+    this.version = credit.version
     this.count = count
     this.isCertain = isCertain
   }
 }
 
 /** Equal advances are numbered '', '2', '3' and so on. The first has the key of `veilpay advance`. */
-async function unusedKey(session: Session, { credit, drawCents, equalBefore }: Advance) {
-  const { address, firm, network, wallet } = session
+async function unusedKey(session: Session, advance: Advance) {
+  const { address, firm, ledger, network, wallet } = session
+  const { credit, drawCents, drawnCents } = advance
   const intent = { chainId: network.chainId, firm, action: 'advance', cents: drawCents } as const
   const keyOf = await idempotencyKeys(wallet.signMessage, intent)
   for (let count = 0; ; count++) {
     const key = keyOf(count === 0 ? '' : String(count + 1))
-    if ((await payrollOf(session).read.doneAt([address, key])) !== 0n) continue
-    if (count > equalBefore) throw new RepeatedAdvanceError(drawCents, count, true)
-    if (equalBefore === 0 && credit.advances > 0) {
-      // An unused key proves nothing if the wallet signs differently each time.
-      const again = await idempotencyKeys(wallet.signMessage, intent)
-      if (again('') !== key) throw new RepeatedAdvanceError(drawCents, credit.advances, false)
-    }
+    const { read } = payrollOf(session)
+    if (await readNewest(ledger, 'latest', (at) => read.doneAt([address, key], at))) continue
+    if (advance.confirmedVersion === credit.version) return key
+    if (count > 0) throw new RepeatedAdvanceError(advance, count, true)
+    // An unused key proves nothing. The command line may have given a reference, and some wallets
+    // sign differently each time. Only the sum can rule a repeat out.
+    if (credit.advances === 1 ? drawnCents === drawCents : drawnCents >= drawCents)
+      throw new RepeatedAdvanceError(advance, credit.advances, false)
     return key
   }
 }
 
-/** Returns the handle of the new headroom. Once it is requested, anyone can settle it. */
+/** Returns the handle of the new headroom. */
 export async function takeAdvance(session: Session, advance: Advance): Promise<Handle> {
-  const { credit, report, signal } = advance
-  const { write } = payrollOf(session)
+  const { credit, report } = advance
 
   report({ step: 0 })
   const key = await unusedKey(session, advance)
@@ -82,30 +99,76 @@ export async function takeAdvance(session: Session, advance: Advance): Promise<H
 
   report({ step: 1 })
   await checkAmounts(session, [draw.input, remainder.input])
+  const { write } = payrollOf(session)
   const receipt = await included(
     session,
     write.requestAdvance([key, credit.version, credit.headroom, draw.input, remainder.input]),
   )
-  refuseAny(await rejectionsOf(session, receipt))
+  // A rejected amount counts as zero, which spoils the split unless the remainder is zero anyway.
+  if (advance.remainderCents > 0n) refuseAny(await rejectionsOf(session, receipt).catch(unknown))
   const { logs } = receipt
   const [requested] = parseEventLogs({ abi: payrollAbi, eventName: 'AdvanceRequested', logs })
   if (!requested) throw new Error("This address is not a firm's payroll contract.")
+  return settle(session, advance, { key, check: requested.args.check })
+}
 
-  const { check } = requested.args
+type Request = { key: Hex; check: Handle }
+
+/** Anyone can settle a request. So what became of it is read from the ledger, and not from our receipt. */
+async function settle(session: Session, advance: Advance, request: Request): Promise<Handle> {
+  const [{ report, signal }, { check }] = [advance, request]
   const { value, signatures } = await session.wallet
     .decryptPublic({
       handle: check,
       signal,
       onProgress: (progress) => report({ step: 2, detail: describeProgress(progress) }),
     })
-    .catch((cause: unknown) => {
-      throw new UnknownOutcomeError(cause)
-    })
+    .catch(unknown)
   if (value !== 0n) throw new Error('The advance did not fit your limit. Nothing was drawn.')
 
   report({ step: 3 })
-  const settled = await included(session, write.settleAdvance([check, signatures]))
-  report({ step: 3, detail: describeProgress({ stage: 'not_final' }) })
-  await finalized(session, settled)
-  return remainder.handle
+  let failure: unknown = new Error('the ledger does not show it yet')
+  try {
+    const sent = await included(
+      session,
+      payrollOf(session).write.settleAdvance([check, signatures]),
+    )
+    report({ step: 3, detail: describeProgress({ stage: 'not_final' }) })
+    await finalized(session, sent)
+  } catch (error) {
+    if (error instanceof UnknownOutcomeError) throw error
+    failure = error
+  }
+  for (; ; await nextPoll()) {
+    signal.throwIfAborted()
+    const final = await fateOf(session, advance, request, 'finalized').catch(unknown)
+    if (final === 'repeated') throw new Error(REFUSALS.AlreadyDone)
+    if (final === 'void') throw new Error(REFUSALS.StaleHeadroom)
+    if (final !== 'open') return final
+    if ((await fateOf(session, advance, request, 'latest').catch(unknown)) === 'open')
+      unknown(new Error(`it is requested, and anyone can still settle it: ${reasonOf(failure)}`))
+  }
+}
+
+/** The new headroom if the request is settled. It is `repeated` if another one with its key is. */
+async function fateOf(session: Session, { credit }: Advance, request: Request, tag: NewestTag) {
+  const { address, firm, ledger } = session
+  const { read } = payrollOf(session)
+  const block = await getNewestBlock(ledger, tag)
+  const at = { blockHash: block.hash }
+  const [doneAt, [version]] = await untilFound(() =>
+    Promise.all([read.doneAt([address, request.key], at), read.creditOf([address], at)]),
+  )
+  if (doneAt === 0n) return version > credit.version ? 'void' : 'open'
+  const [settled] = await logsIn(session, block, [doneAt], (at) =>
+    ledger.getContractEvents({
+      address: firm,
+      abi: payrollAbi,
+      eventName: 'AdvanceSettled',
+      args: { worker: address, check: request.check },
+      strict: true,
+      ...at,
+    }),
+  )
+  return settled?.args.headroom ?? 'repeated'
 }

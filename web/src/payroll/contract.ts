@@ -53,7 +53,7 @@ export const checkAmounts = ({ wallet, firm }: Session, inputs: Hex[]) =>
 
 const INCLUSION_TIMEOUT_MS = 60_000
 
-const REFUSALS: Record<string, string> = {
+export const REFUSALS: Record<string, string> = {
   NotEmployer: "Only the firm's employer can do this.",
   NotEmployed: 'That account does not work at this firm.',
   AlreadyEmployed: 'One of these workers was hired in the meantime. Choose the file again.',
@@ -76,19 +76,20 @@ const REFUSALS: Record<string, string> = {
   UnknownAdvance: 'This advance is already settled, or its block was replaced.',
 }
 
+export const reasonOf = (cause: unknown) =>
+  cause instanceof BaseError ? cause.details || cause.shortMessage : (cause as Error).message
+
 /** Something was sent, and may yet take effect. */
 export class UnknownOutcomeError extends Error {
   constructor(cause: unknown) {
-    const why =
-      cause instanceof BaseError ? cause.details || cause.shortMessage : (cause as Error).message
     super(
-      `It is not known whether this went through (${why}). It is safe to try again: nothing is done twice.`,
+      `It is not known whether this went through (${reasonOf(cause)}). It is safe to try again: nothing is done twice.`,
       { cause },
     )
   }
 }
 
-const unknown = (cause: unknown): never => {
+export const unknown = (cause: unknown): never => {
   throw new UnknownOutcomeError(cause)
 }
 

@@ -33,7 +33,7 @@ export function CreditCard({ session, worker: { credit, employed }, vault, onCha
   const [headroom, limit] = [vault.get(credit.headroom), vault.get(credit.limit)]
   const isOpen = headroom !== undefined && limit !== undefined
   const repeat = advance.error instanceof RepeatedAdvanceError ? advance.error : undefined
-  const take = (drawCents: bigint | undefined, equalBefore: number) =>
+  const take = (drawCents: bigint | undefined, confirmedVersion?: bigint) =>
     advance.start(async (report, signal) => {
       if (!drawCents) throw new Error('Enter an amount in dollars, such as 150 or 99.50.')
       const remainderCents = (headroom ?? 0n) - drawCents
@@ -42,7 +42,8 @@ export function CreditCard({ session, worker: { credit, employed }, vault, onCha
         credit,
         drawCents,
         remainderCents,
-        equalBefore,
+        drawnCents: (limit ?? 0n) - (headroom ?? 0n),
+        confirmedVersion,
         report,
         signal,
       })
@@ -53,7 +54,7 @@ export function CreditCard({ session, worker: { credit, employed }, vault, onCha
     })
   const submit = (event: Event) => {
     event.preventDefault()
-    take(parseCents(text), 0)
+    take(parseCents(text))
   }
 
   return (
@@ -112,13 +113,13 @@ export function CreditCard({ session, worker: { credit, employed }, vault, onCha
             You have already taken {plural(repeat.count, 'advance')}{' '}
             {repeat.isCertain
               ? `of ${formatCents(repeat.drawCents)}`
-              : 'since your last pay, and this wallet cannot tell whether this is a repeat'}
+              : 'since your last pay, and this page cannot tell whether this is a repeat'}
             , so nothing was drawn now.
           </p>
           <button
             type="button"
             disabled={!isOpen}
-            onClick={() => take(repeat.drawCents, repeat.count)}
+            onClick={() => take(repeat.drawCents, repeat.version)}
           >
             Take another
           </button>
