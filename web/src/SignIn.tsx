@@ -30,6 +30,12 @@ export function SignIn({ site, title, accounts, children }: Props) {
   }, [session])
 
   useEffect(() => {
+    // A browser keeps a page that is left as it is, and its Back button shows it to anyone.
+    addEventListener('pagehide', signIn.reset)
+    return () => removeEventListener('pagehide', signIn.reset)
+  }, [])
+
+  useEffect(() => {
     // Whatever fails here fails again, and is shown, when something is opened.
     session?.wallet.prepareToDecrypt().catch(() => {})
   }, [session])
