@@ -34,6 +34,18 @@ export class UnverifiedNetworkError extends VeilError {
   }
 }
 
+export class StaleLedgerError extends VeilError {
+  override name = 'StaleLedgerError'
+  /** With a code that it does not know, viem does not repeat a call whose time is up. */
+  readonly code = 503
+  constructor() {
+    super(
+      'The ledger cannot say what is true now: every replica that answers is out of touch.',
+      'Nothing is lost: ask again later.',
+    )
+  }
+}
+
 export class UnverifiedAppError extends VeilError {
   override name = 'UnverifiedAppError'
   constructor(readonly address: Address) {

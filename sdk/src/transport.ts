@@ -1,6 +1,7 @@
 /** A viem transport over all of a ledger's endpoints. */
 
 import {
+  BaseError,
   createTransport,
   type EIP1193RequestFn,
   HttpRequestError,
@@ -9,6 +10,7 @@ import {
   TimeoutError,
   type Transport,
 } from 'viem'
+import { StaleLedgerError } from './errors.ts'
 import { ledgerUrls, type Network } from './network.ts'
 
 /** How long an endpoint may be silent before the next is asked as well. */
@@ -16,65 +18,103 @@ const PATIENCE_MS = 2000
 /** A replica that is out of touch with the others still answers, and sets this. */
 const STALE_HEADER = 'ledger-stale'
 
+/** Before such an endpoint is asked again. In an election all of them are stale for some seconds. */
+const STALE_PAUSE_MS = 500
+/** viem's own, for one call. */
+const DEFAULT_TIMEOUT_MS = 10_000
+
 const gaveNoVerdict = (error: unknown) =>
   error instanceof HttpRequestError || error instanceof TimeoutError
+
+const isStale = (error: unknown) =>
+  error instanceof BaseError && error.walk((each) => each instanceof StaleLedgerError) !== null
 
 /**
  * Starts at a random endpoint, which spreads the load, and stays there until it fails, falls silent or says
  * that it is stale. viem's own `fallback` would begin every call at the first, even when that one is dead.
+ *
+ * Nothing is read from a stale reply. If no other comes within `timeout`, the call throws a
+ * {@link StaleLedgerError}.
  */
 export function ledgerTransport(
   network: Pick<Network, 'ledger'>,
   config: HttpTransportConfig = {},
 ): Transport {
   const urls = ledgerUrls(network)
-  if (urls.length === 1) return http(urls[0], config)
   let current = Math.floor(Math.random() * urls.length)
   const leave = (index: number) => {
     if (current === index) current = (index + 1) % urls.length
   }
 
   return (parameters) => {
-    const endpoints = urls.map((url, index) =>
-      http(url, {
-        ...config,
-        retryCount: 0,
-        onFetchResponse(response) {
-          if (response.headers.has(STALE_HEADER)) leave(index)
-          return config.onFetchResponse?.(response)
-        },
-      })(parameters),
-    )
-    const request = (call: Parameters<EIP1193RequestFn>[0]) =>
+    const timeoutMs = parameters.timeout ?? config.timeout ?? DEFAULT_TIMEOUT_MS
+    const connect = (takesStale: boolean) =>
+      urls.map((url, index) =>
+        http(url, {
+          ...config,
+          retryCount: 0,
+          async onFetchResponse(response) {
+            await config.onFetchResponse?.(response)
+            if (!response.headers.has(STALE_HEADER)) return
+            leave(index)
+            if (takesStale) return
+            await response.body?.cancel()
+            throw new StaleLedgerError()
+          },
+        })(parameters),
+      )
+    // Whether a replica took a transaction is true however far behind it is.
+    const [readers, senders] = [connect(false), connect(true)]
+
+    const request: (...call: Parameters<EIP1193RequestFn>) => Promise<unknown> = (call, options) =>
       new Promise((resolve, reject) => {
-        const first = current
+        const isSend = call.method === 'eth_sendRawTransaction'
+        const [first, deadlineMs] = [current, performance.now() + timeoutMs]
         const failures: unknown[] = []
-        let [asked, timer] = [0, undefined as ReturnType<typeof setTimeout> | undefined]
+        let [asked, isOver, timer] = [
+          0,
+          false,
+          undefined as ReturnType<typeof setTimeout> | undefined,
+        ]
         const end = (settle: (outcome: unknown) => void, outcome: unknown) => {
-          asked = urls.length
+          isOver = true
           clearTimeout(timer)
           settle(outcome)
         }
+        const moveOn = (index: number) => {
+          leave(index)
+          askNext()
+        }
         const askNext = () => {
-          if (asked === urls.length) return
-          const isRepeat = asked > 0
+          if (isOver || asked === urls.length) return
           const index = (first + asked++) % urls.length
-          const moveOn = () => {
-            leave(index)
-            askNext()
-          }
           clearTimeout(timer)
-          timer = setTimeout(moveOn, PATIENCE_MS)
-          endpoints[index]?.request(call).then(
-            (result) => end(resolve, result),
-            (error) => {
-              if (gaveNoVerdict(error))
-                return failures.push(error) === urls.length ? end(reject, error) : moveOn()
-              // An earlier endpoint may have taken the transaction, so this is no proof of a refusal.
-              const isUnsure = isRepeat && call.method === 'eth_sendRawTransaction'
-              end(reject, isUnsure ? new TimeoutError({ body: call, url: network.ledger }) : error)
+          timer = setTimeout(moveOn, PATIENCE_MS, index)
+          ask(index)
+        }
+        const ask = (index: number) => {
+          if (isOver) return
+          const endpoint = (isSend ? senders : readers)[index]
+          endpoint?.request(call, { signal: options?.signal }).then(
+            (result) => {
+              if (!isSend && !isOver) current = index
+              end(resolve, result)
             },
+            (error) => onError(index, error),
           )
+        }
+        const onError = (index: number, error: unknown) => {
+          if (!isStale(error) && !gaveNoVerdict(error)) {
+            // An earlier endpoint may have taken the transaction, so this is no proof of a refusal.
+            const isUnsure = isSend && index !== first
+            const outcome = isUnsure ? new TimeoutError({ body: call, url: network.ledger }) : error
+            return end(reject, outcome)
+          }
+          if (isStale(error) && performance.now() < deadlineMs)
+            setTimeout(ask, STALE_PAUSE_MS, index)
+          else if (failures.push(error) === urls.length)
+            return end(reject, failures.some(isStale) ? new StaleLedgerError() : error)
+          moveOn(index)
         }
         askNext()
       })

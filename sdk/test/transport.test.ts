@@ -3,6 +3,7 @@ import { createServer, type ServerResponse } from 'node:http'
 import type { AddressInfo } from 'node:net'
 import { createPublicClient, TimeoutError } from 'viem'
 import { afterEach, expect, onTestFinished, test, vi } from 'vitest'
+import { StaleLedgerError } from '../src/errors.ts'
 import { ledgerTransport } from '../src/transport.ts'
 
 type Behaviour = (response: ServerResponse) => void
@@ -14,6 +15,8 @@ const reply =
       .writeHead(200, { 'content-type': 'application/json', ...headers })
       .end(JSON.stringify({ jsonrpc: '2.0', id: 0, ...body }))
 const healthy = reply({ result: '0x7' })
+const stale = reply({ result: '0x3' }, { 'ledger-stale': '1' })
+const silent: Behaviour = () => {}
 const broken: Behaviour = (response) => response.destroy()
 const refusing = reply({ error: { code: -32000, message: 'nonce too low' } })
 
@@ -40,12 +43,35 @@ afterEach(() => vi.restoreAllMocks())
 test.each<[string, Behaviour]>([
   ['broken', broken],
   ['not ready', (response) => response.writeHead(503).end()],
-  ['silent', () => {}],
-  ['stale', reply({ result: '0x7' }, { 'ledger-stale': '1' })],
+  ['silent', silent],
+  ['stale', stale],
 ])('an endpoint that is %s is called once, and then left', async (_, behaviour) => {
   const { client, calls } = await connect(behaviour, healthy)
   for (let call = 0; call < 3; call++) expect(await client.getBlockNumber()).toBe(7n)
   expect(calls.filter((index) => index === 0)).toHaveLength(1)
+})
+
+test.each([
+  { others: 'no other', rest: [] },
+  { others: 'a stale and a broken one', rest: [stale, broken] },
+  { others: 'a silent one', rest: [silent] },
+])('an election is waited for, at an endpoint with $others beside it', async ({ rest }) => {
+  const replies = [stale, stale, healthy]
+  const { client } = await connect((response) => replies.shift()?.(response), ...rest)
+  expect(await client.getBlockNumber()).toBe(7n)
+})
+
+test('an endpoint that stays stale gives an error, and neither its figures nor its refusals', async () => {
+  const reverting = reply({ error: { code: 3, message: 'reverted' } }, { 'ledger-stale': '1' })
+  const ask = async (behaviour: Behaviour) =>
+    expect((await connect(behaviour)).client.getBlockNumber()).rejects.toThrow(StaleLedgerError)
+  await Promise.all([stale, reverting].map(ask))
+})
+
+test('a transaction that a stale endpoint took is not sent again', async () => {
+  const { client, calls } = await connect(stale, healthy)
+  await client.request({ method: 'eth_sendRawTransaction', params: ['0x00'] })
+  expect(calls).toEqual([0])
 })
 
 test('a refusal counts only from the first endpoint that was sent the transaction', async () => {

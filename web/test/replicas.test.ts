@@ -32,3 +32,25 @@ test('a worker reads a payslip after the replica that the page chose has frozen'
   await see(page, 'Verified and decrypted on this device')
   expect(isFrozen).toBe(true)
 })
+
+test('a page that reaches only a stale replica says so, and goes on when the others are back', async () => {
+  const net = await startLocalnet(`${SHAPE} --ledger-nodes 3`)
+  onTestFinished(() => net.stop())
+  const browser = await launch(net)
+  onTestFinished(() => browser.close())
+  const page = await browser.newPage()
+  const [ledger] = ledgerUrls(net.network)
+  await page.route('/network.json', async (route) =>
+    route.fulfill({ json: { ...(await (await route.fetch()).json()), ledger } }),
+  )
+  await page.goto('/#/employer')
+  await press(page, `Continue as ${net.sample.employer.name}`)
+  await see(page, 'Open treasury')
+
+  const wakers = ['ledger-01', 'ledger-02'].map(net.pause)
+  const warning = page.getByText('every replica that answers is out of touch').first()
+  await warning.waitFor().finally(() => {
+    for (const wake of wakers) wake()
+  })
+  await warning.waitFor({ state: 'detached' })
+})

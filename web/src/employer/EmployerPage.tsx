@@ -39,6 +39,7 @@ function Books({ session }: { session: Session }) {
   if (!isAddressEqual(firm.employer, session.address)) {
     return (
       <>
+        <Failure error={error} />
         <Notice tone="info">
           You are not this firm's employer. You can open the totals of a run only while the employer
           grants you that, as an auditor.

@@ -29,7 +29,8 @@ function Pay({ session }: { session: Session }) {
   const { data: worker, error, refresh } = usePoll(() => read(wanted), 2 * POLL_MS, [read, wanted])
   const vault = useVault()
 
-  if (!worker) return error ? <Failure error={error} /> : <p class="muted">Reading the ledger…</p>
+  if (error && !(worker && isSet(worker.salary))) return <Failure error={error} />
+  if (!worker) return <p class="muted">Reading the ledger…</p>
   if (!isSet(worker.salary)) {
     return (
       <Notice tone="info">
