@@ -191,7 +191,8 @@ impl<'a> Cells<'a> {
         if text.is_empty() {
             return Ok(None);
         }
-        let amount = without_currency_format(text).parse().and_then(|cents: Cents| cents.within(AMOUNT_LIMBS));
+        let amount =
+            without_currency_format(text).parse().and_then(|cents: Cents| cents.within(AMOUNT_LIMBS));
         amount.map(Some).map_err(|error| format!("the {name} {error}"))
     }
 }
