@@ -189,7 +189,7 @@ library Veil {
         return value;
     }
 
-    // Keeping a list. It takes one slot that is used again, where `allowThis` takes a new one each.
+    // Keeping a list. It takes two slots that are used again, where `allowThis` takes a new one each.
 
     /// @notice Lets this contract `recall` these values, and no longer what it last kept as `name`.
     /// They must be results of one program, or one operation, in this transaction.

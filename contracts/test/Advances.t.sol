@@ -93,6 +93,22 @@ contract AdvancesTest is Firm {
         vm.assertEq(_headroom(), int256(LIMIT) - 1);
     }
 
+    function test_aRequestThatWasNeverSettledExpiresAfterAnHour() public {
+        vm.warp(1 days);
+        eint check = _requestAdvance(LIMIT, 0);
+        vm.warp(1 days + 1 hours + 1);
+        _assertUnsettled(check, Advances.AdvanceExpired.selector);
+        for (uint32 month = 1; month <= 12; ++month) {
+            vm.warp(month * 30 days);
+            _pay(month, ANN, 0);
+        }
+        _assertUnsettled(check, Advances.AdvanceExpired.selector);
+
+        check = _requestAdvance(LIMIT, 0);
+        vm.warp(360 days + 1 hours);
+        payroll.settleAdvance(check, _attest(check));
+    }
+
     function test_aWorkerWithoutALimitHasNoCredit() public {
         vm.prank(BOB);
         vm.expectPartialRevert(Advances.NoCredit.selector);

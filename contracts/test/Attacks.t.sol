@@ -45,7 +45,7 @@ contract AttacksTest is Firm {
         }
     }
 
-    /// @dev Pins what the threat model says: a request is the worker's last word.
+    /// @dev Pins what the threat model says: for an hour, a request is the worker's last word.
     function test_aStrangerCanSettleAnAdvanceThatItsWorkerAbandoned() public {
         eint check = _requestAdvance(LIMIT, 0);
         _pay(1, ANN, 0);

@@ -34,6 +34,14 @@ contract DebtsTest is Firm {
         vm.assertEq(_open(owed, address(this)), 60_000 * 10_000);
     }
 
+    function test_aRunsBooksAreTheSameWhateverWasAdvanced() public {
+        uint256 snapshot = vm.snapshotState();
+        bytes32 withoutDebt = _booksAfterPay();
+        vm.revertToState(snapshot);
+        _advance(60_000, 40_000);
+        vm.assertEq(_booksAfterPay(), withoutDebt);
+    }
+
     function test_aDebtDoesNotShowTheAdvancesThatMadeIt() public {
         _advance(60_000, 40_000);
         int256[8] memory once = _openLimbs(payroll.workerOf(ANN).owed, ANN);
@@ -142,6 +150,12 @@ contract DebtsTest is Firm {
         payroll.closeDebt(ANN);
         vm.expectPartialRevert(Advances.NoDebt.selector);
         payroll.closeDebt(ANN);
+    }
+
+    /// @dev Equal handles, so not even their limbs differ.
+    function _booksAfterPay() private returns (bytes32) {
+        payroll.pay(1, _only(ANN), new bytes[](1));
+        return keccak256(abi.encode(payroll.runOf(1).totals, payroll.treasury()));
     }
 
     function _changeTerms(bool isSalary, uint256 pick) private {

@@ -47,7 +47,7 @@ contract DisclosuresTest is Firm {
         for (uint256 i; i < rates.length; ++i) {
             _assertShowsOnly(shown[i], cents * rates[i]);
         }
-        _assertShowsOnly(shown[5], cents * NET_RATE - int256(LIMIT) * 10_000);
+        _assertShowsOnly(shown[5], cents * NET_RATE);
         _assertShowsOnly(shown[6], (int256(uint256(deposit)) - cents) * 10_000);
     }
 

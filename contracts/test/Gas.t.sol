@@ -14,8 +14,8 @@ import {vm} from "./support/Test.sol";
 /// forge-config: default.isolate = true
 /// forge-config: default.fuzz.runs = 32
 contract GasTest is Firm {
-    uint256 private constant FIRST_PAYMENT_GAS = 420_000;
-    uint256 private constant LATER_PAYMENT_GAS = 250_000;
+    uint256 private constant FIRST_PAYMENT_GAS = 443_000;
+    uint256 private constant LATER_PAYMENT_GAS = 253_000;
     /// @dev That of a real input of four limbs.
     uint256 private constant INPUT_BYTES = 992;
     uint64 private constant AMPLE_MS = 1e9;
@@ -103,7 +103,7 @@ contract GasTest is Firm {
         vm.assertLe(_used("settling it"), 600_000);
     }
 
-    /// @dev The client allows a payment 600,000, which is this much more than a year's first takes.
+    /// @dev The client allows a payment 625,000, which is this much more than a year's first takes.
     function test_anInstalmentFitsTheClientsLimit() public {
         _setQuota(address(this), AMPLE_MS, 0);
         workers.push(ANN);
@@ -113,7 +113,7 @@ contract GasTest is Firm {
         payroll.setRates(payroll.termsVersion(), PayRuns.Rates(9_000, 0, 0, 0));
         uint256 extra = _payAll(3) - plain;
         emit log_named_uint("an instalment adds", extra);
-        vm.assertLe(extra, 600_000 - FIRST_PAYMENT_GAS - 25_000);
+        vm.assertLe(extra, 625_000 - FIRST_PAYMENT_GAS - 27_500);
     }
 
     /// @dev `gas_of` in `crates/gateway/src/desk/limits.rs` is this sum. Each handle is from another
@@ -174,7 +174,7 @@ contract GasTest is Firm {
         vm.assertLe(first, batchGas + size * FIRST_PAYMENT_GAS);
         vm.assertLe(later, batchGas + size * LATER_PAYMENT_GAS);
         // It reads the old year's sums, and takes new slots for the new year's.
-        vm.assertLe(january, first + size * 25_000);
+        vm.assertLe(january, first + size * 27_500);
     }
 
     /// @dev The bucket covers all of the batch, a part of it, or none.

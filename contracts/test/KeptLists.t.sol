@@ -72,6 +72,31 @@ contract KeptListsTest is Network {
         executor.keep("sums", results);
     }
 
+    /// @dev With n bits, 2^(n/2) hashes find a list of one's own and a list of anybody's handles
+    /// that recall each other. A handle's own hash has 200.
+    function test_aKeptListIsNoEasierToForgeThanAHandle() public {
+        uint256[4] memory ones;
+        uint256[4] memory zeros;
+        for (uint64 i; i < 64; ++i) {
+            bytes32[] memory results = _listOf(executor.constantOf(i));
+            vm.record();
+            executor.keep("sums", results);
+            (, bytes32[] memory slots) = vm.accesses(address(executor));
+            uint256 distinct;
+            for (uint256 j; j < slots.length; ++j) {
+                if (j != 0 && slots[j] == slots[j - 1]) continue;
+                uint256 word = uint256(vm.load(address(executor), slots[j]));
+                ones[distinct] |= word;
+                zeros[distinct++] |= ~word;
+            }
+        }
+        uint256 bits;
+        for (uint256 i; i < 4 * 256; ++i) {
+            bits += (ones[i / 256] & zeros[i / 256]) >> i % 256 & 1;
+        }
+        vm.assertLe(200, bits);
+    }
+
     function _assertNotKept(bytes32 name, bytes32[] memory handles) private {
         vm.expectPartialRevert(AccessList.NotKept.selector);
         executor.recall(name, handles);

@@ -13,11 +13,13 @@ import {Holding, Right} from "./RevocableGrants.sol";
 /// @dev A right of use is a loan, a lasting grant or a place in a kept list. Each carries a debt,
 /// and each is made from the debt that `_requireUse` returns, or from that of a program.
 abstract contract AccessList {
-    /// @dev One slot, which leaves the hash 176 bits. Whoever spends about 2^88 hashes on two lists
-    /// that collide can keep one and recall the other, and so use any handles that it chose beforehand.
+    /// @dev The hash has a slot to itself: whoever found two lists with one hash could keep one and
+    /// recall the other, and so use any handles that it chose beforehand.
     struct KeptList {
-        bytes22 hash;
+        bytes32 hash;
         Debt debt;
+        /// @dev Fills the second slot even without a debt, so that the gas is the same in either tier.
+        bool isKept;
     }
 
     mapping(bytes32 handle => mapping(address account => Holding)) internal _holdings;
@@ -58,7 +60,7 @@ abstract contract AccessList {
         }
     }
 
-    /// @notice Keeps the caller's right to use `handles` in one slot, in place of whatever it kept
+    /// @notice Keeps the caller's right to use `handles` in two slots, in place of whatever it kept
     /// under `name`. They must be results of one program that it ran in this transaction.
     /// @dev Were operands allowed too, a program could pass one on without computing on it. Its
     /// checkpoint would then clear the debt of work that nobody has done.
@@ -67,12 +69,12 @@ abstract contract AccessList {
         Loan first = Loans.get(handles[0], msg.sender);
         bool areAlike = Loans.count(handles, msg.sender, first) == handles.length;
         require(first.serial() != 0 && areAlike, NotResultsOfOneProgram());
-        _kept[msg.sender][name] = KeptList(_hash(handles), first.debt());
+        _kept[msg.sender][name] = KeptList(_hash(handles), first.debt(), true);
     }
 
     /// @notice Lets the caller use, until the transaction ends, the list that it kept under `name`.
     function recall(bytes32 name, bytes32[] calldata handles) external {
-        KeptList memory list = _kept[msg.sender][name];
+        KeptList storage list = _kept[msg.sender][name];
         require(list.hash == _hash(handles), NotKept(name));
         Loans.setAbsent(handles, msg.sender, Loans.create(list.debt, 0));
     }
@@ -115,7 +117,7 @@ abstract contract AccessList {
         }
     }
 
-    function _hash(bytes32[] calldata handles) private pure returns (bytes22) {
-        return bytes22(keccak256(abi.encodePacked(handles)));
+    function _hash(bytes32[] calldata handles) private pure returns (bytes32) {
+        return keccak256(abi.encodePacked(handles));
     }
 }

@@ -43,6 +43,9 @@ interface Vm {
         external
         pure
         returns (bytes[] memory);
+    function record() external;
+    function accesses(address target) external returns (bytes32[] memory, bytes32[] memory);
+    function load(address target, bytes32 slot) external view returns (bytes32);
     function lastCallGas() external view returns (Gas memory);
     function snapshotState() external returns (uint256 id);
     function revertToState(uint256 id) external returns (bool);

@@ -16,7 +16,8 @@ import {Staff} from "./Staff.sol";
 abstract contract Advances is Staff, Idempotent {
     struct Advance {
         address worker;
-        uint64 creditVersion;
+        uint48 creditVersion;
+        uint40 expiresAt;
         bool isSponsored;
         eint draw;
         eint remainder;
@@ -27,6 +28,8 @@ abstract contract Advances is Staff, Idempotent {
     /// @notice Further requests are best effort, and a pay builds only on the last advance. So at
     /// the default prices a worker can cost the firm's quota less than a core-second for each pay.
     uint8 public constant SPONSORED_REQUESTS_BETWEEN_PAYS = 4;
+    /// @dev Anyone can settle a request, so one that its worker gave up on must not last.
+    uint256 private constant REQUEST_LIFETIME = 1 hours;
 
     mapping(eint check => Advance) private _pending;
 
@@ -40,6 +43,7 @@ abstract contract Advances is Staff, Idempotent {
     error StaleHeadroom(uint64 currentVersion);
     error TooManyAdvances();
     error UnknownAdvance(eint check);
+    error AdvanceExpired();
     error DebtInInstalments();
 
     /// @notice Asks for `draw` cents, leaving `remainder`. The key is used up by settling.
@@ -70,7 +74,8 @@ abstract contract Advances is Staff, Idempotent {
         );
 
         Advance memory advance;
-        (advance.worker, advance.creditVersion) = (msg.sender, creditVersion);
+        (advance.worker, advance.creditVersion) = (msg.sender, uint48(creditVersion));
+        advance.expiresAt = uint40(block.timestamp + REQUEST_LIFETIME);
         advance.idempotencyKey = idempotencyKey;
         advance.isSponsored = worker.sponsoredRequests < SPONSORED_REQUESTS_BETWEEN_PAYS;
         if (advance.isSponsored) ++worker.sponsoredRequests;
@@ -80,12 +85,13 @@ abstract contract Advances is Staff, Idempotent {
         emit AdvanceRequested(msg.sender, check, creditVersion);
     }
 
-    /// @notice Pays out a requested advance, once. Anyone may bring the signatures.
+    /// @notice Pays out a requested advance, once and within an hour. Anyone may bring the signatures.
     /// @dev The treasury is charged by the pay that repays the advance, or by a dismissal. Were it
     /// charged here, the employer could read each advance from it.
     function settleAdvance(eint check, bytes calldata signatures) external {
         Advance memory advance = _pending[check];
         require(advance.worker != address(0), UnknownAdvance(check));
+        require(block.timestamp <= advance.expiresAt, AdvanceExpired());
         Worker storage worker = _workers[advance.worker];
         // Of two draws on one headroom, the first to settle makes the other stale.
         require(advance.creditVersion == worker.creditVersion, StaleHeadroom(worker.creditVersion));

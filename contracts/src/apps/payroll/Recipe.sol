@@ -47,13 +47,15 @@ library Recipes {
             slip[i] = p.mul(cents, factors[i]);
         }
         Term tax = p.add(p.add(slip[FEDERAL], slip[STATE]), slip[SOCIAL]);
-        slip[NET] = p.sub(p.sub(p.sub(slip[GROSS], tax), slip[RETIREMENT]), terms[1]);
+        Term earned = p.sub(p.sub(slip[GROSS], tax), slip[RETIREMENT]);
+        slip[NET] = p.sub(earned, terms[1]);
         p.markAwaited(slip[NET]);
 
         slip[6] = p.add(sums[0], slip[NET]);
         for (uint256 i; i <= NET; ++i) {
             slip[7 + i] = p.add(sums[1 + i], slip[i]);
-            recipe.books[i] = p.add(books[i], slip[i]);
+            // The employer knows every gross pay, so a total after repayment would show the debts.
+            recipe.books[i] = p.add(books[i], i == NET ? earned : slip[i]);
         }
         slip[13] = p.add(sums[7], bonus);
         recipe.books[6] = p.sub(books[6], slip[GROSS]);

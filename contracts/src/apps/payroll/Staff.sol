@@ -257,13 +257,16 @@ abstract contract Staff {
     }
 
     function _setSalary(Worker storage worker, address account, bytes calldata input) private {
-        (worker.salary, worker.salarySetAt) = (_takeTerm(input, account), uint64(block.number));
+        Program memory p;
+        worker.salary = _keepTerm(p, p.fromExternal(input, AMOUNT_LIMBS), account);
+        worker.salarySetAt = uint64(block.number);
     }
 
     function _setLimit(Worker storage worker, address account, bytes calldata input) private {
         Program memory p;
-        eint limit =
-            input.length == 0 ? _keep(p.runFor(p.asEint(0)), account) : _takeTerm(input, account);
+        eint limit = _keepTerm(
+            p, input.length == 0 ? p.asEint(0) : p.fromExternal(input, AMOUNT_LIMBS), account
+        );
         if (worker.advances != 0) {
             // May go below zero, and then no draw can match it.
             delete p;
@@ -274,9 +277,8 @@ abstract contract Staff {
         ++worker.creditVersion;
     }
 
-    function _takeTerm(bytes calldata input, address account) private returns (eint) {
-        Program memory p;
-        eint term = p.runFor(p.fromExternal(input, AMOUNT_LIMBS));
-        return _keep(term, account).allowReadForever(employer);
+    /// @dev Both sides may read every salary and every limit.
+    function _keepTerm(Program memory p, Term term, address account) private returns (eint) {
+        return _keep(p.runFor(term), account).allowReadForever(employer);
     }
 }
