@@ -1,0 +1,24 @@
+# kept-list-hash: 2^88 hashes would have bought every existing value
+
+**State:** fixed
+
+**How it showed.** A kept list stored 176 bits of its hash, where a handle has 200. Two lists with one hash let a contract keep its own results and recall anybody's handles. The width was measured; the attack was not run.
+
+**Cause.** The hash shared one slot with the list's debt.
+
+**Fix.** The hash has a slot of its own, with all 256 bits. The second slot is filled even without a debt. Using it only for best-effort lists would be cheaper, but a gas estimate must hold whichever tier the transaction lands in.
+
+**Cost.** Gas for each payment, from `Gas.t.sol`:
+
+| | First | Later | First of a later year |
+|---|---|---|---|
+| In a batch of 25, before | 403,219 | 246,749 | 426,654 |
+| After | 426,254 | 249,851 | 451,655 |
+| Alone, beginning a run, before | 793,050 | 600,007 | 781,740 |
+| After | 837,458 | 624,481 | 828,114 |
+
+The client allows a payment 625,000 gas, where it allowed 600,000. The executor's code changes, so a network must be deployed anew.
+
+**Test.** `test_aKeptListIsNoEasierToForgeThanAHandle`, which is the first case, now in `KeptLists.t.sol`: it passes. The budgets in `Gas.t.sol` rose by what was measured: a first payment from 420,000 to 443,000, a later one from 250,000 to 253,000, and January's excess from 25,000 to 27,500.
+
+**Attack.** Not yet attacked.

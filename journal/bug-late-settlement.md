@@ -1,0 +1,15 @@
+# late-settlement: a stranger could settle a request for an advance a year later
+
+**State:** fixed
+
+**How it showed.** A request that its worker had given up on was settled after twelve monthly pays.
+
+**Cause.** Anyone may bring the signatures, and only a change of headroom voided a request.
+
+**Fix.** A request expires an hour after its block, by the ledger's clock. Both clients then say that nothing was drawn. Voiding it at each pay would have failed honest requests on payday, and would have left a month.
+
+**Cost.** No new slot. A worker whose request waits more than an hour for the key nodes must ask again.
+
+**Test.** `test_aRequestThatWasNeverSettledExpiresAfterAnHour` replaces the first case, `test_aRequestThatWasNeverSettledDoesNotOutliveLaterPays`. It has the same twelve pays, and also holds the reason and the last valid second. It passes.
+
+**Attack.** Not yet attacked.

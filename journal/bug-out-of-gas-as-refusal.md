@@ -1,0 +1,15 @@
+# out-of-gas-as-refusal: a dismissal or a new limit was "refused" if the worker's advance landed first
+
+**State:** fixed
+
+**How it showed.** `payroll dismiss` exited 4 with "the contract refused: no reason given", and the worker went on drawing.
+
+**Cause.** The gas was estimated while the worker owed nothing, with a quarter to spare. With a debt, both calls also run a program.
+
+**Fix.** The employer's estimated calls get 500,000 gas on top. Payroll gives a reason for every refusal, so a failure without one is no longer called a refusal: the command exits 5 and says to run it again. For a settlement it exits 8, since the request may still stand.
+
+**Cost.** The account must hold the fee of 500,000 more gas, which is not spent.
+
+**Test.** `terms::a_new_limit_and_a_dismissal_land_although_an_advance_settles_after_their_gas_was_estimated`.
+
+**Attack.** Not yet attacked.
