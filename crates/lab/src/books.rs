@@ -132,11 +132,12 @@ impl Books {
         let (terms, account) = (&self.cast.workers[worker], &mut self.accounts[worker]);
         let bonus_cents = self.cast.bonus_cents(worker, run);
         let owed_cents = std::mem::take(&mut account.owed_cents);
-        let amounts = split(terms.salary_cents + bonus_cents, self.cast.firms[terms.firm].rates, owed_cents);
+        let (cents, rates) = (terms.salary_cents + bonus_cents, self.cast.firms[terms.firm].rates);
+        let amounts = split(cents, rates, owed_cents);
         account.balance += amounts[NET];
         account.bonus_cents += bonus_cents;
         add(&mut account.year_to_date, amounts);
-        add(self.totals.entry((terms.firm, run)).or_default(), amounts);
+        add(self.totals.entry((terms.firm, run)).or_default(), split(cents, rates, 0));
         self.treasuries[terms.firm] -= amounts[0];
         each_expected(payslip.amounts, amounts, "a payslip")
             .chain(each_expected(payslip.year_to_date, account.year_to_date, "a year to date"))

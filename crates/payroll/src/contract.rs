@@ -48,8 +48,12 @@ const GAS_PER_CODE_BYTE: u64 = 245;
 const BATCH_GAS: u64 = 700_000;
 const GAS_PER_HIRE: u64 = 600_000;
 /// For the first payment of a year, which repays an advance and builds on best-effort work of several blocks.
-const GAS_PER_PAYMENT: u64 = 600_000;
+const GAS_PER_PAYMENT: u64 = 625_000;
 const SMALL_CALL_GAS: u64 = 600_000;
+/// A signature of 65 bytes takes 7,600.
+const GAS_PER_SIGNATURE_BYTE: u64 = 130;
+/// Added to an estimate, since an advance may settle first. A dismissal or a new limit then runs one more program.
+pub(crate) const SPARE_GAS: u64 = 500_000;
 
 /// The code of every genuine payroll.
 pub static CODE: LazyLock<AppCode> = LazyLock::new(|| {
@@ -115,7 +119,13 @@ pub fn request_advance(
 }
 
 pub fn settle_advance(payroll: Address, check: Handle, signatures: Bytes) -> Tx {
-    Tx::call(payroll, &Payroll::settleAdvanceCall { check: check.0, signatures }).gas(SMALL_CALL_GAS)
+    let gas = attested_gas(&signatures);
+    Tx::call(payroll, &Payroll::settleAdvanceCall { check: check.0, signatures }).gas(gas)
+}
+
+/// The key committee may have any size.
+fn attested_gas(signatures: &Bytes) -> u64 {
+    SMALL_CALL_GAS + GAS_PER_SIGNATURE_BYTE * signatures.len() as u64
 }
 
 /// The events of one kind that `payroll` emitted among `logs`.

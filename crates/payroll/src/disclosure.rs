@@ -5,14 +5,13 @@
 
 use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_sol_types::{SolCall, SolEvent};
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use veilpay_chain::{Pending, Tag, Tx};
+use futures::future::try_join_all;
+use veilpay_chain::{Tag, Tx};
 use veilpay_protocol::{Handle, Identity, Input, MAX_REQUEST_HANDLES};
 
 use crate::{
     Employer, Error, Firm, Micros, Taxes,
     contract::{Payroll, Payroll::Carries},
-    employer::BATCHES_IN_FLIGHT,
 };
 
 /// A worker's four figures take eight inputs or more, so this many weigh as much as a full batch of payments.
@@ -47,20 +46,18 @@ impl Employer {
         try_join_all(prepared.iter().map(|pending| self.finalized(pending))).await?;
 
         let batches = workers.chunks(self.batch_size.min(WORKERS_PER_TAX_GRANT));
-        let grants: Vec<_> =
-            batches.map(|workers| self.grant_taxes(authority, revocations, year, workers)).collect();
-        let sent: Vec<Pending> = stream::iter(grants).buffered(BATCHES_IN_FLIGHT).try_collect().await?;
-        try_join_all(sent.iter().map(|pending| self.finalized(pending))).await?;
-        Ok(())
+        let grants =
+            batches.map(|workers| (workers.len(), self.tax_grant(authority, revocations, year, workers)));
+        self.send_batches::<Payroll::TaxAuthorityGranted>(grants.collect(), |_| ()).await.map(drop)
     }
 
-    async fn grant_taxes(
+    async fn tax_grant(
         &self,
         authority: Address,
         revocations: U256,
         year: u16,
         workers: &[Address],
-    ) -> Result<Pending, Error> {
+    ) -> Result<Tx, Error> {
         let sums =
             workers.iter().map(|&account| self.firm().view(Payroll::taxesOfCall { account, year_: year }));
         let sums: Vec<_> = try_join_all(sums).await?.into_iter().map(|sums| sums.map(Handle)).collect();
@@ -72,7 +69,7 @@ impl Employer {
             workers: workers.to_vec(),
             carries,
         };
-        self.include(Tx::call(self.firm().address(), &grant)).await
+        Ok(Tx::call(self.firm().address(), &grant))
     }
 
     /// `lists` are the sums, as the employer was granted them.

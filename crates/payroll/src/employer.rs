@@ -33,7 +33,7 @@ use crate::{
 };
 
 /// Enough to prove one batch while others wait for a block, and few enough not to crowd the ledger's pool.
-pub(crate) const BATCHES_IN_FLIGHT: usize = 4;
+const BATCHES_IN_FLIGHT: usize = 4;
 const WORKERS_PER_QUERY: usize = 2_000;
 
 #[derive(Clone)]
@@ -255,7 +255,7 @@ impl Employer {
 
     /// Sends each batch, given with its number of workers, and once all are final counts the events `E`
     /// and lists what the network rejected.
-    async fn send_batches<E: SolEvent>(
+    pub(crate) async fn send_batches<E: SolEvent>(
         &self,
         batches: Vec<(usize, impl Future<Output = Result<Tx, Error>>)>,
         report: impl Fn(Progress) + Sync,
@@ -307,7 +307,8 @@ impl Employer {
 
     /// The gas is estimated, so a refusal comes before anything is sent.
     pub(crate) async fn transact(&self, call: impl SolCall) -> Result<(), Error> {
-        let receipt = self.finalized(&self.sender.send(Tx::call(self.firm.address(), &call)).await?).await?;
+        let tx = Tx::call(self.firm.address(), &call).spare_gas(contract::SPARE_GAS);
+        let receipt = self.finalized(&self.sender.send(tx).await?).await?;
         refuse_any(self.firm.rejections(&receipt.logs).await)
     }
 

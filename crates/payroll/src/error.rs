@@ -3,6 +3,10 @@ use veilpay_chain::{Revert, RpcError, SendError};
 
 use crate::{AmountError, Cents, Micros, Rejection, contract::Payroll::PayrollErrors, sheet::SheetError};
 
+/// Payroll gives a reason for every refusal, so a failure without one is none.
+const NO_REASON: &str =
+    "the transaction failed without a reason, as one does that runs out of gas; run it again";
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
@@ -70,7 +74,7 @@ pub enum Error {
     OverLimit { asked: Cents, headroom: Micros },
     #[error("this account cannot pay for gas; on a local network, `veilpay fund` gives it some")]
     NoGas,
-    #[error("the contract refused: {}", explain(.0))]
+    #[error("{}", if .0.data.is_empty() { NO_REASON.into() } else { format!("the contract refused: {}", explain(.0)) })]
     Refused(Revert),
     #[error("{0}; some workers may be done, and the same command does the rest")]
     Stopped(Box<Error>),
@@ -123,7 +127,7 @@ fn explain(revert: &Revert) -> String {
         }
         PayrollErrors::StaleTerms(_) => "other terms changed since this was checked; run it again".into(),
         PayrollErrors::RevokedMeanwhile(_) => {
-            "the reader was revoked meanwhile, and nothing was granted".into()
+            "the reader was revoked meanwhile, which voids this grant".into()
         }
         PayrollErrors::RunUnfinished(error) => format!("run {} is unfinished", error.run),
         PayrollErrors::RunNotUnfinished(error) => format!("run {} is not unfinished", error.run),
@@ -150,6 +154,7 @@ fn explain(revert: &Revert) -> String {
         PayrollErrors::LengthMismatch(_) => "two lists that go together differ in length".into(),
         PayrollErrors::RatesAboveWholePay(_) => "the rates add up to more than 100%".into(),
         PayrollErrors::StaleHeadroom(_) => "the headroom changed meanwhile, and nothing was drawn".into(),
+        PayrollErrors::AdvanceExpired(_) => "the request expired meanwhile, and nothing was drawn".into(),
         PayrollErrors::TooManyAdvances(_) => "there can be no more advances before the next pay".into(),
         PayrollErrors::NotParameters(_) | PayrollErrors::NotResults(_) => revert.to_string(),
         PayrollErrors::UnknownAdvance(_) => "that advance is settled, or was never requested".into(),

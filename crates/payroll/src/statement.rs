@@ -37,12 +37,9 @@ impl Split {
     fn column(&self) -> [Micros; 6] {
         [self.gross, self.federal, self.state, self.social, self.retirement, self.net]
     }
-}
 
-/// With the advances repaid, or the lines would not add up to the net.
-impl Serialize for Split {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_map([
+    fn lines(&self) -> [(&'static str, Micros); 7] {
+        [
             ("gross", self.gross),
             ("federal", self.federal),
             ("state", self.state),
@@ -50,7 +47,19 @@ impl Serialize for Split {
             ("retirement", self.retirement),
             ("repaid", self.repaid()),
             ("net", self.net),
-        ])
+        ]
+    }
+
+    /// A run's totals do not say what was repaid, and a zero would claim that nothing was.
+    fn serialize_as_total<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.lines().into_iter().filter(|(name, _)| *name != "repaid"))
+    }
+}
+
+/// With the advances repaid, or the lines would not add up to the net.
+impl Serialize for Split {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.lines())
     }
 }
 
@@ -70,6 +79,8 @@ pub struct Totals {
     pub workers_paid: u32,
     /// Those of the run's file whom these totals do not cover.
     pub workers_unpaid: u32,
+    /// Its net includes what was handed out early, as advances.
+    #[serde(serialize_with = "Split::serialize_as_total")]
     pub amounts: Split,
     /// After the run's latest batch.
     pub treasury: Micros,
@@ -153,6 +164,7 @@ impl fmt::Display for Totals {
         write_splits(f, &[self.amounts])?;
         write_row(f, "Treasury after it", [self.treasury])?;
         self.treasury_now.map_or(Ok(()), |now| write_row(f, "Treasury now", [now]))?;
+        writeln!(f, "The net includes any part of this pay that was handed out early, as an advance.")?;
         note_fractions(f, &[self.amounts])
     }
 }

@@ -125,6 +125,8 @@ impl Worker {
         match within(timeout, settlement.finalized()).await {
             // If another settled first, ours reverts although the money was drawn.
             Err(Error::Refused(_)) if self.is_settled(key, check).await.map_err(unknown)? => Ok(remainder),
+            // Without a reason, as when the gas ran out, the request may still stand.
+            Err(Error::Refused(revert)) if revert.data.is_empty() => Err(unknown(Error::Refused(revert))),
             Err(error @ (Error::NoGas | Error::Send(SendError::Refused(_)))) => Err(unknown(error)),
             settled => settled.map(|_| remainder),
         }

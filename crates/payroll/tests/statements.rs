@@ -98,6 +98,10 @@ proptest! {
             prop_assert_eq!(exported(&json!(payslip)["amounts"]), shown);
             prop_assert_eq!(printed(&payslip.to_string(), 1), shown_sum);
         }
+        // A run's net is that of its payslips, with their repayments added back.
+        let repaid = std::mem::take(&mut shown_sum[5]);
+        (sum[5], shown_sum[6]) = (sum[5] + repaid, shown_sum[6] + repaid);
+        prop_assert!(json!(totals(split(sum)))["amounts"].get("repaid").is_none());
         prop_assert_eq!(printed(&totals(split(sum)).to_string(), 0), shown_sum);
         prop_assert_eq!(exported(&json!(totals(split(sum)))["amounts"]), shown_sum);
     }

@@ -25,7 +25,8 @@ export function TotalsCard({ session, firm: { runs }, vault }: Props) {
 
   const treasury = { name: 'treasury', label: 'Treasury after this run', isDeduction: false }
   const lines = [
-    ...linesOf(run.totals, vault.get),
+    // Totals do not say what was repaid, and a zero would claim that nothing was.
+    ...linesOf(run.totals, vault.get).filter(({ name }) => name !== 'repaid'),
     { ...treasury, micros: vault.get(run.treasury) },
   ]
   const handles = [...Object.values(run.totals), run.treasury]
@@ -69,6 +70,7 @@ export function TotalsCard({ session, firm: { runs }, vault }: Props) {
       {opener.busy && <DecryptionSteps progress={opener.status} />}
       <Failure error={opener.error} />
       <Statement columns={[lines]} />
+      <p class="muted">The net includes any part that was handed out early, as an advance.</p>
     </Card>
   )
 }

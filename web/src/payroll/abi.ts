@@ -67,5 +67,6 @@ export const payrollAbi = parseAbi([
   'error StaleHeadroom(uint64 currentVersion)',
   'error AlreadyDone(uint64 blockNumber)',
   'error TooManyAdvances()',
+  'error AdvanceExpired()',
   'error UnknownAdvance(bytes32 check)',
 ])

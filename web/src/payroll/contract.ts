@@ -73,6 +73,7 @@ export const REFUSALS: Record<string, string> = {
   StaleHeadroom: 'Your headroom changed in the meantime. Open it again, and ask anew.',
   AlreadyDone: 'This advance was drawn in the meantime, and only once.',
   TooManyAdvances: 'You cannot take another advance before your next pay.',
+  AdvanceExpired: 'The request was not settled within an hour. Nothing was drawn, so ask again.',
   UnknownAdvance: 'This advance is already settled, or its block was replaced.',
 }
 

@@ -76,8 +76,8 @@ export function CreditCard({ session, worker: { credit, employed }, vault, onCha
       </div>
       {isOpen && <Meter total={Number(limit)} parts={[['good', Number(headroom)]]} />}
       <p class="muted">
-        Anyone can see that you took an advance, but not how much. Your employer can work out the
-        amount from the pay that repays it, and at times so can its auditor.
+        Anyone can see that you took an advance, but not how much. Your employer learns what you owe
+        only if it dismisses you before that is repaid.
       </p>
       {opener.busy && <DecryptionSteps progress={opener.status} />}
       {advance.busy && (

@@ -63,7 +63,7 @@ test("next month's file starts a new run after a hire, and no browser pays it ag
   expect(await runsPaid(newcomer)).toEqual([3])
 })
 
-test('totals that repay an advance add up as shown', async () => {
+test('totals that repay an advance add up as shown, and do not show it', async () => {
   const page = await asEmployer()
   await press(page, 'Open totals')
   await see(page, 'Export CSV')
@@ -73,7 +73,7 @@ test('totals that repay an advance add up as shown', async () => {
     return BigInt(whole + fraction.padEnd(6, '0'))
   })
   expect(lines.slice(0, -2).reduce((sum, line) => sum + line)).toBe(lines.at(-2))
-  expect(shown['Advances repaid']).toEqual([formatMicros(-DRAW * 10_000n)])
+  expect(shown['Advances repaid']).toBeUndefined()
 })
 
 test('a rejected bonus stops the run and is named, and only the same file goes on with it', async () => {

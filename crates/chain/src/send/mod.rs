@@ -62,7 +62,7 @@ impl Sender {
         if tx.gas.is_none() {
             let estimate = self.estimate_gas(&tx).await?;
             // The state may change before the transaction runs.
-            tx = tx.gas(estimate.saturating_add(estimate / 4));
+            tx.gas = Some(estimate.saturating_add(estimate / 4 + tx.spare_gas));
         }
         let (sender, status) = watch::channel(Status::Waiting);
         self.account.submit(&self.watcher.0, &tx, &sender).await?;

@@ -16,6 +16,7 @@ pub struct Tx {
     data: Bytes,
     value_wei: U256,
     pub(super) gas: Option<u64>,
+    pub(super) spare_gas: u64,
     pub(super) nonce: Option<u64>,
     pub(super) is_once: bool,
     pub(super) is_probe: bool,
@@ -50,6 +51,11 @@ impl Tx {
     /// anything is sent, and may not see the effects of earlier transactions that are not in a block yet.
     pub fn gas(self, limit: u64) -> Self {
         Self { gas: Some(limit), ..self }
+    }
+
+    /// Adds to an estimate, for a call that takes a dearer path if another transaction lands first.
+    pub fn spare_gas(self, spare_gas: u64) -> Self {
+        Self { spare_gas, ..self }
     }
 
     /// Gives the transaction up, instead of sending it again, if a reorganization drops it from its block.

@@ -91,6 +91,7 @@ pub fn exit_of(error: &Error) -> Exit {
         Error::Rejected(_) => Exit::Refused,
         Error::Stopped(error) => exit_of(error),
         Error::Unknown(_) => Exit::Unknown,
+        Error::Refused(revert) if revert.data.is_empty() => Exit::Delayed,
         Error::NotEmployer { .. } | Error::NoCredit(_) | Error::OverLimit { .. } | Error::Refused(_) => {
             Exit::Refused
         }

@@ -74,7 +74,7 @@ impl TestFirm {
         let payslips = join_all(self.people.iter().map(|person| person.worker.payslip(None)));
         let (payslips, totals) = tokio::join!(payslips, self.employer.totals(None));
 
-        let (mut all_pay, mut all_owed) = (0, 0);
+        let mut all_pay = 0;
         for (person, payslip) in self.people.iter_mut().zip(payslips) {
             let (pay, owed) = (person.salary.0 + person.bonus.0, std::mem::take(&mut person.owes).0);
             let (payslip, expected) = (payslip.unwrap(), split(pay, owed));
@@ -82,9 +82,9 @@ impl TestFirm {
             assert_eq!((payslip.run, payslip.amounts), (run, expected));
             assert_eq!(payslip.year_to_date.net, Micros(person.net_to_date));
             assert_eq!(payslip.year_to_date.gross, split(pay * u64::from(run), 0).gross);
-            (all_pay, all_owed) = (all_pay + pay, all_owed + owed);
+            all_pay += pay;
         }
-        let (totals, expected) = (totals.unwrap(), split(all_pay, all_owed));
+        let (totals, expected) = (totals.unwrap(), split(all_pay, 0));
         self.treasury -= expected.gross.0;
         assert_eq!((totals.amounts, totals.treasury), (expected, Micros(self.treasury)));
     }
