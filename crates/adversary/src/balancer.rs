@@ -2,7 +2,8 @@
 //!
 //! It routes each call by itself, even within a batch. Half of them go to the stale backend by chance, and a call
 //! that names a height goes there whenever it has an answer, since that is where an abandoned fork can slip in.
-//! It knows only JSON-RPC and two URLs, and nothing of how the ledger is replicated.
+//! It knows only JSON-RPC and two URLs, and nothing of how the ledger is replicated. So it drops the mark that a stale
+//! replica puts on its replies, on purpose: other ledgers have no such mark, and nodes must be safe without it.
 
 use anyhow::Result;
 use bytes::Bytes;

@@ -28,9 +28,9 @@ impl RpcError {
     pub fn is_transient(&self) -> bool {
         match self {
             Self::Unreachable(_) | Self::TimedOut | Self::Missing | Self::Malformed(_) => true,
-            // EIP-1474: internal error, resource unavailable, and limit exceeded.
+            // EIP-1474: limit exceeded.
             Self::Rejected(rejection) => {
-                matches!(rejection.code, -32603 | -32002 | -32005) || rejection.says(&["is full"])
+                rejection.blames_the_endpoint() || rejection.code == -32005 || rejection.says(&["is full"])
             }
             Self::Reverted(_) => false,
         }
@@ -66,6 +66,11 @@ pub struct Rejection {
 impl Rejection {
     pub(crate) fn is_unknown_method(&self) -> bool {
         self.code == -32601
+    }
+
+    /// EIP-1474: internal error, and resource unavailable.
+    pub(crate) fn blames_the_endpoint(&self) -> bool {
+        matches!(self.code, -32603 | -32002)
     }
 
     /// EIP-1474 has a code for it, and geth has only words.

@@ -109,6 +109,10 @@ impl Rpc {
 
     /// All receipts of a block, checked against its `receiptsRoot`, so that a missing log is an error.
     pub async fn receipts(&self, header: &Header) -> Result<Receipts, RpcError> {
+        self.or_leave(self.download_receipts(header)).await
+    }
+
+    async fn download_receipts(&self, header: &Header) -> Result<Receipts, RpcError> {
         if header.transactions.is_empty() {
             return Receipts::checked(Vec::new(), header.receipts_root);
         }

@@ -117,11 +117,12 @@ impl Rpc {
         Ok(at)
     }
 
-    /// The finalized block and the head, usually from one round trip.
+    /// The finalized block and the head, usually from one round trip. They are for followers, which a stale
+    /// replica can only make late.
     pub(crate) async fn tips(&self) -> Result<[Header; 2], RpcError> {
+        let rpc = self.taking_stale();
         let params = [Tag::Finalized, Tag::Latest].map(|tag| json!([tag, false]));
-        let heard: Vec<Header> =
-            self.batch(BY_NUMBER, params.to_vec()).await?.into_iter().flatten().collect();
+        let heard: Vec<Header> = rpc.batch(BY_NUMBER, params.to_vec()).await?.into_iter().flatten().collect();
         let [finalized, head] = heard.try_into().map_err(|_| RpcError::Missing)?;
         let (finalized, head) = {
             let mut furthest = self.endpoint.furthest.lock();
@@ -129,7 +130,7 @@ impl Rpc {
         };
         match head {
             Ok(head) => Ok([finalized, head]),
-            Err(_) => Ok([finalized, self.head().await?]),
+            Err(_) => Ok([finalized, rpc.head().await?]),
         }
     }
 
@@ -149,7 +150,8 @@ impl Rpc {
     }
 
     async fn header_by_hash(&self, hash: B256) -> Result<Header, RpcError> {
-        let header: Header = until_found(|| self.request("eth_getBlockByHash", json!([hash, false]))).await?;
+        let ask = || self.request("eth_getBlockByHash", json!([hash, false]));
+        let header: Header = self.or_leave(until_found(ask)).await?;
         if header.hash == hash { Ok(header) } else { Err(RpcError::malformed("it sent another block")) }
     }
 }

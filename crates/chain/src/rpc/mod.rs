@@ -22,7 +22,7 @@ pub use error::{Rejection, Revert, RpcError};
 pub use eth::Tag;
 use headers::Furthest;
 pub use headers::Header;
-use replicas::Replicas;
+use replicas::{Heard, Replicas};
 
 use crate::{FinalHashes, MAX_FORK_BLOCKS};
 
@@ -46,6 +46,8 @@ const RETRY_PAUSE_STEP: Duration = Duration::from_micros(500);
 pub struct Rpc {
     endpoint: Arc<Endpoint>,
     timeout: Duration,
+    /// Whether a reply that is marked stale may stand for the present state.
+    takes_stale: bool,
 }
 
 #[derive(Debug)]
@@ -79,6 +81,24 @@ impl<T> Envelope<T> {
     }
 }
 
+/// The answer to one call, or to a batch.
+trait Reply {
+    /// Whether it has an error that another replica may not have.
+    fn blames_the_endpoint(&self) -> bool;
+}
+
+impl<T> Reply for Envelope<T> {
+    fn blames_the_endpoint(&self) -> bool {
+        self.error.as_ref().is_some_and(Rejection::blames_the_endpoint)
+    }
+}
+
+impl<T> Reply for Vec<Envelope<T>> {
+    fn blames_the_endpoint(&self) -> bool {
+        self.iter().any(Reply::blames_the_endpoint)
+    }
+}
+
 impl Rpc {
     /// Takes one URL, or several with commas between them. Makes no connection yet, so it fails only on a malformed URL.
     pub fn new(url: impl AsRef<str>) -> Result<Self, RpcError> {
@@ -97,12 +117,12 @@ impl Rpc {
             furthest: Mutex::default(),
             latency_ms: AtomicU64::new(0),
         };
-        Ok(Self { endpoint: Arc::new(endpoint), timeout: DEFAULT_TIMEOUT })
+        Ok(Self { endpoint: Arc::new(endpoint), timeout: DEFAULT_TIMEOUT, takes_stale: false })
     }
 
     /// The same endpoint, with another time-out for each call.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { endpoint: self.endpoint.clone(), timeout }
+        Self { timeout, ..self.clone() }
     }
 
     /// The endpoint that is in use now.
@@ -149,12 +169,11 @@ impl Rpc {
         MIN_PATIENCE + 2 * Duration::from_millis(self.endpoint.latency_ms.load(Ordering::Relaxed))
     }
 
-    async fn post<T: DeserializeOwned + Send + 'static>(
+    async fn receive<T: DeserializeOwned + Send + 'static>(
         &self,
         method: &str,
-        body: &Value,
+        Heard { mut response, was_repeated, .. }: Heard,
     ) -> Result<T, RpcError> {
-        let (mut response, was_repeated) = self.send(method, body).await?;
         let status = response.status();
         let compressed = response.headers().get(CONTENT_ENCODING).is_some_and(|encoding| encoding == "zstd");
         let mut bytes = Vec::new();

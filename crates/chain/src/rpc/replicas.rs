@@ -9,13 +9,16 @@ use std::time::Duration;
 use futures::stream::{FuturesUnordered, StreamExt};
 use reqwest::header::ACCEPT_ENCODING;
 use reqwest::{Response, StatusCode, Url};
+use serde::de::DeserializeOwned;
 use serde_json::Value;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{Rpc, RpcError, is_read};
+use super::{Reply, Rpc, RpcError, is_read};
 
 /// A replica that is out of touch with the others still answers, and sets this.
 const STALE_HEADER: &str = "ledger-stale";
+/// During an election every replica is stale, so they are asked again after this pause.
+const STALE_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 pub(super) struct Replicas {
@@ -51,16 +54,76 @@ impl Replicas {
     }
 }
 
+/// A reply that has begun to arrive.
+pub(super) struct Heard {
+    replica: usize,
+    pub response: Response,
+    /// The call may have reached another replica too.
+    pub was_repeated: bool,
+}
+
 impl Rpc {
-    /// A client for each endpoint alone, for those who want to compare them.
+    /// A client for each endpoint alone, for those who want to compare them. It takes stale replies too.
     pub fn each_endpoint(&self) -> Vec<Self> {
-        self.endpoint.replicas.urls.iter().filter_map(|url| Self::new(url).ok()).collect()
+        let urls = self.endpoint.replicas.urls.iter();
+        urls.filter_map(|url| Some(Self::new(url).ok()?.taking_stale())).collect()
+    }
+
+    /// For those who may be late, and show nobody the present state.
+    pub(super) fn taking_stale(&self) -> Self {
+        Self { takes_stale: true, ..self.clone() }
+    }
+
+    /// Moves on from the replica if `read` fails, since it may have lost or damaged what the others still have.
+    pub(super) async fn or_leave<T>(
+        &self,
+        read: impl Future<Output = Result<T, RpcError>>,
+    ) -> Result<T, RpcError> {
+        let replica = self.endpoint.replicas.current();
+        read.await.inspect_err(|_| self.endpoint.replicas.leave(replica))
+    }
+
+    /// Gets a reply that can be used. A read that a replica fails at goes to each of the others. If they are stale,
+    /// it goes round for as long as a call may take.
+    pub(super) async fn post<T>(&self, method: &str, body: &Value) -> Result<T, RpcError>
+    where
+        T: Reply + DeserializeOwned + Send + 'static,
+    {
+        let (replicas, started) = (&self.endpoint.replicas, Instant::now());
+        let refuses_stale = !self.takes_stale && asks_for_the_present(body);
+        let (mut failures, mut stale) = (0, 0);
+        loop {
+            let heard = self.send(method, body).await?;
+            let replica = heard.replica;
+            if heard.response.headers().contains_key(STALE_HEADER) {
+                replicas.leave(replica);
+                if refuses_stale {
+                    if started.elapsed() >= self.timeout {
+                        let reason = "no replica that answers is in touch with a leader";
+                        return Err(RpcError::Unreachable(reason.into()));
+                    }
+                    stale += 1;
+                    if stale >= replicas.len() {
+                        sleep(STALE_PAUSE).await;
+                    }
+                    continue;
+                }
+            }
+            let reply = self.receive::<T>(method, heard).await;
+            if reply.as_ref().is_ok_and(|reply| !reply.blames_the_endpoint()) {
+                return reply;
+            }
+            replicas.leave(replica);
+            failures += 1;
+            if failures == replicas.len() || !is_read(method) {
+                return reply;
+            }
+        }
     }
 
     /// A slow endpoint and a connection that has silently died look alike. So a call that gets no reply is
     /// repeated at the next replica, or a read on another connection, while the first is still awaited.
-    /// Also says whether the call may have reached more than one.
-    pub(super) async fn send(&self, method: &str, body: &Value) -> Result<(Response, bool), RpcError> {
+    async fn send(&self, method: &str, body: &Value) -> Result<Heard, RpcError> {
         let replicas = &self.endpoint.replicas;
         let may_repeat = is_read(method) || (replicas.len() > 1 && method.starts_with("eth_"));
         let (mut attempts, mut patience) = (FuturesUnordered::new(), self.patience());
@@ -79,12 +142,7 @@ impl Rpc {
                 continue;
             };
             let (error, was_turned_away) = match outcome {
-                Ok(response) => {
-                    if response.headers().contains_key(STALE_HEADER) {
-                        replicas.leave(index);
-                    }
-                    return Ok((response, unanswered > 1));
-                }
+                Ok(response) => return Ok(Heard { replica: index, response, was_repeated: unanswered > 1 }),
                 Err(failure) => failure,
             };
             replicas.leave(index);
@@ -106,11 +164,24 @@ impl Rpc {
             (error.into(), was_never_sent)
         })?;
         self.endpoint.latency_ms.store(started.elapsed().as_millis() as u64, Relaxed);
-        match response.status() {
-            status @ StatusCode::SERVICE_UNAVAILABLE if self.endpoint.replicas.len() > 1 => {
-                Err((RpcError::Unreachable(format!("HTTP {status}")), true))
-            }
-            _ => Ok(response),
+        let status = response.status();
+        let was_turned_away =
+            matches!(status, StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS);
+        if (was_turned_away || status.is_server_error()) && self.endpoint.replicas.len() > 1 {
+            return Err((RpcError::Unreachable(format!("HTTP {status}")), was_turned_away));
         }
+        Ok(response)
     }
+}
+
+/// Whether a stale replica could answer this call, or this batch, with something that is no longer true.
+/// What it says of a block that is named by its hash is true for ever.
+fn asks_for_the_present(call: &Value) -> bool {
+    if let Some(calls) = call.as_array() {
+        return calls.iter().any(asks_for_the_present);
+    }
+    let timeless = ["eth_chainId", "eth_getBlockByHash", "eth_getBlockReceipts", "eth_sendRawTransaction"];
+    let names_a_hash = [0, 1].iter().any(|&at| call["params"][at]["blockHash"].is_string());
+    let method = call["method"].as_str().unwrap_or_default();
+    method.starts_with("eth_") && !timeless.contains(&method) && !names_a_hash
 }

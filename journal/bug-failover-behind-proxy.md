@@ -1,0 +1,17 @@
+# failover-behind-proxy: a dead replica behind a proxy was never left
+
+**State:** fixed
+
+**How it showed.** Three replicas stood behind proxies that say 502 when theirs is down. One was killed, and up to half of the nodes stopped following the ledger for good.
+
+**Cause.** Only status 503 counted as a replica's failure. Whatever else began to arrive kept the client where it was.
+
+**Fix.** A client now stays only with a replica whose reply it could use. It leaves on status 429 or any 5xx, on a body that stalls or is not JSON-RPC, and on an internal error, and a read is then tried at each other replica.
+It also leaves one that cannot give a header by its hash, or receipts that match their block. After a 5xx other than 503 a transaction may have been taken, so a later refusal of it proves nothing.
+
+**Cost.** A read that every replica fails at is made once at each.
+
+**Test.** `a_replica_that_is_down_behind_its_proxy_is_left`, with four more kinds of failure, `a_replica_that_has_lost_or_damaged_a_blocks_receipts_is_left`, and a new case in `a_refusal_does_not_count_if_an_earlier_endpoint_may_have_taken_the_transaction`.
+All three fail without the fix. The first case, run again with real replicas and proxies: none of 14 nodes stopped following.
+
+**Attack.** Not yet attacked.

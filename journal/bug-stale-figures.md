@@ -1,0 +1,19 @@
+# stale-figures: a replica said that it was stale, and the client showed its old treasury and payslip as the present ones
+
+**State:** fixed
+
+**How it showed.** One replica was cut off, and run 2 became final on the others. A new client of that replica showed run 1 as the latest payslip, and a treasury of $94.93 for $69.93.
+
+**Cause.** The Rust client moved on after a reply with the header `ledger-stale`, but still used that reply.
+
+**Fix.** One place, `Rpc::post`, decides whether a reply can be used. A marked reply is used only if the call named its block by hash, since that answer is true for ever.
+Any other read goes to the next replica, and round all of them until the call's time-out, so an election is only a delay. Followers still take their tips from a marked reply, which can only make them late.
+The fault tests' balancer goes on dropping the header. It stands for a ledger that has no such mark, on which nodes must be safe too, and passing the header on would make those tests easier.
+
+**Cost.** While no replica is in touch with a leader, a command that reads the newest state waits 15 s and fails, where it used to show the last state that one replica knew. A node that starts then waits for the ledger.
+A backend that is stale and does not say so still cannot be noticed from one reply. That includes the 1.5 s before a replica marks its replies, which is shorter than finality at one block a second.
+
+**Test.** `a_stale_reply_never_stands_for_the_present_state_but_does_for_a_block_that_is_named` and `an_election_in_which_every_replica_is_stale_is_only_a_delay` in `crates/chain/tests/ledgers/failing_over.rs` fail without the fix.
+The first case, `a_replica_that_says_that_it_is_stale_gets_no_old_figure_shown_as_the_present_one`, passes.
+
+**Attack.** Not yet attacked.
