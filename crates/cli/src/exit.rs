@@ -7,6 +7,7 @@ use std::{
 
 use serde::Serialize;
 use veilpay_chain::VerifyError;
+use veilpay_node::BadConfig;
 
 use crate::output::Output;
 
@@ -52,6 +53,7 @@ impl Exit {
     fn of(error: &anyhow::Error) -> Self {
         let stated = error.downcast_ref::<Failure>().map(|failure| failure.exit);
         stated
+            .or_else(|| error.is::<BadConfig>().then_some(Self::BadInput))
             .or_else(|| error.downcast_ref().map(crate::payroll::exit_of))
             .or_else(|| error.downcast_ref().map(Self::of_unverified))
             .unwrap_or(Self::Failed)

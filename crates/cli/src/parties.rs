@@ -93,7 +93,7 @@ pub async fn deploy(args: DeployArgs, output: Output) -> Result<()> {
     let deployer = connect(&args.ledger, deployer).await?;
     output.progress("Deploying, and waiting for finality");
     let deployment = deployment::deploy(&deployer, &committee).await?;
-    network_file::write(&args.out, &committee.on(&args.ledger, deployment))?;
+    network_file::create(&args.out, &committee.on(&args.ledger, deployment))?;
     output.result(&Deployed { network_file: args.out, contracts: deployment.contracts })
 }
 

@@ -6,7 +6,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use veilpay_client::Client;
 use veilpay_localnet::Localnet;
-use veilpay_node::identity_file;
+use veilpay_node::{identity_file, whole_file};
 use veilpay_payroll::{Cents, Employer, Worker, contract::Rates, sheet};
 use veilpay_protocol::{Address, Identity};
 
@@ -58,11 +58,12 @@ impl Sample {
         Ok(Self { dir, employer, people, employer_key, auditor_key })
     }
 
-    /// Hires everyone from `hire.csv`, and fills the treasury.
+    /// Hires everyone from `hire.csv`, and fills the treasury. The deposit has a reference, so that it counts once
+    /// however late an interrupted sample is finished.
     pub async fn hire(&self) -> Result<()> {
         let terms = |person: &Person| format!("{},{}", dollars(person.salary), dollars(CREDIT_LIMIT));
         let rows = sheet::hires(&self.write_sheet("hire.csv", "salary,limit", terms)?)?;
-        tokio::try_join!(self.employer.hire(&rows, |_| ()), self.employer.fund(DEPOSIT, ""))?;
+        tokio::try_join!(self.employer.hire(&rows, |_| ()), self.employer.fund(DEPOSIT, "sample"))?;
         Ok(())
     }
 
@@ -87,7 +88,8 @@ impl Sample {
             auditor: account("Audit & Sons", &self.auditor_key),
             workers: self.people.iter().map(|person| account(&person.name, &person.identity)).collect(),
         };
-        fs::write(self.dir.join(Accounts::FILE), serde_json::to_vec_pretty(&accounts)?)?;
+        let json = serde_json::to_vec_pretty(&accounts)?;
+        whole_file::replace(&self.dir.join(Accounts::FILE), whole_file::SECRET, &json)?;
         Ok(accounts)
     }
 

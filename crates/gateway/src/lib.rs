@@ -12,9 +12,10 @@ mod settings;
 
 use std::sync::Arc;
 
+use anyhow::Context as _;
 use tokio::runtime::{Builder, Runtime};
 use veilpay_chain::{Rpc, wait_until_verified};
-use veilpay_node::Context;
+use veilpay_node::{BadConfig, Context};
 
 use gateway::Gateway;
 pub use pool::RequestPool;
@@ -25,7 +26,8 @@ const BACKEND_THREADS: usize = 2;
 /// Runs a gateway until shutdown.
 pub async fn run(ctx: Context) -> anyhow::Result<()> {
     let settings = ctx.settings::<Settings>()?;
-    let (gateway, actions) = Gateway::new(ctx.clone(), Rpc::new(&ctx.ledger_url)?, settings);
+    let (gateway, actions) =
+        Gateway::new(ctx.clone(), Rpc::new(&ctx.ledger_url).context(BadConfig)?, settings);
     let gateway = Arc::new(gateway);
     let backend =
         Backend(Some(Builder::new_multi_thread().worker_threads(BACKEND_THREADS).enable_all().build()?));

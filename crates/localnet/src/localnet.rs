@@ -16,6 +16,7 @@ use crate::{
     deployment::{self, Deployment},
     launch,
     nodes::Nodes,
+    plan::on_another_ledger,
 };
 
 /// 10,000 ether, the gas of a whole payday at a gwei.
@@ -43,14 +44,12 @@ impl Localnet {
 
         let members = || plan.nodes().filter(|node| node.id.role != Role::Ledger);
         let committee = plan.committee(&BTreeMap::new());
-        let deployment = match earlier_deployment(plan, &rpc).await? {
+        let earlier = earlier_deployment(plan, &rpc).await?;
+        deployment::fund(&funder, &new_accounts(plan), GAS_MONEY_WEI).await?;
+        let deployment = match earlier {
             Some(deployment) => deployment,
             None => {
                 tracing::info!("deploying the contracts");
-                let registrar = plan.registrar.as_ref().map(|registrar| registrar.account);
-                let accounts: Vec<_> =
-                    members().map(|node| node.identity.address()).chain(registrar).collect();
-                deployment::fund(&funder, &accounts, GAS_MONEY_WEI).await?;
                 deployment::deploy(&funder, &committee).await?
             }
         };
@@ -165,32 +164,22 @@ async fn start_all(nodes: &Nodes, which: impl Iterator<Item = &NodePlan>) -> Res
     ids.iter().map(|&id| nodes.wait_ready(id)).collect::<FuturesUnordered<_>>().try_collect().await
 }
 
-/// The contracts of an earlier run in the same folder. They fix the committees, but not the URLs.
+/// The contracts of an earlier start in the same folder.
 async fn earlier_deployment(plan: &Plan, rpc: &Rpc) -> Result<Option<Deployment>> {
-    if !plan.network_file().exists() {
-        return Ok(None);
-    }
-    let old = network_file::read(&plan.network_file())?;
-    let new = plan.committee(&BTreeMap::new());
-    let sizes = [old.operator_quorum, old.operators.len(), old.key_threshold, old.key_nodes.len()];
-    let [quorum, operators, threshold, key_nodes] = sizes;
-    ensure!(
-        sizes == [new.operator_quorum, new.operators.len(), new.key_threshold, new.key_nodes.len()],
-        "{} holds a network with {quorum} of {operators} operators and {threshold} of {key_nodes} key nodes, \
-         and committees cannot change",
-        plan.dir().display(),
-    );
-    ensure!(
-        old.registrar == new.registrar,
-        "{} holds a network with another registrar, or none, and that cannot change",
-        plan.dir().display(),
-    );
+    let Some(old) = &plan.earlier else { return Ok(None) };
     let code: Bytes = rpc.request("eth_getCode", json!([old.contracts.key_generation, Tag::Latest])).await?;
-    ensure!(
-        !code.is_empty(),
-        "the network in {} was deployed on another ledger, {}; use that one, or a new folder",
-        plan.dir().display(),
-        old.ledger,
-    );
-    Ok(Some((&old).into()))
+    ensure!(!code.is_empty(), "{}", on_another_ledger(plan.dir(), old));
+    Ok(Some(old.into()))
+}
+
+/// The nodes' accounts that no earlier start has given gas.
+fn new_accounts(plan: &Plan) -> Vec<Address> {
+    let address = |node: &NodePlan| node.identity.address();
+    match &plan.earlier {
+        Some(old) => plan.nodes_of(Role::Gateway).skip(old.gateways.len()).map(address).collect(),
+        None => {
+            let members = plan.nodes().filter(|node| node.id.role != Role::Ledger).map(address);
+            members.chain(plan.registrar.as_ref().map(|registrar| registrar.account)).collect()
+        }
+    }
 }

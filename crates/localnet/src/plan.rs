@@ -7,15 +7,20 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
-use veilpay_node::identity_file;
-use veilpay_protocol::{Address, GatewayInfo, Identity, KeyNodeInfo, OperatorInfo};
+use veilpay_node::{identity_file, network_file};
+use veilpay_protocol::{Address, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo};
 
 use crate::{Ledger, Localnet, Options, Ports, Registrar, Role, deployment::Committee};
 
 /// What the ledger's replicas know each other by.
 pub(crate) const REPLICAS_SECRET: &str = "ledger-secret.key";
+const NETWORK_FILE: &str = "network.toml";
+const CONFIG_FILE: &str = "node.toml";
+const IDENTITY_FILE: &str = "identity.key";
+const FUNDER_FILE: &str = "funder.key";
+const REGISTRAR_DIR: &str = "registrar";
 
 /// A ledger node's index is its seat among the replicas, whichever of them leads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -74,11 +79,11 @@ impl NodePlan {
     }
 
     pub fn config_file(&self) -> PathBuf {
-        self.dir.join("node.toml")
+        self.dir.join(CONFIG_FILE)
     }
 
     pub fn identity_file(&self) -> PathBuf {
-        self.dir.join("identity.key")
+        self.dir.join(IDENTITY_FILE)
     }
 
     pub fn log_file(&self) -> PathBuf {
@@ -98,6 +103,8 @@ pub(crate) struct RegistrarPlan {
 pub struct Plan {
     dir: PathBuf,
     options: Options,
+    /// The network that an earlier start left in the folder.
+    pub(crate) earlier: Option<Network>,
     nodes: BTreeMap<NodeId, NodePlan>,
     funder: Identity,
     /// One for each ledger node, or none.
@@ -107,13 +114,16 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// Reserves ports and makes each node's folder and identity, keeping those that `dir` already has.
+    /// Reserves ports and makes each node's folder and identity. If `dir` holds a network, it must be the one that
+    /// `options` describe, and have all its keys. Only further gateways are made then.
     pub fn new(dir: impl AsRef<Path>, options: Options) -> Result<Self> {
         options.validate()?;
         let dir = std::path::absolute(dir)?;
+        let earlier = Self::earlier_network(&dir)?;
+        earlier.as_ref().map_or(Ok(()), |old| check_same(&dir, old, &options))?;
         let mut ports = Ports::new(&dir);
         let (ledgers, control, funder) = match &options.ledger {
-            Ledger::Bundled { nodes, control } => (*nodes, *control, keep_identity(&dir, "funder.key")?),
+            Ledger::Bundled { nodes, control } => (*nodes, *control, keep_identity(&dir, FUNDER_FILE)?),
             Ledger::External { funder, .. } => (0, false, funder.clone()),
         };
         let counts = [
@@ -130,7 +140,7 @@ impl Plan {
             let (dir, listen) = (dir.join(id.to_string()), ports.take()?);
             let node = NodePlan {
                 id,
-                identity: keep_identity(&dir, "identity.key")?,
+                identity: keep_identity(&dir, IDENTITY_FILE)?,
                 dir,
                 listen,
                 url: format!("http://{listen}"),
@@ -146,11 +156,27 @@ impl Plan {
         }
         let mut registrar = None;
         if options.registrar == Registrar::OnRequest {
-            let dir = dir.join("registrar");
-            let account = keep_identity(&dir, "identity.key")?.address();
+            let dir = dir.join(REGISTRAR_DIR);
+            let account = keep_identity(&dir, IDENTITY_FILE)?.address();
             registrar = Some(RegistrarPlan { dir, account, listen: ports.take()? });
         }
-        Ok(Self { dir, options, nodes, funder, controls, registrar, ports: Mutex::new(ports) })
+        Ok(Self { dir, options, earlier, nodes, funder, controls, registrar, ports: Mutex::new(ports) })
+    }
+
+    /// The network that was deployed from `dir`, if any was.
+    pub fn earlier_network(dir: &Path) -> Result<Option<Network>> {
+        let file = dir.join(NETWORK_FILE);
+        if file.try_exists()? {
+            return network_file::read(&file).map(Some);
+        }
+        // Nodes are configured only once the network file has been written.
+        let is_configured = |node: fs::DirEntry| node.path().join(CONFIG_FILE).exists();
+        ensure!(
+            !fs::read_dir(dir).into_iter().flatten().flatten().any(is_configured),
+            "{} is missing, but its folder holds a network. Put the file back, or start anew in another folder",
+            file.display(),
+        );
+        Ok(None)
     }
 
     /// Starts the ledger, deploys the contracts unless they are there, starts every other node, and waits
@@ -168,7 +194,7 @@ impl Plan {
     }
 
     pub fn network_file(&self) -> PathBuf {
-        self.dir.join("network.toml")
+        self.dir.join(NETWORK_FILE)
     }
 
     /// The account that deploys the contracts and gives everyone gas.
@@ -261,6 +287,54 @@ impl Plan {
             gateways: members(Role::Gateway).map(|(_, address, url)| GatewayInfo { address, url }).collect(),
         }
     }
+}
+
+/// The ledger fixes a network's committees and their keys, but not their URLs. This writes nothing.
+fn check_same(dir: &Path, old: &Network, new: &Options) -> Result<()> {
+    let name = dir.display();
+    let sizes = [old.operator_quorum, old.operators.len(), old.key_threshold, old.key_nodes.len()];
+    let [quorum, operators, threshold, key_nodes] = sizes;
+    ensure!(
+        sizes == [new.operator_quorum, new.operators, new.key_threshold, new.key_nodes],
+        "{name} holds a network with {quorum} of {operators} operators and {threshold} of {key_nodes} key nodes, \
+         and committees cannot change",
+    );
+    let own_registrar = match (new.registrar, old.registrar) {
+        (Registrar::OnRequest, Some(account)) => Some((REGISTRAR_DIR.to_owned(), account)),
+        (Registrar::Account(account), Some(old)) if account == old => None,
+        (Registrar::None, None) => None,
+        _ => bail!("{name} holds a network with another registrar, or none, and that cannot change"),
+    };
+
+    let read = |file: &Path| {
+        let advice =
+            || format!("{name} holds a network that needs {}; restore it from its backup", file.display());
+        identity_file::read(file).with_context(advice)
+    };
+    if let Ledger::Bundled { .. } = new.ledger {
+        ensure!(dir.join(NodeId::LEDGER.to_string()).exists(), "{}", on_another_ledger(dir, old));
+        read(&dir.join(FUNDER_FILE))?;
+    }
+    let members = (old.operators.iter().zip(0..).map(|(it, at)| (NodeId::operator(at), it.address)))
+        .chain(old.key_nodes.iter().zip(0..).map(|(it, at)| (NodeId::key(at), it.address)))
+        .chain(old.gateways.iter().zip(0..new.gateways).map(|(it, at)| (NodeId::gateway(at), it.address)));
+    for (folder, address) in members.map(|(id, address)| (id.to_string(), address)).chain(own_registrar) {
+        let file = dir.join(folder).join(IDENTITY_FILE);
+        ensure!(
+            read(&file)?.address() == address,
+            "{} is not the key of {address}, which the network needs; restore it from its backup",
+            file.display(),
+        );
+    }
+    Ok(())
+}
+
+pub(crate) fn on_another_ledger(dir: &Path, old: &Network) -> String {
+    format!(
+        "the network in {} was deployed on another ledger, {}; use that one, or a new folder",
+        dir.display(),
+        old.ledger,
+    )
 }
 
 fn keep_identity(dir: &Path, name: &str) -> Result<Identity> {

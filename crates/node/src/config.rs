@@ -9,6 +9,8 @@ use std::{
 use anyhow::{Context as _, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::whole_file;
+
 /// One node's configuration. In the file, paths are relative to the file's folder.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct NodeConfig {
@@ -112,9 +114,7 @@ impl NodeConfig {
 
     /// Replaces the file in one step, since a running node may read it at any moment.
     pub fn write(&self, path: &Path) -> Result<()> {
-        let draft = path.with_extension("draft");
-        fs::write(&draft, toml::to_string(self)?)
-            .and_then(|()| fs::rename(&draft, path))
+        whole_file::replace(path, whole_file::PUBLIC, toml::to_string(self)?.as_bytes())
             .with_context(|| format!("cannot write {}", path.display()))
     }
 }

@@ -25,6 +25,11 @@ const CALLS_PER_CONNECTION: u32 = 1024;
 #[error("ALARM: {0}")]
 pub struct Alarm(pub String);
 
+/// The context of an error that no restart will cure, since it lies in the node's files.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("bad configuration")]
+pub struct BadConfig;
+
 /// One node's surroundings. Clones share readiness and shutdown.
 #[derive(Clone)]
 pub struct Context {
@@ -84,7 +89,9 @@ impl Context {
         let Shared { role, config_path, .. } = &*self.shared;
         let table = NodeConfig::read(config_path)?.roles.remove(*role);
         let settings = table.unwrap_or_else(|| toml::Table::new().into()).try_into();
-        settings.with_context(|| format!("bad [{role}] table in {}", config_path.display()))
+        settings
+            .with_context(|| format!("bad [{role}] table in {}", config_path.display()))
+            .context(BadConfig)
     }
 
     /// The operators, by index, to be called in this node's name.
@@ -133,7 +140,7 @@ impl Context {
         let mut server = Server::bind(config.listen).await?.with_limits(config.limits);
         server = server.with_max_streams(CALLS_PER_CONNECTION);
         if let Some(files) = &config.tls {
-            server = server.with_tls(files)?;
+            server = server.with_tls(files).context(BadConfig)?;
         }
         tracing::info!(role = self.shared.role, address = %server.address(), "listening");
 

@@ -1,24 +1,18 @@
 //! A party's secret key on disk: one line of hex that only its owner can read.
 
-use std::{
-    fs::{File, OpenOptions},
-    io::{Read, Write},
-    os::unix::fs::{OpenOptionsExt, PermissionsExt},
-    path::Path,
-};
+use std::{fs::File, io::Read, os::unix::fs::PermissionsExt, path::Path};
 
 use anyhow::{Context as _, Result, ensure};
 use veilpay_protocol::Identity;
 use zeroize::Zeroizing;
 
+use crate::whole_file::{self, SECRET};
+
 /// Writes a new key file. It never replaces one, since a lost key cannot be rebuilt.
 pub fn write(path: &Path, identity: &Identity) -> Result<()> {
-    let write = || {
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        writeln!(file, "{}", *identity.reveal())?;
-        file.sync_all()
-    };
-    write().with_context(|| format!("cannot create the key file {}", path.display()))
+    let line = Zeroizing::new([identity.reveal().as_bytes(), b"\n"].concat());
+    whole_file::create(path, SECRET, &line)
+        .with_context(|| format!("cannot create the key file {}", path.display()))
 }
 
 /// Reads a key file, unless other users could have read it too.

@@ -24,11 +24,12 @@ mod telemetry;
 mod time_share;
 pub mod tls;
 pub mod usage;
+pub mod whole_file;
 
 pub use answer::{Refusal, RouterExt};
 pub use caller::{Caller, identify_callers};
 pub use config::{Limits, NodeConfig, TlsFiles};
-pub use context::{Alarm, Context};
+pub use context::{Alarm, BadConfig, Context};
 pub use peer::{Peer, PeerError};
 pub use room::caller_at;
 pub use server::Server;

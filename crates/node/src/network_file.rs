@@ -5,6 +5,8 @@ use std::{fs, path::Path};
 use anyhow::{Context as _, Result};
 use veilpay_protocol::Network;
 
+use crate::whole_file::{self, PUBLIC};
+
 /// Reads a network file, and refuses one whose committees are unsafe or whose contracts cannot be genuine.
 pub fn read(path: &Path) -> Result<Network> {
     let name = path.display();
@@ -12,6 +14,13 @@ pub fn read(path: &Path) -> Result<Network> {
     Network::from_toml(&text).with_context(|| format!("cannot use {name}"))
 }
 
+/// Writes a new network file. It never replaces one, which may be all that describes a live network.
+pub fn create(path: &Path, network: &Network) -> Result<()> {
+    whole_file::create(path, PUBLIC, network.to_toml().as_bytes())
+        .with_context(|| format!("cannot create {}", path.display()))
+}
+
 pub fn write(path: &Path, network: &Network) -> Result<()> {
-    fs::write(path, network.to_toml()).with_context(|| format!("cannot write {}", path.display()))
+    whole_file::replace(path, PUBLIC, network.to_toml().as_bytes())
+        .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -34,7 +34,7 @@ use tokio::{
     sync::{mpsc, oneshot},
 };
 use veilpay_chain::{Rpc, Tag, wait_until_verified};
-use veilpay_node::{Context, Peer};
+use veilpay_node::{BadConfig, Context, Peer};
 use veilpay_protocol::{Digest, Handle, PerClass, abi::KeyGeneration};
 pub use veilpay_scheduler::Stage;
 use veilpay_scheduler::{Recording, Subscriptions};
@@ -82,13 +82,16 @@ pub async fn run(ctx: Context) -> Result<()> {
     let hangups = signal(SignalKind::hangup())?;
     let settings = Settings::read(&ctx)?;
     let address = ctx.identity.address();
-    let index =
-        ctx.network.operator_index(address).with_context(|| format!("{address} is not an operator"))?;
+    let index = ctx
+        .network
+        .operator_index(address)
+        .with_context(|| format!("{address} is not an operator"))
+        .context(BadConfig)?;
     let store = Store::open(&ctx.data_dir.join("store")).context("cannot open the store")?;
     let (commands, inbox) = mpsc::channel(QUEUED_COMMANDS);
     let operator = Arc::new(Operator {
         index,
-        rpc: Rpc::new(&ctx.ledger_url)?,
+        rpc: Rpc::new(&ctx.ledger_url).context(BadConfig)?,
         peers: ctx.operators(),
         subscriptions: PerClass::new(|class| Mutex::new(Subscriptions::new(&ctx.network, class))),
         digests: Memo::new(api::DIGEST_LIFETIME, api::KEPT_DIGESTS, |_| 1),

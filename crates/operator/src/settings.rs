@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, ensure};
 use serde::{Deserialize, Serialize};
-use veilpay_node::Context;
+use veilpay_node::{BadConfig, Context};
 use veilpay_scheduler::{Capacity, Costs};
 
 const MAX_SLOTS: usize = 4096;
@@ -61,13 +61,18 @@ impl Default for Settings {
 impl Settings {
     pub(crate) fn read(ctx: &Context) -> Result<Self> {
         let settings: Self = ctx.settings()?;
-        ensure!((1..=MAX_SLOTS).contains(&settings.slots), "operator.slots must be 1 to {MAX_SLOTS}");
-        let costs = [settings.add_ms, settings.mul_ms, settings.input_ms];
+        settings.check().context(BadConfig)?;
+        Ok(settings)
+    }
+
+    fn check(&self) -> Result<()> {
+        ensure!((1..=MAX_SLOTS).contains(&self.slots), "operator.slots must be 1 to {MAX_SLOTS}");
+        let costs = [self.add_ms, self.mul_ms, self.input_ms];
         ensure!(
             costs.iter().all(|ms| (0.0..=MAX_COST_MS).contains(ms)),
             "a pad must be 0 to {MAX_COST_MS} ms"
         );
-        Ok(settings)
+        Ok(())
     }
 
     pub(crate) fn capacity(&self, slots: usize) -> Capacity {

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, anyhow};
 use axum::{
     Router,
     extract::{Path, State},
@@ -17,7 +17,7 @@ use tokio::sync::OnceCell;
 use tower_http::cors::{Any, CorsLayer};
 use veilpay_chain::{Rpc, Sender, Watcher, wait_until_verified};
 use veilpay_client::{Bucket, QUOTAS_PATH, Quotas};
-use veilpay_node::Context;
+use veilpay_node::{BadConfig, Context};
 use veilpay_protocol::Address;
 
 /// The `[registrar]` table: the bucket that each sponsor gets, in core-milliseconds.
@@ -45,8 +45,10 @@ struct Registrar {
 /// Runs the registrar until shutdown.
 pub async fn run(ctx: Context) -> Result<()> {
     let (Settings { capacity_ms, refill_ms_per_s }, account) = (ctx.settings()?, ctx.identity.address());
-    ensure!(ctx.network.registrar == Some(account), "{account} is not this network's registrar");
-    let rpc = Rpc::new(&ctx.ledger_url)?;
+    if ctx.network.registrar != Some(account) {
+        return Err(anyhow!("{account} is not this network's registrar").context(BadConfig));
+    }
+    let rpc = Rpc::new(&ctx.ledger_url).context(BadConfig)?;
     let registrar = Arc::new(Registrar {
         quotas: Quotas::new(rpc.clone(), &ctx.network),
         bucket: Bucket { capacity_ms, refill_ms_per_s },

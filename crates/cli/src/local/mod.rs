@@ -112,8 +112,9 @@ async fn start_supervisor(folder: &Folder, output: Output) -> Result<()> {
     loop {
         let ended = supervisor.try_wait()?.is_some();
         if ended {
-            let last_words: Vec<_> = progress.map_while(Result::ok).collect();
-            bail!("the network did not start:\n{}", last_words.join("\n"));
+            // From the log anew, since some of it may have gone by as progress, which `--json` does not show.
+            let log = fs::read_to_string(folder.log_file())?;
+            bail!("the network did not start:\n{}", log[log.find("error: ").unwrap_or(0)..].trim_end());
         }
         if let Some(summary) = folder.summary() {
             return output.result(&summary);

@@ -8,8 +8,8 @@ use std::{
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use veilpay_localnet::{Ledger, Options, Pad, PadMode, Registrar};
-use veilpay_node::{identity_file, network_file};
+use veilpay_localnet::{Ledger, Options, Pad, PadMode, Plan, Registrar};
+use veilpay_node::identity_file;
 
 use crate::exit::Exit;
 
@@ -28,9 +28,9 @@ pub struct Shape {
     /// Shares that open a ciphertext [default: the fewest above two thirds]
     #[arg(long, value_name = "COUNT")]
     key_threshold: Option<usize>,
-    /// Gateways to start
-    #[arg(long, default_value_t = 3, value_name = "COUNT")]
-    gateways: usize,
+    /// Gateways to start [default: 3, or as many as the network already has]
+    #[arg(long, value_name = "COUNT")]
+    gateways: Option<usize>,
     /// Deploy without a registrar: there are then no quotas, and all work is covered
     #[arg(long)]
     no_registrar: bool,
@@ -40,9 +40,10 @@ pub struct Shape {
     /// The bundled ledger's block interval
     #[arg(long, default_value_t = 1000, value_name = "MS")]
     block_ms: u64,
-    /// Nodes of the bundled ledger: 1, or 3 replicas that survive the loss of one
-    #[arg(long, default_value_t = 1, value_name = "COUNT")]
-    ledger_nodes: usize,
+    /// Nodes of the bundled ledger: 1, or 3 replicas that survive the loss of one [default: 1, or as many as the
+    /// network already has]
+    #[arg(long, value_name = "COUNT")]
+    ledger_nodes: Option<usize>,
     /// Use this EVM chain instead of the bundled ledger
     #[arg(long, requires = "funder", conflicts_with_all = ["block_ms", "ledger_nodes"], value_name = "URL")]
     ledger: Option<String>,
@@ -52,14 +53,16 @@ pub struct Shape {
 }
 
 impl Shape {
-    /// Committees cannot change, so sizes that are not given are those of the network in `dir`, if any.
+    /// Sizes that are not given are those of the network in `dir`, if any.
     pub fn options(&self, dir: &Path) -> Result<Options> {
         self.read(dir).map_err(|error| Exit::BadInput.because(error))
     }
 
     fn read(&self, dir: &Path) -> Result<Options> {
         let mut options = Options { registrar: Registrar::OnRequest, ..Options::default() };
-        if let Ok(old) = network_file::read(&dir.join("network.toml")) {
+        let mut ledger_nodes = 1;
+        if let Some(old) = Plan::earlier_network(dir)? {
+            (options.gateways, ledger_nodes) = (old.gateways.len(), old.ledger.split(',').count());
             (options.operators, options.operator_quorum) = (old.operators.len(), old.operator_quorum);
             (options.key_nodes, options.key_threshold) = (old.key_nodes.len(), old.key_threshold);
             options.registrar = old.registrar.map_or(Registrar::None, |_| Registrar::OnRequest);
@@ -76,7 +79,7 @@ impl Shape {
             key_nodes: self.key_nodes.unwrap_or(options.key_nodes),
             key_threshold: (self.key_threshold.or(self.key_nodes.map(fewest_safe)))
                 .unwrap_or(options.key_threshold),
-            gateways: self.gateways,
+            gateways: self.gateways.unwrap_or(options.gateways),
             registrar: if self.no_registrar { Registrar::None } else { options.registrar },
             pad: Pad {
                 mode: PadMode::Cpu,
@@ -87,7 +90,7 @@ impl Shape {
             },
             ledger: match self.ledger.clone().zip(self.funder.as_ref()) {
                 Some((url, funder)) => Ledger::External { url, funder: identity_file::read(funder)? },
-                None => Ledger::Bundled { nodes: self.ledger_nodes, control: false },
+                None => Ledger::Bundled { nodes: self.ledger_nodes.unwrap_or(ledger_nodes), control: false },
             },
             block_ms: self.block_ms,
         };

@@ -1,11 +1,19 @@
 //! `veilpay up`, `status`, `down` and `demo`.
 
-use std::{fs, net::TcpListener, path::Path};
+use std::{
+    fs,
+    net::TcpListener,
+    path::{Path, PathBuf},
+    process::Stdio,
+    time::Duration,
+};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+use tokio::time::{sleep, timeout};
+use veilpay_chain::{Rpc, Tag};
 use veilpay_localnet::{NodeId, Options, Plan};
-use veilpay_node::http;
+use veilpay_node::{http, identity_file, network_file};
 
 use crate::support::{
     command::{BINARY, command, processes_in, veilpay},
@@ -25,6 +33,13 @@ impl Drop for DownAtTheEnd<'_> {
 
 async fn until_no_process_is_left(dir: &Path) {
     eventually("every process has ended", async || processes_in(dir).is_empty().then_some(())).await;
+}
+
+/// Leaves a network that is down in `dir`, and returns its own folder.
+async fn up_and_down(dir: &Path, options: &str) -> PathBuf {
+    veilpay(dir, &format!("up {SMALL} {options}")).await.succeeded();
+    veilpay(dir, "down").await.succeeded();
+    dir.join(".veilpay")
 }
 
 async fn page(summary: &Value, path: &str) -> String {
@@ -96,9 +111,7 @@ async fn no_node_outlives_a_supervisor_that_is_killed() {
 async fn a_network_is_not_started_on_a_ledger_that_lacks_its_contracts() {
     let dir = tempfile::tempdir().unwrap();
     let (dir, _down) = (dir.path(), DownAtTheEnd(dir.path()));
-    veilpay(dir, &format!("up {SMALL}")).await.succeeded();
-    veilpay(dir, "down").await.succeeded();
-    fs::remove_dir_all(dir.join(".veilpay/ledger-00/data")).unwrap();
+    fs::remove_dir_all(up_and_down(dir, "").await.join("ledger-00/data")).unwrap();
     veilpay(dir, "up").await.failed(1, "deployed on another ledger");
     until_no_process_is_left(dir).await;
 }
@@ -130,7 +143,137 @@ async fn a_key_node_that_dies_at_the_start_is_reported_and_not_waited_for() {
     let dir = tempfile::tempdir().unwrap();
     let plan = Plan::new(&dir, Options { binary: BINARY.into(), ..full_size() }).unwrap();
     let _squatter = TcpListener::bind(plan.node(NodeId::key(12)).listen).unwrap();
-    let started = tokio::time::timeout(PATIENCE, plan.start()).await.expect("the start hung");
+    let started = timeout(PATIENCE, plan.start()).await.expect("the start hung");
     let error = format!("{:#}", started.err().expect("the network started without a key node"));
     assert!(error.contains("cannot listen"), "{error}");
+}
+
+/// Returns once the sample firm's first pay is in a block that is not final.
+async fn until_the_pay_is_in_a_block(folder: &Path) {
+    while !folder.join("sample/pay.csv").exists() {
+        sleep(Duration::from_millis(20)).await;
+    }
+    let rpc = Rpc::new(network_file::read(&folder.join("network.toml")).unwrap().ledger).unwrap();
+    let employer = identity_file::read(&folder.join("sample/employer.key")).unwrap().address();
+    let before = rpc.nonce(employer, Tag::Finalized).await.unwrap();
+    while rpc.nonce(employer, Tag::Latest).await.unwrap() == before {
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_interrupted_sample_is_finished_by_the_next_up() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, _down) = (dir.path(), DownAtTheEnd(dir.path()));
+    let up = format!("up --sample --json {}", SMALL.replace("--block-ms 200", "--block-ms 500"));
+    let mut first = command(dir, &up).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    timeout(PATIENCE, until_the_pay_is_in_a_block(&dir.join(".veilpay"))).await.unwrap();
+    kill_process(Pid::from_child(&first), Signal::INT).unwrap();
+    assert!(!first.wait().unwrap().success(), "the interruption came too late");
+
+    let summary = veilpay(dir, &up).await.json();
+    let firm = format!("--payroll {} --json", summary["payroll"].as_str().unwrap());
+    let totals =
+        veilpay(dir, &format!("payroll totals {firm} --key .veilpay/sample/employer.key")).await.json();
+    assert_eq!((&totals["run"], &totals["treasury"]), (&1.into(), &"974125.00".into()), "{totals}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plain_up_keeps_the_shape_of_a_network_and_a_further_gateway_gets_gas() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, _down) = (dir.path(), DownAtTheEnd(dir.path()));
+    let file = up_and_down(dir, "--ledger-nodes 3").await.join("network.toml");
+    for (options, gateways) in [("", 1), ("--gateways 2", 2)] {
+        veilpay(dir, &format!("up {options}")).await.succeeded();
+        let network = network_file::read(&file).unwrap();
+        assert_eq!((network.ledger.split(',').count(), network.gateways.len()), (3, gateways));
+        let rpc = Rpc::new(&network.ledger).unwrap();
+        for gateway in &network.gateways {
+            let has_gas =
+                async || rpc.balance(gateway.address, Tag::Latest).await.ok().filter(|wei| !wei.is_zero());
+            eventually("every gateway has gas", has_gas).await;
+        }
+        veilpay(dir, "down").await.succeeded();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_that_is_missing_or_wrong_stops_up_before_it_changes_anything() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, _down) = (dir.path(), DownAtTheEnd(dir.path()));
+    let net = up_and_down(dir, "").await;
+    let before = fs::read(net.join("network.toml")).unwrap();
+    let members = ["key-02", "operator-03", "gateway-00", "registrar"].map(|it| format!("{it}/identity.key"));
+    for name in members.iter().map(String::as_str).chain(["funder.key"]) {
+        let (key, backup) = (net.join(name), dir.join("backup.key"));
+        fs::rename(&key, &backup).unwrap();
+        veilpay(dir, "up --json").await.failed(1, &format!("{name}; restore it"));
+        assert!(!key.exists(), "{name} was made anew");
+        veilpay(dir, &format!("keygen .veilpay/{name}")).await.succeeded();
+        veilpay(dir, "up")
+            .await
+            .failed(1, if name == "funder.key" { "ledger-00" } else { "is not the key of" });
+        assert_eq!(fs::read(net.join("network.toml")).unwrap(), before);
+        fs::rename(&backup, &key).unwrap();
+    }
+    veilpay(dir, "up --block-ms 200").await.succeeded();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_network_file_is_never_written_in_place_and_its_loss_deploys_nothing_anew() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, _down) = (dir.path(), DownAtTheEnd(dir.path()));
+    let (file, link) = (up_and_down(dir, "").await.join("network.toml"), dir.join("link.toml"));
+    let before = fs::read_to_string(&file).unwrap();
+    // What is written into the file shows through the link, and a failure would have torn it.
+    fs::hard_link(&file, &link).unwrap();
+    veilpay(dir, "up --block-ms 200 --gateways 2").await.succeeded();
+    veilpay(dir, "down").await.succeeded();
+    assert_ne!(fs::read_to_string(&file).unwrap(), before);
+    assert_eq!(fs::read_to_string(&link).unwrap(), before);
+
+    fs::remove_file(&file).unwrap();
+    veilpay(dir, &format!("up {SMALL}")).await.failed(3, "network.toml is missing");
+    assert!(!file.exists());
+}
+
+#[test]
+fn a_key_that_cannot_be_written_leaves_no_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let without_room = format!("trap '' XFSZ; ulimit -f 0; exec {BINARY} keygen ann.key");
+    let ran =
+        std::process::Command::new("sh").args(["-c", &without_room]).current_dir(&dir).output().unwrap();
+    assert!(String::from_utf8_lossy(&ran.stderr).contains("cannot create the key file"), "{ran:?}");
+    assert_eq!(fs::read_dir(&dir).unwrap().count(), 0);
+}
+
+/// A service manager is told to restart a node after any other code, and so would do it for ever.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mistake_in_a_nodes_configuration_ends_it_with_code_3() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, _down) = (dir.path(), DownAtTheEnd(dir.path()));
+    let net = up_and_down(dir, "").await;
+    for (role, node) in [
+        ("operator", "operator-00"),
+        ("keynode", "key-00"),
+        ("gateway", "gateway-00"),
+        ("registrar", "registrar"),
+    ] {
+        let right: toml::Table =
+            fs::read_to_string(net.join(node).join("node.toml")).unwrap().parse().unwrap();
+        let mut mistakes = vec![
+            (format!("{role}.slotz = 96"), "slotz"),
+            ("ledger = 'no such URL'".into(), "no such URL"),
+            ("tls = { certificate = 'absent.pem', key = 'absent.pem' }".into(), "absent.pem"),
+        ];
+        mistakes.extend((role == "operator").then(|| ("operator.slots = 0".into(), "slots must be")));
+        mistakes.extend((role != "gateway").then(|| ("identity = '../funder.key'".into(), " is not ")));
+        for (mistake, reason) in mistakes {
+            let mut config = right.clone();
+            config.extend(mistake.parse::<toml::Table>().unwrap());
+            fs::write(net.join(node).join("wrong.toml"), config.to_string()).unwrap();
+            let line = format!("{role} --config .veilpay/{node}/wrong.toml");
+            timeout(PATIENCE, veilpay(dir, &line)).await.unwrap().failed(3, reason);
+        }
+    }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use veilpay_chain::{FollowError, Header, Rpc, RpcError, Tag, wait_until_verified};
-use veilpay_node::Context;
+use veilpay_node::{BadConfig, Context};
 use veilpay_protocol::BlockId;
 
 use crate::{Bounds, Sealer};
@@ -24,8 +24,7 @@ use service::Service;
 const CALL_TIMEOUT: Duration = Duration::from_secs(12);
 const LEDGER_RETRY: Duration = Duration::from_millis(200);
 
-/// Runs a key node until shutdown.
-pub async fn run(ctx: Context) -> Result<()> {
+fn own_index(ctx: &Context) -> Result<usize> {
     let address = ctx.identity.address();
     let index =
         ctx.network.key_node_index(address).with_context(|| format!("{address} is not a key node"))?;
@@ -33,8 +32,14 @@ pub async fn run(ctx: Context) -> Result<()> {
         ctx.network.key_nodes[index].sealing_key == ctx.identity.sealing_key(),
         "the network file lists another sealing key for key node {index}"
     );
+    Ok(index)
+}
+
+/// Runs a key node until shutdown.
+pub async fn run(ctx: Context) -> Result<()> {
+    let index = own_index(&ctx).context(BadConfig)?;
     let bounds: Bounds = ctx.settings()?;
-    let rpc = Rpc::new(&ctx.ledger_url)?.with_timeout(CALL_TIMEOUT);
+    let rpc = Rpc::new(&ctx.ledger_url).context(BadConfig)?.with_timeout(CALL_TIMEOUT);
     let disk = Arc::new(Disk::open(&ctx.data_dir));
     let service = Arc::new(OnceLock::new());
     let front = Front::new(ctx.clone(), index, disk.clone(), service.clone());

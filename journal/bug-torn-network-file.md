@@ -1,0 +1,16 @@
+# torn-network-file: a failed write during `up` emptied the network file
+**State:** fixed
+
+**How it showed.** With the disk full during a second `up`, `network.toml` had 0 bytes. If it was then deleted, `up` deployed anew over the old ledger and said that all was well.
+
+**Cause.** The file was truncated in place and never synced, and a missing file meant a first start.
+
+**Fix.** `whole_file` writes a draft, syncs it, renames it and syncs its folder. Network files, key files, `node.toml` and the sample's accounts all go through it. `keygen` and `deploy`
+rename without replacing, so they overwrite nothing even in a race, and a failed `keygen` leaves no empty file. `up` refuses a folder that has configured nodes and no network file.
+
+**Cost.** Two syncs for each of these files.
+
+**Test.** `local::the_network_file_is_never_written_in_place_and_its_loss_deploys_nothing_anew` and `local::a_key_that_cannot_be_written_leaves_no_file`. The script that first showed the bug fails on b897c52, and passes now.
+It aims its fault at the file's own name, though, which is no longer written to. No power was cut.
+
+**Attack.** Not yet attacked.

@@ -1,0 +1,14 @@
+# up-forgets-its-shape: a plain `up` after `down` failed with replicas, or added gateways without gas
+**State:** fixed
+
+**How it showed.** After `--ledger-nodes 3`, a plain `up` failed. After `--gateways 2`, it started a third gateway that had no gas.
+
+**Cause.** Both counts had fixed defaults, and nodes were funded only at deployment.
+
+**Fix.** Both default to what the network file has. A gateway that the file does not have yet is funded before the file is written.
+
+**Cost.** None.
+
+**Test.** `local::a_plain_up_keeps_the_shape_of_a_network_and_a_further_gateway_gets_gas`. It joins the two tests that first showed the bug, and also adds a gateway on purpose.
+
+**Attack.** Not yet attacked.
