@@ -56,6 +56,7 @@ contract DisclosuresTest is Firm {
         _pay(2, ANN, 2);
         payroll.startYear(2028);
         _pay(3, ANN, 4);
+        payroll.startYear(2029);
         payroll.startYear(2030);
         _pay(4, ANN, 8);
         _pay(5, ANN, 16);

@@ -87,7 +87,7 @@ contract GasTest is Firm {
         for (uint256 i; i < hires.length; ++i) {
             hires[i] = Staff.Hire(address(uint160(0x1000 + i)), _input(), _input());
         }
-        payroll.hire(0, hires);
+        payroll.hire(0, 0, hires);
         vm.assertLe(_used("hiring 20 with a limit"), 20 * 400_000);
         payroll.fund(_newKey(), _input());
         vm.assertLe(_used("a deposit"), 600_000);
@@ -199,7 +199,7 @@ contract GasTest is Firm {
             workers.push(vm.addr(0x1000 + i));
             hires[i] = Staff.Hire(workers[i], _input(), "");
         }
-        payroll.hire(0, hires);
+        payroll.hire(0, 0, hires);
     }
 
     function _payAll(uint32 run) private returns (uint256) {

@@ -2,10 +2,14 @@
 pragma solidity ^0.8.28;
 
 import {PayRuns} from "../src/apps/payroll/PayRuns.sol";
+import {Staff} from "../src/apps/payroll/Staff.sol";
 import {Firm} from "./support/Firm.sol";
 import {vm} from "./support/Test.sol";
 
 contract PayFilesTest is Firm {
+    /// @dev The latest run that `_payFrom` has paid in.
+    uint32 private latest;
+
     function test_aRunGoesOnOnlyWithTheFileThatBeganIt() public {
         vm.roll(70);
         _payFrom(1, "january", ANN);
@@ -20,7 +24,7 @@ contract PayFilesTest is Firm {
         PayRuns.Run memory run = payroll.runOf(1);
         vm.assertEq(run.workersPaid, 2);
         vm.assertEq(run.size, 2);
-        vm.assertEq(run.startedAt, 70);
+        vm.assertEq(run.paidAt, 71);
     }
 
     function test_aRunThatNamedNoFileTakesNone() public {
@@ -65,9 +69,107 @@ contract PayFilesTest is Firm {
         _payFrom(1, "january", ANN);
     }
 
+    function test_whoeverAnAbandonedRunPaidIsNotPaidAgainWithItsRest() public {
+        _payFrom(1, "january", ANN);
+        payroll.abandonRun(1);
+        _expectPaidForPeriod(ANN);
+        _payFrom(2, "the rest", ANN);
+        _expectPaidForPeriod(ANN);
+        _send(2, _only(ANN), 0);
+        vm.assertEq(_open(payroll.workerOf(ANN).balance, ANN), int256(SALARY) * NET_RATE);
+    }
+
+    function test_nobodyIsPaidTwiceForANamedPeriodWhateverRunsHaveFollowed() public {
+        _payAlone(1, PayRuns.Start(0, 1, "2027-01"), ANN);
+        _payAlone(2, PayRuns.Start(1, 2, "2027-02"), ANN);
+        _payAlone(40, PayRuns.Start(2, 40, "2027-01"), BOB);
+        payroll.dismiss(ANN);
+        _hire(ANN, SALARY, "");
+        address[2] memory paid = [ANN, BOB];
+        for (uint256 i; i < paid.length; ++i) {
+            _expectPaidForPeriod(paid[i]);
+            _payAlone(41, PayRuns.Start(40, 41, "2027-01"), paid[i]);
+            _expectPaidForPeriod(paid[i]);
+            _payAlone(41, PayRuns.Start(40, 40, 0), paid[i]);
+        }
+        _payAlone(41, PayRuns.Start(40, 41, "2027-01 correction"), ANN);
+        vm.assertEq(_open(payroll.workerOf(ANN).balance, ANN), 3 * int256(SALARY) * NET_RATE);
+    }
+
+    function test_aPeriodsFirstRunDoesNotPayThoseWhomALaterOneHas() public {
+        _send(1, _only(ANN), 0);
+        _payAlone(2, PayRuns.Start(1, 1, 0), BOB);
+        _expectPaidForPeriod(BOB);
+        _send(1, _only(BOB), 0);
+    }
+
+    function test_aRunBeginsOnlyIfNoOtherHasSinceItWasChecked() public {
+        _payAlone(1, PayRuns.Start(0, 1, 0), ANN);
+        vm.expectRevert(abi.encodeWithSelector(PayRuns.RunSuperseded.selector, 1));
+        _payAlone(2, PayRuns.Start(0, 2, 0), ANN);
+    }
+
+    function test_allWorkersOfARunArePaidInOneTaxYear() public {
+        _payFrom(1, "december", ANN);
+        vm.expectPartialRevert(PayRuns.RunUnfinished.selector);
+        payroll.startYear(2028);
+        _payFrom(1, "december", BOB);
+        vm.assertTrue(payroll.taxesOf(BOB, 2027)[0].isInitialized());
+        payroll.startYear(2028);
+    }
+
+    function test_allWorkersOfARunArePaidAtTheSameRates() public {
+        _payFrom(1, "december", ANN);
+        try payroll.setRates(payroll.termsVersion(), PayRuns.Rates(1_000, 0, 0, 0)) {} catch {}
+        _payFrom(1, "december", BOB);
+        vm.assertEq(_open(payroll.workerOf(BOB).balance, BOB), int256(SALARY) * NET_RATE);
+    }
+
+    function test_noSlipUsesUpTheRunNumbersOrTheYears() public {
+        vm.expectPartialRevert(PayRuns.RunTooFarAhead.selector);
+        _send(type(uint32).max, _only(ANN), 0);
+        vm.expectPartialRevert(PayRuns.YearNotNext.selector);
+        payroll.startYear(2082);
+    }
+
+    function test_aHireThatWasHeldUpDoesNotUndoADismissal() public {
+        Staff.Hire[] memory hires = new Staff.Hire[](1);
+        hires[0] = Staff.Hire(BOB, _encrypt(SALARY), "");
+        payroll.dismiss(BOB);
+        vm.expectPartialRevert(Staff.WasDismissed.selector);
+        payroll.hire(0, 0, hires);
+
+        uint64 checked = payroll.workerOf(BOB).salarySetAt;
+        vm.roll(checked + 1);
+        payroll.hire(0, checked, hires);
+        payroll.dismiss(BOB);
+        vm.expectPartialRevert(Staff.WasDismissed.selector);
+        payroll.hire(0, checked, hires);
+    }
+
+    function _expectPaidForPeriod(address worker) private {
+        vm.expectRevert(abi.encodeWithSelector(PayRuns.PaidForPeriod.selector, worker));
+    }
+
+    /// @dev One of the two workers of a file.
     function _payFrom(uint32 run, bytes16 fingerprint, address worker) private {
+        _payOne(run, PayRuns.PayFile(fingerprint, 2), PayRuns.Start(latest, 0, 0), worker);
+    }
+
+    /// @dev A whole run, from a file of its own.
+    function _payAlone(uint32 run, PayRuns.Start memory start, address worker) private {
+        _payOne(run, PayRuns.PayFile(bytes16(uint128(run)), 1), start, worker);
+    }
+
+    function _payOne(
+        uint32 run,
+        PayRuns.PayFile memory file,
+        PayRuns.Start memory start,
+        address worker
+    ) private {
         bytes[] memory bonuses = new bytes[](1);
         bonuses[0] = _encrypt(0);
-        payroll.payFromFile(run, PayRuns.PayFile(fingerprint, 2), _only(worker), bonuses);
+        payroll.payFromFile(run, file, start, _only(worker), bonuses);
+        latest = payroll.latestRun();
     }
 }

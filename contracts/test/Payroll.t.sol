@@ -69,6 +69,7 @@ contract PayrollTest is Firm {
     }
 
     function testFuzz_nobodyIsPaidTwiceInARun(uint32 run, uint32 other) public {
+        (run, other) = (run % 100_000_001, other % 100_000_001);
         vm.assume(run != other);
         address[] memory workers = new address[](3);
         (workers[0], workers[1], workers[2]) = (ANN, ANN, BOB);
@@ -129,7 +130,7 @@ contract PayrollTest is Firm {
         vm.assertEq(_open(slip.bonusToDate, ANN), 0);
         vm.assertEq(_open(slip.balance, ANN), 1_000_007 * NET_RATE);
 
-        vm.expectPartialRevert(PayRuns.YearNotLater.selector);
+        vm.expectPartialRevert(PayRuns.YearNotNext.selector);
         payroll.startYear(2028);
     }
 
@@ -244,7 +245,7 @@ contract PayrollTest is Firm {
     function test_onlyTheEmployerRunsTheFirm() public {
         Payroll.Carries[] memory none;
         bytes[15] memory calls = [
-            abi.encodeCall(Staff.hire, (0, new Staff.Hire[](1))),
+            abi.encodeCall(Staff.hire, (0, 0, new Staff.Hire[](1))),
             abi.encodeCall(Staff.setSalary, (0, ANN, "", 0)),
             abi.encodeCall(Staff.setLimit, (0, ANN, "")),
             abi.encodeCall(Staff.dismiss, (BOB)),

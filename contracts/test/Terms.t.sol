@@ -50,7 +50,7 @@ contract TermsTest is Firm {
             abi.encodeCall(Staff.setSalary, (version, ANN, _encrypt(SALARY), 10_000)),
             abi.encodeCall(Staff.setLimit, (version, ANN, _encrypt(LIMIT))),
             abi.encodeCall(PayRuns.setRates, (version, PayRuns.Rates(2_200, 500, 620, 400))),
-            abi.encodeCall(Staff.hire, (uint16(uint256(NET_RATE)), hires))
+            abi.encodeCall(Staff.hire, (uint16(uint256(NET_RATE)), 0, hires))
         ];
         return address(payroll).call(calls[change]);
     }

@@ -125,7 +125,7 @@ beforeAll(async () => {
   const { payroll, employer } = net.sample
   salaryCents = 412_345n
   const terms = await owner().encryptInput({ app: payroll, value: salaryCents, limbs: 4 })
-  await send(employer.key, 'Payroll', payroll, 'hire', 0, [
+  await send(employer.key, 'Payroll', payroll, 'hire', 0, 0n, [
     { worker: hired, salary: terms.input, limit: '0x' },
   ])
   salary = terms.handle

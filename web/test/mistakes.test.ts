@@ -58,10 +58,39 @@ test("a file that equals last month's has no run chosen for it, and confirming s
   await see(payRun, 'Nobody was paid now')
 })
 
+test('a run is confirmed although the blocks after its start are too full to search', async () => {
+  const page = await asEmployer()
+  const payRun = card(page, 'Pay run')
+  await upload(payRun, 'pay.csv', payFile(staff()))
+  await payRun.getByLabel('Confirm run 2').check()
+  const error = { code: -32005, message: 'too many logs' }
+  await page.route(net.network.ledger, async (route) => {
+    const calls = [route.request().postDataJSON()].flat()
+    const response = await route.fetch()
+    const json = await response.json()
+    for (const [i, reply] of [json].flat().entries()) {
+      const { method, params } = calls[i]
+      // Only a search for one run's batches names a second topic.
+      if (method === 'eth_getLogs' && params[0].fromBlock && params[0].topics[1])
+        Object.assign(reply, { result: undefined, error })
+    }
+    await route.fulfill({ response, json })
+  })
+  await payRun.locator('button.primary').click()
+  await see(payRun, 'Nobody was paid now')
+  await page.unrouteAll({ behavior: 'ignoreErrors' })
+})
+
 test('a half-paid run must be abandoned before another file, which is not paid twice unasked', async () => {
   const [first, second, third] = staff() as [Hex, Hex, Hex]
   const file = { fingerprint: `0x${'ab'.repeat(16)}`, size: 3 }
-  await send('payFromFile', [3, file, [first], [await encrypt(0n, 4)]])
+  await send('payFromFile', [
+    3,
+    file,
+    { checkedRun: 2, period: 0, periodName: zeroHash },
+    [first],
+    [await encrypt(0n, 4)],
+  ])
 
   const page = await asEmployer()
   const payRun = card(page, 'Pay run')

@@ -37,7 +37,7 @@ abstract contract Firm is Network {
     function _hire(address worker, uint256 salary, bytes memory limit) internal {
         Staff.Hire[] memory hires = new Staff.Hire[](1);
         hires[0] = Staff.Hire(worker, _encrypt(salary), limit);
-        payroll.hire(0, hires);
+        payroll.hire(0, type(uint64).max, hires);
     }
 
     function _setSalary(uint256 salary, uint16 sharePerPay) internal {

@@ -52,7 +52,7 @@ pub fn payroll_entry(cast: &Cast, firm: usize, log: &Log) -> Option<Entry> {
             bonus_to_date: Handle(payslip.bonusToDate),
         });
         Some(Entry::Paid { worker: cast.worker_at(worker)?, run: run_of(run), payslip })
-    } else if let Some(Payroll::BatchPaid { run, workersPaid, totals, treasury }) = event(log) {
+    } else if let Some(Payroll::BatchPaid { run, workersPaid, totals, treasury, .. }) = event(log) {
         let (run, workers_paid) = (run_of(run), workersPaid as usize);
         Some(Entry::BatchPaid {
             firm,

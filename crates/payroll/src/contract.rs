@@ -23,7 +23,7 @@ mod generated {
 }
 
 pub use generated::{
-    PayRuns::{PayFile, Payslip, Rates, Run},
+    PayRuns::{PayFile, Payslip, Rates, Run, Start},
     Payroll,
     Staff::{Amounts, Hire, Worker as WorkerRecord},
 };
@@ -34,6 +34,8 @@ pub const AMOUNT_LIMBS: u8 = 4;
 pub const FUNDING_LIMBS: u8 = 6;
 /// The most workers that one transaction hires or pays.
 pub const MAX_BATCH: usize = 200;
+/// How far a new run's number may be above the latest.
+pub const MAX_RUN_STEP: u32 = 100_000_000;
 
 /// What one payment takes from the firm's quota.
 pub const PAYMENT: Work = Work { adds: 21, muls: 5, inputs: 1 };
@@ -75,8 +77,13 @@ pub fn fund(payroll: Address, key: B256, cents: Bytes) -> Tx {
 
 /// Reverts if the rates leave less of a pay than `net_rate`, at which the limits were checked.
 pub fn hire(payroll: Address, net_rate: u16, hires: Vec<Hire>) -> Tx {
+    rehire(payroll, net_rate, 0, hires)
+}
+
+/// Like [`hire`], and takes back dismissed workers whose salary was last set in block `up_to` or before.
+pub fn rehire(payroll: Address, net_rate: u16, up_to: u64, hires: Vec<Hire>) -> Tx {
     let gas = SMALL_CALL_GAS + GAS_PER_HIRE * hires.len() as u64;
-    Tx::call(payroll, &Payroll::hireCall { checkedNetRate: net_rate, hires }).gas(gas)
+    Tx::call(payroll, &Payroll::hireCall { checkedNetRate: net_rate, rehireUpTo: up_to, hires }).gas(gas)
 }
 
 /// Pays each worker its salary and this encrypted bonus.
@@ -91,11 +98,12 @@ pub fn pay_from_file(
     payroll: Address,
     run: u32,
     file: PayFile,
+    start: Start,
     payments: impl IntoIterator<Item = (Address, Bytes)>,
 ) -> Tx {
     let (workers, bonuses): (Vec<_>, Vec<_>) = payments.into_iter().unzip();
     let gas = pay_gas(workers.len());
-    Tx::call(payroll, &Payroll::payFromFileCall { run, file, workers, bonuses }).gas(gas)
+    Tx::call(payroll, &Payroll::payFromFileCall { run, file, start, workers, bonuses }).gas(gas)
 }
 
 fn pay_gas(workers: usize) -> u64 {
@@ -162,6 +170,11 @@ impl Run {
     /// How many workers of its file it has not paid.
     pub fn unpaid(&self) -> u32 {
         self.size.saturating_sub(self.workersPaid)
+    }
+
+    /// The first run of the period that this one, whose number is `run`, pays for.
+    pub fn period(&self, run: u32) -> u32 {
+        if self.period == 0 { run } else { self.period }
     }
 
     /// No other run can be paid while one is.

@@ -1,8 +1,8 @@
 //! Running a firm.
 //!
-//! Two things make each payment land exactly once. The contract ties a run to its file and skips whoever was
-//! already paid in it, so sending again is harmless. And only what is final counts as done, so nobody is left
-//! out on the word of a block that a reorganization then replaces.
+//! Two things make each payment land exactly once. The contract ties a run to its file, skips whoever was already
+//! paid in it and pays nobody twice for a period, so sending again is harmless. And only what is final counts as
+//! done, so nobody is left out on the word of a block that a reorganization then replaces.
 
 mod credit;
 mod quota;
@@ -22,9 +22,10 @@ use veilpay_chain::{Pending, Receipt, SendError, Sender, Tag, Tx, Watcher};
 use veilpay_client::Client;
 use veilpay_protocol::Identity;
 
+pub use self::runs::{PayOptions, PayPlan};
 use crate::{
     Cents, Error, Firm, Founding, Micros, Rejection, Totals, When,
-    contract::{self, AMOUNT_LIMBS, FUNDING_LIMBS, Hire, MAX_BATCH, PayFile, Payroll, Rates},
+    contract::{self, AMOUNT_LIMBS, FUNDING_LIMBS, Hire, MAX_BATCH, Payroll, Rates},
     firm::DEFAULT_TIMEOUT,
     idempotency::Intent,
     outcome::{unless_done, within},
@@ -57,6 +58,13 @@ pub struct Progress {
 pub struct Outcome {
     pub now: usize,
     pub before: usize,
+    /// Those whom another run had paid for the same period.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub left_out: usize,
+}
+
+fn is_zero(count: &usize) -> bool {
+    *count == 0
 }
 
 impl Employer {
@@ -94,45 +102,85 @@ impl Employer {
         self.change_treasury(intent, |key, cents| Payroll::fundCall { idempotencyKey: key, cents }).await
     }
 
-    /// Hires those who do not work for the firm yet. The others must have the terms that their rows give.
+    /// Hires those who never worked for the firm. The others must work for it, on the terms that their rows give.
     pub async fn hire(
         &self,
         rows: &[Row<Terms>],
         report: impl Fn(Progress) + Sync,
     ) -> Result<Outcome, Error> {
         self.wait_for_earlier_transactions().await?;
-        let (employed, new) = self.partition(rows, |accounts| Payroll::areEmployedCall { accounts }).await?;
-        self.refuse_other_terms(&employed).await?;
-        self.refuse_debtors(&new).await?;
-        let rates = self.refuse_uncovered_hires(&new).await?;
-        let batches =
-            new.chunks(self.batch_size).map(|rows| (rows.len(), self.hire_tx(&rates, rows))).collect();
-        let (now, rejections) = self.send_batches::<Payroll::Hired>(batches, report).await?;
-        refuse_any(rejections)?;
-        Ok(Outcome { now, before: rows.len() - now })
+        self.hire_up_to(rows, 0, report).await
     }
 
-    /// Pays those who were not paid in this run yet their salary and bonus. A run that has begun goes on only
-    /// with the rows that began it.
+    /// Like [`hire`](Self::hire), and takes back those who are dismissed when this begins.
+    pub async fn rehire(
+        &self,
+        rows: &[Row<Terms>],
+        report: impl Fn(Progress) + Sync,
+    ) -> Result<Outcome, Error> {
+        self.wait_for_earlier_transactions().await?;
+        let dismissed = self.all_records(rows).await?.into_iter().filter(|record| !record.employed);
+        self.hire_up_to(rows, dismissed.map(|record| record.salarySetAt).max().unwrap_or(0), report).await
+    }
+
+    async fn hire_up_to(
+        &self,
+        rows: &[Row<Terms>],
+        rehire_up_to: u64,
+        report: impl Fn(Progress) + Sync,
+    ) -> Result<Outcome, Error> {
+        let mut new = self.newcomers(rows, rehire_up_to).await?;
+        loop {
+            let rates = self.refuse_uncovered_hires(&new).await?;
+            let batches = new
+                .chunks(self.batch_size)
+                .map(|rows| (rows.len(), self.hire_tx(&rates, rehire_up_to, rows)));
+            let refusal = match self.send_batches::<Payroll::Hired>(batches.collect(), &report).await {
+                Ok((now, rejections)) => {
+                    refuse_any(rejections)?;
+                    return Ok(Outcome { now, before: rows.len() - now, left_out: 0 });
+                }
+                Err(error) if error.is_already_employed() => error,
+                Err(error) => return Err(error),
+            };
+            // Another process may be hiring from the same file. If so, what it has done need not be done here.
+            self.wait_for_earlier_transactions().await?;
+            match self.newcomers(rows, rehire_up_to).await {
+                Ok(rest) if rest.len() < new.len() => new = rest,
+                Err(Error::Ledger(error)) => return Err(Error::Unknown(error.to_string())),
+                Err(Error::Client(error)) => return Err(Error::Unknown(error.to_string())),
+                _ => return Err(refusal),
+            }
+        }
+    }
+
+    /// Pays a file that may have been paid before, for another period. See [`plan_pay`](Self::plan_pay).
     pub async fn pay(
         &self,
         run: u32,
         rows: &[Row<Cents>],
         report: impl Fn(Progress) + Sync,
     ) -> Result<Outcome, Error> {
-        self.wait_for_earlier_transactions().await?;
-        let file = self.fingerprint_key().pay_file(run, rows);
-        let record = self.run_to_pay(run, &file).await?;
-        let (_, due) = self.partition(rows, |workers| Payroll::arePaidCall { run, workers }).await?;
-        let (_, strangers) = self.partition(&due, |accounts| Payroll::areEmployedCall { accounts }).await?;
-        SheetError::of_all(&strangers, |row| format!("{} does not work for this firm", row.worker))?;
-        refuse_any(self.rejected_salaries(&due).await?)?;
-        let earlier = self.rejections_so_far(run, &record).await?;
+        let options = PayOptions { again: true, ..PayOptions::default() };
+        self.pay_as_planned(&self.plan_pay(run, rows, &options).await?, report).await
+    }
 
-        let batches = due.chunks(self.batch_size).map(|rows| (rows.len(), self.pay_tx(run, &file, rows)));
+    /// Pays those who were not paid in this run yet their salary and bonus.
+    pub async fn pay_as_planned(
+        &self,
+        plan: &PayPlan,
+        report: impl Fn(Progress) + Sync,
+    ) -> Result<Outcome, Error> {
+        let (_, strangers) =
+            self.partition(&plan.due, |accounts| Payroll::areEmployedCall { accounts }).await?;
+        SheetError::of_all(&strangers, |row| format!("{} does not work for this firm", row.worker))?;
+        refuse_any(self.rejected_salaries(&plan.due).await?)?;
+        let earlier = self.rejections_so_far(plan).await?;
+
+        let batches = plan.due.chunks(self.batch_size).map(|rows| (rows.len(), self.pay_tx(plan, rows)));
         let (now, rejections) = self.send_batches::<Payroll::Paid>(batches.collect(), report).await?;
         refuse_any([earlier, rejections].concat())?;
-        Ok(Outcome { now, before: rows.len() - now })
+        Ok(Outcome { now, before: plan.file.size as usize - now, left_out: plan.left_out })
     }
 
     /// Opens the totals of a run, by default the latest.
@@ -193,7 +241,7 @@ impl Employer {
         let when = self.transact_unless(is_done, call(key, cents)).await?;
         if when == When::Before {
             refuse_any(self.firm.rejections_of_deposit(key).await?)?;
-            let paid_at = self.start_of_finished_run().await?;
+            let paid_at = self.end_of_finished_run().await?;
             self.firm.refuse_unless_repeat(intent, self.identity.address(), key, paid_at).await?;
         }
         Ok(when)
@@ -233,7 +281,7 @@ impl Employer {
         Ok((yes, no))
     }
 
-    async fn hire_tx(&self, rates: &Rates, rows: &[Row<Terms>]) -> Result<Tx, Error> {
+    async fn hire_tx(&self, rates: &Rates, rehire_up_to: u64, rows: &[Row<Terms>]) -> Result<Tx, Error> {
         let amounts: Vec<_> =
             rows.iter().flat_map(|row| [Some(row.value.salary), row.value.limit]).flatten().collect();
         let mut inputs =
@@ -244,13 +292,15 @@ impl Employer {
             salary: next(),
             limit: row.value.limit.map(|_| next()).unwrap_or_default(),
         });
-        Ok(contract::hire(self.firm.address(), rates.net(), hires.collect()))
+        Ok(contract::rehire(self.firm.address(), rates.net(), rehire_up_to, hires.collect()))
     }
 
-    async fn pay_tx(&self, run: u32, file: &PayFile, rows: &[Row<Cents>]) -> Result<Tx, Error> {
+    async fn pay_tx(&self, plan: &PayPlan, rows: &[Row<Cents>]) -> Result<Tx, Error> {
         let (workers, amounts): (Vec<_>, Vec<_>) = rows.iter().map(|row| (row.worker, row.value)).unzip();
         let bonuses = self.firm.encrypt(&amounts, AMOUNT_LIMBS, self.identity.address()).await?;
-        Ok(contract::pay_from_file(self.firm.address(), run, file.clone(), workers.into_iter().zip(bonuses)))
+        let (file, start, payments) =
+            (plan.file.clone(), plan.start.clone(), workers.into_iter().zip(bonuses));
+        Ok(contract::pay_from_file(self.firm.address(), plan.run, file, start, payments))
     }
 
     /// Sends each batch, given with its number of workers, and once all are final counts the events `E`

@@ -22,9 +22,13 @@ pub enum Error {
     NotEmployer { account: Address, employer: Address },
     #[error(
         "nothing was sent: run {0} was begun with another file, and whoever it paid cannot be paid otherwise in it. \
-         Finish it with that file, or abandon it and put what is still owed into a new run"
+         Finish it with that file, or abandon it and pay what is still owed in a new run, with `--rest`"
     )]
     RunOfAnotherFile(u32),
+    #[error("nothing was sent: run {0} pays for another period. A new period needs a new run")]
+    RunOfAnotherPeriod(u32),
+    #[error("nothing was sent: the latest run is {latest}, and run {run} would use up too many numbers")]
+    RunTooFarAhead { run: u32, latest: u32 },
     #[error("nothing was sent: run {latest} has begun, so run {run} can pay nobody more")]
     RunSuperseded { run: u32, latest: u32 },
     #[error(
@@ -32,15 +36,27 @@ pub enum Error {
          `--run {run}`, or end it with `veilpay payroll abandon --run {run}`"
     )]
     RunUnfinished { run: u32, paid: u32, size: u32 },
-    #[error("nothing was sent: run {0} was abandoned. Put those whom it did not pay into a new run")]
+    #[error("nothing was sent: run {0} was abandoned. A new run with `--rest` pays those whom it did not")]
     RunAbandoned(u32),
     #[error(
         "nothing was sent: run {run} has paid {paid} of the {size} workers of this very file. \
          `--run {run}` confirms that run, and `--again` pays them all once more"
     )]
     FileOfRun { run: u32, paid: u32, size: u32 },
-    #[error("{0}\nRemove these lines to pay only the others, or give `--again` to pay these once more")]
-    PaidBefore(SheetError),
+    #[error(
+        "{0}\nThis key cannot tell whether that was from this file. Remove these lines to pay only the others, or give \
+         `--again` to pay these once more"
+    )]
+    UnknownFile(SheetError),
+    #[error("{lines}\nNobody is paid twice for a period, and `--rest` pays any others. {}", how_to_pay_anew(.abandoned))]
+    PaidForPeriod { lines: SheetError, abandoned: Vec<u32> },
+    #[error(
+        "{lines}\nThey have not been paid since. `--rest` pays only the others, for that run's period. {}",
+        how_to_pay_anew(.abandoned)
+    )]
+    PaidInAbandonedRun { lines: SheetError, abandoned: Vec<u32> },
+    #[error("nothing was sent: `--rest` needs an abandoned run, or a `--period` that an earlier run named")]
+    NoRest,
     #[error(
         "{0}\nHiring changes nobody's terms: use `payroll salary` or `payroll limit`, or remove these lines"
     )]
@@ -89,6 +105,16 @@ pub enum Error {
     Send(SendError),
 }
 
+impl Error {
+    pub(crate) fn is_already_employed(&self) -> bool {
+        match self {
+            Self::Refused(revert) => matches!(revert.decode(), Some(PayrollErrors::AlreadyEmployed(_))),
+            Self::Stopped(error) => error.is_already_employed(),
+            _ => false,
+        }
+    }
+}
+
 impl From<RpcError> for Error {
     fn from(error: RpcError) -> Self {
         match error {
@@ -116,6 +142,14 @@ fn lines(items: &[impl std::fmt::Display]) -> String {
     items.iter().map(|item| format!("\n  {item}")).collect()
 }
 
+fn how_to_pay_anew(abandoned: &[u32]) -> String {
+    let flags: Vec<_> = abandoned.iter().map(|run| format!("--despite-run {run}")).collect();
+    match flags.is_empty() {
+        true => "To pay these once more on purpose, name another `--period`".into(),
+        false => format!("If this is new pay for all of them, give `{}`", flags.join(" ")),
+    }
+}
+
 fn explain(revert: &Revert) -> String {
     let Some(error) = revert.decode() else { return revert.to_string() };
     match error {
@@ -129,7 +163,12 @@ fn explain(revert: &Revert) -> String {
         PayrollErrors::RevokedMeanwhile(_) => {
             "the reader was revoked meanwhile, which voids this grant".into()
         }
-        PayrollErrors::RunUnfinished(error) => format!("run {} is unfinished", error.run),
+        PayrollErrors::RunUnfinished(error) => {
+            format!("run {} is unfinished: finish it, or abandon it", error.run)
+        }
+        PayrollErrors::RunTooFarAhead(error) => format!("that run is too far ahead of run {}", error.latest),
+        PayrollErrors::PaidForPeriod(error) => format!("{} was already paid for this period", error.worker),
+        PayrollErrors::WasDismissed(error) => format!("{} was dismissed meanwhile", error.account),
         PayrollErrors::RunNotUnfinished(error) => format!("run {} is not unfinished", error.run),
         PayrollErrors::RunWasAbandoned(error) => format!("run {} was abandoned", error.run),
         PayrollErrors::ReferenceUsed(error) => format!(
@@ -146,9 +185,9 @@ fn explain(revert: &Revert) -> String {
         PayrollErrors::EmptyRun(error) => format!("nobody was paid in run {}", error.run),
         PayrollErrors::RunOfAnotherFile(error) => format!("run {} was begun with another file", error.run),
         PayrollErrors::RunSuperseded(error) => {
-            format!("run {} has begun, and ends those before", error.latest)
+            format!("run {} has begun meanwhile", error.latest)
         }
-        PayrollErrors::YearNotLater(error) => format!("the year must be after {}", error.current),
+        PayrollErrors::YearNotNext(error) => format!("only the year after {} can be started", error.current),
         PayrollErrors::BatchOutOfRange(error) => format!("a batch cannot have {} workers", error.size),
         PayrollErrors::AlreadyDone(error) => format!("that was done in block {}", error.blockNumber),
         PayrollErrors::LengthMismatch(_) => "two lists that go together differ in length".into(),

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use alloy_primitives::{Address, B256, Bytes, Log, U64};
+use alloy_primitives::{Address, B256, Bytes, Log};
 use alloy_sol_types::{SolEvent, SolEventInterface};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -13,8 +13,6 @@ use crate::{
     Error, Firm,
     contract::Payroll::{self, PayrollEvents},
 };
-
-pub(crate) const BLOCKS_PER_QUERY: u64 = 2_000;
 
 /// An amount whose proof failed, and which the firm's books therefore hold as zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,7 +43,6 @@ impl fmt::Display for Rejection {
 pub(crate) struct Located {
     pub transaction_hash: B256,
     block_hash: B256,
-    pub block_number: U64,
     #[serde(flatten)]
     pub log: Log,
 }
@@ -102,26 +99,6 @@ impl Firm {
         let hash = self.rpc().final_header(block).await?.hash;
         let filter = json!([{ "address": self.address(), "blockHash": hash, "topics": topics }]);
         Ok(until_found(|| self.rpc().request("eth_getLogs", filter.clone())).await?)
-    }
-
-    /// This firm's logs with these topics, between two final blocks. A stale backend cannot add one, but may leave
-    /// some out, so the caller must know what it is looking for.
-    pub(crate) async fn locate(&self, blocks: [u64; 2], topics: Value) -> Result<Vec<Located>, Error> {
-        let [from, to] = blocks.map(U64::from);
-        let filter =
-            json!([{ "address": self.address(), "fromBlock": from, "toBlock": to, "topics": topics }]);
-        let read = || async {
-            let logs: Vec<Located> = self.rpc().request("eth_getLogs", filter.clone()).await?;
-            for in_block in logs.chunk_by(|a, b| a.block_hash == b.block_hash) {
-                if self.rpc().final_header(in_block[0].block_number.to()).await?.hash
-                    != in_block[0].block_hash
-                {
-                    return Err(RpcError::Missing);
-                }
-            }
-            Ok(logs)
-        };
-        Ok(until_found(read).await?)
     }
 }
 

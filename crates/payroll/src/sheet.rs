@@ -12,8 +12,6 @@ use alloy_primitives::Address;
 
 use crate::{Cents, contract::AMOUNT_LIMBS};
 
-const MAX_PROBLEMS_SHOWN: usize = 20;
-
 /// One worker's line in a file.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row<T> {
@@ -51,13 +49,7 @@ impl SheetError {
 impl fmt::Display for SheetError {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("nothing was sent, because of these lines")?;
-        for Problem { line, reason } in self.0.iter().take(MAX_PROBLEMS_SHOWN) {
-            write!(f, "\n  line {line}: {reason}")?;
-        }
-        match self.0.len().saturating_sub(MAX_PROBLEMS_SHOWN) {
-            0 => Ok(()),
-            more => write!(f, "\n  and {more} more"),
-        }
+        self.0.iter().try_for_each(|Problem { line, reason }| write!(f, "\n  line {line}: {reason}"))
     }
 }
 

@@ -20,22 +20,24 @@ export function PayRunCard({ session, firm, quota }: Props) {
   const payment = useTask<string, Tally>()
   const abandoning = useTask<unknown>()
   const [latest] = usePoll(() => recentRuns(session, 1), POLL_MS, [session]).data ?? []
+  const [period, setPeriod] = useState('')
   const plan = review.result
 
   const pick = (file: File) => {
     payment.reset()
     review.start(async () => ({
-      ...(await planPay(session, await file.text())),
+      ...(await planPay(session, await file.text(), period)),
       fileName: file.name,
     }))
   }
-  const pay = ({ rows }: PayPlan, choice: Choice) => {
+  const pay = (choice: Choice) => {
     review.reset()
     payment.start(async (report, signal) => {
-      await completeRun(session, choice, rows, report, signal)
+      await completeRun(session, choice, report, signal)
       if (choice.kind === 'confirm')
         return `Nobody was paid now. Run ${choice.run} is final, and had paid this file before.`
-      return `Run ${choice.run} is final. The file's ${plural(rows.length, 'worker')} can open a payslip.`
+      const whom = `${choice.rows.length === plan?.rows.length ? "The file's" : 'Its'} ${plural(choice.rows.length, 'worker')}`
+      return `Run ${choice.run} is final. ${whom} can open a payslip.`
     })
   }
   const abandon = (run: number, unpaid: number) => {
@@ -87,32 +89,46 @@ export function PayRunCard({ session, firm, quota }: Props) {
       {latest?.isAbandoned && !plan && !payment.result && (
         <Notice tone="warn">
           Run {latest.run} was abandoned, with {latest.size - latest.workersPaid} of its{' '}
-          {latest.size} workers unpaid. Put them into a new file.
+          {latest.size} workers unpaid. To pay just those, choose the file again.
         </Notice>
       )}
       {plan && plan.problems.length > 0 && <Problems {...plan} />}
       {plan && plan.problems.length === 0 ? (
-        <Review
-          plan={plan}
-          quota={quota}
-          onPay={(choice) => pay(plan, choice)}
-          onCancel={review.reset}
-        />
+        <Review plan={plan} quota={quota} onPay={pay} onCancel={review.reset} />
       ) : (
-        <FilePicker label="Choose or drop a pay file" columns="address,bonus" onPick={pick} />
+        <>
+          <input
+            aria-label="Period"
+            placeholder="Period, such as 2027-01 (optional and public)"
+            value={period}
+            onInput={(event) => setPeriod(event.currentTarget.value)}
+          />
+          <FilePicker label="Choose or drop a pay file" columns="address,bonus" onPick={pick} />
+        </>
       )}
     </Card>
   )
 }
 
-const VERBS = { start: 'Start', repeat: 'Start', resume: 'Finish', confirm: 'Confirm' }
+const VERBS = {
+  start: 'Start',
+  repeat: 'Start',
+  rest: 'Pay the rest in',
+  resume: 'Finish',
+  confirm: 'Confirm',
+}
 
-function describe({ kind, unpaid }: Choice, total: number): string {
+function describe({ kind, rows, unpaid }: Choice): string {
+  const total = rows.length
   if (kind === 'start') return `Pays ${plural(total, 'worker')} a salary and a bonus.`
   if (kind === 'confirm') return 'Pays nobody. It checks that the earlier payments are final.'
   if (kind === 'repeat') return 'Pays everyone in the file, even those who were paid before.'
+  if (kind === 'rest')
+    return `Pays only the ${plural(total, 'worker')} not yet paid for that period.`
   return `${total - unpaid.length} of ${total} are already paid in it, and will be skipped.`
 }
+
+const isPlain = ({ kind }: Choice) => kind === 'start' || kind === 'resume'
 
 type ReviewProps = {
   plan: PayPlan & { fileName: string }
@@ -122,11 +138,9 @@ type ReviewProps = {
 }
 
 function Review({ plan: { fileName, rows, choices, note }, quota, onPay, onCancel }: ReviewProps) {
-  const [chosen, setChosen] = useState(
-    choices.find(({ kind }) => kind === 'start' || kind === 'resume'),
-  )
+  const [chosen, setChosen] = useState(choices.find(isPlain))
   const bonuses = rows.reduce((sum, { cents }) => sum + (cents.bonus ?? 0n), 0n)
-  const isInDoubt = choices.length === 0 || choices.some(({ kind }) => kind === 'repeat')
+  const isInDoubt = !choices.some(isPlain)
   const unpaid = (chosen?.unpaid ?? rows).length
   return (
     <>
@@ -136,7 +150,7 @@ function Review({ plan: { fileName, rows, choices, note }, quota, onPay, onCance
       </p>
       {note && <Notice tone={isInDoubt ? 'warn' : 'info'}>{note}</Notice>}
       {choices.map((choice) => (
-        <label key={choice.run} class="choice">
+        <label key={choice.kind} class="choice">
           <input
             type="radio"
             name="run"
@@ -147,7 +161,7 @@ function Review({ plan: { fileName, rows, choices, note }, quota, onPay, onCance
             <strong>
               {VERBS[choice.kind]} run {choice.run}
             </strong>
-            <span class="muted"> {describe(choice, rows.length)}</span>
+            <span class="muted"> {describe(choice)}</span>
           </span>
         </label>
       ))}

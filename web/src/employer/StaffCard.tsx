@@ -1,6 +1,6 @@
 import type { Progress, Quota } from '@veilpay/sdk'
 import { plural } from '../format.ts'
-import { complete, hiring, type Tally } from '../payroll/batches.ts'
+import { completeHire, type Tally } from '../payroll/batches.ts'
 import { HIRE_LAYOUT, type Problem, parseCsv, type Row } from '../payroll/csv.ts'
 import type { Firm } from '../payroll/firm.ts'
 import { differences, type Roster, sortWorkers } from '../payroll/terms.ts'
@@ -68,14 +68,11 @@ function Hiring({ session, quota }: Pick<Props, 'session' | 'quota'>) {
       return { fileName: file.name, rows, ...roster, problems: [...problems, ...roster.problems] }
     })
   }
-  const start = ({ rows, newcomers, employed }: HirePlan) => {
+  const start = (plan: HirePlan) => {
+    const { newcomers, employed } = plan
     review.reset()
     hire.start(async (report, signal) => {
-      // The file may have lain open while the rates changed.
-      const { problems, netRate } = await sortWorkers(session, rows)
-      const [problem] = problems
-      if (problem) throw new Error(`Line ${problem.line}: ${problem.message} Nothing was sent.`)
-      await complete(session, hiring(session, netRate), rows, report, signal)
+      await completeHire(session, plan, report, signal)
       const rest =
         employed.length > 0 ? ` The terms of the other ${employed.length} did not change.` : ''
       return `Hired ${plural(newcomers.length, 'worker')}.${rest}`

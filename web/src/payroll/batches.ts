@@ -3,15 +3,16 @@
  * interrupted, in any browser or on the command line, goes on by simply being started again.
  */
 
-import { getNewestBlock, type NewestTag, readNewest } from '@veilpay/sdk'
-import type { Address, Hash } from 'viem'
+import { getNewestBlock, type NewestTag, readNewest, untilFound } from '@veilpay/sdk'
+import { type Address, type Hash, type Hex, parseEventLogs, type TransactionReceipt } from 'viem'
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
 import { checkAmounts, encryptCents, included, nextPoll, payrollOf } from './contract.ts'
 import type { Row } from './csv.ts'
 import type { PayFile } from './fingerprint.ts'
-import { BLOCKS_PER_QUERY } from './logs.ts'
+import { logsIn } from './logs.ts'
 import { refuseAny, rejectionsOf } from './rejections.ts'
+import { type Roster, recordsOf, sortWorkers } from './terms.ts'
 
 /** Hiring or paying a worker takes up to 600,000 gas, and many chains cap a transaction at 16.7 million. */
 const BATCH_SIZE = 15
@@ -21,6 +22,14 @@ export type Job = {
   areDone: (workers: Address[], at: { blockHash: Hash }) => Promise<readonly boolean[]>
   /** Encrypts a batch, and returns the way to send it. */
   prepare: (rows: Row[]) => Promise<() => Promise<Hash>>
+}
+
+/** A run with the rows that are its to pay, and what its first batch tells the contract. */
+export type PlannedRun = {
+  run: number
+  file: PayFile
+  start: { checkedRun: number; period: number; periodName: Hex }
+  rows: Row[]
 }
 
 export type Tally = {
@@ -34,8 +43,11 @@ export function employment(session: Session): Pick<Job, 'areDone'> {
   return { areDone: (workers, at) => payrollOf(session).read.areEmployed([workers], at) }
 }
 
-/** The contract refuses a batch once the rates leave less than the limits were checked at. */
-export function hiring(session: Session, checkedNetRate: number): Job {
+/**
+ * The contract refuses a batch once the rates leave less than the limits were checked at, or if it
+ * would take back a worker whose dismissal was not reviewed.
+ */
+function hiring(session: Session, checkedNetRate: number, rehireUpTo: bigint): Job {
   const { write } = payrollOf(session)
   const encrypt = async (cents?: bigint) =>
     cents === undefined ? '0x' : (await encryptCents(session, cents)).input
@@ -53,13 +65,13 @@ export function hiring(session: Session, checkedNetRate: number): Job {
         session,
         inputs.filter((input) => input !== '0x'),
       )
-      return () => write.hire([checkedNetRate, hires])
+      return () => write.hire([checkedNetRate, rehireUpTo, hires])
     },
   }
 }
 
 /** The contract skips whoever was paid in this run, so even two tabs at once pay nobody twice. */
-function paying(session: Session, run: number, file: PayFile): Job {
+function paying(session: Session, { run, file, start }: PlannedRun): Job {
   const { read, write } = payrollOf(session)
   // No bonus is an encrypted zero, so that the ledger does not show who got one.
   const bonus = async ({ cents }: Row) => (await encryptCents(session, cents.bonus ?? 0n)).input
@@ -68,7 +80,7 @@ function paying(session: Session, run: number, file: PayFile): Job {
     prepare: async (rows) => {
       const bonuses = await Promise.all(rows.map(bonus))
       await checkAmounts(session, bonuses)
-      return () => write.payFromFile([run, file, rows.map(({ worker }) => worker), bonuses])
+      return () => write.payFromFile([run, file, start, rows.map(({ worker }) => worker), bonuses])
     },
   }
 }
@@ -93,7 +105,7 @@ export async function remaining(
  * Returns when every row is final, with the transactions whose amounts were seen to be accepted.
  * A batch that a reorganization drops is sent again.
  */
-export async function complete(
+async function complete(
   session: Session,
   job: Job,
   rows: Row[],
@@ -101,7 +113,7 @@ export async function complete(
   signal: AbortSignal,
 ) {
   const total = rows.length
-  const accepted = new Set<Hash>()
+  const accepted = new Map<Hash, TransactionReceipt>()
   for (let unsettled = rows; unsettled.length > 0; ) {
     signal.throwIfAborted()
     const unsent = await remaining(session, job, unsettled, 'latest')
@@ -114,7 +126,7 @@ export async function complete(
       const receipt = await included(session, send())
       // Whatever spoiled this batch would spoil the next.
       refuseAny(await rejectionsOf(session, receipt), 'Nothing more was sent.')
-      accepted.add(receipt.transactionHash)
+      accepted.set(receipt.transactionHash, receipt)
     } else {
       report({ doing: 'finalizing', ...counts })
       await nextPoll()
@@ -124,51 +136,73 @@ export async function complete(
   return accepted
 }
 
-/** Returns only if every row was paid for good, in this run, with the bonus that it gives. */
-export async function completeRun(
+/** Returns only if the newcomers that were reviewed are hired for good, on the terms of their rows. */
+export async function completeHire(
   session: Session,
-  { run, file }: { run: number; file: PayFile },
-  rows: Row[],
+  { rows, newcomers, rehireUpTo }: Roster & { rows: Row[] },
   report: (tally: Tally) => void,
   signal: AbortSignal,
 ) {
-  const accepted = await complete(session, paying(session, run, file), rows, report, signal)
-  const { ledger } = session
-  const record = await readNewest(ledger, 'finalized', (at) =>
-    payrollOf(session).read.runOf([run], at),
+  // The file may have lain open while the rates or the staff changed.
+  const now = await sortWorkers(session, rows)
+  const [problem] = now.problems
+  if (problem) throw new Error(`Line ${problem.line}: ${problem.message} Nothing was sent.`)
+  const [before, after] = [new Set(newcomers), new Set(now.newcomers)]
+  const changed = rows.find((row) => before.has(row) !== after.has(row))
+  if (changed) {
+    const change = `${changed.worker} was ${after.has(changed) ? 'dismissed' : 'hired'} in the meantime`
+    throw new Error(`Line ${changed.line}: ${change}. Nothing was sent. Choose the file again.`)
+  }
+
+  const job = hiring(session, now.netRate, rehireUpTo)
+  const accepted = await complete(session, job, newcomers, report, signal)
+  // Whoever is employed counts as done, even if another file hired them between two batches.
+  const logs = [...accepted.values()].flatMap(({ logs }) => logs)
+  const hired = parseEventLogs({ abi: payrollAbi, eventName: 'Hired', logs })
+  const ours = new Set(hired.map(({ args }) => args.salary))
+  const others = (await recordsOf(session, newcomers)).filter(({ salary }) => !ours.has(salary))
+  if (others.length > 0) {
+    const whom = others.map(({ row }) => `${row.worker} (line ${row.line})`).join(', ')
+    throw new Error(
+      `Everyone in the file now works here, but these got their terms from elsewhere in the meantime: ${whom}. Choose the file again to compare.`,
+    )
+  }
+}
+
+/** Returns only if every row was paid for good, in this run, with the bonus that it gives. */
+export async function completeRun(
+  session: Session,
+  planned: PlannedRun,
+  report: (tally: Tally) => void,
+  signal: AbortSignal,
+) {
+  const { run, file, rows } = planned
+  const accepted = await complete(session, paying(session, planned), rows, report, signal)
+  const { ledger, firm } = session
+  const tip = await getNewestBlock(ledger, 'finalized')
+  const record = await untilFound(() =>
+    payrollOf(session).read.runOf([run], { blockHash: tip.hash }),
   )
   if (record.fingerprint !== file.fingerprint)
     throw new Error(`Run ${run} was paid from another file, and not from this one.`)
 
-  // Whoever sent the other batches may not have stayed to see what became of their bonuses.
-  const batches = await batchesOf(session, run, record, signal)
+  // Whoever sent the other batches may not have stayed to see what became of their bonuses. Each
+  // names the block of the one before, so nothing is searched, which a stranger could make too dear.
+  const query = { address: firm, abi: payrollAbi, eventName: 'BatchPaid', strict: true } as const
   const rejections: string[] = []
-  for (const { transactionHash: hash } of batches) {
-    if (accepted.has(hash)) continue
-    rejections.push(...(await rejectionsOf(session, await ledger.getTransactionReceipt({ hash }))))
+  for (let block = record.paidAt; block !== 0; ) {
+    signal.throwIfAborted()
+    const batches = await logsIn(session, tip, [BigInt(block)], (at) =>
+      ledger.getContractEvents({ ...query, args: { run }, ...at }),
+    )
+    if (!batches[0]) throw new Error(`The ledger did not show a batch of run ${run}. Try again.`)
+    for (const { transactionHash: hash } of batches) {
+      if (accepted.has(hash)) continue
+      rejections.push(
+        ...(await rejectionsOf(session, await ledger.getTransactionReceipt({ hash }))),
+      )
+    }
+    block = batches[0].args.previousPaidAt
   }
   refuseAny(rejections, `All else in run ${run} is paid and final.`)
-}
-
-/** The batches of a run that is final. The search ends at its last, however long ago that was. */
-async function batchesOf(
-  { ledger, firm }: Session,
-  run: number,
-  { startedAt, workersPaid }: { startedAt: number; workersPaid: number },
-  signal: AbortSignal,
-) {
-  const query = { address: firm, abi: payrollAbi, eventName: 'BatchPaid', args: { run } } as const
-  for (;;) {
-    const { number: last } = await getNewestBlock(ledger, 'finalized')
-    const batches = []
-    for (let fromBlock = BigInt(startedAt); fromBlock <= last; fromBlock += BLOCKS_PER_QUERY) {
-      const end = fromBlock + BLOCKS_PER_QUERY - 1n
-      const range = { fromBlock, toBlock: end < last ? end : ('finalized' as const) }
-      batches.push(...(await ledger.getContractEvents({ ...query, ...range })))
-      if ((batches.at(-1)?.args.workersPaid ?? 0) >= workersPaid) return batches
-    }
-    // A stale backend has left the last ones out.
-    signal.throwIfAborted()
-    await nextPoll()
-  }
 }

@@ -8,7 +8,7 @@ import {
 import type { Hash } from 'viem'
 import type { Site } from '../site.ts'
 
-export const BLOCKS_PER_QUERY = 2000n
+const BLOCKS_PER_QUERY = 2000n
 
 type Range = { fromBlock: bigint; toBlock: bigint | 'finalized' | 'latest' }
 

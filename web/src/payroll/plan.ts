@@ -1,25 +1,24 @@
 /** Which run a pay file belongs to. Only the run's fingerprint on the ledger can say. */
 
 import { readNewest } from '@veilpay/sdk'
+import { type Hex, stringToHex, zeroHash } from 'viem'
 import { plural } from '../format.ts'
 import type { Session } from '../session.ts'
-import { employment, remaining } from './batches.ts'
+import { employment, type PlannedRun, remaining } from './batches.ts'
 import { numberRuns, payrollOf } from './contract.ts'
 import { PAY_LAYOUT, type Problem, parseCsv, type Row } from './csv.ts'
-import { type FingerprintKey, fingerprintKey, keyRequest, type PayFile } from './fingerprint.ts'
-import { rejectedSalaries } from './terms.ts'
+import { type FingerprintKey, fingerprintKey, keyRequest } from './fingerprint.ts'
+import { recordsOf, rejectedSalaries } from './terms.ts'
 
-/** How many of the latest runs are searched for a file. Two years of weekly pay. */
-const RUNS_SEARCHED = 104
+const RUNS_PER_CALL = 100
 
-export type Choice = {
+export type Choice = PlannedRun & {
   /**
-   * `repeat` starts a run that may pay somebody twice, and `confirm` pays nobody. Only the employer
-   * knows which is meant, so neither is ever chosen for it.
+   * `repeat` starts a run that pays somebody anew, `rest` leaves out whoever was paid for the
+   * period, and `confirm` pays nobody. Only the employer knows which of these is meant, so none is
+   * ever chosen for it.
    */
-  kind: 'start' | 'resume' | 'repeat' | 'confirm'
-  run: number
-  file: PayFile
+  kind: 'start' | 'resume' | 'repeat' | 'rest' | 'confirm'
   unpaid: Row[]
 }
 
@@ -45,11 +44,40 @@ export async function recentRuns(session: Session, count: number) {
 
 type RunRecord = Awaited<ReturnType<typeof recentRuns>>[number]
 
+/** Newest first. Past the firm's first run the contract lists run 0, which is empty or was seen. */
+async function allRuns(session: Session) {
+  const { read } = payrollOf(session)
+  const count = BigInt(RUNS_PER_CALL)
+  return readNewest(session.ledger, 'latest', async (at) => {
+    const runs = new Map<number, RunRecord>()
+    let [numbers, records] = await read.recentRuns([count], at)
+    for (;;) {
+      const known = runs.size
+      for (const run of numberRuns(numbers, records))
+        if (run.workersPaid > 0) runs.set(run.run, run)
+      const oldest = records.at(-1)
+      if (!oldest || runs.size < known + RUNS_PER_CALL) break
+      ;[numbers, records] = await read.runsFrom([oldest.previous, count], at)
+    }
+    return [...runs.values()].sort((a, b) => b.run - a.run)
+  })
+}
+
+/** A period goes by the number of its first run. */
+const periodOf = ({ run, period }: RunRecord) => period || run
+
+/** As the command line writes it. Capitals do not count, so that one month has fewer spellings. */
+function encodePeriod(name: string): Hex {
+  if (!/^[A-Za-z0-9-]{0,32}$/.test(name))
+    throw new Error("A period's name has up to 32 letters, digits and hyphens, such as 2027-01.")
+  return stringToHex(name.toLowerCase(), { size: 32 })
+}
+
 /** No other run can be paid while one is. */
 export const isUnfinished = ({ workersPaid, size, isAbandoned }: RunRecord) =>
   workersPaid < size && !isAbandoned
 
-export async function planPay(session: Session, csv: string): Promise<PayPlan> {
+export async function planPay(session: Session, csv: string, period: string): Promise<PayPlan> {
   const { rows, problems } = parseCsv(csv, PAY_LAYOUT)
   const strangers = new Set(await remaining(session, employment(session), rows, 'latest'))
   const refuse = (among: Row[]): PayPlan => {
@@ -59,7 +87,7 @@ export async function planPay(session: Session, csv: string): Promise<PayPlan> {
   }
   if (problems.length > 0) return refuse(rows)
 
-  const plan = await chooseRun(session, rows)
+  const plan = await chooseRun(session, rows, encodePeriod(period.trim()))
   // Somebody who was paid and then dismissed must not keep the run from being finished.
   const choices = plan.choices.filter(({ unpaid }) => !unpaid.some((row) => strangers.has(row)))
   const [first] = plan.choices
@@ -72,71 +100,127 @@ export async function planPay(session: Session, csv: string): Promise<PayPlan> {
 async function chooseRun(
   session: Session,
   rows: Row[],
+  periodName: Hex,
 ): Promise<Pick<PayPlan, 'choices' | 'note'>> {
-  const [key, runs] = await Promise.all([keyOf(session), recentRuns(session, RUNS_SEARCHED)])
+  const [key, runs] = await Promise.all([keyOf(session), allRuns(session)])
+  const isNamed = periodName !== zeroHash
+  const named = isNamed
+    ? await readNewest(session.ledger, 'latest', (at) =>
+        payrollOf(session).read.periodNamed([periodName], at),
+      )
+    : 0
   const [latest] = runs
+  const checkedRun = latest?.run ?? 0
   const fileOf = key.payFile(rows)
-  const choice = (kind: Choice['kind'], run = (latest?.run ?? 0) + 1, unpaid = rows): Choice => ({
+  const begin = (kind: Choice['kind'], period: number, own = rows): Choice => ({
     kind,
-    run,
-    unpaid,
-    file: fileOf(run),
+    run: checkedRun + 1,
+    file: { ...fileOf(checkedRun + 1), size: own.length },
+    start: { checkedRun, period: period || checkedRun + 1, periodName },
+    rows: own,
+    unpaid: own,
   })
-  if (!latest) return { choices: [choice('start')] }
+  const goOn = async (kind: Choice['kind'], record: RunRecord): Promise<Choice> => {
+    const { run, fingerprint, size, previous } = record
+    const others = runs.filter((other) => other !== record)
+    const own = (await paidFor(session, periodOf(record), others, rows)).rest
+    // A reorganization may drop the batches so far, and then the next one begins the run.
+    const start = { checkedRun: previous, period: periodOf(record), periodName }
+    const unpaid = await unpaidIn(session, record, own)
+    return { kind, run, file: { fingerprint, size }, start, rows: own, unpaid }
+  }
+  if (!latest) return { choices: [begin('start', 0)] }
 
-  const own = runs.find(
-    ({ run, fingerprint, isAbandoned }) => !isAbandoned && fingerprint === fileOf(run).fingerprint,
-  )
+  const ofFile = runs.filter(({ run, fingerprint }) => fingerprint === fileOf(run).fingerprint)
+  const own = ofFile.find((run) => !run.isAbandoned && (!isNamed || periodOf(run) === named))
   if (isUnfinished(latest)) {
     const earlier = await describeRun(session, latest)
     if (own !== latest) {
-      const note = `${earlier} has paid only ${latest.workersPaid} of its ${latest.size} workers. Finish it with the file that began it, or abandon it, before you pay this one.`
+      const note = `${earlier} has paid only ${latest.workersPaid} of its ${latest.size} workers. Finish it with the file and the period that began it, or abandon it, before you pay this one.`
       return { note, choices: [] }
     }
-    const unpaid = await unpaidIn(session, latest, rows)
     const note = `${earlier} was begun with this very file.`
-    return { note, choices: [choice('resume', latest.run, unpaid)] }
-  }
-  if (own) {
-    const note = `${await describeRun(session, own)} has already paid this very file. To pay a new period with it, start a new run.`
-    return { note, choices: [choice('confirm', own.run, []), choice('repeat')] }
+    return { note, choices: [await goOn('resume', latest)] }
   }
 
+  // A run that names no period stays in one that an abandoned run has left open.
+  const isOpen = runs.some((run) => run.isAbandoned && periodOf(run) === periodOf(latest))
+  const period = isNamed ? named : isOpen ? periodOf(latest) : 0
   const doubts = await doubtfulPayments(session, key, runs, rows)
-  if (doubts.length > 0) {
-    const note = `${doubts.join(' ')} To pay only the others, remove those lines.`
-    return { note, choices: [choice('repeat')] }
+  const abandoned = [...doubts.keys()].find(({ isAbandoned }) => isAbandoned)
+  const restOf = period || (abandoned && !isNamed ? periodOf(abandoned) : 0)
+  const { paid, rest } = await paidFor(session, restOf, runs, rows)
+
+  const sentences: string[] = []
+  for (const [record, among] of new Map([...doubts, ...paid])) {
+    const whom = `${plural(among.length, 'worker')} of this file (${listLines(among)})`
+    const doubt = record.isAbandoned
+      ? 'It was abandoned.'
+      : paid.has(record)
+        ? 'That was for the same period.'
+        : 'This wallet cannot tell from which file.'
+    sentences.push(`${await describeRun(session, record)} paid ${whom}. ${doubt}`)
   }
-  const paid = rows.length - (await unpaidIn(session, latest, rows)).length
-  if (paid === 0) return { choices: [choice('start')] }
-  const note = `${await describeRun(session, latest)} paid ${paid} of them from another file. A new run pays them their salary again.`
-  return { note, choices: [choice('start')] }
+  const [last] = ofFile
+  if (last && !doubts.has(last) && !paid.has(last)) {
+    const share = last.isAbandoned ? 'a part of ' : ''
+    sentences.push(`${await describeRun(session, last)} has already paid ${share}this very file.`)
+  }
+  if (sentences.length > 0) {
+    const choices = own ? [await goOn('confirm', own)] : []
+    if (paid.size > 0 && rest.length > 0) choices.push(begin('rest', restOf, rest))
+    if (isNamed && paid.size > 0)
+      sentences.push('Nobody is paid twice for a period. To pay them once more, name another.')
+    else choices.push(begin('repeat', named))
+    return { note: sentences.join(' '), choices }
+  }
+  const choices = [begin('start', period)]
+  const again = rows.length - (await unpaidIn(session, latest, rows)).length
+  if (again === 0) return { choices }
+  const note = `${await describeRun(session, latest)} paid ${again} of them from another file. A new run pays them their salary again.`
+  return { note, choices }
 }
 
-/** A sentence for each run that paid some of `rows` last, and that this file may be meant to finish. */
+/** Which of `rows` each run of a period has paid, and the rest. */
+async function paidFor(session: Session, period: number, runs: RunRecord[], rows: Row[]) {
+  const paid = new Map<RunRecord, Row[]>()
+  let rest = rows
+  for (const record of runs.filter((run) => period !== 0 && periodOf(run) === period)) {
+    const among = new Set(await paidIn(session, record, rest))
+    if (among.size > 0) paid.set(record, [...among])
+    rest = rest.filter((row) => !among.has(row))
+  }
+  return { paid, rest }
+}
+
+/** The runs that this file may be meant to finish, or may repeat unseen, with whom of it they paid. */
 async function doubtfulPayments(
   session: Session,
   key: FingerprintKey,
   runs: RunRecord[],
   rows: Row[],
 ) {
-  const doubtOf = (record: RunRecord) => {
-    if (record.isAbandoned) return 'It was abandoned.'
-    const isForeign = record === runs[0] && !key.made(record.run, record.fingerprint)
-    return isForeign ? 'This wallet cannot tell from which file.' : undefined
+  const doubts = new Map<RunRecord, Row[]>()
+  const abandoned = runs.filter(({ isAbandoned }) => isAbandoned)
+  const workers = abandoned.length > 0 ? await recordsOf(session, rows) : []
+  for (const record of abandoned) {
+    const notSince = workers.filter(({ paidAt }) => paidAt <= record.paidAt).map(({ row }) => row)
+    const paid = await paidIn(session, record, notSince)
+    if (paid.length > 0) doubts.set(record, paid)
   }
-  const sentences: string[] = []
-  let rest = rows
-  for (const record of runs.slice(0, runs.findLastIndex(doubtOf) + 1)) {
-    const unpaid = new Set(await unpaidIn(session, record, rest))
-    const [paid, doubt] = [rest.filter((row) => !unpaid.has(row)), doubtOf(record)]
-    if (doubt && paid.length > 0) {
-      const whom = `${plural(paid.length, 'worker')} of this file (${listLines(paid)})`
-      sentences.push(`${await describeRun(session, record)} paid ${whom}. ${doubt}`)
-    }
-    rest = [...unpaid]
+  // Another key's fingerprint says nothing, so any run of just these workers may have had this file.
+  for (const record of runs.filter(({ run, fingerprint }) => !key.made(run, fingerprint))) {
+    const isLatest = record === runs[0]
+    if (!isLatest && record.size !== rows.length) continue
+    const paid = await paidIn(session, record, rows)
+    if (paid.length >= (isLatest ? 1 : record.workersPaid)) return doubts.set(record, paid)
   }
-  return sentences
+  return doubts
+}
+
+async function paidIn(session: Session, record: RunRecord, rows: Row[]) {
+  const unpaid = new Set(await unpaidIn(session, record, rows))
+  return rows.filter((row) => !unpaid.has(row))
 }
 
 const unpaidIn = (session: Session, { run }: RunRecord, rows: Row[]) =>
@@ -147,13 +231,13 @@ const unpaidIn = (session: Session, { run }: RunRecord, rows: Row[]) =>
     'latest',
   )
 
-async function describeRun({ ledger }: Session, { run, startedAt }: RunRecord) {
-  const { timestamp } = await ledger.getBlock({ blockNumber: BigInt(startedAt) })
-  const began = new Date(Number(timestamp) * 1000).toLocaleString(undefined, {
+async function describeRun({ ledger }: Session, { run, paidAt }: RunRecord) {
+  const { timestamp } = await ledger.getBlock({ blockNumber: BigInt(paidAt) })
+  const date = new Date(Number(timestamp) * 1000).toLocaleString(undefined, {
     dateStyle: 'medium',
     timeStyle: 'short',
   })
-  return `Run ${run}, of ${began},`
+  return `Run ${run}, of ${date},`
 }
 
 /** Such as `lines 2–16, 20`. */

@@ -16,13 +16,15 @@ function recordsAt(session: Session, rows: Row[], at: { blockHash: Hash }) {
   )
 }
 
-const recordsOf = (session: Session, rows: Row[]) =>
+export const recordsOf = (session: Session, rows: Row[]) =>
   readNewest(session.ledger, 'latest', (at) => recordsAt(session, rows, at))
 
 export type Roster = {
   newcomers: Row[]
   employed: Row[]
   dismissed: Row[]
+  /** Tells the contract that these dismissals were seen, and no later one. */
+  rehireUpTo: bigint
   netRate: number
   problems: Problem[]
 }
@@ -43,6 +45,10 @@ export async function sortWorkers(session: Session, rows: Row[]): Promise<Roster
     newcomers,
     employed: where(({ employed }) => employed),
     dismissed: where(({ employed, salary }) => !employed && isSet(salary)),
+    rehireUpTo: records.reduce(
+      (last, { employed, salarySetAt }) => (!employed && salarySetAt > last ? salarySetAt : last),
+      0n,
+    ),
     netRate,
     problems: [
       ...debtors.map(({ line }) => ({ line, message })),

@@ -9,6 +9,9 @@ import {Recipe, Recipes} from "./Recipe.sol";
 /// @notice A payment is 27 operations. No sum can outgrow its bound in a firm's life: a payment's
 /// net has a bound under 2^20, so a run's totals, which start anew
 /// each run, hold a million workers, and a worker's balance holds a million payments.
+///
+/// Every run pays for one period, and nobody is paid twice for a period. Most periods have one run.
+/// A period goes by the number of its first run, and may also have a name, such as a month.
 abstract contract PayRuns is Advances {
     /// @notice Public, in basis points of gross pay.
     struct Rates {
@@ -34,13 +37,24 @@ abstract contract PayRuns is Advances {
         uint32 size;
     }
 
+    /// @notice What a run begins with. The batches after its first ignore this.
+    struct Start {
+        /// @dev The `latestRun` up to which the employer has looked for the file and its workers.
+        uint32 checkedRun;
+        /// @dev A run whose period this one pays for, or its own number for a new period. With 0,
+        /// the period is new unless the latest run was abandoned, which leaves its period open.
+        uint32 period;
+        /// @dev A name that is in use overrides `period`, and a new one is given to it. May be 0.
+        bytes32 periodName;
+    }
+
     /// @dev The first five fields share one slot.
     struct Run {
         uint32 workersPaid;
         /// @dev The workers in the run's file. It is finished when that many are paid.
         uint32 size;
-        /// @dev The block of the run's first batch.
-        uint32 startedAt;
+        /// @dev The block of the run's latest batch.
+        uint32 paidAt;
         /// @dev The run that began before this one.
         uint32 previous;
         bytes16 fingerprint;
@@ -50,10 +64,15 @@ abstract contract PayRuns is Advances {
         eint treasury;
         /// @dev The employer has said that the rest of its file will not be paid in it.
         bool isAbandoned;
+        /// @dev The first run of its period, or 0 while it is the only one.
+        uint32 period;
     }
 
     /// @notice The width of a deposit: up to $2.8 trillion.
     uint8 public constant FUNDING_LIMBS = 6;
+
+    /// @dev Runs must ascend, so a slip must not use up the numbers. This allows a date as one.
+    uint256 private constant MAX_RUN_STEP = 100_000_000;
 
     /// @dev The books of a run are its six totals and the treasury.
     uint256 private constant BOOKS = 7;
@@ -70,7 +89,12 @@ abstract contract PayRuns is Advances {
     /// negative: the contract cannot see its sign.
     eint public treasury;
 
+    /// @notice The first run of the period that has this name, or 0.
+    mapping(bytes32 name => uint32 run) public periodNamed;
+
     mapping(uint32 run => Run) internal _runs;
+    /// @dev Whom a period has paid since it got a second run. Its first run knows the others.
+    mapping(uint32 period => mapping(address worker => bool)) private _paidLater;
     /// @dev `Worker.paidRuns` for the groups of runs that a worker's record does not hold now.
     mapping(address worker => mapping(uint32 group => uint32 bits)) private _paidRuns;
 
@@ -84,7 +108,10 @@ abstract contract PayRuns is Advances {
     /// follows these back, and never has to search the ledger.
     event Paid(uint32 indexed run, address indexed worker, uint64 previousPaidAt, Payslip payslip);
     event Skipped(uint32 indexed run, address indexed worker);
-    event BatchPaid(uint32 indexed run, uint32 workersPaid, Amounts totals, eint treasury);
+    /// @param previousPaidAt The block of the run's batch before this one, or 0.
+    event BatchPaid(
+        uint32 indexed run, uint32 previousPaidAt, uint32 workersPaid, Amounts totals, eint treasury
+    );
     event RunAbandoned(uint32 indexed run, uint32 workersUnpaid);
     event Funded(eint treasury);
     event TreasuryRestarted(eint treasury);
@@ -93,10 +120,12 @@ abstract contract PayRuns is Advances {
     event YearStarted(uint16 year);
 
     error RatesAboveWholePay();
-    error YearNotLater(uint16 current);
+    error YearNotNext(uint16 current);
     error LengthMismatch();
     error RunOfAnotherFile(uint32 run);
     error RunSuperseded(uint32 latest);
+    error RunTooFarAhead(uint32 latest);
+    error PaidForPeriod(address worker);
     error RunUnfinished(uint32 run);
     error RunNotUnfinished(uint32 run);
     error RunWasAbandoned(uint32 run);
@@ -109,6 +138,8 @@ abstract contract PayRuns is Advances {
         _runZero = _yearZero.neg().allowThis();
         treasury = _keep(_runZero.neg(), employer);
         _setRates(rates_);
+        // Zero is the year of a worker who was never paid.
+        require(year_ != 0, YearNotNext(0));
         _startYear(year_);
     }
 
@@ -132,11 +163,15 @@ abstract contract PayRuns is Advances {
         onlyEmployer
         changesTerms(checkedVersion)
     {
+        _checkNoneUnfinished();
         _setRates(rates_);
     }
 
     /// @notice Each worker's year to date starts from zero at the next payment.
+    /// @dev There is no way back, so no year may be skipped by a slip.
     function startYear(uint16 year_) external onlyEmployer {
+        require(year_ == uint256(year) + 1, YearNotNext(year));
+        _checkNoneUnfinished();
         _startYear(year_);
     }
 
@@ -146,21 +181,23 @@ abstract contract PayRuns is Advances {
         external
         onlyEmployer
     {
-        _pay(run, PayFile(0, 0), workers, bonuses);
+        _pay(run, PayFile(0, 0), Start(latestRun, 0, 0), workers, bonuses);
     }
 
     /// @notice Like `pay`, but the first batch ties the run to `file`, and a batch of any other
     /// file reverts. So whoever is skipped was paid what this very file says.
-    /// No other run is paid until all of the file is, or this run is abandoned.
+    /// Until all of the file is paid, or this run is abandoned, no other run is paid, and the year
+    /// and the rates stay as they are.
     function payFromFile(
         uint32 run,
         PayFile calldata file,
+        Start calldata start,
         address[] calldata workers,
         bytes[] calldata bonuses
     ) external onlyEmployer {
-        require(run >= latestRun, RunSuperseded(latestRun));
+        require(run >= latestRun && run != 0, RunSuperseded(latestRun));
         require(!_runs[run].isAbandoned, RunWasAbandoned(run));
-        _pay(run, file, workers, bonuses);
+        _pay(run, file, start, workers, bonuses);
     }
 
     /// @notice Ends an unfinished run for good. Whoever it has not paid can be paid in a later one.
@@ -174,23 +211,26 @@ abstract contract PayRuns is Advances {
     function _pay(
         uint32 run,
         PayFile memory file,
+        Start memory start,
         address[] calldata workers,
         bytes[] calldata bonuses
     ) private {
         _checkBatch(workers.length);
         require(workers.length == bonuses.length, LengthMismatch());
-        require(run == latestRun || !_isUnfinished(_runs[latestRun]), RunUnfinished(latestRun));
+        if (run != latestRun) _checkNoneUnfinished();
 
         Run storage record = _runs[run];
         uint32 workersPaid = record.workersPaid;
-        require(workersPaid == 0 || record.fingerprint == file.fingerprint, RunOfAnotherFile(run));
+        if (workersPaid == 0) _begin(run, file, start);
+        require(record.fingerprint == file.fingerprint, RunOfAnotherFile(run));
 
         // Sums inside the batch need only transient rights: just the last ones are stored.
         eint[] memory books = workersPaid == 0 ? _repeat(_runZero, BOOKS) : _recallRun(run);
         books[TREASURY] = treasury;
         Recipe memory recipe = _recipe();
         for (uint256 i; i < workers.length; ++i) {
-            if (_markPaid(run, workers[i])) {
+            if (!_isPaid(run, workers[i])) {
+                _markPaid(run, workers[i]);
                 recipe.program.bindInput(0, bonuses[i]);
                 books = _payWorker(run, workers[i], recipe, books);
                 ++workersPaid;
@@ -200,13 +240,29 @@ abstract contract PayRuns is Advances {
         }
         if (workersPaid == record.workersPaid) return;
 
-        if (record.workersPaid == 0) {
-            (record.fingerprint, record.size) = (file.fingerprint, file.size);
-            (record.startedAt, record.previous) = (uint32(block.number), _lastBegun);
-            (_lastBegun, _runCount) = (run, _runCount + 1);
-        }
         record.workersPaid = workersPaid;
         _closeBatch(run, books);
+    }
+
+    function _begin(uint32 run, PayFile memory file, Start memory start) private {
+        uint32 latest = latestRun;
+        require(start.checkedRun == latest, RunSuperseded(latest));
+        require(run <= latest + MAX_RUN_STEP, RunTooFarAhead(latest));
+        Run storage record = _runs[run];
+        (record.fingerprint, record.size) = (file.fingerprint, file.size);
+        record.previous = _lastBegun;
+        (_lastBegun, _runCount) = (run, _runCount + 1);
+
+        uint32 period = start.periodName == 0 ? 0 : periodNamed[start.periodName];
+        if (period == 0) {
+            period = start.period;
+            // The latest run is not unfinished, so it was abandoned if it left anybody unpaid.
+            Run storage last = _runs[latest];
+            if (period == 0) period = last.workersPaid < last.size ? latest : run;
+            if (_runs[period].period != 0) period = _runs[period].period;
+            if (start.periodName != 0) periodNamed[start.periodName] = period;
+        }
+        if (period != run) record.period = _runs[period].period = period;
     }
 
     function runOf(uint32 run) external view returns (Run memory) {
@@ -219,10 +275,18 @@ abstract contract PayRuns is Advances {
         view
         returns (uint32[] memory numbers, Run[] memory records)
     {
-        if (count > _runCount) count = _runCount;
+        return runsFrom(_lastBegun, count < _runCount ? count : _runCount);
+    }
+
+    /// @notice A run and those that began before it. Past the firm's first comes run 0.
+    function runsFrom(uint32 run, uint256 count)
+        public
+        view
+        returns (uint32[] memory numbers, Run[] memory records)
+    {
         (numbers, records) = (new uint32[](count), new Run[](count));
         for (uint256 i; i < count; ++i) {
-            numbers[i] = i == 0 ? _lastBegun : records[i - 1].previous;
+            numbers[i] = i == 0 ? run : records[i - 1].previous;
             records[i] = _runs[numbers[i]];
         }
     }
@@ -260,15 +324,26 @@ abstract contract PayRuns is Advances {
         return record.workersPaid < record.size && !record.isAbandoned;
     }
 
-    function _markPaid(uint32 run, address account) private returns (bool isFirstTime) {
-        if (_isPaid(run, account)) return false;
+    function _checkNoneUnfinished() private view {
+        require(!_isUnfinished(_runs[latestRun]), RunUnfinished(latestRun));
+    }
+
+    /// @dev Whoever another run of the period paid is refused and not skipped, since that run may
+    /// have paid another bonus.
+    function _markPaid(uint32 run, address account) private {
+        uint32 period = _runs[run].period;
+        if (period != 0) {
+            require(
+                !_isPaid(period, account) && !_paidLater[period][account], PaidForPeriod(account)
+            );
+            _paidLater[period][account] = true;
+        }
         (Worker storage worker, uint32 group) = (_workers[account], run / 32);
         if (worker.runGroup != group) {
             _paidRuns[account][worker.runGroup] = worker.paidRuns;
             (worker.runGroup, worker.paidRuns) = (group, _paidRuns[account][group]);
         }
         worker.paidRuns |= uint32(1) << run % 32;
-        return true;
     }
 
     function _isPaid(uint32 run, address account) private view returns (bool) {
@@ -347,7 +422,8 @@ abstract contract PayRuns is Advances {
         record.totals = totals;
         record.treasury = treasury = books[TREASURY].allowThis();
         if (run > latestRun) latestRun = run;
-        emit BatchPaid(run, record.workersPaid, totals, books[TREASURY]);
+        emit BatchPaid(run, record.paidAt, record.workersPaid, totals, books[TREASURY]);
+        record.paidAt = uint32(block.number);
     }
 
     /// @dev A run's totals and the treasury after it, ready for use.
@@ -393,9 +469,7 @@ abstract contract PayRuns is Advances {
         }
     }
 
-    /// @dev Years start above zero, which is the year of a worker who was never paid.
     function _startYear(uint16 next) private {
-        require(next > year, YearNotLater(year));
         year = next;
         emit YearStarted(next);
     }

@@ -111,6 +111,7 @@ abstract contract Staff {
     error NotEmployer(address account);
     error NotEmployed(address account);
     error AlreadyEmployed(address account);
+    error WasDismissed(address account);
     error StillOwes(address account);
     error BatchOutOfRange(uint256 size);
     error StaleTerms();
@@ -134,7 +135,12 @@ abstract contract Staff {
     /// read every advance at no cost, by dismissing and hiring in one block.
     /// @param checkedNetRate What the rates must leave of a pay for these limits to fit. New terms
     /// rest on nothing else, so the batches of a file may land in any order.
-    function hire(uint16 checkedNetRate, Hire[] calldata hires) external onlyEmployer {
+    /// @param rehireUpTo A dismissed worker is taken back only if its `salarySetAt` is at most this.
+    /// So 0 takes nobody back, and a call that is held up cannot undo the end of a later hire.
+    function hire(uint16 checkedNetRate, uint64 rehireUpTo, Hire[] calldata hires)
+        external
+        onlyEmployer
+    {
         _checkBatch(hires.length);
         require(checkedNetRate <= _netRate(), StaleTerms());
         ++termsVersion;
@@ -142,6 +148,7 @@ abstract contract Staff {
             address account = hires[i].worker;
             Worker storage worker = _workers[account];
             require(!worker.employed, AlreadyEmployed(account));
+            require(worker.salarySetAt <= rehireUpTo, WasDismissed(account));
             require(worker.advances == 0, StillOwes(account));
             if (!worker.salary.isInitialized()) _members.push(account);
             worker.employed = true;

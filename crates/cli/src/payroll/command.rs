@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, Subcommand, value_parser};
 use veilpay_payroll::{
-    Cents, Firm, Rate,
+    Cents, Firm, PeriodName, Rate,
     contract::{MAX_BATCH, Rates},
 };
 use veilpay_protocol::Address;
@@ -64,16 +64,26 @@ pub enum Command {
         #[command(flatten)]
         at: AtFirm,
     },
-    /// Pay the workers of a CSV file. If interrupted, run it again: nobody is paid twice in a run
+    /// Pay the workers of a CSV file. If interrupted, run it again: nobody is paid twice in a run, or for a period
     Pay {
         /// With the columns address and bonus, in dollars. An empty bonus is zero
         file: PathBuf,
         /// The number of this pay run. The same number and file resume it
-        #[arg(long)]
+        #[arg(long, value_parser = value_parser!(u32).range(1..))]
         run: u32,
-        /// Begin this run although an earlier one paid the same file, or an abandoned one paid some of its workers
+        /// What the run pays for, such as 2027-01. The name is public. Nobody is paid twice for a period, so a
+        /// correction needs a name of its own [default: a new period, unless an abandoned run has left one open]
+        #[arg(long, value_name = "NAME")]
+        period: Option<PeriodName>,
+        /// Pay only those who were not yet paid for the period of an abandoned run, or for the one that is named
+        #[arg(long)]
+        rest: bool,
+        /// Pay this file although an earlier run paid it, for another period. All other checks stay
         #[arg(long)]
         again: bool,
+        /// This is new pay, also for those whose last pay was in this abandoned run
+        #[arg(long, value_name = "RUN")]
+        despite_run: Vec<u32>,
         #[command(flatten)]
         quota: QuotaArg,
         #[command(flatten)]
@@ -147,7 +157,7 @@ pub enum Change {
     },
     /// Start a new tax year, in which every year to date begins at zero
     Year {
-        /// Later than the current one
+        /// The one after the current one
         year: u16,
         #[command(flatten)]
         at: AtFirm,

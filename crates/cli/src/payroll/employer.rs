@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use veilpay_client::{Error as ClientError, Shortfall};
 use veilpay_payroll::{
-    Employer, Error, Founding, Micros, Outcome, Progress, Rate, When,
+    Employer, Error, Founding, Micros, Outcome, PayOptions, Progress, Rate, When,
     sheet::{self, SheetError},
 };
 
@@ -70,7 +70,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Hire { file, rehire, quota, batch, at } => {
             let rows = read(&file, sheet::hires)?;
             let employer = at.employer().await?.with_batch_size(batch.batch.into());
-            if !rehire {
+            if quota.check_quota && !rehire {
                 employer.refuse_rehire(&rows).await?;
             }
             let shortfall = employer.shortfall_of_hiring(&rows).await?;
@@ -78,20 +78,23 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
                 return output.result(&Forecast { shortfall });
             }
             shortfall.inspect(|shortfall| output.warn(shortfall));
-            output.result(&Counted { verb: "Hired", outcome: employer.hire(&rows, report).await? })
+            let outcome = match rehire {
+                true => employer.rehire(&rows, report).await?,
+                false => employer.hire(&rows, report).await?,
+            };
+            output.result(&Counted { verb: "Hired", outcome })
         }
-        Command::Pay { file, run, again, quota, batch, at } => {
+        Command::Pay { file, run, period, rest, again, despite_run, quota, batch, at } => {
             let rows = read(&file, sheet::bonuses)?;
             let employer = at.employer().await?.with_batch_size(batch.batch.into());
-            if !again {
-                employer.refuse_repeat(run, &rows).await?;
-            }
-            let shortfall = employer.shortfall_of_paying(run, &rows).await?;
+            let options = PayOptions { period, rest, again, despite_runs: despite_run };
+            let plan = employer.plan_pay(run, &rows, &options).await?;
+            let shortfall = employer.shortfall_of_paying(&plan).await?;
             if quota.check_quota {
                 return output.result(&Forecast { shortfall });
             }
             shortfall.inspect(|shortfall| output.warn(shortfall));
-            output.result(&Counted { verb: "Paid", outcome: employer.pay(run, &rows, report).await? })
+            output.result(&Counted { verb: "Paid", outcome: employer.pay_as_planned(&plan, report).await? })
         }
         Command::Totals { run, at } => {
             let (firm, reader) = at.open().await?;
@@ -134,7 +137,8 @@ async fn apply(change: Change) -> Result<String> {
             let record = at.employer().await?.abandon(run).await?;
             let (unpaid, size) = (record.unpaid(), record.size);
             format!(
-                "Run {run} is abandoned. {unpaid} of its {size} workers were not paid: put them into a new run."
+                "Run {run} is abandoned. {unpaid} of its {size} workers were not paid. A new run with `--rest` \
+                 pays them, in the tax year and at the rates that the firm then has."
             )
         }
         Change::Limit(TermArgs { worker, amount, at }) => {
@@ -259,10 +263,17 @@ struct Counted {
 
 impl fmt::Display for Counted {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Outcome { now, before } = self.outcome;
-        write!(f, "{} {now} of the file's {} workers.", self.verb, now + before)?;
+        let Outcome { now, before, left_out } = self.outcome;
+        write!(f, "{} {now} of the file's {} workers.", self.verb, now + before + left_out)?;
         if before > 0 {
-            write!(f, " The other {before} were done before, as the file says.")?;
+            let which = if left_out == 0 { "The other" } else { "Another" };
+            write!(f, " {which} {before} were done before, as the file says.")?;
+        }
+        if left_out > 0 {
+            write!(
+                f,
+                " The other {left_out} were left out, since an earlier run paid them for this period."
+            )?;
         }
         Ok(())
     }

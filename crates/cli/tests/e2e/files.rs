@@ -9,7 +9,7 @@ use veilpay_client::Client;
 use veilpay_node::identity_file;
 use veilpay_payroll::{
     FingerprintKey, Firm, Rejection,
-    contract::{self, AMOUNT_LIMBS, Hire, Payroll},
+    contract::{self, AMOUNT_LIMBS, Hire, Payroll, Start},
     sheet,
 };
 use veilpay_protocol::Address;
@@ -99,7 +99,8 @@ async fn every_rejected_amount_is_named_with_its_worker() {
     let text = format!("address,bonus\n{ann},1000\n{bob},1000\n{cy},1000\n");
     let fingerprints = FingerprintKey::new(&key("boss"), client.network().chain_id, payroll);
     let file = fingerprints.pay_file(1, &sheet::bonuses(text.as_bytes()).unwrap());
-    send("boss", contract::pay_from_file(payroll, 1, file, [(ann, good), (bob, bad)])).await;
+    send("boss", contract::pay_from_file(payroll, 1, file, Start::default(), [(ann, good), (bob, bad)]))
+        .await;
     office.write("changed.csv", format!("address,bonus\n{cy},5\n{bob},1000\n"));
     office.run("boss", "payroll pay changed.csv --run 2").await.failed(3, "run 1 has paid only 2 of its 3");
     office.write("pay.csv", text);
@@ -128,7 +129,7 @@ async fn a_half_paid_run_must_be_finished_or_abandoned_and_is_not_paid_twice_una
     let bonus = client.encrypt(0, AMOUNT_LIMBS, payroll, key.address()).await.unwrap().bytes;
     let file = FingerprintKey::new(&key, client.network().chain_id, payroll)
         .pay_file(1, &sheet::bonuses(text.as_bytes()).unwrap());
-    let batch = contract::pay_from_file(payroll, 1, file, [(ann, bonus)]);
+    let batch = contract::pay_from_file(payroll, 1, file, Start::default(), [(ann, bonus)]);
     Sender::new(office.net.watcher(), key).send(batch).await.unwrap().included().await.unwrap();
 
     office.write("one.csv", format!("address,bonus\n{cy},\n"));
@@ -145,6 +146,8 @@ async fn a_half_paid_run_must_be_finished_or_abandoned_and_is_not_paid_twice_una
     boss("pay most.csv --run 3")
         .await
         .failed(3, &format!("line 2: {ann} was paid in run 1, which was abandoned"));
-    boss("pay most.csv --run 3 --again").await.succeeded();
-    boss("pay all.csv --run 4").await.succeeded();
+    boss("pay most.csv --run 3 --again").await.failed(3, "which was abandoned");
+    boss("pay most.csv --run 3 --despite-run 1").await.succeeded();
+    boss("pay all.csv --run 4").await.failed(3, "run 1 has paid 1 of the 3 workers of this very file");
+    boss("pay all.csv --run 4 --again").await.succeeded();
 }

@@ -4,7 +4,7 @@ use veilpay_client::{Shortfall, Work};
 
 use super::Employer;
 use crate::{
-    Cents, Error,
+    Error, PayPlan,
     contract::{PAYMENT, Payroll, TERM},
     sheet::{Row, Terms},
 };
@@ -17,15 +17,9 @@ impl Employer {
         self.shortfall(TERM * new.iter().map(|row| 1 + usize::from(row.value.limit.is_some())).sum()).await
     }
 
-    /// What the quota would lack if those of these workers who are not paid in `run` were paid now.
-    pub async fn shortfall_of_paying(
-        &self,
-        run: u32,
-        rows: &[Row<Cents>],
-    ) -> Result<Option<Shortfall>, Error> {
-        self.wait_for_earlier_transactions().await?;
-        let (_, due) = self.partition(rows, |workers| Payroll::arePaidCall { run, workers }).await?;
-        self.shortfall(PAYMENT * due.len()).await
+    /// What the quota would lack if this run were paid now.
+    pub async fn shortfall_of_paying(&self, plan: &PayPlan) -> Result<Option<Shortfall>, Error> {
+        self.shortfall(PAYMENT * plan.due.len()).await
     }
 
     async fn shortfall(&self, work: Work) -> Result<Option<Shortfall>, Error> {

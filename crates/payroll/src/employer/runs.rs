@@ -1,62 +1,218 @@
 //! Holding a pay file against the runs that the ledger already has.
 
-use alloy_primitives::U256;
+use std::collections::HashSet;
+
+use alloy_primitives::{B256, U256};
 use alloy_sol_types::SolEvent;
 use serde_json::json;
-use veilpay_chain::Tag;
+use veilpay_chain::RpcError;
 
 use super::Employer;
 use crate::{
-    Cents, Error, FingerprintKey, Rejection,
-    contract::{self, PayFile, Payroll, Run},
-    rejection::BLOCKS_PER_QUERY,
+    Cents, Error, FingerprintKey, PeriodName, Rejection,
+    contract::{self, PayFile, Payroll, Run, Start},
     sheet::{Problem, Row, SheetError},
 };
 
-/// How many of the latest runs are searched for a file. Two years of weekly pay.
-const RUNS_SEARCHED: u32 = 104;
+const RUNS_PER_QUERY: usize = 100;
+
+/// What the clerk has said of a new run. Each field answers one doubt, and leaves the others in force.
+#[derive(Clone, Debug, Default)]
+pub struct PayOptions {
+    /// What the run pays for. Without a name that is a new period, unless the latest one had a run abandoned.
+    pub period: Option<PeriodName>,
+    /// Leaves out whoever was paid for the period, which is that of an abandoned run unless it is named.
+    pub rest: bool,
+    /// The file may have been paid before, for another period.
+    pub again: bool,
+    /// This is new pay for those whom these abandoned runs paid.
+    pub despite_runs: Vec<u32>,
+}
+
+/// A run that has passed the checks. The contract refuses to begin it once another has begun since.
+#[derive(Clone, Debug)]
+pub struct PayPlan {
+    pub(super) run: u32,
+    pub(super) file: PayFile,
+    pub(super) start: Start,
+    /// The rows that the run has yet to pay.
+    pub(super) due: Vec<Row<Cents>>,
+    /// How many rows another run of the period has paid.
+    pub(super) left_out: usize,
+    /// The block of the run's latest batch, or 0.
+    pub(super) paid_at: u32,
+}
+
+/// Every run with its number, from the one that began last.
+type History = [(u32, Run)];
 
 impl Employer {
-    /// Fails if beginning `run` would pay again what an earlier run paid from this file, or may have.
-    ///
-    /// A firm without bonuses has the same file every month, so whether that is meant is for a person to say.
-    pub async fn refuse_repeat(&self, run: u32, rows: &[Row<Cents>]) -> Result<(), Error> {
+    /// Fails if `run` cannot pay this file, or would pay what an earlier run has paid, or may have.
+    pub async fn plan_pay(
+        &self,
+        run: u32,
+        rows: &[Row<Cents>],
+        options: &PayOptions,
+    ) -> Result<PayPlan, Error> {
         self.wait_for_earlier_transactions().await?;
-        let (key, latest) = (self.fingerprint_key(), self.latest_run().await?);
-        if run <= latest {
-            return Ok(());
-        }
-        let recent =
-            self.firm.view_final(Payroll::recentRunsCall { count: U256::from(RUNS_SEARCHED) }).await?;
-        let runs: Vec<(u32, Run)> = recent.numbers.into_iter().zip(recent.records).collect();
-        runs.iter().try_for_each(|(run, record)| refuse_unfinished(*run, record))?;
-        for (earlier, record) in runs.iter().filter(|(_, record)| !record.isAbandoned) {
-            if record.fingerprint == key.pay_file(*earlier, rows).fingerprint {
-                return Err(Error::FileOfRun { run: *earlier, paid: record.workersPaid, size: record.size });
+        let (runs, mut file) = (self.history().await?, self.fingerprint_key().pay_file(run, rows));
+        let latest = runs.iter().map(|(number, _)| *number).max().unwrap_or(0);
+        let name = options.period.map_or(B256::ZERO, |name| name.0);
+        let named = match options.period {
+            Some(_) => {
+                Some(self.firm.view_final(Payroll::periodNamedCall { name }).await?).filter(|&run| run != 0)
             }
+            None => None,
+        };
+
+        let record = runs.iter().find(|(number, _)| *number == run).map(|(_, record)| record);
+        let period = match record {
+            Some(record) if record.fingerprint != file.fingerprint => {
+                return Err(Error::RunOfAnotherFile(run));
+            }
+            Some(record) if record.isAbandoned => return Err(Error::RunAbandoned(run)),
+            Some(record) if options.period.is_some() && named != Some(record.period(run)) => {
+                return Err(Error::RunOfAnotherPeriod(run));
+            }
+            Some(record) => record.period(run),
+            None if run <= latest => return Err(Error::RunSuperseded { run, latest }),
+            None if run - latest > contract::MAX_RUN_STEP => {
+                return Err(Error::RunTooFarAhead { run, latest });
+            }
+            None => {
+                runs.iter().try_for_each(|(run, record)| refuse_unfinished(*run, record))?;
+                named.map_or_else(|| self.period_to_pay(run, rows, &runs, options), Ok)?
+            }
+        };
+
+        let (mut own, mut paid_for_period) = (rows.to_vec(), Vec::new());
+        for &(other, ref record) in
+            runs.iter().filter(|(other, it)| *other != run && it.period(*other) == period)
+        {
+            let (paid, others) =
+                self.partition(&own, |workers| Payroll::arePaidCall { run: other, workers }).await?;
+            paid_for_period.extend(paid.iter().map(|row| paid_in(other, record, row)));
+            own = others;
+        }
+        let left_out = paid_for_period.len();
+        if record.is_none() {
+            self.refuse_paid_file(rows, &runs, period, options).await?;
+            if own.is_empty() || !options.rest {
+                refuse(paid_for_period, |lines| {
+                    let abandoned =
+                        runs.iter().filter(|(run, it)| it.isAbandoned && it.period(*run) == period);
+                    let abandoned = abandoned.map(|(run, _)| *run).filter(|_| named.is_none()).collect();
+                    Error::PaidForPeriod { lines, abandoned }
+                })?;
+            }
+            self.refuse_doubtful_pay(&own, &runs, options).await?;
         }
 
-        // What is left of an abandoned run is paid from another file, which must not name those whom it paid last.
-        let doubt = |&(run, ref record): &(u32, Run)| match record.isAbandoned {
-            true => Some("which was abandoned"),
-            false => (run == latest && !key.made(run, record.fingerprint))
-                .then_some("whose file this key cannot recognize"),
-        };
-        let searched = runs.iter().rposition(|run| doubt(run).is_some()).map_or(0, |oldest| oldest + 1);
-        let (mut rest, mut problems) = (rows.to_vec(), Vec::new());
-        for earlier @ &(run, _) in &runs[..searched] {
-            let (paid, others) =
-                self.partition(&rest, |workers| Payroll::arePaidCall { run, workers }).await?;
-            rest = others;
-            let Some(doubt) = doubt(earlier) else { continue };
-            let problem = |row: &Row<Cents>| Problem {
-                line: row.line,
-                reason: format!("{} was paid in run {run}, {doubt}", row.worker),
-            };
-            problems.extend(paid.iter().map(problem));
+        file.size = own.len() as u32;
+        let (_, due) = self.partition(&own, |workers| Payroll::arePaidCall { run, workers }).await?;
+        // Another process may be paying this run too, so its record is read after its workers.
+        let now = self.firm.view_final(Payroll::runOfCall { run }).await?;
+        if now.workersPaid != 0 && now.fingerprint != file.fingerprint {
+            return Err(Error::RunOfAnotherFile(run));
         }
-        problems.sort_by_key(|problem| problem.line);
-        if problems.is_empty() { Ok(()) } else { Err(Error::PaidBefore(SheetError(problems))) }
+        let start = Start { checkedRun: latest, period, periodName: name };
+        Ok(PayPlan { run, file, start, due, left_out, paid_at: now.paidAt })
+    }
+
+    /// The period of a new run that names none that exists.
+    fn period_to_pay(
+        &self,
+        run: u32,
+        rows: &[Row<Cents>],
+        runs: &History,
+        options: &PayOptions,
+    ) -> Result<u32, Error> {
+        let mut abandoned = runs.iter().filter(|(_, record)| record.isAbandoned);
+        if options.rest {
+            let key = self.fingerprint_key();
+            let of_file =
+                abandoned.clone().find(|(run, it)| it.fingerprint == key.pay_file(*run, rows).fingerprint);
+            // A name that no run has had cannot mean the period of an earlier one.
+            let (run, record) =
+                of_file.or(abandoned.next()).filter(|_| options.period.is_none()).ok_or(Error::NoRest)?;
+            return Ok(record.period(*run));
+        }
+        let latest = runs.first().map(|(run, record)| record.period(*run));
+        let is_open = options.period.is_none()
+            && abandoned
+                .any(|(run, it)| Some(it.period(*run)) == latest && !options.despite_runs.contains(run));
+        Ok(latest.filter(|_| is_open).unwrap_or(run))
+    }
+
+    /// A firm without bonuses has the same file every month, so whether that is meant is for a person to say.
+    async fn refuse_paid_file(
+        &self,
+        rows: &[Row<Cents>],
+        runs: &History,
+        period: u32,
+        options: &PayOptions,
+    ) -> Result<(), Error> {
+        let key = self.fingerprint_key();
+        let is_of_file = |(run, it): &(u32, Run)| it.fingerprint == key.pay_file(*run, rows).fingerprint;
+        // Within one period the contract lets no file pay anybody twice.
+        if options.again || runs.iter().any(|it| it.1.period(it.0) == period && is_of_file(it)) {
+            return Ok(());
+        }
+        if let Some((run, record)) = runs.iter().find(|run| is_of_file(run)) {
+            return Err(Error::FileOfRun { run: *run, paid: record.workersPaid, size: record.size });
+        }
+        // Another key's fingerprint says nothing, so any run of just these workers may have had this file.
+        for &(run, ref record) in runs.iter().filter(|(run, it)| it.period(*run) != period) {
+            let is_latest = run == runs[0].0;
+            if key.made(run, record.fingerprint) || !(is_latest || record.size as usize == rows.len()) {
+                continue;
+            }
+            let (paid, _) = self.partition(rows, |workers| Payroll::arePaidCall { run, workers }).await?;
+            if is_latest || paid.len() == record.workersPaid as usize {
+                refuse(paid.iter().map(|row| paid_in(run, record, row)).collect(), Error::UnknownFile)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whoever was last paid by an abandoned run may be in this file only because its rest was meant.
+    async fn refuse_doubtful_pay(
+        &self,
+        rows: &[Row<Cents>],
+        runs: &History,
+        options: &PayOptions,
+    ) -> Result<(), Error> {
+        let abandoned: Vec<_> =
+            runs.iter().filter(|(run, it)| it.isAbandoned && !options.despite_runs.contains(run)).collect();
+        if abandoned.is_empty() {
+            return Ok(());
+        }
+        let records = self.all_records(rows).await?;
+        let (mut problems, mut doubted) = (Vec::new(), Vec::new());
+        for &(run, ref record) in abandoned {
+            let not_since =
+                rows.iter().zip(&records).filter(|(_, worker)| worker.paidAt <= record.paidAt.into());
+            let not_since: Vec<_> = not_since.map(|(row, _)| row.clone()).collect();
+            let (paid, _) =
+                self.partition(&not_since, |workers| Payroll::arePaidCall { run, workers }).await?;
+            doubted.extend(paid.first().map(|_| run));
+            problems.extend(paid.iter().map(|row| paid_in(run, record, row)));
+        }
+        refuse(problems, |lines| Error::PaidInAbandonedRun { lines, abandoned: doubted })
+    }
+
+    async fn history(&self) -> Result<Vec<(u32, Run)>, Error> {
+        let count = U256::from(RUNS_PER_QUERY);
+        let recent = self.firm.view_final(Payroll::recentRunsCall { count }).await?;
+        let mut runs: Vec<(u32, Run)> = recent.numbers.into_iter().zip(recent.records).collect();
+        let mut seen: HashSet<u32> = runs.iter().map(|(run, _)| *run).collect();
+        for pages in 1.. {
+            let Some((_, oldest)) = runs.get(pages * RUNS_PER_QUERY - 1) else { break };
+            let page = self.firm.view_final(Payroll::runsFromCall { run: oldest.previous, count }).await?;
+            let page = page.numbers.into_iter().zip(page.records);
+            runs.extend(page.take_while(|(run, record)| record.workersPaid != 0 && seen.insert(*run)));
+        }
+        Ok(runs)
     }
 
     /// Ends an unfinished run for good, so that another can begin. Gives the run as it was left.
@@ -67,59 +223,34 @@ impl Employer {
         record().await
     }
 
-    /// The run as it stands, unless `file` may not go on with it. The contract checks the same for each batch.
-    pub(super) async fn run_to_pay(&self, run: u32, file: &PayFile) -> Result<Run, Error> {
-        let record = self.firm.view_final(Payroll::runOfCall { run }).await?;
-        if record.workersPaid != 0 && record.fingerprint != file.fingerprint {
-            return Err(Error::RunOfAnotherFile(run));
-        }
-        if record.isAbandoned {
-            return Err(Error::RunAbandoned(run));
-        }
-        let latest = self.latest_run().await?;
-        if run < latest && record.workersPaid < file.size {
-            return Err(Error::RunSuperseded { run, latest });
-        }
-        if run > latest {
-            refuse_unfinished(latest, &self.firm.view_final(Payroll::runOfCall { run: latest }).await?)?;
-        }
-        Ok(record)
-    }
-
-    /// Those of the batches that the run already has.
-    pub(super) async fn rejections_so_far(&self, run: u32, record: &Run) -> Result<Vec<Rejection>, Error> {
-        let (rpc, payroll, mut found) = (self.firm.rpc(), self.firm.address(), Vec::new());
-        if record.workersPaid == 0 {
-            return Ok(found);
-        }
-        let last = rpc.header(Tag::Finalized).await?.number;
-        for first in (record.startedAt.into()..=last).step_by(BLOCKS_PER_QUERY as usize) {
-            let blocks = [first, last.min(first + BLOCKS_PER_QUERY - 1)];
-            let topics = [Payroll::BatchPaid::SIGNATURE_HASH, U256::from(run).into()];
-            for batch in self.firm.locate(blocks, json!(topics)).await? {
-                found.extend(self.firm.rejections_of(&batch).await?);
-                let mut totals = contract::events::<Payroll::BatchPaid>(payroll, [&batch.log]);
-                if totals.any(|totals| totals.workersPaid >= record.workersPaid) {
-                    return Ok(found);
-                }
+    /// Those of the batches that the run already has. Each names the block of the one before, so that nothing is
+    /// searched, which a stranger's logs could make too dear.
+    pub(super) async fn rejections_so_far(&self, plan: &PayPlan) -> Result<Vec<Rejection>, Error> {
+        let topics = json!([Payroll::BatchPaid::SIGNATURE_HASH, B256::from(U256::from(plan.run))]);
+        let (mut block, mut found) = (plan.paid_at, Vec::new());
+        while block != 0 {
+            let batches = self.firm.locate_in(block.into(), topics.clone()).await?;
+            for batch in &batches {
+                found.extend(self.firm.rejections_of(batch).await?);
             }
+            let events =
+                contract::events::<Payroll::BatchPaid>(self.firm.address(), batches.iter().map(|it| &it.log));
+            let earlier = events.map(|batch| batch.previousPaidAt).find(|&earlier| earlier < block);
+            block = earlier.ok_or(RpcError::Missing)?;
         }
-        Err(Error::Ledger(veilpay_chain::RpcError::Missing))
+        Ok(found)
     }
 
-    /// The block in which the latest run began, or 0 if it is unfinished. A script that funds and then pays may be
+    /// The block in which the latest run ended, or 0 if it is unfinished. A script that funds and then pays may be
     /// starting over, to finish it.
-    pub(super) async fn start_of_finished_run(&self) -> Result<u64, Error> {
-        let record = self.firm.view_final(Payroll::runOfCall { run: self.latest_run().await? }).await?;
-        Ok(if record.is_unfinished() { 0 } else { record.startedAt.into() })
+    pub(super) async fn end_of_finished_run(&self) -> Result<u64, Error> {
+        let run = self.firm.view_final(Payroll::latestRunCall {}).await?;
+        let record = self.firm.view_final(Payroll::runOfCall { run }).await?;
+        Ok(if record.is_unfinished() { 0 } else { record.paidAt.into() })
     }
 
-    pub(super) fn fingerprint_key(&self) -> FingerprintKey {
+    fn fingerprint_key(&self) -> FingerprintKey {
         FingerprintKey::new(&self.identity, self.firm.client.network().chain_id, self.firm.address())
-    }
-
-    async fn latest_run(&self) -> Result<u32, Error> {
-        Ok(self.firm.rpc().call(self.firm.address(), &Payroll::latestRunCall {}, Tag::Finalized).await?)
     }
 }
 
@@ -128,4 +259,14 @@ fn refuse_unfinished(run: u32, record: &Run) -> Result<(), Error> {
         true => Err(Error::RunUnfinished { run, paid: record.workersPaid, size: record.size }),
         false => Ok(()),
     }
+}
+
+fn paid_in(run: u32, record: &Run, row: &Row<Cents>) -> Problem {
+    let state = if record.isAbandoned { ", which was abandoned" } else { "" };
+    Problem { line: row.line, reason: format!("{} was paid in run {run}{state}", row.worker) }
+}
+
+fn refuse(mut problems: Vec<Problem>, error: impl FnOnce(SheetError) -> Error) -> Result<(), Error> {
+    problems.sort_by_key(|problem| problem.line);
+    if problems.is_empty() { Ok(()) } else { Err(error(SheetError(problems))) }
 }

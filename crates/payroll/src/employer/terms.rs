@@ -25,28 +25,27 @@ impl Employer {
     /// Fails if a file would take back a worker who was dismissed, as an old file does by accident.
     pub async fn refuse_rehire(&self, rows: &[Row<Terms>]) -> Result<(), Error> {
         self.wait_for_earlier_transactions().await?;
-        let mut dismissed = Vec::new();
-        for rows in rows.chunks(RECORDS_PER_QUERY) {
-            let records = rows.iter().zip(self.records(rows).await?);
-            let former = records.filter(|(_, record)| !record.employed && !record.salary.is_zero());
-            dismissed.extend(former.map(|(row, _)| row.clone()));
-        }
-        SheetError::of_all(&dismissed, |row| format!("{} was dismissed", row.worker))
-            .map_err(Error::Dismissed)
+        refuse_dismissed(rows, &self.all_records(rows).await?, 0)
     }
 
-    /// The contract takes nobody back who still owes, and would refuse the whole batch.
-    pub(super) async fn refuse_debtors(&self, new: &[Row<Terms>]) -> Result<(), Error> {
-        let mut debtors = Vec::new();
-        for rows in new.chunks(RECORDS_PER_QUERY) {
-            let records = rows.iter().zip(self.records(rows).await?);
-            debtors.extend(records.filter(|(_, record)| record.advances != 0).map(|(row, _)| row.clone()));
-        }
-        Ok(SheetError::of_all(&debtors, |row| Error::StillOwes(row.worker).to_string())?)
+    /// The rows of those who do not work here. Fails unless all of them can be hired, and the others have the terms
+    /// of their rows.
+    pub(super) async fn newcomers(
+        &self,
+        rows: &[Row<Terms>],
+        rehire_up_to: u64,
+    ) -> Result<Vec<Row<Terms>>, Error> {
+        let records = self.all_records(rows).await?;
+        refuse_dismissed(rows, &records, rehire_up_to)?;
+        self.refuse_other_terms(&rows_where(rows, &records, |record| record.employed)).await?;
+        // The contract takes nobody back who still owes, and would refuse the whole batch.
+        let debtors = rows_where(rows, &records, |record| !record.employed && record.advances != 0);
+        SheetError::of_all(&debtors, |row| Error::StillOwes(row.worker).to_string())?;
+        Ok(rows_where(rows, &records, |record| !record.employed))
     }
 
     /// Hiring skips those who work here, which is right only if they have the terms that the file gives them.
-    pub(super) async fn refuse_other_terms(&self, employed: &[Row<Terms>]) -> Result<(), Error> {
+    async fn refuse_other_terms(&self, employed: &[Row<Terms>]) -> Result<(), Error> {
         let checks: Vec<_> =
             employed.chunks(WORKERS_PER_REQUEST).map(|rows| self.differences(rows)).collect();
         let problems: Vec<Problem> = stream::iter(checks).buffered(REQUESTS_IN_FLIGHT).try_concat().await?;
@@ -57,11 +56,9 @@ impl Employer {
     /// run. So each salary that was set since its worker's last pay is looked up, in the block that set it.
     pub(super) async fn rejected_salaries<T>(&self, due: &[Row<T>]) -> Result<Vec<Rejection>, Error> {
         let mut unchecked: BTreeMap<u64, HashSet<Address>> = BTreeMap::new();
-        for rows in due.chunks(RECORDS_PER_QUERY) {
-            for (row, record) in rows.iter().zip(self.records(rows).await?) {
-                if record.paidAt <= record.salarySetAt {
-                    unchecked.entry(record.salarySetAt).or_default().insert(row.worker);
-                }
+        for (row, record) in due.iter().zip(self.all_records(due).await?) {
+            if record.paidAt <= record.salarySetAt {
+                unchecked.entry(record.salarySetAt).or_default().insert(row.worker);
             }
         }
         let kinds = [Payroll::Hired::SIGNATURE_HASH, Payroll::SalaryChanged::SIGNATURE_HASH];
@@ -104,8 +101,30 @@ impl Employer {
         Ok(problems)
     }
 
+    pub(super) async fn all_records<T>(&self, rows: &[Row<T>]) -> Result<Vec<WorkerRecord>, Error> {
+        let mut records = Vec::new();
+        for rows in rows.chunks(RECORDS_PER_QUERY) {
+            records.extend(self.records(rows).await?);
+        }
+        Ok(records)
+    }
+
     async fn records<T>(&self, rows: &[Row<T>]) -> Result<Vec<WorkerRecord>, Error> {
         let calls: Vec<_> = rows.iter().map(|row| Payroll::workerOfCall { account: row.worker }).collect();
         Ok(self.firm.rpc().call_each(self.firm.address(), &calls, Tag::Finalized).await?)
     }
+}
+
+fn rows_where(
+    rows: &[Row<Terms>],
+    records: &[WorkerRecord],
+    test: impl Fn(&WorkerRecord) -> bool,
+) -> Vec<Row<Terms>> {
+    rows.iter().zip(records).filter(|(_, record)| test(record)).map(|(row, _)| row.clone()).collect()
+}
+
+/// The contract checks the same for each batch.
+fn refuse_dismissed(rows: &[Row<Terms>], records: &[WorkerRecord], rehire_up_to: u64) -> Result<(), Error> {
+    let dismissed = rows_where(rows, records, |record| !record.employed && record.salarySetAt > rehire_up_to);
+    SheetError::of_all(&dismissed, |row| format!("{} was dismissed", row.worker)).map_err(Error::Dismissed)
 }

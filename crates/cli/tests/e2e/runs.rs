@@ -1,0 +1,294 @@
+//! Nobody is paid twice or hired back unasked, whatever a clerk does and whoever else is at work.
+
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicBool, Ordering::SeqCst},
+};
+
+use alloy_sol_types::SolCall;
+use serde_json::json;
+use veilpay_chain::{Sender, Tag};
+use veilpay_client::Client;
+use veilpay_node::identity_file;
+use veilpay_payroll::{
+    FingerprintKey,
+    contract::{self, AMOUNT_LIMBS, Payroll, Start},
+    sheet,
+};
+use veilpay_protocol::{Address, B256, Identity};
+
+use crate::{
+    employer::Office,
+    proxy::Handling,
+    repeats::{route, run_on},
+    support::{command::Ran, network::eventually},
+};
+
+/// Pays the first `count` lines of a file in the run after `latest`, as a program does that then dies.
+async fn begin_run(office: &Office, latest: u32, name: &str, count: usize) {
+    let key = identity_file::read(&office.dir.path().join("boss")).unwrap();
+    begin_run_with(&key, office, latest, name, count).await;
+}
+
+async fn begin_run_with(fingerprints: &Identity, office: &Office, latest: u32, name: &str, count: usize) {
+    let rows = sheet::bonuses(&std::fs::read(office.dir.path().join(name)).unwrap()).unwrap();
+    let (payroll, key) = (office.payroll.parse().unwrap(), office.dir.path().join("boss"));
+    let key = Arc::new(identity_file::read(&key).unwrap());
+    let client = Client::connect(office.net.network().clone()).await.unwrap();
+    let mut payments = Vec::new();
+    for row in &rows[..count] {
+        let bonus = client.encrypt(row.value.0, AMOUNT_LIMBS, payroll, key.address()).await.unwrap();
+        payments.push((row.worker, bonus.bytes));
+    }
+    let file =
+        FingerprintKey::new(fingerprints, client.network().chain_id, payroll).pay_file(latest + 1, &rows);
+    let start = Start { checkedRun: latest, ..Start::default() };
+    let batch = contract::pay_from_file(payroll, latest + 1, file, start, payments);
+    Sender::new(office.net.watcher(), key).send(batch).await.unwrap().finalized().await.unwrap();
+}
+
+/// Runs `slow` until its checks have passed, and holds up what it sends until `meanwhile` has ended.
+async fn overtaken(office: &Office, slow: &str, meanwhile: &[&str]) -> Ran {
+    let (has_sent, is_held) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicBool::new(true)));
+    let (sent, held) = (has_sent.clone(), is_held.clone());
+    route(office, "slow.toml", move |method, _| match method {
+        "eth_sendRawTransaction" if held.load(SeqCst) => {
+            sent.store(true, SeqCst);
+            Handling::Answer(json!(B256::ZERO))
+        }
+        _ => Handling::Forward,
+    })
+    .await;
+    let others = async {
+        eventually("the batch is sent", async || has_sent.load(SeqCst).then_some(())).await;
+        for command in meanwhile {
+            office.run("boss", command).await.succeeded();
+        }
+        is_held.store(false, SeqCst);
+    };
+    tokio::join!(run_on(office, "slow.toml", "boss", slow), others).0
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_can_be_finished_although_the_blocks_after_its_start_are_too_full_to_search() {
+    let office = Office::open().await;
+    office.hire_many(3).await;
+    begin_run(&office, 0, "all.csv", 1).await;
+    let finalized = async || office.net.rpc().header(Tag::Finalized).await.unwrap().number;
+    let begun = finalized().await;
+    eventually("64 blocks have passed", async || (finalized().await > begun + 64).then_some(())).await;
+
+    // As the bundled ledger answers when strangers have filled each block with 32 MiB of logs.
+    route(&office, "full.toml", |method, params| {
+        let height = |end| u64::from_str_radix(params[0].get(end)?.as_str()?.strip_prefix("0x")?, 16).ok();
+        match height("fromBlock").zip(height("toBlock")) {
+            Some((from, to)) if method == "eth_getLogs" && to >= from + 64 => Handling::ForwardThenFail(
+                -32005,
+                format!("too many logs: try blocks {from} to {}", from + 63).leak(),
+            ),
+            _ => Handling::Forward,
+        }
+    })
+    .await;
+    let ran = run_on(&office, "full.toml", "boss", "payroll pay all.csv --run 1").await;
+    assert_eq!(ran.json(), json!({ "now": 2, "before": 1 }));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_clerks_who_give_one_file_two_run_numbers_pay_it_once() {
+    let office = Office::open().await;
+    office.hire_many(3).await;
+    let second = overtaken(&office, "payroll pay all.csv --run 2", &["payroll pay all.csv --run 1"]).await;
+    second.failed(4, "run 1 has begun meanwhile");
+    assert_eq!(office.run("boss", "payroll treasury").await.json()["treasury"], "-3003.00");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_file_of_an_abandoned_run_is_not_paid_again_unasked_after_the_next_month() {
+    let office = Office::open().await;
+    let [ann, bob] = ["ann", "bob"].map(|name| office.party(name));
+    let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
+    office.write("january.csv", format!("address,salary,bonus\n{ann},1000,5000\n{bob},1000,7000\n"));
+    boss("hire january.csv").await.succeeded();
+    begin_run(&office, 0, "january.csv", 1).await;
+    boss("abandon --run 1").await.succeeded();
+    office.write("rest.csv", format!("address,bonus\n{bob},7000\n"));
+    boss("pay rest.csv --run 2").await.succeeded();
+    office.write("february.csv", format!("address,bonus\n{ann},\n{bob},\n"));
+    boss("pay february.csv --run 3 --despite-run 1").await.succeeded();
+
+    boss("pay january.csv --run 4").await.failed(3, "this very file");
+    assert_eq!(boss("treasury").await.json()["treasury"], "-16000.00");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn everyone_whom_an_abandoned_run_paid_is_named_and_can_be_left_out() {
+    let office = Office::open().await;
+    office.hire_many(60).await;
+    begin_run(&office, 0, "all.csv", 40).await;
+    office.run("boss", "payroll abandon --run 1").await.succeeded();
+
+    let ran = office.run("boss", "payroll pay all.csv --run 2").await;
+    let is_named = |number: &u8| ran.stderr.contains(&Address::with_last_byte(*number).to_string());
+    assert_eq!((ran.code, (1..=60).filter(is_named).count()), (3, 40), "{ran:?}");
+    office.run("boss", "payroll pay all.csv --run 2 --rest").await.succeeded();
+    assert_eq!(office.run("boss", "payroll treasury").await.json()["treasury"], "-60060.00");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_is_recognized_however_many_runs_have_followed_it() {
+    let office = Office::open().await;
+    let [ann, bob] = ["ann", "bob"].map(|name| office.party(name));
+    let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
+    office.write("staff.csv", format!("address,salary\n{ann},1000\n{bob},1\n"));
+    boss("hire staff.csv").await.succeeded();
+    office.write("bonuses.csv", format!("address,bonus\n{ann},50000\n"));
+    boss("pay bonuses.csv --run 1").await.succeeded();
+
+    // Runs for one worker each, such as corrections and last pays.
+    let (payroll, key) = (office.payroll.parse().unwrap(), office.dir.path().join("boss"));
+    let key = Arc::new(identity_file::read(&key).unwrap());
+    let client = Client::connect(office.net.network().clone()).await.unwrap();
+    let fingerprints = FingerprintKey::new(&key, client.network().chain_id, payroll);
+    let rows = sheet::bonuses(format!("address,bonus\n{bob},\n").as_bytes()).unwrap();
+    let bonus = client.encrypt(0, AMOUNT_LIMBS, payroll, key.address()).await.unwrap().bytes;
+    let sender = Sender::new(office.net.watcher(), key);
+    let pay = async |run| {
+        let file = fingerprints.pay_file(run, &rows);
+        let start = Start { checkedRun: run - 1, ..Start::default() };
+        sender.send(contract::pay_from_file(payroll, run, file, start, [(bob, bonus.clone())])).await.unwrap()
+    };
+    for run in 2..=104 {
+        pay(run).await;
+    }
+    boss("pay bonuses.csv --run 105").await.failed(3, "this very file");
+    pay(105).await.finalized().await.unwrap();
+    boss("pay bonuses.csv --run 106").await.failed(3, "this very file");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_run_number_ends_a_firms_payments_for_good() {
+    let office = Office::open().await;
+    office.hire_many(1).await;
+    office.run("boss", &format!("payroll pay all.csv --run {}", u32::MAX)).await;
+    office.write("next.csv", format!("address,bonus\n{},2\n", Address::with_last_byte(1)));
+    let mut ran = Vec::new();
+    for run in [1, u32::MAX] {
+        ran.push(office.run("boss", &format!("payroll pay next.csv --run {run} --again")).await);
+    }
+    assert!(ran.iter().any(|ran| ran.code == 0), "{ran:#?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mistyped_year_does_not_end_a_firms_tax_years_for_good() {
+    let office = Office::open().await;
+    office.run("boss", "payroll year 20288").await;
+    office.run("boss", "payroll year 2028").await.succeeded();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_hire_does_not_take_back_a_worker_who_is_dismissed_meanwhile() {
+    let office = Office::open().await;
+    let ann = office.party("ann");
+    office.write("staff.csv", format!("address,salary,limit\n{ann},4200,500\n"));
+    office.run("boss", "payroll hire staff.csv").await.succeeded();
+
+    // The ledger is slow to say who is employed, until the dismissal is done.
+    let (has_asked, is_dismissed) = (Arc::new(AtomicBool::new(false)), Arc::new(OnceLock::<()>::new()));
+    let (asked, dismissed) = (has_asked.clone(), is_dismissed.clone());
+    let question = alloy_primitives::hex::encode_prefixed(Payroll::areEmployedCall::SELECTOR);
+    route(&office, "slow.toml", move |_, params| {
+        if params.to_string().contains(&question) {
+            asked.store(true, SeqCst);
+            tokio::task::block_in_place(|| dismissed.wait());
+        }
+        Handling::Forward
+    })
+    .await;
+    let dismiss = async {
+        eventually("the hire asks", async || has_asked.load(SeqCst).then_some(())).await;
+        let ran = office.run("boss", &format!("payroll dismiss {ann}")).await;
+        is_dismissed.set(()).unwrap();
+        ran.succeeded();
+    };
+    let (hire, ()) = tokio::join!(run_on(&office, "slow.toml", "boss", "payroll hire staff.csv"), dismiss);
+    let call = Payroll::workerOfCall { account: ann };
+    let record = office.net.rpc().call(office.payroll.parse().unwrap(), &call, Tag::Latest).await.unwrap();
+    assert!(!record.employed, "{hire:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hire_that_is_overtaken_by_its_repeat_and_a_dismissal_takes_nobody_back() {
+    let office = Office::open().await;
+    let ann = office.party("ann");
+    office.write("staff.csv", format!("address,salary\n{ann},4200\n"));
+    let dismiss = format!("payroll dismiss {ann}");
+    for hire in ["payroll hire staff.csv", "payroll hire staff.csv --rehire"] {
+        overtaken(&office, hire, &[hire, &dismiss]).await.failed(4, "was dismissed meanwhile");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hire_that_meets_its_own_repeat_does_the_rest_and_succeeds() {
+    let office = Office::open().await;
+    let [ann, bob, cy] = ["ann", "bob", "cy"].map(|name| office.party(name));
+    office.write("ann.csv", format!("address,salary\n{ann},4200\n"));
+    office.write("both.csv", format!("address,salary\n{ann},4200\n{bob},10\n"));
+    let ran = overtaken(&office, "payroll hire both.csv", &["payroll hire ann.csv"]).await;
+    assert_eq!(ran.json(), json!({ "now": 1, "before": 1 }));
+
+    office.write("low.csv", format!("address,salary\n{cy},1\n"));
+    office.write("high.csv", format!("address,salary\n{cy},5000\n"));
+    overtaken(&office, "payroll hire high.csv", &["payroll hire low.csv"]).await.failed(4, "already works");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_firm_that_pays_one_file_every_month_is_still_warned_of_an_abandoned_run() {
+    let office = Office::open().await;
+    office.hire_many(3).await;
+    let pay = async |flags: &str| office.run("boss", &format!("payroll pay all.csv {flags}")).await;
+    pay("--run 1").await.succeeded();
+    begin_run(&office, 1, "all.csv", 1).await;
+    office.run("boss", "payroll abandon --run 2").await.succeeded();
+
+    let named = format!("line 2: {} was paid in run 2, which was abandoned", Address::with_last_byte(1));
+    for flags in ["--run 3 --again", "--run 3 --again --period february"] {
+        pay(flags).await.failed(3, &named);
+    }
+    assert_eq!(pay("--run 3 --rest").await.json(), json!({ "now": 2, "before": 0, "left_out": 1 }));
+    assert_eq!(pay("--run 3 --rest").await.json(), json!({ "now": 0, "before": 2, "left_out": 1 }));
+    pay("--run 4 --rest").await.failed(3, "Nobody is paid twice for a period");
+    pay("--run 4 --again").await.failed(3, "give `--despite-run 2`");
+    assert_eq!(pay("--run 4 --again --despite-run 2").await.json()["now"], 3);
+    assert_eq!(office.run("boss", "payroll treasury").await.json()["treasury"], "-9009.00");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_file_and_no_flag_pays_a_worker_twice_for_a_named_period() {
+    let office = Office::open().await;
+    office.hire_many(2).await;
+    let pay = async |arguments: &str| office.run("boss", &format!("payroll pay {arguments}")).await;
+    office.write("one.csv", format!("address,bonus\n{},7\n", Address::with_last_byte(1)));
+    pay("one.csv --run 1 --period January").await.succeeded();
+    pay("one.csv --run 1 --period february").await.failed(3, "run 1 pays for another period");
+    pay("one.csv --run 2 --period february").await.failed(3, "this very file");
+    pay("one.csv --run 2 --period february --again").await.succeeded();
+
+    pay("all.csv --run 3 --period january --again --despite-run 1").await.failed(3, "was paid in run 1");
+    let rest = pay("all.csv --run 3 --period january --rest").await;
+    assert_eq!(rest.json(), json!({ "now": 1, "before": 0, "left_out": 1 }));
+    assert_eq!(pay("all.csv --run 4 --period january-correction --again").await.json()["now"], 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_a_wallet_with_random_signatures_paid_is_not_paid_again_unasked_after_another_run() {
+    let office = Office::open().await;
+    office.hire_many(2).await;
+    let [first, second] = [1, 2].map(Address::with_last_byte);
+    office.write("bonus.csv", format!("address,bonus\n{first},50000\n"));
+    office.write("other.csv", format!("address,bonus\n{second},\n"));
+    begin_run_with(&Identity::generate(&mut rand::thread_rng()), &office, 0, "bonus.csv", 1).await;
+    office.run("boss", "payroll pay other.csv --run 2").await.succeeded();
+    office.run("boss", "payroll pay bonus.csv --run 3").await.failed(3, "cannot tell whether");
+    office.run("boss", "payroll pay bonus.csv --run 3 --again").await.succeeded();
+}
