@@ -48,6 +48,11 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} has not been level with a leader for a minute. Its /readyz says why. Restart no other replica."
+      - alert: LedgerLogDamaged
+        expr: ledger_log_damaged > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot read an old block. Its log says where, and what to do."
       - alert: OperatorBehindLedger
         expr: scalar(max(veilpay_operator_finalized)) - veilpay_operator_finalized > 30
         for: 2m

@@ -73,6 +73,10 @@ pub struct Args {
 }
 
 impl Args {
+    pub(crate) fn min_free_bytes(&self) -> u64 {
+        self.min_free_mb.saturating_mul(1 << 20)
+    }
+
     /// A lone node on a free loopback port, with every default.
     pub fn local(data: impl Into<PathBuf>) -> Self {
         Self {

@@ -1,6 +1,7 @@
 //! Starts and stops a node's tasks.
 
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,11 +11,10 @@ use futures::future::OptionFuture;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
-use tokio_util::sync::DropGuard;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use veilpay_node::{Server, TlsFiles};
 
 use crate::chain::Chain;
-use crate::finality::Rules;
 use crate::node::Node;
 use crate::producer::{self, Fate, Reorg};
 use crate::replica::{self, Replica};
@@ -28,13 +28,38 @@ const MAX_STREAMS: u32 = 256;
 /// Runs a node until SIGINT or SIGTERM.
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let ledger = start(args).await?;
+    let stop = CancellationToken::new();
+    let mut running = pin!(run_until(args, &stop));
     tokio::select! {
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
-        () = ledger.node.shutdown.cancelled() => {}
+        ended = &mut running => return ended,
     }
-    ledger.stop().await
+    stop.cancel();
+    running.await
+}
+
+/// A lone node outlasts a full disk: it opens its folder again once there is room.
+async fn run_until(mut args: Args, stop: &CancellationToken) -> anyhow::Result<()> {
+    while let Some(started) = stop.run_until_cancelled(start(args.clone())).await {
+        let ended = match started {
+            Ok(ledger) => {
+                args.listen = ledger.addr;
+                stop.run_until_cancelled(ledger.node.shutdown.cancelled()).await;
+                ledger.stop().await
+            }
+            Err(error) => Err(error),
+        };
+        match ended {
+            Err(error) if error.is::<store::MustReopen>() => {}
+            Err(error) if args.replicas.is_empty() && store::is_out_of_room(error.as_ref()) => {
+                tracing::error!("{error:#}");
+                stop.run_until_cancelled(store::wait_for_room(&args)).await.transpose()?;
+            }
+            ended => return ended,
+        }
+    }
+    Ok(())
 }
 
 /// Starts a node in this process. A lone node is ready when this returns; a replica depends on the
@@ -44,13 +69,14 @@ pub async fn start(args: Args) -> anyhow::Result<Ledger> {
     ensure!(args.control.is_none_or(|addr| addr.ip().is_loopback()), "the control port must be on loopback");
     let alone = args.replicas.is_empty();
 
-    let rules = Rules { chain_id: args.chain_id, depth: args.finality_depth };
-    let (genesis, folder) = (genesis::block(&args)?, args.data.clone());
-    let min_free_bytes = args.min_free_mb.saturating_mul(1 << 20);
-    let (view, disk, index) = spawn_blocking(move || store::recover(&folder, genesis, rules, min_free_bytes))
-        .await?
-        .with_context(|| format!("opening {}", args.data.display()))?;
-    replica::check_folder(&args, &view).with_context(|| format!("opening {}", args.data.display()))?;
+    let (genesis, stop) = (genesis::block(&args)?, CancellationToken::new());
+    let _also_when_dropped = stop.clone().drop_guard();
+    let recover = {
+        let args = args.clone();
+        move || replica::check_folder(&args).and_then(|()| store::recover(&args, genesis, &stop))
+    };
+    let (view, disk, index) =
+        spawn_blocking(recover).await?.with_context(|| format!("opening {}", args.data.display()))?;
     let chain = Chain::new(view);
     let (mut node, mut tasks) = (Node::new(chain.clone()), JoinSet::new());
     if !alone {
@@ -61,7 +87,7 @@ pub async fn start(args: Args) -> anyhow::Result<Ledger> {
     let node = Arc::new(node);
 
     let mut server = Server::bind(args.listen).await?.with_max_streams(MAX_STREAMS);
-    if let Some((certificate, key)) = args.tls_certificate.zip(args.tls_key) {
+    if let Some((certificate, key)) = args.tls_certificate.clone().zip(args.tls_key.clone()) {
         server = server.with_tls(&TlsFiles { certificate, key })?;
     }
     let control = OptionFuture::from(args.control.map(Server::bind)).await.transpose()?;
@@ -69,7 +95,8 @@ pub async fn start(args: Args) -> anyhow::Result<Ledger> {
     tracing::info!(%addr, head = chain.view().head().number(), "ledger listening");
 
     tasks.spawn(store::keep_written(chain.clone(), disk, alone));
-    tasks.spawn(store::keep_indexed(chain.clone(), index, node.shutdown.clone()));
+    tasks.spawn(store::keep_indexed(chain.clone(), index, args.clone()));
+    tasks.spawn(store::report_damage(chain.clone(), alone, node.shutdown.clone()));
     let replica_routes = node.replica.clone().map(replica::routes).unwrap_or_default();
     tasks.spawn(serve(server, rpc::routes().merge(replica_routes), node.clone()));
     if let Some(control) = control {

@@ -55,6 +55,11 @@ impl Metrics {
             ("finalized", "Height of the newest final block", progress.finalized as f64),
             ("written", "Height synced to this node's log", progress.written as f64),
             ("indexed", "Height merged into the index", view.indexed() as f64),
+            (
+                "log_damaged",
+                "Whether a read has met damage in the block log",
+                u8::from(view.log().is_damaged()).into(),
+            ),
             ("pool_transactions", "Transactions in no sealed block", pooled as f64),
             ("leading", "Whether this node produces the blocks", u8::from(node.inbox.is_producing()).into()),
             (

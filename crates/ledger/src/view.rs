@@ -63,6 +63,10 @@ impl View {
         &self.index
     }
 
+    pub fn log(&self) -> &LogReader {
+        &self.log
+    }
+
     pub fn head(&self) -> &Arc<Block> {
         &self.recent[self.recent.len() - 1]
     }
@@ -89,6 +93,11 @@ impl View {
 
     pub fn has_room(&self) -> bool {
         self.head().number() - self.indexed() < self.rules().depth + FINAL_BLOCKS_IN_MEMORY + MAX_INDEX_LAG
+    }
+
+    /// Whether the log and the index have kept up well enough for one more block.
+    pub fn may_seal(&self) -> bool {
+        self.has_room() && self.progress.may_seal(self.head().number() + 1)
     }
 
     pub fn block(&self, number: u64) -> Result<Option<Arc<Block>>, StoreError> {

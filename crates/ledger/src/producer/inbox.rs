@@ -78,7 +78,10 @@ impl Inbox {
         let mut mail = self.mail.lock();
         let view = self.chain.view();
         let account = State::latest(&view).account(tx.sender)?;
-        if tx.nonce() < account.nonce && view.block_with_transaction(tx.hash)?.is_some() {
+        // One that is held may still run, whatever its sender's balance is now.
+        if mail.pool.get(tx.hash).is_some()
+            || (tx.nonce() < account.nonce && view.block_with_transaction(tx.hash)?.is_some())
+        {
             return Ok(Ok(()));
         }
         if tx.nonce() >= account.nonce && tx.max_cost_wei() > account.balance {

@@ -125,7 +125,7 @@ impl Producer<'_> {
             }
             let (now, view) = (Instant::now(), self.inbox.chain.view());
             let due = now >= self.ticks.due();
-            let can_seal = due && view.has_room() && view.progress().may_seal(view.head().number() + 1);
+            let can_seal = due && view.may_seal();
             if can_seal && now >= self.ticks.grace_ends() {
                 return Ok(Work::Seal);
             }

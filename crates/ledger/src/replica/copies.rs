@@ -146,7 +146,6 @@ impl Copies {
 mod tests {
     use super::*;
     use crate::chain::Chain;
-    use crate::finality::Rules;
     use crate::transaction::unsigned;
     use crate::{Args, genesis, store};
 
@@ -154,8 +153,7 @@ mod tests {
     fn a_late_copy_neither_displaces_a_newer_one_nor_outlives_the_list_that_left_it_out() {
         let folder = tempfile::tempdir().unwrap();
         let args = Args::local(folder.path());
-        let rules = Rules { chain_id: args.chain_id, depth: args.finality_depth };
-        let (view, ..) = store::recover(&args.data, genesis::block(&args).unwrap(), rules, 0).unwrap();
+        let (view, ..) = store::recover(&args, genesis::block(&args).unwrap(), &Default::default()).unwrap();
         let copies = Copies::new(Arc::new(Inbox::new(Chain::new(view))));
         let serial = |count| Serial { term: 1, count };
         let [old, new] = [21_000, 22_000].map(|gas| Arc::new(unsigned(1, 0, gas, 2_000)));

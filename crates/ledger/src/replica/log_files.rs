@@ -1,17 +1,21 @@
 //! The engine's folder: a file for each entry, and one for the rest of its state. Trimming the log
 //! deletes files, so the folder stays as small as the log.
+//!
+//! What is lost or damaged is forgotten, with all that follows it. That leaves what an older disk would have held,
+//! which `rejoin` makes safe.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use alloy_primitives::B256;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::types::{Entry, LogId, Snapshot, Vote};
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 const STATE: &str = "state";
 const UNFINISHED: &str = "unfinished";
 
@@ -31,36 +35,52 @@ impl HardState {
 
 pub enum Change {
     State(HardState),
-    Append(Entry),
+    /// With the entry before it, since a copy of a running folder may mix entries of different leaders.
+    Append(Entry, Option<LogId>),
     Remove(u64),
     /// Removes an entry that the state already calls purged, so it does no harm if it comes back.
     Discard(u64),
 }
 
-pub struct LogFiles(PathBuf);
+pub struct LogFiles {
+    folder: PathBuf,
+    /// Every file names the chain that it belongs to.
+    genesis: B256,
+}
 
 impl LogFiles {
-    pub fn open(folder: &Path) -> io::Result<(Self, HardState, BTreeMap<u64, Entry>)> {
-        let files = Self(folder.into());
-        if !folder.join(STATE).exists() {
-            fs::create_dir_all(folder)?;
-            files.apply(&Change::State(HardState::genesis()))?;
-            File::open(folder.join(".."))?.sync_all()?;
-        }
+    pub fn open(folder: &Path, genesis: B256) -> io::Result<(Self, HardState, BTreeMap<u64, Entry>)> {
+        let files = Self { folder: folder.into(), genesis };
         // A killed process may have renamed a file without making that durable.
         File::open(folder)?.sync_all()?;
-        let state: HardState = files.read(STATE)?;
-        let mut entries = BTreeMap::new();
+        let mut indexes = BTreeSet::new();
         for file in fs::read_dir(folder)? {
-            let Ok(index) = file?.file_name().to_string_lossy().parse::<u64>() else { continue };
-            if index <= state.purged.index {
-                files.apply(&Change::Discard(index))?;
-            } else {
-                entries.insert(index, files.read(&index.to_string())?);
-            }
+            indexes.extend(file?.file_name().to_string_lossy().parse::<u64>());
         }
-        if !entries.keys().zip(state.purged.index + 1..).all(|(index, expected)| *index == expected) {
-            return Err(io::Error::other("an entry is missing from the consensus log"));
+        let stored: Option<HardState> = files.read(STATE)?;
+        let state = stored.unwrap_or_else(HardState::genesis);
+
+        let (mut entries, mut last) = (BTreeMap::new(), state.purged);
+        while stored.is_some()
+            && let Some((entry, previous)) =
+                files.read::<(Entry, Option<LogId>)>(&(last.index + 1).to_string())?
+            && entry.log_id.index == last.index + 1
+            && previous.is_none_or(|previous| previous == last)
+        {
+            last = entry.log_id;
+            entries.insert(last.index, entry);
+        }
+        if indexes.last().is_some_and(|index| *index > last.index) {
+            tracing::warn!(
+                "the consensus log is damaged after entry {}, and the rest is forgotten",
+                last.index
+            );
+        }
+        for &index in indexes.iter().rev().filter(|index| !entries.contains_key(index)) {
+            files.apply(&if index > last.index { Change::Remove(index) } else { Change::Discard(index) })?;
+        }
+        if stored.is_none() {
+            files.apply(&Change::State(state))?;
         }
         Ok((files, state, entries))
     }
@@ -69,30 +89,68 @@ impl LogFiles {
     pub fn apply(&self, change: &Change) -> io::Result<()> {
         match change {
             Change::State(state) => self.write(STATE, state)?,
-            Change::Append(entry) => self.write(&entry.log_id.index.to_string(), entry)?,
-            Change::Remove(index) => fs::remove_file(self.0.join(index.to_string()))?,
-            Change::Discard(index) => return fs::remove_file(self.0.join(index.to_string())),
+            Change::Append(entry, previous) => {
+                self.write(&entry.log_id.index.to_string(), &(entry, previous))?
+            }
+            Change::Remove(index) => fs::remove_file(self.folder.join(index.to_string()))?,
+            Change::Discard(index) => return fs::remove_file(self.folder.join(index.to_string())),
         }
-        File::open(&self.0)?.sync_all()
+        File::open(&self.folder)?.sync_all()
     }
 
     fn write(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
-        let mut bytes = postcard::to_extend(value, vec![FORMAT_VERSION]).map_err(io::Error::other)?;
+        let mut bytes =
+            postcard::to_extend(&(self.genesis, value), vec![FORMAT_VERSION]).map_err(io::Error::other)?;
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        let mut file = File::create(self.0.join(UNFINISHED))?;
+        let mut file = File::create(self.folder.join(UNFINISHED))?;
         file.write_all(&bytes)?;
         file.sync_all()?;
-        fs::rename(self.0.join(UNFINISHED), self.0.join(name))
+        fs::rename(self.folder.join(UNFINISHED), self.folder.join(name))
     }
 
-    fn read<T: DeserializeOwned>(&self, name: &str) -> io::Result<T> {
-        let bytes = fs::read(self.0.join(name))?;
+    /// `None` if the file is missing or damaged.
+    fn read<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
+        let bytes = match fs::read(self.folder.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            read => read?,
+        };
         let intact =
             bytes.split_last_chunk().filter(|(body, sum)| crc32fast::hash(body).to_le_bytes() == **sum);
         match intact {
-            Some(([FORMAT_VERSION, value @ ..], _)) => postcard::from_bytes(value).map_err(io::Error::other),
-            Some(_) => Err(io::Error::other("the consensus log is in another version's format")),
-            None => Err(io::Error::other(format!("file {name} of the consensus log is damaged"))),
+            Some(([FORMAT_VERSION, value @ ..], _)) => {
+                match postcard::from_bytes::<(B256, T)>(value).map_err(io::Error::other)? {
+                    (genesis, value) if genesis == self.genesis => Ok(Some(value)),
+                    _ => Err(io::Error::other(
+                        "it is that of another chain; start this replica on an empty folder",
+                    )),
+                }
+            }
+            Some(([_, ..], _)) => {
+                Err(io::Error::other("it is in another version's format; delete the files in it"))
+            }
+            _ => Ok(None),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::EntryPayload;
+    use openraft::type_config::alias::LeaderIdOf;
+
+    use super::*;
+    use crate::replica::types::Types;
+
+    #[test]
+    fn an_entry_is_not_taken_to_follow_one_that_its_leader_had_replaced() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || LogFiles::open(folder.path(), B256::ZERO).unwrap();
+        let id = |term, index| LogId::new(LeaderIdOf::<Types> { term, node_id: 0 }, index);
+        let (files, ..) = open();
+        // A copy took entry 2 before the second leader replaced it, and entry 3 afterward.
+        for (log_id, previous) in [(id(1, 1), None), (id(1, 2), Some(id(1, 1))), (id(2, 3), Some(id(2, 2)))] {
+            files.apply(&Change::Append(Entry { log_id, payload: EntryPayload::Blank }, previous)).unwrap();
+        }
+        assert!(open().2.keys().eq(&[1, 2]));
     }
 }

@@ -54,8 +54,8 @@ impl LogWriter {
 }
 
 impl LogStore {
-    pub fn open(folder: &Path) -> io::Result<(Self, LogWriter)> {
-        let (files, state, entries) = LogFiles::open(folder)?;
+    pub fn open(folder: &Path, genesis: B256) -> io::Result<(Self, LogWriter)> {
+        let (files, state, entries) = LogFiles::open(folder, genesis)?;
         let (sender, writes) = mpsc::unbounded_channel();
         let store = Self { memory: Arc::new(Mutex::new(Memory { state, entries })), writes: sender };
         Ok((store, LogWriter { files: Arc::new(files), writes }))
@@ -158,8 +158,12 @@ impl RaftLogStorage<Types> for LogStore {
         I: IntoIterator<Item = Entry> + Send,
     {
         let append = |Memory { entries, .. }: &mut Memory| {
-            let keep = |entry: &Entry| _ = entries.insert(entry.log_id.index, entry.clone());
-            new.into_iter().inspect(keep).map(Change::Append).collect()
+            let keep = |entry: Entry| {
+                let previous = entries.get(&(entry.log_id.index - 1)).map(|previous| previous.log_id);
+                entries.insert(entry.log_id.index, entry.clone());
+                Change::Append(entry, previous)
+            };
+            new.into_iter().map(keep).collect()
         };
         self.change(append, move || flushed.io_completed(Ok(())))
     }

@@ -16,6 +16,7 @@ mod state_machine;
 mod transfer;
 mod types;
 
+use std::fs;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -36,6 +37,7 @@ use crate::Args;
 use crate::lanes::Lanes;
 use crate::node::Node;
 use crate::producer::Inbox;
+use crate::store::LOG_FILE;
 use crate::view::View;
 use copies::Copies;
 use log_store::LogStore;
@@ -73,16 +75,25 @@ pub struct Replica {
     level_at: Mutex<Instant>,
     /// Whether this replica's block was long overdue, when it last led.
     is_stalled: AtomicBool,
+    /// Set by every call from another replica. Followers call their leader several times a second.
+    was_called: AtomicBool,
     fetching: tokio::sync::Mutex<()>,
     shutdown: CancellationToken,
 }
 
 /// A replica's folder that ran alone would fork the chain, and a lone node's blocks were agreed on by nobody.
-pub fn check_folder(args: &Args, view: &View) -> anyhow::Result<()> {
-    match (args.replicas.is_empty(), args.data.join(FOLDER).exists()) {
+pub fn check_folder(args: &Args) -> anyhow::Result<()> {
+    let folder = args.data.join(FOLDER);
+    match (args.replicas.is_empty(), folder.try_exists()?) {
         (true, true) => bail!("it is a replica's folder, and cannot run alone"),
-        (false, false) if view.head().number() > 0 => {
-            bail!("it is a lone node's folder, and cannot join replicas")
+        (false, false) if args.data.join(LOG_FILE).try_exists()? => bail!(
+            "it is a lone node's folder, and cannot join replicas; \
+             if it is a replica's that has lost {FOLDER}/, make that folder again, empty"
+        ),
+        // It is made before the block log, so that no crash leaves what looks like a lone node's folder.
+        (false, false) => {
+            fs::create_dir_all(folder)?;
+            Ok(fs::File::open(&args.data)?.sync_all()?)
         }
         _ => Ok(()),
     }
@@ -99,12 +110,10 @@ impl Replica {
         let others = (0..).zip(&args.replicas).filter(|(other, _)| *other != seat);
         let peers = Peers(others.map(|(seat, url)| Peer::new(seat, url, secret)).collect::<Result<_, _>>()?);
 
-        let (store, writer) = LogStore::open(&args.data.join(FOLDER)).context("opening the consensus log")?;
-        ensure!(
-            inbox.chain().view().head().stamp.sequence >= store.state().snapshot.head_sequence,
-            "the block log has lost blocks; start this replica on an empty folder"
-        );
-        let (proposed, engine, heard_of, is_stalled, fetching) = Default::default();
+        let genesis = inbox.chain().view().hash_of(0)?.context("the chain has no block 0")?;
+        let (store, writer) =
+            LogStore::open(&args.data.join(FOLDER), genesis).context("opening the consensus log")?;
+        let (proposed, engine, heard_of, is_stalled, was_called, fetching) = Default::default();
         let level_at = Mutex::new(Instant::now());
         let replica = Self {
             seat,
@@ -119,6 +128,7 @@ impl Replica {
             heard_of,
             level_at,
             is_stalled,
+            was_called,
             fetching,
             shutdown,
         };
@@ -127,6 +137,8 @@ impl Replica {
 
     pub async fn run(self: Arc<Self>, node: Arc<Node>, interval: Duration) -> anyhow::Result<()> {
         *self.heard_of.lock() = Some(self.rejoin().await?);
+        // The engine takes it for granted that the block log has all that its snapshot covers.
+        self.recover_through(self.store.state().snapshot.head_sequence).await;
         let machine = StateMachine::new(
             self.inbox.clone(),
             self.copies.clone(),
@@ -186,6 +198,10 @@ impl Replica {
         ensure!(!self.is_stalled.load(Relaxed), "blocks have stopped");
         self.confirm_leadership().await?;
         let view = self.inbox.chain().view();
+        ensure!(
+            view.head().stamp.sequence >= self.sequence_heard_of(),
+            "it lacks blocks that another replica has"
+        );
         Ok((view.head().stamp.sequence, view.head().number()))
     }
 
@@ -240,7 +256,7 @@ fn config() -> anyhow::Result<Config> {
 }
 
 fn read_secret(path: &Path) -> anyhow::Result<B256> {
-    let text = std::fs::read(path).with_context(|| format!("reading {}", path.display()))?;
+    let text = fs::read(path).with_context(|| format!("reading {}", path.display()))?;
     let secret = text.trim_ascii();
     ensure!(
         secret.len() >= MIN_SECRET_BYTES,

@@ -33,11 +33,17 @@ pub struct Logs {
     last: LogId,
     /// Clients may have seen its blocks.
     last_applied: LogId,
+    /// That of the last block in the block log, which outlives the engine's files.
+    sequence: u64,
 }
 
 impl Logs {
     fn furthest(self, other: Self) -> Self {
-        Self { last: self.last.max(other.last), last_applied: self.last_applied.max(other.last_applied) }
+        Self {
+            last: self.last.max(other.last),
+            last_applied: self.last_applied.max(other.last_applied),
+            sequence: self.sequence.max(other.sequence),
+        }
     }
 }
 
@@ -69,8 +75,16 @@ impl Replica {
     }
 
     fn own_log(&self) -> Logs {
-        let last_applied = self.store.entry_with(self.inbox.chain().view().head().hash);
-        Logs { last: self.store.last_log_id(), last_applied }
+        let (view, snapshot) = (self.inbox.chain().view(), self.store.state().snapshot);
+        let last_applied = self.store.entry_with(view.head().hash);
+        // A replica that waits for lost blocks cannot be elected, so the others must not wait for its last entries.
+        let lacks_blocks = view.head().stamp.sequence < snapshot.head_sequence;
+        let last = if lacks_blocks { snapshot.last_applied } else { self.store.last_log_id() };
+        Logs { last, last_applied, sequence: view.last_written().stamp.sequence }
+    }
+
+    pub(super) fn sequence_heard_of(&self) -> u64 {
+        self.heard_of.lock().map_or(0, |logs| logs.sequence)
     }
 
     /// Adopts the highest vote, and returns how far the logs go. This replica must help to elect nobody
@@ -93,7 +107,7 @@ impl Replica {
             sleep(ASK_AGAIN_EVERY).await;
             if !self.may_elect(Some(self.store.last_log_id())) {
                 let (now, _) = self.hear_from_all().await?;
-                if let Some(Logs { last, last_applied }) = &mut *self.heard_of.lock() {
+                if let Some(Logs { last, last_applied, .. }) = &mut *self.heard_of.lock() {
                     *last = now.last.min(*last).max(*last_applied);
                 }
                 self.campaign_if_eligible(raft);

@@ -1,6 +1,7 @@
 //! The endpoint at which replicas call each other. It answers only those who know their secret.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use alloy_primitives::{B256, keccak256};
 use anyhow::{Context, ensure};
@@ -34,6 +35,7 @@ async fn call(
     if shown.map(keccak256) != Some(keccak256(replica.secret)) {
         return Err(StatusCode::UNAUTHORIZED);
     }
+    replica.was_called.store(true, Relaxed);
     let body = axum::body::to_bytes(request.into_body(), MAX_REQUEST_BYTES).await;
     let request =
         body.ok().and_then(|body| postcard::from_bytes(&body).ok()).ok_or(StatusCode::BAD_REQUEST)?;
@@ -59,9 +61,9 @@ async fn answer(replica: Arc<Replica>, request: Request) -> anyhow::Result<Vec<u
         }
         Request::Snapshot(vote, snapshot) => {
             let raft = replica.engine()?;
-            let leader = replica.peers.in_seat(vote.leader_id.node_id).context("not a replica's vote")?;
             // Spawned, so that the copy goes on when the leader's call times out.
-            let fetch = replica.clone().fetch_through(snapshot.head_sequence, leader.clone());
+            let copier = replica.clone();
+            let fetch = async move { copier.fetch_through(snapshot.head_sequence).await };
             tokio::spawn(replica.shutdown.clone().run_until_cancelled_owned(fetch))
                 .await?
                 .context("stopping")??;
@@ -69,6 +71,7 @@ async fn answer(replica: Arc<Replica>, request: Request) -> anyhow::Result<Vec<u
         }
         Request::Status(finalized) => encode(replica.status(finalized)?),
         Request::Blocks(have) => {
+            ensure!(replica.heard_of.lock().is_some(), "it has not compared its chain with the others' yet");
             let view = replica.inbox.chain().view();
             encode(replica.lanes.transfers.run(move || transfer::records_after(&view, &have)).await??)
         }

@@ -1,4 +1,5 @@
-//! Notices that a leader has stopped sealing. Raft would not: a replica whose disk hangs still sends heartbeats.
+//! Notices that a leader has stopped sealing, or cannot be called. Raft would not: a replica whose disk hangs, or
+//! whose port is shut, still sends heartbeats.
 
 use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,6 +14,8 @@ use super::types::Raft;
 /// Lateness is counted in checks, so that time in which the whole process stood still is not held against it.
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 const PATIENCE_CHECKS: u32 = 20;
+/// Longer than a follower waits for the answer to one call before it makes the next.
+const UNCALLED_CHECKS: u32 = 40;
 
 impl Replica {
     /// Runs while this replica leads. It hands over only to a follower that has had the whole log all through the
@@ -24,9 +27,22 @@ impl Replica {
     ) -> anyhow::Result<Infallible> {
         let sequence = || self.inbox.chain().view().head().stamp.sequence;
         let (mut head, mut due, mut late, mut late_alone) = (sequence(), Instant::now(), 0, 0);
+        let mut uncalled = 0;
         loop {
             self.is_stalled.store(late >= PATIENCE_CHECKS, Relaxed);
             sleep(CHECK_EVERY).await;
+            uncalled =
+                if self.was_called.swap(false, Relaxed) { 0 } else { UNCALLED_CHECKS.min(uncalled + 1) };
+            if uncalled == UNCALLED_CHECKS
+                && let Some(seat) = self.best_follower_with_whole_log(raft)
+            {
+                tracing::error!(
+                    seat,
+                    "no replica's calls arrive, so handing over; check the way to this one's port"
+                );
+                raft.trigger().transfer_leader(seat).await?;
+                uncalled = 0;
+            }
             if head != sequence() {
                 (head, due, late, late_alone) = (sequence(), Instant::now() + interval, 0, 0);
             } else if Instant::now() >= due {

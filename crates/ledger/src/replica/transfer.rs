@@ -1,12 +1,15 @@
-//! Copies blocks to a replica that is further behind than the engine's log reaches.
+//! Copies blocks to a replica that is further behind than the engine's log reaches, or has lost some.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use anyhow::Context;
+use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
 
 use super::Replica;
 use super::peer::{Peer, Request};
@@ -17,23 +20,67 @@ use crate::view::View;
 const FULL_REPLY_BYTES: usize = 16 << 20;
 const FULL_REPLY_BLOCKS: usize = 32;
 const PATIENCE: Duration = Duration::from_secs(15);
+/// Then the next replica is asked as well, since this one may be frozen.
+const HEDGE_AFTER: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 impl Replica {
-    /// Every replica's chain holds only committed blocks, so they may be taken without the engine's say.
-    pub(super) async fn fetch_through(self: Arc<Self>, sequence: u64, source: Peer) -> anyhow::Result<()> {
-        let Ok(_only_one) = self.fetching.try_lock() else { anyhow::bail!("still fetching blocks") };
-        let chain = self.inbox.chain();
+    /// Does not return until the chain reaches `sequence`, which it is known to have reached before.
+    pub(super) async fn recover_through(&self, sequence: u64) {
+        let mut attempts = 0u64;
+        while self.inbox.chain().view().head().stamp.sequence < sequence {
+            if let Err(error) = self.fetch_through(sequence).await {
+                if attempts % 50 == 10 {
+                    tracing::error!(
+                        "blocks are lost, and it waits for a replica whose disk has them: {error:#}"
+                    );
+                }
+                attempts += 1;
+                sleep(RETRY_PAUSE).await;
+            }
+        }
+    }
+
+    /// Every replica's chain holds only committed blocks, so they may be taken from any, without the engine's say.
+    pub(super) async fn fetch_through(&self, sequence: u64) -> anyhow::Result<()> {
+        let Ok(_only_one) = self.fetching.try_lock() else { bail!("still fetching blocks") };
+        let (chain, mut sources) = (self.inbox.chain(), self.peers.0.clone());
         while chain.view().head().stamp.sequence < sequence {
             let view = chain.when(View::has_room).await;
             let unsettled = view.recent().rev().take_while(|block| block.number() >= view.finalized());
-            let have = unsettled.map(|block| (block.number(), block.hash)).collect();
+            let request = Request::Blocks(unsettled.map(|block| (block.number(), block.hash)).collect());
+            let head_sequence = view.head().stamp.sequence;
             drop(view);
-            let records: Vec<Bytes> = source.call(&Request::Blocks(have), PATIENCE).await?;
-            anyhow::ensure!(!records.is_empty(), "{} has no newer blocks on its disk", source.url);
+            let (source, blocks) = first_newer_blocks(&sources, &request, head_sequence).await?;
+            sources.rotate_left(source);
             let inbox = self.inbox.clone();
-            spawn_blocking(move || anyhow::Ok(inbox.adopt(Block::decode_all(&records)?)?)).await??;
+            spawn_blocking(move || inbox.adopt(blocks)).await??;
         }
         Ok(())
+    }
+}
+
+/// Also says which of `sources` gave them.
+async fn first_newer_blocks(
+    sources: &[Peer],
+    request: &Request,
+    head_sequence: u64,
+) -> anyhow::Result<(usize, Vec<Arc<Block>>)> {
+    let ask = async |at: usize| {
+        let records: Vec<Bytes> = sources[at].call(request, PATIENCE).await?;
+        let blocks = spawn_blocking(move || Block::decode_all(&records)).await??;
+        let is_newer = blocks.last().is_some_and(|last| last.stamp.sequence > head_sequence);
+        ensure!(is_newer, "{} has no newer blocks on its disk", sources[at].url);
+        Ok((at, blocks))
+    };
+    let (mut unasked, mut asked) = (0..sources.len(), FuturesUnordered::new());
+    loop {
+        asked.extend(unasked.next().map(&ask));
+        match timeout(HEDGE_AFTER, asked.next()).await {
+            Ok(Some(reply)) if reply.is_ok() || (asked.is_empty() && unasked.is_empty()) => return reply,
+            Ok(None) => bail!("there is no other replica"),
+            _ => {}
+        }
     }
 }
 
@@ -52,7 +99,11 @@ pub fn records_after(view: &View, have: &[(u64, B256)]) -> anyhow::Result<Vec<By
         if number <= view.finalized() && (bytes >= FULL_REPLY_BYTES || records.len() >= FULL_REPLY_BLOCKS) {
             break;
         }
-        let record = view.record(number)?.ok_or_else(|| StoreError::corrupt("a written block is missing"))?;
+        let record = match view.record(number) {
+            // The asker takes the damaged block from another replica, whose own damage may come before it.
+            Err(_) if number <= view.finalized() && !records.is_empty() => break,
+            read => read?.ok_or_else(|| StoreError::corrupt("a written block is missing"))?,
+        };
         bytes += record.len();
         records.push(record.into());
     }

@@ -111,7 +111,9 @@ async fn readiness(State(node): State<Arc<Node>>) -> (StatusCode, &'static str) 
         "waiting to hear from every replica\n"
     } else if !node.is_ready() {
         "catching up\n"
-    } else if !view.progress().may_seal(view.head().number() + 1) && node.replica.is_none() {
+    } else if view.log().is_damaged() {
+        "the block log is damaged\n"
+    } else if !view.may_seal() && node.replica.is_none() {
         "waiting for the disk\n"
     } else if node.out_of_touch_for() > UNREADY_AFTER {
         "out of touch with the leader\n"

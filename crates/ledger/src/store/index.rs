@@ -2,7 +2,11 @@
 //!
 //! Each block goes in as one atomic batch, and only once it is final and in the log. Whatever the index
 //! lacks after a crash is applied again from the log.
+//!
+//! The tree does not notice every loss: a missing journal, or a wrong sequence number, makes rows vanish or go back
+//! to old values. So each batch also stores the sum of the hashes of all rows, and a start adds them up again.
 
+use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -10,13 +14,15 @@ use alloy_consensus::Header;
 use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_rlp::Decodable;
 use fjall::config::{PartitioningPolicy, PinningPolicy};
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Snapshot};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Slice, Snapshot};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio_util::sync::CancellationToken;
 use veilpay_node::folder::create_whole;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::known_slots::KnownSlots;
+use super::log::Salt;
 use super::{Location, StoreError};
 use crate::block::Block;
 use crate::state::Account;
@@ -26,6 +32,11 @@ const CACHE_BYTES: u64 = 1 << 30;
 const MEMTABLE_BYTES: u64 = 8 << 20;
 /// Bounds what a restart has to read back.
 const JOURNAL_BYTES: u64 = 256 << 20;
+/// Only damage gets there, and the tree panics at twice as much.
+const MAX_SEQUENCE_NUMBER: u64 = 1 << 62;
+/// Some damage makes the tree panic as it opens, or ask for more memory than there is. A file with this extension
+/// is then left beside it.
+const OPENING: &str = "opening";
 
 /// The first byte of each key. One keyspace holds all tables, so that a rarely written table cannot keep
 /// old journals alive, and a flush never holds part of a block.
@@ -38,9 +49,15 @@ enum Table {
     BlockNumber,
     TransactionBlock,
     LastBlock,
+    /// Of the log's salt and all other rows.
+    Checksum,
 }
 
 impl Table {
+    fn holds(self, key: &[u8]) -> bool {
+        key.first() == Some(&(self as u8))
+    }
+
     fn key(self, parts: &[&[u8]]) -> Vec<u8> {
         let mut key = Vec::with_capacity(64);
         key.push(self as u8);
@@ -57,10 +74,32 @@ pub struct Index {
 }
 
 impl Index {
-    /// The caller must hold the lock on the folder that `path` is in.
-    pub fn open(path: &Path) -> Result<Self, StoreError> {
+    /// Makes an empty index for the log with this salt, in place of any at `path`. The caller must hold the lock
+    /// on the folder that `path` is in, here and for [`Self::open`].
+    pub fn create(path: &Path, salt: Salt) -> Result<Self, StoreError> {
+        if path.try_exists()? {
+            // If this is cut short, what is left fails the next start's check.
+            fs::remove_dir_all(path)?;
+        }
+        fs::remove_file(path.with_extension(OPENING)).ok();
         create_whole(path, |draft| Self::open_in_place(draft).map(drop))?;
-        Self::open_in_place(path)
+        let index = Self::open_in_place(path)?;
+        let (key, value) = row(Table::Checksum, &[], &xxh3_64(&salt))?;
+        index.keyspace.insert(key, value)?;
+        Ok(index)
+    }
+
+    /// Fails unless the index holds exactly the rows that it held after some block of the log with this salt.
+    pub fn open(path: &Path, salt: Salt, stop: &CancellationToken) -> Result<Self, StoreError> {
+        let opening = path.with_extension(OPENING);
+        if fs::remove_file(&opening).is_ok() {
+            return Err(StoreError::corrupt("the last start ended while it opened the index"));
+        }
+        File::create(&opening)?;
+        let index = Self::open_in_place(path);
+        fs::remove_file(opening)?;
+        File::open(path.with_file_name("."))?.sync_all()?;
+        index.and_then(|index| index.check(salt, stop).map(|()| index))
     }
 
     fn open_in_place(path: &Path) -> Result<Self, StoreError> {
@@ -78,15 +117,24 @@ impl Index {
         Ok(Self { database, keyspace, known_slots: Arc::new(KnownSlots::new()) })
     }
 
-    /// Fills the filter with the slots from before this start. Blocks may be applied meanwhile.
-    pub fn learn_slots(&self, stop: &CancellationToken) -> Result<(), StoreError> {
-        for row in self.keyspace.prefix(Table::Slot.key(&[])) {
+    /// Also fills the filter of slots.
+    fn check(&self, salt: Salt, stop: &CancellationToken) -> Result<(), StoreError> {
+        let (stored, mut sum) = (self.snapshot(), xxh3_64(&salt));
+        for row in stored.snapshot.iter(&self.keyspace) {
             if stop.is_cancelled() {
-                return Ok(());
+                return Err(StoreError::Stopped);
             }
-            self.known_slots.insert(&row.key()?);
+            let (key, value) = row.into_inner()?;
+            if Table::Slot.holds(&key) {
+                self.known_slots.insert(&key);
+            }
+            if *key != [Table::Checksum as u8] {
+                sum = sum.wrapping_add(hash_of_row(&key, &value));
+            }
         }
-        self.known_slots.mark_complete();
+        if stored.get(Table::Checksum, &[])? != Some(sum) || self.database.seqno() > MAX_SEQUENCE_NUMBER {
+            return Err(StoreError::corrupt("the rows of the index are not those that were written"));
+        }
         Ok(())
     }
 
@@ -116,10 +164,21 @@ impl Index {
             rows.push(row(Table::Code, &[&hash[..]], code)?);
         }
         for ((address, slot), value) in &block.state.storage {
-            let key = slot_key(*address, *slot);
-            self.known_slots.insert(&key);
-            rows.push((key, value.to_be_bytes_trimmed_vec()));
+            rows.push((slot_key(*address, *slot), value.to_be_bytes_trimmed_vec()));
         }
+
+        let before = self.snapshot();
+        let mut sum: u64 = before
+            .get(Table::Checksum, &[])?
+            .ok_or_else(|| StoreError::corrupt("the index has no checksum"))?;
+        for (key, value) in &rows {
+            let old_hash = before.value_of(key)?.map_or(0, |old| hash_of_row(key, &old));
+            sum = sum.wrapping_sub(old_hash).wrapping_add(hash_of_row(key, value));
+            if Table::Slot.holds(key) {
+                self.known_slots.insert(key);
+            }
+        }
+        rows.push(row(Table::Checksum, &[], &sum)?);
         rows.sort_unstable();
 
         let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
@@ -130,6 +189,10 @@ impl Index {
 
 fn row(table: Table, key: &[&[u8]], value: &impl Serialize) -> Result<(Vec<u8>, Vec<u8>), StoreError> {
     Ok((table.key(key), postcard::to_stdvec(value).map_err(StoreError::corrupt)?))
+}
+
+fn hash_of_row(key: &[u8], value: &[u8]) -> u64 {
+    xxh3_64_with_seed(value, xxh3_64(key))
 }
 
 fn slot_key(address: Address, slot: U256) -> Vec<u8> {
@@ -145,8 +208,15 @@ pub struct IndexSnapshot {
 }
 
 impl IndexSnapshot {
+    fn value_of(&self, key: &[u8]) -> Result<Option<Slice>, StoreError> {
+        if Table::Slot.holds(key) && !self.known_slots.may_contain(key) {
+            return Ok(None);
+        }
+        Ok(self.snapshot.get(&self.keyspace, key)?)
+    }
+
     fn get<T: DeserializeOwned>(&self, table: Table, key: &[u8]) -> Result<Option<T>, StoreError> {
-        let value = self.snapshot.get(&self.keyspace, table.key(&[key]))?;
+        let value = self.value_of(&table.key(&[key]))?;
         value.map(|bytes| postcard::from_bytes(&bytes).map_err(StoreError::corrupt)).transpose()
     }
 
@@ -155,11 +225,7 @@ impl IndexSnapshot {
     }
 
     pub fn slot(&self, address: Address, slot: U256) -> Result<U256, StoreError> {
-        let key = slot_key(address, slot);
-        if !self.known_slots.may_contain(&key) {
-            return Ok(U256::ZERO);
-        }
-        let value = self.snapshot.get(&self.keyspace, key)?;
+        let value = self.value_of(&slot_key(address, slot))?;
         U256::try_from_be_slice(value.as_deref().unwrap_or_default())
             .ok_or_else(|| StoreError::corrupt("oversized slot"))
     }

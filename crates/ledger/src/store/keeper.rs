@@ -1,98 +1,77 @@
-//! Keeps the disk up with the chain, off the producer's thread, and reads it back after a restart.
+//! Keeps the disk up with the chain, off the producer's thread.
 
-use std::fs::File;
+use std::fs::{self, File};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::log::Log;
-use super::{Index, Location, StoreError};
+use super::log_end::LogEndFile;
+use super::{Index, how_to_mend_the_log};
+use crate::Args;
 use crate::block::Block;
 use crate::chain::Chain;
-use crate::finality::Rules;
-use crate::view::View;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const TRIAL_BYTES: usize = 1 << 20;
+
+/// An index takes no write after one has failed, until it is opened again.
+#[derive(Debug, thiserror::Error)]
+#[error("the index must be opened again")]
+pub struct MustReopen;
 
 pub struct Disk {
-    log: Log,
-    folder: PathBuf,
-    min_free_bytes: u64,
+    pub(super) log: Log,
+    /// A replica has none: its engine's log says which blocks it once had.
+    pub(super) end_file: Option<LogEndFile>,
+    pub(super) folder: PathBuf,
+    pub(super) min_free_bytes: u64,
+    pub(super) _lock: File,
 }
 
 impl Disk {
-    fn write(&mut self, block: &Block) -> anyhow::Result<()> {
-        if block.location.get().is_none() {
-            // The log survives a failed write, but the index needs a restart. Stopping early spares it.
-            let space = rustix::fs::statvfs(&self.folder)?;
-            ensure!(space.f_bavail.saturating_mul(space.f_frsize) >= self.min_free_bytes, "the disk is full");
+    fn write(&mut self, blocks: &[Arc<Block>]) -> anyhow::Result<()> {
+        for block in blocks.iter().filter(|block| block.location.get().is_none()) {
+            // The log survives a failed write, but the index must then be opened again. Stopping early spares it.
+            check_free_space(&self.folder, self.min_free_bytes)?;
             let location = self.log.append(&block.encode()?)?;
             block.location.get_or_init(|| location);
         }
-        Ok(())
+        Ok(self.end_file.iter_mut().try_for_each(|file| file.write(self.log.end()))?)
     }
 }
 
-/// Opens `folder`, and replays the blocks that the log has and the index lacks.
-pub fn recover(
-    folder: &Path,
-    genesis: Block,
-    rules: Rules,
-    min_free_bytes: u64,
-) -> anyhow::Result<(View, Disk, Index)> {
-    std::fs::create_dir_all(folder)?;
-    // Once the index is open, its own lock keeps a second process away, from the log too.
-    let lock = File::open(folder)?;
-    lock.try_lock().context("another process is opening the folder")?;
-    let index = Index::open(&folder.join("index")).context("opening the index")?;
-    lock.unlock()?;
-    let mut indexed = index.snapshot();
-    let last_indexed = indexed.last_block()?.map(|number| indexed.header(number)).transpose()?.flatten();
-    let last_indexed = last_indexed.map(|(_, location)| location);
+fn check_free_space(folder: &Path, min_free_bytes: u64) -> anyhow::Result<()> {
+    let space = rustix::fs::statvfs(folder)?;
+    ensure!(space.f_bavail.saturating_mul(space.f_frsize) >= min_free_bytes, "the disk is full");
+    Ok(())
+}
 
-    let mut log = Log::open(&folder.join("blocks.log"), last_indexed.map_or(0, Location::end))?;
-    let genesis_hash = genesis.hash;
-    let first = match last_indexed {
-        Some(location) => located(location, &log.reader().read(location)?)?,
-        None => match log.next_record()? {
-            Some((location, record)) => located(location, &record)?,
-            None => {
-                let record = genesis.encode()?;
-                located(log.append(&record)?, &record)?
-            }
-        },
-    };
-    if last_indexed.is_none() {
-        index.apply(&first)?;
-        indexed = index.snapshot();
-    }
-
-    let mut view = View::new(rules, first, indexed, log.reader());
-    ensure!(
-        view.hash_of(0)? == Some(genesis_hash),
-        "{} holds another chain: its chain id, finality depth or genesis accounts differ",
-        folder.display()
-    );
-    while let Some((location, record)) = log.next_record()? {
-        let block = located(location, &record)?;
-        view.extend(vec![block.clone()]).context("replaying the block log")?;
-        view.mark_written(&block);
-        while let Some(old) = view.next_to_index().cloned() {
-            index.apply(&old)?;
-            view.mark_indexed(index.snapshot());
+/// Returns once the folder takes writes. Free space alone does not show that, since a quota may be what is full.
+pub async fn wait_for_room(args: &Args) -> anyhow::Result<()> {
+    loop {
+        sleep(RETRY_PAUSE).await;
+        let (folder, min_free_bytes) = (args.data.clone(), args.min_free_bytes());
+        let try_writing = move || {
+            fs::create_dir_all(&folder)?;
+            check_free_space(&folder, min_free_bytes)?;
+            let path = folder.join("trial");
+            let mut file = File::create(&path)?;
+            fs::remove_file(path)?;
+            file.write_all(&vec![1; TRIAL_BYTES])?;
+            anyhow::Ok(file.sync_data()?)
+        };
+        match spawn_blocking(try_writing).await? {
+            Ok(()) => return Ok(()),
+            Err(error) => tracing::error!(%error, "waiting for room on the disk"),
         }
     }
-    Ok((view, Disk { log, folder: folder.into(), min_free_bytes }, index))
-}
-
-fn located(location: Location, record: &[u8]) -> Result<Arc<Block>, StoreError> {
-    let block = Block::decode(record)?;
-    block.location.get_or_init(|| location);
-    Ok(Arc::new(block))
 }
 
 /// Appends new blocks to the log. A lone node retries a failed write for as long as it takes; meanwhile
@@ -103,7 +82,7 @@ pub async fn keep_written(chain: Chain, mut disk: Disk, is_alone: bool) -> anyho
             chain.when(|view| view.unwritten().next().is_some()).await.unwritten().cloned().collect();
         let chain = chain.clone();
         let write = move || {
-            let written = blocks.iter().try_for_each(|block| disk.write(block));
+            let written = disk.write(&blocks);
             if let (Ok(()), Some(last)) = (&written, blocks.last()) {
                 chain.update(|view| view.mark_written(last));
             }
@@ -114,23 +93,14 @@ pub async fn keep_written(chain: Chain, mut disk: Disk, is_alone: bool) -> anyho
         if let Err(error) = written {
             ensure!(is_alone, "cannot write the block log: {error:#}");
             tracing::error!(%error, "cannot write the block log; finality is on hold");
-            tokio::time::sleep(RETRY_PAUSE).await;
+            sleep(RETRY_PAUSE).await;
         }
     }
 }
 
-/// Moves old final blocks from memory into the index.
-pub async fn keep_indexed(chain: Chain, index: Index, stop: CancellationToken) -> anyhow::Result<()> {
-    // The scan's handle on the chain makes a stopping node wait until the index is closed.
-    let scanning = (index.clone(), chain.clone());
-    let scan = spawn_blocking(move || {
-        let (index, _chain) = &scanning;
-        index.learn_slots(&stop)
-    });
-    tokio::try_join!(async { scan.await?.context("reading the index") }, index_blocks(chain, index)).map(drop)
-}
-
-async fn index_blocks(chain: Chain, index: Index) -> anyhow::Result<()> {
+/// Moves old final blocks from memory into the index. If that fails, a lone node goes on serving until its disk
+/// takes writes again, and then ends with [`MustReopen`].
+pub async fn keep_indexed(chain: Chain, index: Index, args: Args) -> anyhow::Result<()> {
     loop {
         let block = chain.when(|view| view.next_to_index().is_some()).await.next_to_index().cloned();
         let (chain, index) = (chain.clone(), index.clone());
@@ -138,6 +108,26 @@ async fn index_blocks(chain: Chain, index: Index) -> anyhow::Result<()> {
             let Some(block) = block else { return Ok(()) };
             index.apply(&block).map(|()| chain.update(|view| view.mark_indexed(index.snapshot())))
         };
-        spawn_blocking(apply).await?.context("writing the index")?;
+        match spawn_blocking(apply).await? {
+            Err(error) if args.replicas.is_empty() => {
+                tracing::error!(%error, "cannot write the index");
+                wait_for_room(&args).await?;
+                return Err(error).context(MustReopen);
+            }
+            applied => applied.context("writing the index")?,
+        }
     }
+}
+
+/// Reads the records that the start did not, so that damage is known while other copies are still whole. Then
+/// waits for any read to meet some.
+pub async fn report_damage(chain: Chain, is_alone: bool, stop: CancellationToken) -> anyhow::Result<()> {
+    let view = chain.view();
+    let (log, last) = (view.log().clone(), view.last_written().location.get().copied());
+    drop(view);
+    let reader = log.clone();
+    spawn_blocking(move || last.map(|last| reader.check_through(last, &stop))).await?;
+    let offset = log.damaged_at().await;
+    tracing::error!("the block log is damaged at byte {offset}; {}", how_to_mend_the_log(is_alone));
+    std::future::pending().await
 }

@@ -5,7 +5,7 @@
 
 use std::hash::BuildHasher;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use alloy_primitives::map::DefaultHashBuilder;
 
@@ -18,14 +18,12 @@ pub struct KnownSlots {
     /// Allocated on first use, so that a small chain starts at once and stays small.
     pages: Vec<OnceLock<Box<[AtomicU64]>>>,
     hasher: DefaultHashBuilder,
-    complete: AtomicBool,
 }
 
 impl KnownSlots {
-    /// It rules nothing out until [`Self::mark_complete`], so it can be filled while the node runs.
     pub fn new() -> Self {
         let pages = (0..PAGES).map(|_| OnceLock::new()).collect();
-        Self { pages, hasher: DefaultHashBuilder::default(), complete: AtomicBool::new(false) }
+        Self { pages, hasher: DefaultHashBuilder::default() }
     }
 
     pub fn insert(&self, key: &[u8]) {
@@ -33,13 +31,9 @@ impl KnownSlots {
         word.fetch_or(bits, Ordering::Release);
     }
 
-    pub fn mark_complete(&self) {
-        self.complete.store(true, Ordering::Release);
-    }
-
     pub fn may_contain(&self, key: &[u8]) -> bool {
         let (word, bits) = self.place(key);
-        !self.complete.load(Ordering::Acquire) || word.load(Ordering::Acquire) & bits == bits
+        word.load(Ordering::Acquire) & bits == bits
     }
 
     fn place(&self, key: &[u8]) -> (&AtomicU64, u64) {
@@ -56,13 +50,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_rules_out_only_absent_keys_and_only_once_complete() {
+    fn it_rules_out_only_absent_keys() {
         let known = KnownSlots::new();
         let passing =
             |keys: std::ops::Range<u32>| keys.filter(|key| known.may_contain(&key.to_be_bytes())).count();
         (0..10_000u32).for_each(|key| known.insert(&key.to_be_bytes()));
-        assert_eq!(passing(10_000..20_000), 10_000);
-        known.mark_complete();
         assert_eq!(passing(0..10_000), 10_000);
         assert!(passing(10_000..20_000) < 100);
     }

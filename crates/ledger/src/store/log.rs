@@ -1,20 +1,24 @@
 //! An append-only file of checksummed records, each synced before the next begins.
 //!
 //! So only the last record can be torn by a crash. Damage anywhere else is an error, never a reason to
-//! drop what follows.
+//! drop what follows. Nor is a record dropped that is known to have been synced (see `log_end`).
 //!
 //! Telling the two apart means searching a torn record for later ones, and a record holds strangers' calldata.
 //! So each header is tied to its offset, and to a random salt that never leaves the file.
 
 use std::fs::{File, OpenOptions};
+use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
 use alloy_primitives::keccak256;
 use serde::{Deserialize, Serialize};
+use tokio::sync::SetOnce;
+use tokio_util::sync::CancellationToken;
 
 use super::StoreError;
+use super::log_end::LogEnd;
 
 /// Length (4), payload checksum (4), header checksum (8). Records start at multiples of this, so that a
 /// header never spans two sectors: after a power cut it is whole, or all zeros.
@@ -25,6 +29,8 @@ const SHORTEST_RECORD_BYTES: u64 = 2 * HEADER_BYTES;
 const FORMAT: &[u8; 8] = b"vpblog\0\x01";
 const PREAMBLE_BYTES: usize = 32;
 
+/// The whole preamble, which no two logs share.
+pub type Salt = [u8; PREAMBLE_BYTES];
 type RecordHeader = [u8; HEADER_BYTES as usize];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,17 +49,46 @@ impl Location {
 #[derive(Clone)]
 pub struct LogReader {
     file: Arc<File>,
-    preamble: [u8; PREAMBLE_BYTES],
+    preamble: Salt,
+    /// Where a read first failed to find a record that had been written.
+    damaged_at: Arc<SetOnce<u64>>,
 }
 
 impl LogReader {
     pub fn read(&self, location: Location) -> Result<Vec<u8>, StoreError> {
-        self.read_if_intact(location)?.ok_or_else(|| damaged(location.offset))
+        let payload = self.read_if_intact(location).and_then(|it| it.ok_or_else(|| damaged(location.offset)));
+        payload.inspect_err(|_| _ = self.damaged_at.set(location.offset))
     }
 
-    fn read_if_intact(&self, location: Location) -> Result<Option<Vec<u8>>, StoreError> {
+    pub fn is_damaged(&self) -> bool {
+        self.damaged_at.initialized()
+    }
+
+    pub async fn damaged_at(&self) -> u64 {
+        *self.damaged_at.wait().await
+    }
+
+    /// Reads every record up to `last`, or up to the first damage.
+    pub fn check_through(&self, last: Location, stop: &CancellationToken) {
+        let mut offset = PREAMBLE_BYTES as u64;
+        while offset <= last.offset && !stop.is_cancelled() {
+            let payload_bytes =
+                self.header_at(offset).ok().and_then(|header| self.payload_bytes(offset, &header));
+            // If the header is damaged, no length matches it.
+            let location = Location { offset, payload_bytes: payload_bytes.unwrap_or(0) };
+            if self.read(location).is_err() {
+                return;
+            }
+            offset = location.end();
+        }
+    }
+
+    pub(super) fn read_if_intact(&self, location: Location) -> Result<Option<Vec<u8>>, StoreError> {
         let mut payload = vec![0; location.payload_bytes as usize];
-        self.file.read_exact_at(&mut payload, location.offset + HEADER_BYTES)?;
+        match self.file.read_exact_at(&mut payload, location.offset + HEADER_BYTES) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(None),
+            read => read?,
+        }
         Ok((self.header_at(location.offset)? == self.header_for(location.offset, &payload)?)
             .then_some(payload))
     }
@@ -103,16 +138,18 @@ impl LogReader {
 pub struct Log {
     reader: LogReader,
     end: u64,
+    synced_bytes: u64,
 }
 
 impl Log {
-    /// Opens the log with its cursor at `start`. Call [`Self::next_record`] until it returns `None`
-    /// before appending.
-    pub fn open(path: &Path, start: u64) -> Result<Self, StoreError> {
-        let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).open(path)?;
-        if file.metadata()?.len() < start {
-            return Err(StoreError::corrupt("the block log is shorter than its index says"));
+    /// Opens a log whose first `synced_bytes` are known to have been synced. Call [`Self::next_record`] until
+    /// it returns `None` before appending.
+    pub fn open(path: &Path, synced_bytes: u64) -> Result<Self, StoreError> {
+        let file_bytes = if path.try_exists()? { path.metadata()?.len() } else { 0 };
+        if file_bytes < synced_bytes {
+            return Err(lost_end(file_bytes, synced_bytes));
         }
+        let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).open(path)?;
         let preamble = read_or_write_preamble(&file)?;
         // A killed process may have left its last record in the page cache only, and a new file is
         // not safe until the folders that name it are.
@@ -120,10 +157,21 @@ impl Log {
         for folder in path.canonicalize()?.ancestors().skip(1).take(2) {
             File::open(folder)?.sync_all()?;
         }
-        Ok(Self {
-            reader: LogReader { file: Arc::new(file), preamble },
-            end: start.max(PREAMBLE_BYTES as u64),
-        })
+        let reader = LogReader { file: Arc::new(file), preamble, damaged_at: Arc::default() };
+        Ok(Self { reader, end: PREAMBLE_BYTES as u64, synced_bytes })
+    }
+
+    pub fn synced_bytes(&self) -> u64 {
+        self.synced_bytes
+    }
+
+    pub fn seek_after(&mut self, location: Location) {
+        self.end = location.end();
+    }
+
+    /// Where the cursor is.
+    pub fn end(&self) -> LogEnd {
+        LogEnd { salt: self.reader.preamble, bytes: self.end }
     }
 
     pub fn reader(&self) -> LogReader {
@@ -169,6 +217,9 @@ impl Log {
     }
 
     fn cut(&self) -> Result<(), StoreError> {
+        if self.end < self.synced_bytes {
+            return Err(lost_end(self.end, self.synced_bytes));
+        }
         let file = &self.reader.file;
         if file.metadata()?.len() > self.end {
             file.set_len(self.end)?;
@@ -179,8 +230,8 @@ impl Log {
 }
 
 /// No record is written before the preamble is synced, so a file with none may have a torn one, and loses nothing.
-fn read_or_write_preamble(file: &File) -> Result<[u8; PREAMBLE_BYTES], StoreError> {
-    let mut preamble: [u8; PREAMBLE_BYTES] = rand::random();
+fn read_or_write_preamble(file: &File) -> Result<Salt, StoreError> {
+    let mut preamble: Salt = rand::random();
     if file.metadata()?.len() <= PREAMBLE_BYTES as u64 {
         preamble[..FORMAT.len()].copy_from_slice(FORMAT);
         file.write_all_at(&preamble, 0)?;
@@ -191,6 +242,10 @@ fn read_or_write_preamble(file: &File) -> Result<[u8; PREAMBLE_BYTES], StoreErro
         return Err(StoreError::corrupt("the block log is damaged at its start, or has another format"));
     }
     Ok(preamble)
+}
+
+fn lost_end(intact_bytes: u64, synced_bytes: u64) -> StoreError {
+    StoreError::LostEnd(format!("the block log had {synced_bytes} bytes, and only {intact_bytes} are left"))
 }
 
 fn damaged(offset: u64) -> StoreError {

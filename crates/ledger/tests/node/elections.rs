@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use alloy_primitives::U64;
+use alloy_primitives::{B256, U64};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
@@ -36,6 +36,17 @@ async fn no_replica_says_that_it_is_ready_while_hung_disks_stop_blocks() {
     }
     [first, second].into_iter().for_each(|seat| network.mend_disk(seat));
     network.ready().await;
+}
+
+#[tokio::test]
+async fn a_leader_that_nobody_can_call_hands_over() {
+    let network = Network::with_links().await;
+    let [leader, first, second] = network.seats().await;
+    [first, second].into_iter().for_each(|seat| network.set_link(seat, leader, Passage::Cut));
+    let client = &network.clients[first];
+    let send =
+        async || client.try_call::<B256>("eth_sendRawTransaction", json!([Wallet(0).count(0)])).await.ok();
+    client.included(eventually("a replica to take a transaction", send).await).await;
 }
 
 /// Whatever reached its followers would make them put off their election.

@@ -178,6 +178,15 @@ impl Site {
         self.0.path().join(name)
     }
 
+    /// Compiles `NAME.c` of this folder, for `LD_PRELOAD`.
+    pub fn build_library(&self, name: &str) -> PathBuf {
+        let source = format!("{}/tests/node/{name}.c", env!("CARGO_MANIFEST_DIR"));
+        let library = self.path(&format!("{name}.so"));
+        let built = Command::new("cc").args([&source, "-shared", "-fPIC", "-o"]).arg(&library).status();
+        assert!(built.unwrap().success());
+        library
+    }
+
     pub fn args(&self, name: &str, block_ms: u64) -> Args {
         Args {
             block_ms,
@@ -203,9 +212,11 @@ impl Site {
         flags: &[String],
     ) -> Process {
         command.arg("--data").arg(self.path(name)).arg("--genesis").arg(self.path("genesis.json"));
-        command.args(["--listen", &listen.to_string(), "--min-free-mb", "0"]);
-        if !flags.iter().any(|flag| flag == "--block-ms") {
-            command.args(["--block-ms", "20"]);
+        command.args(["--listen", &listen.to_string()]);
+        for default in [["--min-free-mb", "0"], ["--block-ms", "20"]] {
+            if !flags.iter().any(|flag| flag.starts_with(default[0])) {
+                command.args(default);
+            }
         }
         Process(command.args(flags).stderr(Stdio::null()).spawn().unwrap())
     }

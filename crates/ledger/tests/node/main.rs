@@ -1,6 +1,7 @@
 //! The node as its clients see it: over its ports, and across crashes.
 
 mod crowding;
+mod damage;
 mod durability;
 mod elections;
 mod forgetting;

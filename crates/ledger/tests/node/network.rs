@@ -1,7 +1,6 @@
 //! Three replicas, each in a process of its own, and the faults that tests inflict on them.
 
 use std::net::SocketAddr;
-use std::process::Command;
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -40,10 +39,8 @@ impl Network {
 
     #[cfg(target_os = "linux")]
     pub async fn with_disks_that_can_hang() -> Self {
-        let (site, source) = (Site::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/node/hung_disk.c"));
-        let built =
-            Command::new("cc").args([source, "-shared", "-fPIC", "-o"]).arg(site.path(PRELOAD)).status();
-        assert!(built.unwrap().success());
+        let site = Site::new();
+        site.build_library("hung_disk");
         Self::launch(site, false).await
     }
 

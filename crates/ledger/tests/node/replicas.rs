@@ -180,9 +180,8 @@ async fn a_wiped_replica_does_not_take_an_unwritten_forks_ancestor_for_the_head(
     }
     let finalized = network.clients[leader].height("latest").await - DEPTH;
 
-    for source in [leader, other] {
-        network.set_link(follower, source, Passage::BlocksThrough(finalized as usize));
-    }
+    network.set_link(follower, leader, Passage::BlocksThrough(finalized as usize));
+    network.set_link(follower, other, Passage::BlocksThrough(0));
     network.start(follower);
     let has_ancestor = async || (client.metric("head").await? == finalized).then_some(());
     eventually("the replica to copy the fork's ancestor", has_ancestor).await;

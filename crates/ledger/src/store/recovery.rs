@@ -1,0 +1,185 @@
+//! Reads the disk back after a restart, and believes none of it unchecked.
+//!
+//! | What is wrong | A lone node | A replica |
+//! |---|---|---|
+//! | Anything in the index | Rebuilds it from the log | The same |
+//! | The log has lost its end | Refuses to start | Takes the blocks from its engine, or from the others |
+//! | A record that it must replay is damaged | Refuses to start | The same |
+//! | An older record is damaged | Finds that in the background, and reports it | The same |
+
+use std::fs::{self, File, TryLockError};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use anyhow::{Context, bail, ensure};
+use tokio_util::sync::CancellationToken;
+
+use super::keeper::Disk;
+use super::log::Log;
+use super::log_end::LogEndFile;
+use super::{Index, Location, StoreError};
+use crate::Args;
+use crate::block::Block;
+use crate::finality::Rules;
+use crate::view::View;
+
+pub const LOG_FILE: &str = "blocks.log";
+const INDEX_FOLDER: &str = "index";
+const LOCK_TRIES: u32 = 100;
+const LOCK_PAUSE: Duration = Duration::from_millis(10);
+
+const IF_END_IS_LOST: &str = "final blocks may be lost. Put back the whole files. Or, to go on from what is left \
+                              and let other blocks take their place, delete blocks.end and index/";
+
+/// Opens the node's folder, and replays the blocks that the log has and the index lacks.
+pub fn recover(args: &Args, genesis: Block, stop: &CancellationToken) -> anyhow::Result<(View, Disk, Index)> {
+    let (folder, is_alone) = (&args.data, args.replicas.is_empty());
+    let lock = lock(folder)?;
+    let mut end_file = is_alone.then(|| LogEndFile::in_folder(folder));
+    let log = match &mut end_file {
+        Some(end_file) => open_lone_log(folder, end_file),
+        None => Log::open(&folder.join(LOG_FILE), 0),
+    };
+    let mut log = log.map_err(|error| advise(error.into(), is_alone))?;
+    let (view, index) =
+        replay(args, &mut log, end_file.as_mut(), genesis, stop).map_err(|it| advise(it, is_alone))?;
+    let min_free_bytes = args.min_free_bytes();
+    Ok((view, Disk { log, end_file, folder: folder.clone(), min_free_bytes, _lock: lock }, index))
+}
+
+/// It tries for a second, since a node that has just stopped may still be closing its files.
+fn lock(folder: &Path) -> anyhow::Result<File> {
+    fs::create_dir_all(folder)?;
+    let lock = File::open(folder)?;
+    for _ in 0..LOCK_TRIES {
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_PAUSE),
+            taken => return Ok(taken.map(|()| lock)?),
+        }
+    }
+    bail!("another process is using the folder")
+}
+
+fn advise(error: anyhow::Error, is_alone: bool) -> anyhow::Error {
+    let advice = match error.downcast_ref() {
+        Some(StoreError::LostEnd(_)) => IF_END_IS_LOST,
+        Some(StoreError::Corrupt(_)) => super::how_to_mend_the_log(is_alone),
+        _ => return error,
+    };
+    anyhow::anyhow!("{error:#}; {advice}")
+}
+
+fn open_lone_log(folder: &Path, end_file: &mut LogEndFile) -> Result<Log, StoreError> {
+    let end = end_file.read()?;
+    // The index is made after that file, so only a first start, or a person, leaves a folder without both.
+    if end.is_none() && (end_file.exists()? || folder.join(INDEX_FOLDER).try_exists()?) {
+        return Err(StoreError::LostEnd(
+            "blocks.end, which says how long the block log is, is missing or damaged".into(),
+        ));
+    }
+    let log = Log::open(&folder.join(LOG_FILE), end.map_or(0, |end| end.bytes))?;
+    if end.is_some_and(|end| end.salt != log.end().salt) {
+        return Err(StoreError::LostEnd(
+            "the block log is damaged at its start, or is another node's".into(),
+        ));
+    }
+    Ok(log)
+}
+
+fn replay(
+    args: &Args,
+    log: &mut Log,
+    mut end_file: Option<&mut LogEndFile>,
+    genesis: Block,
+    stop: &CancellationToken,
+) -> anyhow::Result<(View, Index)> {
+    let (path, genesis_hash) = (args.data.join(INDEX_FOLDER), genesis.hash);
+    let kept = if path.try_exists()? { Some(open_index(&path, log, end_file.is_some(), stop)) } else { None };
+    let (index, first) = match kept {
+        Some(Ok(kept)) => kept,
+        Some(Err(error)) if !error.is_damage() => return Err(error).context("opening the index"),
+        unusable => {
+            let first = check_whole_log(log, genesis, stop)?;
+            if let Some(Err(error)) = unusable {
+                tracing::warn!(%error, "the index cannot be trusted, so it is rebuilt from the block log");
+            }
+            end_file.iter_mut().try_for_each(|file| file.write(log.end()))?;
+            let index = Index::create(&path, log.end().salt)?;
+            index.apply(&first)?;
+            (index, first)
+        }
+    };
+    log.seek_after(*first.location.get().context("a replayed block has no location")?);
+
+    let rules = Rules { chain_id: args.chain_id, depth: args.finality_depth };
+    let mut view = View::new(rules, first, index.snapshot(), log.reader());
+    check_chain(view.hash_of(0)?, genesis_hash)?;
+    while let Some((location, record)) = log.next_record()? {
+        ensure!(!stop.is_cancelled(), StoreError::Stopped);
+        let block = located(location, &record)?;
+        view.extend(vec![block.clone()]).context("replaying the block log")?;
+        view.mark_written(&block);
+        while let Some(old) = view.next_to_index().cloned() {
+            index.apply(&old)?;
+            view.mark_indexed(index.snapshot());
+        }
+    }
+    end_file.iter_mut().try_for_each(|file| file.write(log.end()))?;
+    Ok((view, index))
+}
+
+/// Also returns the last block in it.
+fn open_index(
+    path: &Path,
+    log: &Log,
+    is_alone: bool,
+    stop: &CancellationToken,
+) -> Result<(Index, Arc<Block>), StoreError> {
+    let index = Index::open(path, log.end().salt, stop)?;
+    let indexed = index.snapshot();
+    let last = indexed.last_block()?.map(|number| indexed.header(number)).transpose()?.flatten();
+    let (header, location) = last.ok_or_else(|| StoreError::corrupt("the index has no block"))?;
+    let block = match log.reader().read_if_intact(location)? {
+        Some(record) => Some(located(location, &record)?).filter(|block| block.header == header),
+        None => None,
+    };
+    match block {
+        Some(block) => Ok((index, block)),
+        None if is_alone && location.end() > log.synced_bytes() => {
+            Err(StoreError::LostEnd("the block log is older than the index".into()))
+        }
+        None => Err(StoreError::corrupt("the block log lacks the last block of the index")),
+    }
+}
+
+/// Makes sure that an index can be built from the log, before the old one is deleted. Returns block 0.
+fn check_whole_log(log: &mut Log, genesis: Block, stop: &CancellationToken) -> anyhow::Result<Arc<Block>> {
+    let first = match log.next_record()? {
+        Some((location, record)) => located(location, &record)?,
+        None => {
+            let record = genesis.encode()?;
+            located(log.append(&record)?, &record)?
+        }
+    };
+    check_chain(Some(first.hash), genesis.hash)?;
+    while log.next_record()?.is_some() {
+        ensure!(!stop.is_cancelled(), StoreError::Stopped);
+    }
+    Ok(first)
+}
+
+fn check_chain(stored: Option<B256>, genesis: B256) -> anyhow::Result<()> {
+    ensure!(
+        stored == Some(genesis),
+        "it holds another chain: its chain id, finality depth or genesis accounts differ"
+    );
+    Ok(())
+}
+
+fn located(location: Location, record: &[u8]) -> Result<Arc<Block>, StoreError> {
+    let block = Block::decode(record)?;
+    block.location.get_or_init(|| location);
+    Ok(Arc::new(block))
+}

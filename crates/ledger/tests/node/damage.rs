@@ -1,0 +1,363 @@
+//! A node does not believe whatever its disk holds. It rebuilds what it can, and otherwise says what is wrong.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use alloy_consensus::TxEip1559;
+use alloy_primitives::{TxKind, U64, bytes};
+use serde_json::{Value, json};
+use veilpay_ledger::Args;
+
+use crate::harness::*;
+use crate::network::*;
+
+/// So many blocks later, a block is in the index and no longer in the engine's log.
+const LONG_AGO: u64 = 40;
+
+/// Calls about a node's past, and what it answered while its disk was whole.
+struct Past(Value, Value);
+
+impl Past {
+    async fn make(client: &Client) -> Self {
+        // Its code returns 32 zeros.
+        let deploy = TxEip1559 { to: TxKind::Create, input: bytes!("6360205ff35f526004601cf3"), ..count(0) };
+        let mut calls = vec![("eth_getStorageAt", json!([COUNTER, "0x0", "finalized"]))];
+        for raw in [Wallet(0).count(0), Wallet(1).count(0), Wallet(2).sign(deploy), Wallet(0).count(1)] {
+            let receipt = client.included(client.send(raw).await).await;
+            let to = receipt.contract_address.or(receipt.to);
+            calls.extend([
+                ("eth_getTransactionReceipt", json!([receipt.transaction_hash])),
+                ("eth_getTransactionCount", json!([receipt.from, "finalized"])),
+                ("eth_getBalance", json!([receipt.from, "finalized"])),
+                ("eth_getCode", json!([to, "finalized"])),
+            ]);
+        }
+        let last = client.height("latest").await;
+        client.reach("finalized", last + LONG_AGO).await;
+        for number in (0..=last + LONG_AGO).map(U64::from) {
+            calls.push(("eth_getBlockByHash", json!([client.block(number).await.header.hash, true])));
+        }
+        let call = |(method, params)| json!({"id": 0, "method": method, "params": params});
+        let calls = calls.into_iter().map(call).collect();
+        let answers = client.post(&calls).await.unwrap();
+        Self(calls, answers)
+    }
+
+    async fn assert_kept(&self, client: &Client, damage: &str) {
+        client.ready().await;
+        assert!(client.post(&self.0).await.unwrap() == self.1, "its answers changed, after {damage}");
+    }
+}
+
+/// The folder of a lone node that has a past and has stopped.
+struct Lone(Site, Past);
+
+impl Lone {
+    async fn new() -> Self {
+        let site = Site::new();
+        let (ledger, client) = site.start(20).await;
+        let past = Past::make(&client).await;
+        ledger.stop().await.unwrap();
+        copy_folder(&site.path("ledger"), &site.path("whole"));
+        Self(site, past)
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path("ledger").join(name)
+    }
+
+    fn undo_damage(&self) {
+        fs::remove_dir_all(self.path("")).unwrap();
+        copy_folder(&self.0.path("whole"), &self.0.path("ledger"));
+    }
+
+    async fn assert_recovers(&self, damage: &str) {
+        let started = veilpay_ledger::start(self.0.args("ledger", 20)).await;
+        let ledger = started.unwrap_or_else(|error| panic!("it did not start, after {damage}: {error:#}"));
+        self.1.assert_kept(&Client::new(ledger.addr()), damage).await;
+        ledger.stop().await.unwrap();
+        self.undo_damage();
+    }
+
+    /// Returns the reason.
+    async fn assert_refuses(&self, args: Args) -> String {
+        let kept = || {
+            (files_in(&self.path("")), ["blocks.log", "blocks.end"].map(|it| fs::read(self.path(it)).ok()))
+        };
+        let before = kept();
+        let reason = format!("{:#}", veilpay_ledger::start(args).await.err().expect("it started"));
+        assert!(kept() == before, "it changed its files, and said: {reason}");
+        reason
+    }
+
+    fn with_index(&self, change: impl FnOnce(&fjall::Keyspace)) {
+        let database = fjall::Database::builder(self.path("index")).open().unwrap();
+        change(&database.keyspace("chain", Default::default).unwrap());
+    }
+}
+
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let mut files: Vec<_> = paths.flat_map(|it| if it.is_dir() { files_in(&it) } else { vec![it] }).collect();
+    files.sort();
+    files
+}
+
+fn edit(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    change(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+fn flip_at_a_quarter(path: &Path) {
+    use std::os::unix::fs::FileExt;
+    let (bytes, file) = (fs::read(path).unwrap(), fs::File::options().write(true).open(path).unwrap());
+    file.write_all_at(&[bytes[bytes.len() / 4] ^ 1], bytes.len() as u64 / 4).unwrap();
+}
+
+/// Where each batch of the index's journal but the first begins: with a tag, a count of 4 bytes, and a sequence
+/// number of 8.
+fn batches(journal: &[u8]) -> Vec<usize> {
+    let starts = journal.windows(5).take(1 << 20).enumerate().filter(|(_, bytes)| bytes == b"FJL\x03\x01");
+    starts.map(|(at, _)| at + 4).collect()
+}
+
+#[tokio::test]
+async fn an_index_in_which_any_kind_of_row_is_lost_or_changed_is_rebuilt() {
+    let lone = Lone::new().await;
+    // Accounts, slots, code, headers, blocks by hash, and transactions by hash.
+    for (table, is_lost) in (0..6u8).flat_map(|table| [(table, true), (table, false)]) {
+        lone.with_index(|rows| {
+            for (key, value) in rows.prefix([table]).map(|row| row.into_inner().unwrap()).take(5) {
+                let mut value = value.to_vec();
+                *value.last_mut().unwrap() ^= 1;
+                if is_lost { rows.remove(key) } else { rows.insert(key, value) }.unwrap();
+            }
+        });
+        lone.assert_recovers(&format!("a change to table {table}")).await;
+    }
+}
+
+/// That is what a lost journal leaves, or tables that are older than the journals beside them.
+#[tokio::test]
+async fn an_index_that_lacks_blocks_in_its_middle_is_rebuilt() {
+    let lone = Lone::new().await;
+    edit(&lone.path("index/0.jnl"), |journal| {
+        let starts = batches(journal);
+        journal.drain(starts[0]..starts[starts.len() - 2]);
+    });
+    lone.assert_recovers("a gap").await;
+}
+
+#[tokio::test]
+async fn an_index_with_a_wrong_sequence_number_is_rebuilt() {
+    let lone = Lone::new().await;
+    for (byte, bit) in [(3, 1), (7, 0x80)] {
+        edit(&lone.path("index/0.jnl"), |journal| {
+            let last = *batches(journal).last().unwrap();
+            journal[last + 5 + byte] ^= bit;
+        });
+        lone.assert_recovers("a flip in the last batch").await;
+    }
+    // The first batch then hides all that was later written to the accounts of the genesis.
+    edit(&lone.path("index/0.jnl"), |journal| journal[5 + 3] ^= 1);
+    lone.assert_recovers("a flip in the first batch").await;
+}
+
+#[tokio::test]
+async fn an_index_whose_last_batch_is_torn_is_rebuilt() {
+    let lone = Lone::new().await;
+    edit(&lone.path("index/0.jnl"), |journal| {
+        let last = *batches(journal).last().unwrap();
+        journal[last + 64..][..32].fill(0);
+    });
+    lone.assert_recovers("a torn batch").await;
+}
+
+#[tokio::test]
+async fn an_index_that_lacks_any_one_file_or_is_another_nodes_is_rebuilt() {
+    let (lone, other) = tokio::join!(Lone::new(), Lone::new());
+    for file in files_in(&lone.path("index")) {
+        fs::remove_file(&file).unwrap();
+        lone.assert_recovers(&format!("the loss of {}", file.display())).await;
+    }
+    fs::remove_dir_all(lone.path("index")).unwrap();
+    copy_folder(&other.path("index"), &lone.path("index"));
+    lone.assert_recovers("a swap of indexes").await;
+}
+
+#[tokio::test]
+async fn an_index_that_crashes_one_start_is_rebuilt_by_the_next() {
+    let lone = Lone::new().await;
+    // The database panics at a name that is no number.
+    fs::create_dir(lone.path("index/keyspaces/garbled")).unwrap();
+    assert!(!lone.0.spawn("ledger", free_addr(), &[]).0.wait().unwrap().success());
+    lone.assert_recovers("a crash").await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn every_folder_of_a_new_index_is_synced_after_all_that_is_in_it() {
+    let (site, addr, mut command) = (Site::new(), free_addr(), limitable());
+    command.env("LD_PRELOAD", site.build_library("noted_syncs")).env("NOTED_SYNCS", site.path("syncs"));
+    let _process = site.spawn_with(command, "ledger", addr, &[]);
+    Client::new(addr).ready().await;
+    let notes = fs::read_to_string(site.path("syncs")).unwrap();
+    let synced: Vec<_> = notes.lines().map(Path::new).collect();
+    for (at, path) in
+        synced.iter().enumerate().filter(|(_, it)| it.to_str().unwrap().contains("index.unfinished"))
+    {
+        assert!(synced[at..].contains(&path.parent().unwrap()), "a power cut could lose {}", path.display());
+    }
+}
+
+#[tokio::test]
+async fn a_lone_node_that_may_have_lost_a_block_refuses_to_start_until_the_loss_is_accepted() {
+    let lone = Lone::new().await;
+    let (log, end) = (lone.path("blocks.log"), lone.path("blocks.end"));
+    let damages: [&dyn Fn(); 7] = [
+        &|| edit(&log, |log| log.truncate(log.len() - 1)),
+        &|| edit(&log, |log| *log.iter_mut().nth_back(20).unwrap() ^= 1),
+        &|| edit(&log, Vec::clear),
+        &|| fs::remove_file(&log).unwrap(),
+        &|| flip_at_a_quarter(&end),
+        &|| fs::remove_file(&end).unwrap(),
+        &|| [&log, &end].into_iter().for_each(|file| fs::remove_file(file).unwrap()),
+    ];
+    for damage in damages {
+        damage();
+        let reason = lone.assert_refuses(lone.0.args("ledger", 20)).await;
+        assert!(reason.contains("delete blocks.end and index/"), "{reason}");
+        fs::remove_file(&end).ok();
+        fs::remove_dir_all(lone.path("index")).unwrap();
+        lone.0.start(20).await.0.stop().await.unwrap();
+        lone.undo_damage();
+    }
+}
+
+#[tokio::test]
+async fn an_index_is_not_deleted_unless_the_log_can_replace_it() {
+    let lone = Lone::new().await;
+    lone.with_index(|rows| rows.insert("stray", "row").unwrap());
+    let reason = lone.assert_refuses(Args { chain_id: 1, ..lone.0.args("ledger", 20) }).await;
+    assert!(reason.contains("holds another chain"), "{reason}");
+    flip_at_a_quarter(&lone.path("blocks.log"));
+    let reason = lone.assert_refuses(lone.0.args("ledger", 20)).await;
+    assert!(reason.contains("damaged at byte"), "{reason}");
+}
+
+async fn says_that_its_log_is_damaged(client: &Client) {
+    let says_so = async || client.get("/readyz").await?.text().await.ok().filter(|it| it.contains("damaged"));
+    eventually("the node to report the damage", says_so).await;
+}
+
+#[tokio::test]
+async fn a_node_finds_a_damaged_old_block_that_nobody_asks_for_and_goes_on() {
+    let lone = Lone::new().await;
+    flip_at_a_quarter(&lone.path("blocks.log"));
+    let (_ledger, client) = lone.0.start(20).await;
+    says_that_its_log_is_damaged(&client).await;
+    client.included(client.send(Wallet(3).count(0)).await).await;
+}
+
+/// Waits until it is ready, and fails at once if it exits.
+async fn restart(network: &mut Network, seat: usize, damage: &str) {
+    network.start(seat);
+    let (process, client) = (network.processes[seat].as_mut().unwrap(), &network.clients[seat]);
+    let is_back = async || {
+        assert!(process.0.try_wait().unwrap().is_none(), "it exited, after {damage}");
+        client.is_ready().await.then_some(())
+    };
+    eventually("the replica to come back", is_back).await;
+}
+
+#[tokio::test]
+async fn a_replica_comes_back_when_any_of_the_engines_files_is_lost_or_damaged() {
+    let mut network = Network::new().await;
+    let past = Past::make(&network.clients[0]).await;
+    for (name, is_lost) in ["state", "an entry"].into_iter().flat_map(|name| [(name, true), (name, false)]) {
+        let [seat, ..] = network.seats().await;
+        let entries =
+            async || network.clients[seat].metric("consensus_log_entries").await.filter(|it| *it > 16);
+        eventually("the engine's log to fill", entries).await;
+        network.kill(seat);
+        let folder = network.site.path(&format!("{seat}/raft"));
+        let file = if name == "state" { folder.join(name) } else { files_in(&folder).remove(8) };
+        if is_lost {
+            fs::remove_file(file).unwrap()
+        } else {
+            flip_at_a_quarter(&file)
+        }
+        restart(&mut network, seat, name).await;
+        past.assert_kept(&network.clients[seat], name).await;
+    }
+}
+
+#[tokio::test]
+async fn a_replica_starts_on_a_copy_whose_parts_are_from_different_times() {
+    let mut network = Network::new().await;
+    network.copy_disks().await;
+    let past = Past::make(&network.clients[0]).await;
+    for part in ["blocks.log", "raft/state", "raft", "index"] {
+        network.kill(0);
+        let path = network.site.path("0").join(part);
+        fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)).unwrap();
+        copy_folder(&network.site.path("old0").join(part), &path);
+        restart(&mut network, 0, part).await;
+        past.assert_kept(&network.clients[0], part).await;
+    }
+}
+
+#[tokio::test]
+async fn replicas_that_have_all_lost_the_engines_files_replace_no_final_block() {
+    let mut network = Network::with_links().await;
+    let [holder, behind, other] = network.seats().await;
+    network.kill(behind);
+    let past = Past::make(&network.clients[holder]).await;
+    for seat in 0..3 {
+        network.kill(seat);
+        files_in(&network.site.path(&format!("{seat}/raft")))
+            .iter()
+            .for_each(|it| fs::remove_file(it).unwrap());
+    }
+    // Only the replica that lacks the blocks can be elected.
+    for (from, to) in [(holder, behind), (holder, other), (other, behind), (other, holder)] {
+        network.set_link(from, to, Passage::NoCampaign);
+    }
+    (0..3).for_each(|seat| network.start(seat));
+    past.assert_kept(&network.clients[behind], "three losses").await;
+}
+
+#[tokio::test]
+async fn a_replica_refuses_the_engines_files_of_another_chain() {
+    let mut network = Network::new().await;
+    network.kill(0);
+    fs::remove_file(network.site.path("0/blocks.log")).unwrap();
+    fs::remove_dir_all(network.site.path("0/index")).unwrap();
+    let refusal =
+        veilpay_ledger::start(Args { chain_id: 1, ..network.args(0) }).await.err().expect("it started");
+    assert!(format!("{refusal:#}").contains("another chain"), "{refusal:#}");
+}
+
+#[tokio::test]
+async fn a_new_replica_copies_from_the_other_follower_what_has_rotted_on_the_leader() {
+    let mut network = Network::new().await;
+    let past = Past::make(&network.clients[0]).await;
+    let [leader, follower, _] = network.seats().await;
+    flip_at_a_quarter(&network.site.path(&format!("{leader}/blocks.log")));
+    network.wipe(follower);
+    network.start(follower);
+    past.assert_kept(&network.clients[follower], "a copy").await;
+    says_that_its_log_is_damaged(&network.clients[leader]).await;
+}
+
+#[tokio::test]
+async fn a_copy_does_not_wait_for_a_source_that_has_gone_silent() {
+    let mut network = Network::with_links().await;
+    let past = Past::make(&network.clients[0]).await;
+    let [leader, follower, _] = network.seats().await;
+    network.wipe(follower);
+    network.set_link(follower, leader, Passage::NoBlocks);
+    network.start(follower);
+    past.assert_kept(&network.clients[follower], "a copy").await;
+}
