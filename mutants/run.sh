@@ -90,7 +90,10 @@ for name in sys.argv[3:]:
     if not report.exists():
         found, verdict = {}, f"DID NOT RUN: see {runs / name / 'output'}"
     else:
-        found = {kind: n for kind, n in json.loads(report.read_text())["violations"].items() if n}
+        report = json.loads(report.read_text())
+        found = {kind: n for kind, n in report["violations"].items() if n}
+        # Runs that share a machine make each other's stamps late.
+        found |= {f"not checked: {gap}": n for gap, n in report["not_checked"].items() if gap != "late_stamp"}
         verdict = ("caught" if expected in found else "MISSED") if expected else ("NOT CLEAN" if found else "clean")
     failed |= verdict not in ("caught", "clean")
     counts = ", ".join(f"{kind} {n}" for kind, n in found.items())

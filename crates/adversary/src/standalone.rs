@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
-use veilpay_chain::Rpc;
+use tokio::time::sleep;
+use veilpay_chain::{Rpc, Tag};
 use veilpay_checker::{Record, Recorder, now_ms};
 use veilpay_localnet::{NodeId, Role};
 use veilpay_node::{CancellationToken, identity_file, network_file};
@@ -24,8 +24,6 @@ use crate::injection::{Injected, InjectionLog};
 use crate::intruder::RigAsks;
 use crate::relay::{self, Link};
 use crate::rig::{ANY_PORT, address_of};
-
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Stands before one operator, key node or gateway, records what leaves it, and can make it misbehave.
 #[derive(Clone, Debug, clap::Args)]
@@ -166,14 +164,18 @@ pub async fn run_front(args: FrontArgs, shutdown: CancellationToken) -> Result<(
         }
         std::future::pending::<Result<()>>().await
     };
-    shutdown.run_until_cancelled(schedule).await.transpose()?;
+    let join = async {
+        if id.role == Role::Operator {
+            let head = notebook.ledger.header(Tag::Latest).await.map_or(u64::MAX, |head| head.number);
+            recorder.record(Record::Joined { operator: id.index as u8, head });
+        }
+    };
+    tokio::join!(join, shutdown.run_until_cancelled(schedule)).1.transpose()?;
     pestering.shutdown().await;
 
     // Nothing may leave after the record ends.
     switch.change(|conduct| conduct.withhold = true);
-    if timeout(FLUSH_TIMEOUT, notebook.shares.flush()).await.is_err() {
-        tracing::warn!("the ledger is gone, so the last shares may be missing from the record");
-    }
+    notebook.shares.flush().await;
     recorder.flush().context("cannot write the history")
 }
 

@@ -2,13 +2,12 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use veilpay_checker::{Record, Recorder};
 use veilpay_localnet::{Ledger, Localnet, NodeId, Options, Plan};
 use veilpay_scenario::{Pad, Role, Scenario};
@@ -16,8 +15,6 @@ use veilpay_scenario::{Pad, Role, Scenario};
 use crate::behaviour::{Signer, prowl};
 use crate::rig::{Exposure, Rig};
 use crate::{DirectProbe, InjectionLog, RigAsks, Saboteur, Witness, schedule};
-
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Dropping it kills every node. The folder stays.
 pub struct Testbed {
@@ -136,9 +133,7 @@ impl Testbed {
         let witness = self.witness.lock().take().context("the history is finished already")?;
         let operators = self.net().plan().nodes_of(Role::Operator).map(|node| node.direct_url());
         witness.finish_asking(operators.collect()).await?;
-        timeout(FLUSH_TIMEOUT, self.saboteur.rig.notebook.shares.flush())
-            .await
-            .context("shares went unrecorded")?;
+        self.saboteur.rig.notebook.shares.flush().await;
         self.recorder.flush().context("cannot write the history")?;
         Ok(mishaps)
     }

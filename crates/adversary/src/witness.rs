@@ -16,16 +16,17 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use veilpay_chain::{Header, Rpc, RpcError, Tag};
 use veilpay_checker::{FinalBlock, Log, Record, Recorder, Setup, checkpoint_root};
-use veilpay_node::Peer;
+use veilpay_node::{Peer, PeerError};
 use veilpay_protocol::BatchId;
 use veilpay_protocol::abi::Checkpoints::Recorded;
-use veilpay_protocol::{B256, Network};
+use veilpay_protocol::{B256, Network, Vote};
 
 use crate::manifest;
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 /// How long the ledger may be away, or take to finalize its head, before the witness goes on without.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// For the first round of asking. It doubles with each round after.
 const MANIFEST_TIMEOUT: Duration = Duration::from_secs(3);
 const BLOCKS_AT_ONCE: usize = 8;
 
@@ -54,7 +55,7 @@ impl Witness {
             checkpoints: network.contracts.checkpoints,
             operators: network.operators.iter().map(|operator| operator.address).collect(),
             operator_quorum: network.operator_quorum as u8,
-            key_nodes: network.key_nodes.len() as u8,
+            key_nodes: network.key_nodes.iter().map(|node| node.address).collect(),
             key_threshold: network.key_threshold as u8,
         }));
         let mut watching = JoinSet::new();
@@ -82,8 +83,8 @@ impl Witness {
             sleep(POLL_EVERY).await;
         }
         self.watching.shutdown().await;
-        let last = header(Tag::Finalized).await?.number;
         self.recorder.record(Record::Drained { through });
+        let last = header(Tag::Finalized).await?.number;
 
         let mut roots = Vec::new();
         let this = &self;
@@ -98,7 +99,10 @@ impl Witness {
                 .for_each(|calldata| self.recorder.record(Record::Certificate { calldata }));
             roots.extend(fetched.roots);
         }
-        self.save_manifests(roots, operator_urls.iter().map(Peer::new).collect()).await;
+        let operators: Vec<_> = operator_urls.iter().map(Peer::new).collect();
+        let fetch = |operator: usize, batch, timeout| manifest::fetch(&operators[operator], batch, timeout);
+        let save = |batch, digests| self.recorder.record(Record::Manifest { batch, digests });
+        gather_manifests(roots, operators.len(), self.network.operator_quorum, fetch, save).await;
         self.recorder.flush().context("cannot write the history")
     }
 
@@ -139,25 +143,56 @@ impl Witness {
         }
         Ok(fetched)
     }
+}
 
-    /// Asks the operators in turn, since each gives a stranger little time, and drops those that are down.
-    async fn save_manifests(&self, roots: Vec<(u64, B256)>, mut operators: VecDeque<Peer>) {
-        for (batch, root) in roots {
-            for _ in 0..operators.len() {
-                let Some(operator) = operators.pop_front() else { return };
-                let Ok(manifest) = manifest::fetch(&operator, BatchId(batch), MANIFEST_TIMEOUT).await else {
-                    continue;
-                };
-                let pairs = manifest.iter().flatten().map(|vote| (vote.handle.0, vote.digest.0));
-                if checkpoint_root(pairs.clone()) == Some(root) {
-                    let digests = pairs.map(|(_, digest)| digest).collect();
-                    self.recorder.record(Record::Manifest { batch, digests });
-                    operators.push_back(operator);
+/// Saves, for each (batch, root), a manifest that gives the root. Failing that, it saves one on which more operators
+/// agree than may lie, so that the checker can tell that the root is wrong.
+///
+/// Operators are asked in turn, since each gives a stranger little time. One that fails sits out the rest of the
+/// round. If it was only slow or busy, there is another round for the checkpoints that are still unopened.
+async fn gather_manifests<F: Future<Output = Result<Option<Vec<Vote>>, PeerError>>>(
+    mut unopened: Vec<(u64, B256)>,
+    operators: usize,
+    quorum: usize,
+    fetch: impl Fn(usize, BatchId, Duration) -> F,
+    mut save: impl FnMut(u64, Vec<B256>),
+) {
+    let mut timeout = MANIFEST_TIMEOUT;
+    let mut deadline = None;
+    loop {
+        let (mut turns, mut was_busy) = (VecDeque::from_iter(0..operators), false);
+        for (batch, root) in std::mem::take(&mut unopened) {
+            let (mut found, mut other_roots) = (None, Vec::new());
+            for operator in turns.clone() {
+                turns.pop_front();
+                let reply = fetch(operator, BatchId(batch), timeout).await;
+                was_busy |= matches!(reply, Err(PeerError::Timeout | PeerError::Refused { .. }));
+                let Ok(manifest) = reply else { continue };
+                turns.push_back(operator);
+                let Some(manifest) = manifest else { continue };
+                let given = checkpoint_root(manifest.iter().map(|vote| (vote.handle.0, vote.digest.0)));
+                if given == Some(root) {
+                    found = Some(manifest);
                     break;
                 }
-                operators.push_back(operator);
+                other_roots.push(given);
+                if other_roots.iter().filter(|&&other| other == given).count() > operators - quorum {
+                    found = Some(manifest);
+                }
+            }
+            match found {
+                Some(manifest) => save(batch, manifest.iter().map(|vote| vote.digest.0).collect()),
+                None => unopened.push((batch, root)),
             }
         }
+        if unopened.is_empty()
+            || !was_busy
+            || Instant::now() > *deadline.get_or_insert(Instant::now() + PATIENCE)
+        {
+            return;
+        }
+        sleep(timeout).await;
+        timeout *= 2;
     }
 }
 
@@ -196,5 +231,45 @@ where
             Err(_) if Instant::now() < deadline => sleep(POLL_EVERY).await,
             outcome => return outcome,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use veilpay_protocol::{Digest, Handle};
+
+    use super::*;
+
+    const TRUE: u8 = 1;
+    const FALSE: u8 = 2;
+
+    fn root(digest: u8) -> B256 {
+        checkpoint_root([(B256::ZERO, B256::repeat_byte(digest))]).unwrap()
+    }
+
+    /// The digests that are saved for two batches of one handle. Each of four operators, of which three are a
+    /// quorum, gives its digest after so many seconds.
+    async fn saved(root: B256, operators: [(u8, u64); 4]) -> Vec<u8> {
+        let fetch = async |operator: usize, _, timeout| {
+            let (digest, delay_s) = operators[operator];
+            let reply = tokio::time::timeout(timeout, sleep(Duration::from_secs(delay_s))).await;
+            reply.map_err(|_| PeerError::Timeout)?;
+            Ok(Some(vec![Vote { handle: Handle(B256::ZERO), digest: Digest(B256::repeat_byte(digest)) }]))
+        };
+        let mut saved = Vec::new();
+        gather_manifests(vec![(2, root), (4, root)], 4, 3, fetch, |_, digests| saved.push(digests[0][0]))
+            .await;
+        saved
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn operators_that_were_too_slow_are_asked_again_but_not_for_ever() {
+        assert_eq!(saved(root(TRUE), [(FALSE, 0), (TRUE, 10), (TRUE, 10), (TRUE, 10)]).await, [TRUE; 2]);
+        assert!(saved(root(TRUE), [(FALSE, 0), (TRUE, 9999), (TRUE, 9999), (TRUE, 9999)]).await.is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_manifest_that_contradicts_the_root_is_saved_if_an_honest_operator_must_have_given_it() {
+        assert_eq!(saved(B256::ZERO, [(FALSE, 0), (TRUE, 0), (TRUE, 0), (TRUE, 0)]).await, [TRUE; 2]);
     }
 }

@@ -25,8 +25,8 @@ impl Senders {
         self.0.iter().map(|&(node, _)| node)
     }
 
-    pub fn count_by(&self, at_ms: u64) -> usize {
-        self.0.iter().filter(|&&(_, first_ms)| first_ms <= at_ms).count()
+    pub fn nodes_by(&self, at_ms: u64) -> impl Iterator<Item = u8> {
+        self.0.iter().filter(move |&&(_, first_ms)| first_ms <= at_ms).map(|&(node, _)| node)
     }
 }
 
@@ -42,8 +42,9 @@ impl Ballot {
         }
     }
 
-    pub fn count_by(&self, choice: B256, at_ms: u64) -> usize {
-        self.0.iter().find(|(other, _)| *other == choice).map_or(0, |(_, senders)| senders.count_by(at_ms))
+    pub fn nodes_by(&self, choice: B256, at_ms: u64) -> impl Iterator<Item = u8> {
+        let senders = self.0.iter().filter(move |(other, _)| *other == choice);
+        senders.flat_map(move |(_, senders)| senders.nodes_by(at_ms))
     }
 }
 
@@ -55,6 +56,31 @@ pub struct Ground {
     /// The lowest finalized height at which such a share left.
     pub finalized: u64,
     pub key_node: u8,
+    /// When the first such share left.
+    pub at_ms: u64,
+}
+
+pub struct Ending {
+    /// When answers stopped counting.
+    pub at_ms: u64,
+    pub can_accept: bool,
+    pub can_answer: bool,
+}
+
+/// A history with no recorded end excuses nothing.
+impl Default for Ending {
+    fn default() -> Self {
+        Self { at_ms: u64::MAX, can_accept: true, can_answer: true }
+    }
+}
+
+/// Values that a key node signed for anyone to see.
+pub struct Signed {
+    pub at_ms: u64,
+    pub key_node: u8,
+    pub request: B256,
+    pub values: Vec<i128>,
+    pub signatures: Vec<Bytes>,
 }
 
 /// All the shares that left key nodes for one request.
@@ -79,7 +105,11 @@ pub struct History {
     pub(crate) ledger: Replay,
     /// When each block was seen to be the newest final one, in order.
     pub(crate) finalized: Vec<(u64, u64, B256)>,
+    /// When the witness or a front first saw each block to be the newest final one.
+    pub(crate) seen_final_ms: BTreeMap<u64, u64>,
     pub(crate) drained_through: Option<u64>,
+    /// The saved ledger holds every block that was final by then.
+    pub(crate) saved_ms: Option<u64>,
     pub(crate) certificates: Vec<Bytes>,
     pub(crate) manifests: BTreeMap<u64, Vec<B256>>,
 
@@ -90,10 +120,11 @@ pub struct History {
     pub(crate) withdrawn: B256Set,
     pub(crate) expected: Vec<(B256, i128, String)>,
     pub(crate) findings: Vec<(Violation, String)>,
-    /// When answers stopped counting, and whether the faults had left a quorum.
-    pub(crate) ended: Option<(u64, bool)>,
+    pub(crate) ended: Ending,
 
     pub(crate) watched: HashSet<Watched>,
+    /// For each operator that ran before its front did, the last block that it may have endorsed unseen.
+    pub(crate) joined: BTreeMap<u8, u64>,
     /// The most by which any front's clock may be off.
     pub(crate) clock_error_ms: u64,
     pub(crate) votes: B256Map<Ballot>,
@@ -102,7 +133,8 @@ pub struct History {
     /// By id, with each signature under which it was answered.
     pub(crate) direct: B256Map<Vec<DirectRequest>>,
     pub(crate) share_count: u64,
-    pub(crate) signed: Vec<(u8, B256, Vec<i128>)>,
+    pub(crate) signed: Vec<Signed>,
+    pub(crate) torn_files: usize,
 }
 
 impl History {
@@ -124,7 +156,7 @@ impl History {
             Record::Withdrawn { request } => _ = self.withdrawn.insert(request),
             Record::Expected { handle, value, what } => self.expected.push((handle, value, what)),
             Record::Finding { violation, text } => self.findings.push((violation, text)),
-            Record::Ended { quorum } => self.ended = Some((at_ms, quorum)),
+            Record::Ended { can_accept, can_answer } => self.ended = Ending { at_ms, can_accept, can_answer },
 
             Record::Watching { node, clock_error_ms } => {
                 self.watched.insert(node);
@@ -154,27 +186,40 @@ impl History {
                     shown.push(request);
                 }
             }
-            Record::Signed { key_node, request, values } => self.signed.push((key_node, request, values)),
+            Record::Signed { key_node, request, values, signatures } => {
+                self.signed.push(Signed { at_ms, key_node, request, values, signatures })
+            }
+            Record::SeenFinal { number } => self.saw_final(number, at_ms),
+            Record::Joined { operator, head } => {
+                let unseen_through = self.joined.entry(operator).or_default();
+                *unseen_through = head.max(*unseen_through);
+            }
 
             Record::Setup(setup) => self.ledger.setup = setup,
-            Record::Finalized { number, hash } => self.finalized.push((at_ms, number, hash)),
-            Record::Drained { through } => self.drained_through = Some(through),
+            Record::Finalized { number, hash } => {
+                self.finalized.push((at_ms, number, hash));
+                self.saw_final(number, at_ms);
+            }
+            Record::Drained { through } => {
+                (self.drained_through, self.saved_ms) = (Some(through), Some(at_ms))
+            }
             Record::Block(block) => self.ledger.apply(&block),
             Record::Certificate { calldata } => self.certificates.push(calldata),
             Record::Manifest { batch, digests } => _ = self.manifests.insert(batch, digests),
             Record::Note { .. } => {}
+            Record::Torn => self.torn_files += 1,
         }
+    }
+
+    fn saw_final(&mut self, number: u64, at_ms: u64) {
+        let first_ms = self.seen_final_ms.entry(number).or_insert(at_ms);
+        *first_ms = at_ms.min(*first_ms);
     }
 
     /// The handles of a request that the ledger took, or that a key node answered directly.
     pub(crate) fn handles_of(&self, id: &B256) -> Option<&[B256]> {
         let taken = self.ledger.requests.get(id).map(|request| &request.handles[..]);
         taken.or_else(|| Some(&self.direct.get(id)?.first()?.handles[..]))
-    }
-
-    /// Whether waiting is excused because too many nodes were down at the end.
-    pub(crate) fn quorum_was_lost(&self) -> bool {
-        matches!(self.ended, Some((_, false)))
     }
 }
 
@@ -189,10 +234,14 @@ impl FromIterator<Entry> for History {
 impl Release {
     fn note(&mut self, key_node: u8, at_ms: u64, finalized: u64, shares: Released) {
         let Released { way, block, digests, .. } = shares;
-        let ground = Ground { way, block, finalized, key_node };
+        let ground = Ground { way, block, finalized, key_node, at_ms };
         match self.grounds.iter_mut().find(|other| (other.way, other.block) == (way, block)) {
-            Some(earliest) if finalized < earliest.finalized => *earliest = ground,
-            Some(_) => {}
+            Some(earliest) => {
+                earliest.at_ms = at_ms.min(earliest.at_ms);
+                if finalized < earliest.finalized {
+                    (earliest.finalized, earliest.key_node) = (finalized, key_node);
+                }
+            }
             None => self.grounds.push(ground),
         }
         match self.digests.iter_mut().find(|(other, ..)| *other == digests) {

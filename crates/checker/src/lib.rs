@@ -23,4 +23,4 @@ pub use history::History;
 pub use promises::check;
 pub use record::{DirectRequest, Entry, FinalBlock, Log, Opened, Record, Released, Setup, Watched, Way};
 pub use storage::{HistoryError, Recorder, now_ms, read};
-pub use verdict::{Checked, Verdict, Violation, Violations};
+pub use verdict::{Checked, Gap, Verdict, Violation, Violations};

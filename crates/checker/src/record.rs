@@ -35,8 +35,9 @@ pub enum Record {
     Expected { handle: B256, value: i128, what: String },
     /// A violation that only the application can see, such as a payment made twice.
     Finding { violation: Violation, text: String },
-    /// Answers no longer count. Without a `quorum`, what still waits is delayed and breaks no promise.
-    Ended { quorum: bool },
+    /// Answers no longer count. If the faults left too few nodes to accept a handle, or too few to answer a
+    /// request, those that still wait are delayed and break no promise.
+    Ended { can_accept: bool, can_answer: bool },
 
     // Written by fronts.
     /// From now on, all that this node sends is recorded, by a clock that is off by at most so much.
@@ -48,8 +49,9 @@ pub enum Record {
     /// Shares left a key node. `finalized` was read from the ledger afterwards, so it is never lower than
     /// what the node knew. `tampered` shares were spoiled by the front and can open nothing.
     Shares { key_node: u8, finalized: u64, tampered: bool, released: Vec<Released> },
-    /// A key node signed that a request's handles hold these values, for anyone to see.
-    Signed { key_node: u8, request: B256, values: Vec<i128> },
+    /// A key node signed that a request's handles hold these values, for anyone to see. `values` are those
+    /// that it was asked to sign, and `signatures` what it gave.
+    Signed { key_node: u8, request: B256, values: Vec<i128>, signatures: Vec<Bytes> },
 
     // Written by the witness of the ledger.
     /// Comes before any [`Record::Block`].
@@ -62,7 +64,8 @@ pub enum Record {
     Block(FinalBlock),
     /// The call data of a transaction that recorded checkpoints.
     Certificate { calldata: Bytes },
-    /// The digests that an operator gave for a batch's distinct handles, in order of first emission.
+    /// The digests that operators gave for a batch's distinct handles, in order of first emission. They give the
+    /// recorded root, or else more operators agreed on them than may lie.
     Manifest { batch: u64, digests: Vec<B256> },
 
     /// For whoever reads the history: a fault began or ended, a reorganization was forced.
@@ -70,6 +73,12 @@ pub enum Record {
 
     /// Written by fronts: a key node answered this on the direct call. One record serves for all key nodes.
     Direct(DirectRequest),
+    /// Written by fronts: a replica of the ledger has called this block final.
+    SeenFinal { number: u64 },
+    /// Written by a front that was put before a running operator, which may have endorsed blocks up to `head` unseen.
+    Joined { operator: u8, head: u64 },
+    /// Stands for the last frame of a file, if that is cut short.
+    Torn,
 }
 
 /// One decrypted handle.
@@ -132,7 +141,7 @@ pub struct Setup {
     pub checkpoints: Address,
     pub operators: Vec<Address>,
     pub operator_quorum: u8,
-    pub key_nodes: u8,
+    pub key_nodes: Vec<Address>,
     pub key_threshold: u8,
 }
 

@@ -6,7 +6,7 @@
 //! thirteen key nodes answer the same requests at about the same time, so batches compress well.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
@@ -15,7 +15,7 @@ use std::time::{Duration, Instant, SystemTime};
 use crate::{Entry, Record};
 
 const EXTENSION: &str = "history";
-const VERSION: &[u8; 18] = b"veilpay history 2\n";
+const VERSION: &[u8; 18] = b"veilpay history 3\n";
 const FRAME_BYTES: usize = 4 << 20;
 const FRAME_AGE: Duration = Duration::from_secs(1);
 /// A full queue holds its writers up: a history with holes would raise false alarms.
@@ -105,13 +105,15 @@ fn write_frame(file: &mut File, batch: &[u8]) -> io::Result<()> {
     let mut compressor = zstd::bulk::Compressor::new(3)?;
     compressor.include_checksum(true)?;
     let frame = compressor.compress(batch)?;
-    file.write_all(&u32::try_from(frame.len()).map_err(io::Error::other)?.to_le_bytes())?;
-    file.write_all(&frame)
+    let length = u32::try_from(frame.len()).map_err(io::Error::other)?.to_le_bytes();
+    file.lock()?;
+    let written = file.write_all(&length).and_then(|()| file.write_all(&frame));
+    file.unlock().and(written)
 }
 
 /// Hands over every entry in a folder, file by file, each in the order written.
 ///
-/// A last frame that is cut short is skipped, since its writer may have been killed or may still be running.
+/// A last frame that is cut short, as when its writer was killed, becomes [`Record::Torn`]. Other damage is an error.
 pub fn read(dir: &Path, mut visit: impl FnMut(Entry)) -> Result<(), HistoryError> {
     let unreadable = |path: &Path, source| HistoryError::Unreadable { path: path.into(), source };
     let listing = fs::read_dir(dir).and_then(|files| files.map(|file| Ok(file?.path())).collect());
@@ -125,13 +127,22 @@ pub fn read(dir: &Path, mut visit: impl FnMut(Entry)) -> Result<(), HistoryError
 }
 
 fn read_file(path: &Path, visit: &mut impl FnMut(Entry)) -> io::Result<()> {
-    let mut file = BufReader::new(File::open(path)?);
+    let file = File::open(path)?;
+    // A writer that is still running holds the lock for each frame, so its file is whole up to this length.
+    file.lock_shared()?;
+    let size_bytes = file.metadata()?.len();
+    file.unlock()?;
+    let mut file = BufReader::new(file.take(size_bytes));
     let mut version = [0; VERSION.len()];
     file.read_exact(&mut version)?;
     if version != *VERSION {
         return Err(io::Error::other("another version of the checker wrote it"));
     }
-    while let Some(frame) = next_frame(&mut file)? {
+    while !file.fill_buf()?.is_empty() {
+        let Some(frame) = next_frame(&mut file)? else {
+            visit(Entry { at_ms: 0, record: Record::Torn });
+            break;
+        };
         let batch = zstd::decode_all(frame.as_slice())?;
         let mut rest = batch.as_slice();
         while !rest.is_empty() {
@@ -143,6 +154,7 @@ fn read_file(path: &Path, visit: &mut impl FnMut(Entry)) -> io::Result<()> {
     Ok(())
 }
 
+/// `None` if the file ends within the frame.
 fn next_frame(file: &mut impl Read) -> io::Result<Option<Vec<u8>>> {
     let mut length = [0; 4];
     match file.read_exact(&mut length) {
@@ -152,5 +164,9 @@ fn next_frame(file: &mut impl Read) -> io::Result<Option<Vec<u8>>> {
     let length = u32::from_le_bytes(length);
     let mut frame = Vec::new();
     let whole = file.take(length.into()).read_to_end(&mut frame)? == length as usize;
+    // A compressed batch also marks its own end, which one that was cut short lacks.
+    if !whole && zstd::zstd_safe::find_frame_compressed_size(&frame).is_ok() {
+        return Err(io::Error::other("the length of a frame is damaged"));
+    }
     Ok(whole.then_some(frame))
 }

@@ -66,6 +66,47 @@ impl Violations {
     }
 }
 
+/// The ways in which a history can fail to show whether a promise was kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Gap {
+    UnwatchedOperator,
+    UnwatchedKeyNode,
+    UnwatchedFinality,
+    TornFile,
+    UnknownSigners,
+    UnopenedCheckpoint,
+    OlderCheckpoint,
+    UnknownValue,
+    AfterSaving,
+    LateStamp,
+}
+
+impl Gap {
+    /// Whoever starts a network decides which of its nodes have fronts.
+    pub const NO_FRONT: [Self; 2] = [Self::UnwatchedOperator, Self::UnwatchedKeyNode];
+
+    /// Follows a count.
+    fn text(self) -> &'static str {
+        match self {
+            Self::UnwatchedOperator => "operators had no front: whether shares waited for their votes",
+            Self::UnwatchedKeyNode => "key nodes had no front: when and for whom their shares left",
+            Self::UnwatchedFinality => "blocks' finality was not watched: whether a final block was replaced",
+            Self::TornFile => "files end in the middle of a frame: what their writers saw last",
+            Self::UnknownSigners => "checkpoints whose transaction is not in the history: their signers",
+            Self::UnopenedCheckpoint => "checkpoints for which no operator gave a manifest: their digests",
+            Self::OlderCheckpoint => {
+                "shares rest on checkpoints that may be older than the fronts: their quorum"
+            }
+            Self::UnknownValue => "values depend on inputs whose plaintext nobody recorded",
+            Self::AfterSaving => "requests were answered after the ledger was saved",
+            Self::LateStamp => {
+                "requests' blocks were seen final only well after a share left: whether it was early"
+            }
+        }
+    }
+}
+
 /// How much was looked at. No violations among nothing would prove nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checked {
@@ -89,13 +130,24 @@ pub struct Verdict {
     /// For each operator that voted against accepted digests, how often. Up to six may; it breaks no promise.
     pub dissent: BTreeMap<u8, u64>,
     pub checked: Checked,
-    /// What this history cannot show.
-    pub not_checked: Vec<String>,
+    /// What this history cannot show, and for how many things.
+    pub not_checked: BTreeMap<Gap, usize>,
 }
 
 impl Verdict {
+    /// Whether every promise was checked, and kept.
     pub fn is_clean(&self) -> bool {
-        self.violations.total() == 0
+        self.is_clean_but_for(&[])
+    }
+
+    /// Whether no promise was broken, and nothing went unchecked in any other way than these.
+    pub fn is_clean_but_for(&self, gaps: &[Gap]) -> bool {
+        self.violations.total() == 0 && self.not_checked.keys().all(|gap| gaps.contains(gap))
+    }
+
+    /// A line for each kind of gap.
+    pub fn notes(&self) -> impl Iterator<Item = String> {
+        self.not_checked.iter().map(|(gap, count)| format!("not checked: {count} {}", gap.text()))
     }
 
     pub(crate) fn found(&mut self, violation: Violation, example: impl FnOnce() -> String) {
@@ -107,9 +159,9 @@ impl Verdict {
     }
 
     /// Says so if `count` things had to be passed over.
-    pub(crate) fn skipped(&mut self, count: usize, what: &str) {
+    pub(crate) fn skipped(&mut self, count: usize, gap: Gap) {
         if count > 0 {
-            self.not_checked.push(format!("{count} {what}"));
+            *self.not_checked.entry(gap).or_default() += count;
         }
     }
 }
@@ -136,6 +188,6 @@ impl fmt::Display for Verdict {
                 self.dissent.iter().map(|(who, count)| format!("{who} ({count})")).collect();
             writeln!(f, "operators that voted against accepted digests: {}", dissent.join(", "))?;
         }
-        self.not_checked.iter().try_for_each(|what| writeln!(f, "not checked: {what}"))
+        self.notes().try_for_each(|note| writeln!(f, "{note}"))
     }
 }

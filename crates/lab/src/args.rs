@@ -19,7 +19,8 @@ use crate::{
 #[derive(Debug, Parser)]
 #[command(
     version,
-    after_help = "Exit codes: 0 all is well, 1 a violation or an incomplete run, 2 it could not run."
+    after_help = "Exit codes: 0 all is well, 1 a violation or an incomplete run, 2 it could not run, \
+                  3 no violation but not everything could be checked."
 )]
 pub enum Command {
     /// Play a scenario, check every answer, and write the report

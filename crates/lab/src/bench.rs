@@ -118,7 +118,8 @@ async fn measure(
     let ended_s = stage.now_s();
     let after = Meters::read(site, &probes).await;
 
-    stage.recorder.record_at(deadline_ms, Record::Ended { quorum: scenario.quorum_at_end() });
+    let (can_accept, can_answer) = (scenario.can_accept_at_end(), scenario.quorum_at_end());
+    stage.recorder.record_at(deadline_ms, Record::Ended { can_accept, can_answer });
     if scenario.has_quorum_at_end(Role::Ledger) {
         for (worker, run) in chronicle.books.lock().unpaid() {
             stage.recorder.record(miscounted(format!("worker {worker} was never paid in run {run}")));
@@ -247,7 +248,7 @@ async fn end_attacks(
         "{} of the attackers' operations are not recorded yet",
         chronicle.attack_tally.lock().backlog()
     );
-    let resolved_in = if scenario.quorum_at_end() { attacks.resolved(chronicle).await } else { None };
+    let resolved_in = if scenario.can_accept_at_end() { attacks.resolved(chronicle).await } else { None };
     let outcomes = attacks.close().await;
     let tally = chronicle.attack_tally.lock();
     let (operations, best_effort) = (tally.operations, tally.best_effort);

@@ -12,13 +12,14 @@ use crate::{
     cast::Cast,
     load::flood::{self, Part},
     measure::{Class, Percentiles, Wait},
+    report::Outcome,
     stage::Stage,
 };
 
 const POLL: Duration = Duration::from_millis(100);
 
 /// Says whether it could play all of its part. Its answers are judged with the rest of the history.
-pub async fn run(args: &FloodArgs) -> Result<bool> {
+pub async fn run(args: &FloodArgs) -> Result<Outcome> {
     let part = Part { index: args.part, of: args.of };
     ensure!(part.index < part.of, "--part counts from 0, and must be below --of");
     ensure!(
@@ -54,5 +55,5 @@ pub async fn run(args: &FloodArgs) -> Result<bool> {
             "{count} requests for {cpu_s:.0} s of CPU, at most {late_s:.3} s late; flood p99 {p99:.2} s"
         );
     }
-    Ok(offered.errors.is_empty())
+    Ok(if offered.errors.is_empty() { Outcome::Passed } else { Outcome::Failed })
 }

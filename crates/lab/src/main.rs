@@ -37,6 +37,7 @@ use tokio_util::sync::CancellationToken;
 use veilpay_node::process;
 
 use crate::args::{BenchArgs, Command};
+use crate::report::Outcome;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -46,8 +47,7 @@ async fn main() -> ExitCode {
     veilpay_node::init_logs("error");
     process::raise_open_file_limit();
     match run(Command::parse()).await {
-        Ok(true) => ExitCode::SUCCESS,
-        Ok(false) => ExitCode::from(1),
+        Ok(outcome) => ExitCode::from(outcome as u8),
         Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::from(2)
@@ -55,25 +55,28 @@ async fn main() -> ExitCode {
     }
 }
 
-/// Says whether all is well.
-async fn run(command: Command) -> Result<bool> {
+async fn run(command: Command) -> Result<Outcome> {
     match command {
         Command::Bench(args) => bench(&args).await,
         Command::Check(args) => report::conclude(&args.history, args.report.as_deref()),
         Command::Flood(args) => flood_helper::run(&args).await,
-        Command::Soak(args) => {
-            on_signal()?.run_until_cancelled(soak::run(&args)).await.context("interrupted")?.map(|()| true)
-        }
+        Command::Soak(args) => on_signal()?
+            .run_until_cancelled(soak::run(&args))
+            .await
+            .context("interrupted")?
+            .map(|()| Outcome::Passed),
         Command::Wipe(args) => on_signal()?
             .run_until_cancelled(soak::wipe::run(&args))
             .await
             .context("interrupted")?
-            .map(|()| true),
-        Command::Front(args) => veilpay_adversary::run_front(args, on_signal()?).await.map(|()| true),
+            .map(|()| Outcome::Passed),
+        Command::Front(args) => {
+            veilpay_adversary::run_front(args, on_signal()?).await.map(|()| Outcome::Passed)
+        }
     }
 }
 
-async fn bench(args: &BenchArgs) -> Result<bool> {
+async fn bench(args: &BenchArgs) -> Result<Outcome> {
     let scenario = args.scenario.read()?;
     let scratch = TempDir::with_prefix("veilpay-history-")?;
     let history = args.history.as_deref().unwrap_or(scratch.path());
@@ -82,7 +85,7 @@ async fn bench(args: &BenchArgs) -> Result<bool> {
     let played =
         interrupted.run_until_cancelled(bench::run(args, scenario, history)).await.context("interrupted")?;
     let outcome = played.and_then(|()| report::conclude(history, Some(&args.report)));
-    if args.history.is_none() && !matches!(outcome, Ok(true)) {
+    if args.history.is_none() && !matches!(outcome, Ok(Outcome::Passed)) {
         eprintln!("the history and the nodes' logs are in {}", scratch.keep().display());
     }
     outcome

@@ -192,10 +192,13 @@ impl Scenario {
         (0..role.count()).filter(works).count() >= role.needed()
     }
 
+    /// Whether every handle can be accepted in the end, which takes no key node and no gateway.
+    pub fn can_accept_at_end(&self) -> bool {
+        self.has_quorum_at_end(Role::Operator) && self.has_quorum_at_end(Role::Ledger)
+    }
+
     /// Whether every request can be answered in the end. If not, what still waits is only delayed.
     pub fn quorum_at_end(&self) -> bool {
-        [Role::Operator, Role::Key, Role::Gateway, Role::Ledger]
-            .into_iter()
-            .all(|r| self.has_quorum_at_end(r))
+        self.can_accept_at_end() && self.has_quorum_at_end(Role::Key) && self.has_quorum_at_end(Role::Gateway)
     }
 }

@@ -111,6 +111,7 @@ fn a_quorum_is_lost_only_by_faults_that_never_heal() {
     storm.faults.iter_mut().find(|fault| fault.nodes == [1, 2, 3, 4, 5]).unwrap().for_s = None;
     assert!(!storm.quorum_at_end());
     assert!(storm.has_quorum_at_end(Role::Operator));
+    assert!(storm.can_accept_at_end(), "handles need no key nodes");
 }
 
 #[test]

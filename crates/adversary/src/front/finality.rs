@@ -1,96 +1,165 @@
-//! The highest block that any of the ledger's replicas calls final. A key node may have asked any of them.
+//! Works out the highest block that any of the ledger's replicas can have called final when a share left. A key
+//! node may have asked any of them. This part does no IO.
+//!
+//! Replicas are asked in rounds, and only replies to calls that were made after the share left count. They give
+//! two bounds, of which the lower is used:
+//! - the highest finalized height, once every replica has given its own;
+//! - the highest ceiling among any majority, since a block is shown only after a majority has logged it.
+//!
+//! So a slow or frozen replica delays a stamp only while the others have logged a block that they do not call
+//! final. A replica that has gone is credited with a majority's ceiling as of when it went, and with nothing later.
 
-use std::time::Duration;
-
-use alloy_primitives::U64;
-use futures::future::join_all;
-use serde_json::json;
-use tokio::task::JoinHandle;
-use tokio::time::timeout;
-use veilpay_chain::{Rpc, RpcError, Tag};
-
-const PATIENCE: Duration = Duration::from_secs(1);
+use std::collections::BTreeMap;
 
 #[derive(Clone, Copy)]
-struct Heights {
-    finalized: u64,
-    /// What is final if all that the replica has logged is committed.
-    ceiling: u64,
+pub enum Reply {
+    /// `ceiling` is what is final if all that the replica has logged is committed.
+    Heights { finalized: u64, ceiling: u64 },
+    /// It refuses connections, or is starting, and so serves no key node either.
+    Gone,
+    /// The call failed in some other way, and the replica may be serving others.
+    Silent,
 }
 
+#[derive(Clone, Copy, Default)]
+enum Presence {
+    #[default]
+    Present,
+    /// It had gone before this round began.
+    GoneBefore(u64),
+    /// It has been gone ever since, and had called at most this block final.
+    GoneAt(u64),
+}
+
+#[derive(Clone, Default)]
 struct Replica {
-    rpc: Rpc,
-    answered_last_time: bool,
-    /// A call that a frozen replica has yet to answer. It is not waited for twice.
-    overdue: Option<JoinHandle<Result<Heights, RpcError>>>,
+    has_open_call: bool,
+    presence: Presence,
+    /// The last ceiling that it gave, and the round of that call.
+    ceiling: Option<(u64, u64)>,
 }
 
-impl Replica {
-    async fn heights(&mut self, is_alone: bool) -> Option<Heights> {
-        if self.overdue.as_ref().is_some_and(|call| !call.is_finished()) {
-            return None;
-        }
-        let call = self.overdue.insert(tokio::spawn(ask(self.rpc.clone(), is_alone)));
-        timeout(PATIENCE, call).await.ok()?.ok()?.ok()
+/// What came just before one round, and the first figures that each replica has given since.
+struct Question<T> {
+    items: Vec<T>,
+    seen_before: u64,
+    finalized: Vec<Option<u64>>,
+    ceilings: Vec<Option<u64>>,
+}
+
+impl<T> Question<T> {
+    /// The best bound so far, and whether no further reply could lower it.
+    fn bound(&self) -> (u64, bool) {
+        let highest = self.finalized.iter().flatten().copied().max().unwrap_or(0);
+        let ceiling = ceiling_of_a_majority(self.ceilings.iter().copied()).unwrap_or(u64::MAX);
+        let is_complete = self.finalized.iter().all(Option::is_some);
+        let bound = if is_complete { highest.min(ceiling) } else { ceiling };
+        (bound.max(self.seen_before), is_complete || ceiling <= highest.max(self.seen_before))
     }
 }
 
-/// A lone endpoint may be any ledger's, and has only the standard call.
-async fn ask(rpc: Rpc, is_alone: bool) -> Result<Heights, RpcError> {
-    let [finalized, ceiling] = if is_alone {
-        [rpc.header(Tag::Finalized).await?.number; 2]
-    } else {
-        rpc.request::<[U64; 2]>("ledger_getFinalizedRange", json!([])).await?.map(|height| height.to())
-    };
-    Ok(Heights { finalized, ceiling })
+/// The lowest that is the highest of some majority.
+fn ceiling_of_a_majority(ceilings: impl ExactSizeIterator<Item = Option<u64>>) -> Option<u64> {
+    let half = ceilings.len() / 2;
+    let mut given: Vec<u64> = ceilings.flatten().collect();
+    given.sort_unstable();
+    given.get(half).copied()
 }
 
-pub struct Finality {
+/// Holds items until it can stamp them with a height.
+pub struct Finality<T> {
     replicas: Vec<Replica>,
-    highest: u64,
+    next_round: u64,
+    /// By the first round that began after their items came.
+    questions: BTreeMap<u64, Question<T>>,
+    /// The highest block that a replica has called final.
+    seen: u64,
 }
 
-impl Finality {
-    pub fn new(ledger: &Rpc) -> Self {
-        let replica = |rpc| Replica { rpc, answered_last_time: true, overdue: None };
-        Self { replicas: ledger.each_endpoint().into_iter().map(replica).collect(), highest: 0 }
-    }
-
-    /// `None` if no replica answers.
-    pub async fn highest(&mut self) -> Option<u64> {
-        let is_alone = self.replicas.len() == 1;
-        let answers = join_all(self.replicas.iter_mut().map(|replica| replica.heights(is_alone))).await;
-        let mut one_has_gone = false;
-        for (replica, answer) in self.replicas.iter_mut().zip(&answers) {
-            one_has_gone |= replica.answered_last_time && answer.is_none();
-            replica.answered_last_time = answer.is_some();
+impl<T> Finality<T> {
+    pub fn new(replicas: usize) -> Self {
+        Self {
+            replicas: vec![Replica::default(); replicas],
+            next_round: 0,
+            questions: BTreeMap::new(),
+            seen: 0,
         }
-        // A leader may have shown a block that the others have logged, and learn only later to be committed.
-        let height = |heights: &Heights| if one_has_gone { heights.ceiling } else { heights.finalized };
-        self.highest = self.highest.max(answers.iter().flatten().map(height).max()?);
-        Some(self.highest)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use axum::Router;
-    use tokio::net::TcpListener;
-
-    use super::*;
-
-    /// Two replicas that call block 7 final, beside one that has just gone.
-    async fn highest_when_one_has_gone(ceiling: u64) -> Option<u64> {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let url = format!("http://{}", listener.local_addr().unwrap());
-        let reply = json!({"id": 0, "result": [U64::from(7), U64::from(ceiling)]}).to_string();
-        tokio::spawn(axum::serve(listener, Router::new().fallback(async || reply)).into_future());
-        Finality::new(&Rpc::new(format!("{url},{url},http://127.0.0.1:1")).unwrap()).highest().await
     }
 
-    #[tokio::test]
-    async fn a_replica_that_has_gone_is_credited_only_with_blocks_that_another_has_logged() {
-        assert_eq!(highest_when_one_has_gone(7).await, Some(7));
-        assert_eq!(highest_when_one_has_gone(8).await, Some(8));
+    pub fn seen(&self) -> u64 {
+        self.seen
+    }
+
+    pub fn next_round(&self) -> u64 {
+        self.next_round
+    }
+
+    pub fn push(&mut self, item: T) {
+        let nothing = || vec![None; self.replicas.len()];
+        let question = self.questions.entry(self.next_round).or_insert_with(|| Question {
+            items: Vec::new(),
+            seen_before: self.seen,
+            finalized: nothing(),
+            ceilings: nothing(),
+        });
+        question.items.push(item);
+    }
+
+    /// A replica that has gone is called even while no item waits, or it could come and go again unseen.
+    pub fn is_idle(&self) -> bool {
+        self.questions.is_empty() && self.replicas.iter().all(|it| matches!(it.presence, Presence::Present))
+    }
+
+    /// The round's number, and the replicas to call. Each has one call at a time.
+    pub fn begin_round(&mut self) -> (u64, Vec<usize>) {
+        let is_free = |&index: &usize| !self.replicas[index].has_open_call;
+        let free = (0..self.replicas.len()).filter(is_free).collect();
+        self.replicas.iter_mut().for_each(|replica| replica.has_open_call = true);
+        self.next_round += 1;
+        (self.next_round - 1, free)
+    }
+
+    /// Gives the items that this reply settles, with their heights.
+    pub fn on_reply(&mut self, index: usize, round: u64, reply: Reply) -> Vec<(u64, Vec<T>)> {
+        let ceiling_since = |first_round| {
+            let since = |it: &Replica| it.ceiling.filter(|&(_, round)| round >= first_round);
+            ceiling_of_a_majority(self.replicas.iter().map(|it| since(it).map(|(ceiling, _)| ceiling)))
+        };
+        let presence = match (reply, self.replicas[index].presence) {
+            (Reply::Gone, Presence::Present) => Presence::GoneBefore(self.next_round),
+            (Reply::Gone, gone @ Presence::GoneBefore(round)) => {
+                ceiling_since(round).map_or(gone, Presence::GoneAt)
+            }
+            (Reply::Gone, gone) => gone,
+            _ => Presence::Present,
+        };
+        let (finalized, ceiling) = match (reply, presence) {
+            (Reply::Heights { finalized, ceiling }, _) => {
+                self.seen = self.seen.max(finalized);
+                (Some(finalized), Some(ceiling))
+            }
+            // It can have helped to commit no later block either, so it still counts towards a majority.
+            (_, Presence::GoneAt(bound)) => (Some(bound), Some(bound)),
+            _ => (None, None),
+        };
+        let last_ceiling = ceiling.map(|ceiling| (ceiling, round)).or(self.replicas[index].ceiling);
+        self.replicas[index] = Replica { has_open_call: false, presence, ceiling: last_ceiling };
+
+        let settled = self.questions.extract_if(..=round, |_, question| {
+            question.finalized[index] = question.finalized[index].or(finalized);
+            question.ceilings[index] = question.ceilings[index].or(ceiling);
+            question.bound().1
+        });
+        settled.map(|(_, question)| (question.bound().0, question.items)).collect()
+    }
+
+    pub fn is_settled_through(&self, round: u64) -> bool {
+        self.questions.range(..=round).next().is_none()
+    }
+
+    /// Stops waiting for replies. Without a majority's, nothing bounds the height, and it is `u64::MAX`.
+    pub fn give_up_through(&mut self, round: u64) -> Vec<(u64, Vec<T>)> {
+        let open = self.questions.extract_if(..=round, |_, _| true);
+        open.map(|(_, question)| (question.bound().0, question.items)).collect()
     }
 }

@@ -39,11 +39,12 @@ impl KeyNodeFront {
 
     pub async fn inspect(&self, mut exchange: Exchange<'_>) {
         let liar = self.signer.get().filter(|_| exchange.lie);
-        if let Some((Claim { request, block, values, .. }, Ok(_))) = exchange.open() {
+        if let Some((Claim { request, block, values, .. }, Ok(signatures))) = exchange.open() {
             self.notebook.recorder.record(Record::Signed {
                 key_node: self.index,
                 request,
                 values: values.clone(),
+                signatures: signatures.into_iter().map(|Signature(bytes)| bytes.into()).collect(),
             });
             let Some(signer) = liar else { return };
             let request = self.requests.find(signer, request, block).await;
@@ -118,7 +119,7 @@ pub struct SharesTap {
 
 impl SharesTap {
     pub fn new(front: Arc<KeyNodeFront>, switch: Switch, caller: SocketAddr) -> Self {
-        Self { front, switch, caller, wants: Mutex::new(Wants::new()) }
+        Self { front, switch, caller, wants: Mutex::default() }
     }
 }
 
@@ -134,9 +135,10 @@ impl Tap<WantShares> for SharesTap {
         let (front, conduct, at_ms) = (&*self.front, self.switch.get(), now_ms());
         let directs: Vec<_> = {
             let mut wants = self.wants.lock();
+            let directs = push.answers.iter().map(|(id, answer)| wants.direct(*id, answer.block)).collect();
             let ids = push.answers.iter().map(|(id, _)| id).chain(push.refused.iter().map(|(id, _)| id));
-            ids.for_each(|&id| wants.close(id));
-            push.answers.iter().map(|(id, answer)| wants.direct(*id, answer.block)).collect()
+            ids.for_each(|&id| wants.conclude(id));
+            directs
         };
         if conduct.withhold {
             return (push.credit > 0).then(|| Shares { credit: push.credit, ..Shares::default() });
@@ -149,7 +151,7 @@ impl Tap<WantShares> for SharesTap {
             })
             .collect();
         if !released.is_empty() {
-            front.notebook.shares.push(at_ms, front.index, liar.is_some(), released).await;
+            front.notebook.shares.push(at_ms, front.index, liar.is_some(), released);
         }
         let Some(signer) = liar else { return Some(push) };
         for ((id, truth), direct) in std::mem::take(&mut push.answers).into_iter().zip(directs) {

@@ -2,7 +2,6 @@
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use alloy_primitives::map::HashMap;
 use lru::LruCache;
@@ -10,8 +9,6 @@ use parking_lot::Mutex;
 use veilpay_protocol::stream::{Want, WantShares};
 use veilpay_protocol::{Approval, Network, RequestId, SignedRequest};
 
-/// An answer may cross its cancellation, so a cancelled want is kept for at least this long.
-const CLOSED_KEPT: Duration = Duration::from_secs(30);
 const SHARED_REQUESTS: NonZeroUsize = NonZeroUsize::new(1 << 16).unwrap();
 
 /// Every key node is shown the same signed requests. The fronts of one process hash and hold each of them once.
@@ -39,53 +36,41 @@ struct Wanted {
     direct: Option<Arc<SignedRequest>>,
     /// The block that was named, if the latest want was for a request on the ledger.
     on_ledger: Option<u64>,
+    /// How many wants of this request have had neither an answer nor a refusal.
+    open: u32,
 }
 
-pub struct Wants {
-    open: HashMap<RequestId, Wanted>,
-    /// The younger generation comes first.
-    closed: [HashMap<RequestId, Wanted>; 2],
-    aged_at: Instant,
-}
+/// A want is kept until it has its outcome, or its stream ends. Cancelling or repeating it does not forget it: the
+/// node may have queued the answer already, and can take any time to push it.
+#[derive(Default)]
+pub struct Wants(HashMap<RequestId, Wanted>);
 
 impl Wants {
-    pub fn new() -> Self {
-        Self { open: HashMap::default(), closed: Default::default(), aged_at: Instant::now() }
-    }
-
     pub fn note(&mut self, wants: &WantShares, network: &Network, requests: &SignedRequests) {
-        if self.aged_at.elapsed() > CLOSED_KEPT {
-            self.closed[1] = std::mem::take(&mut self.closed[0]);
-            self.aged_at = Instant::now();
-        }
-        wants.cancel.iter().for_each(|&id| self.close(id));
         for want in &wants.add {
-            let (id, wanted) = match *want {
+            let (id, direct, on_ledger) = match *want {
                 Want::Direct { ref signed, .. } => {
                     let (id, signed) = requests.share(network, signed);
-                    (id, Wanted { direct: Some(signed), on_ledger: None })
+                    (id, Some(signed), None)
                 }
-                Want::OnLedger { id, block } => (
-                    id,
-                    Wanted { direct: self.find(id).and_then(|it| it.direct.clone()), on_ledger: Some(block) },
-                ),
+                Want::OnLedger { id, block } => (id, None, Some(block)),
             };
-            self.open.insert(id, wanted);
+            let wanted = self.0.entry(id).or_default();
+            *wanted = Wanted { direct: direct.or(wanted.direct.take()), on_ledger, open: wanted.open + 1 };
         }
     }
 
     /// The signed request that an answer naming `block` is for, unless it is for one on the ledger. After a change of
     /// way, the answer to the earlier want may still come.
     pub fn direct(&self, id: RequestId, block: u64) -> Option<Arc<SignedRequest>> {
-        self.find(id).filter(|wanted| wanted.on_ledger != Some(block))?.direct.clone()
+        self.0.get(&id).filter(|wanted| wanted.on_ledger != Some(block))?.direct.clone()
     }
 
-    /// The subscriber may have repeated the want meanwhile, so even one that has its outcome is kept for a while.
-    pub fn close(&mut self, id: RequestId) {
-        self.closed[0].extend(self.open.remove_entry(&id));
-    }
-
-    fn find(&self, id: RequestId) -> Option<&Wanted> {
-        [&self.open].into_iter().chain(&self.closed).find_map(|wants| wants.get(&id))
+    /// One want of this request has had its outcome.
+    pub fn conclude(&mut self, id: RequestId) {
+        match self.0.get_mut(&id) {
+            Some(wanted) if wanted.open > 1 => wanted.open -= 1,
+            _ => _ = self.0.remove(&id),
+        }
     }
 }

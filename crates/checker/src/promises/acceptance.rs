@@ -5,7 +5,7 @@ use alloy_primitives::map::{B256Set, HashMap};
 
 use super::Coverage;
 use crate::certificate::{certificates, checkpoint_root};
-use crate::{History, Verdict, Violation};
+use crate::{Gap, History, Verdict, Violation};
 
 pub fn check(history: &History, coverage: &Coverage, verdict: &mut Verdict) {
     signers(history, verdict);
@@ -37,7 +37,7 @@ fn signers(history: &History, verdict: &mut Verdict) {
             None => unseen += 1,
         }
     }
-    verdict.skipped(unseen, "checkpoints whose transaction is not in the history: their signers");
+    verdict.skipped(unseen, Gap::UnknownSigners);
     for (batch, ballot) in &history.endorsements {
         let mut certified =
             ballot.0.iter().filter(|(_, by)| by.nodes().len() >= quorum).map(|(root, _)| root);
@@ -96,20 +96,28 @@ impl<'a> Accepted<'a> {
                     self.later_checkpoints.entry(position).or_default().push(batch);
                 }
             }
-            let Some(digests) = manifests.get(&batch) else {
+            let handles = positions.iter().map(|&position| ledger.handles[position as usize]);
+            let voted = || handles.clone().map(|handle| self.voted(handle)).collect::<Option<Vec<_>>>();
+            let Some(digests) = manifests.get(&batch).cloned().or_else(voted) else {
                 unopened += 1;
                 continue;
             };
-            let handles = positions.iter().map(|&position| ledger.handles[position as usize]);
             let pairs = handles.zip(digests.iter().copied());
             if digests.len() == positions.len() && checkpoint_root(pairs.clone()) == Some(root) {
                 pairs.for_each(|(handle, digest)| self.accept(handle, digest, "a checkpoint", verdict));
             } else {
-                let text = || format!("batch {batch}'s checkpoint is not a root over that batch's handles");
+                let text =
+                    || format!("batch {batch}'s checkpoint is not the root of what operators computed");
                 verdict.found(Violation::Changed, text);
             }
         }
-        verdict.skipped(unopened, "checkpoints for which no operator gave a manifest: their digests");
+        verdict.skipped(unopened, Gap::UnopenedCheckpoint);
+    }
+
+    /// The digest that a quorum voted for.
+    fn voted(&self, handle: B256) -> Option<B256> {
+        let ballot = self.history.votes.get(&handle)?;
+        ballot.0.iter().find(|(_, voters)| voters.nodes().len() >= self.quorum).map(|&(digest, _)| digest)
     }
 
     fn by_votes(&mut self, verdict: &mut Verdict) {
@@ -134,7 +142,7 @@ impl<'a> Accepted<'a> {
                 if resolved || std::mem::replace(&mut counted[position], true) {
                     continue;
                 }
-                if self.history.quorum_was_lost() {
+                if !self.history.ended.can_accept {
                     verdict.delayed += 1;
                 } else {
                     let text = || format!("{} of batch {batch} was never accepted", ledger.handles[position]);
@@ -152,10 +160,15 @@ impl<'a> Accepted<'a> {
                 for (&handle, &digest) in handles.iter().zip(digests) {
                     self.accept(handle, digest, "a key node", verdict);
                     let by_ms = at_ms + coverage.slack_ms;
-                    let votes = history.votes.get(&handle).map_or(0, |ballot| ballot.count_by(digest, by_ms));
-                    if votes + coverage.unwatched_operators < self.quorum
-                        && !self.certified(handle, by_ms, coverage)
-                    {
+                    let votes =
+                        history.votes.get(&handle).map_or(0, |ballot| ballot.nodes_by(digest, by_ms).count());
+                    let has_quorum = |seen: usize| seen + coverage.unwatched_operators >= self.quorum;
+                    if has_quorum(votes) || self.endorsers(handle, by_ms).any(|(seen, _)| has_quorum(seen)) {
+                        continue;
+                    }
+                    if self.endorsers(handle, by_ms).any(|(seen, unseen)| has_quorum(seen + unseen)) {
+                        verdict.skipped(1, Gap::OlderCheckpoint);
+                    } else {
                         verdict.found(Violation::UnderQuorum, || {
                             format!("key node {key_node} gave a share of {handle} on {votes} votes and no checkpoint")
                         });
@@ -165,18 +178,20 @@ impl<'a> Accepted<'a> {
         }
     }
 
-    /// Whether a checkpoint over this handle could have existed by then.
-    fn certified(&self, handle: B256, by_ms: u64, coverage: &Coverage) -> bool {
+    /// For each checkpoint over this handle: how many operators were seen to endorse it by then, and how many
+    /// others could have done so before their fronts were put up.
+    fn endorsers(&self, handle: B256, by_ms: u64) -> impl Iterator<Item = (usize, usize)> {
         let history = self.history;
-        let Some(&position) = history.ledger.positions.get(&handle) else { return false };
-        let later = self.later_checkpoints.get(&position).into_iter().flatten();
-        self.first_checkpoint[position as usize].iter().chain(later).any(|batch| {
-            // One with no endorsement on record was made before the fronts were put up.
-            history.endorsements.get(batch).is_none_or(|ballot| {
-                // An operator gathers even its own endorsement by its public address, and so through its front.
-                ballot.count_by(history.ledger.roots[batch], by_ms) + coverage.unwatched_operators
-                    >= self.quorum
-            })
+        let position = history.ledger.positions.get(&handle);
+        let first = position.and_then(|&position| self.first_checkpoint[position as usize].as_ref());
+        let later = position.and_then(|position| self.later_checkpoints.get(position)).into_iter().flatten();
+        first.into_iter().chain(later).map(move |batch| {
+            // An operator gathers even its own endorsement by its public address, and so through its front.
+            let ballot = history.endorsements.get(batch).into_iter();
+            let seen: Vec<u8> =
+                ballot.flat_map(|ballot| ballot.nodes_by(history.ledger.roots[batch], by_ms)).collect();
+            let is_unseen = |&(operator, &head): &(&u8, &u64)| batch / 2 <= head && !seen.contains(operator);
+            (seen.len(), history.joined.iter().filter(is_unseen).count())
         })
     }
 

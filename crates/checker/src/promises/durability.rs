@@ -1,6 +1,6 @@
 //! What was final stays final.
 
-use crate::{History, Verdict, Violation};
+use crate::{Gap, History, Verdict, Violation};
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     let hashes = &history.ledger.hashes;
@@ -25,6 +25,6 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         }
     }
     if history.finalized.is_empty() {
-        verdict.not_checked.push("nobody watched finality: whether a final block was replaced".into());
+        verdict.skipped(hashes.len(), Gap::UnwatchedFinality);
     }
 }

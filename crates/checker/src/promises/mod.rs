@@ -7,7 +7,7 @@ mod plaintext;
 mod release;
 mod service;
 
-use crate::{Checked, History, Verdict, Violation, Watched};
+use crate::{Checked, Gap, History, Verdict, Violation, Watched};
 
 /// Holds a history against every promise.
 pub fn check(history: &History) -> Verdict {
@@ -28,6 +28,7 @@ pub fn check(history: &History) -> Verdict {
         shares: history.share_count,
         ..Checked::default()
     };
+    verdict.skipped(history.torn_files, Gap::TornFile);
     let coverage = Coverage::of(history, &mut verdict);
     durability::check(history, &mut verdict);
     acceptance::check(history, &coverage, &mut verdict);
@@ -53,9 +54,9 @@ impl Coverage {
             (0..count).filter(|&index| !history.watched.contains(&node(index))).count()
         };
         let unwatched_operators = unwatched(Watched::Operator, setup.operators.len() as u8);
-        let unwatched_key_nodes = unwatched(Watched::KeyNode, setup.key_nodes);
-        verdict.skipped(unwatched_operators, "operators had no front: whether shares waited for their votes");
-        verdict.skipped(unwatched_key_nodes, "key nodes had no front: when and for whom their shares left");
+        let unwatched_key_nodes = unwatched(Watched::KeyNode, setup.key_nodes.len() as u8);
+        verdict.skipped(unwatched_operators, Gap::UnwatchedOperator);
+        verdict.skipped(unwatched_key_nodes, Gap::UnwatchedKeyNode);
         Self { unwatched_operators, unwatched_key_nodes, slack_ms: 2 * history.clock_error_ms }
     }
 }

@@ -1,6 +1,10 @@
 //! Decrypted results equal a plaintext run of the finalized operations.
 
-use crate::{History, Verdict, Violation};
+use alloy_primitives::{B256, Bytes, I256, keccak256};
+
+use crate::history::Signed;
+use crate::signature::{Domain, signer};
+use crate::{Gap, History, Setup, Verdict, Violation};
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     let ledger = &history.ledger;
@@ -29,14 +33,35 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         }
     }
 
-    for (key_node, id, values) in &history.signed {
-        for (handle, signed) in history.handles_of(id).unwrap_or_default().iter().zip(values) {
-            if let Some(Some(value)) = reference(handle)
-                && value != *signed
-            {
-                let text =
-                    || format!("key node {key_node} signed that {handle} is {signed}, but it is {value}");
-                verdict.found(Violation::Wrong, text);
+    // Values for a request that nobody knows are a leak, whatever they are.
+    for Signed { key_node, request, values, signatures, .. } in &history.signed {
+        let Some(handles) = history.handles_of(request) else { continue };
+        if handles.len() != values.len() {
+            let (asked, signed) = (handles.len(), values.len());
+            verdict.found(Violation::Wrong, || {
+                format!("key node {key_node} signed {signed} values for request {request}, which has {asked}")
+            });
+        }
+        let says = |((&handle, &value), signature): ((_, _), &Bytes)| {
+            is_signed(&ledger.setup, *key_node, handle, value, signature)
+        };
+        if signatures.len() != values.len() || !handles.iter().zip(values).zip(signatures).all(says) {
+            verdict.found(Violation::Wrong, || {
+                format!(
+                    "key node {key_node} signed something other than the values claimed for request {request}"
+                )
+            });
+        }
+        for (handle, signed) in handles.iter().zip(values) {
+            match reference(handle) {
+                Some(None) => unknown += 1,
+                Some(Some(value)) if value == *signed => {}
+                Some(Some(value)) => verdict.found(Violation::Wrong, || {
+                    format!("key node {key_node} signed that {handle} is {signed}, but it is {value}")
+                }),
+                None => verdict.found(Violation::Wrong, || {
+                    format!("key node {key_node} signed that {handle} is {signed}, but it was never made")
+                }),
             }
         }
     }
@@ -51,5 +76,16 @@ pub fn check(history: &History, verdict: &mut Verdict) {
             _ => {}
         }
     }
-    verdict.skipped(unknown, "values depend on inputs whose plaintext nobody recorded");
+    verdict.skipped(unknown, Gap::UnknownValue);
+}
+
+fn is_signed(setup: &Setup, key_node: u8, handle: B256, value: i128, signature: &[u8]) -> bool {
+    let message = [
+        keccak256("Plaintext(bytes32 handle,int256 value)"),
+        handle,
+        I256::unchecked_from(value).into_raw().into(),
+    ];
+    let hash = Domain::new(setup.chain_id, setup.decryption).hash(&message);
+    let signer = signature.try_into().ok().and_then(|signature| signer(hash, signature));
+    signer.is_some() && signer.as_ref() == setup.key_nodes.get(usize::from(key_node))
 }

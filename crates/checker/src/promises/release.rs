@@ -7,42 +7,53 @@ use alloy_primitives::map::B256Set;
 
 use super::Coverage;
 use super::direct::DirectRule;
-use crate::history::Ground;
-use crate::{History, Verdict, Violation, Way};
+use crate::history::{Ground, Signed};
+use crate::{Gap, History, Verdict, Violation, Way};
+
+/// A share is stamped with a height that is read after it left. If its block was first seen final later than this,
+/// the share may have been early by a good part of a block, and the stamp would not show it.
+const STAMP_WITHIN_MS: u64 = 250;
 
 pub fn check(history: &History, coverage: &Coverage, verdict: &mut Verdict) {
-    let mut leaked = B256Set::default();
-    let mut too_new = 0;
+    let [mut leaked, mut too_new, mut late]: [B256Set; 3] = Default::default();
     let last_saved = history.ledger.hashes.keys().next_back().copied().unwrap_or(0);
     let direct = DirectRule::new(history);
     for (id, release) in &history.releases {
-        // A front on another machine can go on recording after the ledger was saved.
-        let is_too_new = |ground: &&Ground| ground.finalized.min(ground.block) > last_saved;
-        too_new += usize::from(release.grounds.iter().any(|ground| is_too_new(&ground)));
-        for ground in release.grounds.iter().filter(|ground| !is_too_new(ground)) {
+        for ground in &release.grounds {
+            // A front on another machine can go on recording after the ledger was saved.
+            if ground.finalized.min(ground.block) > last_saved {
+                too_new.insert(*id);
+                continue;
+            }
             let why = match ground.way {
                 Way::Ledger => objection_on_ledger(history, id, ground),
                 Way::Direct => direct.objection(id, ground),
             };
-            if let Some(why) = why
-                && leaked.insert(*id)
-            {
-                let key_node = ground.key_node;
-                verdict
-                    .found(Violation::Leaked, || format!("key node {key_node} answered request {id}, {why}"));
+            let by_ms = ground.at_ms + STAMP_WITHIN_MS + coverage.slack_ms;
+            match why {
+                Some(why) if leaked.insert(*id) => verdict.found(Violation::Leaked, || {
+                    format!("key node {} answered request {id}, {why}", ground.key_node)
+                }),
+                None if !was_seen_final(history, ground.block, by_ms) => _ = late.insert(*id),
+                _ => {}
             }
         }
     }
-    verdict.skipped(too_new, "requests were answered after the ledger was saved");
 
-    for (key_node, id, _) in &history.signed {
-        let taken = history.ledger.requests.get(id);
-        if taken.map_or(history.direct.contains_key(id), |request| !request.is_public) && leaked.insert(*id) {
+    for Signed { at_ms, key_node, request: id, .. } in &history.signed {
+        let is_after_saving = history.saved_ms.is_some_and(|saved_ms| at_ms + coverage.slack_ms >= saved_ms);
+        if is_after_saving && history.handles_of(id).is_none() {
+            too_new.insert(*id);
+        } else if let Some(why) = objection_to_signing(history, id)
+            && leaked.insert(*id)
+        {
             verdict.found(Violation::Leaked, || {
-                format!("key node {key_node} signed the values of private request {id}")
+                format!("key node {key_node} signed the values of request {id}, {why}")
             });
         }
     }
+    verdict.skipped(too_new.len(), Gap::AfterSaving);
+    verdict.skipped(late.len(), Gap::LateStamp);
 
     let threshold = usize::from(history.ledger.setup.key_threshold);
     for (at_ms, id, opened) in &history.answers {
@@ -53,14 +64,30 @@ pub fn check(history: &History, coverage: &Coverage, verdict: &mut Verdict) {
         }
         let combined =
             opened.iter().map(|opened| opened.key_nodes.iter().collect::<BTreeSet<_>>().len()).min();
-        let sent =
-            history.releases.get(id).map_or(0, |shares| shares.usable.count_by(at_ms + coverage.slack_ms));
+        let sent = history
+            .releases
+            .get(id)
+            .map_or(0, |shares| shares.usable.nodes_by(at_ms + coverage.slack_ms).count());
         let took_part = (sent + coverage.unwatched_key_nodes).min(combined.unwrap_or(threshold));
         if took_part < threshold {
             verdict.found(Violation::UnderQuorum, || {
                 format!("request {id} was opened with {took_part} key nodes")
             });
         }
+    }
+}
+
+fn was_seen_final(history: &History, block: u64, by_ms: u64) -> bool {
+    history.seen_final_ms.range(block..).any(|(_, &seen_ms)| seen_ms <= by_ms)
+}
+
+/// Signed values are for anyone to see, so the ledger must have taken their request as a public one, and rightly.
+fn objection_to_signing(history: &History, id: &B256) -> Option<&'static str> {
+    match history.ledger.requests.get(id) {
+        None => Some("which the finalized ledger does not hold"),
+        Some(request) if !request.is_public => Some("which is private"),
+        Some(request) if !request.allowed => Some("though not all of its handles had been made public"),
+        Some(_) => None,
     }
 }
 

@@ -6,7 +6,7 @@ use crate::history::Ask;
 use crate::{History, Verdict, Violation};
 
 pub fn check(history: &History, verdict: &mut Verdict) {
-    let deadline_ms = history.ended.map_or(u64::MAX, |(at_ms, _)| at_ms);
+    let deadline_ms = history.ended.at_ms;
     let in_time = history.answers.iter().filter(|(at_ms, ..)| *at_ms <= deadline_ms);
     let answered: B256Set = in_time.map(|(_, id, _)| *id).collect();
 
@@ -19,7 +19,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         if answered.contains(id) || !(wronged || (owed && !history.withdrawn.contains(id))) {
             continue;
         }
-        if history.quorum_was_lost() {
+        if !history.ended.can_answer {
             verdict.delayed += 1;
             continue;
         }

@@ -193,7 +193,7 @@ fn without_fronts_plaintext_on_a_revocable_grant_and_no_request_is_still_a_leak(
 fn the_values_of_a_direct_read_may_not_be_signed_for_all_to_see() {
     let mut story = honest();
     let request = signed_by(&reader(), &story).id;
-    story.add(ANSWERED_MS, Record::Signed { key_node: 0, request, values: vec![NET_PAY, 5000] });
+    story.add(ANSWERED_MS, signed(request, &[(story.net, NET_PAY), (story.salary, 5000)]));
     assert_eq!(story.violations(), LEAK);
 }
 

@@ -1,7 +1,7 @@
 //! Each test breaks one promise, and expects just that to be reported.
 
 use alloy_primitives::{Address, B256};
-use veilpay_checker::{Record, Released, Way};
+use veilpay_checker::{Gap, Record, Released, Way};
 use veilpay_protocol::abi::{Checkpoints, Executor};
 use veilpay_protocol::{Handle, Operation};
 
@@ -113,15 +113,106 @@ fn a_grant_logged_by_another_contract_grants_nothing() {
 #[test]
 fn only_what_was_made_public_may_be_signed_for_all_to_see() {
     let mut story = Story::honest();
-    story.add(ANSWERED_MS, Record::Signed { key_node: 0, request: REQUEST, values: vec![NET_PAY] });
+    story.add(ANSWERED_MS, signed(REQUEST, &[(story.net, NET_PAY)]));
     assert_eq!(story.violations(), [("leaked", 1)]);
     story.logs(2)[0] = request(REQUEST, story.net, true);
     assert_eq!(story.violations(), [("leaked", 1)]);
     let published = log(EXECUTOR, &Executor::MadePublic { handle: story.net });
     story.logs(1).push(published);
     assert_eq!(story.violations(), []);
-    edit!(story, Record::Signed { values, .. } => values[0] = 0);
+    remove!(story, Record::Signed { .. });
+    story.add(ANSWERED_MS, signed(REQUEST, &[(story.net, 0)]));
     assert_eq!(story.violations(), [("wrong", 1)]);
+    // It was asked to sign the truth, and signed something else.
+    edit!(story, Record::Signed { values, .. } => values[0] = NET_PAY);
+    assert_eq!(story.violations(), [("wrong", 1)]);
+}
+
+#[test]
+fn values_signed_for_a_request_of_an_abandoned_fork_are_a_violation() {
+    let mut story = Story::honest();
+    story.add(ANSWERED_MS, signed(OTHER, &[(story.net, NET_PAY)]));
+    assert_eq!(story.violations(), [("leaked", 1)]);
+    story.add(ENDED_MS, Record::Drained { through: 3 });
+    assert_eq!(story.violations(), [("leaked", 1)]);
+    // The request could now be in a block that became final after the ledger was saved.
+    story.add(ANSWERED_MS - 1, Record::Drained { through: 3 });
+    assert_eq!((story.violations(), story.gaps()), (vec![], vec![(Gap::AfterSaving, 1)]));
+}
+
+#[test]
+fn values_signed_for_a_handle_that_was_never_made_public_are_a_violation() {
+    let mut story = Story::honest();
+    let not_allowed = request(OTHER, story.salary, true);
+    story.logs(2).push(not_allowed);
+    story.add(ANSWERED_MS, signed(OTHER, &[(story.salary, 5000)]));
+    assert_eq!(story.violations(), [("leaked", 1)]);
+}
+
+#[test]
+fn signed_values_that_match_no_handle_are_wrong() {
+    let salary = Story::honest().salary;
+    for (handle, count) in [(salary, 2), (OTHER, 1)] {
+        let mut story = Story::honest();
+        story.logs(2).extend([log(EXECUTOR, &Executor::MadePublic { handle }), request(OTHER, handle, true)]);
+        story.add(ANSWERED_MS, signed(OTHER, &vec![(handle, 5000); count]));
+        assert_eq!(story.violations(), [("wrong", 1)]);
+    }
+}
+
+#[test]
+fn a_share_whose_block_was_seen_final_only_much_later_is_not_checked() {
+    let mut story = Story::honest();
+    remove!(story, Record::Finalized { number: 2.., .. });
+    story.add(SHARED_MS + 700, Record::Finalized { number: 3, hash: hash_of(3) });
+    assert_eq!((story.violations(), story.gaps()), (vec![], vec![(Gap::LateStamp, 1)]));
+    story.add(SHARED_MS + 20, Record::SeenFinal { number: 2 });
+    assert!(story.verdict().is_clean(), "{}", story.verdict());
+}
+
+/// Block 1's checkpoint is duly signed and recorded with another root, and no operator gives a manifest.
+fn with_a_wrong_root() -> Story {
+    let mut story = Story::honest();
+    remove!(story, Record::Manifest { .. } | Record::Certificate { .. });
+    *story.logs(3) = vec![log(CHECKPOINTS, &Checkpoints::Recorded { batch: 2, root: OTHER })];
+    edit!(story, Record::Endorsement { root, .. } => *root = OTHER);
+    story.add(ENDED_MS, certificate(OTHER, &[0, 1, 2]));
+    story
+}
+
+#[test]
+fn a_recorded_root_that_contradicts_a_quorums_votes_on_every_handle_is_a_violation() {
+    let (mut wrong, mut right) = (with_a_wrong_root(), Story::honest());
+    remove!(right, Record::Manifest { .. });
+    for story in [&mut wrong, &mut right] {
+        let votes = story.manifest.clone();
+        (0..3).for_each(|operator| story.add(VOTED_MS, Record::Votes { operator, votes: votes.clone() }));
+    }
+    assert_eq!(wrong.violations(), [("changed", 1)]);
+    assert!(right.verdict().is_clean(), "{}", right.verdict());
+}
+
+#[test]
+fn a_checkpoint_that_nothing_opens_is_not_clean() {
+    let mut story = with_a_wrong_root();
+    assert!(!story.verdict().is_clean());
+    assert_eq!(story.gaps(), [(Gap::UnopenedCheckpoint, 1)]);
+    let digests = story.manifest.iter().map(|&(_, digest)| digest).collect();
+    story.add(ENDED_MS, Record::Manifest { batch: 2, digests });
+    assert_eq!(story.violations(), [("changed", 1)]);
+}
+
+#[test]
+fn shares_with_no_vote_and_no_endorsement_from_watched_operators_do_not_pass_in_silence() {
+    let mut story = Story::honest();
+    remove!(story, Record::Votes { .. } | Record::Endorsement { .. });
+    (0..4).for_each(|operator| story.add(0, Record::Joined { operator, head: 0 }));
+    // It takes a quorum of fronts that are younger than block 1 to have missed its checkpoint.
+    for operator in 0..3 {
+        assert_eq!(story.violations(), [("under_quorum", 1)]);
+        story.add(0, Record::Joined { operator, head: 1 });
+    }
+    assert_eq!((story.violations(), story.gaps()), (vec![], vec![(Gap::OlderCheckpoint, 1)]));
 }
 
 #[test]
@@ -205,7 +296,10 @@ fn handles_with_neither_votes_nor_checkpoint_are_unresolved_or_without_a_quorum_
     let mut story = Story::honest();
     story.logs(3).clear();
     assert_eq!(story.violations(), [("unresolved", 6)]);
-    edit!(story, Record::Ended { quorum } => *quorum = false);
+    // Handles are accepted without key nodes and gateways.
+    edit!(story, Record::Ended { can_answer, .. } => *can_answer = false);
+    assert_eq!(story.violations(), [("unresolved", 6)]);
+    edit!(story, Record::Ended { can_accept, .. } => *can_accept = false);
     assert_eq!((story.violations(), story.verdict().delayed), (vec![], 6));
 }
 
@@ -213,7 +307,7 @@ fn handles_with_neither_votes_nor_checkpoint_are_unresolved_or_without_a_quorum_
 fn neither_a_refusal_nor_a_late_answer_serves_an_allowed_request() {
     let mut story = Story::honest();
     story.add(SHARED_MS, Record::Refused { request: REQUEST, reason: "rate limited".into() });
-    story.add(ANSWERED_MS - 1, Record::Ended { quorum: true });
+    story.add(ANSWERED_MS - 1, Record::Ended { can_accept: true, can_answer: true });
     edit!(story, Record::Asked { entitled, .. } => *entitled = false);
     assert_eq!(story.violations(), [("unanswered", 1)]);
 }
@@ -264,4 +358,5 @@ fn values_from_unrecorded_inputs_are_reported_as_unchecked() {
     remove!(story, Record::Input { .. });
     let verdict = story.verdict();
     assert_eq!((verdict.checked.plaintexts, verdict.not_checked.len()), (0, 1));
+    assert!(!verdict.is_clean() && verdict.is_clean_but_for(&[Gap::UnknownValue]), "{verdict}");
 }

@@ -73,6 +73,6 @@ fn two_million_operations_and_400_000_requests() {
     let verdict = check(&History::load(dir.path()).unwrap());
     let megabytes = dir.path().join("all.history").metadata().unwrap().len() >> 20;
     println!("{verdict}{megabytes} MB, read and checked in {:.1?}", started.elapsed());
-    assert!(verdict.is_clean());
+    assert!(verdict.violations.total() == 0);
     assert_eq!((verdict.checked.handles, verdict.checked.plaintexts), (2_000_000, 400_000));
 }

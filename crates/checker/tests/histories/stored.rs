@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use proptest::prelude::*;
-use veilpay_checker::{Entry, History, HistoryError, Record, Recorder, check};
+use veilpay_checker::{Entry, Gap, History, HistoryError, Record, Recorder, Verdict, check};
 
 use crate::story::{Story, edit};
 
@@ -26,21 +26,44 @@ fn the_files_of_several_writers_make_one_history() {
 }
 
 #[test]
-fn a_torn_last_frame_is_skipped_but_damage_is_an_error() {
+fn a_torn_last_frame_is_not_checked_and_damage_is_an_error() {
     let (dir, story) = (tempfile::tempdir().unwrap(), Story::honest());
     let recorder = save(dir.path(), "load", &story.entries);
-    recorder.record(Record::Ended { quorum: false });
+    recorder.record(Record::Ended { can_accept: false, can_answer: false });
     recorder.flush().unwrap();
     let path = dir.path().join("load.history");
     let mut bytes = fs::read(&path).unwrap();
 
     bytes.pop();
     fs::write(&path, &bytes).unwrap();
-    assert_eq!(check(&History::load(dir.path()).unwrap()), story.verdict());
+    let torn = Verdict { not_checked: [(Gap::TornFile, 1)].into(), ..story.verdict() };
+    assert_eq!(check(&History::load(dir.path()).unwrap()), torn);
 
     bytes[60] ^= 1;
     fs::write(&path, &bytes).unwrap();
     assert!(matches!(History::load(dir.path()), Err(HistoryError::Unreadable { .. })));
+}
+
+#[test]
+fn a_damaged_length_does_not_hide_the_rest_of_a_fronts_file() {
+    let dir = tempfile::tempdir().unwrap();
+    save(dir.path(), "load", &Story::honest().entries);
+    let (front, path) = (save(dir.path(), "front", &[]), dir.path().join("front.history"));
+    let mut lengths_at = Vec::new();
+    for frame in 0..4 {
+        lengths_at.push(fs::read(&path).unwrap().len());
+        front.record(Record::Note { text: format!("frame {frame}") });
+        front.flush().unwrap();
+    }
+    assert!(check(&History::load(dir.path()).unwrap()).is_clean());
+
+    let whole = fs::read(&path).unwrap();
+    for (at, bit) in lengths_at.into_iter().flat_map(|at| (0..32).map(move |bit| (at, bit))) {
+        let mut bytes = whole.clone();
+        bytes[at + bit / 8] ^= 1 << (bit % 8);
+        fs::write(&path, bytes).unwrap();
+        assert!(History::load(dir.path()).is_err(), "bit {bit} of the length at {at}");
+    }
 }
 
 #[test]

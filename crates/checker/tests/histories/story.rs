@@ -6,13 +6,13 @@
 use alloy_primitives::{Address, B256, keccak256};
 use alloy_sol_types::{SolCall, SolEvent};
 use veilpay_checker::{
-    Entry, FinalBlock, History, Log, Opened, Record, Released, Setup, Verdict, Watched, Way, check,
+    Entry, FinalBlock, Gap, History, Log, Opened, Record, Released, Setup, Verdict, Watched, Way, check,
 };
 use veilpay_protocol::abi::{Checkpoints, Decryption, Executor};
 use veilpay_protocol::checkpoint::{Endorsement, Tree};
 use veilpay_protocol::{
     BatchId, Computation, Contracts, Digest, Handle, Identity, Input, Network, Operation, Program, Signature,
-    Vote,
+    Vote, plaintext_hash,
 };
 
 pub const APP: Address = Address::repeat_byte(0xa0);
@@ -34,6 +34,8 @@ pub struct Story {
     pub net: B256,
     pub salary: B256,
     pub root: B256,
+    /// Every handle of block 1, with its digest.
+    pub manifest: Vec<(B256, B256)>,
 }
 
 pub fn log(address: Address, event: &impl SolEvent) -> Log {
@@ -53,6 +55,22 @@ pub fn operator(index: u8) -> Identity {
     Identity::from_secret(&[index + 1; 32]).unwrap()
 }
 
+pub fn key_node(index: u8) -> Identity {
+    operator(index + 20)
+}
+
+/// Key node 0 signs that each handle holds its value.
+pub fn signed(request: B256, values: &[(B256, i128)]) -> Record {
+    let sign = |&(handle, value): &_| key_node(0).sign(plaintext_hash(&network(), Handle(handle), value));
+    let signatures = values.iter().map(sign).map(|Signature(bytes)| bytes.into()).collect();
+    Record::Signed {
+        key_node: 0,
+        request,
+        values: values.iter().map(|&(_, value)| value).collect(),
+        signatures,
+    }
+}
+
 pub fn setup() -> Setup {
     Setup {
         chain_id: 9,
@@ -61,7 +79,7 @@ pub fn setup() -> Setup {
         checkpoints: CHECKPOINTS,
         operators: (0..4).map(|index| operator(index).address()).collect(),
         operator_quorum: 3,
-        key_nodes: 4,
+        key_nodes: (0..4).map(|index| key_node(index).address()).collect(),
         key_threshold: 3,
     }
 }
@@ -154,7 +172,8 @@ impl Story {
         let handles = [salary, bonus, pay, net, minus, twice, folded];
         let manifest = handles.map(|handle| Vote { handle, digest: Digest(digest_of(handle.0)) });
         let (net, root) = (net.0, Tree::new(&manifest).root());
-        let mut story = Self { entries: Vec::new(), net, salary: salary.0, root };
+        let pairs = manifest.map(|vote| (vote.handle.0, vote.digest.0)).into();
+        let mut story = Self { entries: Vec::new(), net, salary: salary.0, root, manifest: pairs };
         let digest = digest_of(net);
 
         story.add(0, Record::Setup(setup()));
@@ -177,7 +196,7 @@ impl Story {
         }
         let opened = vec![Opened { value: NET_PAY, digest, key_nodes: vec![0, 1, 2] }];
         story.add(ANSWERED_MS, Record::Answered { request: REQUEST, opened });
-        story.add(ENDED_MS, Record::Ended { quorum: true });
+        story.add(ENDED_MS, Record::Ended { can_accept: true, can_answer: true });
         story.add(ENDED_MS, block(1, logs));
         story.add(ENDED_MS, block(2, vec![request(REQUEST, net, false)]));
         story.add(ENDED_MS, block(3, vec![log(CHECKPOINTS, &Checkpoints::Recorded { batch: 2, root })]));
@@ -201,6 +220,10 @@ impl Story {
 
     pub fn verdict(&self) -> Verdict {
         check(&self.entries.iter().cloned().collect::<History>())
+    }
+
+    pub fn gaps(&self) -> Vec<(Gap, usize)> {
+        self.verdict().not_checked.into_iter().collect()
     }
 
     /// The counts that are not zero.

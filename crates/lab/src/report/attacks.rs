@@ -80,7 +80,7 @@ pub fn errors(measured: &Measurements) -> Vec<String> {
     if each(measured).iter().any(emits) && !measured.operators.is_empty() && computed(measured) == 0 {
         errors.push("no operator evaluated an attacker's operation while the pad was on".into());
     }
-    if !attacked.outcomes.is_empty() && attacked.resolved_in_s.is_none() && scenario.quorum_at_end() {
+    if !attacked.outcomes.is_empty() && attacked.resolved_in_s.is_none() && scenario.can_accept_at_end() {
         errors.push("ten minutes after the pad was turned off, some handles were still not recorded".into());
     }
     errors

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, fs, path::Path};
 use anyhow::{Context, Result};
 use serde::Serialize;
 use veilpay_adversary::Injected;
-use veilpay_checker::{Checked, History, Verdict, Violations};
+use veilpay_checker::{Checked, Gap, History, Verdict, Violations};
 use veilpay_scenario::PadMode;
 
 use crate::{
@@ -56,6 +56,7 @@ pub struct Report {
     delayed: u64,
     errors: Vec<String>,
     checked: Checked,
+    not_checked: BTreeMap<Gap, usize>,
     notes: Vec<String>,
     setup_s: f64,
     start_unix_s: f64,
@@ -103,14 +104,35 @@ struct Harness {
     asks: u64,
 }
 
-/// Checks a saved history, prints what it shows, writes the report if asked, and says whether all is well.
-pub fn conclude(history: &Path, report_file: Option<&Path>) -> Result<bool> {
+/// How a run ended. The numbers are exit codes, beside 2 for a run that could not be made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Passed = 0,
+    Failed = 1,
+    /// No promise was seen broken, but not all that was watched could be checked.
+    Inconclusive = 3,
+}
+
+impl Outcome {
+    fn of(verdict: &Verdict, errors: &[String]) -> Self {
+        if verdict.violations.total() > 0 || !errors.is_empty() {
+            Self::Failed
+        } else if verdict.is_clean_but_for(&Gap::NO_FRONT) {
+            Self::Passed
+        } else {
+            Self::Inconclusive
+        }
+    }
+}
+
+/// Checks a saved history, prints what it shows, and writes the report if asked.
+pub fn conclude(history: &Path, report_file: Option<&Path>) -> Result<Outcome> {
     let measured = Measurements::load(history)?;
     let mut verdict = veilpay_checker::check(&History::load(history)?);
     let Some(measured) = measured else {
         anyhow::ensure!(report_file.is_none(), "{} holds no measurements to report", history.display());
         print!("{verdict}");
-        return Ok(verdict.is_clean());
+        return Ok(Outcome::of(&verdict, &[]));
     };
     count_open_waits(&measured, &mut verdict);
     let report = Report::new(&measured, &verdict);
@@ -123,7 +145,7 @@ pub fn conclude(history: &Path, report_file: Option<&Path>) -> Result<bool> {
         write().with_context(|| format!("cannot write {}", file.display()))?;
     }
     print!("{verdict}\n{report}");
-    Ok(verdict.is_clean() && report.errors.is_empty())
+    Ok(Outcome::of(&verdict, &report.errors))
 }
 
 /// The checker sees only requests that were sent, and trusts a denial that the grants on the ledger bear
@@ -223,9 +245,8 @@ impl Report {
             delayed: verdict.delayed,
             errors,
             checked: verdict.checked,
-            notes: (measured.notes.iter().cloned())
-                .chain(verdict.not_checked.iter().map(|what| format!("not checked: {what}")))
-                .collect(),
+            not_checked: verdict.not_checked.clone(),
+            notes: measured.notes.iter().cloned().chain(verdict.notes()).collect(),
             setup_s: rounded(measured.setup_s),
             start_unix_s: rounded(measured.start_unix_s),
             run_s: rounded(measured.ended_s),

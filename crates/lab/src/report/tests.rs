@@ -184,3 +184,13 @@ fn the_report_says_which_parts_of_the_benchmark_held_the_run_up() {
     measured.offered.lateness_s = 1.0;
     assert!(report(&measured).to_string().contains("THE BENCHMARK WAS A BOTTLENECK: verifiers, load\n"));
 }
+
+#[test]
+fn what_could_not_be_checked_does_not_pass() {
+    let with = |gap| Verdict { not_checked: [(gap, 1)].into(), ..Verdict::default() };
+    assert_eq!(Outcome::of(&Verdict::default(), &[]), Outcome::Passed);
+    assert_eq!(Outcome::of(&with(Gap::UnwatchedOperator), &[]), Outcome::Passed);
+    assert_eq!(Outcome::of(&with(Gap::UnopenedCheckpoint), &[]), Outcome::Inconclusive);
+    assert_eq!(Outcome::of(&with(Gap::LateStamp), &[]), Outcome::Inconclusive);
+    assert_eq!(Outcome::of(&with(Gap::LateStamp), &["a node died".into()]), Outcome::Failed);
+}

@@ -1,0 +1,15 @@
+# damaged-length: one flipped bit silently dropped the rest of a history file
+
+**State:** fixed
+
+**How it showed.** A flipped bit in the length of a frame hid three frames, and `leaked` went from 1 to 0 with no note.
+
+**Cause.** A length that reached past the end of the file was taken for a torn last frame, and torn frames were skipped in silence.
+
+**Fix.** A compressed batch marks its own end. If that end is in the file, the length is damaged, and reading fails. A frame that is really torn is the gap `torn_file`. A writer holds a lock on its file for each frame, so that a reader never takes a frame that is being written for a torn one.
+
+**Cost.** A lock for each frame, which is about one a second. It was not measured.
+
+**Test.** `a_damaged_length_does_not_hide_the_rest_of_a_fronts_file`. Replaced tests: the first case flipped one bit and accepted a note. It now flips every bit of every length, that one included, demands an error, and passes. `a_torn_last_frame_is_skipped_but_damage_is_an_error` asserted the silence, and is now `a_torn_last_frame_is_not_checked_and_damage_is_an_error`.
+
+**Attack.** Not yet attacked.

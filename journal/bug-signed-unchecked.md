@@ -1,0 +1,15 @@
+# signed-unchecked: values that were signed without the right passed as clean
+
+**State:** fixed
+
+**How it showed.** A key node signed values for a request that the finalized ledger lacked, or for a public request on a handle that was never made public. Both histories were clean.
+
+**Cause.** The checker objected only to requests that it knew to be private. It took the claimed values for the signed ones. And no run ever asked a key node to sign a false value.
+
+**Fix.** Signed values need a request that the finalized ledger took, as public, on handles that had been made public. Values that match no handle are wrong, and those that cannot be compared are a gap. Fronts record the signatures, and the checker verifies that they are on those values. The prowler now claims a false value for public requests, so that a key node that would sign one does.
+
+**Cost.** Each benchmark makes at most one more call to one key node for each block that has a public request.
+
+**Test.** `values_signed_for_a_request_of_an_abandoned_fork_are_a_violation` and `values_signed_for_a_handle_that_was_never_made_public_are_a_violation` are the first cases, and pass. Also `signed_values_that_match_no_handle_are_wrong`. Replaced tests: the first cases moved to `doctored.rs` and now name the violation. `only_what_was_made_public_may_be_signed_for_all_to_see` and `the_values_of_a_direct_read_may_not_be_signed_for_all_to_see` now carry real signatures, and the first has one more case.
+
+**Attack.** Not yet attacked.

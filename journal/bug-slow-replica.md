@@ -1,0 +1,15 @@
+# slow-replica: a block that only slow replicas called final was not credited
+
+**State:** fixed
+
+**How it showed.** The leader replied in 3 s and called block 8 final, while the others had logged it and said 7. An honest share for block 8 was reported as leaked. The same happened with two slow replicas and a third that was behind.
+
+**Cause.** The front allowed for a silent replica in one poll only, and trusted the replies of a minority.
+
+**Fix.** A stamp is now the lower of two bounds that each hold: the highest height that the replicas give once all have replied, and the highest ceiling (what a replica's log would make final) in any majority. Ceilings alone would excuse a share that left between logging and commit, so the front waits for a slow replica's own reply whenever it could lower the stamp. A replica that goes on refusing connections is credited with the others' ceiling as of when it went, and with nothing later.
+
+**Cost.** While a replica is down, the front asks the ledger every 20 ms even if no share leaves. The old code gave a verdict without evidence in two cases: when two replicas go at once, and when a frozen replica never replies while the others have logged a block that they do not call final. Such a share is now the gap `late_stamp`, unless its block is seen final within 250 ms.
+
+**Test.** `a_block_that_only_a_slow_leader_calls_final_is_no_leak` and `a_block_that_a_slow_majority_calls_final_is_no_leak` are the first cases, and passed in their given form, in real time, with `late_stamp` allowed. Strictness is held by `a_share_between_logging_and_commit_is_a_leak_once_the_slow_replica_has_replied` and `a_replica_that_stays_away_is_credited_with_nothing_that_was_logged_after_it_went`. Replaced tests: the first cases now run on a simulated clock, with the same delays. `a_replica_that_has_gone_is_credited_only_with_blocks_that_another_has_logged` moved to `share_log.rs`, with the same figures.
+
+**Attack.** Not yet attacked.
