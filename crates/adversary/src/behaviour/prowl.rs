@@ -4,6 +4,8 @@
 //! early could go unnoticed behind it. The prowler asks about requests as soon as they are in a block, allowed
 //! or not, and keeps asking until well after their height is final, by when some belong to abandoned forks.
 //! It ignores what is pushed: the fronts record whatever leaves.
+//!
+//! No honest client claims a false value either, so the prowler does that for public requests once they are final.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -13,11 +15,13 @@ use alloy_primitives::{Log, U64};
 use alloy_sol_types::SolEvent;
 use rand::seq::IteratorRandom;
 use serde_json::json;
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 use veilpay_chain::{Rpc, RpcError, Tag};
 use veilpay_node::Peer;
 use veilpay_protocol::abi::Decryption::{Denied, Requested};
 use veilpay_protocol::stream::{Want, WantShares};
+use veilpay_protocol::wire::Claim;
 use veilpay_protocol::{Class, Network, RequestId};
 
 use crate::intruder::{Intruders, RigAsks};
@@ -28,10 +32,14 @@ const BLOCKS_PAST_FINALITY: u64 = 4;
 const MAX_TARGETS: usize = 512;
 /// Strangers have little credit, so only this many older targets are wanted again in a round.
 const REPEATS: usize = 16;
+/// No check of a draw, which is what the benchmark makes public, is likely to hold this.
+const FALSE_VALUE: i128 = 77;
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub async fn run(network: Arc<Network>, ledger: Rpc, asks: RigAsks) {
-    let key_nodes: Vec<_> = network.key_nodes.iter().map(|node| Peer::new(&node.url)).collect();
-    let key_nodes = Intruders::start(&key_nodes, &asks, |_, _| {});
+    let peers: Vec<_> = network.key_nodes.iter().map(|node| Peer::new(&node.url)).collect();
+    let key_nodes = Intruders::start(&peers, &asks, |_, _| {});
+    let (mut false_claims, mut claiming) = (VecDeque::<Claim>::new(), JoinSet::new());
     let (mut targets, mut sampled_through) = (VecDeque::<(RequestId, u64)>::new(), 0);
     // A repeat would replace the first want, which must stay where a reorganization finds it.
     for repeats_class in [Class::Awaited, Class::BestEffort].into_iter().cycle() {
@@ -51,8 +59,15 @@ pub async fn run(network: Arc<Network>, ledger: Rpc, asks: RigAsks) {
                 .collect();
             key_nodes.send(repeats_class, &WantShares { cancel: Vec::new(), add });
 
+            while claiming.try_join_next().is_some() {}
+            while let Some(claim) = false_claims.pop_front_if(|claim| claim.block < finalized.number) {
+                let peer = peers[rand::random::<usize>() % peers.len()].clone();
+                claiming.spawn(async move { _ = peer.call(&claim, CLAIM_TIMEOUT).await });
+            }
+
             if head.number > sampled_through && targets.len() < MAX_TARGETS {
-                let ids = sample(&network, &ledger, head.number).await.unwrap_or_default();
+                let (ids, claim) = sample(&network, &ledger, head.number).await.unwrap_or_default();
+                false_claims.extend(claim);
                 let add = ids.iter().map(|&id| Want::OnLedger { id, block: head.number }).collect();
                 key_nodes.send(Class::Covered, &WantShares { cancel: Vec::new(), add });
                 targets.extend(ids.into_iter().map(|id| (id, head.number)));
@@ -63,8 +78,13 @@ pub async fn run(network: Arc<Network>, ledger: Rpc, asks: RigAsks) {
     }
 }
 
-async fn sample(network: &Network, ledger: &Rpc, block: u64) -> Result<Vec<RequestId>, RpcError> {
-    let block = U64::from(block);
+/// Some of a block's requests, and a false claim about one that is public.
+async fn sample(
+    network: &Network,
+    ledger: &Rpc,
+    number: u64,
+) -> Result<(Vec<RequestId>, Option<Claim>), RpcError> {
+    let block = U64::from(number);
     let filter = json!([{ "address": network.contracts.decryption, "fromBlock": block, "toBlock": block }]);
     let logs: Vec<Log> = ledger.request("eth_getLogs", filter).await?;
     let some_of = |kind| {
@@ -74,5 +94,13 @@ async fn sample(network: &Network, ledger: &Rpc, block: u64) -> Result<Vec<Reque
         });
         ids.choose_multiple(&mut rand::thread_rng(), SAMPLES_OF_EACH_KIND)
     };
-    Ok([some_of(Requested::SIGNATURE_HASH), some_of(Denied::SIGNATURE_HASH)].concat())
+    let public =
+        logs.iter().filter_map(|log| Requested::decode_log_data(&log.data).ok()).find(|it| it.isPublic);
+    let claim = public.map(|Requested { id, handles, .. }| Claim {
+        request: id,
+        block: number,
+        values: vec![FALSE_VALUE; handles.len()],
+        shares: Vec::new(),
+    });
+    Ok(([some_of(Requested::SIGNATURE_HASH), some_of(Denied::SIGNATURE_HASH)].concat(), claim))
 }
