@@ -10,6 +10,6 @@
 
 **Cost.** Each benchmark makes at most one more call to one key node for each block that has a public request.
 
-**Test.** `values_signed_for_a_request_of_an_abandoned_fork_are_a_violation` and `values_signed_for_a_handle_that_was_never_made_public_are_a_violation` are the first cases, and pass. Also `signed_values_that_match_no_handle_are_wrong`. Replaced tests: the first cases moved to `doctored.rs` and now name the violation. `only_what_was_made_public_may_be_signed_for_all_to_see` and `the_values_of_a_direct_read_may_not_be_signed_for_all_to_see` now carry real signatures, and the first has one more case.
+**Test.** `values_signed_for_a_request_of_an_abandoned_fork_are_a_violation` and `values_signed_for_a_handle_that_was_never_made_public_are_a_violation` are the first cases, and pass. Also `signed_values_that_match_no_handle_are_wrong`. The planted bug `false-claim-signed` was played once, and caught as `wrong` ten times. Replaced tests: the first cases moved to `doctored.rs` and now name the violation. `only_what_was_made_public_may_be_signed_for_all_to_see` and `the_values_of_a_direct_read_may_not_be_signed_for_all_to_see` now carry real signatures, and the first has one more case.
 
 **Attack.** Not yet attacked.
