@@ -40,7 +40,7 @@ pub async fn run(ctx: Context) -> anyhow::Result<()> {
         }
     });
     tokio::select! {
-        served = ctx.serve(api::router(gateway)) => served,
+        served = ctx.serve_public(api::router(gateway)) => served,
         failed = work => failed?,
     }
 }

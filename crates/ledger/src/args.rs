@@ -8,6 +8,7 @@ use clap::{Parser, value_parser};
 use reqwest::Url;
 
 const DEFAULT_BLOCK_MS: u64 = 1_000;
+const DEFAULT_BUFFERED_MB: u32 = 1_024;
 const DEFAULT_CHAIN_ID: u64 = 31_337;
 const DEFAULT_FINALITY_DEPTH: u64 = 6;
 const DEFAULT_MIN_FREE_MB: u64 = 256;
@@ -70,6 +71,10 @@ pub struct Args {
     /// Write nothing while the disk has less room than this. A lone node pauses, and a replica exits.
     #[arg(long, default_value_t = DEFAULT_MIN_FREE_MB)]
     pub min_free_mb: u64,
+
+    /// The memory of callers' connections, requests and unsent replies. Beyond it, new requests get status 503.
+    #[arg(long, default_value_t = DEFAULT_BUFFERED_MB, value_parser = value_parser!(u32).range(1..))]
+    pub buffered_mb: u32,
 }
 
 impl Args {
@@ -94,6 +99,7 @@ impl Args {
             seat: None,
             secret_file: None,
             min_free_mb: DEFAULT_MIN_FREE_MB,
+            buffered_mb: DEFAULT_BUFFERED_MB,
         }
     }
 }

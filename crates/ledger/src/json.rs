@@ -37,7 +37,9 @@ impl Json {
     /// Concatenated zstd frames decode to the concatenated texts, so one frame can be spliced into
     /// replies that differ in their request ids.
     pub fn zstd_frame(&self) -> io::Result<Bytes> {
-        let compress = || zstd::bulk::compress(&self.text, COMPRESSION_LEVEL).ok().map(Bytes::from);
+        // The frame comes in a buffer as large as the text, and is charged only for its length.
+        let compress =
+            || Some(zstd::bulk::compress(&self.text, COMPRESSION_LEVEL).ok()?.into_boxed_slice().into());
         self.zstd_frame.get_or_init(compress).clone().ok_or_else(|| io::Error::other("compression failed"))
     }
 }

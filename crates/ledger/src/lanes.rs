@@ -8,6 +8,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::task::JoinError;
+use veilpay_node::Threads;
+
+/// A thread may hold a whole block several times over while it works, so a large machine gets no more than this.
+const MAX_WIDTH: usize = 8;
 
 pub struct Lanes {
     pub submissions: Lane,
@@ -22,15 +26,15 @@ pub struct Lanes {
 
 impl Lanes {
     pub fn new() -> Self {
-        let cores = std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 32);
+        let cores = std::thread::available_parallelism().map_or(2, usize::from).clamp(2, MAX_WIDTH);
         Self {
-            submissions: Lane::new(cores),
-            reads: Lane::new(64),
-            raw_receipts: Lane::new(64),
-            short_simulations: Lane::new(cores),
-            long_simulations: Lane::new(cores / 2),
-            searches: Lane::new(cores / 2),
-            transfers: Lane::new(8),
+            submissions: Lane::new("submissions", cores),
+            reads: Lane::new("reads", cores),
+            raw_receipts: Lane::new("raw-receipts", cores),
+            short_simulations: Lane::new("short-calls", cores),
+            long_simulations: Lane::new("long-calls", cores / 2),
+            searches: Lane::new("searches", cores / 2),
+            transfers: Lane::new("transfers", 2),
         }
     }
 }
@@ -39,7 +43,7 @@ type Gates = Arc<Mutex<HashMap<IpAddr, Arc<Semaphore>>>>;
 
 pub struct Lane {
     width: usize,
-    threads: Arc<Semaphore>,
+    threads: Threads,
     /// Each lets only as much of one caller's work into the queue for threads as could run at once.
     gates: Gates,
 }
@@ -61,17 +65,15 @@ impl Drop for Ticket {
 }
 
 impl Lane {
-    fn new(width: usize) -> Self {
-        Self { width, threads: Arc::new(Semaphore::new(width)), gates: Gates::default() }
+    fn new(name: &str, width: usize) -> Self {
+        Self { width, threads: Threads::new(name, width), gates: Gates::default() }
     }
 
     pub async fn run<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, JoinError> {
-        // The work keeps the permit: a caller that hangs up does not stop it.
-        let permit = self.threads.clone().acquire_owned().await;
-        tokio::task::spawn_blocking(move || (work(), permit).0).await
+        self.threads.reserve().await.run(work).await
     }
 
     /// Waits for one round of each other caller's work, however much they have asked for.
@@ -98,13 +100,13 @@ mod tests {
 
     #[tokio::test]
     async fn callers_take_turns_and_leave_nothing_behind_even_if_they_hang_up() {
-        let (lane, served) = (Lane::new(1), Arc::new(Mutex::new(Vec::new())));
+        let (lane, served) = (Lane::new("test", 1), Arc::new(Mutex::new(Vec::new())));
         let call = |host: u8| {
             let served = served.clone();
             lane.run_for([10, 0, 0, host].into(), move || served.lock().push(host))
         };
         // Every call is in its queue before the first begins.
-        let thread = lane.threads.acquire().await;
+        let thread = lane.threads.reserve().await;
         assert!(join_all([3, 3].map(call)).now_or_never().is_none());
         tokio::join!(biased; join_all([1, 1, 1, 1, 2, 2].map(call)), async { drop(thread) });
         assert_eq!(served.lock()[..2], [1, 2]);

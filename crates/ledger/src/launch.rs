@@ -12,7 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
-use veilpay_node::{Server, TlsFiles};
+use veilpay_node::{Limits, Server, TlsFiles};
 
 use crate::chain::Chain;
 use crate::node::Node;
@@ -86,7 +86,8 @@ pub async fn start(args: Args) -> anyhow::Result<Ledger> {
     }
     let node = Arc::new(node);
 
-    let mut server = Server::bind(args.listen).await?.with_max_streams(MAX_STREAMS);
+    let limits = Limits { buffered_bytes: Some((args.buffered_mb as usize) << 20), ..Limits::default() };
+    let mut server = Server::bind(args.listen).await?.with_limits(limits).with_max_streams(MAX_STREAMS);
     if let Some((certificate, key)) = args.tls_certificate.clone().zip(args.tls_key.clone()) {
         server = server.with_tls(&TlsFiles { certificate, key })?;
     }

@@ -11,7 +11,6 @@
 
 mod args;
 mod block;
-mod budget;
 mod chain;
 mod evm;
 mod finality;

@@ -6,15 +6,11 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use crate::budget::Budget;
 use crate::chain::Chain;
 use crate::lanes::Lanes;
 use crate::metrics::Metrics;
 use crate::producer::Inbox;
 use crate::replica::Replica;
-
-const MAX_REPLY_BYTES_IN_THE_MAKING: usize = 1 << 30;
-const MAX_WEBSOCKETS: usize = 4_096;
 
 pub struct Node {
     pub chain: Chain,
@@ -25,8 +21,6 @@ pub struct Node {
     pub ready: watch::Sender<bool>,
     pub metrics: Metrics,
     pub lanes: Arc<Lanes>,
-    pub reply_bytes: Budget,
-    pub websockets: Budget,
     pub shutdown: CancellationToken,
 }
 
@@ -39,8 +33,6 @@ impl Node {
             ready: watch::Sender::new(false),
             metrics: Metrics::default(),
             lanes: Arc::new(Lanes::new()),
-            reply_bytes: Budget::new(MAX_REPLY_BYTES_IN_THE_MAKING),
-            websockets: Budget::new(MAX_WEBSOCKETS),
             shutdown: CancellationToken::new(),
         }
     }

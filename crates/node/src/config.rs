@@ -44,18 +44,20 @@ pub struct TlsFiles {
     pub key: PathBuf,
 }
 
-/// What callers can make a server hold. At a limit, an address that holds far more than another is cut off.
+/// What callers can make a server hold. At a limit, an address that holds far more than another loses connections.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// Open connections. A few more may wait for a place.
+    /// Open connections, WebSockets included, or fewer if the process may not open so many files.
+    /// A few more may wait for a place.
     pub connections: usize,
     /// Requests being answered, those that wait included. Further ones get status 503. It should exceed what a
     /// gateway's own bounds admit, which refuse by tenant and not by address.
     pub requests: usize,
     pub body_bytes: usize,
-    /// The bodies of requests being answered, and of replies not yet sent. Beyond it, status 503.
-    pub buffered_bytes: usize,
+    /// The memory of all connections, requests and unsent replies. Beyond it, new requests get status 503.
+    /// Unless it is set, it is 1 GiB, and 4 GiB at a gateway.
+    pub buffered_bytes: Option<usize>,
     /// A connection that carries no request for this long is closed.
     pub idle_ms: u64,
 }
@@ -66,7 +68,7 @@ impl Default for Limits {
             connections: 16_384,
             requests: 1 << 19,
             body_bytes: 4 << 20,
-            buffered_bytes: 1 << 30,
+            buffered_bytes: None,
             idle_ms: 60_000,
         }
     }

@@ -17,8 +17,8 @@ use veilpay_protocol::{Address, Identity, Network};
 
 use crate::{NodeConfig, Peer, Server, identify_callers, identity_file, network_file, telemetry, tls};
 
-/// So that one connection cannot take all of a server's places. A client with more calls opens more connections.
-const CALLS_PER_CONNECTION: u32 = 1024;
+/// Room for the callers of a full pool and a full gate, so that a gateway refuses by tenant before it does by address.
+const PUBLIC_BUFFERED_BYTES: usize = 4 << 30;
 
 /// A node met something that must never happen, and a person has to look before it runs again.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -134,11 +134,21 @@ impl Context {
         self.shared.alarm.get().cloned()
     }
 
-    /// Serves `router`, with `/healthz`, `/readyz` and `/metrics`, until shutdown.
+    /// Serves `router` to other nodes, with `/healthz`, `/readyz` and `/metrics`, until shutdown.
     pub async fn serve(&self, router: Router) -> Result<()> {
+        let server = Server::bind(self.config().listen).await?.with_limits(self.config().limits);
+        self.serve_on(server, identify_callers(router, self.network.clone(), self.identity.address())).await
+    }
+
+    /// The same for the public, who come in crowds and have no credentials to read.
+    pub async fn serve_public(&self, router: Router) -> Result<()> {
+        let mut limits = self.config().limits;
+        limits.buffered_bytes.get_or_insert(PUBLIC_BUFFERED_BYTES);
+        self.serve_on(Server::bind(self.config().listen).await?.with_limits(limits), router).await
+    }
+
+    async fn serve_on(&self, mut server: Server, router: Router) -> Result<()> {
         let config = self.config();
-        let mut server = Server::bind(config.listen).await?.with_limits(config.limits);
-        server = server.with_max_streams(CALLS_PER_CONNECTION);
         if let Some(files) = &config.tls {
             server = server.with_tls(files).context(BadConfig)?;
         }
@@ -149,7 +159,7 @@ impl Context {
             true => (StatusCode::OK, "ready\n"),
             false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
         };
-        let router = identify_callers(router, self.network.clone(), self.identity.address())
+        let router = router
             .route("/healthz", get(async || "alive\n"))
             .route("/readyz", get(readiness))
             .merge(telemetry::metrics_routes());

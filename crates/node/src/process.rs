@@ -29,6 +29,13 @@ pub fn raise_open_file_limit() {
     }
 }
 
+/// How many sockets callers may have. The other files are for the disk, and for the node's own calls.
+pub(crate) fn files_for_callers() -> usize {
+    const RESERVE: usize = 4096;
+    let limit = getrlimit(Resource::Nofile).current.and_then(|limit| usize::try_from(limit).ok());
+    limit.map_or(usize::MAX, |limit| limit - RESERVE.min(limit / 2))
+}
+
 /// Makes the calling thread give way to others when the machine is short of cores, by `niceness` from 1 to 19.
 /// Only Linux gives each thread a priority of its own, so elsewhere this does nothing.
 pub fn give_way(niceness: i32) {

@@ -1,24 +1,26 @@
-//! Shares out what callers can make a server hold.
+//! The one account of what callers make a server hold.
 //!
-//! A limit alone lets whoever reaches it first keep everyone else out. So when something runs out, a caller
-//! that holds far more of it than the asker is cut off. Below the limits, nobody is treated differently.
+//! A limit alone lets whoever reaches it first keep everyone else out. So when something runs out, an address that
+//! holds far more of it than the asker loses its largest connections. Below the limits, nobody is treated differently.
 
 use std::{
-    collections::HashMap,
+    cmp::Reverse,
+    collections::{BinaryHeap, HashMap},
     net::{IpAddr, Ipv6Addr},
     sync::Arc,
 };
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use crate::Limits;
-
 /// Callers within this factor of each other are equals in an overload, and are refused, not cut off.
 const HOG_FACTOR: usize = 2;
+/// What it takes to keep a piece of a reply, besides its bytes.
+const PIECE_BYTES: usize = 256;
 
 #[derive(Clone, Copy, Debug)]
-pub enum Resource {
+enum Resource {
     Connections,
     Requests,
     Bytes,
@@ -26,110 +28,227 @@ pub enum Resource {
 
 /// By [`Resource`].
 type Amounts = [usize; 3];
+/// The address and the length of a buffer.
+type BufferId = (usize, usize);
 
 #[derive(Clone)]
 pub struct Room(Arc<Mutex<Books>>);
 
 struct Books {
     limits: Amounts,
+    /// It includes what a connection that was cut off has yet to let go of.
     used: Amounts,
     callers: HashMap<IpAddr, Account>,
+    /// How many replies keep each buffer. It counts against each of their callers, but only once in `used`.
+    buffers: HashMap<BufferId, usize>,
+    arrivals: u64,
 }
 
 #[derive(Default)]
 struct Account {
     held: Amounts,
-    cut_off: CancellationToken,
+    connections: HashMap<u64, (Amounts, CancellationToken)>,
 }
 
-/// Some of one caller's holdings, given back when it is dropped.
+/// Some of what one connection makes the server hold, given back when it is dropped.
 pub struct Hold {
     room: Room,
     caller: IpAddr,
+    connection: u64,
     held: Amounts,
-    /// Once cancelled, the caller's account is closed, and one at the same address is a new one.
-    cut_off: CancellationToken,
+    /// The buffer that all of `held` stands for, if it stands for one.
+    buffer: Option<BufferId>,
 }
 
 impl Room {
-    pub fn new(limits: Limits) -> Self {
-        let limits = [limits.connections, limits.requests, limits.buffered_bytes];
-        Self(Arc::new(Mutex::new(Books { limits, used: Amounts::default(), callers: HashMap::new() })))
+    pub fn new(connections: usize, requests: usize, bytes: usize) -> Self {
+        Self(Arc::new(Mutex::new(Books {
+            limits: [connections, requests, bytes],
+            used: Amounts::default(),
+            callers: HashMap::new(),
+            buffers: HashMap::new(),
+            arrivals: 0,
+        })))
     }
 
-    /// A place for one connection.
-    pub fn enter(&self, address: IpAddr) -> Option<Hold> {
-        let (caller, mut books) = (caller_at(address), self.0.lock());
-        let cut_off = books.take(caller, Resource::Connections, 1)?.cut_off.clone();
-        Some(Hold { room: self.clone(), caller, held: [1, 0, 0], cut_off })
+    /// A place for one connection, and what is cancelled when the connection must be closed.
+    pub fn enter(&self, address: IpAddr, bytes: usize) -> Option<(Hold, CancellationToken)> {
+        let (caller, books) = (caller_at(address), &mut *self.0.lock());
+        let fits = books.make_room(caller, Resource::Connections, 1, books.limits[0])
+            && books.make_room(caller, Resource::Bytes, bytes, books.bytes_to_finish());
+        fits.then(|| {
+            books.arrivals += 1;
+            let (connection, cut_off) = (books.arrivals, CancellationToken::new());
+            let account = books.callers.entry(caller).or_default();
+            account.connections.insert(connection, (Amounts::default(), cut_off.clone()));
+            let mut hold =
+                Hold { room: self.clone(), caller, connection, held: Amounts::default(), buffer: None };
+            hold.add(books, [1, 0, bytes]);
+            (hold, cut_off)
+        })
     }
 }
 
 impl Books {
-    /// The last taker may overdraw, so that no reply is too large ever to be sent.
-    fn take(&mut self, caller: IpAddr, resource: Resource, amount: usize) -> Option<&Account> {
+    /// New requests stop at the limit. Those that were let in may grow by a quarter more, or a full server
+    /// could not send the replies that would empty it.
+    fn bytes_to_finish(&self) -> usize {
+        self.limits[2].saturating_add(self.limits[2] / 4)
+    }
+
+    /// Whether `caller` may take `amount`. The last taker may overdraw, so that no reply is too large ever to be sent.
+    fn make_room(&mut self, caller: IpAddr, resource: Resource, amount: usize, limit: usize) -> bool {
         let kind = resource as usize;
-        if self.used[kind] >= self.limits[kind] {
-            let own = self.callers.get(&caller).map_or(0, |account| account.held[kind]);
-            let holdings = self.callers.iter().map(|(&address, account)| (account.held[kind], address));
-            let (_, hog) = holdings.max().filter(|&(most, _)| most > HOG_FACTOR * (own + amount))?;
-            tracing::warn!(caller = %hog, ?resource, "cutting off a caller that crowds out the others");
-            let account = self.callers.remove(&hog)?;
-            account.cut_off.cancel();
-            subtract(&mut self.used, account.held);
+        if self.used[kind] < limit {
+            return true;
         }
-        self.used[kind] += amount;
-        let account = self.callers.entry(caller).or_default();
-        account.held[kind] += amount;
-        Some(account)
+        let own = self.callers.get(&caller).map_or(0, |account| account.held[kind]);
+        let largest = self.callers.iter_mut().max_by_key(|(_, account)| account.held[kind]);
+        let Some((&hog, account)) = largest.filter(|(_, it)| it.held[kind] > HOG_FACTOR * (own + amount))
+        else {
+            return false;
+        };
+        let sizes = account.connections.iter().map(|(&id, (held, _))| (held[kind], Reverse(id)));
+        let (mut sizes, mut freed) = (sizes.collect::<BinaryHeap<_>>(), 0);
+        let mut closed = Vec::new();
+        while freed < amount
+            && let Some((size, Reverse(id))) = sizes.pop()
+        {
+            closed.push(id);
+            freed += size;
+        }
+        tracing::debug!(caller = %hog, ?resource, "closing connections of a caller that crowds out the others");
+        metrics::counter!("veilpay_http_cut_off_total").increment(closed.len() as u64);
+        closed.into_iter().for_each(|connection| self.close(hog, connection));
+        // What they hold is free only in a moment, and until then the asker's bytes come on top.
+        self.used[2] < self.limits[2].saturating_add(self.limits[2] / 2)
+    }
+
+    fn close(&mut self, caller: IpAddr, connection: u64) {
+        let Some(account) = self.callers.get_mut(&caller) else { return };
+        if let Some((held, cut_off)) = account.connections.remove(&connection) {
+            subtract(&mut account.held, held);
+            cut_off.cancel();
+        }
+        if account.connections.is_empty() {
+            self.callers.remove(&caller);
+        }
+    }
+
+    fn is_open(&self, hold: &Hold) -> bool {
+        self.callers.get(&hold.caller).is_some_and(|it| it.connections.contains_key(&hold.connection))
+    }
+
+    /// Changes what an open connection and its address hold.
+    fn post(&mut self, hold: &Hold, amounts: Amounts, change: fn(&mut Amounts, Amounts)) {
+        if let Some(account) = self.callers.get_mut(&hold.caller)
+            && let Some((held, _)) = account.connections.get_mut(&hold.connection)
+        {
+            change(held, amounts);
+            change(&mut account.held, amounts);
+        }
     }
 }
 
 impl Hold {
-    /// An empty hold of the same caller.
+    /// An empty hold of the same connection.
     pub fn another(&self) -> Self {
-        let (room, cut_off) = (self.room.clone(), self.cut_off.clone());
-        Self { room, caller: self.caller, held: Amounts::default(), cut_off }
+        Self { room: self.room.clone(), held: Amounts::default(), buffer: None, ..*self }
+    }
+
+    /// A place for one more request of this connection, and the bytes with which it begins.
+    pub(crate) fn request(&self, bytes: usize) -> Option<Self> {
+        let (room, mut hold) = (&self.room, self.another());
+        let mut books = room.0.lock();
+        let [_, requests, limit] = books.limits;
+        let fits = books.is_open(self)
+            && books.make_room(self.caller, Resource::Requests, 1, requests)
+            && books.make_room(self.caller, Resource::Bytes, bytes, limit);
+        if fits {
+            hold.add(&mut books, [0, 1, bytes]);
+        }
+        drop(books);
+        fits.then_some(hold)
     }
 
     #[must_use = "there may have been no room"]
-    pub fn take(&mut self, resource: Resource, amount: usize) -> bool {
-        if amount == 0 {
+    pub fn take(&mut self, bytes: usize) -> bool {
+        if bytes == 0 {
             return true;
         }
-        let mut books = self.room.0.lock();
-        let is_taken = !self.cut_off.is_cancelled() && books.take(self.caller, resource, amount).is_some();
-        if is_taken {
-            self.held[resource as usize] += amount;
+        let room = self.room.clone();
+        let books = &mut *room.0.lock();
+        let fits = books.is_open(self)
+            && books.make_room(self.caller, Resource::Bytes, bytes, books.bytes_to_finish());
+        if fits {
+            self.add(books, [0, 0, bytes]);
         }
-        is_taken
+        fits
     }
 
-    pub fn give_back(&mut self, resource: Resource) {
-        let mut part = self.another();
-        part.held[resource as usize] = std::mem::take(&mut self.held[resource as usize]);
+    /// For a buffer that grows and never shrinks.
+    #[must_use = "there may have been no room"]
+    pub fn grow_to(&mut self, bytes: usize) -> bool {
+        self.take(bytes.saturating_sub(self.held[2]))
     }
 
-    /// Returns when the caller's connections must be closed.
-    pub async fn cut_off(&self) {
-        self.cut_off.cancelled().await;
+    /// The same bytes, charged to this connection until the last copy of the result is dropped.
+    /// `None` if there is no room. A buffer that is kept already needs none.
+    pub fn keep(&self, bytes: Bytes) -> Option<Bytes> {
+        let (id, size) = ((bytes.as_ptr().addr(), bytes.len()), bytes.len() + PIECE_BYTES);
+        let mut books = self.room.0.lock();
+        let (is_new, limit) = (!books.buffers.contains_key(&id), books.bytes_to_finish());
+        if !books.is_open(self) || is_new && !books.make_room(self.caller, Resource::Bytes, size, limit) {
+            return None;
+        }
+        *books.buffers.entry(id).or_default() += 1;
+        books.used[2] += if is_new { size } else { 0 };
+        books.post(self, [0, 0, size], add);
+        let _hold = Self { room: self.room.clone(), held: [0, 0, size], buffer: Some(id), ..*self };
+        Some(Bytes::from_owner(Kept { _hold, bytes }))
+    }
+
+    fn add(&mut self, books: &mut Books, amounts: Amounts) {
+        add(&mut self.held, amounts);
+        add(&mut books.used, amounts);
+        books.post(self, amounts, add);
     }
 }
 
 impl Drop for Hold {
     fn drop(&mut self) {
-        let books = &mut *self.room.0.lock();
-        let Some(account) = books.callers.get_mut(&self.caller).filter(|_| !self.cut_off.is_cancelled())
-        else {
+        if self.held == Amounts::default() {
             return;
-        };
-        subtract(&mut account.held, self.held);
-        subtract(&mut books.used, self.held);
-        if account.held == Amounts::default() {
-            account.cut_off.cancel();
-            books.callers.remove(&self.caller);
+        }
+        let books = &mut *self.room.0.lock();
+        books.post(self, self.held, subtract);
+        if self.held[0] > 0 {
+            books.close(self.caller, self.connection);
+        }
+        if let Some(id) = self.buffer
+            && let Some(keepers @ 2..) = books.buffers.remove(&id)
+        {
+            books.buffers.insert(id, keepers - 1);
+        } else {
+            subtract(&mut books.used, self.held);
         }
     }
+}
+
+/// The hold goes first, since another buffer may get the same address once this one is freed.
+struct Kept {
+    _hold: Hold,
+    bytes: Bytes,
+}
+
+impl AsRef<[u8]> for Kept {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+fn add(to: &mut Amounts, amounts: Amounts) {
+    to.iter_mut().zip(amounts).for_each(|(total, amount)| *total += amount);
 }
 
 fn subtract(from: &mut Amounts, amounts: Amounts) {
@@ -148,28 +267,73 @@ pub fn caller_at(address: IpAddr) -> IpAddr {
 mod tests {
     use super::*;
 
-    fn holding(room: &Room, address: &str, requests: usize) -> Option<Hold> {
-        let mut hold = room.enter(address.parse().unwrap())?;
-        hold.take(Resource::Requests, requests).then_some(hold)
+    fn connect(room: &Room, host: u8, bytes: usize) -> Option<(Hold, CancellationToken)> {
+        room.enter([10, 0, 0, host].into(), bytes)
+    }
+
+    fn assert_is_empty(room: &Room) {
+        let books = room.0.lock();
+        assert_eq!((books.used, books.callers.len(), books.buffers.len()), ([0; 3], 0, 0));
     }
 
     #[test]
     fn equals_are_refused_and_a_hog_is_cut_off_and_everything_is_given_back() {
-        let room = Room::new(Limits { requests: 10, ..Limits::default() });
-        let mut larger = holding(&room, "10.0.0.1", 6).unwrap();
-        let mut smaller = holding(&room, "10.0.0.2", 4).unwrap();
-        assert!(!larger.take(Resource::Requests, 1) && !smaller.take(Resource::Requests, 1));
+        let room = Room::new(9, 10, 1_000);
+        let holding = |host, requests| {
+            let (place, cut_off) = connect(&room, host, 0).unwrap();
+            let requests: Vec<_> = (0..requests).map(|_| place.request(0).unwrap()).collect();
+            (place, cut_off, requests)
+        };
+        let (larger, smaller) = (holding(1, 6), holding(2, 4));
+        assert!(larger.0.request(0).is_none() && smaller.0.request(0).is_none());
 
-        let newcomer = holding(&room, "10.0.0.3", 1).unwrap();
-        assert!(larger.cut_off.is_cancelled() && !smaller.cut_off.is_cancelled());
-        assert!(!larger.take(Resource::Requests, 1));
-        let returned = holding(&room, "10.0.0.1", 2).unwrap();
+        let newcomer = holding(3, 1);
+        assert!(larger.1.is_cancelled() && !smaller.1.is_cancelled());
+        assert!(larger.0.request(0).is_none());
         drop(larger);
+        let returned = holding(1, 2);
         assert_eq!(room.0.lock().used, [3, 7, 0]);
 
         drop((smaller, newcomer, returned));
-        let books = room.0.lock();
-        assert_eq!((books.used, books.callers.len()), ([0; 3], 0));
+        assert_is_empty(&room);
+    }
+
+    #[test]
+    fn a_crowd_behind_one_address_may_fill_the_room_and_loses_only_what_another_needs() {
+        let room = Room::new(99, 99, 1_000);
+        let crowd = [100, 600, 300].map(|bytes| connect(&room, 1, bytes).unwrap());
+        let (other, _) = connect(&room, 2, 0).unwrap();
+        assert!(other.request(10).is_some());
+        assert_eq!(crowd.each_ref().map(|(_, cut_off)| cut_off.is_cancelled()), [false, true, false]);
+    }
+
+    #[test]
+    fn a_full_room_takes_no_new_request_but_lets_an_old_one_finish() {
+        let room = Room::new(9, 9, 1_000);
+        let (place, _) = connect(&room, 1, 0).unwrap();
+        let mut old = place.request(1_000).unwrap();
+        assert!(place.request(1).is_none());
+        assert!(old.take(250) && !old.take(1));
+    }
+
+    #[test]
+    fn what_a_closed_connection_has_not_let_go_of_is_not_lent_without_end() {
+        let room = Room::new(99, 99, 1_000);
+        let _lingering: Vec<_> =
+            (1..99).map(|host| connect(&room, host, 1_000 / usize::from(host))).collect();
+        assert!(room.0.lock().used[2] <= 1_500);
+    }
+
+    #[test]
+    fn a_buffer_that_many_replies_share_counts_once_and_until_the_last_is_sent() {
+        let (room, buffer) = (Room::new(9, 9, 1_000), Bytes::from(vec![0; 2_000]));
+        let places = [1, 2].map(|host| connect(&room, host, 0).unwrap().0);
+        let [first, second] = places.each_ref().map(|place| place.keep(buffer.clone()).unwrap());
+        assert!(places[0].keep(vec![0; 2_000].into()).is_none());
+        drop((first, places));
+        assert_eq!(room.0.lock().used, [0, 0, 2_000 + PIECE_BYTES]);
+        drop(second);
+        assert_is_empty(&room);
     }
 
     #[test]

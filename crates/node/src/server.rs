@@ -25,7 +25,7 @@ use hyper_util::{
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket, TcpStream},
-    sync::Semaphore,
+    sync::{OwnedSemaphorePermit, Semaphore},
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
@@ -33,7 +33,9 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use tower_http::timeout::RequestBodyTimeoutLayer;
 
 use crate::{
-    Limits, TlsFiles, exchange,
+    Limits, Meter, TlsFiles, exchange,
+    meter::{HTTP1_BUFFER_BYTES, Metered},
+    process::files_for_callers,
     room::{Hold, Room},
     tls,
 };
@@ -41,18 +43,24 @@ use crate::{
 /// How long requests may go on after shutdown. Replies that stream are cut off then; their callers ask again.
 const GRACE: Duration = Duration::from_secs(1);
 const ACCEPT_QUEUE: u32 = 4096;
+const DEFAULT_BUFFERED_BYTES: usize = 1 << 30;
+/// A connection's task and first buffers, and what TLS adds to them.
+const CONNECTION_BYTES: usize = 32 << 10;
+const TLS_BYTES: usize = 96 << 10;
+/// So that one connection cannot take all of a server's places. A client with more calls opens more connections.
+const DEFAULT_MAX_STREAMS: u32 = 1024;
 const MAX_RESET_STREAMS: usize = 1024;
 /// Connections that may wait for a place, and how often each looks for one. Any more are closed.
 const LOBBY: usize = 1024;
 const LOBBY_POLL: Duration = Duration::from_millis(500);
 
-/// A bound port. Handlers can extract the caller's address as `ConnectInfo<SocketAddr>`.
+/// A bound port. Handlers can extract the caller's address as `ConnectInfo<SocketAddr>`, and its [`Meter`].
 pub struct Server {
     listener: TcpListener,
     address: SocketAddr,
     tls: Option<TlsAcceptor>,
     limits: Limits,
-    max_streams: Option<u32>,
+    max_streams: u32,
 }
 
 impl Server {
@@ -69,7 +77,7 @@ impl Server {
             listener,
             tls: None,
             limits: Limits::default(),
-            max_streams: None,
+            max_streams: DEFAULT_MAX_STREAMS,
         })
     }
 
@@ -81,9 +89,9 @@ impl Server {
         Self { limits, ..self }
     }
 
-    /// Bounds the requests on one HTTP/2 connection, which may otherwise take every place that there is.
+    /// Bounds the requests on one HTTP/2 connection.
     pub fn with_max_streams(self, max_streams: u32) -> Self {
-        Self { max_streams: Some(max_streams), ..self }
+        Self { max_streams, ..self }
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -93,6 +101,15 @@ impl Server {
     /// Serves until `shutdown`, and returns once every connection is closed.
     pub async fn run(self, router: Router, shutdown: CancellationToken) {
         let idle = Duration::from_millis(self.limits.idle_ms);
+        // As many files as the lobby has are left over, so that a newcomer can always be looked at.
+        let files = files_for_callers().min(self.limits.connections.saturating_add(2 * LOBBY));
+        let lobby = LOBBY.min(files / 8);
+        let places = self.limits.connections.min(files - 2 * lobby);
+        if places < self.limits.connections {
+            tracing::info!(places, "the limit on open files allows fewer connections than the settings do");
+        }
+        let files = Arc::new(Semaphore::new(files));
+        let bytes = self.limits.buffered_bytes.unwrap_or(DEFAULT_BUFFERED_BYTES);
         let service = Arc::new(Service {
             router: router
                 .layer(DefaultBodyLimit::max(self.limits.body_bytes))
@@ -100,18 +117,20 @@ impl Server {
                 // Otherwise every handler and its layers are built anew for each request.
                 .with_state(()),
             tls: self.tls,
-            room: Room::new(self.limits),
-            lobby: Semaphore::new(LOBBY),
-            max_streams: self.max_streams.unwrap_or(u32::try_from(self.limits.requests).unwrap_or(u32::MAX)),
+            room: Room::new(places, self.limits.requests, bytes),
+            lobby: Semaphore::new(lobby),
+            max_streams: self.max_streams,
             idle,
             shutdown: shutdown.clone(),
         });
         let connections = TaskTracker::new();
 
         let accept = async {
-            loop {
+            while let Ok(file) = files.clone().acquire_owned().await {
                 match self.listener.accept().await {
-                    Ok((stream, caller)) => drop(connections.spawn(service.clone().admit(stream, caller))),
+                    Ok((stream, caller)) => {
+                        drop(connections.spawn(service.clone().admit(stream, caller, file)))
+                    }
                     // Out of descriptors, most likely: closing connections will free some.
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection");
@@ -138,20 +157,36 @@ struct Service {
 }
 
 impl Service {
-    async fn admit(self: Arc<Self>, stream: TcpStream, caller: SocketAddr) {
-        let Some(Some(place)) = self.shutdown.run_until_cancelled(self.find_place(caller)).await else {
+    async fn admit(self: Arc<Self>, stream: TcpStream, caller: SocketAddr, file: OwnedSemaphorePermit) {
+        let Some(Some((place, cut_off))) = self.shutdown.run_until_cancelled(self.find_place(caller)).await
+        else {
             return;
         };
-        tokio::select! {
-            () = self.accept(stream, caller, &place) => {}
-            () = place.cut_off() => {}
-        }
+        // It fails only on a connection that is already gone, which the first read reports too.
+        let _ = stream.set_nodelay(true);
+        let meter = Meter::new(place, self.max_streams);
+        let serve = async {
+            let (meter, cut_off) = (meter.clone(), cut_off.clone());
+            let Some(tls) = &self.tls else {
+                return self
+                    .converse(Metered::new(stream, meter.clone(), cut_off, file), caller, meter)
+                    .await;
+            };
+            match self.shutdown.run_until_cancelled(timeout(self.idle, tls.accept(stream))).await {
+                Some(Ok(Ok(stream))) => {
+                    self.converse(Metered::new(stream, meter.clone(), cut_off, file), caller, meter).await;
+                }
+                _ => tracing::debug!(%caller, "no TLS handshake"),
+            }
+        };
+        cut_off.run_until_cancelled(Box::pin(serve)).await;
     }
 
-    async fn find_place(&self, caller: SocketAddr) -> Option<Hold> {
+    async fn find_place(&self, caller: SocketAddr) -> Option<(Hold, CancellationToken)> {
+        let bytes = CONNECTION_BYTES + self.tls.as_ref().map_or(0, |_| TLS_BYTES);
         let mut seat = None;
         loop {
-            if let Some(place) = self.room.enter(caller.ip()) {
+            if let Some(place) = self.room.enter(caller.ip(), bytes) {
                 return Some(place);
             }
             seat = Some(seat.or_else(|| self.lobby.try_acquire().ok())?);
@@ -159,28 +194,19 @@ impl Service {
         }
     }
 
-    async fn accept(&self, stream: TcpStream, caller: SocketAddr, place: &Hold) {
-        // It fails only on a connection that is already gone, which the first read reports too.
-        let _ = stream.set_nodelay(true);
-        let Some(tls) = &self.tls else { return self.converse(stream, caller, place).await };
-        match self.shutdown.run_until_cancelled(timeout(self.idle, tls.accept(stream))).await {
-            Some(Ok(Ok(stream))) => self.converse(stream, caller, place).await,
-            _ => tracing::debug!(%caller, "no TLS handshake"),
-        }
-    }
-
-    async fn converse<Io>(&self, io: Io, caller: SocketAddr, place: &Hold)
+    async fn converse<Io>(&self, io: Io, caller: SocketAddr, meter: Meter)
     where
         Io: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
         let activity = Arc::new(Activity::default());
         let handler = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(ConnectInfo(caller));
-            let (router, request) = (self.router.clone(), request.map(Body::new));
-            exchange::answer(router, request, place.another(), activity.begin()).map(Ok::<_, Infallible>)
+            exchange::answer(&self.router, request.map(Body::new), &meter, activity.begin())
+                .map(Ok::<_, Infallible>)
         });
 
         let mut builder = auto::Builder::new(TokioExecutor::new());
+        builder.http1().max_buf_size(HTTP1_BUFFER_BYTES);
         builder.http2().timer(TokioTimer::new()).max_concurrent_streams(self.max_streams);
         builder.http2().keep_alive_interval(self.idle);
         // The default of 20 takes a busy client's time-outs for an attack, and ends all its other calls.

@@ -25,7 +25,7 @@ use veilpay_protocol::{
     wire,
 };
 
-use crate::{Account, Peer, PeerError, Refusal, time_share::CpuBudget, tls};
+use crate::{Account, Meter, Peer, PeerError, Refusal, time_share::CpuBudget, tls};
 
 /// An end that has had nothing to say for this long sends an empty message.
 const HEARTBEAT: Duration = Duration::from_secs(3);
@@ -36,6 +36,10 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(300);
 /// The default of 128 KiB is cleared before every read.
 pub(crate) const READ_BUFFER_BYTES: usize = 16 << 10;
+/// An end that does not read its pongs loses its stream when this much is waiting to be sent.
+pub(crate) const MAX_UNSENT_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
+/// An outgoing message lies encoded and in the socket's buffer, while two more wait in the outbox.
+const COPIES_OF_A_PUSH: usize = 4;
 /// However short a message is, reading it costs as much as moving this many bytes.
 const MESSAGE_OVERHEAD_BYTES: usize = 4096;
 
@@ -130,6 +134,7 @@ impl Peer {
             socket.set_nodelay(true)?;
             let config = WebSocketConfig::default()
                 .read_buffer_size(READ_BUFFER_BYTES)
+                .max_write_buffer_size(MAX_UNSENT_BYTES)
                 .max_message_size(Some(MAX_MESSAGE_BYTES))
                 .max_frame_size(Some(MAX_MESSAGE_BYTES));
             let tls = Connector::Rustls(tls::client_config());
@@ -137,7 +142,11 @@ impl Peer {
         };
         let socket =
             timeout(SILENCE, open).await.map_err(|_| PeerError::Timeout)?.map_err(PeerError::NoStream)?;
-        Ok(split(socket, |message| if let Message::Binary(bytes) = message { bytes } else { Bytes::new() }))
+        Ok(split(
+            socket,
+            None,
+            |message| if let Message::Binary(bytes) = message { Some(bytes) } else { None },
+        ))
     }
 
     /// Keeps a stream open, and opens another whenever it ends. What the peer pushes may take `percent` of a core.
@@ -172,9 +181,11 @@ impl Peer {
 }
 
 /// Gives a WebSocket to a task of its own, which reads while it writes, so that neither end can block the other.
+/// The serving end has a `meter`. `payload` is `None` for a ping, or anything else that no node sends.
 pub(crate) fn split<Out, In, M, E>(
     socket: impl Stream<Item = Result<M, E>> + Sink<M> + Send + 'static,
-    payload: fn(M) -> Bytes,
+    meter: Option<Meter>,
+    payload: fn(M) -> Option<Bytes>,
 ) -> (Outbox<Out>, Inbox<In>)
 where
     Out: Serialize + Send + 'static,
@@ -185,18 +196,26 @@ where
     let (mut sink, mut source) = socket.split();
     tokio::spawn(async move {
         let write = async {
+            let mut unsent = meter.as_ref().map(Meter::hold);
             loop {
                 let bytes = match timeout(HEARTBEAT, outgoing.recv()).await {
                     Ok(message) => wire::encode(&message?),
                     Err(_) => Vec::new(),
                 };
+                unsent
+                    .as_mut()
+                    .is_none_or(|hold| hold.grow_to(COPIES_OF_A_PUSH * bytes.len()))
+                    .then_some(())?;
                 sink.send(bytes.into()).await.ok()?;
             }
         };
         let read = async {
+            // Pongs may pile up, so from the first ping on, all that is read stays charged.
+            let mut meter = meter.as_ref();
             loop {
                 let bytes = payload(timeout(SILENCE, source.next()).await.ok()??.ok()?);
-                incoming.send(bytes).await.ok()?;
+                meter = meter.filter(|_| bytes.is_some()).inspect(|meter| meter.end_message());
+                incoming.send(bytes.unwrap_or_default()).await.ok()?;
             }
         };
         let _: Option<Infallible> = tokio::select! {

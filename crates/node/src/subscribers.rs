@@ -6,13 +6,12 @@ use std::{
 };
 
 use axum::{
-    Router,
+    Extension, Router,
     extract::ws::{Message, WebSocketUpgrade},
     http::Extensions,
     response::Response,
     routing::get,
 };
-use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use veilpay_protocol::{
@@ -21,8 +20,8 @@ use veilpay_protocol::{
 };
 
 use crate::{
-    Caller, Inbox, Outbox, Refusal,
-    stream::{READ_BUFFER_BYTES, split},
+    Caller, Inbox, Meter, Outbox, Refusal,
+    stream::{MAX_UNSENT_BYTES, split},
 };
 
 /// One stream that a peer has opened.
@@ -58,9 +57,9 @@ impl Subscribers {
         let subscribers = Arc::new(Self { limit, open: Mutex::default() });
         Class::ALL.into_iter().fold(Router::new(), |router, class| {
             let (subscribers, admit, serve) = (subscribers.clone(), admit.clone(), serve.clone());
-            let route = async move |request: Extensions, upgrade: WebSocketUpgrade| {
+            let route = async move |request: Extensions, Extension(meter), upgrade: WebSocketUpgrade| {
                 let (admitted, caller) = (admit()?, Caller::of(&request));
-                Ok::<_, Refusal>(accept_stream(upgrade, async move |outbox, inbox| {
+                Ok::<_, Refusal>(accept_stream(upgrade, meter, async move |outbox, inbox| {
                     let replaced = subscribers.enter(caller.seat(), class);
                     let _leave = replaced.clone().drop_guard();
                     serve(admitted, Subscriber { caller, class, outbox, inbox, replaced }).await;
@@ -80,15 +79,16 @@ impl Subscribers {
     }
 }
 
-/// Turns a request into a stream of `S`, with no bound on how many there are.
+/// Turns a request into a stream of `S`, with no bound on how many there are but the server's own.
 pub fn accept_stream<S: Subscription, F: Future<Output = ()> + Send + 'static>(
     upgrade: WebSocketUpgrade,
+    meter: Meter,
     serve: impl FnOnce(Outbox<S::Push>, Inbox<S>) -> F + Send + 'static,
 ) -> Response {
-    let upgrade = upgrade.read_buffer_size(READ_BUFFER_BYTES);
-    upgrade.max_message_size(MAX_MESSAGE_BYTES).max_frame_size(MAX_MESSAGE_BYTES).on_upgrade(move |socket| {
-        let payload = |message| if let Message::Binary(bytes) = message { bytes } else { Bytes::new() };
-        let (outbox, inbox) = split(socket, payload);
+    let upgrade = meter.websocket(upgrade, MAX_MESSAGE_BYTES).max_write_buffer_size(MAX_UNSENT_BYTES);
+    upgrade.on_upgrade(move |socket| {
+        let payload = |message| if let Message::Binary(bytes) = message { Some(bytes) } else { None };
+        let (outbox, inbox) = split(socket, Some(meter), payload);
         serve(outbox, inbox)
     })
 }

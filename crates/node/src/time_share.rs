@@ -15,7 +15,7 @@ use std::{
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::{
-    sync::{Mutex as Queue, Semaphore},
+    sync::Mutex as Queue,
     time::{Instant, sleep},
 };
 use veilpay_fair::TokenBucket;
@@ -24,7 +24,7 @@ use veilpay_protocol::{
     wire::{self, Call},
 };
 
-use crate::{Caller, Refusal};
+use crate::{Caller, Refusal, Threads};
 
 /// An account saves up its allowance for this long, which lets an honest caller's bursts through.
 const SAVINGS_S: u64 = 20;
@@ -40,7 +40,7 @@ pub struct TimeShare(Arc<Shared>);
 struct Shared {
     name: &'static str,
     allowance: Box<dyn Fn(Option<Seat>) -> u32 + Send + Sync>,
-    threads: Arc<Semaphore>,
+    threads: Threads,
     budgets: Mutex<HashMap<Option<Seat>, Arc<Queue<CpuBudget>>>>,
     /// An address has one call in the strangers' queue at a time, so that strangers take turns too.
     strangers: Box<[Queue<()>]>,
@@ -75,7 +75,7 @@ impl TimeShare {
         Self(Arc::new(Shared {
             name,
             allowance: Box::new(allowance),
-            threads: Arc::new(Semaphore::new(threads)),
+            threads: Threads::new(name, threads),
             budgets: Mutex::default(),
             strangers: (0..STRANGER_QUEUES).map(|_| Queue::new(())).collect(),
             hasher: RandomState::new(),
@@ -122,18 +122,17 @@ impl Account {
         let budget = share.budgets.lock().entry(seat).or_insert_with(new_budget).clone();
         let mut budget = budget.lock_owned().await;
         budget.wait().await;
-        let thread = share.threads.clone().acquire_owned().await.map_err(Refusal::unavailable)?;
+        let thread = share.threads.reserve().await;
 
         let (name, caller) = (share.name, self.caller);
-        // The work goes on if the caller hangs up, so the account and the thread go with it.
+        // The work goes on if the caller hangs up, so the account goes with it.
         let charged = move || {
-            let _thread = thread;
             let (outcome, cost) = budget.charge(work, bytes);
             metrics::counter!("veilpay_serving_microseconds_total", "calls" => name, "caller" => caller.label())
                 .increment(cost.as_micros() as u64);
             outcome
         };
-        tokio::task::spawn_blocking(charged).await.map_err(Refusal::unavailable)?
+        thread.run(charged).await.map_err(Refusal::unavailable)?
     }
 }
 
@@ -239,7 +238,7 @@ mod tests {
                 share.account(caller).run(work).await.unwrap();
             };
             // Every call is in its queue before the first begins.
-            let thread = share.0.threads.acquire().await;
+            let thread = share.0.threads.reserve().await;
             let calls = join_all([hog; 16].into_iter().chain(others).map(call));
             tokio::join!(biased; calls, async { drop(thread) });
             assert_eq!(served.lock().iter().position(|&caller| caller != hog), Some(1));

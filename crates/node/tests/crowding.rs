@@ -70,7 +70,7 @@ async fn status(client: &Client, server: SocketAddr) -> StatusCode {
 
 #[tokio::test]
 async fn replies_that_are_never_read_do_not_pile_up() {
-    let (server, _) = start(Limits { buffered_bytes: 8 * MB, ..Limits::default() }).await;
+    let (server, _) = start(Limits { buffered_bytes: Some(8 * MB), ..Limits::default() }).await;
     let (hog, mut unread) = (hog(), Vec::new());
     for _ in 0..20 {
         unread.push(hog.get(format!("http://{server}/large")).send().await.unwrap());
@@ -81,7 +81,7 @@ async fn replies_that_are_never_read_do_not_pile_up() {
 
 #[tokio::test]
 async fn uploads_that_never_end_do_not_pile_up() {
-    let (server, _) = start(Limits { buffered_bytes: MB, ..Limits::default() }).await;
+    let (server, _) = start(Limits { buffered_bytes: Some(MB), ..Limits::default() }).await;
     let mut upload = hog_connection(server).await;
     let head = format!("POST /upload HTTP/1.1\r\nhost: x\r\ncontent-length: {}\r\n\r\n", 2 * MB);
     upload.write_all(&[head.as_bytes(), &vec![0; MB]].concat()).await.unwrap();

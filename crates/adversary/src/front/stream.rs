@@ -3,7 +3,7 @@
 use axum::extract::WebSocketUpgrade;
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use veilpay_node::{Outbox, Peer, accept_stream};
+use veilpay_node::{Meter, Outbox, Peer, accept_stream};
 use veilpay_protocol::Class;
 use veilpay_protocol::stream::Subscription;
 
@@ -26,6 +26,7 @@ pub trait Tap<S: Subscription>: Send + Sync + 'static {
 /// A subscriber that has yet to be given its stream.
 pub struct Opening {
     pub upgrade: WebSocketUpgrade,
+    pub meter: Meter,
     pub class: Class,
     pub credential: Option<HeaderValue>,
 }
@@ -42,7 +43,7 @@ pub async fn proxy<S: Subscription>(
     else {
         return (StatusCode::BAD_GATEWAY, "the node gives no stream").into_response();
     };
-    accept_stream::<S, _>(opening.upgrade, async move |to_caller, mut from_caller| {
+    accept_stream::<S, _>(opening.upgrade, opening.meter, async move |to_caller, mut from_caller| {
         let inward = async {
             loop {
                 let mut wants = from_caller.recv().await?;

@@ -2,20 +2,24 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use serde_json::{Value, json};
+use veilpay_node::Hold;
 
 use super::error::RpcError;
-use crate::budget::Charge;
 use crate::json::Json;
 
 const MAX_BATCH_CALLS: usize = 1_000;
 const FULL_BATCH_REPLY_BYTES: usize = 256 << 20;
-/// A batch needs nothing from the shared budget for this much, so large ones cannot keep small ones out.
-const FREE_BATCH_REPLY_BYTES: usize = 256 << 10;
+/// A value of two bytes may take hundreds once it is parsed, so the size of a request says too little.
+const MAX_VALUES: usize = 1 << 16;
+/// What each value takes for as long as its call waits.
+const VALUE_BYTES: usize = 64;
+/// The state of a call that has begun.
+const CALL_BYTES: usize = 2 << 10;
 const CONCURRENT_CALLS: usize = 8;
 /// Smaller results are copied into the reply, and not worth compressing.
 const LARGE_RESULT_BYTES: usize = 2 << 10;
@@ -28,14 +32,18 @@ pub fn answer(value: impl Serialize) -> Answer {
 
 #[derive(Deserialize)]
 pub struct Call {
-    #[serde(default)]
-    id: Value,
+    /// It is only ever repeated, so it is never parsed.
+    id: Option<Box<RawValue>>,
     pub method: String,
-    #[serde(default)]
     params: Option<Vec<Box<RawValue>>>,
 }
 
 impl Call {
+    /// The size of the parameters' text.
+    pub fn size_bytes(&self) -> usize {
+        self.params.iter().flatten().map(|raw| raw.get().len()).sum()
+    }
+
     /// A missing parameter reads as `null`, so optional ones are `Option`s.
     pub fn param<T: DeserializeOwned>(&self, position: usize) -> Result<T, RpcError> {
         let text = self.params.iter().flatten().nth(position).map_or("null", |raw| raw.get());
@@ -50,10 +58,36 @@ pub struct Reply {
     pieces: Vec<Arc<Json>>,
     tail: Vec<u8>,
     pieces_bytes: usize,
+    paid: Paid,
+}
+
+/// Keeps the caller charged for the results in a reply.
+#[derive(Default)]
+pub struct Paid {
+    large: Vec<Bytes>,
+    small: Vec<Hold>,
+}
+
+impl Paid {
+    /// `None` if there is no room. A large result may be a cached one, which counts once however many wait for it.
+    fn for_answer(answer: &Answer, mut hold: Hold) -> Option<Self> {
+        // What is copied into the reply lies in a buffer that doubles.
+        let copied_bytes = match answer {
+            Ok(result) if result.text().len() >= LARGE_RESULT_BYTES => {
+                return Some(Self { large: vec![hold.keep(result.text().clone())?], small: Vec::new() });
+            }
+            Ok(result) => result.text().len(),
+            Err(error) => error.size_bytes(),
+        };
+        hold.take(2 * copied_bytes).then(|| Self { large: Vec::new(), small: vec![hold] })
+    }
 }
 
 impl Reply {
-    fn push(&mut self, id: &Value, answer: Answer) {
+    fn push(&mut self, id: Option<&RawValue>, answer: Answer, paid: Paid) {
+        let id = id.map_or("null", RawValue::get);
+        self.paid.large.extend(paid.large);
+        self.paid.small.extend(paid.small);
         self.tail.extend(format!(r#"{{"jsonrpc":"2.0","id":{id},"#).as_bytes());
         match answer {
             Ok(result) => {
@@ -65,7 +99,10 @@ impl Reply {
                     self.pieces.extend([Arc::new(Json::from_text(std::mem::take(&mut self.tail))), result]);
                 }
             }
-            Err(error) => self.tail.extend(format!(r#""error":{}"#, json!(error)).as_bytes()),
+            Err(error) => {
+                self.tail.extend(br#""error":"#);
+                serde_json::to_writer(&mut self.tail, &error).expect("an error is plain data");
+            }
         }
         self.tail.push(b'}');
     }
@@ -77,28 +114,51 @@ impl Reply {
 
     pub fn failure(error: RpcError) -> Self {
         let mut reply = Self::default();
-        reply.push(&Value::Null, Err(error));
+        reply.push(None, Err(error), Paid::default());
         reply
     }
 
-    pub fn into_pieces(mut self) -> Vec<Arc<Json>> {
+    pub fn into_pieces(mut self) -> (Vec<Arc<Json>>, Paid) {
         self.pieces.push(Arc::new(Json::from_text(self.tail)));
-        self.pieces
+        (self.pieces, self.paid)
     }
 }
 
+/// At least as many as the values in `json`. An escape or an unusual character counts too, since an error that quotes
+/// it is several times as long.
+fn count_values(json: &[u8]) -> usize {
+    json.iter().filter(|byte| matches!(byte, b',' | b'[' | b'{' | b'\\' | 0x7f..)).count()
+}
+
 /// Answers one call or a batch. The calls of a batch run side by side, and are answered in order.
-/// What an unfinished batch holds is added to `charge`.
+/// Each result is charged to `hold`'s connection from the moment at which it exists.
 pub async fn respond<F: Future<Output = Answer>>(
     request: &[u8],
-    mut charge: Charge,
+    mut hold: Hold,
     handle: impl Fn(Call) -> F,
 ) -> Reply {
+    // The call may have been carried out, so this must not read like a refusal.
+    let full = || RpcError::internal("the node has no room for the reply; try again");
+    let values = count_values(request);
+    if values > MAX_VALUES {
+        return Reply::failure(RpcError::invalid_request(format!("a request may have {MAX_VALUES} values")));
+    }
+    if !hold.take(values * VALUE_BYTES) {
+        return Reply::failure(full());
+    }
+    let (hold, handle) = (&hold, &handle);
     let run = |raw: &RawValue| {
-        let call = serde_json::from_str::<Call>(raw.get()).map_err(RpcError::invalid_request);
-        let id = call.as_ref().map_or(Value::Null, |call| call.id.clone());
-        let running = call.map(&handle);
-        async move { (id, async { running?.await }.await) }
+        let mut call = serde_json::from_str::<Call>(raw.get()).map_err(RpcError::invalid_request);
+        let id = call.as_mut().ok().and_then(|call| call.id.take());
+        async move {
+            let mut running = hold.another();
+            if !running.take(CALL_BYTES) {
+                return (id, None);
+            }
+            let answer = async { handle(call?).await }.await;
+            let paid = Paid::for_answer(&answer, hold.another());
+            (id, paid.map(|paid| (answer, paid)))
+        }
     };
     let mut reply = Reply::default();
     let request: &RawValue = match serde_json::from_slice(request) {
@@ -106,8 +166,9 @@ pub async fn respond<F: Future<Output = Answer>>(
         Err(error) => return Reply::failure(RpcError::parse(error)),
     };
     let Ok(batch) = serde_json::from_str::<Vec<&RawValue>>(request.get()) else {
-        let (id, answer) = run(request).await;
-        reply.push(&id, answer);
+        let (id, answered) = run(request).await;
+        let (answer, paid) = answered.unwrap_or_else(|| (Err(full()), Paid::default()));
+        reply.push(id.as_deref(), answer, paid);
         return reply;
     };
     if !(1..=MAX_BATCH_CALLS).contains(&batch.len()) {
@@ -116,57 +177,16 @@ pub async fn respond<F: Future<Output = Answer>>(
         )));
     }
 
-    let calls: Vec<_> = batch.into_iter().map(run).collect();
-    let mut answers = stream::iter(calls).buffered(CONCURRENT_CALLS);
-    let (mut separator, mut paid_bytes) = (b'[', FREE_BATCH_REPLY_BYTES);
-    while let Some((id, answer)) = answers.next().await {
+    let mut answers = stream::iter(0..batch.len()).map(|at| run(batch[at])).buffered(CONCURRENT_CALLS);
+    let mut separator = b'[';
+    while let Some((id, answered)) = answers.next().await {
         if reply.size_bytes() > FULL_BATCH_REPLY_BYTES {
             return Reply::failure(RpcError::limit("the reply to this batch is too large"));
         }
-        // A cached result is in memory anyway, and every follower asks for the same ones.
-        let cached = answer.as_ref().ok().filter(|result| Arc::strong_count(result) > 1);
-        paid_bytes += cached.map_or(0, |result| result.text().len());
+        let Some((answer, paid)) = answered else { return Reply::failure(full()) };
         reply.tail.push(std::mem::replace(&mut separator, b','));
-        reply.push(&id, answer);
-
-        let owed_bytes = reply.size_bytes().saturating_sub(paid_bytes);
-        if !charge.add(owed_bytes) {
-            return Reply::failure(RpcError::limit("too many large batches at once; try again"));
-        }
-        paid_bytes += owed_bytes;
+        reply.push(id.as_deref(), answer, paid);
     }
     reply.tail.push(b']');
     reply
-}
-
-#[cfg(test)]
-mod tests {
-    use futures::future::join_all;
-
-    use super::*;
-    use crate::budget::Budget;
-
-    /// How many of eight batches, each of ten results that take turns, are answered within 20 MB,
-    /// which is one caller's half.
-    async fn answered(result: impl Fn() -> Answer) -> usize {
-        let batch = json!(vec![json!({"method": "any"}); 10]).to_string();
-        let (budget, turn) = (Budget::new(40 << 20), tokio::sync::Mutex::new(()));
-        let handle = |_| async {
-            let _turn = turn.lock().await;
-            tokio::task::yield_now().await;
-            result()
-        };
-        let charge = || budget.charge_to([10, 0, 0, 1].into());
-        let replies = join_all((0..8).map(|_| respond(batch.as_bytes(), charge(), handle))).await;
-        assert_eq!(budget.free(), 40 << 20);
-        replies.iter().filter(|reply| reply.size_bytes() > 10 << 20).count()
-    }
-
-    #[tokio::test]
-    async fn unfinished_batches_share_one_budget_which_cached_results_do_not_use() {
-        let large = || answer("x".repeat(1 << 20));
-        assert!((1..8).contains(&answered(large).await));
-        let cached = large().unwrap();
-        assert_eq!(answered(|| Ok(cached.clone())).await, 8);
-    }
 }

@@ -20,6 +20,11 @@ impl RpcError {
         Self { code, message: message.to_string(), data: None }
     }
 
+    /// About what it takes as JSON, where a character of the message may need an escape of six bytes.
+    pub fn size_bytes(&self) -> usize {
+        6 * self.message.len() + self.data.as_ref().map_or(0, |data| 2 * data.len())
+    }
+
     pub fn parse(reason: impl ToString) -> Self {
         Self::new(-32700, reason)
     }
@@ -59,7 +64,7 @@ impl RpcError {
 
     pub fn reverted(output: Bytes) -> Self {
         let message = match Revert::abi_decode(&output) {
-            Ok(Revert { reason }) => format!("execution reverted: {reason}"),
+            Ok(Revert { reason }) => format!("execution reverted: {reason:.1024}"),
             Err(_) => "execution reverted".into(),
         };
         Self { data: Some(output), ..Self::new(3, message) }

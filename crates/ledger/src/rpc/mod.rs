@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, to_bytes};
-use axum::extract::{ConnectInfo, Request, State};
+use axum::extract::{ConnectInfo, Extension, Request, State};
 use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
@@ -24,7 +24,7 @@ use axum::routing::{get, post};
 use bytes::Bytes;
 use tokio::time::timeout;
 use tower_http::cors::CorsLayer;
-use veilpay_node::caller_at;
+use veilpay_node::{Meter, caller_at};
 
 use crate::node::Node;
 use crate::producer::Deposed;
@@ -59,6 +59,7 @@ pub fn control_routes() -> Router<Arc<Node>> {
 async fn call(
     State(node): State<Arc<Node>>,
     ConnectInfo(from): ConnectInfo<SocketAddr>,
+    Extension(meter): Extension<Meter>,
     request: Request,
 ) -> Result<Response, StatusCode> {
     require_ready(&node)?;
@@ -72,9 +73,8 @@ async fn call(
     let body = upload.map_err(|_| StatusCode::REQUEST_TIMEOUT)?.map_err(|_| StatusCode::PAYLOAD_TOO_LARGE)?;
 
     let caller = caller_at(from.ip());
-    let charge = node.reply_bytes.charge_to(caller);
-    let reply = respond(&body, charge, |call| methods::handle(node.clone(), caller, call)).await;
-    send(&node, reply, accepts_zstd(&head.headers)).await
+    let reply = respond(&body, meter.hold(), |call| methods::handle(node.clone(), caller, call)).await;
+    send(&node, &meter, reply, accepts_zstd(&head.headers)).await
 }
 
 fn require_ready(node: &Node) -> Result<(), StatusCode> {
@@ -86,8 +86,8 @@ fn accepts_zstd(headers: &HeaderMap) -> bool {
     accepted.is_some_and(|list| list.split(',').any(|coding| coding.trim() == "zstd"))
 }
 
-async fn send(node: &Node, reply: Reply, zstd: bool) -> Result<Response, StatusCode> {
-    let pieces = reply.into_pieces();
+async fn send(node: &Node, meter: &Meter, reply: Reply, zstd: bool) -> Result<Response, StatusCode> {
+    let (pieces, _paid) = reply.into_pieces();
     let mut response = Response::builder().header(CONTENT_TYPE, "application/json");
     if node.out_of_touch_for() > STALE_AFTER {
         response = response.header(STALE_HEADER, "1");
@@ -99,6 +99,10 @@ async fn send(node: &Node, reply: Reply, zstd: bool) -> Result<Response, StatusC
     } else {
         pieces.iter().map(|piece| piece.text().clone()).collect()
     };
+    // The results stay charged until what is sent in their place is.
+    let hold = meter.hold();
+    let chunks: Option<Vec<_>> = chunks.into_iter().map(|chunk| hold.keep(chunk)).collect();
+    let chunks = chunks.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
     let size = chunks.iter().map(Bytes::len).sum();
     node.metrics.sent(size);
     let body = Body::from_stream(futures::stream::iter(chunks.into_iter().map(Ok::<_, Infallible>)));
@@ -137,7 +141,7 @@ async fn metrics(State(node): State<Arc<Node>>) -> String {
 
 async fn control(
     State(node): State<Arc<Node>>,
-    ConnectInfo(from): ConnectInfo<SocketAddr>,
+    Extension(meter): Extension<Meter>,
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Response, StatusCode> {
@@ -149,8 +153,7 @@ async fn control(
     if headers.contains_key(axum::http::header::ORIGIN) {
         return Err(StatusCode::FORBIDDEN);
     }
-    let charge = node.reply_bytes.charge_to(from.ip());
-    send(&node, respond(&body, charge, |call| reorg(&node, call)).await, false).await
+    send(&node, &meter, respond(&body, meter.hold(), |call| reorg(&node, call)).await, false).await
 }
 
 async fn reorg(node: &Node, call: Call) -> Answer {

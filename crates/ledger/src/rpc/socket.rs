@@ -10,15 +10,16 @@ use std::time::Duration;
 
 use alloy_primitives::U64;
 use alloy_rpc_types_eth::Filter;
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
-use axum::extract::{ConnectInfo, State};
+use axum::extract::{ConnectInfo, Extension, State};
 use axum::http::StatusCode;
 use axum::response::Response;
+use futures::SinkExt;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::timeout;
-use veilpay_node::caller_at;
+use veilpay_node::{Hold, Meter, caller_at};
 
 use super::envelope::{Answer, Call, answer, respond};
 use super::error::RpcError;
@@ -29,6 +30,11 @@ use crate::view::View;
 
 const MAX_MESSAGE_BYTES: usize = 10 << 20;
 const MAX_SUBSCRIPTIONS: usize = 32;
+/// A filter is kept in sets, which take up to this many times the size of its text.
+const FILTER_BYTES_PER_BYTE: usize = 4;
+/// A log that waits to be sent, without its data.
+const LOG_BYTES: usize = 512;
+const SUBSCRIPTION_BYTES: usize = 4 << 10;
 const SEND_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
@@ -40,13 +46,16 @@ enum Topic {
 #[derive(Default)]
 struct Subscriptions {
     last_id: u64,
-    topics: BTreeMap<u64, Topic>,
+    topics: BTreeMap<u64, (Topic, Arc<Hold>)>,
 }
 
 impl Subscriptions {
-    fn subscribe(&mut self, call: &Call) -> Answer {
+    fn subscribe(&mut self, call: &Call, mut hold: Hold) -> Answer {
         if self.topics.len() >= MAX_SUBSCRIPTIONS {
             return Err(RpcError::limit(format!("a connection may have {MAX_SUBSCRIPTIONS} subscriptions")));
+        }
+        if !hold.take(SUBSCRIPTION_BYTES + FILTER_BYTES_PER_BYTE * call.size_bytes()) {
+            return Err(RpcError::limit("the node has no room for a subscription"));
         }
         let topic = match call.param::<String>(0)?.as_str() {
             "newHeads" => Topic::Heads,
@@ -54,7 +63,7 @@ impl Subscriptions {
             _ => return Err(RpcError::invalid_params("only newHeads and logs can be subscribed to")),
         };
         self.last_id += 1;
-        self.topics.insert(self.last_id, topic);
+        self.topics.insert(self.last_id, (topic, Arc::new(hold)));
         answer(U64::from(self.last_id))
     }
 
@@ -66,20 +75,17 @@ impl Subscriptions {
 pub async fn upgrade(
     State(node): State<Arc<Node>>,
     ConnectInfo(from): ConnectInfo<SocketAddr>,
+    Extension(meter): Extension<Meter>,
     request: WebSocketUpgrade,
 ) -> Result<Response, StatusCode> {
     require_ready(&node)?;
     let caller = caller_at(from.ip());
-    let mut seat = node.websockets.charge_to(caller);
-    if !seat.add(1) {
-        return Err(StatusCode::TOO_MANY_REQUESTS);
-    }
-    Ok(request.max_message_size(MAX_MESSAGE_BYTES).on_upgrade(async move |socket| {
-        let connection = Connection { node: node.clone(), caller, socket, subscriptions: Mutex::default() };
+    Ok(meter.websocket(request, MAX_MESSAGE_BYTES).on_upgrade(async move |socket| {
+        let (unsent, subscriptions) = (meter.hold(), Mutex::default());
+        let connection = Connection { node: node.clone(), caller, socket, meter, unsent, subscriptions };
         if let Some(Err(error)) = node.shutdown.run_until_cancelled(connection.serve()).await {
             tracing::debug!(%error, "closed a WebSocket");
         }
-        drop(seat);
     }))
 }
 
@@ -87,6 +93,9 @@ struct Connection {
     node: Arc<Node>,
     caller: IpAddr,
     socket: WebSocket,
+    meter: Meter,
+    /// For the longest message so far, and for the socket's buffer, which stays that large.
+    unsent: Hold,
     subscriptions: Mutex<Subscriptions>,
 }
 
@@ -102,24 +111,32 @@ impl Connection {
                 }
                 message = self.socket.recv() => match message.transpose()? {
                     None | Some(Message::Close(_)) => return Ok(()),
-                    Some(Message::Ping(_) | Message::Pong(_)) => {}
-                    Some(request) => self.reply(&request.into_data()).await?,
+                    // Nothing more is read until the pong has left.
+                    Some(Message::Ping(_) | Message::Pong(_)) => within_send_timeout(self.socket.flush()).await?,
+                    Some(request) => {
+                        self.meter.end_message();
+                        self.reply(&request.into_data()).await?;
+                    }
                 },
             }
         }
     }
 
     async fn reply(&mut self, request: &[u8]) -> anyhow::Result<()> {
-        let (node, caller, subscriptions) = (&self.node, self.caller, &self.subscriptions);
-        let reply = respond(request, node.reply_bytes.charge_to(caller), |call| async move {
+        let (node, caller, meter, subscriptions) =
+            (&self.node, self.caller, &self.meter, &self.subscriptions);
+        let reply = respond(request, meter.hold(), |call| async move {
             match call.method.as_str() {
-                "eth_subscribe" => subscriptions.lock().subscribe(&call),
+                "eth_subscribe" => subscriptions.lock().subscribe(&call, meter.hold()),
                 "eth_unsubscribe" => subscriptions.lock().unsubscribe(&call),
                 _ => methods::handle(node.clone(), caller, call).await,
             }
         });
-        let mut text = Vec::new();
-        reply.await.into_pieces().iter().for_each(|piece| text.extend_from_slice(piece.text()));
+        let (pieces, paid) = reply.await.into_pieces();
+        let texts: Vec<&[u8]> = pieces.iter().map(|piece| &piece.text()[..]).collect();
+        self.make_room(texts.iter().map(|text| text.len()).sum())?;
+        let text = texts.concat();
+        drop((pieces, paid));
         self.send(String::from_utf8(text)?).await
     }
 
@@ -134,7 +151,7 @@ impl Connection {
             old.recent().rev().take_while(|block| block.number() > ancestor).map(|block| (block, true));
         let added = new.recent().filter(|block| block.number() > ancestor).map(|block| (block, false));
         for (block, removed) in removed.chain(added).collect::<Vec<_>>() {
-            for (id, topic) in &topics {
+            for (id, (topic, _)) in &topics {
                 match topic {
                     Topic::Heads if removed => {}
                     Topic::Heads => self.notify(*id, render::header(block)).await?,
@@ -155,7 +172,11 @@ impl Connection {
         removed: bool,
     ) -> anyhow::Result<()> {
         let search = move || logs::in_block(&block, &filter);
-        for mut log in self.node.lanes.searches.run_for(self.caller, search).await?? {
+        let found = self.node.lanes.searches.run_for(self.caller, search).await??;
+        let size_bytes = found.iter().map(|log| LOG_BYTES + log.data().data.len()).sum();
+        let mut hold = self.meter.hold();
+        ensure!(hold.take(size_bytes), "no room for a block's logs");
+        for mut log in found {
             log.removed = removed;
             self.notify(id, log).await?;
         }
@@ -168,8 +189,16 @@ impl Connection {
     }
 
     async fn send(&mut self, text: String) -> anyhow::Result<()> {
-        Ok(timeout(SEND_TIMEOUT, self.socket.send(Message::text(text)))
-            .await
-            .context("the client is not reading")??)
+        self.make_room(text.len())?;
+        within_send_timeout(self.socket.send(Message::text(text))).await
     }
+
+    fn make_room(&mut self, message_bytes: usize) -> anyhow::Result<()> {
+        ensure!(self.unsent.grow_to(2 * message_bytes), "no room for a message");
+        Ok(())
+    }
+}
+
+async fn within_send_timeout(sending: impl Future<Output = Result<(), axum::Error>>) -> anyhow::Result<()> {
+    Ok(timeout(SEND_TIMEOUT, sending).await.context("the client is not reading")??)
 }
