@@ -46,8 +46,7 @@ impl Command {
                 let shutdown = CancellationToken::new();
                 run_until_stopped(IO_THREADS, &shutdown, veilpay_operator::run_worker(args, shutdown.clone()))
             }
-            // Every node and client of the network reads from the ledger, so it gets every core.
-            Self::Ledger(args) => tokio::runtime::Runtime::new()?.block_on(veilpay_ledger::run(*args)),
+            Self::Ledger(args) => veilpay_ledger::runtime()?.block_on(veilpay_ledger::run(*args)),
         }
     }
 }

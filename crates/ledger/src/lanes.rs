@@ -13,6 +13,10 @@ use veilpay_node::Threads;
 /// A thread may hold a whole block several times over while it works, so a large machine gets no more than this.
 const MAX_WIDTH: usize = 8;
 
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(2, usize::from).clamp(2, MAX_WIDTH)
+}
+
 pub struct Lanes {
     pub submissions: Lane,
     pub reads: Lane,
@@ -26,7 +30,7 @@ pub struct Lanes {
 
 impl Lanes {
     pub fn new() -> Self {
-        let cores = std::thread::available_parallelism().map_or(2, usize::from).clamp(2, MAX_WIDTH);
+        let cores = cores();
         Self {
             submissions: Lane::new("submissions", cores),
             reads: Lane::new("reads", cores),

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use axum::Router;
 use futures::future::OptionFuture;
+use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
@@ -18,12 +19,17 @@ use crate::chain::Chain;
 use crate::node::Node;
 use crate::producer::{self, Fate, Reorg};
 use crate::replica::{self, Replica};
-use crate::{Args, genesis, rpc, store};
+use crate::{Args, genesis, lanes, rpc, store};
 
 /// How long a stopping node waits for its last blocks to be written, and then for its files to close.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 /// No call to the ledger is a long poll, so no connection needs many at once.
 const MAX_STREAMS: u32 = 256;
+
+/// The threads for a node's network IO. Its heavy work has threads of its own.
+pub fn runtime() -> std::io::Result<Runtime> {
+    Builder::new_multi_thread().worker_threads(lanes::cores()).enable_all().build()
+}
 
 /// Runs a node until SIGINT or SIGTERM.
 pub async fn run(args: Args) -> anyhow::Result<()> {

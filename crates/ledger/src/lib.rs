@@ -32,6 +32,6 @@ mod view;
 
 pub use args::Args;
 pub use evm::BASE_FEE_WEI;
-pub use launch::{Ledger, run, start};
+pub use launch::{Ledger, run, runtime, start};
 pub use limits::{BLOCK_GAS, MAX_TRANSACTION_GAS};
 pub use producer::{Fate, Reorg};

@@ -2,9 +2,8 @@
 
 use clap::Parser;
 
-#[tokio::main]
-async fn main() -> anyhow::Result<()> {
+fn main() -> anyhow::Result<()> {
     veilpay_node::init_logs("warn,veilpay_ledger=info,openraft=off");
     veilpay_node::process::raise_open_file_limit();
-    veilpay_ledger::run(veilpay_ledger::Args::parse()).await
+    veilpay_ledger::runtime()?.block_on(veilpay_ledger::run(veilpay_ledger::Args::parse()))
 }

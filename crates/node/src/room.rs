@@ -16,6 +16,8 @@ use tokio_util::sync::CancellationToken;
 
 /// Callers within this factor of each other are equals in an overload, and are refused, not cut off.
 const HOG_FACTOR: usize = 2;
+/// Enough for a connection or an ordinary call, which are let in however far a hog has overdrawn.
+const SMALL_BYTES: usize = 128 << 10;
 /// What it takes to keep a piece of a reply, besides its bytes.
 const PIECE_BYTES: usize = 256;
 
@@ -121,7 +123,7 @@ impl Books {
         metrics::counter!("veilpay_http_cut_off_total").increment(closed.len() as u64);
         closed.into_iter().for_each(|connection| self.close(hog, connection));
         // What they hold is free only in a moment, and until then the asker's bytes come on top.
-        self.used[2] < self.limits[2].saturating_add(self.limits[2] / 2)
+        amount <= SMALL_BYTES || self.used[2] < self.limits[2].saturating_add(self.limits[2] / 2)
     }
 
     fn close(&mut self, caller: IpAddr, connection: u64) {
@@ -318,10 +320,10 @@ mod tests {
 
     #[test]
     fn what_a_closed_connection_has_not_let_go_of_is_not_lent_without_end() {
-        let room = Room::new(99, 99, 1_000);
-        let _lingering: Vec<_> =
-            (1..99).map(|host| connect(&room, host, 1_000 / usize::from(host))).collect();
-        assert!(room.0.lock().used[2] <= 1_500);
+        let room = Room::new(99, 99, 1_000 << 20);
+        let halved = |host: u8| connect(&room, host, (1_300 << 20) / usize::from(2 * host - 1));
+        let _lingering: Vec<_> = [1, 2, 4, 9, 20].map(halved).into();
+        assert_eq!(room.0.lock().used[2], (1_300 << 20) + (1_300 << 20) / 3);
     }
 
     #[test]
