@@ -39,7 +39,7 @@ const OPEN_FILES: usize = 1024;
 const MAX_FILES: usize = OPEN_FILES / 2 + 128;
 /// The ledger has most: 8 for IO, 42 for calls, and those of its store.
 const MAX_THREADS: usize = 80;
-/// The stranger gives up on a connection that takes nothing for this long.
+/// The stranger gives up on a connection that takes nothing for this long, and soon on one that is merely slow.
 const STANDSTILL: Duration = Duration::from_secs(2);
 
 /// What the stranger sends on each of its connections. It reads nothing but the reply to an upgrade.
@@ -83,7 +83,7 @@ impl Form {
             socket.set_send_buffer_size(1 << 17).unwrap();
             socket.set_nodelay(true).unwrap();
             let mut link = timeout(STANDSTILL, socket.connect(node)).await.ok()?.ok()?;
-            self.play_on(&mut link).await;
+            _ = timeout(5 * STANDSTILL, self.play_on(&mut link)).await;
             Some(link)
         };
         join_all((0..self.connections).map(connect)).await
