@@ -9,11 +9,11 @@ use std::{
     },
 };
 
-use anyhow::{Context as _, Result, anyhow};
+use anyhow::{Context as _, Result, anyhow, bail};
 use axum::{Router, http::StatusCode, routing::get};
 use serde::de::DeserializeOwned;
 use tokio_util::sync::CancellationToken;
-use veilpay_protocol::{Address, Identity, Network};
+use veilpay_protocol::{Address, Digest, Identity, Network};
 
 use crate::{NodeConfig, Peer, Server, identify_callers, identity_file, network_file, telemetry, tls};
 
@@ -35,7 +35,7 @@ pub struct BadConfig;
 pub struct Context {
     pub network: Arc<Network>,
     pub identity: Arc<Identity>,
-    /// It exists, and no other process is using it.
+    /// It exists, and no other process or network is using it.
     pub data_dir: PathBuf,
     pub ledger_url: String,
     /// Cancelled on SIGTERM or [`halt`](Self::halt). The role should then flush its stores and return.
@@ -76,6 +76,7 @@ impl Context {
                 alarm: OnceLock::new(),
             }),
         };
+        claim(&context.data_dir, &context.network)?;
         context.set_ready(false);
         Ok(context)
     }
@@ -166,6 +167,25 @@ impl Context {
         server.run(router, self.shutdown.clone()).await;
         Ok(())
     }
+}
+
+/// Refuses the folder of another network, and otherwise writes this one's name in it. A name that is damaged, or
+/// cannot be written, stops no node.
+fn claim(data_dir: &Path, network: &Network) -> Result<()> {
+    let with_checksum = |label: &str| format!("{label}\n{}\n", Digest::of(label.as_bytes()).0);
+    let (path, own) = (data_dir.join("network"), network.label());
+    let found = fs::read_to_string(&path).unwrap_or_default();
+    match found.lines().next().filter(|label| found == with_checksum(label)) {
+        Some(label) if label == own => {}
+        Some(label) => bail!(
+            "the data folder {} belongs to another network ({label}) than the network file names ({own}); \
+             start on an empty data folder",
+            data_dir.display()
+        ),
+        None => fs::write(&path, with_checksum(&own))
+            .unwrap_or_else(|error| tracing::warn!(%error, "cannot name the network in the data folder")),
+    }
+    Ok(())
 }
 
 /// Two processes on one store would corrupt it. The kernel frees the lock however its holder ends.

@@ -1,6 +1,6 @@
 //! What a long-running process needs from the operating system.
 
-use std::io;
+use std::{env, io, os::unix::process::CommandExt, process::Command};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -19,6 +19,13 @@ pub fn cancel_on_signal(token: CancellationToken) -> io::Result<()> {
         token.cancel();
     });
     Ok(())
+}
+
+/// Runs this program anew under the same process id, with no thread or open file of the old one left. It returns only
+/// if that fails.
+pub fn start_again() -> io::Error {
+    env::current_exe()
+        .map_or_else(|error| error, |path| Command::new(path).args(env::args_os().skip(1)).exec())
 }
 
 /// The usual soft limit of 1,024 open files is below what one gateway's clients need.

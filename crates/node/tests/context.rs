@@ -114,3 +114,23 @@ async fn an_alarm_stops_the_server_and_keeps_its_first_reason() {
     assert_eq!(node.alarm().unwrap().0, "the cause");
     assert!(!node.is_ready());
 }
+
+#[test]
+fn the_data_folder_of_another_network_is_refused_but_a_damaged_name_is_not() {
+    let folder = Folder::new();
+    let own = Network::clone(&folder.load("").unwrap().network);
+    let name = fs::read(folder.path("data/network")).unwrap();
+    let other =
+        Network { contracts: Platform::derive(&own, Address::repeat_byte(1)).contracts, ..own.clone() };
+    let use_network = |network: &Network| {
+        fs::remove_file(folder.path("network.toml")).unwrap();
+        network_file::write(&folder.path("network.toml"), network).unwrap();
+        folder.load("").map(drop)
+    };
+    assert!(use_network(&other).unwrap_err().contains("belongs to another network"));
+    use_network(&Network { ledger: "http://moved".into(), ..own.clone() }).unwrap();
+
+    fs::write(folder.path("data/network"), [b"x", &name[1..]].concat()).unwrap();
+    use_network(&own).unwrap();
+    assert_eq!(fs::read(folder.path("data/network")).unwrap(), name);
+}

@@ -55,7 +55,9 @@ pub fn router(operator: Arc<Operator>) -> Router {
             |ask: &AskProofs| ask.0.len(),
             move |operator, AskProofs(handles)| {
                 check_knows(operator, &handles)?;
-                prove(operator, &for_proofs, &handles)
+                let is_whole = operator.store.is_whole();
+                let proofs = prove(operator, &for_proofs, &handles)?;
+                if is_whole || proofs.iter().all(Option::is_some) { Ok(proofs) } else { Err(backfilling()) }
             },
         ))
         .merge(api.reading(&checkpoints, |ask: &AskEndorsements| ask.0.len(), endorsements))

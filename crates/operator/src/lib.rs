@@ -15,6 +15,7 @@ mod api;
 mod catch_up;
 mod checkpoints;
 mod coordinator;
+mod integrity;
 mod memo;
 mod proofs;
 mod recorder;
@@ -24,9 +25,9 @@ mod store;
 mod streams;
 mod workers;
 
-use std::{sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, bail};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::{
@@ -34,13 +35,14 @@ use tokio::{
     sync::{mpsc, oneshot},
 };
 use veilpay_chain::{Rpc, Tag, wait_until_verified};
-use veilpay_node::{BadConfig, Context, Peer};
+use veilpay_node::{BadConfig, Context, Peer, process::start_again};
 use veilpay_protocol::{Digest, Handle, PerClass, abi::KeyGeneration};
 pub use veilpay_scheduler::Stage;
 use veilpay_scheduler::{Recording, Subscriptions};
 
 use crate::{
     coordinator::{Command, Coordinator},
+    integrity::Integrity,
     memo::Memo,
     store::Store,
 };
@@ -66,6 +68,8 @@ struct Operator {
     recording: Mutex<Recording>,
     status: Mutex<Status>,
     commands: mpsc::Sender<Command>,
+    /// For a read of the store that the operator cannot go on without.
+    failures: mpsc::Sender<io::Error>,
 }
 
 impl Operator {
@@ -77,8 +81,32 @@ impl Operator {
     }
 }
 
-/// Runs an operator until `ctx` is shut down.
+/// Runs an operator until `ctx` is shut down. If it finds its store damaged, it replaces the process with a new one,
+/// which discards the store and catches up as after the loss of a disk.
 pub async fn run(ctx: Context) -> Result<()> {
+    let integrity = Integrity::new(&ctx.data_dir.join("store"));
+    let is_rebuilt = integrity.discard_if_marked().context("cannot delete the damaged store")?;
+    let restart = {
+        let (ctx, integrity) = (ctx.clone(), integrity.clone());
+        move || {
+            // A disk that damages a new store too would have it restart for ever.
+            if integrity.is_marked() && !is_rebuilt && !ctx.shutdown.is_cancelled() && ctx.alarm().is_none() {
+                tracing::error!(error = %start_again(), "cannot restart");
+            }
+        }
+    };
+    integrity.condemn_on_panic(restart.clone());
+    let outcome = run_on_store(ctx, &integrity).await;
+    if integrity.is_damaged() {
+        restart();
+        bail!("the store is damaged; check the disk, and start on an empty data folder");
+    }
+    outcome
+}
+
+async fn run_on_store(mut ctx: Context, integrity: &Integrity) -> Result<()> {
+    let told_to_stop = ctx.shutdown.clone();
+    ctx.shutdown = told_to_stop.child_token();
     let hangups = signal(SignalKind::hangup())?;
     let settings = Settings::read(&ctx)?;
     let address = ctx.identity.address();
@@ -87,8 +115,9 @@ pub async fn run(ctx: Context) -> Result<()> {
         .operator_index(address)
         .with_context(|| format!("{address} is not an operator"))
         .context(BadConfig)?;
-    let store = Store::open(&ctx.data_dir.join("store")).context("cannot open the store")?;
+    let store = Store::open(integrity, &ctx.network.label()).context("cannot open the store")?;
     let (commands, inbox) = mpsc::channel(QUEUED_COMMANDS);
+    let (failures, mut failure) = mpsc::channel(1);
     let operator = Arc::new(Operator {
         index,
         rpc: Rpc::new(&ctx.ledger_url).context(BadConfig)?,
@@ -99,6 +128,7 @@ pub async fn run(ctx: Context) -> Result<()> {
         status: Mutex::new(Status::new(index, &settings)),
         store,
         commands,
+        failures,
         ctx: ctx.clone(),
     });
     tracing::info!(index, mode = ?settings.mode, slots = settings.slots, "operator starting");
@@ -111,9 +141,15 @@ pub async fn run(ctx: Context) -> Result<()> {
             store.write_behind()
         }
     });
+    let check = tokio::task::spawn_blocking({
+        let operator = operator.clone();
+        move || operator.store.check().map_err(|error| operator.failures.try_send(error))
+    });
     let outcome = tokio::select! {
         served = ctx.serve(api::router(operator.clone())) => served,
         ended = coordinate(operator.clone(), settings, inbox) => ended,
+        () = integrity.damaged() => Ok(()),
+        Some(error) = failure.recv() => Err(error).context("cannot read the store"),
         never = recorder::run(&operator) => match never {},
         never = adopter::run(&operator) => match never {},
         never = catch_up::read_history(&operator) => match never {},
@@ -121,7 +157,16 @@ pub async fn run(ctx: Context) -> Result<()> {
     };
     ctx.shutdown.cancel();
     operator.store.close();
-    writer.await?.context("cannot write to the store; is the disk full?")?;
+    let advice = "cannot write to the store; is the disk full? If not, start on an empty data folder";
+    let outcome = writer.await?.context(advice).and(outcome);
+    // Damage may be the cause, and would then stop every start before the check could find it.
+    if let Err(error) = &outcome
+        && !integrity.is_damaged()
+        && ctx.alarm().is_none()
+    {
+        tracing::error!("stopping once the store is checked: {error:#}");
+        told_to_stop.run_until_cancelled(check).await;
+    }
     outcome
 }
 

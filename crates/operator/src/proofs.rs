@@ -116,7 +116,7 @@ mod tests {
     fn a_repeat_is_proved_by_its_own_batch_while_the_first_is_unfinished() {
         for tier in [Tier::Covered, Tier::BestEffort] {
             let folder = tempfile::tempdir().unwrap();
-            let store = Store::open(folder.path()).unwrap();
+            let store = Store::in_folder(folder.path()).unwrap();
             let capacity = Capacity { slots: 1, costs: Costs { add_us: 50_000, ..Costs::default() } };
             let mut engine = Engine::new(store.clone(), 0, capacity, Policy::default()).unwrap();
             finalize(&mut engine, 1, Tier::BestEffort, 0..2);

@@ -1,26 +1,28 @@
 //! The scheduler's archive, in `fjall`.
 //!
 //! A batch can stall for half a second, so writes gather in memory, where reads find them, and a thread of
-//! its own commits them. Everything here can be rebuilt, so a crash need only leave a consistent past.
+//! its own commits them. Everything here can be rebuilt, so a crash need only leave a consistent past. Whether
+//! the disk has kept even that is the matter of [`integrity`](crate::integrity).
 
 use std::{
     io,
-    path::Path,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use alloy_primitives::map::HashMap;
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use bytes::Bytes;
 use fjall::{
-    CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode,
+    CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode, Readable,
     config::{CompressionPolicy, PartitioningPolicy},
 };
 use parking_lot::Mutex;
-use veilpay_node::folder::create_whole;
+use veilpay_node::{BadConfig, folder::create_whole};
 use veilpay_protocol::{Handle, wire};
 use veilpay_scheduler::{Archive, Row};
+
+use crate::integrity::{Checksum, Integrity};
 
 const COMMIT_EVERY: Duration = Duration::from_millis(100);
 /// Bounds the work that a power cut can undo.
@@ -33,9 +35,12 @@ const ENTRY_BYTES: usize = 128;
 const CACHE_BYTES: u64 = 64 << 20;
 const MEMTABLE_BYTES: u64 = 16 << 20;
 /// Raise it with any change to what a row or a table holds.
-const FORMAT: u8 = 4;
-/// No table has this prefix.
+const FORMAT: u8 = 5;
+/// No table has the prefix of these.
 const FORMAT_KEY: [u8; 1] = [u8::MAX];
+const NETWORK_KEY: [u8; 2] = [u8::MAX, 0];
+/// Of all rows, and of all entries but these three.
+const CHECKSUM_KEY: [u8; 2] = [u8::MAX, 1];
 
 #[derive(Clone)]
 pub struct Store(Arc<Inner>);
@@ -44,6 +49,7 @@ struct Inner {
     database: Database,
     rows: Keyspace,
     tables: Keyspace,
+    integrity: Integrity,
     unwritten: Mutex<Unwritten>,
 }
 
@@ -63,13 +69,26 @@ struct Batch {
 }
 
 impl Store {
-    pub fn open(path: &Path) -> anyhow::Result<Self> {
-        create_whole(path, |draft| Self::with_cache(draft, CACHE_BYTES).map(drop))?;
-        Self::with_cache(path, CACHE_BYTES)
+    /// `network` names the network whose results it holds. Nothing is known of its integrity before [`Self::check`].
+    pub fn open(integrity: &Integrity, network: &str) -> anyhow::Result<Self> {
+        create_whole(integrity.folder(), |draft| {
+            let Inner { database, tables, .. } = &*Self::with_cache(&Integrity::new(draft), CACHE_BYTES)?.0;
+            tables.insert(FORMAT_KEY, [FORMAT])?;
+            tables.insert(NETWORK_KEY, network)?;
+            tables.insert(CHECKSUM_KEY, Checksum::default().0.to_le_bytes())?;
+            database.persist(PersistMode::SyncData)
+        })?;
+        let store = Self::with_cache(integrity, CACHE_BYTES).map_err(|error| integrity.judge(error))?;
+        let require =
+            |key: &[u8]| store.get(key)?.ok_or_else(|| integrity.condemn("its first entries are gone"));
+        let refusal = |reason| anyhow!("{reason}; start on an empty data folder").context(BadConfig);
+        ensure!(*require(&FORMAT_KEY)? == [FORMAT], refusal("it was written by another version"));
+        ensure!(require(&NETWORK_KEY)? == network, refusal("it belongs to another network"));
+        Ok(store)
     }
 
-    fn with_cache(path: &Path, cache_bytes: u64) -> anyhow::Result<Self> {
-        let database = Database::builder(path)
+    fn with_cache(integrity: &Integrity, cache_bytes: u64) -> fjall::Result<Self> {
+        let database = Database::builder(integrity.folder())
             .cache_size(cache_bytes)
             // The first thread leaves compactions to the others, and spins for as long as they all are busy.
             .worker_threads(3)
@@ -88,14 +107,40 @@ impl Store {
                 .index_block_partitioning_policy(PartitioningPolicy::all(true))
         };
         let (rows, tables) = (database.keyspace("rows", options)?, database.keyspace("tables", options)?);
-        match tables.get(FORMAT_KEY)? {
-            None if rows.is_empty()? => tables.insert(FORMAT_KEY, [FORMAT])?,
-            format => ensure!(
-                format.as_deref() == Some(&[FORMAT]),
-                "it was written by another version; start on an empty data folder, and it is rebuilt from peers"
-            ),
+        let (integrity, unwritten) = (integrity.clone(), Mutex::default());
+        Ok(Self(Arc::new(Inner { database, rows, tables, integrity, unwritten })))
+    }
+
+    /// Reads everything, and so finds the store whole or damaged. It blocks, but holds up no other reader or writer.
+    pub fn check(&self) -> io::Result<()> {
+        let Inner { database, rows, tables, integrity, .. } = &*self.0;
+        let (snapshot, mut found) = (database.snapshot(), Checksum::default());
+        let judge = |error| integrity.judge(error);
+        for keyspace in [rows, tables] {
+            for entry in snapshot.iter(keyspace) {
+                let key = entry.key().map_err(judge)?;
+                // A look-up goes through filters and indexes, which a scan never reads.
+                let value = snapshot.get(keyspace, &key).map_err(judge)?;
+                if ![&FORMAT_KEY[..], &NETWORK_KEY, &CHECKSUM_KEY].contains(&&key[..]) {
+                    found.replace(&key, None, value.as_deref());
+                }
+            }
         }
-        Ok(Self(Arc::new(Inner { database, rows, tables, unwritten: Mutex::default() })))
+        if self.decode_checksum(snapshot.get(tables, CHECKSUM_KEY))? != found {
+            return Err(integrity.condemn("it does not hold what was written to it"));
+        }
+        integrity.pass();
+        Ok(())
+    }
+
+    fn decode_checksum(&self, saved: fjall::Result<Option<fjall::Slice>>) -> io::Result<Checksum> {
+        let saved = saved.map_err(|error| self.0.integrity.judge(error))?;
+        let sum = saved.and_then(|bytes| Some(u128::from_le_bytes(bytes[..].try_into().ok()?)));
+        sum.map(Checksum).ok_or_else(|| self.0.integrity.condemn("its checksum is gone"))
+    }
+
+    fn read(&self, keyspace: &Keyspace, key: &[u8]) -> io::Result<Option<fjall::Slice>> {
+        keyspace.get(key).map_err(|error| self.0.integrity.judge(error))
     }
 
     pub fn is_congested(&self) -> bool {
@@ -103,7 +148,7 @@ impl Store {
     }
 
     /// Commits what gathers, until [`Self::close`] or the first error. It blocks.
-    pub fn write_behind(&self) -> fjall::Result<()> {
+    pub fn write_behind(&self) -> io::Result<()> {
         let mut synced_at = Instant::now();
         loop {
             std::thread::sleep(COMMIT_EVERY);
@@ -115,7 +160,7 @@ impl Store {
             drop(committed);
             self.commit(&batch)?;
             if closed || synced_at.elapsed() >= SYNC_EVERY {
-                self.0.database.persist(PersistMode::SyncData)?;
+                self.0.database.persist(PersistMode::SyncData).map_err(io::Error::other)?;
                 synced_at = Instant::now();
             }
             if closed {
@@ -128,22 +173,28 @@ impl Store {
         self.0.unwritten.lock().closed = true;
     }
 
-    fn commit(&self, batch: &Batch) -> fjall::Result<()> {
+    fn commit(&self, batch: &Batch) -> io::Result<()> {
+        if batch.rows.is_empty() && batch.entries.is_empty() {
+            return Ok(());
+        }
         let Inner { database, rows, tables, .. } = &*self.0;
-        let mut writes = database.batch();
-        for (handle, row) in &batch.rows {
-            match row {
-                Some(row) => writes.insert(rows, handle.0.as_slice(), wire::encode(row)),
-                None => writes.remove(rows, handle.0.as_slice()),
+        let (mut writes, mut checksum) = (database.batch(), self.decode_checksum(tables.get(CHECKSUM_KEY))?);
+        let mut write = |keyspace, key: &[u8], value: Option<&[u8]>| {
+            checksum.replace(key, self.read(keyspace, key)?.as_deref(), value);
+            match value {
+                Some(value) => writes.insert(keyspace, key, value),
+                None => writes.remove(keyspace, key),
             }
+            io::Result::Ok(())
+        };
+        for (handle, row) in &batch.rows {
+            write(rows, handle.0.as_slice(), row.as_ref().map(wire::encode).as_deref())?;
         }
         for (key, value) in &batch.entries {
-            match value {
-                Some(value) => writes.insert(tables, &key[..], &value[..]),
-                None => writes.remove(tables, &key[..]),
-            }
+            write(tables, key, value.as_deref())?;
         }
-        writes.commit()
+        writes.insert(tables, CHECKSUM_KEY, checksum.0.to_le_bytes());
+        writes.commit().map_err(io::Error::other)
     }
 
     fn unwritten<T>(&self, find: impl Fn(&Batch) -> Option<T>) -> Option<T> {
@@ -153,11 +204,15 @@ impl Store {
 }
 
 impl Archive for Store {
+    fn is_whole(&self) -> bool {
+        self.0.integrity.is_whole()
+    }
+
     fn row(&self, handle: Handle) -> io::Result<Option<Row>> {
         if let Some(row) = self.unwritten(|batch| batch.rows.get(&handle).cloned()) {
             return Ok(row);
         }
-        let value = self.0.rows.get(handle.0).map_err(io::Error::other)?;
+        let value = self.read(&self.0.rows, handle.0.as_slice())?;
         value.map(|bytes| wire::decode(&bytes).map_err(io::Error::other)).transpose()
     }
 
@@ -174,7 +229,7 @@ impl Archive for Store {
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
         match self.unwritten(|batch| batch.entries.get(key).cloned()) {
             Some(value) => Ok(value),
-            None => Ok(self.0.tables.get(key).map_err(io::Error::other)?.map(Bytes::from_owner)),
+            None => Ok(self.read(&self.0.tables, key)?.map(Bytes::from_owner)),
         }
     }
 
@@ -188,30 +243,38 @@ impl Archive for Store {
         self.0
             .tables
             .prefix(prefix)
-            .map(|entry| Ok(entry.key().map_err(io::Error::other)?.to_vec()))
+            .map(|entry| Ok(entry.key().map_err(|error| self.0.integrity.judge(error))?.to_vec()))
             .collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::{fs, path::Path};
+
     use veilpay_protocol::{B256, BlockId};
 
     use super::*;
+
+    impl Store {
+        pub fn in_folder(path: &Path) -> anyhow::Result<Self> {
+            Self::open(&Integrity::new(&path.join("store")), "a network")
+        }
+    }
 
     /// It runs itself again with no room for any file, so that its first write is met with a signal.
     #[test]
     fn a_store_whose_creation_was_killed_opens() {
         if let Some(path) = std::env::var_os("DOOMED_STORE") {
-            return drop(Store::open(path.as_ref()));
+            return drop(Store::in_folder(path.as_ref()));
         }
         let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("store");
+        let path = folder.path();
         let mut shell = std::process::Command::new("sh");
         shell.args(["-c", r#"ulimit -c 0; ulimit -f 0; exec "$0" whose_creation_was_killed"#]);
-        let ending = shell.arg(std::env::current_exe().unwrap()).env("DOOMED_STORE", &path).output().unwrap();
+        let ending = shell.arg(std::env::current_exe().unwrap()).env("DOOMED_STORE", path).output().unwrap();
         assert_eq!(ending.status.code(), None, "it was not killed");
-        Store::open(&path).unwrap();
+        Store::in_folder(path).unwrap();
     }
 
     /// The cache is small here, so that a short history outgrows it as a long one outgrows the real one.
@@ -219,7 +282,8 @@ mod tests {
     #[cfg(target_os = "linux")]
     fn a_look_up_reads_only_a_few_pages_of_a_long_history() {
         let folder = tempfile::tempdir().unwrap();
-        let store = Store::with_cache(folder.path(), 64 << 10).unwrap();
+        let integrity = Store::in_folder(folder.path()).unwrap().0.integrity.clone();
+        let store = Store::with_cache(&integrity, 64 << 10).unwrap();
         let handle = |serial: u64| Handle(alloy_primitives::keccak256(serial.to_be_bytes()));
         let home = BlockId { number: 7, hash: B256::ZERO }.into();
         let row = Row { home, listed_in: 7, rejected: false, ciphertext: vec![1; 320].into() };
@@ -258,7 +322,7 @@ mod tests {
             assert_eq!(store.get(b"a removed").unwrap(), None);
         };
 
-        let mut store = Store::open(folder.path()).unwrap();
+        let mut store = Store::in_folder(folder.path()).unwrap();
         store.close();
         store.put_row(removed, row.clone());
         store.set(b"a removed".into(), Some(value.clone()));
@@ -272,16 +336,109 @@ mod tests {
 
         store.write_behind().unwrap();
         drop(store);
-        let store = Store::open(folder.path()).unwrap();
+        let store = Store::in_folder(folder.path()).unwrap();
         holds_the_writes(&store);
         assert_eq!(store.keys(b"a").unwrap(), [b"a kept"]);
+        store.check().unwrap();
+        assert!(store.is_whole());
     }
 
     #[test]
     fn a_store_of_another_version_is_refused() {
         let folder = tempfile::tempdir().unwrap();
-        Store::open(folder.path()).unwrap().0.tables.insert(FORMAT_KEY, [FORMAT + 1]).unwrap();
-        let error = Store::open(folder.path()).err().unwrap();
-        assert!(error.to_string().contains("empty data folder"), "{error}");
+        Store::in_folder(folder.path()).unwrap().0.tables.insert(FORMAT_KEY, [FORMAT + 1]).unwrap();
+        let error = Store::in_folder(folder.path()).err().unwrap();
+        assert!(error.is::<BadConfig>() && format!("{error:#}").contains("empty data folder"), "{error}");
+    }
+
+    #[test]
+    fn a_store_of_another_network_is_refused_and_kept() {
+        let folder = tempfile::tempdir().unwrap();
+        let integrity = Store::in_folder(folder.path()).unwrap().0.integrity.clone();
+        let error = Store::open(&integrity, "another network").err().unwrap();
+        assert!(error.is::<BadConfig>() && format!("{error:#}").contains("another network"), "{error}");
+        assert!(!integrity.is_marked());
+    }
+
+    /// Each write goes past the checksum, as the loss of a part of a journal does.
+    #[test]
+    fn one_entry_that_is_lost_outdated_or_back_from_the_dead_condemns_the_store() {
+        let handle = Handle(B256::repeat_byte(1));
+        let damages: [fn(&Inner) -> fjall::Result<()>; 5] = [
+            |store| store.rows.remove(B256::repeat_byte(1).as_slice()),
+            |store| store.tables.remove("kept"),
+            |store| store.tables.insert("kept", "old"),
+            |store| store.tables.insert("removed", "old"),
+            |store| store.tables.remove(CHECKSUM_KEY),
+        ];
+        for damage in damages {
+            let folder = tempfile::tempdir().unwrap();
+            let mut store = Store::in_folder(folder.path()).unwrap();
+            store.close();
+            let home = BlockId { number: 7, hash: B256::ZERO }.into();
+            store.put_row(
+                handle,
+                Row { home, listed_in: 7, rejected: false, ciphertext: vec![1; 320].into() },
+            );
+            ["kept", "removed"].into_iter().for_each(|key| store.set(key.into(), Some("old".into())));
+            store.write_behind().unwrap();
+            store.set("kept".into(), Some("new".into()));
+            store.set("removed".into(), None);
+            store.write_behind().unwrap();
+            store.check().unwrap();
+
+            damage(&store.0).unwrap();
+            drop(store);
+            let store = Store::in_folder(folder.path()).unwrap();
+            assert!(!store.is_whole(), "it has not been checked");
+            store.check().unwrap_err();
+            let integrity = store.0.integrity.clone();
+            drop(store);
+            assert!(integrity.is_damaged() && integrity.discard_if_marked().unwrap());
+            assert_eq!(Store::in_folder(folder.path()).unwrap().row(handle).unwrap(), None);
+        }
+    }
+
+    #[test]
+    fn a_store_that_has_lost_any_of_its_files_or_folders_is_whole_or_condemned() {
+        fn paths(path: &Path) -> Vec<std::path::PathBuf> {
+            let inside = fs::read_dir(path).into_iter().flatten().map(|it| it.unwrap().path());
+            let mut found: Vec<_> = inside.flat_map(|it| paths(&it).into_iter().chain([it])).collect();
+            found.sort();
+            found
+        }
+        for lost in 0.. {
+            let folder = tempfile::tempdir().unwrap();
+            let mut store = Store::in_folder(folder.path()).unwrap();
+            let (handle, home) = (Handle(B256::ZERO), BlockId { number: 7, hash: B256::ZERO }.into());
+            store.close();
+            store.put_row(
+                handle,
+                Row { home, listed_in: 7, rejected: false, ciphertext: vec![1; 320].into() },
+            );
+            store.write_behind().unwrap();
+            drop(store);
+            let integrity = Integrity::new(&folder.path().join("store"));
+            let Some(lost) = paths(integrity.folder()).into_iter().nth(lost) else {
+                return assert!(lost > 3);
+            };
+            fs::remove_dir_all(&lost).or_else(|_| fs::remove_file(&lost)).unwrap();
+            match Store::open(&integrity, "a network").ok().filter(|store| store.check().is_ok()) {
+                Some(store) => assert!(store.row(handle).unwrap().is_some(), "{lost:?}"),
+                None => assert!(integrity.is_marked(), "{lost:?}"),
+            }
+        }
+    }
+
+    #[test]
+    fn a_machine_that_is_short_of_something_costs_no_store() {
+        use rustix::io::Errno;
+        let folder = tempfile::tempdir().unwrap();
+        let integrity = Integrity::new(&folder.path().join("store"));
+        for errno in [Errno::MFILE, Errno::NOMEM, Errno::NOSPC, Errno::ACCESS, Errno::ROFS] {
+            integrity.judge(fjall::Error::Io(errno.into()));
+            integrity.judge(fjall::Error::Storage(io::Error::from(errno).into()));
+        }
+        assert!(!integrity.is_damaged() && !integrity.is_marked());
     }
 }

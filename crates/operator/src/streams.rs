@@ -106,9 +106,9 @@ impl Stream {
             .map_err(|MustClose| Refusal::bad_call("the stream wants too much, or has been replaced"))?;
         // Other streams rely on this look-up, and would wait for ever if the operator carried on without it.
         let computed = votes(&self.operator, &unknown).map_err(|error| {
-            tracing::error!(%error, "cannot read the store; stopping");
-            self.operator.ctx.shutdown.cancel();
-            Refusal::unavailable(error)
+            let refusal = Refusal::unavailable(&error);
+            _ = self.operator.failures.try_send(error);
+            refusal
         })?;
         subscriptions.lock().on_computed(&computed);
         Ok((if computed.is_empty() { None } else { self.next_votes() }, wants.fetch))

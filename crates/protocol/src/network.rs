@@ -99,6 +99,11 @@ impl Network {
         toml::to_string(self).expect("a network has only strings, numbers and tables")
     }
 
+    /// Tells it from every other network, whatever its nodes' URLs are.
+    pub fn label(&self) -> String {
+        format!("chain {}, executor {}", self.chain_id, self.contracts.executor)
+    }
+
     pub fn validate(&self) -> Result<(), NetworkError> {
         Self::check_committee("operators", self.operator_quorum, self.operators.len())?;
         Self::check_committee("key nodes", self.key_threshold, self.key_nodes.len())?;

@@ -58,6 +58,11 @@ pub struct Row {
 
 /// Reads see all earlier writes. A crash may lose the newest writes, but never one without all after it.
 pub trait Archive {
+    /// Whether it is known to have lost nothing else. Until then, what it holds is right, but may not be all.
+    fn is_whole(&self) -> bool {
+        true
+    }
+
     fn row(&self, handle: Handle) -> io::Result<Option<Row>>;
     fn put_row(&mut self, handle: Handle, row: Row);
     fn remove_row(&mut self, handle: Handle);

@@ -12,7 +12,7 @@ use veilpay_adversary::{Exposure, Testbed};
 use veilpay_chain::{Sender, Tag, Tx, deploy};
 use veilpay_checker::{Gap, History, Opened, Record, Recorder, Verdict, check};
 use veilpay_client::{Client, Error};
-use veilpay_localnet::{Localnet, NodeId, Options, Plan};
+use veilpay_localnet::{Localnet, NodeId, Options, Plan, Role};
 use veilpay_node::Peer;
 use veilpay_protocol::abi::Checkpoints;
 use veilpay_protocol::{Address, BatchId, Handle, Identity, Operation, RequestId, Tier};
@@ -196,6 +196,11 @@ impl Scene {
     pub async fn finish(self, sums: &[Sum]) -> Verdict {
         for &sum in sums {
             self.recorded(sum).await;
+        }
+        // A store that is condemned for nothing is rebuilt, so nothing else would show it.
+        for operator in self.net().plan().nodes_of(Role::Operator) {
+            let log = std::fs::read_to_string(operator.log_file()).unwrap();
+            assert!(!log.contains("the store is damaged"), "{log}");
         }
         let (verdict, mishaps) = self.audit().await;
         // A busy machine can make a stamp late, and so can a fault of the ledger.

@@ -33,7 +33,7 @@ pub enum Stage {
     /// It has not reached the ledger's head, so it neither votes nor answers.
     #[default]
     Syncing,
-    /// It votes, but lacks some of the past. So it must not tell anyone that it does not know a handle.
+    /// It votes, but may lack some of the past. So it must not tell anyone that it does not know a handle.
     Backfilling,
     Complete,
 }
@@ -72,7 +72,11 @@ impl CatchUp {
         let must_recompute = self.sources.have_all_disappointed();
         engine.set_catching_up(!self.has_recent_work && !must_recompute);
         engine.advance_history(must_recompute)?;
-        if self.stage == Stage::Backfilling && self.has_recent_work && !engine.lacks_history(self.reached) {
+        if self.stage == Stage::Backfilling
+            && self.has_recent_work
+            && !engine.lacks_history(self.reached)
+            && engine.archive().is_whole()
+        {
             self.stage = Stage::Complete;
         }
         Ok(())

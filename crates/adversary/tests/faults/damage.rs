@@ -1,0 +1,238 @@
+//! Random damage to every kind of file that an operator keeps. `docs/catching-up.md` says how to run it at length.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use futures::future::try_join_all;
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use tokio::time::{sleep, timeout};
+use veilpay_chain::Tx;
+use veilpay_checker::Recorder;
+use veilpay_localnet::{Localnet, NodeId, Options, Plan, Registrar};
+use veilpay_node::Peer;
+use veilpay_operator::Stage;
+use veilpay_protocol::checkpoint::ManifestPage;
+use veilpay_protocol::wire::{AskEndorsements, AskManifest, AskVotes, Call};
+use veilpay_protocol::{Address, B256, BatchId, Tier};
+
+use crate::folders::{OPERATOR, runCall, status};
+use crate::scene::{PATIENCE, User, eventually};
+
+const PAGE: usize = 4096;
+/// Copying everything back takes long, and is the same whatever the damage was. So only one trial in this many
+/// waits for it. The others end when the operator has discarded its store.
+const REBUILD_EVERY: u64 = 10;
+
+#[derive(Clone, Copy, Debug)]
+enum Damage {
+    ZeroedPage,
+    FlippedBit,
+    LostTail,
+    LostFile,
+}
+
+/// A batch as an undamaged operator has it.
+struct Batch {
+    id: BatchId,
+    root: B256,
+    pages: Vec<ManifestPage>,
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_damage_to_its_files_makes_an_operator_answer_wrongly_or_lack_a_value_in_silence() {
+    let setting = |name, default| std::env::var(name).map_or(default, |it: String| it.parse().unwrap());
+    let (seed, trials): (u64, u64) = (setting("DAMAGE_SEED", 0), setting("DAMAGE_TRIALS", 8));
+    let dir = tempfile::tempdir().unwrap();
+    // Work without a quota fills other tables.
+    let (tier, registrar) = match seed % 2 {
+        0 => (Tier::Covered, Options::small().registrar),
+        _ => (Tier::BestEffort, Registrar::Account(Address::repeat_byte(1))),
+    };
+    let options = Options { key_nodes: 1, key_threshold: 1, gateways: 1, registrar, ..Options::small() };
+    let net = Plan::new(dir.path().join("net"), options).unwrap().start().await.unwrap();
+    let user = User::join(&net, Recorder::create(&dir.path().join("history"), "test").unwrap()).await;
+    let truth = fill_store(&net, &user, tier).await;
+    let (data, pristine) = (net.plan().node(OPERATOR).data_dir(), dir.path().join("pristine"));
+    fs::rename(&data, &pristine).unwrap();
+    let kinds: Vec<_> = by_kind(&pristine).into_values().collect();
+    let values: usize = truth.iter().flat_map(|it| &it.pages).map(|page| page.votes.len()).sum();
+    eprintln!("seed {seed}: {values} values, {} kinds of file", kinds.len());
+
+    let (mut rng, mut failures) = (StdRng::seed_from_u64(seed), Vec::new());
+    for trial in 0..trials {
+        for file in kinds.iter().flatten() {
+            fs::create_dir_all(data.join(file).parent().unwrap()).unwrap();
+            fs::copy(pristine.join(file), data.join(file)).unwrap();
+        }
+        let weight = |files: &Vec<PathBuf>| if is_journal(&files[0]) { 6 } else { 1 };
+        let (file, damage) = match trial {
+            // The database loses the rest of that journal, and keeps what came later.
+            0 => (kinds.iter().flatten().find(|file| is_journal(file)).unwrap(), Damage::ZeroedPage),
+            _ => (
+                kinds.choose_weighted(&mut rng, weight).unwrap().choose(&mut rng).unwrap(),
+                [Damage::ZeroedPage, Damage::FlippedBit, Damage::LostTail, Damage::LostFile]
+                    [rng.gen_range(0..4)],
+            ),
+        };
+        let at = inflict(&data.join(file), damage, &mut rng);
+        fs::write(net.plan().node(OPERATOR).log_file(), "").unwrap();
+        net.start(OPERATOR).unwrap();
+        let outcome = timeout(PATIENCE, watch(&net, &truth, trial % REBUILD_EVERY == 0)).await;
+        let outcome = outcome.unwrap_or_else(|_| bail!("it hangs"));
+        let line = format!("trial {trial}: {damage:?} in {} at {at}: {outcome:?}", file.display());
+        eprintln!("{line}");
+        failures.extend(outcome.is_err().then(|| format!("{line}\n{}", log(&net))));
+        net.kill(OPERATOR);
+        fs::remove_dir_all(&data).unwrap();
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// Emits constants until the store has several journals and has flushed both keyspaces, and stops the operator.
+async fn fill_store(net: &Localnet, user: &User, tier: Tier) -> Vec<Batch> {
+    let (peer, data) = (callers(net, NodeId::operator(1)), net.plan().node(OPERATOR).data_dir());
+    let (mut truth, mut constants) = (Vec::new(), 0u64..);
+    loop {
+        let mut sent = Vec::new();
+        for _ in 0..128 {
+            let steps = constants.by_ref().take(256).flat_map(|n| [1].into_iter().chain(n.to_be_bytes()));
+            let code = [1].into_iter().chain(steps).collect();
+            let call = runCall { code, operands: Default::default(), inputs: Vec::new(), isSponsored: true };
+            let tx = Tx::call(net.network().contracts.executor, &call).gas(5_000_000);
+            sent.push(user.sender.send(tx).await.unwrap());
+        }
+        let mut blocks = Vec::new();
+        for pending in &sent {
+            blocks.push(pending.finalized().await.unwrap().block.number);
+        }
+        blocks.dedup();
+        let last = blocks[blocks.len() - 1];
+        let has_all =
+            async || status(net).await.is_some_and(|it| it.recorded_through > last && it.backlog == 0);
+        eventually("the operator has computed it all", has_all).await;
+        for id in blocks.into_iter().map(|block| BatchId::new(block, tier)) {
+            let has_batch = async || !ask(&peer[0], AskEndorsements(vec![id])).await.is_empty();
+            eventually("a peer has the batch", has_batch).await;
+            let root = ask(&peer[0], AskEndorsements(vec![id])).await[0].root;
+            let mut pages = Vec::new();
+            while let Some(page) = ask(&peer[0], AskManifest { batch: id, page: pages.len() as u32 }).await {
+                pages.push(page);
+            }
+            truth.push(Batch { id, root, pages });
+        }
+        let is_large = || {
+            let kinds = by_kind(&data).into_keys();
+            let (journals, rest): (Vec<_>, Vec<_>) = kinds.partition(|kind| is_journal(kind));
+            journals.len() > 1 && rest.iter().filter(|kind| kind.ends_with("blobs")).count() == 2
+        };
+        if is_large() {
+            net.terminate(OPERATOR).await;
+            if is_large() {
+                return truth;
+            }
+            net.start(OPERATOR).unwrap();
+        }
+    }
+}
+
+/// Follows a start to its end, and says what became of the store.
+async fn watch(net: &Localnet, truth: &[Batch], awaits_rebuilding: bool) -> Result<&'static str> {
+    let callers = callers(net, OPERATOR);
+    let sample: Vec<_> = truth.iter().flat_map(|it| &it.pages).map(|page| page.votes[0]).collect();
+    loop {
+        ensure!(net.exit_status(OPERATOR).is_none(), "it ended with {:?}", net.exit_status(OPERATOR));
+        let handles = sample.iter().map(|vote| vote.handle).collect();
+        if let Ok(reply) = callers[0].call(&AskVotes(handles), PATIENCE).await {
+            ensure!(reply.votes == sample, "it gave {} of {} votes", reply.votes.len(), sample.len());
+        }
+        let is_complete = status(net).await.is_some_and(|it| it.stage == Stage::Complete);
+        let is_discarded = log(net).contains("discarding the damaged store");
+        if is_complete {
+            compare(&callers, truth).await?;
+            return Ok(if is_discarded { "rebuilt" } else { "kept" });
+        } else if is_discarded && !awaits_rebuilding {
+            return Ok("discarded");
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+async fn compare(callers: &[Peer], truth: &[Batch]) -> Result<()> {
+    let compare_some = async |(index, caller): (usize, &Peer)| {
+        for Batch { id, root, pages } in truth.iter().skip(index).step_by(callers.len()) {
+            // It may still be computing work without a quota whose checkpoint was not final.
+            while caller.call(&AskEndorsements(vec![*id]), PATIENCE).await?.is_empty() {
+                sleep(Duration::from_millis(50)).await;
+            }
+            let signed = caller.call(&AskEndorsements(vec![*id]), PATIENCE).await?;
+            ensure!(signed[0].root == *root, "it signed another root for {id}");
+            for (page, ManifestPage { votes, .. }) in (0..).zip(pages) {
+                let given = caller.call(&AskManifest { batch: *id, page }, PATIENCE).await?;
+                ensure!(given.is_some_and(|it| it.votes == *votes), "it lacks page {page} of {id}");
+                let handles = votes.iter().map(|vote| vote.handle).collect();
+                let given = caller.call(&AskVotes(handles), PATIENCE).await?.votes;
+                ensure!(given == *votes, "it gave {} of {} votes of {id}", given.len(), votes.len());
+            }
+        }
+        Ok(())
+    };
+    try_join_all(callers.iter().enumerate().map(compare_some)).await.map(drop)
+}
+
+/// An operator gives each of its peers more of its time than a stranger.
+fn callers(net: &Localnet, callee: NodeId) -> Vec<Peer> {
+    let calling_as = |index| {
+        let identity = Arc::new(net.identity(NodeId::operator(index)).clone());
+        let peer = Peer::new(net.plan().node(callee).direct_url());
+        peer.calling_as(net.network().clone(), identity, net.identity(callee).address())
+    };
+    (0..net.network().operators.len()).map(calling_as).collect()
+}
+
+async fn ask<C: Call>(peer: &Peer, call: C) -> C::Reply {
+    peer.call(&call, PATIENCE).await.unwrap()
+}
+
+fn log(net: &Localnet) -> String {
+    fs::read_to_string(net.plan().node(OPERATOR).log_file()).unwrap()
+}
+
+fn is_journal(file: &Path) -> bool {
+    file.extension().is_some_and(|it| it == "jnl")
+}
+
+/// The files under `root`, relative to it. Those that differ only in a final number are of one kind.
+fn by_kind(root: &Path) -> BTreeMap<PathBuf, Vec<PathBuf>> {
+    let (mut kinds, mut paths) = (BTreeMap::<_, Vec<_>>::new(), vec![root.to_owned()]);
+    while let Some(path) = paths.pop() {
+        if let Ok(entries) = fs::read_dir(&path) {
+            paths.extend(entries.flatten().map(|entry| entry.path()));
+        } else {
+            let file = path.strip_prefix(root).unwrap();
+            let kind = file.to_str().unwrap().trim_end_matches(char::is_numeric);
+            kinds.entry(kind.into()).or_default().push(file.to_owned());
+        }
+    }
+    kinds.values_mut().for_each(|files| files.sort());
+    kinds
+}
+
+/// Returns the offset. A journal ends in zeros that it has not used yet, and those are spared.
+fn inflict(file: &Path, damage: Damage, rng: &mut StdRng) -> usize {
+    let mut bytes = fs::read(file).unwrap();
+    let used =
+        if is_journal(file) { bytes.iter().rposition(|&it| it != 0).unwrap_or(0) } else { bytes.len() };
+    let (at, bit) = ((rng.r#gen::<f64>() * used as f64) as usize, rng.gen_range(0..8));
+    match damage {
+        Damage::ZeroedPage => bytes.iter_mut().skip(at - at % PAGE).take(PAGE).for_each(|byte| *byte = 0),
+        Damage::FlippedBit => bytes.get_mut(at).into_iter().for_each(|byte| *byte ^= 1 << bit),
+        Damage::LostTail => bytes.truncate(at),
+        Damage::LostFile => return fs::remove_file(file).map(|()| 0).unwrap(),
+    }
+    fs::write(file, bytes).unwrap();
+    at
+}

@@ -1,0 +1,133 @@
+//! Whether the store still holds what was written to it.
+//!
+//! `fjall` does not say. It cuts a damaged journal short, or starts a keyspace anew, without an error, and keeps what
+//! was written later. So every commit also saves a [`Checksum`] of all entries, and every start compares that with
+//! what can be read. A store that fails is condemned, and the next start begins with an empty one.
+
+use std::{
+    error::Error,
+    fmt::Display,
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use rustix::io::Errno;
+use tokio::sync::watch;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
+
+/// The sum of the hashes of a set of entries, so that it follows each change without reading the rest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Checksum(pub u128);
+
+impl Checksum {
+    /// `None` stands for no entry.
+    pub fn replace(&mut self, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) {
+        let hash = |value: Option<&[u8]>| value.map_or(0, |value| xxh3_128_with_seed(value, xxh3_64(key)));
+        self.0 = self.0.wrapping_sub(hash(old)).wrapping_add(hash(new));
+    }
+}
+
+/// Damage that is found is never forgotten, so these only rise.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Finding {
+    Unchecked,
+    Whole,
+    Damaged,
+}
+
+/// What is known of the store in one folder.
+#[derive(Clone)]
+pub struct Integrity {
+    folder: Arc<Path>,
+    finding: watch::Sender<Finding>,
+}
+
+impl Integrity {
+    pub fn new(folder: &Path) -> Self {
+        Self { folder: folder.into(), finding: watch::Sender::new(Finding::Unchecked) }
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    pub fn is_whole(&self) -> bool {
+        *self.finding.borrow() == Finding::Whole
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        *self.finding.borrow() == Finding::Damaged
+    }
+
+    pub async fn damaged(&self) {
+        _ = self.finding.subscribe().wait_for(|&finding| finding == Finding::Damaged).await;
+    }
+
+    pub fn pass(&self) {
+        self.finding.send_modify(|finding| *finding = Finding::Whole.max(*finding));
+    }
+
+    pub fn condemn(&self, reason: impl Display) -> io::Error {
+        let error = io::Error::other(format!("the store is damaged: {reason}"));
+        // Failing this, the next start finds the damage anew.
+        _ = File::create(self.mark());
+        if self.finding.send_replace(Finding::Damaged) != Finding::Damaged {
+            tracing::error!(folder = %self.folder.display(), "{error}. It will be rebuilt; check the disk");
+        }
+        error
+    }
+
+    /// Condemns the store for an error in reading it, unless that is the machine's, such as too many open files.
+    pub fn judge(&self, error: fjall::Error) -> io::Error {
+        let mut causes = std::iter::successors(Some(&error as &dyn Error), |&error| error.source());
+        let errno = causes.find_map(|cause| Errno::from_io_error(cause.downcast_ref()?));
+        // `fjall` answers the loss of some files by creating others that exist. A damaged offset makes an invalid
+        // argument, and a file system that keeps checksums reports a bad message.
+        let is_of_files =
+            |errno| [Errno::NOENT, Errno::EXIST, Errno::IO, Errno::INVAL, Errno::BADMSG].contains(&errno);
+        if errno.is_none_or(is_of_files) && !matches!(error, fjall::Error::Locked | fjall::Error::Poisoned) {
+            self.condemn(error)
+        } else {
+            io::Error::other(error)
+        }
+    }
+
+    /// `fjall` panics on some damaged files, and a release build cannot catch that. It would panic at every start.
+    pub fn condemn_on_panic(&self, then: impl Fn() + Send + Sync + 'static) {
+        let (integrity, report) = (self.clone(), std::panic::take_hook());
+        std::panic::set_hook(Box::new(move |panic| {
+            if panic
+                .location()
+                .is_some_and(|at| ["fjall", "lsm-tree"].iter().any(|it| at.file().contains(it)))
+            {
+                integrity.condemn(panic);
+                then();
+            }
+            report(panic);
+        }));
+    }
+
+    /// Whether the next start will discard the store.
+    pub fn is_marked(&self) -> bool {
+        self.mark().exists()
+    }
+
+    /// Deletes the store if an earlier process condemned it, and says whether it did.
+    pub fn discard_if_marked(&self) -> io::Result<bool> {
+        if !self.is_marked() {
+            return Ok(false);
+        }
+        tracing::warn!("discarding the damaged store; its values come back from peers, or from the ledger");
+        if self.folder.try_exists()? {
+            fs::remove_dir_all(&self.folder)?;
+        }
+        fs::remove_file(self.mark())?;
+        Ok(true)
+    }
+
+    fn mark(&self) -> PathBuf {
+        self.folder.with_extension("damaged")
+    }
+}
