@@ -123,7 +123,10 @@ pub struct ClaimReply {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum HandleStage {
+    /// No block of the chain emits it.
     Unknown,
+    /// It cannot be told yet whether any does: too few operators answer, or they have not looked at all the work.
+    Undetermined,
     /// For its operands.
     Waiting,
     Queued,

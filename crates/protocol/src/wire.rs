@@ -120,6 +120,9 @@ pub enum HandleState {
         digest: Digest,
         rejected: bool,
     },
+    /// It is not among the operations that the operator knows by name, but may be among others: work without a quota
+    /// that waits for its turn, or blocks that are not read yet.
+    Undetermined,
 }
 
 /// One key node's part of a decryption.

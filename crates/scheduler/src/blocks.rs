@@ -67,6 +67,11 @@ impl Blocks {
         self.unfinalized.extract_if(..=number, |_, _| true).map(|(_, entry)| entry.block).collect()
     }
 
+    /// Whether any block that is not final has a best-effort program.
+    pub fn holds_best_effort(&self) -> bool {
+        self.unfinalized.values().any(|entry| !entry.best_effort.is_empty())
+    }
+
     /// Takes out a best-effort program of a block that is not final, for its operations to be computed early.
     pub fn promote(&mut self, archive: &mut impl Archive, id: ProgramId) -> Option<(Home, Program)> {
         let entry = self.unfinalized.get_mut(&id.block)?;

@@ -40,11 +40,12 @@ impl World {
             .add(Counted::VotesWhileBackfilling, u64::from(process.catch_up.stage() == Stage::Backfilling));
     }
 
-    /// An operator that answers never disowns covered work of a block that it holds final.
+    /// An operator that answers never disowns work of a block that it holds final.
     pub fn check_knows_the_past(&mut self, index: usize) {
         let SimOperator { view, process, engine, .. } = &self.operators[index];
         let block = &self.ledger.chain[self.rng.gen_range(0..=view.follower.finalized().number as usize)];
-        for computation in block.batch(Tier::Covered).take(2).filter(|_| process.is_ready()) {
+        let some = [Tier::Covered, Tier::BestEffort].into_iter().flat_map(|tier| block.batch(tier).take(2));
+        for computation in some.filter(|_| process.is_ready()) {
             let state = process.catch_up.state(engine, computation.result).unwrap();
             assert_ne!(state, Some(HandleState::Unknown), "operator {index} disowned {}", computation.result);
         }

@@ -35,6 +35,7 @@ export type HandleProof = {
 
 const WAITING_FOR: Record<HandleStage, Stage> = {
   unknown: 'queued',
+  undetermined: 'queued',
   waiting: 'computing',
   queued: 'computing',
   running: 'computing',

@@ -78,6 +78,7 @@ function refusal(json: unknown): GatewayError {
 /** In the order in which a handle passes through them. */
 const HANDLE_STAGES = [
   'unknown',
+  'undetermined',
   'waiting',
   'queued',
   'running',

@@ -15,6 +15,10 @@ const STEPS = [
 
 const POSITIONS: Record<HandleStage, [step: number, detail: string]> = {
   unknown: [0, 'No operator has seen it. It was never emitted, or its block was replaced.'],
+  undetermined: [
+    0,
+    'The operators cannot tell yet whether it was emitted. It may be saved and waiting for its turn, so do not send it again.',
+  ],
   waiting: [1, 'Waiting for its operands'],
   queued: [1, 'In the queue'],
   running: [1, 'Running now'],
@@ -76,7 +80,7 @@ function Journey({ site: { ledger, network }, handle }: { site: Site; handle: Ha
   return (
     <>
       <Steps steps={STEPS} current={step} detail={detail} />
-      {status.stage !== 'unknown' && (
+      {step > 0 && (
         <p class="muted">
           Block {status.block} · {plural(shapeOf(handle).limbs, 'limb')} · {status.votes} of{' '}
           {network.operators.length} operators agree, {network.operatorQuorum} needed

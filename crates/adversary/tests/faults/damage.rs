@@ -70,7 +70,7 @@ async fn no_damage_to_its_files_makes_an_operator_answer_wrongly_or_lack_a_value
         }
         let weight = |files: &Vec<PathBuf>| if is_journal(&files[0]) { 6 } else { 1 };
         let (file, damage) = match trial {
-            // The database loses the rest of that journal, and keeps what came later.
+            // The database loses the rest of that journal, unless it was flushed, and keeps what came later.
             0 => (kinds.iter().flatten().find(|file| is_journal(file)).unwrap(), Damage::ZeroedPage),
             _ => (
                 kinds.choose_weighted(&mut rng, weight).unwrap().choose(&mut rng).unwrap(),

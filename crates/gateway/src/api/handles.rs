@@ -133,6 +133,7 @@ fn leading(states: &[Option<HandleState>]) -> Option<(usize, Outcome)> {
 fn stage_and_block(state: HandleState) -> (HandleStage, Option<u64>) {
     match state {
         HandleState::Unknown => (HandleStage::Unknown, None),
+        HandleState::Undetermined => (HandleStage::Undetermined, None),
         HandleState::Waiting { block } => (HandleStage::Waiting, Some(block)),
         HandleState::Queued { block } => (HandleStage::Queued, Some(block)),
         HandleState::Running { block } => (HandleStage::Running, Some(block)),
@@ -144,8 +145,13 @@ fn stage_and_block(state: HandleState) -> (HandleStage, Option<u64>) {
 fn summarize(handle: Handle, states: &[Option<HandleState>], quorum: usize, finalized: u64) -> HandleStatus {
     let mut seen: Vec<_> = states.iter().flatten().copied().map(stage_and_block).collect();
     seen.sort_unstable();
-    let (stage, block) = seen.get(seen.len() / 2).copied().unwrap_or((HandleStage::Unknown, None));
-    let (votes, leader) = leading(states).filter(|_| stage != HandleStage::Unknown).unzip();
+    // Among few replies the median may be a liar's, and whoever is told "unknown" may send a payment again.
+    let disowning = seen.iter().filter(|(stage, _)| *stage == HandleStage::Unknown).count();
+    let is_credible =
+        |&(stage, _): &(HandleStage, _)| stage != HandleStage::Unknown || disowning > states.len() - quorum;
+    let median = seen.get(seen.len() / 2).copied().filter(is_credible);
+    let (stage, block) = median.unwrap_or((HandleStage::Undetermined, None));
+    let (votes, leader) = leading(states).filter(|_| stage > HandleStage::Undetermined).unzip();
     let is_agreed = votes >= Some(quorum);
     let view = |state: HandleState| OperatorView {
         stage: stage_and_block(state).0,
@@ -186,6 +192,19 @@ mod tests {
         assert_eq!(summary(13, computed, 5).stage, HandleStage::Computed);
         assert_eq!(summary(14, computed, 4).stage, HandleStage::Agreed);
         assert_eq!(summary(14, computed, 5).stage, HandleStage::Accepted);
+    }
+
+    #[test]
+    fn a_handle_is_unknown_only_if_an_honest_operator_says_so() {
+        for (disowning, stage) in
+            [(0, HandleStage::Undetermined), (6, HandleStage::Undetermined), (7, HandleStage::Unknown)]
+        {
+            let mut states = vec![Some(HandleState::Unknown); disowning];
+            states.resize(20, None);
+            assert_eq!(summarize(Handle(Default::default()), &states, 14, 5).stage, stage);
+        }
+        let undetermined = summary(14, HandleState::Undetermined, 5);
+        assert_eq!((undetermined.stage, undetermined.digest), (HandleStage::Undetermined, None));
     }
 
     #[test]

@@ -42,6 +42,7 @@ pub struct CatchUp {
     stage: Stage,
     /// The head at which it stopped syncing.
     reached: u64,
+    is_at_head: bool,
     /// It has all covered work that was recorded between its start and `reached`.
     has_recent_work: bool,
     sources: Sources,
@@ -53,6 +54,7 @@ impl CatchUp {
         Self {
             stage: Stage::Syncing,
             reached: 0,
+            is_at_head: false,
             has_recent_work: false,
             sources: Sources::new(index, peers),
             operands: OperandFetcher::new(index, peers),
@@ -72,6 +74,7 @@ impl CatchUp {
         let must_recompute = self.sources.have_all_disappointed();
         engine.set_catching_up(!self.has_recent_work && !must_recompute);
         engine.advance_history(must_recompute)?;
+        self.is_at_head = is_at_head;
         if self.stage == Stage::Backfilling
             && self.has_recent_work
             && !engine.lacks_history(self.reached)
@@ -90,8 +93,11 @@ impl CatchUp {
 
     /// What this operator may say of a handle. `None` if it may be of a block that has not been taken in yet.
     pub fn state(&self, engine: &Engine<impl Archive>, handle: Handle) -> io::Result<Option<HandleState>> {
-        Ok(Some(engine.state(handle)?)
-            .filter(|&it| it != HandleState::Unknown || self.stage == Stage::Complete))
+        Ok(match engine.state(handle)? {
+            HandleState::Unknown | HandleState::Undetermined if self.stage < Stage::Complete => None,
+            HandleState::Unknown if !self.is_at_head => Some(HandleState::Undetermined),
+            state => Some(state),
+        })
     }
 
     /// The final blocks to read now, each for [`Engine::take_old_block`].

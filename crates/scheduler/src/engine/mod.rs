@@ -193,7 +193,7 @@ impl<A: Archive> Engine<A> {
         handles.filter(|&handle| self.graph.get(handle).is_some()).collect()
     }
 
-    /// A best-effort handle is unknown for as long as it waits on disk, where nothing lists it by name.
+    /// Nothing lists a best-effort handle by name while it waits in its block or on disk. Any handle may be one of those.
     pub fn state(&self, handle: Handle) -> io::Result<HandleState> {
         if let Some(node) = self.graph.get(handle) {
             let block = node.home.number;
@@ -209,6 +209,9 @@ impl<A: Archive> Engine<A> {
                 digest: Digest::of(&row.ciphertext),
                 rejected: row.rejected,
             },
+            _ if self.backlog.operations() > 0 || self.blocks.holds_best_effort() => {
+                HandleState::Undetermined
+            }
             _ => HandleState::Unknown,
         })
     }

@@ -293,3 +293,21 @@ fn one_slow_peer_among_failing_ones_gives_the_whole_past_if_computing_is_slower_
     assert!(old.iter().all(|&handle| rig.has(handle)));
     assert_eq!((rig.engine.counters().adopted, rig.engine.counters().evaluated), (60, 0));
 }
+
+#[test]
+fn it_calls_no_handle_unknown_while_best_effort_work_waits_or_it_lags() {
+    let mut rig = Rig::new(1);
+    let state = |rig: &mut Rig, handle, is_at_head| {
+        rig.catch_up.advance(&mut rig.engine, is_at_head).unwrap();
+        rig.catch_up.state(&rig.engine, handle).unwrap().unwrap()
+    };
+    rig.tier = Tier::BestEffort;
+    let (waiting, never_emitted) = (rig.fresh(1), Handle(B256::ZERO));
+    rig.commit();
+    assert_eq!(state(&mut rig, waiting, true), HandleState::Undetermined);
+    rig.finalize();
+    assert_eq!(state(&mut rig, waiting, true), HandleState::Undetermined);
+    rig.drain();
+    assert_eq!(state(&mut rig, never_emitted, true), HandleState::Unknown);
+    assert_eq!(state(&mut rig, never_emitted, false), HandleState::Undetermined);
+}

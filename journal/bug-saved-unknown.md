@@ -1,0 +1,15 @@
+# saved-unknown: a saved operation was reported as never emitted
+**State:** fixed
+
+**How it showed.** A contract without a quota emitted 10,000 inputs. Fifty blocks after the last was final, its stage was `unknown`, which the network's page explained as "It was never emitted".
+
+**Cause.** Nothing lists best-effort work by handle while it waits on disk, and the operator took "I cannot find it" for "it does not exist".
+
+**Fix.** There is a new stage, `undetermined`, and the page says that the operation may be saved and must not be sent again. An operator gives it in place of `unknown` while any best-effort work waits, on disk or in a block that is not final, and while it lags behind the ledger's head.
+The gateway had another form of the fault: it said `unknown` when no operator answered, or only liars did. It now needs that word from more operators than may be bad.
+
+**Cost.** A new value on the wire and in the gateway's API, which an older SDK refuses. While junk waits, a handle that was truly never emitted is `undetermined` too.
+
+**Test.** `e2e`: `a_saved_operation_that_waits_without_a_quota_is_not_called_unknown`, the first case, passes. `it_calls_no_handle_unknown_while_best_effort_work_waits_or_it_lags` and `a_handle_is_unknown_only_if_an_honest_operator_says_so`. The simulator's rule against disowning now covers best-effort work. The page's text has no test.
+
+**Attack.** Not yet attacked.
