@@ -166,7 +166,9 @@ impl<A: Archive> Engine<A> {
         if let Some(history) = &mut self.history {
             history.records.retain(|_, record| record.holder != block.number);
         }
-        for computation in block.computations() {
+        // A node has an entry for each repeat of it in the window, so to visit it for each repeat would be quadratic.
+        let mut visited = HashSet::<Handle>::default();
+        for computation in block.computations().filter(|it| visited.insert(it.result)) {
             let Some(node) = self.graph.get_mut(computation.result) else { continue };
             node.entries
                 .retain(|entry| !matches!(entry, Entry::Covered { block: of, .. } if *of == block.number));

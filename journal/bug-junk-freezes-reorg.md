@@ -1,0 +1,14 @@
+# junk-freezes-reorg: junk without a quota froze an operator for 15 to 29 s in a reorganization
+**State:** fixed
+
+**How it showed.** A contract repeated one unfinished operation 37,000 times in the window, and 179,200 times in each of five blocks that were then dropped. The operator handed out no job for 15 s.
+
+**Cause.** The operation's node has an entry for each repeat in the window, and `revert` scanned them all for each repeat in the block.
+
+**Fix.** `revert` visits each handle once. Its work is now at most the block's size plus the number of entries.
+
+**Cost.** A set of the block's handles while it is reverted; unmeasured.
+
+**Test.** `junk_that_repeats_one_operation_does_not_freeze_the_engine_in_a_reorganization` passes. The case on real processes was not run again.
+
+**Attack.** Not yet attacked.
