@@ -43,7 +43,7 @@ pub async fn run(operator: &Operator) -> Infallible {
 
 /// Returns how many handles it adopted.
 async fn adopt(commands: &mpsc::Sender<Command>, peer: &Peer, search: &mut PageSearch) -> Result<usize> {
-    let mut adopted = 0;
+    let (mut adopted, start) = (0, Instant::now());
     while let Some(call) = search.next_call() {
         let page = peer.call(&call, CALL_TIMEOUT).await?;
         let accepted = search.take(page).context("its manifest is missing, or not the recorded one")?;
@@ -54,6 +54,9 @@ async fn adopt(commands: &mpsc::Sender<Command>, peer: &Peer, search: &mut PageS
             _ = commands.send(Command::Adopt(right)).await;
             ensure!(complete, "some of its ciphertexts are missing or wrong");
             adopted += handles.len();
+        }
+        if search.give_up_if_slow(start.elapsed()) {
+            break;
         }
     }
     Ok(adopted)
@@ -95,7 +98,12 @@ mod tests {
 
         let (commands, mut inbox) = mpsc::channel(8);
         let mut search = Sources::new(0, 1).begin_search(gap);
-        assert_eq!(adopt(&commands, &peer, &mut search).await.unwrap(), missing.len());
+        // On a busy machine a search may be given up for slowness, and is then taken up again.
+        let mut count = 0;
+        while search.next_call().is_some() {
+            count += adopt(&commands, &peer, &mut search).await.unwrap();
+        }
+        assert_eq!(count, missing.len());
         let mut adopted = Vec::new();
         while let Ok(Command::Adopt(copies)) = inbox.try_recv() {
             adopted.extend(copies.into_iter().map(|copy| copy.handle));

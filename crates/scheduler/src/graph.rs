@@ -128,6 +128,11 @@ impl Graph {
         self.nodes.contains_key(&handle) || self.expected.contains_key(&handle)
     }
 
+    pub fn cost(&self, handle: Handle) -> Option<CostClass> {
+        let of_node = self.get(handle).map(|node| CostClass::of(&node.operation));
+        of_node.or_else(|| Some(self.expected.get(&handle)?.cost))
+    }
+
     /// The nodes that were waiting for this handle when they were added.
     pub fn dependents(&self, handle: Handle) -> impl Iterator<Item = &Node> {
         let of_node = self.get(handle).into_iter().flat_map(|node| &node.dependents);

@@ -1,5 +1,7 @@
 //! What an operator lacks of a recorded batch, and how it checks a peer's copies of that.
 
+use std::time::Duration;
+
 use alloy_primitives::map::{HashMap, HashSet};
 use bytes::Bytes;
 use veilpay_protocol::{
@@ -8,6 +10,7 @@ use veilpay_protocol::{
     wire::AskManifest,
 };
 
+use super::sources::is_slow;
 use crate::Computed;
 
 /// What an operator lacks of a batch whose checkpoint is on the ledger.
@@ -64,6 +67,16 @@ impl PageSearch {
             (self.next_page, if page.is_last { 0 } else { self.next_page + 1 });
         let found = page.votes.iter().filter(|vote| self.unfound.remove(&vote.handle));
         Some(Accepted(found.map(|vote| (vote.handle, vote.digest)).collect()))
+    }
+
+    /// Ask after each page. A peer that has fallen behind is left at once, or it could hold the round for as many pages as
+    /// the batch has. The next search then goes on with the next page, so that even slow peers get through them all.
+    pub fn give_up_if_slow(&mut self, took: Duration) -> bool {
+        let gives_up = !self.unfound.is_empty() && is_slow(took, self.seen.len() * PAGE_ENTRIES);
+        if gives_up {
+            self.last_right_page = self.next_page;
+        }
+        gives_up
     }
 
     pub(crate) fn bookmark(&self) -> Option<(BatchId, u32)> {
@@ -145,6 +158,22 @@ mod tests {
         assert_eq!(batch.search(1, Batch::honest), (true, vec![0, 1]));
         assert_eq!(batch.search(2, Batch::honest), (true, vec![1, 2]));
         assert_eq!(batch.search(1, Batch::honest), (true, vec![2, 3, 0, 1]));
+    }
+
+    #[test]
+    fn a_slow_peer_is_left_after_one_page_and_the_next_goes_on_from_there() {
+        let (mut batch, took) = (Batch::of_four_pages(), Duration::from_secs(2));
+        let missing = vec![batch.manifest[3 * PAGE_ENTRIES].handle];
+        for page in 0..4 {
+            let gap = Gap { batch: BatchId(3), root: batch.tree.root(), missing: missing.clone() };
+            let mut search = batch.sources.begin_search(gap);
+            assert_eq!(search.next_call().unwrap().page, page as u32);
+            search.take(batch.honest(page)).unwrap();
+            assert!(!search.give_up_if_slow(took / 2));
+            assert_eq!(search.give_up_if_slow(took), page < 3);
+            batch.sources.end_search(search);
+            batch.sources.note(crate::Round { adopted: 0, failed: false, took });
+        }
     }
 
     #[test]

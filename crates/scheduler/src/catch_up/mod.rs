@@ -123,6 +123,8 @@ impl CatchUp {
             gaps.extend(engine.best_effort_gaps()?);
             gaps.extend(engine.history_gaps());
         }
+        let missing = gaps.iter().flat_map(|gap| &gap.missing).copied();
+        self.sources.begin_round(missing.clone().count(), engine.time_to_compute(missing));
         let searches = gaps.into_iter().map(|gap| self.sources.begin_search(gap)).collect();
         Ok((self.sources.favourite(), searches))
     }

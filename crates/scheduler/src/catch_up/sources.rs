@@ -7,13 +7,17 @@ use veilpay_protocol::BatchId;
 
 use crate::{Gap, PageSearch};
 
-/// A peer keeps its place only if a round takes no longer than this, and that for each handle. The ledger
-/// grows more slowly even at the full rate.
-const PER_ROUND: Duration = Duration::from_secs(1);
+/// The pace that is asked of a peer. The ledger grows more slowly even at the full rate.
 const PER_HANDLE: Duration = Duration::from_micros(50);
+/// How far a peer may fall behind that pace: within a search, within a round, and over all the rounds of its turn.
+const SLACK: Duration = Duration::from_secs(1);
 
 /// A peer gives each caller only a small share of its time, and lets it save up about this much.
 const HANDLES_PER_TURN: usize = 50_000;
+
+pub(super) fn is_slow(took: Duration, handles: usize) -> bool {
+    took > SLACK + PER_HANDLE * handles as u32
+}
 
 /// What came of asking one peer for a few batches.
 #[derive(Clone, Copy)]
@@ -24,12 +28,22 @@ pub struct Round {
     pub took: Duration,
 }
 
+/// The sum of the favourite's rounds.
+#[derive(Clone, Copy, Default)]
+struct Turn {
+    adopted: usize,
+    took: Duration,
+    /// How long this operator's slots would have taken over the same handles.
+    saved: Duration,
+}
+
 pub struct Sources {
     peers: usize,
     favourite: usize,
-    /// From the favourite, since its turn began.
-    taken: usize,
-    /// By peer: its last round failed, or was slow.
+    turn: Turn,
+    /// What each handle of this round saves, on average.
+    saved_by_handle: Duration,
+    /// By peer: its last round failed or was slow, or its last turn was slower than computing.
     disappointed: Vec<bool>,
     /// The page at which each batch's last search ended. A large batch takes many rounds, and its gaps come in order.
     bookmarks: HashMap<BatchId, u32>,
@@ -41,7 +55,8 @@ impl Sources {
         Self {
             peers,
             favourite: (own_index + 1) % peers,
-            taken: 0,
+            turn: Turn::default(),
+            saved_by_handle: Duration::ZERO,
             disappointed: vec![false; peers],
             bookmarks: HashMap::default(),
         }
@@ -49,6 +64,11 @@ impl Sources {
 
     pub fn favourite(&self) -> usize {
         self.favourite
+    }
+
+    /// `to_compute` is how long this operator's slots would take over the `handles` that the round asks for.
+    pub fn begin_round(&mut self, handles: usize, to_compute: Duration) {
+        self.saved_by_handle = to_compute / handles.max(1) as u32;
     }
 
     pub fn begin_search(&mut self, gap: Gap) -> PageSearch {
@@ -67,20 +87,30 @@ impl Sources {
     }
 
     /// Right bytes are not enough: a peer could send each just inside the time-out, and keep this operator
-    /// from ever catching up.
+    /// from ever catching up. Nor are prompt rounds, if each brings little. So a turn ends once its rounds together are
+    /// slow, and the peer is waited for again only if it was still quicker than computing.
     pub fn note(&mut self, Round { adopted, failed, took }: Round) {
-        let was_slow = took > PER_ROUND + PER_HANDLE * adopted as u32;
-        self.disappointed[self.favourite] = failed || was_slow;
-        self.taken += adopted;
-        let mut next = (1..=self.peers).map(|step| (self.favourite + step) % self.peers);
-        if failed || was_slow {
-            (self.favourite, self.taken) = ((self.favourite + 1) % self.peers, 0);
-        } else if self.taken >= HANDLES_PER_TURN {
-            (self.favourite, self.taken) =
-                (next.find(|&peer| !self.disappointed[peer]).unwrap_or(self.favourite), 0);
+        let is_bad = failed || is_slow(took, adopted);
+        if !is_bad && adopted == 0 {
+            // Nothing was missing.
+            (self.disappointed[self.favourite], self.turn) = (false, Turn::default());
+            return self.bookmarks.clear();
         }
-        if !failed && adopted == 0 {
-            self.bookmarks.clear();
+        let turn = &mut self.turn;
+        turn.adopted += adopted;
+        turn.took += took;
+        turn.saved += self.saved_by_handle * adopted as u32;
+        let is_behind = is_slow(turn.took, turn.adopted);
+        let is_worth_it = turn.took <= turn.saved.max(PER_HANDLE * turn.adopted as u32);
+        let disappointed = &mut self.disappointed[self.favourite];
+        *disappointed = is_bad || (!is_worth_it && (is_behind || *disappointed));
+
+        let mut next = (1..=self.peers).map(|step| (self.favourite + step) % self.peers);
+        if is_bad || is_behind {
+            (self.favourite, self.turn) = ((self.favourite + 1) % self.peers, Turn::default());
+        } else if turn.adopted >= HANDLES_PER_TURN {
+            self.favourite = next.find(|&peer| !self.disappointed[peer]).unwrap_or(self.favourite);
+            self.turn = Turn::default();
         }
     }
 }
@@ -100,6 +130,23 @@ mod tests {
         assert_eq!(sources.favourite(), 1);
         sources.note(Round { took: Duration::from_secs(8), ..PROMPT });
         assert_eq!(sources.favourite(), 2);
+    }
+
+    #[test]
+    fn prompt_rounds_that_bring_little_end_a_turn_and_are_waited_for_only_if_computing_is_slower() {
+        for (to_compute_ms, is_waited_for) in [(500, false), (1000, true)] {
+            let mut sources = Sources::new(0, 2);
+            for lap in 0..3 {
+                for round in 0..2 {
+                    assert_eq!(sources.favourite(), 1);
+                    sources.begin_round(100, Duration::from_millis(to_compute_ms));
+                    sources.note(Round { adopted: 100, failed: false, took: Duration::from_millis(990) });
+                    assert_eq!(sources.have_all_disappointed(), lap > 0 && !is_waited_for, "round {round}");
+                }
+                assert_eq!(sources.favourite(), 0);
+                sources.note(FAILED);
+            }
+        }
     }
 
     #[test]

@@ -165,6 +165,13 @@ impl<A: Archive> Engine<A> {
         Duration::from_micros(self.graph.work_us(Priority::Secondary) / self.capacity.slots.max(1))
     }
 
+    /// How long all slots would take over these pending handles.
+    pub(crate) fn time_to_compute(&self, handles: impl Iterator<Item = Handle>) -> Duration {
+        let costs = handles.filter_map(|handle| self.graph.cost(handle));
+        let pad_us: u64 = costs.map(|cost| self.capacity.costs.of_class_us(cost)).sum();
+        Duration::from_micros(pad_us / self.capacity.slots.max(1))
+    }
+
     /// Roughly what the undone operations take in memory.
     pub fn graph_bytes(&self) -> u64 {
         self.graph.bytes()
