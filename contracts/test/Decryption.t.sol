@@ -42,6 +42,15 @@ contract DecryptionTest is Network {
         _assertOutcome(_request(STRANGER_KEY, readable, readable), Decryption.Refusal.NotAllowed);
     }
 
+    function test_theReaderOfPublicValuesReadsNothingElseWhateverItIsGranted() public {
+        Decryption.SignedRequest memory request =
+            _request(uint256(sha256("veilpay/anyone")), secret, secret);
+        executor.allowRead(secret, request.reader);
+        _assertOutcome(request, Decryption.Refusal.NotAllowed);
+        executor.makePublic(secret);
+        _assertOutcome(request, Decryption.Refusal.None);
+    }
+
     function test_theListIsReadAtTheRequestsOwnPosition() public {
         Decryption.SignedRequest memory request = _request(READER_KEY, secret, secret);
         _assertOutcome(request, Decryption.Refusal.NotAllowed);

@@ -10,10 +10,13 @@ import {
   numberToHex,
   parseSignature,
   serializeSignature,
+  sha256,
+  stringToHex,
 } from 'viem'
+import { privateKeyToAccount } from 'viem/accounts'
 import { signTypedData } from 'viem/actions'
 import { at } from './cipher/group.ts'
-import { generateSealingKey, type SealingKey } from './cipher/seal.ts'
+import { generateSealingKey, type SealingKey, sealingKeyOf } from './cipher/seal.ts'
 import type { Context } from './context.ts'
 import type { SignedRequest } from './gateway/api.ts'
 import { decryptionDomain } from './network.ts'
@@ -52,11 +55,11 @@ export async function signRequests(
   { client, network }: Context,
   account: Account,
   batches: readonly Terms[],
+  { expiry = Math.floor(Date.now() / 1000) + LIFETIME_S, makeKey = generateSealingKey } = {},
 ): Promise<Request[]> {
   const [domain, reader] = [decryptionDomain(network), account.address]
-  const expiry = Math.floor(Date.now() / 1000) + LIFETIME_S
   const drafts = batches.map((terms) => {
-    const key = generateSealingKey()
+    const key = makeKey()
     const message = {
       reader,
       handles: terms.handles,
@@ -99,4 +102,19 @@ export async function signRequests(
       signature: second ? inPair(place) : signature,
     },
   }))
+}
+
+/**
+ * The request for a public value, which is the same whoever makes it. So it is put on the ledger
+ * once, and a stranger who asks for the same value only joins it. Its keys are no secret, and the
+ * ledger lets its reader read nothing but public values.
+ */
+export async function publicRequest(context: Context, handle: Terms['handles'][number]) {
+  const secret = sha256(stringToHex('veilpay/anyone'))
+  const makeKey = () =>
+    sealingKeyOf(sha256(concat([stringToHex('veilpay/sealing-key'), secret]), 'bytes'))
+  // Key nodes sign only the values of a request that is on the ledger.
+  const terms: Terms = { handles: [handle], grants: [], via: 'ledger', fold: 'high' }
+  const fixed = { expiry: Number.MAX_SAFE_INTEGER, makeKey }
+  return at(await signRequests(context, privateKeyToAccount(secret), [terms], fixed), 0)
 }

@@ -1,5 +1,6 @@
 /** The SDK against real nodes, through honest gateways and through bad ones. */
 
+import { readFileSync } from 'node:fs'
 import { setTimeout } from 'node:timers/promises'
 import {
   type Address,
@@ -256,6 +257,16 @@ describe('with honest gateways', () => {
     expect(value).toBe(210_003n)
     const events = await send(net.sample.employer.key, 'Tally', tally, 'reveal', value, signatures)
     expect(events).toEqual([{ total: value }])
+  })
+
+  test('everyone asks for a public value with the same request, as the Rust client does', async () => {
+    const file = new URL('../../vectors/public-request.json', import.meta.url)
+    const calls = vi.spyOn(globalThis, 'fetch')
+    onTestFinished(() => calls.mockRestore())
+    await owner().decryptPublic({ handle: total })
+    const [, sent] = calls.mock.calls.find(([url]) => `${url}`.endsWith('/v1/decrypt')) ?? []
+    const request = { ...JSON.parse(readFileSync(file, 'utf8')), handles: [total] }
+    expect(JSON.parse(`${sent?.body}`).request).toEqual(request)
   })
 
   test("a ciphertext is proved against the ledger's checkpoint", async () => {

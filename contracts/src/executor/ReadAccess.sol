@@ -19,6 +19,10 @@ abstract contract ReadAccess is AccessList, Quotas {
         Grantor[] grantors;
     }
 
+    /// @dev The reader of public values, whose key is no secret. All who want a value make the
+    /// same request in its name, so no grant may get that request taken as one that is not public.
+    address private constant ANYONE = 0xA51250c6177ff3aa689d16ca115cB854AC246709;
+
     mapping(bytes32 readerAndList => address grantor) private _permanent;
     mapping(bytes32 handle => address) private _publisherOf;
 
@@ -96,6 +100,7 @@ abstract contract ReadAccess is AccessList, Quotas {
             arePublic = arePublic && isPublic(handles[i]);
             grantors[i] = i != 0 && apps[i] == apps[i - 1] ? grantors[i - 1] : grantorOf(apps[i]);
         }
+        if (reader == ANYONE && !arePublic) return access;
         return Access(true, arePermanent, arePublic, grantors);
     }
 

@@ -80,6 +80,14 @@ impl Client {
             on_progress: None,
         }
     }
+
+    /// The [request that everyone makes](Request::public) for these public handles.
+    pub(crate) fn decrypt_as_anyone(&self, handles: &[Handle]) -> Decrypt {
+        let anyone = Identity::anyone();
+        let (request, key) =
+            (Request::public(handles.to_vec()), SealingKey::from_bytes(&anyone.sealing_secret()));
+        Decrypt { request, key, knows_grants: true, ..self.decrypt(&anyone, handles) }
+    }
 }
 
 impl IntoFuture for Decrypt {

@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep_until, timeout_at};
 use veilpay_protocol::gateway::{CLAIMS_PATH, ClaimCall, ClaimReply, ProblemKind};
-use veilpay_protocol::{Handle, Identity, Network, RequestId, Signature, plaintext_hash};
+use veilpay_protocol::{Handle, Network, RequestId, Signature, plaintext_hash};
 
 use crate::decrypt::deadline_in;
 use crate::gateways::Blame;
@@ -30,10 +30,10 @@ pub struct DecryptPublic(Decrypt);
 
 impl Client {
     /// Decrypts handles that a contract has made publicly decryptable. Any others are [`Error::Denied`].
+    ///
+    /// Ask for one at a time. Gateways serve several in one request only as best effort.
     pub fn decrypt_public(&self, handles: &[Handle]) -> DecryptPublic {
-        DecryptPublic(
-            self.decrypt(&Identity::generate(&mut rand::thread_rng()), handles).grants([]).via_ledger(),
-        )
+        DecryptPublic(self.decrypt_as_anyone(handles))
     }
 }
 

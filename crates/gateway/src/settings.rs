@@ -8,10 +8,8 @@ use serde::{Deserialize, Serialize};
 pub struct Settings {
     /// Handles that one reader may ask for, in bursts of ten seconds' worth. A payslip does not count.
     pub reader_handles_per_s: NonZeroU32,
-    /// The same for requests for one publicly decryptable handle. Anyone may make those, so a limit by reader
-    /// would be none.
-    pub public_handle_requests_per_s: NonZeroU32,
     /// Gas limits of all that this gateway submits for grantors with a quota, and for best effort on top of that.
+    /// Any stranger can have the second spent, so it is small.
     pub gas_per_s: NonZeroU64,
     pub best_effort_gas_per_s: NonZeroU64,
     /// Limbs of the covered requests held at once. A request counts as 32 more than it has. The other classes each
@@ -27,9 +25,8 @@ impl Default for Settings {
     fn default() -> Self {
         const DEFAULTS: Settings = Settings {
             reader_handles_per_s: NonZeroU32::new(1000).unwrap(),
-            public_handle_requests_per_s: NonZeroU32::new(20).unwrap(),
             gas_per_s: NonZeroU64::new(600_000_000).unwrap(),
-            best_effort_gas_per_s: NonZeroU64::new(40_000_000).unwrap(),
+            best_effort_gas_per_s: NonZeroU64::new(1_000_000).unwrap(),
             open_limbs: 8_000_000,
             grants: 1 << 18,
         };

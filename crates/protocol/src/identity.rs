@@ -34,6 +34,11 @@ impl Identity {
         }
     }
 
+    /// The identity of [`ANYONE`](crate::ANYONE), which everyone knows.
+    pub fn anyone() -> Self {
+        Self::from_secret(&Sha256::digest(b"veilpay/anyone").into()).expect("this hash is a secret key")
+    }
+
     pub fn from_secret(secret: &[u8; 32]) -> Result<Self, IdentityError> {
         let secret = SecretKey::from_byte_array(*secret).map_err(|_| IdentityError)?;
         Ok(Self { secret, address: address_of(&secret.public_key(SECP256K1)) })

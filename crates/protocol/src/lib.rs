@@ -39,7 +39,7 @@ pub use platform::{Creation, Platform};
 pub use program::{Computation, Program, ProgramId, Tier};
 pub use program_code::ProgramError;
 pub use request::{
-    MAX_REQUEST_HANDLES, Request, RequestError, RequestId, SignedRequest, Via, cost_of_reading,
+    ANYONE, MAX_REQUEST_HANDLES, Request, RequestError, RequestId, SignedRequest, Via, cost_of_reading,
     plaintext_hash,
 };
 pub use vote::{SignedVotes, Vote};

@@ -1,6 +1,6 @@
 //! Requests for decryption, as readers sign them.
 
-use alloy_primitives::{Address, B256, I256};
+use alloy_primitives::{Address, B256, I256, address, b256};
 use alloy_sol_types::SolStruct;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,13 @@ pub const MAX_REQUEST_HANDLES: usize = 32;
 const LIMBS_PER_ANSWER: u64 = 8;
 /// Searching this many handles of a grant's list costs the ledger about as much as a limb costs a key node.
 const LISTED_PER_LIMB: u64 = 2;
+
+/// The reader of public values. Its key is [no secret](Identity::anyone), and the ledger lets it read nothing else.
+pub const ANYONE: Address = address!("0xA51250c6177ff3aa689d16ca115cB854AC246709");
+/// The sealing key of [`Identity::anyone`].
+const ANYONES_SEALING_KEY: B256 = b256!("0xbdaabcadf1c96719711f44de87eb34ddcf3a37f39305f8d8f46264137121a632");
+/// The largest number that JSON carries exactly.
+const NEVER: u64 = (1 << 53) - 1;
 
 /// The request's EIP-712 hash, so a replay has the same id and is served once.
 pub type RequestId = B256;
@@ -51,6 +58,17 @@ impl Request {
     /// A request that shows no lists, may go either way, and is folded.
     pub fn new(reader: Address, handles: Vec<Handle>, public_key: B256, expiry: u64) -> Self {
         Self { reader, handles, public_key, expiry, grants: Vec::new(), via: Via::Any, fold: Fold::High }
+    }
+
+    /// A request for public values that is the same whoever makes it. So it is put on the ledger once, and a stranger
+    /// who asks for the same value only joins it.
+    pub fn public(handles: Vec<Handle>) -> Self {
+        Self { via: Via::Ledger, ..Self::new(ANYONE, handles, ANYONES_SEALING_KEY, NEVER) }
+    }
+
+    /// Whether this is the [`public`](Self::public) request for one handle, of which there are no more than handles.
+    pub fn is_shared(&self) -> bool {
+        matches!(self.handles[..], [handle] if *self == Self::public(vec![handle]))
     }
 
     pub fn id(&self, network: &Network) -> RequestId {
@@ -186,4 +204,17 @@ fn words(handles: &[Handle]) -> Vec<B256> {
 pub fn plaintext_hash(network: &Network, handle: Handle, value: i128) -> B256 {
     let message = typed::Plaintext { handle: handle.0, value: I256::unchecked_from(value) };
     network.signing_hash(network.contracts.decryption, &message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_public_request_is_the_one_that_the_sdk_makes_and_anyone_can_sign_and_open() {
+        let vector = serde_json::from_str(include_str!("../../../vectors/public-request.json")).unwrap();
+        let (request, anyone) = (Request::public(Vec::new()), Identity::anyone());
+        assert_eq!(request, vector);
+        assert_eq!((request.reader, request.public_key), (anyone.address(), anyone.sealing_key()));
+    }
 }

@@ -1,5 +1,4 @@
 import type { Hex } from 'viem'
-import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { readContract } from 'viem/actions'
 import { decryptionAbi } from '../abi.ts'
 import { valueOfLimbs } from '../cipher/carries.ts'
@@ -11,7 +10,7 @@ import { type Call, raceGateways } from '../gateway/race.ts'
 import { Wait, type WaitOptions } from '../gateway/wait.ts'
 import { type Handle, shapeOf } from '../handle.ts'
 import type { Progress } from '../progress.ts'
-import { signRequests, type Terms } from '../request.ts'
+import { publicRequest } from '../request.ts'
 import { DecryptSession } from '../session.ts'
 
 export type DecryptPublicParameters = WaitOptions & { handle: Handle }
@@ -27,12 +26,7 @@ export async function decryptPublic(
   { handle, ...options }: DecryptPublicParameters,
 ): Promise<PublicValue> {
   shapeOf(handle)
-  // A throwaway reader needs no wallet. It also holds no grant, so the shares that are revealed
-  // below cannot be those of a private value.
-  const reader = privateKeyToAccount(generatePrivateKey())
-  // Key nodes sign only the values of a request that is on the ledger.
-  const terms: Terms = { handles: [handle], grants: [], via: 'ledger', fold: 'high' }
-  const request = at(await signRequests(context, reader, [terms]), 0)
+  const request = await publicRequest(context, handle)
   await context.publicKeys()
 
   return Wait.run(options, async (wait) => {

@@ -11,6 +11,11 @@ export type SealingKey = { secretKey: Uint8Array; publicKey: Uint8Array }
 
 export const generateSealingKey = (): SealingKey => x25519.keygen()
 
+export const sealingKeyOf = (secretKey: Uint8Array): SealingKey => ({
+  secretKey,
+  publicKey: x25519.getPublicKey(secretKey),
+})
+
 const KEY_BYTES = 32
 const NONCE_BYTES = 12
 const EMPTY = new Uint8Array()

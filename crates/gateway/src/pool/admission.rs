@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::hash::Hash;
-use std::num::{NonZeroU32, NonZeroUsize};
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use veilpay_fair::{FairQueue, TokenBucket, TokenBuckets};
 use veilpay_protocol::gateway::{DecryptCall, Problem, ProblemKind};
-use veilpay_protocol::{Address, Class, Handle, Network, PerClass, RequestId, Requested, SignedRequest, Via};
+use veilpay_protocol::{ANYONE, Address, Class, Network, PerClass, RequestId, Requested, SignedRequest, Via};
 use veilpay_reads::{Allowed, Flow, GrantKeys};
 
 use super::screening::LIMBS_PER_SCREENING;
@@ -69,20 +69,18 @@ pub struct Admission {
     lingering: PerClass<BTreeSet<Serial>>,
     /// These keep one reader from using up its tenant's turns.
     readers: TokenBuckets<Address>,
-    /// Accounts are free, and any of them may read a public handle, so it is the handle that is limited.
-    public_handles: TokenBuckets<Handle>,
     /// Whoever has seen a request can open it again, so it counts against an allowance once in [`BURST_S`].
     charged: TokenBuckets<RequestId>,
 }
 
 impl Admission {
     pub fn new(settings: Settings) -> Self {
+        let per_s = settings.reader_handles_per_s.get().into();
         Self {
             open_limbs: settings.open_limbs,
             held: PerClass::default(),
             lingering: PerClass::default(),
-            readers: allowances(settings.reader_handles_per_s),
-            public_handles: allowances(settings.public_handle_requests_per_s),
+            readers: TokenBuckets::new(TokenBucket::new(per_s, BURST_S * per_s), REMEMBERED_ALLOWANCES),
             charged: TokenBuckets::new(TokenBucket::new(1, 1), REMEMBERED_ALLOWANCES),
         }
     }
@@ -93,15 +91,12 @@ impl Admission {
     }
 
     fn charge(&mut self, request: &Requested, route: Route, now_ms: u64) {
-        if route.is_free() || self.charged.wait_ms(&request.id, now_ms) > 0 {
+        // Anyone can sign in that name, and so could use up the allowance of all.
+        if route.is_free() || request.reader == ANYONE || self.charged.wait_ms(&request.id, now_ms) > 0 {
             return;
         }
         self.charged.spend(request.id, BURST_S, now_ms);
-        if request.is_public {
-            self.public_handles.spend(request.handles[0], 1, now_ms);
-        } else {
-            self.readers.spend(request.reader, request.handles.len() as u64, now_ms);
-        }
+        self.readers.spend(request.reader, request.handles.len() as u64, now_ms);
     }
 
     /// With less room than one screening takes, calls would be refused while the ledger had nothing to do.
@@ -261,15 +256,7 @@ impl RequestPool {
     }
 
     fn objection(&mut self, request: &Requested, route: Route, size: u64, now_ms: u64) -> Option<Problem> {
-        let over_allowance = match route {
-            _ if route.is_free() => None,
-            _ if request.is_public => {
-                Some(self.admission.public_handles.wait_ms(&request.handles[0], now_ms))
-                    .filter(|&wait_ms| wait_ms > 0)
-                    .map(|wait_ms| rate_limited("this public handle is asked for too often", wait_ms))
-            }
-            _ => self.over_allowance(request.reader, now_ms),
-        };
+        let over_allowance = if route.is_free() { None } else { self.over_allowance(request.reader, now_ms) };
         let (held, limit) =
             (&self.admission.held[route.class], route.class.part_of(self.admission.open_limbs));
         let none_lingers = self.admission.lingering[route.class].is_empty();
@@ -320,9 +307,4 @@ pub fn too_many(waited_ms: u64) -> Problem {
 
 fn size_of(signed: &SignedRequest) -> u64 {
     LIMBS_PER_CALL + signed.request.cost()
-}
-
-fn allowances<K: Hash + Eq>(per_s: NonZeroU32) -> TokenBuckets<K> {
-    let per_s = per_s.get().into();
-    TokenBuckets::new(TokenBucket::new(per_s, BURST_S * per_s), REMEMBERED_ALLOWANCES)
 }

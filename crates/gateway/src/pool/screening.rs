@@ -15,6 +15,7 @@ use super::{Action, Basis, Entry, RequestPool, Serial};
 pub const LIMBS_PER_SCREENING: u64 = 4_096;
 /// Enough for one at every poll, on a link of 150 ms.
 const MAX_SCREENINGS: usize = 32;
+const STRANGERS: Grantor = Grantor { account: Address::ZERO, has_quota: false };
 
 #[derive(Debug)]
 pub struct Screening {
@@ -124,6 +125,10 @@ impl RequestPool {
             Verdict { requested_at: Some(block), .. } => (Basis::Ledger(Some(block)), Vec::new()),
             _ if signed.request.expiry < self.head_timestamp => {
                 return self.refuse(serial, Problem::new(ProblemKind::Expired, "the request has expired"));
+            }
+            // Anyone can make up any number of other requests for a public value, so all of those are one flow.
+            Verdict { is_allowed: true, is_public: true, .. } if !signed.request.is_shared() => {
+                (Basis::Ledger(None), vec![STRANGERS; verdict.grantors.len()])
             }
             Verdict { is_allowed: true, .. } => (Basis::Ledger(None), verdict.grantors),
             _ => {

@@ -138,16 +138,32 @@ fn a_reader_who_asks_for_seven_handles_forty_times_a_second_is_never_limited() {
 }
 
 #[test]
-fn fresh_accounts_cannot_multiply_the_allowance_of_a_public_handle() {
-    let (mut world, public) = (World::new(), Verdict { is_public: true, ..revocable(FIRM) });
-    let calls: Vec<_> = (0..250).map(|_| world.request_of(&reader(), &[handle(9); 4])).collect();
-    calls.iter().for_each(|call| _ = world.call(call));
-    world.screen(public.clone());
-    world.pass(500);
-    assert!((200..=201).contains(&world.submitted().len()));
+fn strangers_who_ask_for_public_handles_share_a_small_budget_and_hold_up_nobodys_own_request() {
+    for publisher in [FIRM, NO_QUOTA] {
+        let (mut world, public) = (World::new(), Verdict { is_public: true, ..revocable(publisher) });
+        let shared = |world: &World, at| {
+            DecryptCall::from(Request::public(vec![handle(at)]).sign(&world.network, &Identity::anyone()))
+        };
+        let mut gas = 0;
+        for second in 1..=10 {
+            // From fresh accounts, and in the name that all share, for the victim's handle and for others.
+            for at in (0..200).cycle().take(1_000) {
+                let stranger = if at % 2 == 0 { reader() } else { Identity::anyone() };
+                let call = world.request_of(&stranger, &[handle(9), handle(10 + at), handle(9), handle(9)]);
+                world.call(&call);
+            }
+            world.screen(public.clone());
+            world.pass(1_000 * second - world.now_ms);
+            gas += world.batches.drain(..).map(|batch| batch.gas).sum::<u64>();
+        }
+        assert!(gas <= 11_200_000, "strangers had {gas} gas spent in ten seconds");
 
-    let (_, other) = world.open(public);
-    assert_eq!(world.submitted(), [other]);
+        let own = shared(&world, 9);
+        let ids = [world.call(&own), world.call(&shared(&world, 9))];
+        world.screen(public);
+        world.pass(500);
+        assert_eq!(world.submitted().iter().filter(|id| ids.contains(id)).count(), 1);
+    }
 }
 
 #[test]

@@ -1,0 +1,17 @@
+# gateway-gas: a stranger with no account could spend all of a gateway's gas
+**State:** fixed
+
+**How it showed.** 200 requests for one public handle, from fresh keys and padded with lists, cost a gateway 269M gas. On anvil it lost an ether in 45 s, and advances then failed.
+
+**Cause.** A request for a public handle was paid from the budget of its publisher's class, 600M gas a second, and anyone could make up any number of them.
+
+**Fix.** Only [the shared request](bug-public-lockout.md) for a handle is paid from that budget, and it goes on the ledger once. All other requests for public handles are one flow of best effort.
+That budget fell from 40M to 1M gas a second, since a stranger with one grant from a contract of its own could spend it too. A small budget for all public requests would have let a stranger starve advances.
+
+**Cost.** Readers without a quota get about ten small requests a second onto the ledger through each gateway, where it was about 400 (worked out, not measured). So do requests for several public handles at once. Direct reads are as before.
+Strangers can still have the 1M a second spent, which `best_effort_gas_per_s` lowers.
+
+**Test.** `public_handles::a_gateway_does_not_pay_to_put_a_strangers_junk_on_the_ledger` is the first case, unchanged. The pool's `strangers_who_ask_for_public_handles_share_a_small_budget_and_hold_up_nobodys_own_request` holds the budget.
+The run on anvil was not repeated.
+
+**Attack.** Not yet attacked.
