@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::evm::BASE_FEE_WEI;
 use crate::json::Json;
 use crate::limits::BLOCK_GAS;
+use crate::pool;
 use crate::state::StateDiff;
 use crate::store::{Location, StoreError};
 use crate::transaction::Transaction;
@@ -104,6 +105,7 @@ pub struct Block {
     pub location: OnceLock<Location>,
     positions: B256Map<usize>,
     raw_receipts: OnceLock<Arc<Json>>,
+    suggested_tip_wei: OnceLock<u128>,
 }
 
 impl Block {
@@ -121,6 +123,7 @@ impl Block {
             positions,
             location: OnceLock::new(),
             raw_receipts: OnceLock::new(),
+            suggested_tip_wei: OnceLock::new(),
         }
     }
 
@@ -148,6 +151,11 @@ impl Block {
     pub fn raw_receipts(&self) -> Arc<Json> {
         let encode = || Json::hex_array(self.body.iter().map(|executed| &executed.raw_receipt[..]));
         self.raw_receipts.get_or_init(|| Arc::new(encode())).clone()
+    }
+
+    /// For a transaction that is sent while this block is the head.
+    pub fn suggested_tip_wei(&self) -> u128 {
+        *self.suggested_tip_wei.get_or_init(|| pool::suggested_tip_wei(self))
     }
 
     pub fn encode(&self) -> Result<Vec<u8>, StoreError> {

@@ -106,6 +106,11 @@ impl Transaction {
         self.envelope.gas_limit()
     }
 
+    /// What it pays for a unit of gas, above the base fee.
+    pub fn tip_wei(&self) -> u128 {
+        self.envelope.effective_tip_per_gas(BASE_FEE_WEI).unwrap_or(0)
+    }
+
     pub fn max_cost_wei(&self) -> U256 {
         let gas = U256::from(self.envelope.gas_limit()) * U256::from(self.envelope.max_fee_per_gas());
         gas.saturating_add(self.envelope.value())

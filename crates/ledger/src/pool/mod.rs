@@ -1,8 +1,9 @@
 //! Transactions that are in no sealed block yet. No clock and no IO.
 //!
-//! Senders get equal shares, and fees buy no priority. The pool does not track account nonces. It asks for
-//! them when it needs one, so a reorganization cannot leave it with a stale belief.
+//! A part of each block goes to the highest tips, and senders get equal shares of the rest. The pool does not
+//! track account nonces. It asks for them when it needs one, so a reorganization cannot leave it with a stale belief.
 
+mod bids;
 #[cfg(test)]
 mod tests;
 mod turns;
@@ -19,6 +20,8 @@ use lru::LruCache;
 
 use crate::limits::{Cost, MAX_RUN_TIME, first_try_time};
 use crate::transaction::{Rejection, Transaction};
+use bids::Bids;
+pub use bids::suggested_tip_wei;
 use turns::Turns;
 
 /// Each transaction is charged this much on top of its size, so that one limit bounds the count too.
@@ -55,6 +58,7 @@ struct Rank {
 pub struct Attempt {
     pub tx: Arc<Transaction>,
     pub time_limit: Duration,
+    is_for_its_tip: bool,
 }
 
 pub enum Outcome {
@@ -72,6 +76,7 @@ pub struct Pool {
     ranking: BTreeSet<(Rank, Address)>,
     by_hash: B256Map<Arc<Transaction>>,
     turns: Turns,
+    bids: Bids,
     /// So that a sender who sends one again learns why it will never be in a block.
     refused: LruCache<B256, Rejection>,
 }
@@ -82,9 +87,9 @@ fn weight(tx: &Transaction) -> usize {
 
 impl Pool {
     pub fn new(capacity_bytes: usize, head: u64) -> Self {
-        let (queues, ranking, by_hash, turns) = Default::default();
+        let (queues, ranking, by_hash, turns, bids) = Default::default();
         let refused = LruCache::new(REMEMBERED_REFUSALS);
-        Self { capacity_bytes, bytes: 0, head, queues, ranking, by_hash, turns, refused }
+        Self { capacity_bytes, bytes: 0, head, queues, ranking, by_hash, turns, bids, refused }
     }
 
     pub fn len(&self) -> usize {
@@ -168,6 +173,7 @@ impl Pool {
         let (nonce, bytes) = (tx.nonce(), weight(&tx));
         self.bytes += bytes;
         self.by_hash.insert(tx.hash, tx.clone());
+        self.bids.add(&tx);
         let entry = Entry { tx, arrived_at_block: self.head, taken: false };
         self.change_queue(sender, |queue| {
             queue.rank.bytes += bytes;
@@ -208,6 +214,20 @@ impl Pool {
         fits: impl Fn(&Transaction) -> bool,
         nonce_of: impl Fn(Address) -> Result<u64, E>,
     ) -> Result<Option<Attempt>, E> {
+        while let Some((sender, nonce)) = self.bids.next() {
+            // One that is not its sender's next bids again when the one before it has run.
+            let entry = self.queues.get_mut(&sender).and_then(|queue| queue.by_nonce.get_mut(&nonce));
+            let Some(entry) = entry else { continue };
+            if self.turns.is_slow(sender) || nonce_of(sender)? != nonce {
+                continue;
+            }
+            if fits(&entry.tx) {
+                entry.taken = true;
+                let time_limit = first_try_time(entry.tx.gas_limit());
+                return Ok(Some(Attempt { tx: entry.tx.clone(), time_limit, is_for_its_tip: true }));
+            }
+            self.bids.postpone(&entry.tx);
+        }
         while let Some(turn) = self.turns.next(slow_may_run) {
             let (sender, nonce) = (turn.sender, nonce_of(turn.sender)?);
             let Some(entry) = self.queues.get_mut(&sender).and_then(|queue| queue.by_nonce.get_mut(&nonce))
@@ -223,16 +243,20 @@ impl Pool {
                 entry.taken = true;
                 let is_slow = self.turns.is_slow(sender);
                 let time_limit = if is_slow { MAX_RUN_TIME } else { first_try_time(tx.gas_limit()) };
-                return Ok(Some(Attempt { tx: tx.clone(), time_limit }));
+                return Ok(Some(Attempt { tx: tx.clone(), time_limit, is_for_its_tip: false }));
             }
         }
         Ok(None)
     }
 
-    pub fn settle(&mut self, Attempt { tx, time_limit }: &Attempt, outcome: Outcome, cost: Cost) {
+    pub fn settle(&mut self, attempt: &Attempt, outcome: Outcome, cost: Cost) {
+        let Attempt { tx, time_limit, is_for_its_tip } = attempt;
         let (sender, nonce) = (tx.sender, tx.nonce());
         let was_last_try = *time_limit == MAX_RUN_TIME;
         self.turns.charge(sender, cost.dominant());
+        if *is_for_its_tip {
+            self.bids.charge(cost.dominant());
+        }
         self.turns.set_slow(
             sender,
             match outcome {
@@ -252,6 +276,11 @@ impl Pool {
             Outcome::TooManyLogs => self.refuse(tx, Rejection::TooManyLogs),
         }
         self.turns.rejoin(sender);
+        if let Some(next) =
+            self.queues.get(&sender).and_then(|queue| queue.by_nonce.get(&nonce.wrapping_add(1)))
+        {
+            self.bids.add(&next.tx);
+        }
     }
 
     fn refuse(&mut self, tx: &Transaction, reason: Rejection) {
@@ -268,6 +297,7 @@ impl Pool {
         if let Some(tx) = removed {
             self.bytes -= weight(&tx);
             self.by_hash.remove(&tx.hash);
+            self.bids.remove(&tx);
         }
     }
 
@@ -295,6 +325,7 @@ impl Pool {
             self.remove_all(expired.map(|entry| entry.tx.clone()).collect());
         }
         self.turns.next_block();
+        self.bids.next_block();
     }
 
     /// For a pool from which nothing is taken, whose line of senders would only grow. [`Self::reopen`] undoes it.
@@ -309,8 +340,12 @@ impl Pool {
     /// The open block was thrown away, and account nonces may have changed: everyone gets another turn.
     pub fn reopen(&mut self) {
         self.turns.next_block();
+        self.bids.next_block();
         for (sender, queue) in &mut self.queues {
-            queue.by_nonce.values_mut().for_each(|entry| entry.taken = false);
+            for entry in queue.by_nonce.values_mut() {
+                entry.taken = false;
+                self.bids.add(&entry.tx);
+            }
             self.turns.join(*sender);
         }
     }

@@ -1,6 +1,9 @@
 use std::convert::Infallible;
 
+use alloy_consensus::TxEnvelope;
+
 use super::*;
+use crate::evm::BASE_FEE_WEI;
 use crate::limits::MAX_TRANSACTION_GAS;
 use crate::transaction::unsigned;
 
@@ -9,6 +12,13 @@ const QUICK: Duration = Duration::from_micros(100);
 
 fn tx(sender: u8, nonce: u64, max_fee_per_gas: u128) -> Arc<Transaction> {
     Arc::new(unsigned(sender, nonce, GAS, max_fee_per_gas))
+}
+
+fn tipping(sender: u8, nonce: u64, gas_limit: u64, tip_wei: u128) -> Arc<Transaction> {
+    let mut tx = unsigned(sender, nonce, gas_limit, u128::from(BASE_FEE_WEI) + tip_wei);
+    let TxEnvelope::Eip1559(signed) = &mut tx.envelope else { unreachable!() };
+    signed.tx_mut().max_priority_fee_per_gas = tip_wei;
+    Arc::new(tx)
 }
 
 /// A pool, and the nonces of accounts that are named by one byte.
@@ -66,6 +76,35 @@ fn senders_get_equal_time_and_not_equal_turns_whatever_they_pay() {
     }
     let needs = |sender| if sender == 1 { 50 * QUICK } else { QUICK };
     assert_eq!((0..130).filter(|_| rig.step(true, needs) == Some(1)).count(), 3);
+}
+
+#[test]
+fn the_highest_tips_go_first_but_get_only_a_quarter_of_each_block() {
+    let mut rig = Rig::new(1_000);
+    for nonce in 0..10 {
+        (1..=20).for_each(|sender| rig.add(tipping(sender, nonce, 30_000_000, sender.into())).unwrap());
+    }
+    for block in 0..3 {
+        rig.add(tx(0, block, 100)).unwrap();
+        let ran = [(); 4].map(|()| rig.step(false, |sender| if sender == 0 { QUICK } else { 1_000 * QUICK }));
+        assert_eq!(ran, [20, 20, 20, 0].map(Some), "in block {block}");
+        rig.seal(block + 1);
+    }
+}
+
+/// A transaction that runs out of time is in no block, so its tip costs nothing.
+#[test]
+#[should_panic(expected = "the pay run never ran")] // Known issue: many-accounts
+fn a_crowd_that_outbids_a_pay_run_and_never_pays_cannot_hold_it_up() {
+    let mut rig = Rig::new(1_000);
+    (1..=255).for_each(|sender| rig.add(tipping(sender, 0, 30_000_000, 1_000)).unwrap());
+    rig.add(tipping(0, 0, 231_000_000, 100)).unwrap();
+    for block in 1..=30 {
+        // Seven first tries take the block's second.
+        (0..7).for_each(|_| _ = rig.step(false, |sender| if sender == 0 { QUICK } else { Duration::MAX }));
+        rig.seal(block);
+    }
+    assert_eq!(rig.nonces[0], 1, "the pay run never ran");
 }
 
 #[test]

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use alloy_primitives::{Address, B256, Bytes};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
 use super::Deposed;
+use super::clock::Clock;
 use super::reorg::{Fate, Reorg};
 use crate::block::Block;
 use crate::chain::Chain;
@@ -41,6 +43,8 @@ pub struct Inbox {
     /// Changes only while `mail` is held, and can be read without waiting for that.
     pub(super) is_producing: AtomicBool,
     pub(super) bell: Condvar,
+    /// It runs from the start, since a replica may begin to lead while its clock is wrong.
+    clock: Mutex<Clock>,
     one_reorg_at_a_time: tokio::sync::Mutex<()>,
 }
 
@@ -53,12 +57,18 @@ impl Inbox {
             mail,
             is_producing: false.into(),
             bell: Condvar::new(),
+            clock: Mutex::new(Clock::start()),
             one_reorg_at_a_time: tokio::sync::Mutex::new(()),
         }
     }
 
     pub fn chain(&self) -> &Chain {
         &self.chain
+    }
+
+    /// The time since the Unix epoch, as a new block would have it.
+    pub fn now(&self) -> Duration {
+        self.clock.lock().now()
     }
 
     pub fn is_producing(&self) -> bool {

@@ -1,6 +1,7 @@
 //! The one thread that executes transactions and seals blocks. It never writes to the disk.
 
 mod builder;
+mod clock;
 mod inbox;
 mod reorg;
 mod room;
@@ -8,7 +9,7 @@ mod ticks;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
@@ -23,7 +24,6 @@ use crate::metrics::Metrics;
 use crate::pool::{Attempt, Outcome};
 use crate::state::State;
 use crate::transaction::Transaction;
-use crate::view::View;
 use builder::OpenBlock;
 use inbox::ReorgOrder;
 use reorg::PendingFork;
@@ -74,7 +74,7 @@ pub fn produce(
         mail.pool.reopen();
     }
     let ticks = Ticks::new(interval, Instant::now());
-    let open = open_block(&inbox.chain.view(), &ticks);
+    let open = open_block(inbox, &ticks);
     let ended =
         Producer { inbox, metrics, stop, publish, ticks, open, room: Room::default(), fork: None }.run();
     let mut mail = inbox.mail.lock();
@@ -84,12 +84,12 @@ pub fn produce(
 }
 
 /// Contracts see the timestamp before the block is sealed, so it is the time at which it is due.
-fn open_block(view: &View, ticks: &Ticks) -> OpenBlock {
+fn open_block(inbox: &Inbox, ticks: &Ticks) -> OpenBlock {
+    let view = inbox.chain.view();
     let parent = view.head();
     let floor = parent.stamp.floor.max((parent.number() + 1).saturating_sub(view.rules().depth));
-    let due = SystemTime::now() + ticks.due().saturating_duration_since(Instant::now());
-    let timestamp_s = due.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
-    OpenBlock::new(parent, Stamp { sequence: parent.stamp.sequence + 1, floor }, timestamp_s)
+    let due = inbox.now() + ticks.due().saturating_duration_since(Instant::now());
+    OpenBlock::new(parent, Stamp { sequence: parent.stamp.sequence + 1, floor }, due.as_secs())
 }
 
 impl Producer<'_> {
@@ -173,7 +173,7 @@ impl Producer<'_> {
         self.fork.iter().for_each(|(fork, ..)| fork.sealed(block.clone()));
 
         self.ticks.advance(Instant::now());
-        let open = open_block(&self.inbox.chain.view(), &self.ticks);
+        let open = open_block(self.inbox, &self.ticks);
         Ok(Self { open, room: Room::default(), ..self })
     }
 
@@ -189,7 +189,7 @@ impl Producer<'_> {
         (self.publish)(fork.blocks)?;
         let pool = &mut self.inbox.mail.lock().pool;
         let view = self.inbox.chain.view();
-        (self.open, self.room) = (open_block(&view, &self.ticks), Room::default());
+        (self.open, self.room) = (open_block(self.inbox, &self.ticks), Room::default());
         pool.reopen();
         for tx in fork.left_out {
             let (hash, sender) = (tx.hash, tx.sender);

@@ -84,8 +84,8 @@ fn read(node: &Node, call: &Call) -> Answer {
         "eth_accounts" => answer([Address::ZERO; 0]),
         "eth_chainId" => answer(U64::from(view.rules().chain_id)),
         "eth_blockNumber" => answer(U64::from(view.head().number())),
-        "eth_gasPrice" => answer(U64::from(BASE_FEE_WEI)),
-        "eth_maxPriorityFeePerGas" => answer(U64::ZERO),
+        "eth_gasPrice" => answer(U64::from(u128::from(BASE_FEE_WEI) + view.head().suggested_tip_wei())),
+        "eth_maxPriorityFeePerGas" => answer(U64::from(view.head().suggested_tip_wei())),
         "eth_feeHistory" => answer(fee_history(view, call.param(0)?, call.param(1)?, call.param(2)?)?),
 
         "eth_getBalance" => answer(account()?.balance),

@@ -5,7 +5,7 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use alloy_consensus::{Header, TxType};
 use alloy_eips::BlockId;
@@ -31,8 +31,8 @@ const FIRST_TRY: Duration = Duration::from_millis(10);
 pub async fn simulate(node: &Node, caller: IpAddr, call: Call) -> Answer {
     let call = Arc::new(call);
     let attempt = |allowance| {
-        let (chain, call) = (node.chain.clone(), call.clone());
-        move || carry_out(&chain.view(), &call, allowance)
+        let (inbox, call) = (node.inbox.clone(), call.clone());
+        move || carry_out(&inbox.chain().view(), inbox.now().as_secs(), &call, allowance)
     };
     match node
         .lanes
@@ -51,14 +51,14 @@ pub async fn simulate(node: &Node, caller: IpAddr, call: Call) -> Answer {
     }
 }
 
-fn carry_out(view: &View, call: &Call, allowance: Duration) -> Answer {
+fn carry_out(view: &View, now_s: u64, call: &Call, allowance: Duration) -> Answer {
     let (request, at) = (call.param(0)?, call.param::<Option<BlockId>>(1)?);
     if call.method == "eth_call" {
-        return answer(Simulation::new(view, request, at, allowance)?.output()?);
+        return answer(Simulation::new(view, now_s, request, at, allowance)?.output()?);
     }
     // The head is sealed, so the earliest block in which the transaction can run is the next.
     let at = at.filter(|at| !at.is_latest()).unwrap_or(BlockId::pending());
-    answer(U64::from(Simulation::new(view, request, Some(at), allowance)?.estimate_gas()?))
+    answer(U64::from(Simulation::new(view, now_s, request, Some(at), allowance)?.estimate_gas()?))
 }
 
 struct Simulation<'a> {
@@ -74,13 +74,13 @@ impl<'a> Simulation<'a> {
     /// Runs at the end of the block `at`. The `pending` block is an empty one after the head.
     fn new(
         view: &'a View,
+        now_s: u64,
         request: TransactionRequest,
         at: Option<BlockId>,
         allowance: Duration,
     ) -> Result<Self, RpcError> {
         let (block, state) = tags::state(view, at)?;
         let header = if at.is_some_and(|at| at.is_pending()) {
-            let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
             // Always later, since storing a new time costs more than storing the same again.
             block.stamp.child_header(block, now_s.max(block.header.timestamp + 1))
         } else {

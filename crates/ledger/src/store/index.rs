@@ -7,6 +7,7 @@
 //! to old values. So each batch also stores the sum of the hashes of all rows, and a start adds them up again.
 
 use std::fs::{self, File};
+use std::panic::catch_unwind;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -34,8 +35,8 @@ const MEMTABLE_BYTES: u64 = 8 << 20;
 const JOURNAL_BYTES: u64 = 256 << 20;
 /// Only damage gets there, and the tree panics at twice as much.
 const MAX_SEQUENCE_NUMBER: u64 = 1 << 62;
-/// Some damage makes the tree panic as it opens, or ask for more memory than there is. A file with this extension
-/// is then left beside it.
+/// Some damage ends the process while the tree opens: it asks for more memory than there is, or panics in a build
+/// that aborts. A file with this extension is then left beside it.
 const OPENING: &str = "opening";
 
 /// The first byte of each key. One keyspace holds all tables, so that a rarely written table cannot keep
@@ -96,7 +97,8 @@ impl Index {
             return Err(StoreError::corrupt("the last start ended while it opened the index"));
         }
         File::create(&opening)?;
-        let index = Self::open_in_place(path);
+        let index = catch_unwind(|| Self::open_in_place(path))
+            .unwrap_or_else(|_| Err(StoreError::corrupt("the database panicked")));
         fs::remove_file(opening)?;
         File::open(path.with_file_name("."))?.sync_all()?;
         index.and_then(|index| index.check(salt, stop).map(|()| index))

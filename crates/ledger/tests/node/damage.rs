@@ -189,9 +189,9 @@ async fn an_index_that_lacks_any_one_file_or_is_another_nodes_is_rebuilt() {
 #[tokio::test]
 async fn an_index_that_crashes_one_start_is_rebuilt_by_the_next() {
     let lone = Lone::new().await;
-    // The database panics at a name that is no number.
+    // The database aborts the process at a name that is no number.
     fs::create_dir(lone.path("index/keyspaces/garbled")).unwrap();
-    assert!(!lone.0.spawn("ledger", free_addr(), &[]).0.wait().unwrap().success());
+    assert!(!lone.0.spawn_with(after("ulimit -c 0"), "ledger", free_addr(), &[]).0.wait().unwrap().success());
     lone.assert_recovers("a crash").await;
 }
 

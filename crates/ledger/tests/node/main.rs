@@ -1,5 +1,7 @@
 //! The node as its clients see it: over its ports, and across crashes.
 
+#[cfg(target_os = "linux")]
+mod clocks;
 mod crowding;
 mod damage;
 mod durability;
