@@ -47,16 +47,23 @@ pub struct LedgerIndex {
     marks: Marks,
 }
 
-/// The first requests for each marked handle, by a short form of their ids. Clones share them, so that a payslip can
-/// be told from the rest without waiting for whoever has the index.
+/// Clones share the marks, so that a payslip can be told from the rest without waiting for whoever has the index.
 #[derive(Clone, Debug)]
-pub struct Marks(Arc<Mutex<LruCache<Handle, Vec<u64>>>>);
+pub struct Marks(Arc<Mutex<LruCache<Handle, Mark>>>);
+
+#[derive(Debug)]
+struct Mark {
+    /// Of the latest block that made it.
+    timestamp: u64,
+    /// The first requests for its handle, by a short form of their ids.
+    reads: Vec<u64>,
+}
 
 impl Marks {
     /// Whether a new request for these handles would be awaited, if it is allowed.
     pub fn await_reads_of(&self, handles: &[Handle]) -> bool {
         let marks = self.0.lock();
-        let is_awaited = |handle| marks.peek(handle).is_some_and(|reads| reads.len() < READS_OF_A_MARK);
+        let is_awaited = |handle| marks.peek(handle).is_some_and(|mark| mark.reads.len() < READS_OF_A_MARK);
         !handles.is_empty() && handles.iter().all(is_awaited)
     }
 }
@@ -84,7 +91,9 @@ impl LedgerIndex {
         }
         let covered = block.programs().filter(|program| program.tier() == Tier::Covered);
         for &handle in covered.flat_map(|program| &program.awaited) {
-            self.marks.0.lock().get_or_insert(handle, Vec::new);
+            let mut marks = self.marks.0.lock();
+            let mark = marks.get_or_insert_mut(handle, || Mark { timestamp: 0, reads: Vec::new() });
+            mark.timestamp = mark.timestamp.max(block.timestamp);
         }
     }
 
@@ -138,10 +147,16 @@ impl LedgerIndex {
         handles.iter().all(|handle| self.marks.0.lock().contains(handle))
     }
 
+    /// The timestamp of the oldest mark on any of these handles.
+    pub fn marked_at(&self, handles: &[Handle]) -> Option<u64> {
+        let marks = self.marks.0.lock();
+        handles.iter().filter_map(|handle| Some(marks.peek(handle)?.timestamp)).min()
+    }
+
     /// The one definition of a request's class. Asking again gives the same, however much later.
     pub fn class_of(&self, request: &Requested) -> Class {
         let is_among_first =
-            |reads: &Vec<u64>| reads.len() < READS_OF_A_MARK || reads.contains(&tag(request));
+            |Mark { reads, .. }: &Mark| reads.len() < READS_OF_A_MARK || reads.contains(&tag(request));
         if !has_quota(request) {
             Class::BestEffort
         } else if !request.is_public
@@ -160,8 +175,8 @@ impl LedgerIndex {
     pub fn count_read(&mut self, request: &Requested) {
         let mut marks = self.marks.0.lock();
         for handle in &request.handles {
-            if let Some(reads) = marks.get_mut(handle).filter(|reads| !reads.contains(&tag(request))) {
-                reads.push(tag(request));
+            if let Some(mark) = marks.get_mut(handle).filter(|mark| !mark.reads.contains(&tag(request))) {
+                mark.reads.push(tag(request));
             }
         }
     }

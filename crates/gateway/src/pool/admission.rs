@@ -62,8 +62,8 @@ pub enum Signature {
 #[derive(Debug)]
 pub struct Admission {
     open_limbs: u64,
-    /// Every admitted request, by the memory that it takes.
-    held: PerClass<FairQueue<Flow, Serial>>,
+    /// Every admitted request, by the memory that it takes, and in the order in which it stands.
+    held: PerClass<FairQueue<Flow, (u64, Serial)>>,
     /// Those of `held` whose callers have long had a threshold of answers. Whoever has seen a request can hold it open
     /// in its tenant's name, so these give way before any other.
     lingering: PerClass<BTreeSet<Serial>>,
@@ -86,7 +86,7 @@ impl Admission {
     }
 
     pub fn remove(&mut self, route: Route, serial: Serial) {
-        self.held[route.class].remove(route.flow, serial);
+        self.held[route.class].remove(route.flow, (route.stands_ms, serial));
         self.lingering[route.class].remove(&serial);
     }
 
@@ -121,7 +121,9 @@ impl RequestPool {
         }
         let (reader, size) = (call.signed.request.reader, size_of(&call.signed));
         let problem = match self.look_up(call.id, &call.signed, &call.grant_keys, true) {
-            Some((request, basis)) => self.objection(&request, self.route(&request, basis), size, now_ms),
+            Some((request, basis)) => {
+                self.objection(&request, self.route(&request, basis, now_ms, now_ms), size, now_ms)
+            }
             None => self.over_allowance(reader, now_ms).or_else(|| {
                 self.crowded(&self.screener.queue, reader, size, self.admission.max_unscreened(), now_ms)
             }),
@@ -168,11 +170,12 @@ impl RequestPool {
     pub(super) fn arrive(&mut self, entry: Entry, now_ms: u64) {
         self.last_serial += 1;
         let (serial, reader, size) = (self.last_serial, entry.signed.request.reader, size_of(&entry.signed));
+        let opened_ms = entry.opened_ms;
         self.serials.insert(entry.id, serial);
         self.entries.insert(serial, entry);
         self.review_soon(serial, now_ms);
         if !self.admit_if_known(serial, true, now_ms) {
-            self.screener.queue.push(reader, serial, size);
+            self.screener.queue.push(reader, (opened_ms, serial), size);
             let limit = self.admission.max_unscreened();
             while let Some((newest, problem)) = self.excess(&self.screener.queue, limit, now_ms) {
                 self.refuse(newest, problem);
@@ -189,7 +192,8 @@ impl RequestPool {
     }
 
     pub(super) fn admit(&mut self, serial: Serial, request: &Requested, basis: Basis, now_ms: u64) {
-        let (route, size) = (self.route(request, basis), size_of(&self.entries[&serial].signed));
+        let Entry { signed, opened_ms, .. } = &self.entries[&serial];
+        let (route, size) = (self.route(request, basis, *opened_ms, now_ms), size_of(signed));
         if let Some(problem) = self.objection(request, route, size, now_ms) {
             // Otherwise a reader without a quota could have any number of calls screened for nothing.
             if route.class == Class::BestEffort {
@@ -211,7 +215,7 @@ impl RequestPool {
             Basis::Ledger(None) => self.queue_for_ledger(serial),
             _ => self.on_allowed(serial, now_ms),
         }
-        self.admission.held[route.class].push(route.flow, serial, size);
+        self.admission.held[route.class].push(route.flow, (route.stands_ms, serial), size);
         let limit = route.class.part_of(self.admission.open_limbs);
         while self.admission.held[route.class].total() > limit
             && let Some(&oldest) = self.admission.lingering[route.class].first()
@@ -251,17 +255,22 @@ impl RequestPool {
             .then_some((request, Basis::Ledger(Some(block))))
     }
 
-    fn route(&self, request: &Requested, basis: Basis) -> Route {
-        Route { class: self.index.class_of(request), flow: Flow::of(request), basis }
+    fn route(&self, request: &Requested, basis: Basis, opened_ms: u64, now_ms: u64) -> Route {
+        let class = self.index.class_of(request);
+        let marked_at = self.index.marked_at(&request.handles).filter(|_| class == Class::Awaited);
+        let age_ms = marked_at.map_or(0, |at| self.head_timestamp.saturating_sub(at).saturating_mul(1_000));
+        let stands_ms = opened_ms.saturating_add(age_ms.saturating_sub(now_ms - opened_ms));
+        Route { class, flow: Flow::of(request), basis, stands_ms }
     }
 
     fn objection(&mut self, request: &Requested, route: Route, size: u64, now_ms: u64) -> Option<Problem> {
         let over_allowance = if route.is_free() { None } else { self.over_allowance(request.reader, now_ms) };
         let (held, limit) =
             (&self.admission.held[route.class], route.class.part_of(self.admission.open_limbs));
-        let none_lingers = self.admission.lingering[route.class].is_empty();
+        let none_gives_way = self.admission.lingering[route.class].is_empty()
+            && held.keys(route.flow).next_back().is_none_or(|(last_ms, _)| last_ms <= route.stands_ms);
         over_allowance
-            .or_else(|| self.crowded(held, route.flow, size, limit, now_ms).filter(|_| none_lingers))
+            .or_else(|| self.crowded(held, route.flow, size, limit, now_ms).filter(|_| none_gives_way))
     }
 
     fn over_allowance(&mut self, reader: Address, now_ms: u64) -> Option<Problem> {
@@ -271,7 +280,7 @@ impl RequestPool {
 
     fn crowded<F: Copy + Ord + Hash>(
         &self,
-        queue: &FairQueue<F, Serial>,
+        queue: &FairQueue<F, (u64, Serial)>,
         flow: F,
         size: u64,
         limit: u64,
@@ -280,22 +289,22 @@ impl RequestPool {
         queue.is_full_for(flow, size, limit).then(|| self.full(queue, now_ms))
     }
 
-    /// The request that must give way, if any must: the newest of the flow that holds most.
+    /// The request that must give way, if any must: the last of the flow that holds most.
     fn excess<F: Copy + Ord + Hash>(
         &self,
-        queue: &FairQueue<F, Serial>,
+        queue: &FairQueue<F, (u64, Serial)>,
         limit: u64,
         now_ms: u64,
     ) -> Option<(Serial, Problem)> {
         let mut largest = queue.keys(queue.largest().filter(|_| queue.total() > limit)?);
-        let newest = largest.next_back()?;
+        let (_, newest) = largest.next_back()?;
         // A bound too small for one request still lets one in at a time.
         (size_of(&self.entries[&newest].signed) < queue.total()).then(|| (newest, self.full(queue, now_ms)))
     }
 
-    fn full<F: Copy + Ord + Hash>(&self, queue: &FairQueue<F, Serial>, now_ms: u64) -> Problem {
+    fn full<F: Copy + Ord + Hash>(&self, queue: &FairQueue<F, (u64, Serial)>, now_ms: u64) -> Problem {
         let oldest = queue.largest().and_then(|flow| queue.keys(flow).next());
-        too_many(oldest.map_or(0, |serial| now_ms - self.entries[&serial].opened_ms))
+        too_many(oldest.map_or(0, |(_, serial)| now_ms - self.entries[&serial].opened_ms))
     }
 }
 

@@ -113,6 +113,9 @@ struct Route {
     class: Class,
     flow: Flow,
     basis: Basis,
+    /// The time by which it stands in its flow: that of its arrival, or for a payslip as much later as it was old by
+    /// then. Whoever has seen a request can bring it again, and that must not hold up a new payslip.
+    stands_ms: u64,
 }
 
 /// What allows a request.
@@ -128,7 +131,7 @@ enum Basis {
 
 impl Entry {
     fn place_in_backlog(&self, serial: Serial) -> (u64, Serial) {
-        (queued_ms(self.opened_ms, self.hedge), serial)
+        (queued_ms(self.route.map_or(self.opened_ms, |route| route.stands_ms), self.hedge), serial)
     }
 
     /// The block that must be final before any answer can exist.

@@ -53,7 +53,7 @@ pub struct Verdict {
 
 #[derive(Debug, Default)]
 pub struct Screener {
-    pub queue: FairQueue<Address, Serial>,
+    pub queue: FairQueue<Address, (u64, Serial)>,
     under_way: usize,
     /// Verdicts wait for the block at which they were given, since only its events tell a payslip.
     early: Vec<(Screening, Verdicts)>,
@@ -61,7 +61,7 @@ pub struct Screener {
 
 impl Screener {
     pub(super) fn remove(&mut self, entry: &Entry, serial: Serial) {
-        self.queue.remove(entry.signed.request.reader, serial);
+        self.queue.remove(entry.signed.request.reader, (entry.opened_ms, serial));
     }
 }
 
@@ -99,7 +99,7 @@ impl RequestPool {
             Screening { requests: Vec::new(), serials: Vec::new(), finalized: self.stats.finalized };
         let mut limbs = 0;
         while limbs < LIMBS_PER_SCREENING
-            && let Some((serial, _)) = self.screener.queue.pop()
+            && let Some(((_, serial), _)) = self.screener.queue.pop()
         {
             if !self.admit_if_known(serial, true, now_ms) {
                 let Entry { id, signed, .. } = &self.entries[&serial];
