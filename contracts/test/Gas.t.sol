@@ -103,6 +103,22 @@ contract GasTest is Firm {
         vm.assertLe(_used("settling it"), 600_000);
     }
 
+    /// @dev Ethereum caps a transaction at 2^24, and the client adds a quarter and 500,000.
+    function test_theLargestRevocationFitsEthereumsCapOnATransaction() public {
+        for (uint160 i; i < 10; ++i) {
+            workers.push(address(0x1000 + i));
+            _hire(workers[i], i, "");
+        }
+        _send(1, workers, 0);
+        for (uint256 i; i < workers.length; ++i) {
+            _showTaxes(workers[i], 2027);
+        }
+        payroll.revokeAccess(OUTSIDER);
+        uint256 used = _used("revoking 40 figures");
+        uint256 largest = used * payroll.MAX_REVOKED_AT_ONCE() / 40;
+        vm.assertLe(largest * 5 / 4 + 500_000, 2 ** 24);
+    }
+
     /// @dev The client allows a payment 625,000, which is this much more than a year's first takes.
     function test_anInstalmentFitsTheClientsLimit() public {
         _setQuota(address(this), AMPLE_MS, 0);

@@ -18,8 +18,8 @@ contract Payroll is PayRuns {
         bytes[] inputs;
     }
 
-    /// @notice Keeps a revocation within a block's gas, however much was disclosed.
-    uint256 public constant MAX_REVOKED_AT_ONCE = 2_000;
+    /// @notice Keeps a revocation within Ethereum's cap on gas, however much was disclosed.
+    uint256 public constant MAX_REVOKED_AT_ONCE = 800;
 
     /// @notice The block of the latest `AuditorGranted` of a run, or 0.
     mapping(address auditor => mapping(uint32 run => uint256)) public runDisclosedAt;

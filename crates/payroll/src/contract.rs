@@ -34,6 +34,9 @@ pub const AMOUNT_LIMBS: u8 = 4;
 pub const FUNDING_LIMBS: u8 = 6;
 /// The most workers that one transaction hires or pays.
 pub const MAX_BATCH: usize = 200;
+/// The most that fit Ethereum's cap on a transaction's gas (EIP-7825), which other ledgers have too.
+pub const DEFAULT_BATCH: usize = (((1 << 24) - BATCH_GAS) / GAS_PER_PAYMENT) as usize;
+const _: () = assert!(SMALL_CALL_GAS + GAS_PER_HIRE * DEFAULT_BATCH as u64 <= 1 << 24);
 /// How far a new run's number may be above the latest.
 pub const MAX_RUN_STEP: u32 = 100_000_000;
 

@@ -14,8 +14,8 @@ use crate::{
     contract::{Payroll, Payroll::Carries},
 };
 
-/// A worker's four figures take eight inputs or more, so this many weigh as much as a full batch of payments.
-const WORKERS_PER_TAX_GRANT: usize = 24;
+/// A worker's four figures take eight inputs or more, so this many fit Ethereum's cap on a transaction's gas.
+const WORKERS_PER_TAX_GRANT: usize = 8;
 
 impl Employer {
     /// Lets an auditor read a run's totals as they now stand.

@@ -25,7 +25,7 @@ use veilpay_protocol::Identity;
 pub use self::runs::{PayOptions, PayPlan};
 use crate::{
     Cents, Error, Firm, Founding, Micros, Rejection, Totals, When,
-    contract::{self, AMOUNT_LIMBS, FUNDING_LIMBS, Hire, MAX_BATCH, Payroll, Rates},
+    contract::{self, AMOUNT_LIMBS, DEFAULT_BATCH, FUNDING_LIMBS, Hire, MAX_BATCH, Payroll, Rates},
     firm::DEFAULT_TIMEOUT,
     idempotency::Intent,
     outcome::{unless_done, within},
@@ -84,10 +84,10 @@ impl Employer {
         if identity.address() != firm.employer() {
             return Err(Error::NotEmployer { account: identity.address(), employer: firm.employer() });
         }
-        Ok(Self { sender: firm.sender(identity.clone()), firm, identity, batch_size: MAX_BATCH })
+        Ok(Self { sender: firm.sender(identity.clone()), firm, identity, batch_size: DEFAULT_BATCH })
     }
 
-    /// Sets the workers in one transaction, for a ledger whose blocks do not hold [`MAX_BATCH`] payments.
+    /// Sets the workers in one transaction, up to [`MAX_BATCH`] on a ledger that allows so much gas.
     pub fn with_batch_size(self, workers: usize) -> Self {
         Self { batch_size: workers.clamp(1, MAX_BATCH), ..self }
     }
@@ -144,11 +144,10 @@ impl Employer {
                 Err(error) => return Err(error),
             };
             // Another process may be hiring from the same file. If so, what it has done need not be done here.
-            self.wait_for_earlier_transactions().await?;
+            self.wait_for_earlier_transactions().await.map_err(Error::after_change)?;
             match self.newcomers(rows, rehire_up_to).await {
                 Ok(rest) if rest.len() < new.len() => new = rest,
-                Err(Error::Ledger(error)) => return Err(Error::Unknown(error.to_string())),
-                Err(Error::Client(error)) => return Err(Error::Unknown(error.to_string())),
+                Err(error @ (Error::Ledger(_) | Error::Client(_))) => return Err(error.after_change()),
                 _ => return Err(refusal),
             }
         }
@@ -224,7 +223,7 @@ impl Employer {
         let had_access = has_access().await?;
         loop {
             self.transact(Payroll::revokeAccessCall { reader }).await?;
-            if !has_access().await? {
+            if !has_access().await.map_err(Error::after_change)? {
                 return Ok(had_access);
             }
         }

@@ -106,6 +106,16 @@ pub enum Error {
 }
 
 impl Error {
+    /// For a read that fails once something has taken effect. Any other exit code would say that nothing has.
+    pub fn after_change(self) -> Self {
+        match self {
+            Self::Unknown(_) | Self::Send(SendError::Halted(_)) => self,
+            other => Self::Unknown(format!(
+                "a change has taken effect, and reading the ledger after it failed ({other})"
+            )),
+        }
+    }
+
     pub(crate) fn is_already_employed(&self) -> bool {
         match self {
             Self::Refused(revert) => matches!(revert.decode(), Some(PayrollErrors::AlreadyEmployed(_))),

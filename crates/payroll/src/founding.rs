@@ -50,6 +50,12 @@ impl Founding<'_> {
         // Sent even if the firm was found, because that creation may not be final. A second one does nothing.
         let pending = sender.send(tx).await?;
         within(timeout, pending.finalized()).await?;
-        Ok((Employer::new(Firm::open(client, watcher, address).await?, identity)?, when))
+        Ok((
+            Employer::new(
+                Firm::open(client, watcher, address).await.map_err(Error::after_change)?,
+                identity,
+            )?,
+            when,
+        ))
     }
 }

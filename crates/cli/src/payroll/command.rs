@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand, value_parser};
 use veilpay_payroll::{
     Cents, Firm, PeriodName, Rate,
-    contract::{MAX_BATCH, Rates},
+    contract::{DEFAULT_BATCH, MAX_BATCH, Rates},
 };
 use veilpay_protocol::Address;
 
@@ -228,8 +228,8 @@ pub struct QuotaArg {
 
 #[derive(Args)]
 pub struct BatchArg {
-    /// Workers in one transaction. A payment takes about a million gas
-    #[arg(long, default_value_t = MAX_BATCH as u8, value_parser = value_parser!(u8).range(1..=MAX_BATCH as i64))]
+    /// Workers in one transaction. The default fits Ethereum's cap on a transaction's gas
+    #[arg(long, default_value_t = DEFAULT_BATCH as u8, value_parser = value_parser!(u8).range(1..=MAX_BATCH as i64))]
     pub batch: u8,
 }
 

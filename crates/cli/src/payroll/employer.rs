@@ -31,9 +31,10 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             if when == When::Before {
                 output.progress(format!("This firm was created before. {HOW_TO_REPEAT}"));
             }
-            output.result(&employer.firm().summary().await?)?;
+            output.result(&employer.firm().summary().await.map_err(Error::after_change)?)?;
             let payroll = employer.firm().address();
-            match client.quotas().paying_for(payroll).await.map_err(Error::from)? {
+            // The firm exists whether or not its quota can be read.
+            match client.quotas().paying_for(payroll).await.ok().flatten() {
                 Some(quota) if quota.bucket.capacity_ms == 0 => output.warn(format!(
                     "{quota} Until the registrar gives it one, this firm's work waits behind all covered work."
                 )),
@@ -148,7 +149,7 @@ async fn apply(change: Change) -> Result<String> {
         Change::Dismiss { worker, at } => {
             let employer = at.employer().await?;
             employer.dismiss(worker).await?;
-            match employer.is_owed_by(worker).await? {
+            match employer.is_owed_by(worker).await.map_err(Error::after_change)? {
                 true => format!(
                     "Dismissed {worker}, whose advances are charged to the treasury. \
                      `veilpay payroll debt {worker}` shows how much is owed."

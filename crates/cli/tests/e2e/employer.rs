@@ -32,7 +32,10 @@ pub struct Office {
 impl Office {
     pub async fn open() -> Self {
         let ledger = Ledger::Bundled { nodes: 1, control: true };
-        let net = TestNet::start(Options { ledger, ..Options::small() }).await;
+        Self::on(TestNet::start(Options { ledger, ..Options::small() }).await).await
+    }
+
+    pub async fn on(net: TestNet) -> Self {
         let mut office = Self { net, dir: tempfile::tempdir().unwrap(), payroll: String::new() };
         office.net.fund(&[office.party("boss")]).await.unwrap();
         let create = format!(
@@ -67,7 +70,7 @@ impl Office {
             (1..=count).map(|number| Address::from_word(B256::left_padding_from(&number.to_be_bytes())));
         let rows: String = workers.map(|worker| format!("{worker},1000,100,1\n")).collect();
         self.write("all.csv", format!("address,salary,limit,bonus\n{rows}"));
-        assert_eq!(self.run("boss", "payroll hire all.csv").await.json()["now"], count);
+        assert_eq!(self.run("boss", "payroll hire all.csv --batch 200").await.json()["now"], count);
     }
 
     /// Opens the taxes that were disclosed to `party`, limb by limb. With a byte
@@ -231,7 +234,7 @@ async fn a_run_that_is_killed_and_reorganized_pays_everyone_once() {
 async fn the_gas_formulas_cover_the_largest_batch_and_the_smallest() {
     let office = Office::open().await;
     office.hire_many(201).await;
-    assert_eq!(office.run("boss", "payroll pay all.csv --run 1").await.json()["now"], 201);
+    assert_eq!(office.run("boss", "payroll pay all.csv --run 1 --batch 200").await.json()["now"], 201);
 }
 
 #[tokio::test(flavor = "multi_thread")]

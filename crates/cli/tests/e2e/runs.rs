@@ -21,7 +21,10 @@ use crate::{
     employer::Office,
     proxy::Handling,
     repeats::{route, run_on},
-    support::{command::Ran, network::eventually},
+    support::{
+        command::{Ran, veilpay},
+        network::eventually,
+    },
 };
 
 /// Pays the first `count` lines of a file in the run after `latest`, as a program does that then dies.
@@ -291,4 +294,33 @@ async fn a_file_that_a_wallet_with_random_signatures_paid_is_not_paid_again_unas
     office.run("boss", "payroll pay other.csv --run 2").await.succeeded();
     office.run("boss", "payroll pay bonus.csv --run 3").await.failed(3, "cannot tell whether");
     office.run("boss", "payroll pay bonus.csv --run 3 --again").await.succeeded();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_that_cannot_read_the_ledger_after_its_change_does_not_say_that_nothing_happened() {
+    let office = Office::open().await;
+    office.hire_many(2).await;
+    begin_run(&office, 0, "all.csv", 1).await;
+    let has_sent = Arc::new(AtomicBool::new(false));
+    let sent = has_sent.clone();
+    route(&office, "failing.toml", move |method, _| {
+        sent.fetch_or(method == "eth_sendRawTransaction", SeqCst);
+        match method == "eth_call" && sent.load(SeqCst) {
+            true => Handling::ForwardThenFail(-32601, "the method is not available"),
+            false => Handling::Forward,
+        }
+    })
+    .await;
+    let [worker, outsider] = [1, 9].map(Address::with_last_byte);
+    for change in ["abandon --run 1".into(), format!("dismiss {worker}"), format!("revoke {outsider}")] {
+        has_sent.store(false, SeqCst);
+        run_on(&office, "failing.toml", "boss", &format!("payroll {change}"))
+            .await
+            .failed(8, "has taken effect");
+    }
+    has_sent.store(false, SeqCst);
+    let create = "payroll create --year 2030 --federal 1 --state 1 --social 1 --retirement 1 --key boss";
+    veilpay(office.dir.path(), &format!("{create} --network failing.toml"))
+        .await
+        .failed(8, "has taken effect");
 }

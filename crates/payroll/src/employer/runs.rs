@@ -220,7 +220,7 @@ impl Employer {
         let record = || self.firm.view_final(Payroll::runOfCall { run });
         let is_done = || async { Ok(record().await?.isAbandoned) };
         self.transact_unless(is_done, Payroll::abandonRunCall { run }).await?;
-        record().await
+        record().await.map_err(Error::after_change)
     }
 
     /// Those of the batches that the run already has. Each names the block of the one before, so that nothing is
