@@ -48,6 +48,10 @@ pub enum Error {
          `--again` to pay these once more"
     )]
     UnknownFile(SheetError),
+    #[error(
+        "{0}\nRemove these lines if that was the rest of the abandoned run, or give `--again` if it was not"
+    )]
+    PaidSince(SheetError),
     #[error("{lines}\nNobody is paid twice for a period, and `--rest` pays any others. {}", how_to_pay_anew(.abandoned))]
     PaidForPeriod { lines: SheetError, abandoned: Vec<u32> },
     #[error(

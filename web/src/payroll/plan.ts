@@ -1,11 +1,11 @@
 /** Which run a pay file belongs to. Only the run's fingerprint on the ledger can say. */
 
-import { readNewest } from '@veilpay/sdk'
+import { getNewestBlock, readNewest } from '@veilpay/sdk'
 import { type Hex, stringToHex, zeroHash } from 'viem'
 import { plural } from '../format.ts'
 import type { Session } from '../session.ts'
 import { employment, type PlannedRun, remaining } from './batches.ts'
-import { numberRuns, payrollOf } from './contract.ts'
+import { nextPoll, numberRuns, payrollOf } from './contract.ts'
 import { PAY_LAYOUT, type Problem, parseCsv, type Row } from './csv.ts'
 import { type FingerprintKey, fingerprintKey, keyRequest } from './fingerprint.ts'
 import { recordsOf, rejectedSalaries } from './terms.ts'
@@ -63,6 +63,20 @@ async function allRuns(session: Session) {
   })
 }
 
+/**
+ * A new run names the latest that was checked, by its number. Until that run is final, a
+ * reorganization could give the number to another file.
+ */
+async function settledRuns(session: Session) {
+  for (;;) {
+    const { number: final } = await getNewestBlock(session.ledger, 'finalized')
+    const runs = await allRuns(session)
+    const [latest] = runs
+    if (!latest || isUnfinished(latest) || latest.paidAt <= final) return runs
+    await nextPoll()
+  }
+}
+
 /** A period goes by the number of its first run. */
 const periodOf = ({ run, period }: RunRecord) => period || run
 
@@ -102,7 +116,7 @@ async function chooseRun(
   rows: Row[],
   periodName: Hex,
 ): Promise<Pick<PayPlan, 'choices' | 'note'>> {
-  const [key, runs] = await Promise.all([keyOf(session), allRuns(session)])
+  const [key, runs] = await Promise.all([keyOf(session), settledRuns(session)])
   const isNamed = periodName !== zeroHash
   const named = isNamed
     ? await readNewest(session.ledger, 'latest', (at) =>
@@ -160,6 +174,15 @@ async function chooseRun(
         ? 'That was for the same period.'
         : 'This wallet cannot tell from which file.'
     sentences.push(`${await describeRun(session, record)} paid ${whom}. ${doubt}`)
+  }
+  const left = runs.find((run) => run.isAbandoned && periodOf(run) === restOf)
+  if (left) {
+    const since = (await recordsOf(session, rest)).filter(({ paidAt }) => paidAt > left.paidAt)
+    const lines = listLines(since.map(({ row }) => row))
+    if (since.length > 0)
+      sentences.push(
+        `Some whom run ${left.run} left unpaid were paid since, for another period (${lines}). If that was its rest, remove them.`,
+      )
   }
   const [last] = ofFile
   if (last && !doubts.has(last) && !paid.has(last)) {

@@ -78,7 +78,7 @@ pub enum Command {
         /// Pay only those who were not yet paid for the period of an abandoned run, or for the one that is named
         #[arg(long)]
         rest: bool,
-        /// Pay this file although an earlier run paid it, for another period. All other checks stay
+        /// Pay this file, or its rest, although an earlier run may have paid it for another period. All other checks stay
         #[arg(long)]
         again: bool,
         /// This is new pay, also for those whose last pay was in this abandoned run

@@ -324,3 +324,17 @@ async fn a_command_that_cannot_read_the_ledger_after_its_change_does_not_say_tha
         .await
         .failed(8, "has taken effect");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rest_that_was_paid_under_another_name_is_not_paid_again_unasked() {
+    let office = Office::open().await;
+    office.hire_many(2).await;
+    let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
+    begin_run(&office, 0, "all.csv", 1).await;
+    boss("abandon --run 1").await.succeeded();
+    let second = Address::with_last_byte(2);
+    office.write("rest.csv", format!("address,bonus\n{second},1\n"));
+    boss("pay rest.csv --run 2 --period january").await.succeeded();
+    boss("pay all.csv --run 3 --rest").await.failed(3, &format!("{second} was paid after run 1"));
+    assert_eq!(boss("pay all.csv --run 3 --rest --again").await.json()["now"], 1);
+}

@@ -23,7 +23,7 @@ pub struct PayOptions {
     pub period: Option<PeriodName>,
     /// Leaves out whoever was paid for the period, which is that of an abandoned run unless it is named.
     pub rest: bool,
-    /// The file may have been paid before, for another period.
+    /// The file, or the rest of it, may have been paid before, for another period.
     pub again: bool,
     /// This is new pay for those whom these abandoned runs paid.
     pub despite_runs: Vec<u32>,
@@ -106,6 +106,9 @@ impl Employer {
                 })?;
             }
             self.refuse_doubtful_pay(&own, &runs, options).await?;
+            if !options.again {
+                self.refuse_doubtful_rest(&own, &runs, period).await?;
+            }
         }
 
         file.size = own.len() as u32;
@@ -199,6 +202,26 @@ impl Employer {
             problems.extend(paid.iter().map(|row| paid_in(run, record, row)));
         }
         refuse(problems, |lines| Error::PaidInAbandonedRun { lines, abandoned: doubted })
+    }
+
+    /// Whoever an abandoned run left unpaid may since have been paid that very money, under another period's name.
+    async fn refuse_doubtful_rest(
+        &self,
+        rows: &[Row<Cents>],
+        runs: &History,
+        period: u32,
+    ) -> Result<(), Error> {
+        let Some((run, record)) = runs.iter().find(|(run, it)| it.isAbandoned && it.period(*run) == period)
+        else {
+            return Ok(());
+        };
+        let records = self.all_records(rows).await?;
+        let since = rows.iter().zip(records).filter(|(_, worker)| worker.paidAt > record.paidAt.into());
+        let since: Vec<_> = since.map(|(row, _)| row.clone()).collect();
+        SheetError::of_all(&since, |row| {
+            format!("{} was paid after run {run}, for another period", row.worker)
+        })
+        .map_err(Error::PaidSince)
     }
 
     async fn history(&self) -> Result<Vec<(u32, Run)>, Error> {

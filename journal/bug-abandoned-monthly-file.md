@@ -1,0 +1,15 @@
+# abandoned-monthly-file: the usual monthly file hid the warning about an abandoned run
+
+**State:** fixed
+
+**How it showed.** A firm without bonuses abandoned a run half paid. The page said only that an earlier run had paid the file, as it does every month, and `--again` skipped every check.
+
+**Cause.** Both clients stopped at the first doubt, and one answer waived them all.
+
+**Fix.** The page lists every doubt, and offers to pay the rest. `--again` no longer waives the check for abandoned runs. That takes `--despite-run` with the run's number, which a script cannot give ahead.
+
+**Cost.** Shared with [paid-twice](bug-paid-twice.md).
+
+**Test.** `web/test/abandoned-monthly-file.test.ts`, which is the first case with its call ported, and passes. It now goes on to pay the rest and a named period. For the command line, `a_firm_that_pays_one_file_every_month…` in `e2e/runs.rs`.
+
+**Attack.** Not yet attacked.

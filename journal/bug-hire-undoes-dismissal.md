@@ -1,0 +1,15 @@
+# hire-undoes-dismissal: a repeated `hire` took back a worker who was dismissed meanwhile
+
+**State:** fixed
+
+**How it showed.** With one call held up until a dismissal was final, `hire` exited 0, and the worker had a salary and credit again.
+
+**Cause.** The check for dismissed workers and the choice of whom to hire were two reads, and the contract hired anyone who was not employed.
+
+**Fix.** One read decides both. The contract's `hire` names a block, and takes back only workers whose salary was last set by then. Without `--rehire` that is 0. A plain flag would have let a held-up `--rehire` undo a second dismissal.
+
+**Cost.** One more argument of `hire`. Its gas was not measured apart.
+
+**Test.** `a_repeated_hire_does_not…` in `e2e/runs.rs` is the first case, and passes. Also `a_hire_that_is_overtaken…` there, and `aHireThatWasHeldUp…` in `PayFiles.t.sol`. Other tests that call `hire` got the new argument.
+
+**Attack.** Not yet attacked.

@@ -1,0 +1,15 @@
+# osaka-gas-cap: by default, 60 workers could not be hired under Ethereum's cap on a transaction's gas
+
+**State:** fixed
+
+**How it showed.** On anvil with Osaka's rules, `hire` failed with "intrinsic gas too high".
+
+**Cause.** A batch was 200 workers, which declares over 120 million gas, and the cap is 16.7 million. A grant to a tax authority for 24 workers was over it too, and so was revoking 2,000 figures.
+
+**Fix.** The default batch is the most that fits the cap, which is 25. `--batch` still allows 200. A tax grant takes 8 workers at a time, and a revocation 800 figures. Gateways' batches and checkpoints were not tried under the cap.
+
+**Cost.** A later payment takes about 250,000 gas in a batch of 25, and 246,000 in one of 200. A large file takes eight times as many transactions, a tax grant three times and a revocation two and a half. The time was not measured.
+
+**Test.** `a_firm_of_sixty_needs_no_option…` in `e2e/anvil.rs`, and `theLargestRevocationFits…` in `Gas.t.sol`. The first case, a script, now hires and pays all 60. Replaced tests: `the_gas_formulas_cover_the_largest_batch…` and its helper ask for `--batch 200`.
+
+**Attack.** Not yet attacked.

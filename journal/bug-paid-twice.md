@@ -1,0 +1,19 @@
+# paid-twice: an abandoned or old file was paid again without a question
+
+**State:** fixed
+
+**How it showed.** January was abandoned half way, its rest and February were paid, and January's file then paid everyone again. The contract paid an abandoned run's worker again in the next run. After 104 more runs, any file was paid again.
+
+**Cause.** The contract marked workers by run alone. The clients skipped the fingerprints of abandoned runs, looked only 104 runs back, and had one flag that turned every check off.
+
+**Fix.** Every run pays for a period, and the contract refuses a worker whom another run of that period has paid. A period goes by its first run and may have a name. A run that names none stays in the period of an abandoned run before it. The usual period has one run and needs no storage of its own. The clients read every run, page by page, and count abandoned ones. Each flag now answers one doubt: `--again` the same file, `--despite-run N` one abandoned run, and `--rest` leaves out whoever the period has paid.
+
+The first design had a gap: a rest that was paid under a new name could be paid again with `--rest`. The clients now name whoever was paid since the abandoned run.
+
+Nothing can tell a changed file under a new number and no period from next month's pay. A firm that wants that refused names its periods.
+
+**Cost.** Measured in `Gas.t.sol`, before other changes of this round: a later payment in a batch of 200 went from 243,577 to 243,965 gas, and a batch of one from 600,007 to 608,226. Some 4,000 of that were saved afterwards. A payment in a period's second run takes one more slot, about 22,000 (not measured). Payroll's code grew by 1.1 KB. `payFromFile`, `hire`, `Run` and `BatchPaid` changed. A pay makes one more call for every 100 runs that the firm has had. `--again` no longer waives an abandoned run.
+
+**Test.** `PayFiles.t.sol`: `whoeverAnAbandonedRunPaid…`, `nobodyIsPaidTwiceForANamedPeriod…`, `aPeriodsFirstRun…`. `e2e/runs.rs`: `the_file_of_an_abandoned_run…`, `a_file_is_recognized_however…`, `no_file_and_no_flag…`, `a_rest_that_was_paid_under_another_name…`. The first cases are three of these, and pass. Replaced tests: `whoeverAnAbandonedRunPaid…` now uses two fingerprints and expects the refusal. `the_file_of_an_abandoned_run…` and `a_half_paid_run_must_be_finished…` say `--despite-run 1` where they said `--again`, and the latter's last line asserted this bug. The model of `payroll-under-faults` has periods, and its people give both flags where they gave `--again`.
+
+**Attack.** Not yet attacked.

@@ -1,0 +1,15 @@
+# run-stuck: a stranger's logs made an interrupted run impossible to finish
+
+**State:** fixed
+
+**How it showed.** After a stranger had filled blocks with logs, `pay` exited 6 with "too many logs" every time.
+
+**Cause.** To report rejected bonuses, both clients searched ranges of 2,000 blocks for the run's earlier batches.
+
+**Fix.** A run records the block of its latest batch, and each batch names the block of the one before. The clients follow these and search no range. The run's record no longer has the block of its first batch, so an equal deposit without a reference counts as a repeat only until the run's last batch.
+
+**Cost.** One more word in `BatchPaid`, and one query for each block with a batch.
+
+**Test.** `a_run_can_be_finished_although…` in `e2e/runs.rs`, in which a proxy plays the refusal, and `a run is confirmed although…` in `web/test/mistakes.test.ts`. Both pass. The flood of a real ledger was not run again. Replaced test: `aRunGoesOnOnlyWithTheFile…` checks the latest batch's block in place of the first's.
+
+**Attack.** Not yet attacked.
