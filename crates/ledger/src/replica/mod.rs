@@ -139,6 +139,10 @@ impl Replica {
         *self.heard_of.lock() = Some(self.rejoin().await?);
         // The engine takes it for granted that the block log has all that its snapshot covers.
         self.recover_through(self.store.state().snapshot.head_sequence).await;
+        // If every replica has lost its entries, no new one will bring the blocks that only some of them have.
+        if self.store.last_log_id().index == 0 && self.inbox.chain().view().head().number() > 0 {
+            self.recover_through(self.sequence_heard_of()).await;
+        }
         let machine = StateMachine::new(
             self.inbox.clone(),
             self.copies.clone(),

@@ -308,24 +308,32 @@ async fn a_replica_starts_on_a_copy_whose_parts_are_from_different_times() {
     }
 }
 
-#[tokio::test]
-async fn replicas_that_have_all_lost_the_engines_files_replace_no_final_block() {
-    let mut network = Network::with_links().await;
-    let [holder, behind, other] = network.seats().await;
+/// One replica is far behind. Then the two that have the blocks lose the engine's files, and maybe it does too.
+async fn assert_no_block_is_replaced_when_the_engines_files_are_lost(losers: usize) {
+    let mut network = Network::new().await;
+    let seats @ [holder, _, behind] = network.seats().await;
+    network.clients[behind].reach("finalized", 1).await;
     network.kill(behind);
     let past = Past::make(&network.clients[holder]).await;
-    for seat in 0..3 {
-        network.kill(seat);
-        files_in(&network.site.path(&format!("{seat}/raft")))
-            .iter()
-            .for_each(|it| fs::remove_file(it).unwrap());
-    }
-    // Only the replica that lacks the blocks can be elected.
-    for (from, to) in [(holder, behind), (holder, other), (other, behind), (other, holder)] {
-        network.set_link(from, to, Passage::NoCampaign);
+    (0..3).for_each(|seat| network.kill(seat));
+    for seat in &seats[..losers] {
+        let files = files_in(&network.site.path(&format!("{seat}/raft")));
+        files.iter().for_each(|file| fs::remove_file(file).unwrap());
     }
     (0..3).for_each(|seat| network.start(seat));
-    past.assert_kept(&network.clients[behind], "three losses").await;
+    for seat in seats.into_iter().rev() {
+        past.assert_kept(&network.clients[seat], "several losses").await;
+    }
+}
+
+#[tokio::test]
+async fn a_replica_that_is_elected_because_the_others_lost_their_entries_replaces_no_block() {
+    assert_no_block_is_replaced_when_the_engines_files_are_lost(2).await;
+}
+
+#[tokio::test]
+async fn replicas_that_have_all_lost_the_engines_files_replace_no_block() {
+    assert_no_block_is_replaced_when_the_engines_files_are_lost(3).await;
 }
 
 #[tokio::test]

@@ -13,8 +13,6 @@ use crate::harness::Client;
 
 /// The first byte of a call that asks for blocks.
 const BLOCKS_CALL: u8 = 5;
-/// The same for a call that asks whether it would get a vote.
-const PRE_VOTE_CALL: u8 = 1;
 
 #[derive(Clone, Copy)]
 pub enum Passage {
@@ -27,8 +25,6 @@ pub enum Passage {
     BlocksThrough(usize),
     /// Calls that ask for blocks are swallowed.
     NoBlocks,
-    /// Calls that begin an election are swallowed.
-    NoCampaign,
 }
 
 pub struct Link {
@@ -75,15 +71,15 @@ async fn pass(
         let reply = callee.http.post(format!("{}{uri}", callee.url)).headers(headers).body(body.clone());
         reply.send().await.ok()?.error_for_status().ok()?.bytes().await.ok()
     };
-    let now = match (*changes.borrow(), body.first()) {
-        (Passage::NoBlocks, Some(&BLOCKS_CALL)) | (Passage::NoCampaign, Some(&PRE_VOTE_CALL)) => Passage::Cut,
-        (passage, _) => passage,
+    let now = match *changes.borrow() {
+        Passage::NoBlocks if body.first() == Some(&BLOCKS_CALL) => Passage::Cut,
+        passage => passage,
     };
     let reply = match now {
         Passage::BlocksThrough(_) if body.first() == Some(&BLOCKS_CALL) => {
             deliver.await.map(|reply| withhold_blocks(&reply, passage))
         }
-        Passage::Open | Passage::BlocksThrough(_) | Passage::NoBlocks | Passage::NoCampaign => deliver.await,
+        Passage::Open | Passage::BlocksThrough(_) | Passage::NoBlocks => deliver.await,
         Passage::Cut | Passage::OneWay => {
             if matches!(now, Passage::OneWay) {
                 deliver.await;
