@@ -12,6 +12,9 @@ pub const MAX_LOG_BYTES: usize = 8 << 20;
 /// The longest that any transaction or call may run.
 pub const MAX_RUN_TIME: Duration = Duration::from_millis(500);
 
+/// The most memory that a call may take. Gas would allow five times as much, and a call pays for none.
+pub const MAX_CALL_MEMORY_BYTES: usize = 128 << 20;
+
 const FIRST_TRY_BASE: Duration = Duration::from_millis(5);
 /// 200 million gas a second, which a payment beats several times over.
 const FIRST_TRY_NS_PER_GAS: u64 = 5;

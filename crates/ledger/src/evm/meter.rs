@@ -1,4 +1,4 @@
-//! Stops a transaction that has used up its processor time.
+//! Stops a transaction that has used up its processor time, or a call that has used up its memory.
 //!
 //! Gas is a poor measure of time: the slowest precompiles take a hundred times as long for it as a payment
 //! does. Only the producer executes, so what it gives up on need not be the same on every machine.
@@ -22,6 +22,8 @@ use crate::store::StoreError;
 const GAS_BETWEEN_CHECKS: u64 = 50_000;
 /// A precompile cannot be interrupted. This much pays for 28 pairings, or a few dozen milliseconds.
 pub const MAX_PRECOMPILE_GAS: u64 = 1_000_000;
+/// What a log, or a change that may have to be undone, takes in tables that double.
+const ENTRY_BYTES: usize = 256;
 
 type Evm<'a> = MainnetEvm<MainnetContext<WrapDatabaseRef<State<'a>>>>;
 type Error = EVMError<StoreError>;
@@ -55,13 +57,20 @@ fn thread_time() -> Duration {
 pub struct Meter<'a> {
     stopwatch: Stopwatch,
     limit: Duration,
+    max_bytes: usize,
     overran: Cell<bool>,
     state: PhantomData<State<'a>>,
 }
 
 impl<'a> Meter<'a> {
-    pub fn new(limit: Duration) -> Self {
-        Self { stopwatch: Stopwatch::start(), limit, overran: Cell::new(false), state: PhantomData }
+    pub fn new(limit: Duration, max_bytes: usize) -> Self {
+        Self {
+            stopwatch: Stopwatch::start(),
+            limit,
+            max_bytes,
+            overran: Cell::new(false),
+            state: PhantomData,
+        }
     }
 
     /// Whether the error that ended the run was this meter's.
@@ -76,6 +85,15 @@ impl<'a> Meter<'a> {
 
     fn check_time(&self) -> Result<(), Error> {
         if self.stopwatch.has_passed(self.limit) { Err(self.stop()) } else { Ok(()) }
+    }
+
+    /// The data of logs is left out, since gas bounds it to 125 MB.
+    fn check_memory(&self, context: &MainnetContext<WrapDatabaseRef<State<'a>>>) -> Result<(), Error> {
+        let entries = context.journaled_state.journal.len() + context.journaled_state.logs.len();
+        if context.local.shared_memory_buffer.borrow().len() + entries * ENTRY_BYTES > self.max_bytes {
+            return Err(EVMError::Custom(format!("exceeds the memory limit: {} MiB", self.max_bytes >> 20)));
+        }
+        Ok(())
     }
 
     /// Begins a call. There is a result at once if it has no code to interpret.
@@ -109,6 +127,7 @@ impl<'a> Meter<'a> {
         let (instructions, costs) = (evm.instruction.instruction_table(), evm.instruction.gas_table());
         loop {
             self.check_time()?;
+            self.check_memory(&evm.ctx)?;
             let check_below = interpreter.gas.remaining().saturating_sub(GAS_BETWEEN_CHECKS);
             while interpreter.gas.remaining() >= check_below {
                 if let Err(ending) = interpreter.step(instructions, costs, &mut evm.ctx) {

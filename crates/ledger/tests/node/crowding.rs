@@ -63,6 +63,15 @@ async fn one_connection_holds_256_streams_and_no_more() {
     assert_eq!(open_streams(&mut stream, 300).await.unwrap(), 300 - 256);
 }
 
+#[tokio::test]
+async fn a_call_is_stopped_before_it_takes_all_the_memory_that_its_gas_would_buy() {
+    let site = Site::new();
+    let (_ledger, client) = site.start(20).await;
+    // It writes at the end of 1 MiB of memory, and then creates a contract with its own code.
+    let error = client.error("eth_call", json!([{"data": "0x5f6210000052385f5f39385f5ff0"}])).await;
+    assert!(format!("{error:?}").contains("exceeds the memory limit"), "{error:?}");
+}
+
 /// Starts twenty batches of forty calls that loop.
 async fn loop_for_ever(client: &Client) -> JoinSet<()> {
     let batch = Value::from(vec![json!({"id": 0, "method": "eth_call", "params": [{"data": LOOP}]}); 40]);
