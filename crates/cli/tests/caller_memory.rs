@@ -7,9 +7,14 @@
 #[path = "e2e/support/mod.rs"]
 mod support;
 
-use std::{fs, net::SocketAddr, process::Stdio, time::Duration};
+use std::{convert::Infallible, fs, net::SocketAddr, process::Stdio, time::Duration};
 
-use futures::future::join_all;
+use axum::{
+    Router,
+    body::{Body, Bytes},
+    routing,
+};
+use futures::{StreamExt, future::join_all, stream};
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -18,8 +23,13 @@ use tokio::{
     time::{sleep, timeout},
 };
 use veilpay_localnet::{NodeId, Options};
-use veilpay_node::{NodeConfig, http, process::raise_open_file_limit, usage::Usage};
-use veilpay_protocol::{MAX_REQUEST_HANDLES, Operation};
+use veilpay_node::{
+    CancellationToken, NodeConfig, Server, http, process::raise_open_file_limit, usage::Usage,
+};
+use veilpay_protocol::{
+    Handle, MAX_REQUEST_HANDLES, Operation,
+    wire::{AskHandle, Call},
+};
 
 use support::{
     calculator::Calculator,
@@ -204,6 +214,20 @@ async fn unread_copies(net: &TestNet) -> Form {
     Form::new("unread copies", 24, http2(250, copy))
 }
 
+/// Look-ups of a handle, which a bad operator answers with 30 MB that never end.
+async fn long_replies(net: &TestNet, operator: NodeId) -> Form {
+    let junk = Bytes::from(vec![0; 30 * MB]);
+    let reply =
+        async move || Body::from_stream(stream::iter([Ok::<_, Infallible>(junk)]).chain(stream::pending()));
+    net.kill(operator);
+    let server = Server::bind(net.plan().node(operator).listen).await.unwrap();
+    tokio::spawn(
+        server.run(Router::new().route(AskHandle::PATH, routing::post(reply)), CancellationToken::new()),
+    );
+    let look_up = format!("GET /v1/handles/{} HTTP/1.1\r\nhost: x\r\n\r\n", Handle([1; 32].into()));
+    Form::new("an operator's long replies", 50, look_up.into())
+}
+
 /// A real node, with little room and few files.
 struct Victim {
     kind: &'static str,
@@ -283,6 +307,7 @@ async fn no_caller_makes_a_node_hold_more_than_its_limits_or_keeps_another_out()
     let net = TestNet::start(Options { gateways: 1, ..Options::small() }).await;
     let mut at_gateway = common_forms("/v1/claims", None);
     at_gateway.push(unread_copies(&net).await);
+    at_gateway.push(long_replies(&net, NodeId::operator(3)).await);
     let mut at_ledger = common_forms("/", Some("/"));
     at_ledger.extend(ledger_forms());
 

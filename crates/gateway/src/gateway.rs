@@ -30,6 +30,14 @@ const KEY_NODE_PERCENT: u32 = 15;
 /// With more turns at once, callers would keep the key nodes' answers from the pool's lock.
 const THREADS_PER_TURN: usize = 2;
 
+/// The longest reply to any call that a gateway makes to a node. An honest one has a few kilobytes at most.
+pub const MAX_REPLY_BYTES: usize = 16 << 10;
+
+/// The same peer, but one that cannot make this gateway hold a long reply.
+pub fn brief(peer: &Peer) -> Peer {
+    peer.with_max_reply_bytes(MAX_REPLY_BYTES)
+}
+
 pub struct Gateway {
     pub ctx: Context,
     pub rpc: Rpc,
@@ -73,8 +81,8 @@ impl Gateway {
             gate: Gate::new(turns, ctx.config().limits.requests / 4),
             marks: pool.marks(),
             hung_up: Mutex::default(),
-            operators: ctx.operators(),
-            key_nodes: ctx.key_nodes(),
+            operators: ctx.operators().iter().map(brief).collect(),
+            key_nodes: ctx.key_nodes().iter().map(brief).collect(),
             state: Mutex::new(State { pool, callers: HashMap::default(), key_nodes: BTreeMap::new() }),
             for_ledger,
             started: Instant::now(),

@@ -20,6 +20,7 @@ pub struct Peer {
     url: Arc<str>,
     client: Client,
     introduction: Option<Arc<Introduction>>,
+    max_reply_bytes: usize,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -51,12 +52,18 @@ impl Peer {
             url: url.as_ref().trim_end_matches('/').into(),
             client: http::multiplexed_client(),
             introduction: None,
+            max_reply_bytes: MAX_REPLY_BYTES,
         }
     }
 
     /// Makes every call in the name of `caller`'s seat. `callee` is the peer's address in the network file.
     pub fn calling_as(self, network: Arc<Network>, caller: Arc<Identity>, callee: Address) -> Self {
         Self { introduction: Some(Arc::new(Introduction::new(network, caller, callee))), ..self }
+    }
+
+    /// For a caller that knows how long an honest reply can be.
+    pub fn with_max_reply_bytes(&self, max_reply_bytes: usize) -> Self {
+        Self { max_reply_bytes, ..self.clone() }
     }
 
     pub fn url(&self) -> &str {
@@ -88,7 +95,7 @@ impl Peer {
         }
         let response = request.timeout(timeout).send().await?;
         let status = response.status();
-        let body = http::read_bounded(response, MAX_REPLY_BYTES).await?;
+        let body = http::read_bounded(response, self.max_reply_bytes).await?;
         if !status.is_success() {
             let reason = String::from_utf8_lossy(&body).chars().take(MAX_REASON_CHARS).collect();
             return Err(PeerError::Refused { status: status.as_u16(), reason });

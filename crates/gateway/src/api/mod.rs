@@ -10,16 +10,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::rejection::BytesRejection;
-use axum::extract::{ConnectInfo, DefaultBodyLimit, Path};
+use axum::extract::{ConnectInfo, DefaultBodyLimit, Extension, Path};
 use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router, body::Bytes};
 use serde::de::DeserializeOwned;
 use tower_http::cors::{Any, CorsLayer};
+use veilpay_node::{Hold, Meter};
 use veilpay_protocol::gateway::{CLAIMS_PATH, DECRYPT_PATH, HANDLES_PATH, Problem, ProblemKind};
 
 use crate::Gateway;
+use crate::gateway::MAX_REPLY_BYTES;
+use crate::pool::rate_limited;
 
 const OPENAPI: &str = include_str!("../../openapi.json");
 /// Room for a request that shows as many lists as it may.
@@ -31,13 +34,22 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
     let handles = Arc::new(handles::Handles::new(gateway.clone()));
     let overviews = Arc::new(overview::Overviews::new(gateway.clone()));
     let (network, status) = (gateway.ctx.network.clone(), gateway.clone());
+    let (operators, key_nodes) = (gateway.operators.len(), gateway.key_nodes.len());
 
     let decrypt = async move |body| with_body(body, |body| decrypt::decrypt(&gateway, body)).await;
-    let claim = async move |ConnectInfo(caller): ConnectInfo<SocketAddr>, body| {
-        with_body(body, async |body| Ok(Json(claims.gather(parse(&body)?, caller.ip()).await?))).await
+    let claim = async move |ConnectInfo(caller): ConnectInfo<SocketAddr>, Extension(meter), body| {
+        let gather = async |body: Bytes| {
+            let _calls = charge_calls(&meter, key_nodes, body.len())?;
+            Ok(Json(claims.gather(parse(&body)?, caller.ip()).await?))
+        };
+        with_body(body, gather).await
     };
-    let handle = async move |Path(text): Path<String>| {
-        respond(async { handles.status(text.parse().map_err(malformed)?).await.map(Json) }.await)
+    let handle = async move |Path(text): Path<String>, Extension(meter)| {
+        let look_up = async {
+            let _calls = charge_calls(&meter, operators, 0)?;
+            handles.status(text.parse().map_err(malformed)?).await.map(Json)
+        };
+        respond(look_up.await)
     };
     // Every request carries its own signature and none a cookie, so pages of any origin may call.
     let cors = CorsLayer::new()
@@ -54,6 +66,13 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/overview", get(async move || Json(overviews.get().await)))
         .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
         .layer(cors)
+}
+
+/// Charges a caller for the calls that are made on its behalf, each with a copy of what is sent and the longest reply.
+fn charge_calls(meter: &Meter, calls: usize, sent_bytes: usize) -> Result<Hold, Problem> {
+    let mut hold = meter.hold();
+    let has_room = hold.take(calls * (sent_bytes + MAX_REPLY_BYTES));
+    has_room.then_some(hold).ok_or_else(|| rate_limited("the gateway has no room for this call", 1_000))
 }
 
 async fn with_body<R: IntoResponse, F: Future<Output = Result<R, Problem>>>(

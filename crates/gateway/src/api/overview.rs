@@ -12,12 +12,12 @@ use veilpay_node::Peer;
 use veilpay_protocol::Address;
 
 use crate::Gateway;
+use crate::gateway::brief;
 use crate::pool::Status;
 
 /// However many dashboards are open, each node is asked at most this often.
 const CACHED_FOR: Duration = Duration::from_millis(900);
 const CALL_TIMEOUT: Duration = Duration::from_millis(800);
-const MAX_STATUS_BYTES: usize = 16 << 10;
 
 #[derive(Serialize)]
 pub struct Overview {
@@ -37,22 +37,25 @@ struct Member {
     status: Option<Map<String, Value>>,
 }
 
+type Survey = (Instant, Arc<Overview>);
+
 pub struct Overviews {
     gateway: Arc<Gateway>,
     gateways: Vec<Peer>,
-    latest: Mutex<Option<(Instant, Arc<Overview>)>>,
+    latest: Arc<Mutex<Option<Survey>>>,
 }
 
 impl Overviews {
     pub fn new(gateway: Arc<Gateway>) -> Self {
-        let gateways = gateway.ctx.network.gateways.iter().map(|info| Peer::new(&info.url)).collect();
-        Self { gateway, gateways, latest: Mutex::default() }
+        let gateways = gateway.ctx.network.gateways.iter().map(|info| brief(&Peer::new(&info.url))).collect();
+        Self { gateway, gateways, latest: Arc::default() }
     }
 
     pub async fn get(self: Arc<Self>) -> Arc<Overview> {
+        // Callers wait here, so that one who hangs up leaves nothing behind.
+        let mut latest = self.latest.clone().lock_owned().await;
         // A task of its own, or callers that hang up could have the nodes asked over and over.
         let refresh = tokio::spawn(async move {
-            let mut latest = self.latest.lock().await;
             match &*latest {
                 Some((at, overview)) if at.elapsed() < CACHED_FOR => overview.clone(),
                 _ => {
@@ -87,8 +90,7 @@ impl Overviews {
 async fn members(peers: &[Peer], addresses: Vec<Address>) -> Vec<Member> {
     let bodies = join_all(peers.iter().map(|peer| peer.get("/v1/status", CALL_TIMEOUT))).await;
     let member = |(index, (body, address)): (usize, (Result<axum::body::Bytes, _>, _))| {
-        let body = body.ok().filter(|body| body.len() <= MAX_STATUS_BYTES);
-        let status = body.and_then(|body| serde_json::from_slice(&body).ok());
+        let status = body.ok().and_then(|body| serde_json::from_slice(&body).ok());
         Member { index, address, up: status.is_some(), status }
     };
     bodies.into_iter().zip(addresses).enumerate().map(member).collect()
