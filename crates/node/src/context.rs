@@ -141,11 +141,12 @@ impl Context {
         self.serve_on(server, identify_callers(router, self.network.clone(), self.identity.address())).await
     }
 
-    /// The same for the public, who come in crowds and have no credentials to read.
+    /// The same for the public, who come in crowds and have no credentials to read. So they take turns by address.
     pub async fn serve_public(&self, router: Router) -> Result<()> {
         let mut limits = self.config().limits;
         limits.buffered_bytes.get_or_insert(PUBLIC_BUFFERED_BYTES);
-        self.serve_on(Server::bind(self.config().listen).await?.with_limits(limits), router).await
+        let server = Server::bind(self.config().listen).await?.with_limits(limits);
+        self.serve_on(server.with_address_turns(), router).await
     }
 
     async fn serve_on(&self, mut server: Server, router: Router) -> Result<()> {

@@ -17,14 +17,15 @@ use axum::{
     extract::{ConnectInfo, DefaultBodyLimit},
 };
 use futures::FutureExt;
-use hyper::{Request, body::Incoming, service::service_fn};
+use hyper::{Request, Version, body::Incoming, service::service_fn};
 use hyper_util::{
-    rt::{TokioExecutor, TokioIo, TokioTimer},
+    rt::{TokioIo, TokioTimer},
     server::conn::auto,
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket, TcpStream},
+    runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{sleep, timeout},
 };
@@ -33,7 +34,9 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use tower_http::timeout::RequestBodyTimeoutLayer;
 
 use crate::{
-    Limits, Meter, TlsFiles, exchange,
+    Limits, Meter, TlsFiles,
+    address_turns::{AddressTurns, Spawner},
+    exchange,
     meter::{HTTP1_BUFFER_BYTES, Metered},
     process::files_for_callers,
     room::{Hold, Room},
@@ -61,6 +64,7 @@ pub struct Server {
     tls: Option<TlsAcceptor>,
     limits: Limits,
     max_streams: u32,
+    turns: Option<AddressTurns>,
 }
 
 impl Server {
@@ -78,6 +82,7 @@ impl Server {
             tls: None,
             limits: Limits::default(),
             max_streams: DEFAULT_MAX_STREAMS,
+            turns: None,
         })
     }
 
@@ -92,6 +97,12 @@ impl Server {
     /// Bounds the requests on one HTTP/2 connection.
     pub fn with_max_streams(self, max_streams: u32) -> Self {
         Self { max_streams, ..self }
+    }
+
+    /// Makes addresses take turns at being read, for a server whose routes do their work on the runtime's threads.
+    /// Each address may have as many turns at once as there are threads.
+    pub fn with_address_turns(self) -> Self {
+        Self { turns: Some(AddressTurns::new(Handle::current().metrics().num_workers())), ..self }
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -120,6 +131,7 @@ impl Server {
             room: Room::new(places, self.limits.requests, bytes),
             lobby: Semaphore::new(lobby),
             max_streams: self.max_streams,
+            turns: self.turns,
             idle,
             shutdown: shutdown.clone(),
         });
@@ -152,6 +164,7 @@ struct Service {
     room: Room,
     lobby: Semaphore,
     max_streams: u32,
+    turns: Option<AddressTurns>,
     idle: Duration,
     shutdown: CancellationToken,
 }
@@ -198,14 +211,16 @@ impl Service {
     where
         Io: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
-        let activity = Arc::new(Activity::default());
+        let (activity, spawner) = (Arc::new(Activity::default()), Spawner::default());
         let handler = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(ConnectInfo(caller));
-            exchange::answer(&self.router, request.map(Body::new), &meter, activity.begin())
-                .map(Ok::<_, Infallible>)
+            let is_detached = self.turns.is_some() && request.version() < Version::HTTP_2;
+            let call = exchange::answer(&self.router, request.map(Body::new), &meter, activity.begin());
+            let call = if is_detached { spawner.detach(call).left_future() } else { call.right_future() };
+            call.map(Ok::<_, Infallible>)
         });
 
-        let mut builder = auto::Builder::new(TokioExecutor::new());
+        let mut builder = auto::Builder::new(spawner.clone());
         builder.http1().max_buf_size(HTTP1_BUFFER_BYTES);
         builder.http2().timer(TokioTimer::new()).max_concurrent_streams(self.max_streams);
         builder.http2().keep_alive_interval(self.idle);
@@ -213,8 +228,14 @@ impl Service {
         builder.http2().max_pending_accept_reset_streams(MAX_RESET_STREAMS);
         let mut connection =
             std::pin::pin!(builder.serve_connection_with_upgrades(TokioIo::new(io), handler));
+        let driven = async {
+            match &self.turns {
+                Some(turns) => turns.run(caller.ip(), &spawner, &mut connection).await,
+                None => (&mut connection).await,
+            }
+        };
         tokio::select! {
-            _ = &mut connection => return,
+            _ = driven => return,
             () = activity.silence(self.idle) => {}
             () = self.shutdown.cancelled() => {}
         }

@@ -3,7 +3,14 @@
 //! Only on Linux is all of 127.0.0.0/8 at hand, to give the hog an address of its own.
 #![cfg(target_os = "linux")]
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use axum::{
     Router,
@@ -12,9 +19,9 @@ use axum::{
     middleware::map_request,
     routing::{get, post},
 };
-use futures::future::select_all;
+use futures::future::{join_all, select_all};
 use parking_lot::Mutex;
-use reqwest::{Client, StatusCode};
+use reqwest::{Client, RequestBuilder, StatusCode};
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -121,6 +128,53 @@ async fn a_caller_that_holds_every_connection_is_cut_off_for_another() {
     }
     assert_eq!(status(&http::client(), server).await, 200);
     assert_eq!(squatters[0].read(&mut [0]).await.unwrap(), 0, "the server closed it");
+}
+
+/// How many of a hog's calls are answered before one of another address, if all are sent at once.
+async fn calls_ahead_of_another(opening: &[u8], calls: &[u8], connections: usize) -> usize {
+    let answered = Arc::new(AtomicUsize::new(0));
+    let (counted, seen) = (answered.clone(), answered.clone());
+    let router = Router::new()
+        .route("/", get(async move || _ = counted.fetch_add(1, Ordering::Relaxed)))
+        .route("/ahead", get(async move || seen.load(Ordering::Relaxed).to_string()));
+    let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap().with_address_turns();
+    let address = server.address();
+    tokio::spawn(server.run(router, CancellationToken::new()));
+    let mut hogs = Vec::new();
+    for _ in 0..connections {
+        hogs.push(hog_connection(address).await);
+        hogs.last_mut().unwrap().write_all(opening).await.unwrap();
+    }
+    // Addresses are hashed at random, so one of these may share the hog's turns.
+    let mut others = Vec::new();
+    for host in [3, 4] {
+        let client = http::builder().local_address(Some([127, 0, 0, host].into())).http2_prior_knowledge();
+        others.push(client.build().unwrap().get(format!("http://{address}/ahead")));
+        others.last().unwrap().try_clone().unwrap().send().await.unwrap();
+    }
+
+    // The test has one thread, so the server reads none of this before the next wait.
+    hogs.iter().for_each(|hog| assert_eq!(hog.try_write(calls).unwrap(), calls.len()));
+    let ahead =
+        async |call: RequestBuilder| call.send().await.unwrap().text().await.unwrap().parse().unwrap();
+    join_all(others.into_iter().map(ahead)).await.into_iter().min().unwrap()
+}
+
+#[tokio::test]
+async fn a_flood_from_one_address_stands_ahead_of_another_by_only_a_few_connections() {
+    const CONNECTIONS: usize = 200;
+    const CALLS: usize = 10;
+    let http2_get =
+        |call| [&[0, 0, 6, 1, 5, 0, 0, 0, 2 * call as u8 + 1][..], b"\x82\x86\x84\x01\x01x"].concat();
+    let http2 = (
+        &b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0"[..],
+        (0..CALLS).flat_map(http2_get).collect(),
+    );
+    let http1 = (&b""[..], b"GET / HTTP/1.1\r\nhost: x\r\n\r\n".repeat(CALLS));
+    for (opening, calls) in [http2, http1] {
+        let ahead = calls_ahead_of_another(opening, &calls, CONNECTIONS).await;
+        assert!(ahead <= 20 * CALLS, "it waited for {ahead} of the hog's {} calls", CONNECTIONS * CALLS);
+    }
 }
 
 /// Work that keeps its thread until the test lets it go, or else ends at once.

@@ -1,0 +1,116 @@
+//! Lets addresses take turns at a server's processor, from the first byte of a call.
+//!
+//! A runtime serves its tasks in the order in which they wake, so an address with thousands of busy connections
+//! would put all their calls ahead of everyone else's. Here a connection is read only in one of its address's few
+//! turns, and the turn lasts until each call that was read in it has run up to its first wait. The address's other
+//! connections are asleep meanwhile. Nobody is refused, and an address that is alone may use every thread.
+
+use std::{
+    future::poll_fn,
+    hash::{BuildHasher, RandomState},
+    net::IpAddr,
+    pin::pin,
+    sync::{Arc, Weak},
+    task::{Context, Poll, Wake, Waker},
+};
+
+use axum::{
+    body::{Body, HttpBody},
+    http::StatusCode,
+    response::{IntoResponse, Response},
+};
+use futures::{FutureExt, StreamExt, stream};
+use hyper::rt::Executor;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+
+use crate::caller_at;
+
+/// Addresses are hashed to these, so that nothing is kept for each.
+const QUEUES: usize = 1 << 14;
+
+pub struct AddressTurns {
+    queues: Box<[Arc<Semaphore>]>,
+    hasher: RandomState,
+}
+
+/// Starts the tasks of one connection's calls, each with a part in the turn in which it was read.
+#[derive(Clone, Default)]
+pub struct Spawner(Arc<Mutex<Weak<OwnedSemaphorePermit>>>);
+
+#[derive(Default)]
+struct Woken(Notify);
+
+impl AddressTurns {
+    pub fn new(turns: usize) -> Self {
+        Self {
+            queues: (0..QUEUES).map(|_| Semaphore::new(turns).into()).collect(),
+            hasher: RandomState::new(),
+        }
+    }
+
+    /// Drives `connection`, whose calls are started by `spawner`.
+    pub async fn run<F: Future>(&self, address: IpAddr, spawner: &Spawner, connection: F) -> F::Output {
+        let queue = &self.queues[self.hasher.hash_one(caller_at(address)) as usize % QUEUES];
+        let (mut connection, woken) = (pin!(connection), Arc::new(Woken::default()));
+        let waker = Waker::from(woken.clone());
+        loop {
+            let turn = Arc::new(queue.clone().acquire_owned().await.expect("it is never closed"));
+            *spawner.0.lock() = Arc::downgrade(&turn);
+            if let Poll::Ready(outcome) = connection.as_mut().poll(&mut Context::from_waker(&waker)) {
+                return outcome;
+            }
+            // Otherwise the address's connections could hand the turn to each other while the runtime hears of no other.
+            tokio::task::yield_now().await;
+            drop(turn);
+            woken.0.notified().await;
+        }
+    }
+}
+
+impl Spawner {
+    /// Gives an HTTP/1 call a task of its own, as each HTTP/2 call has. Inside its connection it would wait for the
+    /// address's turn whenever it woke, perhaps while it held something that other addresses need.
+    pub fn detach<F>(&self, call: F) -> impl Future<Output = Response> + use<F>
+    where
+        F: Future<Output = Response> + Send + 'static,
+    {
+        let (mut give, given) = oneshot::channel();
+        self.execute(async move {
+            let response = tokio::select! {
+                response = call => response,
+                () = give.closed() => return None,
+            };
+            if response.body().size_hint().exact().is_some() {
+                return give.send(response).ok();
+            }
+            let ((head, body), (pieces, mut unsent)) = (response.into_parts(), mpsc::channel(1));
+            let passed_on = Body::from_stream(stream::poll_fn(move |context| unsent.poll_recv(context)));
+            give.send(Response::from_parts(head, passed_on)).ok()?;
+            let mut body = body.into_data_stream();
+            loop {
+                tokio::select! {
+                    piece = body.next() => pieces.send(piece?).await.ok()?,
+                    () = pieces.closed() => return None,
+                }
+            }
+        });
+        given.map(|response| response.unwrap_or_else(|_| StatusCode::INTERNAL_SERVER_ERROR.into_response()))
+    }
+}
+
+impl<F: Future<Output: Send> + Send + 'static> Executor<F> for Spawner {
+    fn execute(&self, call: F) {
+        let (mut turn, mut call) = (self.0.lock().upgrade(), Box::pin(call));
+        tokio::spawn(poll_fn(move |context| {
+            let _turn = turn.take();
+            call.as_mut().poll(context)
+        }));
+    }
+}
+
+impl Wake for Woken {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
+    }
+}
