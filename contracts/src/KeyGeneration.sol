@@ -11,9 +11,13 @@ contract KeyGeneration {
     struct Attempt {
         uint8 dealings;
         mapping(uint8 index => uint64 blockNumber) dealtAt;
+        mapping(uint8 index => bytes) dealingOf;
         mapping(uint8 index => bool) confirmed;
         mapping(bytes32 keysHash => uint8) confirmations;
     }
+
+    /// @dev More than an honest dealing needs. A dealing too long to read could not be checked.
+    uint256 private constant MAX_DEALING_BYTES_PER_NODE = 256;
 
     Committees public immutable committees;
     /// @notice The attempt under way, or the one that succeeded. The first is 0.
@@ -24,8 +28,7 @@ contract KeyGeneration {
     uint8 private immutable _size;
     mapping(uint32 attempt => Attempt) private _attempts;
 
-    /// @dev Dealings stay on the ledger, so that a node which lost its disk can rebuild its share.
-    event Dealt(uint32 indexed attempt, uint8 dealer, bytes dealing);
+    event Dealt(uint32 indexed attempt, uint8 dealer);
     event Confirmed(uint32 indexed attempt, uint8 index, bytes32 keysHash);
     event Restarted(uint32 indexed attempt, uint8 index);
     event Activated(uint32 indexed attempt, bytes publicKeys);
@@ -33,6 +36,7 @@ contract KeyGeneration {
     error AlreadyActive();
     error WrongAttempt(uint32 current);
     error AlreadyDealt();
+    error MalformedDealing();
     error DealingsMissing();
     error AlreadyConfirmed();
     error MalformedPublicKeys();
@@ -45,9 +49,14 @@ contract KeyGeneration {
     function deal(uint32 attempt_, bytes calldata dealing) external {
         (Attempt storage current, uint8 index) = _takePart(attempt_);
         require(current.dealtAt[index] == 0, AlreadyDealt());
+        require(
+            dealing.length > 0 && dealing.length <= MAX_DEALING_BYTES_PER_NODE * _size,
+            MalformedDealing()
+        );
         current.dealtAt[index] = uint64(block.number);
+        current.dealingOf[index] = dealing;
         ++current.dealings;
-        emit Dealt(attempt_, index, dealing);
+        emit Dealt(attempt_, index);
     }
 
     function confirm(uint32 attempt_, bytes calldata publicKeys_) external {
@@ -78,6 +87,13 @@ contract KeyGeneration {
         for (uint8 i; i < _size; ++i) {
             blockNumbers[i] = _attempts[attempt_].dealtAt[i];
         }
+    }
+
+    /// @notice A key node's dealing, or nothing if it has not dealt.
+    /// @dev Every start of a key node rebuilds its share from these. They are in storage, and not
+    /// in a log, because a ledger may prune old logs, and the key would be lost with them.
+    function dealingOf(uint32 attempt_, uint8 index) external view returns (bytes memory) {
+        return _attempts[attempt_].dealingOf[index];
     }
 
     function hasConfirmed(uint32 attempt_, uint8 index) external view returns (bool) {

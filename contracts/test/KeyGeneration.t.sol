@@ -62,6 +62,16 @@ contract KeyGenerationTest is Network {
         vm.assertEq(ceremony.publicKeys().length, 0);
     }
 
+    function test_aDealingIsKeptAndCannotBeEmptyOrTooLongToRead() public {
+        vm.startPrank(nodes[2]);
+        vm.expectPartialRevert(KeyGeneration.MalformedDealing.selector);
+        ceremony.deal(0, "");
+        vm.expectPartialRevert(KeyGeneration.MalformedDealing.selector);
+        ceremony.deal(0, new bytes(256 * 13 + 1));
+        ceremony.deal(0, "dealing");
+        vm.assertEq(keccak256(ceremony.dealingOf(0, 2)), keccak256("dealing"));
+    }
+
     function test_onlyKeyNodesTakePart() public {
         vm.startPrank(vm.addr(operatorKeys[0]));
         vm.expectPartialRevert(Committees.NotKeyNode.selector);

@@ -105,11 +105,10 @@ sol! {
     }
 
     interface KeyGeneration {
-        event Dealt(uint32 indexed attempt, uint8 dealer, bytes dealing);
-
         function attempt() external view returns (uint32);
         function deal(uint32 attempt, bytes dealing) external;
         function dealtAt(uint32 attempt) external view returns (uint64[] blockNumbers);
+        function dealingOf(uint32 attempt, uint8 index) external view returns (bytes);
         function confirm(uint32 attempt, bytes publicKeys) external;
         function hasConfirmed(uint32 attempt, uint8 index) external view returns (bool);
         function restart(uint32 attempt) external;

@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use alloy_primitives::{Address, B256};
 use alloy_sol_types::SolEvent;
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     BatchId, Computation, Contracts, Fold, Grantor, Handle, PermanentGrant, Program, ProgramError, RequestId,
     Tier,
-    abi::{Checkpoints, Decryption, Executor, KeyGeneration},
+    abi::{Checkpoints, Decryption, Executor},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -100,7 +99,6 @@ pub enum Event {
     Requested(Requested),
     Denied { id: RequestId, reader: Address, reason: u8 },
     Recorded { batch: BatchId, root: B256 },
-    Dealt { attempt: u32, dealer: u8, dealing: Bytes },
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -138,8 +136,6 @@ impl Event {
             Self::Denied { id: event.id, reader: event.reader, reason: event.reason }
         } else if let Some(event) = log.parse::<Checkpoints::Recorded>(contracts.checkpoints)? {
             Self::Recorded { batch: BatchId(event.batch), root: event.root }
-        } else if let Some(event) = log.parse::<KeyGeneration::Dealt>(contracts.key_generation)? {
-            Self::Dealt { attempt: event.attempt, dealer: event.dealer, dealing: event.dealing.0 }
         } else {
             return Ok(None);
         };

@@ -4,18 +4,17 @@ use alloy_sol_types::SolEvent;
 use proptest::{collection::vec, prelude::*};
 use veilpay_protocol::{
     B256, Contracts, Event, Program,
-    abi::{Checkpoints, Decryption, Executor, KeyGeneration},
+    abi::{Checkpoints, Decryption, Executor},
     stream,
     wire::{self, Call},
 };
 
-const SIGNATURES: [B256; 6] = [
+const SIGNATURES: [B256; 5] = [
     Executor::ProgramRan::SIGNATURE_HASH,
     Executor::GrantedForever::SIGNATURE_HASH,
     Decryption::Requested::SIGNATURE_HASH,
     Decryption::Denied::SIGNATURE_HASH,
     Checkpoints::Recorded::SIGNATURE_HASH,
-    KeyGeneration::Dealt::SIGNATURE_HASH,
 ];
 
 /// Uniform bytes would fail at the first length, so most of these are plausible tags and lengths.

@@ -3,18 +3,17 @@
 //! The share is never written to disk. Every start rebuilds it, so recovery from a lost disk is not a
 //! special path that is tried for the first time on the worst day.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use tracing::{info, warn};
-use veilpay_chain::{Header, Rpc, Scope, Sender, Tag, Tx, Watcher};
+use veilpay_chain::{Header, Rpc, Sender, Tag, Tx, Watcher};
 use veilpay_cipher::{Ceremony, KeyShare, PublicKeys, SealingKey};
 use veilpay_node::Context;
-use veilpay_protocol::Event;
 use veilpay_protocol::abi::KeyGeneration::{
-    attemptCall, confirmCall, dealCall, dealtAtCall, hasConfirmedCall, publicKeysCall, restartCall,
+    attemptCall, confirmCall, dealCall, dealingOfCall, dealtAtCall, hasConfirmedCall, publicKeysCall,
+    restartCall,
 };
 
 use crate::keygen::{Keygen, Step, View};
@@ -23,7 +22,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const INCLUSION_TIMEOUT: Duration = Duration::from_secs(60);
 /// Gas is not estimated: whoever happens to confirm last also pays for storing the keys.
 const BASE_GAS: u64 = 200_000;
-const GAS_PER_KEY_NODE: u64 = 50_000;
+const GAS_PER_KEY_NODE: u64 = 100_000;
 
 type Key = (PublicKeys, KeyShare);
 
@@ -70,7 +69,7 @@ impl Member<'_> {
                 let dealing = self.ceremony(attempt).deal(self.index, &mut rand::thread_rng())?.into();
                 Tx::call(contract, &dealCall { attempt, dealing })
             }
-            Step::Check => match self.derive(attempt, &self.dealings(&view).await?) {
+            Step::Check => match self.derive(attempt, &self.dealings(attempt).await?) {
                 Ok((keys, _)) => {
                     info!(attempt, "every dealing is good; confirming");
                     Tx::call(contract, &confirmCall { attempt, publicKeys: keys.to_bytes().into() })
@@ -98,13 +97,10 @@ impl Member<'_> {
         if active.is_empty() {
             return Ok(None);
         }
-        let view = self.view(&finalized).await?;
-        let reason = match self.derive(view.attempt, &self.dealings(&view).await?) {
+        let attempt = self.rpc.call(contract, &attemptCall {}, finalized.tag()).await?;
+        let reason = match self.derive(attempt, &self.dealings(attempt).await?) {
             Ok((keys, share)) if keys.to_bytes() == active => {
-                info!(
-                    attempt = view.attempt,
-                    "rebuilt the key share from the ledger; it matches its public share"
-                );
+                info!(attempt, "rebuilt the key share from the ledger; it matches its public share");
                 return Ok(Some((keys, share)));
             }
             Ok(_) => "they give other public keys".into(),
@@ -130,24 +126,14 @@ impl Member<'_> {
         })
     }
 
-    /// Every key node's dealing, by index.
-    async fn dealings(&self, view: &View) -> Result<Vec<Bytes>> {
-        let mut found = BTreeMap::new();
-        for &number in view.dealt_at.iter().collect::<BTreeSet<_>>() {
-            for event in
-                self.rpc.final_block(number, self.ctx.network.contracts, Scope::WithoutPrograms).await?.events
-            {
-                if let Event::Dealt { attempt, dealer, dealing } = event
-                    && attempt == view.attempt
-                {
-                    found.insert(usize::from(dealer), dealing);
-                }
-            }
-        }
-        let take = |dealer| {
-            found.remove(&dealer).ok_or_else(|| anyhow!("no dealing of key node {dealer} in its block"))
-        };
-        (0..view.dealt_at.len()).map(take).collect()
+    /// Every key node's dealing, by index, from the final state.
+    async fn dealings(&self, attempt: u32) -> Result<Vec<Bytes>> {
+        let network = &self.ctx.network;
+        let calls: Vec<_> =
+            (0..network.key_nodes.len() as u8).map(|index| dealingOfCall { attempt, index }).collect();
+        let dealings = self.rpc.call_each(network.contracts.key_generation, &calls, Tag::Finalized).await?;
+        ensure!(dealings.iter().all(|dealing| !dealing.is_empty()), "not every dealing is final yet");
+        Ok(dealings.into_iter().map(Bytes::from).collect())
     }
 
     fn derive(&self, attempt: u32, dealings: &[Bytes]) -> veilpay_cipher::Result<Key> {
