@@ -31,6 +31,10 @@ struct Cli {
     /// Trust the authorities in this PEM file for https URLs, beside the system's
     #[arg(long, global = true, help_heading = "For every command", env = "VEILPAY_CA", value_name = "FILE")]
     ca: Option<PathBuf>,
+    /// The most to pay for a unit of gas. A suggested tip is followed up to a twentieth of it
+    #[arg(long, global = true, help_heading = "For every command", env = "VEILPAY_MAX_FEE_GWEI")]
+    #[arg(value_name = "GWEI", default_value_t = veilpay_chain::DEFAULT_MAX_FEE_GWEI)]
+    max_fee_gwei: u64,
     #[command(subcommand)]
     command: Command,
 }
@@ -91,10 +95,11 @@ impl Task {
 }
 
 fn main() -> ExitCode {
-    let Cli { json, ca, command } = Cli::parse();
+    let Cli { json, ca, max_fee_gwei, command } = Cli::parse();
     let output = Output::new(json);
     let run = || {
         veilpay_node::process::raise_open_file_limit();
+        veilpay_chain::set_max_fee_gwei(max_fee_gwei);
         ca.as_deref().map(veilpay_node::tls::trust).transpose()?;
         match command {
             Command::Node(node) => node.run(),

@@ -58,7 +58,9 @@ impl Account {
         tx: &Tx,
         status: &watch::Sender<Status>,
     ) -> Result<(), SendError> {
-        let (rpc, fees) = (&shared.rpc, shared.market().fees());
+        let market = shared.market();
+        market.check()?;
+        let (rpc, fees) = (&shared.rpc, market.fees());
         let mut next = self.next.lock().await;
         let known = next.nonce;
         let free = async {

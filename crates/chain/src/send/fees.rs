@@ -1,13 +1,35 @@
 //! What a transaction offers for its gas, and when that has to be raised.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use super::SendError;
+
 /// Covers six full blocks in a row. Beyond that the fee is raised.
 const BASE_FEE_HEADROOM: u128 = 2;
+/// The most that a transaction offers for a unit of gas, base fee and tip together, unless another cap is set.
+pub const DEFAULT_MAX_FEE_GWEI: u64 = 200;
+/// An endpoint suggests the tip that recent blocks paid, which one transfer of a stranger can set. So a suggestion
+/// is followed only up to this part of the cap.
+const CAP_PER_TIP: u128 = 20;
+const WEI_PER_GWEI: u128 = 1_000_000_000;
 
-/// What gas costs just now.
+static MAX_FEE_GWEI: AtomicU64 = AtomicU64::new(DEFAULT_MAX_FEE_GWEI);
+
+/// Sets the cap of every [`Watcher`](super::Watcher) that this process starts from now on.
+pub fn set_max_fee_gwei(gwei: u64) {
+    MAX_FEE_GWEI.store(gwei, Relaxed);
+}
+
+pub(super) fn max_fee_gwei() -> u64 {
+    MAX_FEE_GWEI.load(Relaxed)
+}
+
+/// What gas costs just now, and the most that we pay for it.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Market {
     pub base_fee_wei: u128,
     pub priority_fee_wei: u128,
+    pub max_fee_gwei: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,25 +40,59 @@ pub(super) struct Fees {
 
 impl Market {
     pub fn fees(self) -> Fees {
-        let max_wei = (self.base_fee_wei * BASE_FEE_HEADROOM).saturating_add(self.priority_fee_wei);
-        Fees { max_wei, priority_wei: self.priority_fee_wei }
+        let priority_wei = self.tip_wei();
+        self.capped(Fees { max_wei: self.base_fee_wei * BASE_FEE_HEADROOM + priority_wei, priority_wei })
     }
 
     /// Whether these fees may not do for the next block, whose base fee can be an eighth higher.
     pub fn has_outgrown(self, fees: Fees) -> bool {
-        let needed_wei = (self.base_fee_wei + self.base_fee_wei / 8).saturating_add(self.priority_fee_wei);
-        fees.max_wei < needed_wei || fees.priority_wei < self.priority_fee_wei
+        let needed_wei = self.base_fee_wei + self.base_fee_wei / 8 + self.tip_wei();
+        fees.max_wei < needed_wei || fees.priority_wei < self.tip_wei()
+    }
+
+    /// The market's fees after so many bumps, as far as the cap allows.
+    pub fn bid(self, bumps: u32) -> Fees {
+        self.capped((0..bumps).fold(self.fees(), |fees, _| fees.bumped()))
+    }
+
+    /// Fees of at least `bid` that replace a transaction with the `old` ones, unless the cap leaves no room for that.
+    pub fn replacing(self, old: Fees, bid: Fees) -> Option<Fees> {
+        Some(old.bumped().at_least(bid)).filter(|&fees| self.capped(fees) == fees)
+    }
+
+    /// The error for a transaction that cannot get into a block at the cap.
+    pub fn check(self) -> Result<(), SendError> {
+        if self.base_fee_wei <= self.cap_wei() {
+            return Ok(());
+        }
+        let base_fee_gwei = self.base_fee_wei.div_ceil(WEI_PER_GWEI) as u64;
+        Err(SendError::TooDear { base_fee_gwei, max_fee_gwei: self.max_fee_gwei })
+    }
+
+    fn cap_wei(self) -> u128 {
+        u128::from(self.max_fee_gwei) * WEI_PER_GWEI
+    }
+
+    fn tip_wei(self) -> u128 {
+        self.priority_fee_wei.min(self.cap_wei() / CAP_PER_TIP)
+    }
+
+    fn capped(self, fees: Fees) -> Fees {
+        Fees {
+            max_wei: fees.max_wei.min(self.cap_wei()),
+            priority_wei: fees.priority_wei.min(self.cap_wei()),
+        }
     }
 }
 
 impl Fees {
     /// Enough to replace a transaction with these fees. Clients want a tenth more of both.
-    pub fn bumped(self) -> Self {
+    fn bumped(self) -> Self {
         let bump = |wei: u128| wei.saturating_add(wei / 8 + 1);
         Self { max_wei: bump(self.max_wei), priority_wei: bump(self.priority_wei) }
     }
 
-    pub fn at_least(self, other: Self) -> Self {
+    fn at_least(self, other: Self) -> Self {
         Self {
             max_wei: self.max_wei.max(other.max_wei),
             priority_wei: self.priority_wei.max(other.priority_wei),
@@ -53,11 +109,26 @@ mod tests {
     proptest! {
         #[test]
         fn raised_fees_replace_the_old_ones_and_are_not_raised_again(before: [u64; 2], after: [u64; 2]) {
-            let market = |[base, tip]: [u64; 2]| Market { base_fee_wei: base.into(), priority_fee_wei: tip.into() };
+            let market = |[base, tip]: [u64; 2]| Market { base_fee_wei: base.into(), priority_fee_wei: tip.into(), max_fee_gwei: u64::MAX };
             let (old, now) = (market(before).fees(), market(after));
-            let new = old.bumped().at_least(now.fees());
+            let new = now.replacing(old, now.fees()).unwrap();
             prop_assert!(new.max_wei * 10 > old.max_wei * 11 && new.priority_wei * 10 > old.priority_wei * 11);
             prop_assert!(new.priority_wei <= new.max_wei && !now.has_outgrown(new));
+        }
+
+        #[test]
+        fn no_market_and_no_number_of_raises_takes_fees_above_the_cap(
+            max_fee_gwei in 1..1_000u64,
+            markets in proptest::collection::vec((0..1u128 << 41, any::<u128>(), 0..9u32), 1..100),
+        ) {
+            let mut offered = None;
+            for (base_fee_wei, priority_fee_wei, bumps) in markets {
+                let market = Market { base_fee_wei, priority_fee_wei, max_fee_gwei };
+                let bid = market.bid(bumps);
+                let fees = offered.map_or(bid, |old| market.replacing(old, bid).unwrap_or(old));
+                prop_assert!(fees.priority_wei <= fees.max_wei && fees.max_wei <= market.cap_wei());
+                offered = Some(fees);
+            }
         }
     }
 }

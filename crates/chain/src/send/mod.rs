@@ -22,6 +22,7 @@ use tokio::sync::watch;
 use veilpay_protocol::Identity;
 
 use account::Account;
+pub use fees::{DEFAULT_MAX_FEE_GWEI, set_max_fee_gwei};
 pub use pending::{Pending, Receipt, SendError, Status};
 use stall::Stall;
 pub use tx::Tx;

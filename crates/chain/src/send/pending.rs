@@ -44,6 +44,11 @@ pub enum SendError {
     NotSent(RpcError),
     #[error("insufficient funds: the transaction may cost {cost_wei} wei, and the account has {balance_wei}")]
     InsufficientFunds { balance_wei: U256, cost_wei: U256 },
+    /// It never left this process.
+    #[error(
+        "gas costs {base_fee_gwei} gwei, and the cap is {max_fee_gwei}; try again later, or raise it with --max-fee-gwei"
+    )]
+    TooDear { base_fee_gwei: u64, max_fee_gwei: u64 },
     /// The ledger kept rejecting it, and its cancellation is final.
     #[error("the transaction was refused for good; {0}")]
     Refused(RpcError),

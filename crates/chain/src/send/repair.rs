@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tracing::{debug, info};
+use tracing::{debug, error, info};
 
 use super::account::{Account, Reply, broadcast};
 use super::fees::Fees;
@@ -63,7 +63,7 @@ impl Account {
             let may_be_missing = is_alert || nonce >= pending;
             // What holds up the account may be another process's transaction that pays too little.
             let bumps = if is_first { stall.bumps() } else { 0 };
-            let bid = (0..bumps).fold(market.fees(), |fees, _| fees.bumped());
+            let bid = market.bid(bumps);
 
             let found = shared
                 .outbox
@@ -82,10 +82,13 @@ impl Account {
                 Some((true, fees, rejections)) => {
                     let must_outbid = bumps > 0 && rejections > 0 && fees.max_wei < bid.max_wei;
                     let must_raise = market.has_outgrown(fees) || must_outbid;
-                    if must_raise {
-                        self.raise(shared, nonce, fees.bumped().at_least(bid));
+                    let raised = market.replacing(fees, bid).filter(|_| must_raise);
+                    if let Some(fees) = raised {
+                        self.raise(shared, nonce, fees);
+                    } else if must_raise && is_first && is_alert {
+                        error!(%account, nonce, market.max_fee_gwei, "a transaction waits at the cap on its fees; raise it with --max-fee-gwei");
                     }
-                    if must_raise || may_be_missing || rejections > 0 {
+                    if raised.is_some() || may_be_missing || rejections > 0 {
                         self.offer(shared, nonce, is_first).await?;
                     }
                 }

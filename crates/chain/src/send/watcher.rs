@@ -10,7 +10,7 @@ use veilpay_protocol::{BlockId, ChainUpdate};
 
 use super::Receipt;
 use super::account::Account;
-use super::fees::Market;
+use super::fees::{Market, max_fee_gwei};
 use super::outbox::Outbox;
 use crate::follow::follow_with;
 use crate::{Header, Linked, Rpc, RpcError, Start, Updates};
@@ -50,6 +50,11 @@ impl Linked for OurBlock {
 impl Watcher {
     /// Fails if the ledger cannot be reached now. Later outages are waited out.
     pub async fn start(rpc: Rpc) -> Result<Self, RpcError> {
+        Self::start_with_cap(rpc, max_fee_gwei()).await
+    }
+
+    /// With a cap of its own on what a unit of gas may cost, in place of the [process's](super::set_max_fee_gwei).
+    pub async fn start_with_cap(rpc: Rpc, max_fee_gwei: u64) -> Result<Self, RpcError> {
         let (chain_id, priority_fee_wei, [finalized, head]) =
             tokio::try_join!(rpc.chain_id(), rpc.priority_fee_wei(), rpc.tips())?;
         let shared = Arc::new(Shared {
@@ -58,7 +63,11 @@ impl Watcher {
             accounts: Mutex::default(),
             repairs: Semaphore::new(CONCURRENT_REPAIRS),
             chain_id,
-            market: Mutex::new(Market { base_fee_wei: head.base_fee_per_gas.into(), priority_fee_wei }),
+            market: Mutex::new(Market {
+                base_fee_wei: head.base_fee_per_gas.into(),
+                priority_fee_wei,
+                max_fee_gwei,
+            }),
         });
         let weak = Arc::downgrade(&shared);
         let updates = follow_with(rpc, Start::After(finalized.id()), move |rpc, header| {

@@ -102,6 +102,7 @@ pub fn exit_of(error: &Error) -> Exit {
         Error::Ledger(error) if error.is_transient() => Exit::Down,
         Error::NoGas | Error::Ledger(_) => Exit::Refused,
         Error::Send(SendError::Halted(_)) => Exit::Alarm,
+        Error::Send(SendError::TooDear { .. }) => Exit::Delayed,
         Error::Send(_) => Exit::Refused,
         Error::Client(ClientError::Denied | ClientError::Expired) => Exit::Refused,
         Error::Client(ClientError::TooFewKeyNodes | ClientError::NoGateway | ClientError::Ledger(_)) => {
