@@ -16,7 +16,8 @@ mod verify;
 
 pub use finality::{Backends, FinalHashes, Link, MAX_FORK_BLOCKS};
 pub use follow::{
-    FollowError, Follower, Linked, LogBlock, Scope, Start, Tips, TxLog, Updates, Want, follow, follow_logs,
+    FollowError, Follower, GasLimiter, Linked, LogBlock, Scope, Start, Tips, TxLog, Updates, Want, follow,
+    follow_logs,
 };
 pub use receipts::{RawLog, RawReceipt, Receipts};
 pub use rpc::{Header, Rejection, Revert, Rpc, RpcError, Tag, until_found};

@@ -39,6 +39,10 @@ impl Receipts {
         Ok(Self(encoded))
     }
 
+    pub fn size_bytes(&self) -> usize {
+        self.0.iter().map(|encoded| encoded.len()).sum()
+    }
+
     /// The receipts, in the order of the block's transactions.
     pub fn iter(&self) -> impl Iterator<Item = Result<RawReceipt<'_>, RpcError>> {
         self.0.iter().map(|encoded| RawReceipt::decode(encoded).map_err(RpcError::malformed))

@@ -12,8 +12,8 @@ mod sealer;
 mod shell;
 
 pub use machine::{
-    AccessCheck, Action, Bounds, Caller, CheckedVotes, CheckedWant, Evidence, Job, KeyNode, NoCredit, Stats,
-    SubscriberId, Ticket, WantChecker,
+    AccessCheck, Action, Bounds, Caller, CheckedVotes, CheckedWant, Evidence, Job, KeyNode, Load, NoCredit,
+    Stats, SubscriberId, Ticket, WantChecker,
 };
 pub use sealer::Sealer;
 pub use shell::{Status, run};

@@ -181,18 +181,19 @@ impl World {
         match action {
             Action::AskProofs { operator, class, handles } => {
                 self.wire.traffic += 1;
-                let Some(lies) = self.lies_now(operator) else { return };
-                let proofs: Vec<_> =
-                    handles.into_iter().filter_map(|handle| self.proof(operator, handle, lies)).collect();
+                let proofs = self.lies_now(operator).map(|lies| {
+                    handles.into_iter().filter_map(|handle| self.proof(operator, handle, lies)).collect()
+                });
                 let roots = self.ledger.records.iter().map(|(&batch, &(root, _))| (batch, root)).collect();
-                self.send(node, move |world| {
+                self.reply(node, roots, proofs, move |world, roots, proofs: Option<Vec<_>>| {
+                    let proofs = proofs.unwrap_or_default();
                     world.key_nodes[index].machine.on_proofs(operator, class, &proofs, &roots, world.now_ms)
                 });
             }
-            Action::Load { subscriber, block: number } => {
-                let block = self.ledger_calls().download(Final(number));
-                self.reply_from_ledger(node, subscriber, block, move |world, subscriber, block| {
-                    world.key_nodes[index].machine.on_loaded(subscriber, number, block.as_deref())
+            Action::Load(load) => {
+                let block = self.ledger_calls().download(Final(load.block));
+                self.reply_from_ledger(node, load, block, move |world, load, block| {
+                    world.key_nodes[index].machine.on_loaded(load, block.as_deref().map(|block| (block, 0)))
                 });
             }
             Action::Seal(job) => {

@@ -1,6 +1,9 @@
 //! The two ways to read a block: as the network's events, or as an application's logs.
 
+use std::sync::Arc;
+
 use alloy_primitives::{B256, Log};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use veilpay_protocol::{Block, BlockId, Contracts, Event};
 
 use super::Linked;
@@ -40,6 +43,26 @@ impl Linked for LogBlock {
     }
 }
 
+/// Bounds the blocks that are read at once by their gas. A block's receipts take up to a byte for every ten gas while
+/// they are decoded, so many light blocks are read at once, but only a few full ones. Clones share the bound.
+#[derive(Clone, Debug)]
+pub struct GasLimiter {
+    room: Arc<Semaphore>,
+    mgas: u32,
+}
+
+impl GasLimiter {
+    pub fn new(mgas: u32) -> Self {
+        Self { room: Arc::new(Semaphore::new(mgas as usize)), mgas }
+    }
+
+    /// Waits for room for this block, which is held until the result is dropped.
+    pub async fn admit(&self, header: &Header) -> SemaphorePermit<'_> {
+        let mgas = (header.gas_used / 1_000_000).min(self.mgas.into()) as u32;
+        self.room.acquire_many(mgas).await.expect("the semaphore is never closed")
+    }
+}
+
 impl Rpc {
     /// The network's events in the final block at this height; see [`Self::final_header`].
     pub async fn final_block(
@@ -48,15 +71,16 @@ impl Rpc {
         contracts: Contracts,
         scope: Scope,
     ) -> Result<Block, RpcError> {
-        self.decode_block(self.final_header(number).await?, contracts, scope).await
+        Ok(self.decode_block(self.final_header(number).await?, contracts, scope).await?.0)
     }
 
-    pub(super) async fn decode_block(
+    /// The network's events in this block, and how many bytes all of its receipts took.
+    pub async fn decode_block(
         &self,
         header: Header,
         contracts: Contracts,
         scope: Scope,
-    ) -> Result<Block, RpcError> {
+    ) -> Result<(Block, usize), RpcError> {
         let receipts = self.receipts(&header).await?;
         off_thread(move || {
             let mut events = Vec::new();
@@ -71,7 +95,7 @@ impl Rpc {
             }
             events.shrink_to_fit();
             let Header { number, hash, parent, timestamp, .. } = header;
-            Ok(Block { number, hash, parent, timestamp, events })
+            Ok((Block { number, hash, parent, timestamp, events }, receipts.size_bytes()))
         })
         .await
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tokio::sync::{mpsc, watch};
 use veilpay_protocol::{Block, BlockId, ChainUpdate, Network};
 
-pub use blocks::{LogBlock, Scope, TxLog};
+pub use blocks::{GasLimiter, LogBlock, Scope, TxLog};
 pub use follower::{FollowError, Follower, Linked, Tips, Want};
 pub(crate) use shell::follow_with;
 
@@ -44,7 +44,7 @@ impl Start {
 pub fn follow(rpc: Rpc, network: &Network, scope: Scope, after: Option<BlockId>) -> Updates {
     let contracts = network.contracts;
     follow_with(rpc, Start::resume(network, after), move |rpc, header| async move {
-        rpc.decode_block(header, contracts, scope).await
+        Ok(rpc.decode_block(header, contracts, scope).await?.0)
     })
 }
 

@@ -4,19 +4,17 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tracing::{debug, error, warn};
 use veilpay_protocol::{BlockId, ChainUpdate};
 
 use super::tips::watch_tips;
-use super::{Delivery, FollowError, Follower, Linked, Position, Start, Tips, Updates, Want};
+use super::{Delivery, FollowError, Follower, GasLimiter, Linked, Position, Start, Tips, Updates, Want};
 use crate::{Header, Rpc, RpcError, Tag};
 
 const QUEUED_UPDATES: usize = 16;
-/// A block's receipts take up to a byte for every ten gas while they are decoded, so a follower that is catching up
-/// reads many light blocks at once, but only a few full ones.
 const MGAS_AT_ONCE: u32 = 1500;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -67,7 +65,7 @@ where
     let mut follower = Follower::new(anchor);
     let mut position = Position { head: anchor.number, finalized: anchor.number, is_settled: false };
     let (mut headers, mut blocks, mut under_way) = (JoinSet::new(), JoinSet::new(), HashSet::new());
-    let room = Arc::new(Semaphore::new(MGAS_AT_ONCE as usize));
+    let room = GasLimiter::new(MGAS_AT_ONCE);
     loop {
         let (mut updates, mut parent) = (Vec::new(), None);
         tokio::select! {
@@ -79,10 +77,9 @@ where
             Some(Ok((want, header))) = headers.join_next() => match header {
                 Some(header @ Header { number, parent: hash, .. }) => {
                     parent = Some(BlockId { number: number.saturating_sub(1), hash });
-                    let mgas = (header.gas_used / 1_000_000).min(MGAS_AT_ONCE.into()) as u32;
-                    let (room, download) = (room.clone(), load(rpc.clone(), header));
+                    let (room, download) = (room.clone(), load(rpc.clone(), header.clone()));
                     blocks.spawn(attempt(want, async move {
-                        let _room = room.acquire_many(mgas).await;
+                        let _room = room.admit(&header).await;
                         download.await
                     }));
                 }

@@ -15,6 +15,7 @@ use veilpay_protocol::wire::MAX_ASK;
 use veilpay_protocol::{B256, BatchId, Digest, Handle, Network, Vote};
 use veilpay_reads::NodeSet;
 
+use super::prover::Prover;
 use super::sources::Sources;
 use super::tally::{Backing, Ballot, CheckedVotes, VoteRecords};
 
@@ -56,6 +57,7 @@ pub struct CiphertextFetcher {
     proofs_due: BTreeSet<(u64, Handle)>,
     fetches_due: BTreeSet<(u64, Handle)>,
     links: Vec<Option<Link>>,
+    provers: Vec<Prover>,
     sources: Sources,
     ciphertexts: LruCache<Handle, (Digest, Bytes)>,
     pub records: VoteRecords,
@@ -72,6 +74,7 @@ impl CiphertextFetcher {
             proofs_due: BTreeSet::new(),
             fetches_due: BTreeSet::new(),
             links: (0..operators).map(|_| None).collect(),
+            provers: vec![Prover::default(); operators],
             sources: Sources::new(operators, key_node),
             ciphertexts: LruCache::new(NonZeroUsize::new(ciphertexts).unwrap_or(NonZeroUsize::MIN)),
             records: VoteRecords::new(operators),
@@ -154,6 +157,7 @@ impl CiphertextFetcher {
         roots: &BTreeMap<BatchId, B256>,
         now_ms: u64,
     ) {
+        self.provers[operator].on_reply();
         for &(handle, ref proof) in proofs {
             if proof.path.len() <= MAX_PROOF_DEPTH && roots.get(&proof.batch) == Some(&proof.root(handle)) {
                 self.accept(handle, proof.digest, NodeSet::only(operator), now_ms);
@@ -185,24 +189,24 @@ impl CiphertextFetcher {
     }
 
     /// Hands out the fetches that are due, and returns the proofs to ask of each operator.
-    pub fn poll(&mut self, now_ms: u64) -> BTreeMap<usize, Vec<Handle>> {
+    pub fn poll(&mut self, now_ms: u64) -> Vec<(usize, Vec<Handle>)> {
         self.assign_fetches(now_ms);
-        let mut proofs = BTreeMap::<usize, Vec<Handle>>::new();
         while let Some(handle) = pop_due(&mut self.proofs_due, now_ms) {
-            let Some(Wanted { stage: Stage::Digest { ballot, proof_rounds, .. }, due_ms }) =
+            let Some(Wanted { stage: Stage::Digest { serial, ballot, proof_rounds }, due_ms }) =
                 self.wanted.get_mut(&handle)
             else {
                 unreachable!("a timer goes with its stage")
             };
             // Without a quorum any digest may be the liars', so voters of each are asked.
             for operator in ballot.pair_for_each_digest(usize::from(handle.0[0]) + *proof_rounds).iter() {
-                let handles = proofs.entry(operator).or_default();
-                handles.extend((handles.len() < MAX_FETCH).then_some(handle));
+                self.provers[operator].add(*serial);
             }
             *proof_rounds += 1;
             self.proofs_due.insert((*due_ms.insert(proof_due_ms(*proof_rounds, now_ms)), handle));
         }
-        proofs
+        let handles = |serials: Vec<u64>| serials.iter().map(|serial| self.undecided[serial]).collect();
+        let provers = self.provers.iter_mut().enumerate();
+        provers.filter_map(|(operator, prover)| Some((operator, handles(prover.next_call()?)))).collect()
     }
 
     /// Voters are tried first; then anyone, since the voters may have gone since; then all over again. Each round asks
@@ -263,12 +267,13 @@ impl CiphertextFetcher {
     fn take(&mut self, handle: Handle) {
         let Some(Wanted { stage, due_ms }) = self.wanted.remove(&handle) else { return };
         let timer = (due_ms.unwrap_or_default(), handle);
-        let Stage::Digest { serial, .. } = stage else {
+        let Stage::Digest { serial, ballot, .. } = stage else {
             self.fetches_due.remove(&timer);
             return;
         };
         self.proofs_due.remove(&timer);
         self.undecided.remove(&serial);
+        ballot.voters().iter().for_each(|operator| self.provers[operator].remove(serial));
         let told = self.links.iter_mut().flatten().filter(|link| serial < link.next_serial);
         told.for_each(|link| link.cancel.push(handle));
     }

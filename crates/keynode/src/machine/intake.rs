@@ -8,12 +8,14 @@ use veilpay_reads::Allowed;
 
 use super::subscriber::{Budget, Place, Subscriber, Unproven, Wait};
 use super::want::{Basis, CheckedWant};
-use super::{AccessCheck, Action, Caller, KeyNode, NoCredit, SubscriberId};
+use super::{AccessCheck, Action, Caller, KeyNode, Load, NoCredit, SubscriberId};
 
 /// Keeps one check within the gas that ledger clients allow an `eth_call`.
 const LIMBS_PER_CHECK: u64 = 4_096;
 /// A block with this many events and operations is charged as two.
 const EVENTS_PER_BLOCK: usize = 8_192;
+/// So is one whose receipts have this many bytes, since anyone can fill a block with logs that are no events of ours.
+const BYTES_PER_BLOCK: usize = 2 << 20;
 
 impl KeyNode {
     /// Opens a stream. Its wants are served in `class`, or in a less urgent one if that is what they have.
@@ -73,15 +75,15 @@ impl KeyNode {
         }
     }
 
-    /// `block` must be the final block at height `number`. It is `None` if the ledger gave no answer.
-    pub fn on_loaded(&mut self, id: SubscriberId, number: u64, block: Option<&Block>) {
-        if let Some(subscriber) = self.subscribers.get_mut(&id) {
-            subscriber.loading.remove(&number);
-            let size = block.map_or(0, |block| block.events.len() + block.computations().count());
-            let budgets = self.budgets.get_mut(&subscriber.caller).expect("a caller's budgets are kept");
-            budgets[subscriber.class].blocks.spend((size / EVENTS_PER_BLOCK) as u64);
-        }
-        let Some(block) = block else { return };
+    /// `loaded` must be the final block that `load` names, with the bytes that its receipts took. It is `None` if
+    /// the ledger gave no answer.
+    pub fn on_loaded(&mut self, load: Load, loaded: Option<(&Block, usize)>) {
+        let budget =
+            &mut self.budgets.get_mut(&load.caller).expect("a caller's budgets are kept")[load.class];
+        budget.loading.remove(&load.block);
+        let Some((block, size_bytes)) = loaded else { return };
+        let events = block.events.len() + block.computations().count();
+        budget.blocks.spend((events / EVENTS_PER_BLOCK).max(size_bytes / BYTES_PER_BLOCK) as u64);
         self.loaded += 1;
         self.index.learn(block);
         // The block may hold more requests than the index does.
@@ -108,12 +110,17 @@ impl KeyNode {
     pub(super) fn poll_intake(&mut self, now_ms: u64, actions: &mut Vec<Action>) {
         for (&id, subscriber) in &mut self.subscribers {
             let budgets = self.budgets.get_mut(&subscriber.caller).expect("a caller's budgets are kept");
-            let blocks = &mut budgets[subscriber.class].blocks;
-            while blocks.has_any(now_ms)
-                && let Some(block) = subscriber.begin_load()
+            let budget = &mut budgets[subscriber.class];
+            while budget.may_load(now_ms)
+                && let Some(block) = subscriber.next_load(&budget.loading)
             {
-                blocks.spend(1);
-                actions.push(Action::Load { subscriber: id, block });
+                budget.blocks.spend(1);
+                budget.loading.insert(block);
+                actions.push(Action::Load(Load {
+                    block,
+                    class: subscriber.class,
+                    caller: subscriber.caller,
+                }));
             }
             if subscriber.is_checking {
                 continue;

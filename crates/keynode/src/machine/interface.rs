@@ -58,16 +58,13 @@ pub struct SubscriberId(pub(super) u64);
 #[error("the subscriber added a request when it had no credit")]
 pub struct NoCredit;
 
-/// What the shell should do. Each but `AskProofs` and `Keep` must come back, even if it fails.
+/// What the shell should do. Each but `Keep` must come back, even if it fails.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
     /// Reply to [`KeyNode::on_access`].
     CheckAccess(AccessCheck),
     /// Read this final block, for [`KeyNode::on_loaded`].
-    Load {
-        subscriber: SubscriberId,
-        block: u64,
-    },
+    Load(Load),
     /// Reply to [`KeyNode::on_proofs`], with the roots that the ledger has for the proofs' batches.
     AskProofs {
         operator: usize,
@@ -77,6 +74,14 @@ pub enum Action {
     /// Seal an answer, for [`KeyNode::on_sealed`] and for nobody else: its request may not be final.
     Seal(Job),
     Keep(Evidence),
+}
+
+/// A final block to read again, and whose budget pays for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Load {
+    pub block: u64,
+    pub class: Class,
+    pub(super) caller: Caller,
 }
 
 /// Requests to hold against the access list at a final block. Hand it back with its reply.

@@ -13,6 +13,7 @@ mod fetcher;
 mod intake;
 mod interface;
 mod pool;
+mod prover;
 mod sources;
 mod subscriber;
 mod tally;
@@ -27,7 +28,7 @@ use veilpay_protocol::wire::{Answer, ClaimRefusal};
 use veilpay_protocol::{B256, BatchId, BlockId, ChainUpdate, Class, Handle, Network, PerClass, RequestId};
 use veilpay_reads::LedgerIndex;
 
-pub use interface::{AccessCheck, Action, Bounds, Caller, Job, NoCredit, Stats, SubscriberId, Ticket};
+pub use interface::{AccessCheck, Action, Bounds, Caller, Job, Load, NoCredit, Stats, SubscriberId, Ticket};
 use pool::RequestPool;
 use subscriber::{Budget, Subscriber, Wait};
 pub use tally::{CheckedVotes, Evidence};
@@ -107,7 +108,7 @@ impl KeyNode {
         self.pools[class].fetcher.on_votes(votes, now_ms);
     }
 
-    /// `roots` must come from the ledger.
+    /// `roots` must come from the ledger. A call that failed has no proofs.
     pub fn on_proofs(
         &mut self,
         operator: usize,

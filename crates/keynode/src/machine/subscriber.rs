@@ -25,8 +25,8 @@ const GATEWAY_BLOCKS_PER_S: u64 = 32;
 const OTHERS_BLOCKS_PER_S: u64 = 2;
 /// Lets a gateway catch up at once with a node that was away.
 const BURST_OF_BLOCKS_S: u64 = 8;
-/// So many blocks are read at once for one stream, or a slow ledger would keep it far below its rate.
-const MAX_LOADS: usize = 8;
+/// So many blocks are read at once for a gateway in one class, or a slow ledger would keep it far below its rate.
+const GATEWAY_LOADS: usize = 8;
 
 /// What one caller may have done in one class, over all its streams.
 pub struct Budget {
@@ -34,6 +34,9 @@ pub struct Budget {
     limbs_per_s: u64,
     /// Final blocks that are read again.
     pub blocks: TokenBucket,
+    /// Those that are being read. The caller's streams share them, but none waits for another caller's read.
+    pub loading: BTreeSet<u64>,
+    max_loads: usize,
 }
 
 impl Budget {
@@ -47,7 +50,13 @@ impl Budget {
             limbs: TokenBucket::new(limbs_per_s, limbs_per_s / 8),
             limbs_per_s: limbs_per_s.max(1),
             blocks: TokenBucket::new(blocks_per_s, BURST_OF_BLOCKS_S * blocks_per_s),
+            loading: BTreeSet::new(),
+            max_loads: if caller == Caller::Other { 1 } else { GATEWAY_LOADS },
         }
+    }
+
+    pub fn may_load(&mut self, now_ms: u64) -> bool {
+        self.loading.len() < self.max_loads && self.blocks.has_any(now_ms)
     }
 }
 
@@ -81,8 +90,7 @@ pub enum Place {
 pub struct Subscriber {
     pub caller: Caller,
     pub class: Class,
-    /// The blocks that are being read for it, and the one that was begun last.
-    pub loading: BTreeSet<u64>,
+    /// The block whose reading it began last.
     last_loaded: u64,
     pub is_checking: bool,
     places: BTreeMap<RequestId, Place>,
@@ -103,7 +111,6 @@ impl Subscriber {
         Self {
             caller,
             class,
-            loading: BTreeSet::new(),
             last_loaded: 0,
             is_checking: false,
             places: BTreeMap::new(),
@@ -179,16 +186,14 @@ impl Subscriber {
 
     /// Blocks are read in rotation, so that no stream of wants for other blocks can starve one. It runs downward, since
     /// there is always a newer block.
-    pub fn begin_load(&mut self) -> Option<u64> {
+    pub fn next_load(&mut self, loading: &BTreeSet<u64>) -> Option<u64> {
         let below = |block| {
             let mut waits = self.waits.range((Wait::Load, 0, B256::ZERO)..(Wait::Load, block, B256::ZERO));
             waits.next_back().map(|&(_, block, _)| block)
         };
         let downward = |from| std::iter::successors(below(from), |&block| below(block));
         let mut blocks = downward(self.last_loaded).chain(downward(u64::MAX));
-        let block =
-            blocks.find(|block| !self.loading.contains(block)).filter(|_| self.loading.len() < MAX_LOADS)?;
-        self.loading.insert(block);
+        let block = blocks.find(|block| !loading.contains(block))?;
         self.last_loaded = block;
         Some(block)
     }

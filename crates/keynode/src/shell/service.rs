@@ -11,18 +11,19 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use tracing::{debug, warn};
-use veilpay_chain::{Header, Rpc, RpcError, Scope, Tag, follow};
+use veilpay_chain::{GasLimiter, Header, Rpc, RpcError, Scope, Tag, follow};
 use veilpay_node::process::give_way;
 use veilpay_node::{Context, Outbox, Peer};
 use veilpay_protocol::abi::Checkpoints::rootOfCall;
 use veilpay_protocol::abi::{Decryption::mayReadCall, Executor::Access};
+use veilpay_protocol::checkpoint::InclusionProof;
 use veilpay_protocol::stream::{Shares, WantResults};
 use veilpay_protocol::wire::{Answer, AskProofs};
-use veilpay_protocol::{BlockId, ChainUpdate, Class, Grantor, Handle, PerClass};
+use veilpay_protocol::{B256, BatchId, Block, BlockId, ChainUpdate, Class, Grantor, Handle, PerClass};
 
 use super::disk::Disk;
 use super::{CALL_TIMEOUT, LEDGER_RETRY, streams};
-use crate::{AccessCheck, Action, Bounds, Job, KeyNode, Sealer, SubscriberId, Ticket, WantChecker};
+use crate::{AccessCheck, Action, Bounds, Job, KeyNode, Load, Sealer, SubscriberId, Ticket, WantChecker};
 
 /// What comes in between two polls goes out in one message.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -31,6 +32,10 @@ const MAX_LAG_BLOCKS: u64 = 32;
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 /// Reads of the ledger that one reply of an operator may cause.
 const MAX_ROOTS_PER_REPLY: usize = 64;
+/// Old blocks are read at once only up to this much gas in each class, apart from what the follower reads.
+const LOADING_MGAS: u32 = 300;
+/// A path of 32 hashes, a digest and a batch fit in this.
+const MAX_PROOF_BYTES: usize = 1_200;
 const MAX_SEALING_THREADS: usize = 4;
 /// The kernel then gives payslips three quarters of the cores when all are busy, and never all of them.
 const SEALING_NICENESS: i32 = 5;
@@ -42,6 +47,7 @@ pub struct Service {
     pub checker: WantChecker,
     pub operators: Vec<Peer>,
     rpc: Rpc,
+    loads: PerClass<GasLimiter>,
     disk: Arc<Disk>,
     workers: PerClass<rayon::ThreadPool>,
     started: Instant,
@@ -74,6 +80,7 @@ impl Service {
             started: Instant::now(),
             ctx,
             rpc,
+            loads: PerClass::new(|_| GasLimiter::new(LOADING_MGAS)),
             disk,
         }
     }
@@ -164,16 +171,15 @@ impl Service {
                 let verdicts = or_pause(self.check_access(&check).await).await;
                 self.state.lock().node.on_access(&check, verdicts);
             }
-            Action::Load { subscriber, block: number } => {
-                let block =
-                    or_pause(self.rpc.final_block(number, self.ctx.network.contracts, Scope::All).await)
-                        .await;
-                self.state.lock().node.on_loaded(subscriber, number, block.as_ref());
+            Action::Load(load) => {
+                let loaded = or_pause(self.load(load).await).await;
+                self.state.lock().node.on_loaded(load, loaded.as_ref().map(|(block, size)| (block, *size)));
             }
             Action::AskProofs { operator, class, handles } => {
-                if let Err(error) = self.fetch_proofs(operator, class, handles).await {
-                    debug!(operator, %error, "no proofs");
-                }
+                let reply = self.fetch_proofs(operator, handles).await;
+                let (proofs, roots) =
+                    reply.inspect_err(|error| debug!(operator, %error, "no proofs")).unwrap_or_default();
+                self.state.lock().node.on_proofs(operator, class, &proofs, &roots, self.now_ms());
             }
             Action::Keep(evidence) => {
                 warn!(operator = evidence.operator, handle = %evidence.handle, "an operator signed a wrong digest");
@@ -196,9 +202,21 @@ impl Service {
         Ok(reply.into_iter().map(verdict).collect())
     }
 
-    async fn fetch_proofs(&self, operator: usize, class: Class, handles: Vec<Handle>) -> Result<()> {
+    async fn load(&self, load: Load) -> Result<(Block, usize), RpcError> {
+        let header = self.rpc.final_header(load.block).await?;
+        let _room = self.loads[load.class].admit(&header).await;
+        self.rpc.decode_block(header, self.ctx.network.contracts, Scope::All).await
+    }
+
+    /// The proofs that the operator has, and the ledger's roots for their batches.
+    async fn fetch_proofs(
+        &self,
+        operator: usize,
+        handles: Vec<Handle>,
+    ) -> Result<(Vec<(Handle, InclusionProof)>, BTreeMap<BatchId, B256>)> {
+        let operator = self.operators[operator].with_max_reply_bytes(handles.len() * MAX_PROOF_BYTES);
         let call = AskProofs(handles);
-        let reply = self.operators[operator].call(&call, CALL_TIMEOUT).await?;
+        let reply = operator.call(&call, CALL_TIMEOUT).await?;
         let proofs: Vec<_> =
             call.0.into_iter().zip(reply).filter_map(|(handle, proof)| Some((handle, proof?))).collect();
         let batches: BTreeSet<_> = proofs.iter().map(|(_, proof)| proof.batch).collect();
@@ -206,9 +224,7 @@ impl Service {
             batches.iter().take(MAX_ROOTS_PER_REPLY).map(|batch| rootOfCall { batch: batch.0 }).collect();
         // The record need not be final: a reorganization can drop it, but not unsign its quorum.
         let roots = self.rpc.call_each(self.ctx.network.contracts.checkpoints, &calls, Tag::Latest).await?;
-        let roots: BTreeMap<_, _> = batches.into_iter().zip(roots).collect();
-        self.state.lock().node.on_proofs(operator, class, &proofs, &roots, self.now_ms());
-        Ok(())
+        Ok((proofs, batches.into_iter().zip(roots).collect()))
     }
 
     fn publish_metrics(&self) {

@@ -122,7 +122,7 @@ impl World {
         self.operators.questions += handles.len();
         let manifest = &self.operators.manifest;
         if manifest.is_empty() || self.operators.conduct[operator] == Conduct::Silent {
-            return;
+            return self.node.on_proofs(operator, class, &[], &BTreeMap::new(), self.now_ms);
         }
         let (tree, batch) = (Tree::new(manifest), BatchId(0));
         let proof = |handle| {

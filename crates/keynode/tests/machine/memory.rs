@@ -156,6 +156,39 @@ fn asking_about_every_old_block_makes_only_a_bounded_stream_of_ledger_reads() {
     }
 }
 
+/// How many blocks a key node begins to read in ten seconds, when 48 streams of strangers each want a request in the
+/// block that `block_of` gives for the stream's number.
+fn loads_for_strangers(block_bytes: Option<usize>, block_of: fn(u64) -> u64) -> usize {
+    let mut world = World::new();
+    (0..50).for_each(|_| world.commit_final([]));
+    world.restart();
+    world.block_bytes = block_bytes;
+    let classes = (0..48).zip(Class::ALL.into_iter().cycle());
+    let streams: Vec<_> = classes.map(|(n, class)| (n, world.node.subscribe(Caller::Other, class))).collect();
+    for (n, stream) in streams {
+        while world.node.next_push(stream, world.now_ms).is_none() {
+            world.run_ms(10);
+        }
+        let want = world.checker.check(Want::OnLedger { id: word(n), block: block_of(n) });
+        world.node.add(stream, want).unwrap();
+    }
+    world.run_ms(10_000);
+    world.total(|action| usize::from(matches!(action, Action::Load { .. })))
+}
+
+#[test]
+fn strangers_have_one_block_under_way_in_each_class_however_many_streams_they_open() {
+    assert_eq!(loads_for_strangers(None, |_| 7), Class::ALL.len());
+    assert_eq!(loads_for_strangers(None, |stream| stream), Class::ALL.len());
+}
+
+#[test]
+fn a_block_that_is_full_of_junk_costs_a_stranger_its_size() {
+    assert_eq!(loads_for_strangers(Some(0), |stream| stream), 48);
+    let loads = loads_for_strangers(Some(40 << 20), |stream| stream);
+    assert!(loads <= 12, "{loads} blocks of 40 MB were read");
+}
+
 #[test]
 fn wants_that_keep_coming_for_older_and_newer_blocks_starve_no_other() {
     let mut world = World::new();

@@ -39,6 +39,8 @@ pub struct World {
     pub chain: Vec<Arc<Block>>,
     /// If set, workers seal only this many answers in a tick, and leave out the shares. Classes take turns.
     pub answers_per_tick: Option<usize>,
+    /// The size of an old block's receipts. Without one, the ledger never finishes sending them.
+    pub block_bytes: Option<usize>,
     jobs: PerClass<VecDeque<Job>>,
 }
 
@@ -140,6 +142,7 @@ impl World {
             now_ms: 0,
             chain: vec![Arc::new(genesis)],
             answers_per_tick: None,
+            block_bytes: Some(0),
             jobs: PerClass::default(),
             network,
             dealer,
@@ -293,8 +296,10 @@ impl World {
     fn perform(&mut self, action: Action) {
         match action {
             Action::AskProofs { operator, class, handles } => self.prove(operator, class, handles),
-            Action::Load { subscriber, block } => {
-                self.node.on_loaded(subscriber, block, Some(&self.chain[block as usize]))
+            Action::Load(load) => {
+                if let Some(size_bytes) = self.block_bytes {
+                    self.node.on_loaded(load, Some((&self.chain[load.block as usize], size_bytes)));
+                }
             }
             Action::CheckAccess(check) => {
                 let verdicts = check.requests().map(|it| self.access(it, check.block.number)).collect();

@@ -1,0 +1,17 @@
+# long-proof-replies: six bad operators added 2.5 GB to a key node
+
+**State:** fixed
+
+**How it showed.** Six of 20 operators voted at once on handles in a backlog. Asked for proofs, each sent 30 MB and stalled. With 39 reads waiting, a key node grew by 2.5 GB.
+
+**Cause.** The key node began a call to each voter every second, whatever was under way, and let each reply have 32 MB.
+
+**Fix.** An operator has one call for proofs at a time in each class, and the state machine hears of every call's end. A reply may have 1,200 bytes for each handle that was asked for.
+So all 20 operators together can make a key node hold 74 MB of replies.
+
+**Cost.** After a call that was lost, that operator is not asked for proofs again until its 12 s time-out. Other voters are.
+
+**Test.** The first case, `six_bad_operators_cannot_fill_a_key_nodes_memory_with_replies`, failed before and passes. `an_operator_that_never_finishes_its_proofs_is_not_asked_for_more` holds the cause.
+The simulator and the machine's tests now tell the key node when a call for proofs has failed, as the real shell does.
+
+**Attack.** Not yet attacked.

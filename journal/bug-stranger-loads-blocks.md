@@ -1,0 +1,18 @@
+# stranger-loads-blocks: 48 short messages made a key node read one block 48 times at once
+
+**State:** fixed
+
+**How it showed.** Given a final block with 25 MB of junk logs, a stranger opened 48 streams and wanted an unknown request in that block on each. The key node peaked at 900 MB, and its ledger endpoint at up to 5.6 GB.
+
+**Cause.** Reads of old blocks were shared and bounded by stream, and streams are free. Logs that were not the network's events cost the caller nothing, and a caller that hung up during a read was not charged for its size at all.
+
+**Fix.** The reads under way belong to the caller's budget, so all its streams share them: eight for a gateway, and one for all strangers, in each class. The budget is charged for every 2 MB of receipts, also if the stream has gone.
+Each class reads blocks of at most 300 million gas at once, or one larger block, with the limiter that the follower has.
+A first try had all callers share one read of a block. An older test showed that a payslip could then wait for a bad gateway's read.
+
+**Cost.** Strangers who call a key node directly get old blocks one at a time. Large blocks use up a gateway's budget sooner. Neither was measured.
+
+**Test.** `strangers_have_one_block_under_way_in_each_class_however_many_streams_they_open` and `a_block_that_is_full_of_junk_costs_a_stranger_its_size`, in `crates/keynode/tests/machine/memory.rs`.
+Each fails when its part of the fix is taken out. The first case, run again on real nodes with 24 MB of logs: neither the key node nor its endpoint grew by more than 2 MB.
+
+**Attack.** Not yet attacked.
