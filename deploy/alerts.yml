@@ -1,15 +1,16 @@
 # Prometheus alert rules for a network of 20 operators (14 needed) and 13 key nodes (9 needed).
-# They assume that one Prometheus scrapes /metrics of every node, as the job "veilpay".
+# They assume that one Prometheus scrapes /metrics of every node, as the job "veilpay", at least once a minute.
 # docs/operating.md says what to do about each.
 groups:
   - name: veilpay-quorum
     rules:
       - alert: OperatorQuorumLost
-        expr: (sum(veilpay_ready{role="operator"}) or vector(0)) < 14
+        # An operator without workers is ready, since it serves what it has, but it computes nothing.
+        expr: (sum(veilpay_ready{role="operator"} and on (instance) veilpay_operator_slots > 0) or vector(0)) < 14
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "{{ $value }} operators are ready and 14 are needed. Nothing new is accepted."
+          summary: "{{ $value }} operators are ready and have workers, and 14 are needed. Nothing new is accepted."
       - alert: KeyQuorumLost
         expr: (sum(veilpay_ready{role="keynode"}) or vector(0)) < 9
         for: 30s
@@ -22,6 +23,14 @@ groups:
         labels: { severity: page }
         annotations:
           summary: No gateway is ready, so clients get no answers.
+      - alert: KeyNodesCutOffFromOperators
+        expr: >-
+          sum(veilpay_ready{role="keynode"}) >= 9
+          unless sum(veilpay_ready{role="keynode"} and on (instance) veilpay_keynode_operators_up >= 14) >= 9
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Fewer than 9 key nodes have streams to 14 operators, so nothing new can be decrypted. If the operators are up, check the proxies.
       - alert: GatewayCutOffFromKeyNodes
         # A proxy that drops WebSocket upgrades leaves every node ready, and no read served.
         expr: veilpay_gateway_key_nodes_up < 9
@@ -39,7 +48,8 @@ groups:
   - name: veilpay-lag
     rules:
       - alert: LedgerNotFinalizing
-        expr: max(delta(veilpay_operator_finalized[1m])) == 0
+        # A range needs two samples, and Prometheus scrapes once a minute unless it is told otherwise.
+        expr: max(delta(veilpay_operator_finalized[1m]) or delta(veilpay_operator_finalized[3m])) == 0
         labels: { severity: page }
         annotations:
           summary: No operator has seen a block become final for a minute.
