@@ -6,13 +6,17 @@ use anyhow::Result;
 use futures::future::join_all;
 use serde::Serialize;
 use serde_json::Value;
+use tokio::time::{Instant, sleep, timeout};
 use veilpay_chain::{Rpc, RpcError, Tag, VerifyError, verify_network};
-use veilpay_node::{Peer, PeerError};
+use veilpay_node::{Peer, PeerError, READY_FOR};
 use veilpay_protocol::Network;
 
 use crate::{exit::Exit, local::NetworkArg, output::Output};
 
 const PATIENCE: Duration = Duration::from_secs(5);
+/// How long a node is given to take in a block that was sealed while we watched, and to reach its peers.
+const CATCH_UP: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -25,8 +29,10 @@ struct Status {
     /// Whether a request made now can be answered.
     working: bool,
     ledger_url: String,
-    /// Absent if the ledger does not answer.
+    /// Absent if no replica that is in touch with a leader answers.
     ledger: Option<Heights>,
+    /// Each of the ledger's endpoints.
+    replicas: Vec<Node>,
     /// Whether the ledger holds this release's contracts, with the network file's committees.
     contracts_verified: bool,
     operators: Group,
@@ -38,6 +44,8 @@ struct Status {
 struct Heights {
     head: u64,
     finalized: u64,
+    /// Whether a new block came while we watched.
+    sealing: bool,
 }
 
 #[derive(Serialize)]
@@ -60,28 +68,52 @@ struct Node {
 enum State {
     Ready,
     CatchingUp,
+    /// It says that it is ready, but did not take in a new block.
+    Behind,
+    /// A replica has lost its leader, or another node reaches too few of those that it reads from.
+    CutOff,
+    /// Such an operator still serves what it has.
+    NoWorkers,
     Down,
+}
+
+/// What a node must show in its status, beyond saying that it is ready.
+#[derive(Clone, Copy, Default)]
+struct Expected {
+    head: u64,
+    /// Streams to operators, for a key node, and to key nodes, for a gateway.
+    streams: usize,
 }
 
 pub async fn run(args: Args, output: Output) -> Result<()> {
     let network = args.network.read()?;
-    let (ledger, verified, operators, key_nodes, gateways) = tokio::join!(
-        heights(&network.ledger),
-        verify(&network),
-        Group::ask(network.operator_quorum, network.operators.iter().map(|node| &node.url)),
-        Group::ask(network.key_threshold, network.key_nodes.iter().map(|node| &node.url)),
-        Group::ask(1, network.gateways.iter().map(|node| &node.url)),
-    );
+    let ask_in_turn = async {
+        let ledger = heights(&network.ledger).await;
+        let head = ledger.as_ref().filter(|ledger| ledger.sealing).map_or(0, |ledger| ledger.head);
+        // A node is not blamed for lacking a stream to one that is down.
+        let after = |group: &Group| Expected { head, streams: group.ready.min(group.needed) };
+        let urls = network.operators.iter().map(|node| &node.url);
+        let operators = Group::ask(network.operator_quorum, urls, Expected { head, streams: 0 }).await;
+        let urls = network.key_nodes.iter().map(|node| &node.url);
+        let key_nodes = Group::ask(network.key_threshold, urls, after(&operators)).await;
+        let gateways = Group::ask(1, network.gateways.iter().map(|node| &node.url), after(&key_nodes)).await;
+        (ledger, operators, key_nodes, gateways)
+    };
+    let replicas = join_all(network.ledger.split(',').map(|url| Node::ask_replica(url.trim())));
+    let ((ledger, operators, key_nodes, gateways), replicas, verified) =
+        tokio::join!(ask_in_turn, replicas, verify(&network));
+
     let groups = [&operators, &key_nodes, &gateways];
+    let (has_ledger, is_sealing) = (ledger.is_some(), ledger.as_ref().is_some_and(|ledger| ledger.sealing));
     let contracts_verified = verified.is_ok();
-    let working =
-        ledger.is_some() && contracts_verified && groups.iter().all(|group| group.ready >= group.needed);
-    let running = ledger.is_some() || groups.iter().any(|group| group.ready > 0);
-    let (ledger_url, has_ledger) = (network.ledger, ledger.is_some());
+    let working = is_sealing && contracts_verified && groups.iter().all(|group| group.ready >= group.needed);
+    let mut nodes = groups.iter().flat_map(|group| &group.nodes).chain(&replicas);
+    let running = nodes.any(|node| node.state != State::Down);
     output.result(&Status {
         working,
-        ledger_url,
+        ledger_url: network.ledger,
         ledger,
+        replicas,
         contracts_verified,
         operators,
         key_nodes,
@@ -90,63 +122,98 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     if has_ledger {
         verified?;
     }
-    match (working, running) {
-        (true, _) => Ok(()),
-        (false, true) => Err(Exit::Down.because("too few nodes are ready; requests wait until more are")),
-        (false, false) => Err(Exit::Down.because("the network is not running")),
+    match (working, running, is_sealing) {
+        (true, ..) => Ok(()),
+        (_, false, _) => Err(Exit::Down.because("the network is not running")),
+        (.., false) => Err(Exit::Down.because("the ledger seals no blocks; everything waits until it does")),
+        _ => Err(Exit::Down.because("too few nodes are ready; requests wait until more are")),
     }
 }
 
 async fn verify(network: &Network) -> Result<(), VerifyError> {
     let rpc = Rpc::new(&network.ledger)?;
-    tokio::time::timeout(2 * PATIENCE, verify_network(&rpc, network)).await.map_err(|_| RpcError::TimedOut)?
+    timeout(2 * PATIENCE, verify_network(&rpc, network)).await.map_err(|_| RpcError::TimedOut)?
 }
 
+/// Waits for a new block, since a ledger that has stopped may answer all the same.
 async fn heights(url: &str) -> Option<Heights> {
     let rpc = Rpc::new(url).ok()?;
-    let both = async { tokio::try_join!(rpc.header(Tag::Latest), rpc.header(Tag::Finalized)) };
-    let (head, finalized) = tokio::time::timeout(PATIENCE, both).await.ok()?.ok()?;
-    Some(Heights { head: head.number, finalized: finalized.number })
+    let number = async |tag| Some(timeout(PATIENCE, rpc.header(tag)).await.ok()?.ok()?.number);
+    let (first, deadline) = (number(Tag::Latest).await?, Instant::now() + READY_FOR);
+    let mut head = first;
+    while head == first && Instant::now() < deadline {
+        sleep(POLL_INTERVAL).await;
+        head = number(Tag::Latest).await?;
+    }
+    Some(Heights { head, finalized: number(Tag::Finalized).await?, sealing: head != first })
 }
 
 impl Group {
-    async fn ask(needed: usize, urls: impl Iterator<Item = &String>) -> Self {
-        let nodes = join_all(urls.map(|url| Node::ask(url))).await;
+    async fn ask(needed: usize, urls: impl Iterator<Item = &String>, expected: Expected) -> Self {
+        let nodes = join_all(urls.map(|url| Node::ask(url, expected))).await;
         Self { ready: nodes.iter().filter(|node| node.state == State::Ready).count(), needed, nodes }
     }
 }
 
 impl Node {
-    async fn ask(url: &str) -> Self {
-        let peer = Peer::new(url);
-        let (ready, status) = tokio::join!(peer.get("/readyz", PATIENCE), peer.get("/v1/status", PATIENCE));
-        let state = match ready {
-            Ok(_) => State::Ready,
-            Err(PeerError::Refused { .. }) => State::CatchingUp,
-            Err(_) => State::Down,
-        };
-        Self {
-            url: url.into(),
-            state,
-            status: status.ok().and_then(|body| serde_json::from_slice(&body).ok()),
+    async fn ask(url: &str, expected: Expected) -> Self {
+        let (peer, deadline) = (Peer::new(url), Instant::now() + CATCH_UP);
+        loop {
+            let (ready, status) =
+                tokio::join!(peer.get("/readyz", PATIENCE), peer.get("/v1/status", PATIENCE));
+            let status = status.ok().and_then(|body| serde_json::from_slice(&body).ok());
+            let state = match ready {
+                Ok(_) => status.as_ref().map_or(State::Ready, |status| expected.judge(status)),
+                Err(PeerError::Refused { .. }) => State::CatchingUp,
+                Err(_) => State::Down,
+            };
+            if !matches!(state, State::Behind | State::CutOff) || Instant::now() >= deadline {
+                return Self { url: url.into(), state, status };
+            }
+            sleep(POLL_INTERVAL).await;
         }
     }
 
-    /// Such an operator is ready all the same, since it still serves what it has.
-    fn has_no_workers(&self) -> bool {
-        self.status.as_ref().is_some_and(|status| status["workers"] == 0)
+    /// Only a replica that is in touch with its leader gives the head. Any that is up gives the chain's id.
+    async fn ask_replica(url: &str) -> Self {
+        let ask = async {
+            let rpc = Rpc::new(url).ok()?;
+            let (id, head) =
+                tokio::join!(timeout(PATIENCE, rpc.chain_id()), timeout(PATIENCE, rpc.header(Tag::Latest)));
+            id.ok()?.ok()?;
+            Some(if matches!(head, Ok(Ok(_))) { State::Ready } else { State::CutOff })
+        };
+        Self { url: url.into(), state: ask.await.unwrap_or(State::Down), status: None }
+    }
+}
+
+impl Expected {
+    /// The state of a node that says that it is ready.
+    fn judge(self, status: &Value) -> State {
+        let is_below = |field: &str, least: u64| status[field].as_u64().is_some_and(|value| value < least);
+        if is_below("workers", 1) {
+            State::NoWorkers
+        } else if is_below("head", self.head) {
+            State::Behind
+        } else if ["operators_up", "key_nodes_up"].iter().any(|field| is_below(field, self.streams as u64)) {
+            State::CutOff
+        } else {
+            State::Ready
+        }
     }
 }
 
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.ledger {
-            Some(Heights { head, finalized }) => {
-                write!(f, "ledger     block {head}, final through {finalized}")?
+            Some(Heights { head, finalized, sealing }) => {
+                let stands = if *sealing { "" } else { ", and standing still" };
+                write!(f, "ledger     block {head}, final through {finalized}{stands}")?
             }
             None => write!(f, "ledger     down")?,
         }
         writeln!(f, " ({})", self.ledger_url)?;
+        write_those_that_stand_out(f, &self.replicas)?;
         match self.contracts_verified {
             true => {
                 writeln!(f, "contracts  verified: this release's code, with the network file's committees")?
@@ -166,21 +233,26 @@ impl fmt::Display for Group {
             write!(f, "; longest backlog {backlog} operations")?;
         }
         writeln!(f)?;
-        if self.nodes.iter().all(|node| node.state == State::Down) {
-            return Ok(());
-        }
-        for (index, node) in self.nodes.iter().enumerate() {
-            match node.state {
-                State::Ready if node.has_no_workers() => {
-                    writeln!(f, "  {index:>2} has no workers, and computes nothing ({})", node.url)?
-                }
-                State::Ready => {}
-                State::CatchingUp => writeln!(f, "  {index:>2} is catching up ({})", node.url)?,
-                State::Down => writeln!(f, "  {index:>2} is down ({})", node.url)?,
-            }
-        }
-        Ok(())
+        write_those_that_stand_out(f, &self.nodes)
     }
+}
+
+fn write_those_that_stand_out(f: &mut fmt::Formatter<'_>, nodes: &[Node]) -> fmt::Result {
+    if nodes.iter().all(|node| node.state == State::Down) {
+        return Ok(());
+    }
+    for (index, node) in nodes.iter().enumerate() {
+        let trouble = match node.state {
+            State::Ready => continue,
+            State::CatchingUp => "is catching up",
+            State::Behind => "is behind the ledger",
+            State::CutOff => "is cut off from its peers",
+            State::NoWorkers => "has no workers, and computes nothing",
+            State::Down => "is down",
+        };
+        writeln!(f, "  {index:>2} {trouble} ({})", node.url)?;
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -190,16 +262,25 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_operator_without_workers_stands_out() {
-        let node = |url: &str, status| Node { url: url.into(), state: State::Ready, status: Some(status) };
+    fn a_node_that_says_that_it_is_ready_stands_out_if_it_can_answer_nothing_new() {
+        let state = |status| Expected { head: 7, streams: 3 }.judge(&status);
+        let node = |url: &str, status| Node { url: url.into(), state: state(status), status: None };
         let nodes = vec![
-            node("a", json!({ "workers": 1 })),
+            node("a", json!({ "workers": 1, "head": 7, "operators_up": 3, "key_nodes_up": 3 })),
             node("b", json!({ "workers": 0 })),
             node("c", json!({})),
+            node("d", json!({ "head": 6 })),
+            node("e", json!({ "operators_up": 2 })),
+            node("f", json!({ "key_nodes_up": 2 })),
         ];
         assert_eq!(
-            Group { ready: 3, needed: 3, nodes }.to_string(),
-            "3 of 3 ready, 3 needed\n   1 has no workers, and computes nothing (b)\n"
+            Group { ready: 2, needed: 3, nodes }.to_string(),
+            "2 of 6 ready, 3 needed
+   1 has no workers, and computes nothing (b)
+   3 is behind the ledger (d)
+   4 is cut off from its peers (e)
+   5 is cut off from its peers (f)
+"
         );
     }
 }

@@ -115,7 +115,7 @@ impl Gateway {
     }
 
     pub async fn subscribe(self: &Arc<Self>, call: DecryptCall) -> Result<Subscription, Problem> {
-        if !self.ctx.is_ready() {
+        if !self.ctx.is_serving() {
             return Err(Problem::new(ProblemKind::Unavailable, "catching up with the ledger"));
         }
         let turn = self.turn_for(&call).await?;

@@ -7,10 +7,12 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context as _, Result, anyhow, bail};
 use axum::{Router, http::StatusCode, routing::get};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio_util::sync::CancellationToken;
 use veilpay_protocol::{Address, Digest, Identity, Network};
@@ -19,6 +21,11 @@ use crate::{NodeConfig, Peer, Server, identify_callers, identity_file, network_f
 
 /// Room for the callers of a full pool and a full gate, so that a gateway refuses by tenant before it does by address.
 const PUBLIC_BUFFERED_BYTES: usize = 4 << 30;
+
+/// A node that has not kept up with the ledger for this long is no longer ready. It outlasts an election of the
+/// bundled ledger, and a missed slot on Ethereum.
+pub const READY_FOR: Duration = Duration::from_secs(30);
+const READINESS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A node met something that must never happen, and a person has to look before it runs again.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -47,7 +54,11 @@ struct Shared {
     role: &'static str,
     config_path: PathBuf,
     config: NodeConfig,
-    ready: AtomicBool,
+    is_serving: AtomicBool,
+    /// When it last kept up with the ledger, if it follows one.
+    progress_at: Mutex<Option<Instant>>,
+    /// As last published.
+    was_ready: AtomicBool,
     alarm: OnceLock<Alarm>,
     _data_lock: File,
 }
@@ -72,12 +83,14 @@ impl Context {
                 config_path: config_path.into(),
                 _data_lock: lock(&config.data)?,
                 config,
-                ready: AtomicBool::new(false),
+                is_serving: AtomicBool::new(false),
+                progress_at: Mutex::new(None),
+                was_ready: AtomicBool::new(false),
                 alarm: OnceLock::new(),
             }),
         };
         claim(&context.data_dir, &context.network)?;
-        context.set_ready(false);
+        context.publish_readiness();
         Ok(context)
     }
 
@@ -109,16 +122,35 @@ impl Context {
         Peer::new(url).calling_as(self.network.clone(), self.identity.clone(), address)
     }
 
-    /// Says whether the node has caught up and is doing its job. A node starts not ready.
-    pub fn set_ready(&self, ready: bool) {
-        metrics::gauge!("veilpay_ready", "role" => self.shared.role).set(u8::from(ready));
-        if self.shared.ready.swap(ready, Ordering::Relaxed) != ready {
-            tracing::info!(ready, "readiness changed");
+    /// Says whether the node has caught up, and so may answer. At first it has not.
+    pub fn set_serving(&self, is_serving: bool) {
+        if self.shared.is_serving.swap(is_serving, Ordering::Relaxed) != is_serving {
+            self.publish_readiness();
         }
     }
 
+    pub fn is_serving(&self) -> bool {
+        self.shared.is_serving.load(Ordering::Relaxed) && !self.shutdown.is_cancelled()
+    }
+
+    /// Says that the node has just taken in a recent block, which keeps it ready for [`READY_FOR`]. Readiness
+    /// lapses by itself, so it needs no help from a node that is stuck.
+    pub fn note_progress(&self) {
+        *self.shared.progress_at.lock() = Some(Instant::now());
+    }
+
+    /// Whether it serves, and keeps up with the ledger. This is for those who watch: a node that is not ready
+    /// may still serve what it has.
     pub fn is_ready(&self) -> bool {
-        self.shared.ready.load(Ordering::Relaxed) && !self.shutdown.is_cancelled()
+        self.is_serving() && self.shared.progress_at.lock().is_none_or(|at| at.elapsed() < READY_FOR)
+    }
+
+    fn publish_readiness(&self) {
+        let ready = self.is_ready();
+        metrics::gauge!("veilpay_ready", "role" => self.shared.role).set(u8::from(ready));
+        if self.shared.was_ready.swap(ready, Ordering::Relaxed) != ready {
+            tracing::info!(ready, "readiness changed");
+        }
     }
 
     /// Raises the alarm and shuts the node down. The process then exits with the alarm's own code,
@@ -165,7 +197,16 @@ impl Context {
             .route("/healthz", get(async || "alive\n"))
             .route("/readyz", get(readiness))
             .merge(telemetry::metrics_routes());
-        server.run(router, self.shutdown.clone()).await;
+        let publish = async {
+            loop {
+                tokio::time::sleep(READINESS_INTERVAL).await;
+                self.publish_readiness();
+            }
+        };
+        tokio::select! {
+            () = server.run(router, self.shutdown.clone()) => {}
+            () = publish => {}
+        }
         Ok(())
     }
 }

@@ -32,7 +32,7 @@ pub mod whole_file;
 pub use answer::{Refusal, RouterExt};
 pub use caller::{Caller, identify_callers};
 pub use config::{Limits, NodeConfig, TlsFiles};
-pub use context::{Alarm, BadConfig, Context};
+pub use context::{Alarm, BadConfig, Context, READY_FOR};
 pub use meter::Meter;
 pub use peer::{Peer, PeerError};
 pub use room::{Hold, caller_at};

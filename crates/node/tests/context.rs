@@ -103,7 +103,7 @@ fn one_node_at_a_time_uses_a_data_folder() {
 async fn an_alarm_stops_the_server_and_keeps_its_first_reason() {
     let folder = Folder::new();
     let node = folder.load("").unwrap();
-    node.set_ready(true);
+    node.set_serving(true);
     let raise = async {
         tokio::time::sleep(Duration::from_millis(10)).await;
         node.halt("the cause");

@@ -89,7 +89,7 @@ struct Api {
 
 impl Api {
     fn check_ready(&self) -> Result<(), Refusal> {
-        if self.operator.ctx.is_ready() { Ok(()) } else { Err(Refusal::unavailable("catching up")) }
+        if self.operator.ctx.is_serving() { Ok(()) } else { Err(Refusal::unavailable("catching up")) }
     }
 
     /// Routes a call that `read` answers from the store.

@@ -97,6 +97,9 @@ impl Coordinator {
                 () = ctx.shutdown.cancelled() => return Ok(()),
                 Some(update) = self.updates.recv(), if self.has_room() => {
                     self.take_in(&update.map_err(|fatal| ctx.halt(fatal))?)?;
+                    if self.updates.keeps_up() {
+                        ctx.note_progress();
+                    }
                 }
                 event = self.workers.next_event() => self.on_worker(event?),
                 Some(command) = self.commands.recv() => self.on_command(command)?,
@@ -118,7 +121,7 @@ impl Coordinator {
         if stage != before {
             tracing::info!(?stage, "catching up");
             self.operator.status.lock().stage = stage;
-            self.operator.ctx.set_ready(true);
+            self.operator.ctx.set_serving(true);
         }
         let now_ms = self.started.elapsed().as_millis() as u64;
         for (peer, call) in self.catch_up.operand_calls(&mut self.engine, now_ms) {

@@ -116,7 +116,7 @@ impl Stream {
 
     fn next_votes(&self) -> Option<Results> {
         let Operator { ctx, subscriptions, .. } = &*self.operator;
-        let votes = ctx.is_ready().then(|| subscriptions[self.class].lock().next_votes(self.id))??;
+        let votes = ctx.is_serving().then(|| subscriptions[self.class].lock().next_votes(self.id))??;
         self.operator.status.lock().note_push();
         Some(Results::Votes(SignedVotes::sign(&ctx.network, &ctx.identity, votes)))
     }
@@ -134,7 +134,7 @@ pub fn votes(operator: &Operator, handles: &[Handle]) -> io::Result<Vec<Vote>> {
 
 fn ciphertexts(operator: &Operator, handles: Vec<Handle>) -> Result<Vec<(Handle, Bytes)>, Refusal> {
     let mut found = Vec::new();
-    for handle in handles.into_iter().filter(|_| operator.ctx.is_ready()) {
+    for handle in handles.into_iter().filter(|_| operator.ctx.is_serving()) {
         found.extend(
             operator.store.row(handle).map_err(Refusal::unavailable)?.map(|row| (handle, row.ciphertext)),
         );

@@ -58,7 +58,7 @@ pub async fn run(ctx: Context) -> Result<()> {
         wait_until_verified(&rpc, &ctx.network).await?;
         let sender = Sender::new(&Watcher::start(rpc.clone()).await?, ctx.identity.clone());
         registrar.sender.get_or_init(async || sender).await;
-        ctx.set_ready(true);
+        ctx.set_serving(true);
         std::future::pending().await
     };
     let router = Router::new()

@@ -16,6 +16,9 @@ pub(crate) use shell::follow_with;
 
 use crate::{RawLog, Rpc};
 
+/// A follower that is further behind the ledger's head does not [keep up](Updates::keeps_up).
+const MAX_LAG_BLOCKS: u64 = 32;
+
 /// Where following begins.
 #[derive(Clone, Copy, Debug)]
 pub enum Start {
@@ -99,8 +102,14 @@ impl<B> Updates<B> {
     }
 
     /// The ledger's tips as last heard, which may be ahead of the updates taken so far.
-    pub fn ledger_tips(&self) -> Option<Tips> {
+    fn ledger_tips(&self) -> Option<Tips> {
         *self.ledger.borrow()
+    }
+
+    /// Whether the updates taken so far end within 32 blocks of the ledger's head, as last heard.
+    pub fn keeps_up(&self) -> bool {
+        let both = self.position.zip(self.ledger_tips());
+        both.is_some_and(|(ours, ledger)| ours.head + MAX_LAG_BLOCKS >= ledger.head.number)
     }
 
     /// Whether the updates taken so far reach the ledger's head and its finalized block, give or take the one

@@ -39,7 +39,7 @@ pub struct KeyNode {
     bounds: Bounds,
     operators: usize,
     head: u64,
-    /// Unix seconds, by the newest block. Expiry is held against it, so the node needs no clock of its own.
+    /// Unix seconds, by the newest block. Expiry is held against it, so the node needs no clock while blocks come.
     timestamp: u64,
     finalized: BlockId,
     index: LedgerIndex,
@@ -96,6 +96,14 @@ impl KeyNode {
                 self.each_pool(|pool| pool.on_finalize(block.number));
                 self.wake(Wait::Finality, block.number);
             }
+        }
+    }
+
+    /// Lets requests expire by the node's own clock, in Unix seconds, until the next block says what time it is.
+    pub fn pass_time(&mut self, timestamp: u64) {
+        if timestamp > self.timestamp {
+            self.timestamp = timestamp;
+            self.each_pool(|pool| pool.on_commit(timestamp));
         }
     }
 

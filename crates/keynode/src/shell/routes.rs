@@ -31,8 +31,10 @@ pub struct Status {
     pub index: usize,
     /// It has rebuilt its share of the active key.
     pub has_key: bool,
-    /// It has also caught up with the ledger, and answers.
+    /// It also keeps up with the ledger, and answers.
     pub ready: bool,
+    /// The operators that it has a stream to. With fewer than their quorum it can answer nothing new.
+    pub operators_up: usize,
     /// The operators against which `GET /v1/evidence` has a signed wrong vote.
     pub liars: BTreeSet<usize>,
     #[serde(flatten)]
@@ -114,7 +116,7 @@ impl Front {
 
     fn service(&self) -> Result<&Arc<Service>, Refusal> {
         let service = self.service.get().ok_or_else(|| Refusal::unavailable("the key is not active yet"))?;
-        if self.ctx.is_ready() {
+        if self.ctx.is_serving() {
             Ok(service)
         } else {
             Err(Refusal::unavailable("catching up with the ledger"))
@@ -126,6 +128,7 @@ impl Front {
             index: self.index,
             has_key: self.service.get().is_some(),
             ready: self.ctx.is_ready(),
+            operators_up: self.service.get().map_or(0, |service| service.operators_up()),
             liars: self.disk.evidence().iter().map(|exhibit| exhibit.operator).collect(),
             stats: self.service.get().map(|service| service.state.lock().node.stats()).unwrap_or_default(),
         }

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use anyhow::{Result, bail};
+use anyhow::{Context as _, Result};
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -27,8 +27,8 @@ use crate::{AccessCheck, Action, Bounds, Job, KeyNode, Load, Sealer, SubscriberI
 
 /// What comes in between two polls goes out in one message.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// A node this many finalized blocks behind stops answering, and says that it is not ready.
-const MAX_LAG_BLOCKS: u64 = 32;
+/// How often a node that gets no blocks looks whether it has fallen behind.
+const LAG_INTERVAL: Duration = Duration::from_millis(100);
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 /// Reads of the ledger that one reply of an operator may cause.
 const MAX_ROOTS_PER_REPLY: usize = 64;
@@ -89,6 +89,11 @@ impl Service {
         self.started.elapsed().as_millis() as u64
     }
 
+    /// The operators to which its stream for payslips is open.
+    pub fn operators_up(&self) -> usize {
+        self.state.lock().operators.keys().filter(|(class, _)| *class == Class::Awaited).count()
+    }
+
     /// Runs until it is dropped, or the ledger breaks finality.
     pub async fn run(self: Arc<Self>, start: BlockId) -> Result<()> {
         self.publish_metrics();
@@ -104,24 +109,37 @@ impl Service {
 
     async fn follow_chain(&self, start: BlockId) -> Result<()> {
         let mut updates = follow(self.rpc.clone(), &self.ctx.network, Scope::All, Some(start));
-        let (mut saved_at, mut finalized) = (Instant::now(), start.number);
-        while let Some(update) = updates.recv().await {
-            let update = update.map_err(|violation| self.ctx.halt(violation))?;
-            self.state.lock().node.on_chain(&update);
-            if let ChainUpdate::Finalize(block) = update {
-                finalized = block.number;
-                self.publish_metrics();
-                if saved_at.elapsed() >= SAVE_INTERVAL {
-                    saved_at = Instant::now();
-                    let disk = self.disk.clone();
-                    tokio::task::spawn_blocking(move || disk.set_finalized(block));
+        let (mut saved_at, mut ticks) = (Instant::now(), interval(LAG_INTERVAL));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                update = updates.recv() => {
+                    let update = update.context("the chain follower stopped")?;
+                    self.take_in(&update.map_err(|violation| self.ctx.halt(violation))?, &mut saved_at);
+                    if updates.keeps_up() {
+                        self.ctx.note_progress();
+                    }
                 }
+                _ = ticks.tick() => {}
             }
-            let lag_blocks =
-                updates.ledger_tips().map_or(0, |tips| tips.finalized.number.saturating_sub(finalized));
-            self.ctx.set_ready(updates.caught_up() || (self.ctx.is_ready() && lag_blocks <= MAX_LAG_BLOCKS));
+            self.ctx.set_serving(updates.caught_up() || (self.ctx.is_serving() && updates.keeps_up()));
+            // No block may come to say that a request has expired. A clock that is wrong does no harm while they do.
+            if self.ctx.is_serving() && !self.ctx.is_ready() {
+                self.state.lock().node.pass_time(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
+            }
         }
-        bail!("the chain follower stopped")
+    }
+
+    fn take_in(&self, update: &ChainUpdate, saved_at: &mut Instant) {
+        self.state.lock().node.on_chain(update);
+        if let &ChainUpdate::Finalize(block) = update {
+            self.publish_metrics();
+            if saved_at.elapsed() >= SAVE_INTERVAL {
+                *saved_at = Instant::now();
+                let disk = self.disk.clone();
+                tokio::task::spawn_blocking(move || disk.set_finalized(block));
+            }
+        }
     }
 
     async fn act(self: Arc<Self>) -> std::convert::Infallible {
@@ -149,7 +167,7 @@ impl Service {
             node.on_sealed(ticket, answer);
         }
         let actions = node.poll(now_ms);
-        if self.ctx.is_ready() {
+        if self.ctx.is_serving() {
             subscribers.iter().for_each(|(&id, outbox)| outbox.fill(|| node.next_push(id, now_ms)));
         }
         for (&(class, operator), outbox) in operators.iter() {
@@ -230,6 +248,7 @@ impl Service {
     fn publish_metrics(&self) {
         let stats = self.state.lock().node.stats();
         gauge!("veilpay_keynode_finalized").set(stats.finalized as f64);
+        gauge!("veilpay_keynode_operators_up").set(self.operators_up() as f64);
         gauge!("veilpay_keynode_parked_requests").set(stats.waiting_requests as f64);
         gauge!("veilpay_keynode_waiting_handles").set(stats.waiting_handles as f64);
         gauge!("veilpay_keynode_held_answers").set(stats.held_answers as f64);

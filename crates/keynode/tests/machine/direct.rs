@@ -191,6 +191,16 @@ fn a_forged_or_expired_request_is_refused_even_if_its_answer_is_held() {
 }
 
 #[test]
+fn a_request_expires_at_a_node_that_gets_no_blocks() {
+    let mut world = with_old([grant(FIRM, &[10])]);
+    let signed = world.direct(0, &[10], &[]);
+    world.node.pass_time(signed.request.expiry);
+    assert!(world.read_within(&signed, 500).is_some());
+    world.node.pass_time(signed.request.expiry + 1);
+    assert!(is_refused(&mut world, &signed));
+}
+
+#[test]
 fn a_request_that_expires_while_it_waits_is_not_answered() {
     let mut world = with_old([grant(FIRM, &[20])]);
     let id = world.ask_direct(&world.direct(0, &[20], &[]));

@@ -1,0 +1,24 @@
+# status-passes: `veilpay status` and `/readyz` said that the network worked while nothing new could be answered
+
+**State:** fixed
+
+**How it showed.** `status` exited 0, with every node ready, when two of three replicas were dead, when the only operator had no worker, when key nodes or operators could get no receipts and were 300 blocks behind,
+and when the only key node had lost its endpoint. It named no dead replica, and the alerts on quorums could not fire.
+
+**Cause.** Readiness was judged only when a block arrived, and operators and gateways never took it back. It could not well be taken back, since the same flag decided whether a node served at all. `status` believed it.
+
+**Fix.** Serving and being ready are now two things. Taking in a block within 32 of the head keeps a node ready for 30 s, so readiness lapses by itself, in the same way for every role and every cause.
+A node that is not ready goes on serving what it has. A key node also looks at its lag on a timer, and over 32 blocks behind it pushes nothing, as promised. While it gets no blocks it holds expiry against its own clock, where it used to serve expired requests for ever.
+
+`status` no longer rests on what nodes say alone. It waits to see a block sealed, and counts a node only if it takes that block in within 10 s, has a worker, and has its streams to the nodes that it reads from. It names each replica that is down or stale.
+An operator without workers still answers `/readyz` with 200, so that it can be started before its workers. `status` and `OperatorQuorumLost` do not count it. The new alert `KeyNodesCutOffFromOperators` covers the streams.
+
+**Cost.** `status` takes a block's time longer, 10 s more for each group that has a stuck node, and 30 s on a ledger that answers and stands still. On a ledger whose blocks are over 30 s apart, nodes are ready only part of the time.
+A ledger that seals blocks and finalizes none is noticed only by its alert.
+
+**Test.** The four first cases in `crates/cli/tests/e2e/status.rs` failed before and pass. New there are `nodes_that_lose_their_ledger_stop_being_ready_and_go_on_serving_what_they_have`, `one_dead_replica_is_named_and_the_network_still_works`
+and `a_ledger_that_answers_and_stands_still_does_not_pass_for_working`. `a_request_expires_at_a_node_that_gets_no_blocks` holds the expiry in the state machine, and `deploy/alerts.test.yml` the alerts.
+The two scripts, run again: with the only key node cut off, and with two replicas dead, `status` exits 6.
+The unit test `an_operator_without_workers_stands_out` was replaced by one that has its cases and three more, since such an operator no longer counts as ready.
+
+**Attack.** Not yet attacked.
