@@ -6,7 +6,8 @@ use alloy_primitives::{Bytes, I256};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Approval, Digest, Handle, Request, RequestId, Signature, SignedRequest, checkpoint::InclusionProof,
+    Approval, Digest, Handle, MAX_REQUEST_HANDLES, Request, RequestId, Signature, SignedRequest,
+    bounded::at_most, checkpoint::InclusionProof,
 };
 
 pub const DECRYPT_PATH: &str = "/v1/decrypt";
@@ -81,6 +82,7 @@ pub struct DecryptUpdate {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AnswerGroup {
     /// One for each handle, in the request's order.
+    #[serde(deserialize_with = "at_most::<MAX_REQUEST_HANDLES, _, _>")]
     pub ciphertexts: Vec<Bytes>,
     pub shares: Vec<SealedShares>,
 }
