@@ -143,6 +143,8 @@ export class Collector {
 
   async #unseal(digests: Hex[], answer: SealedShare) {
     const [{ network, engine }, { id, key }] = [this.context, this.request]
+    // No ledger has a height that JSON cannot carry, and the signature cannot be checked without it.
+    if (answer.block === null) return 'unsigned'
     const contents = sha256(concat([...digests, sha256(answer.sealed)]))
     const hash = hashTypedData({
       domain: decryptionDomain(network),

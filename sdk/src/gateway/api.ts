@@ -13,6 +13,7 @@ import {
   number,
   object,
   oneOf,
+  orNull,
   type Reader,
   text,
   truth,
@@ -57,7 +58,9 @@ const decryptUpdate = object({
   answers: list(
     object({
       ciphertexts: list(hex),
-      shares: list(object({ key_node: number, block: number, sealed: hex, signature: hex })),
+      shares: list(
+        object({ key_node: number, block: orNull(number), sealed: hex, signature: hex }),
+      ),
     }),
   ),
 })
@@ -91,7 +94,7 @@ export type HandleStage = (typeof HANDLE_STAGES)[number]
 
 const handleStatus = object({
   stage: oneOf(...HANDLE_STAGES),
-  block: nullable(number),
+  block: orNull(number),
   digest: nullable(hex),
   votes: number,
   rejected: truth,

@@ -36,6 +36,17 @@ export function nullable<T>(read: Reader<T>): Reader<T | null> {
   return (json) => (json === null || json === undefined ? null : read(json))
 }
 
+/** For what a gateway passes on from one node, which must not spoil the rest of its reply. */
+export function orNull<T>(read: Reader<T>): Reader<T | null> {
+  return (json) => {
+    try {
+      return read(json)
+    } catch {
+      return null
+    }
+  }
+}
+
 export function list<T>(read: Reader<T>): Reader<T[]> {
   const items = checked<unknown[]>(
     'a list',
