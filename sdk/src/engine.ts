@@ -13,11 +13,15 @@ type Jobs = typeof JOBS
 
 export type { Priority } from './job-queue.ts'
 
-export type Engine = <Name extends keyof Jobs>(
-  name: Name,
-  argument: Parameters<Jobs[Name]>[0],
-  options?: JobOptions,
-) => Promise<ReturnType<Jobs[Name]>>
+export type Engine = {
+  <Name extends keyof Jobs>(
+    name: Name,
+    argument: Parameters<Jobs[Name]>[0],
+    options?: JobOptions,
+  ): Promise<ReturnType<Jobs[Name]>>
+  /** Whether no other job ever waits for a decoding, whose length shows how large the values are. */
+  decodesApart?: boolean
+}
 
 const runJob: Engine = async (name, argument) => JOBS[name](argument as never) as never
 
@@ -79,11 +83,22 @@ class Thread {
   }
 }
 
-/** Spreads jobs over workers that run {@link serveEngine}. One starts only when all are busy. */
+/** One for an urgent value, and one for the rest. */
+export const DECODING_THREADS = 2
+
+/** Spreads jobs over workers that run {@link serveEngine}. Decoding has workers of its own. */
 export function workerEngine(
   spawn: () => Worker,
   maxThreads = Math.min(navigator.hardwareConcurrency, MAX_DEFAULT_THREADS),
 ): Engine {
+  const [others, decoders] = [pool(spawn, maxThreads), pool(spawn, DECODING_THREADS)]
+  const run: Engine = (name, argument, options) =>
+    (name === 'decodeLimbs' ? decoders : others)(name, argument, options)
+  return Object.assign(run, { decodesApart: true })
+}
+
+/** A worker starts only when all are busy. */
+function pool(spawn: () => Worker, maxThreads: number): Engine {
   const idle: Thread[] = []
   const queue = new JobQueue<Thread>()
   let started = 0

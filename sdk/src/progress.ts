@@ -2,6 +2,7 @@
 
 export type Stage =
   | 'signing'
+  | 'searching'
   | 'queued'
   | 'not_final'
   | 'computing'
@@ -21,6 +22,7 @@ export type Progress = {
 
 const DESCRIPTIONS: Record<Stage, string> = {
   signing: 'Waiting for your signature',
+  searching: "Searching the ledger for this account's grants",
   queued: 'Waiting for a turn at a gateway, or a place in a block',
   not_final: 'Waiting for the block to become final',
   computing: 'Waiting for the operators to compute and agree',

@@ -2,7 +2,7 @@
 
 import { getBlock, readContract } from 'viem/actions'
 import { decryptionAbi } from './abi.ts'
-import { untilFound } from './blocks.ts'
+import { getNewestBlock, untilFound } from './blocks.ts'
 import type { Plaintext } from './cipher/share.ts'
 import { Collector } from './collector.ts'
 import type { Context } from './context.ts'
@@ -37,16 +37,21 @@ export class DecryptSession {
 
   /** The verified limbs of every handle. */
   async run(): Promise<bigint[][]> {
+    // Hanging up comes first, because the time that decoding takes shows how large the values are.
+    const plaintexts = await this.collect()
+    return this.context.engine('decodeLimbs', plaintexts, { signal: this.wait.signal })
+  }
+
+  /** Every handle's verified plaintext, not yet decoded. By then it has hung up on every gateway. */
+  collect(): Promise<Plaintext[]> {
     const [{ report, priority }, { signal }] = [this.options, this.wait]
     const onStage = (stage: Stage) => {
       if (!this.#isOpening) report({ stage, shares: this.collector.count() })
     }
     report({ stage: 'queued' })
-    const plaintexts = await this.context.reads.run({ priority, signal }, () =>
+    return this.context.reads.run({ priority, signal }, () =>
       raceGateways(this.context, { call: (call) => this.#call(call), onStage, signal }),
     )
-    // Hanging up comes first, because the time that decoding takes shows how large the values are.
-    return this.context.engine('decodeLimbs', plaintexts, { priority, signal })
   }
 
   async #call({ gateway, hedge, onStage, blame }: Call): Promise<Plaintext[] | undefined> {
@@ -98,7 +103,7 @@ async function confirmRefusal(
   const problem = error instanceof GatewayError && error.problem
   if (problem !== 'denied' && problem !== 'expired') return undefined
 
-  const { hash: blockHash, timestamp } = await getBlock(ledger)
+  const { hash: blockHash } = await getNewestBlock(ledger, 'latest')
   const contract = { address: network.contracts.decryption, abi: decryptionAbi, blockHash }
   const [allowedAt, [access]] = await Promise.all([
     untilFound(() =>
@@ -114,5 +119,6 @@ async function confirmRefusal(
   ])
   if (allowedAt !== 0n) return undefined
   if (!access?.isAllowed) return new AccessDeniedError(request.reader)
+  const { timestamp } = await untilFound(() => getBlock(ledger, { blockHash }))
   return timestamp > request.expiry ? new RequestExpiredError() : undefined
 }

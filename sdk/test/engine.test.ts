@@ -86,3 +86,12 @@ test("on the caller's thread, decoding lets a hang-up that is under way finish f
   await vi.runAllTimersAsync()
   expect(order).toEqual(['hung up', 'decoded'])
 })
+
+test('no job waits for a decoding, even on a machine with one core', async () => {
+  const { ran, engine } = slowEngine(1)
+  for (const label of ['a', 'b', 'c']) engine('decodeLimbs', label as never)
+  engine('openShares', 'verify' as never)
+  await vi.advanceTimersByTimeAsync(JOB_MS / 2)
+  expect(ran).toContain('verify')
+  expect(engine.decodesApart).toBe(true)
+})

@@ -14,6 +14,7 @@ import {
 } from 'viem'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
 import { afterAll, beforeAll, describe, expect, onTestFinished, test, vi } from 'vitest'
+import { type Engine, inlineEngine } from '../src/engine.ts'
 import {
   AccessDeniedError,
   BadInputError,
@@ -63,14 +64,14 @@ let salary: Handle
 let salaryCents: bigint
 
 /** A client that tries these gateways in order, and the faults that it noticed. */
-function clientOf(key: Hex, urls = net.network.gateways.map(({ url }) => url)) {
+function clientOf(key: Hex, urls = net.network.gateways.map(({ url }) => url), engine?: Engine) {
   const faults: Fault[] = []
   const network = { ...net.network, gateways: urls.map((url) => ({ url, address: calculator })) }
-  const config = { network, firstGateway: 0, onFault: (fault: Fault) => faults.push(fault) }
+  const config = { network, engine, firstGateway: 0, onFault: (fault: Fault) => faults.push(fault) }
   return Object.assign(net.walletOf(key).extend(veilActions(config)), { faults })
 }
 
-const owner = (urls?: string[]) => clientOf(net.sample.employer.key, urls)
+const owner = (urls?: string[], engine?: Engine) => clientOf(net.sample.employer.key, urls, engine)
 const honest = () => net.network.gateways[0]?.url as string
 const bad = (behaviour: Behaviour) => front(honest(), behaviour)
 
@@ -221,7 +222,8 @@ describe('with honest gateways', () => {
       const holdsUpTheRest = await bad(async ({ call }) => {
         if (call.request.handles.includes(rest)) await until(() => opened.length > 0)
       })
-      const client = owner([holdsUpTheRest])
+      const engine: Engine = (...job) => inlineEngine(...job)
+      const client = owner([holdsUpTheRest], Object.assign(engine, { decodesApart: true }))
       const signing = vi.spyOn(client.account, 'signTypedData')
       const values = await client.decrypt({
         handles: [salary, secret],
@@ -232,6 +234,37 @@ describe('with honest gateways', () => {
       expect(opened).toEqual([[urgent], [rest]])
       expect(signing).toHaveBeenCalledOnce()
     }
+  })
+
+  /** The order of the long jobs on one thread, when a gateway serves `secret` once `salary` is verified. */
+  async function jobsOf(read: (client: VeilActions) => Promise<unknown>) {
+    const jobs: string[] = []
+    const engine: Engine = async (name, ...rest) => {
+      if (name === 'decodeLimbs') jobs.push('decode')
+      const result = await inlineEngine(name, ...rest)
+      if (name === 'openShares') jobs.push('verify')
+      return result
+    }
+    const gateway = await bad(async ({ call }) => {
+      if (call.request.handles.includes(secret)) await until(() => jobs.length > 0)
+    })
+    await read(owner([gateway], engine))
+    return jobs
+  }
+
+  test('on one thread, nothing is decoded while a gateway can time another request of the read', async () => {
+    for (const urgent of [[salary], [secret]]) {
+      const jobs = await jobsOf((client) => client.decrypt({ handles: [salary, secret], urgent }))
+      expect(jobs).toEqual(['verify', 'verify', 'decode', 'decode'])
+    }
+  })
+
+  // Known issue: gateway-times-the-pay
+  test.fails('on one thread, nothing is decoded while a gateway can time another read', async () => {
+    const jobs = await jobsOf((client) =>
+      Promise.all([salary, secret].map((handle) => client.decrypt({ handles: [handle] }))),
+    )
+    expect(jobs).toEqual(['verify', 'verify', 'decode', 'decode'])
   })
 
   test("many slow reads leave a browser's six connections room for an urgent read and a short call", async () => {
@@ -390,6 +423,19 @@ describe('a bad gateway costs time, never a right answer', () => {
     expect(await client.decrypt({ handles: [salary] })).toEqual([salaryCents])
     expect(client.faults).toEqual([])
   })
+
+  test.each([1, 2 ** 53, 2 ** 64])(
+    'one key node that names block %d spoils no other answer',
+    async (block) => {
+      const junk = { key_node: 0, block, sealed: '0x', signature: `0x${'00'.repeat(65)}` }
+      const relay = await bad(({ reply }) => {
+        reply.answers.unshift({ ciphertexts: ['0x'], shares: [junk] })
+      })
+      const client = owner([relay])
+      expect(await client.decrypt({ handles: [salary], timeoutMs: 30_000 })).toEqual([salaryCents])
+      expect(client.faults).toEqual([])
+    },
+  )
 
   test('one that hangs is hung up on when another has served, and is not tried first again', async () => {
     let [calls, hangUps] = [0, 0]

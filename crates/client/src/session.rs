@@ -64,7 +64,7 @@ impl<'a> DecryptSession<'a> {
         let opening = timeout_at(self.deadline, async {
             // Hanging up comes first, because the time that decoding takes shows how large the values are.
             let verified = self.collect(collector).await?;
-            Ok(off_thread(self.client.verifiers.as_deref(), || verified.decode()).await?)
+            Ok(off_thread(Some(self.client.decoders()), || verified.decode()).await?)
         })
         .await;
         opening.unwrap_or_else(|_| Err(self.hedge.waiting().into()))

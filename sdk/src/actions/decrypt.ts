@@ -1,11 +1,12 @@
 import type { Account, Address } from 'viem'
 import { parseAccount } from 'viem/utils'
 import { valueOfLimbs } from '../cipher/carries.ts'
-import { at, times } from '../cipher/group.ts'
+import { at, ELEMENT_BYTES, times } from '../cipher/group.ts'
+import type { Plaintext } from '../cipher/share.ts'
 import type { Context } from '../context.ts'
-import { MAX_DEFAULT_THREADS } from '../engine.ts'
+import { DECODING_THREADS, MAX_DEFAULT_THREADS } from '../engine.ts'
 import { AccessDeniedError, AccountRequiredError } from '../errors.ts'
-import { Wait, type WaitOptions } from '../gateway/wait.ts'
+import { sleep, Wait, type WaitOptions } from '../gateway/wait.ts'
 import { findGrants, neededGrants } from '../grants.ts'
 import { type Handle, shapeOf } from '../handle.ts'
 import type { Progress } from '../progress.ts'
@@ -14,17 +15,22 @@ import { DecryptSession } from '../session.ts'
 
 /** Before a denied request is sent again as it was, because the search for its lists found nothing new. */
 const RETRY_PAUSE_MS = 250
+/** Decoding it has a thread build its table. */
+const ZERO: Plaintext = [{ point: new Uint8Array(ELEMENT_BYTES), bound: 1n }]
 
 export type DecryptParameters = WaitOptions & {
   handles: readonly Handle[]
-  /** Those of `handles` that must not wait for the others. They go in a request of their own. */
+  /**
+   * Those of `handles` that must not wait for the others. They go in a request of their own.
+   * It opens first only with a `workerEngine`.
+   */
   urgent?: readonly Handle[]
   /** Called with each request's values as soon as they are verified. */
   onValues?: (values: Map<Handle, bigint>) => void
   /**
    * Lists that the reader was granted for ever. Those that are not needed are left out. Unless this
    * is given, a request that is denied looks for its lists on the ledger, and the reader signs it again
-   * with them.
+   * with them. It is then denied only once the whole ledger has been searched, which may take long.
    */
   grants?: readonly (readonly Handle[])[]
   /** The reader. The client's account by default. */
@@ -37,7 +43,11 @@ export async function decrypt(context: Context, parameters: DecryptParameters): 
 
 /** Does ahead of time what a first decryption would do while somebody waits. */
 export async function prepareToDecrypt({ publicKeys, engine }: Context): Promise<void> {
-  await Promise.all([publicKeys(), ...times(MAX_DEFAULT_THREADS, () => engine('warmUp', null))])
+  await Promise.all([
+    publicKeys(),
+    ...times(MAX_DEFAULT_THREADS, () => engine('warmUp', null)),
+    ...times(DECODING_THREADS, () => engine('decodeLimbs', [ZERO])),
+  ])
 }
 
 /** What a reader really sees. The limbs of a sum say more than its value does. */
@@ -80,38 +90,48 @@ export async function decryptLimbs(
       const [progress] = open.values()
       if (progress) wait.report(progress)
     }
-    const resolve = async (request: Request) => {
-      const { handles } = request.signed.request
-      const priority = urgent.includes(at(handles, 0)) ? 'urgent' : undefined
-      const report = (progress: Progress) => {
-        if (open.has(request)) open.set(request, progress)
-        show()
-      }
-      const attempt = async (sent: Request): Promise<bigint[][]> => {
-        try {
-          return await new DecryptSession(context, wait, sent, { priority, report }).run()
-        } catch (error) {
-          if (grants || !(error instanceof AccessDeniedError)) throw error
-          // A denial ends the request, unless all that it lacked were lists.
-          const shown = sent.signed.request.grants
-          const found = await findGrants(context, sent.signed, wait.signal).catch(() => shown)
-          if (!found) throw error
-          if (`${found}` === `${shown}`) {
-            await new Promise((resume) => setTimeout(resume, RETRY_PAUSE_MS))
-            return attempt(sent)
-          }
-          wait.signal.throwIfAborted()
-          report({ stage: 'signing' })
-          return attempt(at(await sign([handles], found), 0))
+    const report = (request: Request, progress: Progress) => {
+      if (open.has(request)) open.set(request, progress)
+      show()
+    }
+    const priorityOf = ({ signed }: Request) =>
+      urgent.includes(at(signed.request.handles, 0)) ? 'urgent' : undefined
+    const collect = async (request: Request, sent = request): Promise<Plaintext[]> => {
+      try {
+        return await new DecryptSession(context, wait, sent, {
+          priority: priorityOf(request),
+          report: (progress) => report(request, progress),
+        }).collect()
+      } catch (error) {
+        if (grants || !(error instanceof AccessDeniedError)) throw error
+        // A denial ends the request, unless all that it lacked were lists.
+        const { handles, grants: shown } = sent.signed.request
+        report(request, { stage: 'searching' })
+        const found = await findGrants(context, sent.signed, wait.signal).catch(() => shown)
+        if (!found) throw error
+        if (`${found}` === `${shown}`) {
+          await sleep(RETRY_PAUSE_MS, wait.signal)
+          return collect(request, sent)
         }
+        wait.signal.throwIfAborted()
+        report(request, { stage: 'signing' })
+        return collect(request, at(await sign([handles], found), 0))
       }
-      const limbs = await attempt(request)
-      onValues?.(new Map(handles.map((handle, i) => [handle, valueOfLimbs(at(limbs, i))])))
+    }
+    const collected = requests.map((request) => collect(request))
+    const decode = async (request: Request, index: number) => {
+      const plaintexts = await at(collected, index)
       open.delete(request)
       show()
+      // Decoding takes longer for larger values. A request that had to wait for it would hang up later.
+      if (!context.engine.decodesApart) await Promise.all(collected)
+      const job = { priority: priorityOf(request), signal: wait.signal } as const
+      const limbs = await context.engine('decodeLimbs', plaintexts, job)
+      const { handles } = request.signed.request
+      onValues?.(new Map(handles.map((handle, i) => [handle, valueOfLimbs(at(limbs, i))])))
       return limbs
     }
-    return Promise.all(requests.map(resolve))
+    return Promise.all(requests.map(decode))
   })
   const [asked, limbs] = [batches.flat(), opened.flat()]
   return handles.map((handle) => at(limbs, asked.indexOf(handle)))

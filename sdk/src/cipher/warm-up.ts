@@ -2,7 +2,6 @@
 
 import { x25519 } from '@noble/curves/ed25519.js'
 import { secp256k1 } from '@noble/curves/secp256k1.js'
-import { inExponent, logarithm } from './decode.ts'
 import { G, pointsFromBytes, randomScalar, sum, times } from './group.ts'
 import { generateSealingKey } from './seal.ts'
 import { Transcript } from './transcript.ts'
@@ -19,5 +18,4 @@ export function warmUp(_: null) {
   const transcript = new Transcript('warm-up')
   const points = times(POINTS, () => G.multiplyUnsafe(transcript.weight()).toBytes())
   sum(points.flatMap(pointsFromBytes).map((point) => [randomScalar(), point]))
-  logarithm(inExponent(1n), 1n)
 }

@@ -12,6 +12,7 @@ const STEPS = [
 
 const STEP_OF: Record<Stage, number> = {
   signing: 0,
+  searching: 1,
   queued: 1,
   rate_limited: 1,
   unreachable: 1,

@@ -7,9 +7,11 @@ use axum::body::Body;
 use axum::response::{IntoResponse, Response};
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, advance, pause, resume};
-use veilpay_client::Waiting;
+use veilpay_client::{Client, Waiting};
+use veilpay_protocol::MAX_REQUEST_HANDLES;
 use veilpay_protocol::gateway::{DecryptCall, DecryptLine, Problem, ProblemKind, Stage};
 
 use crate::read;
@@ -96,6 +98,20 @@ async fn a_gateway_that_streams_lines_without_end_or_one_line_without_end_is_lef
     }
 }
 
+/// Judging them would hash each one for each key node, while the other gateways' lines wait.
+#[tokio::test]
+async fn a_line_with_more_ciphertexts_than_any_request_has_ends_its_call_unjudged() {
+    let world = World::new();
+    let (gateway, calls) = at_first(&world, |world, call| {
+        let mut line = world.reply(&call, |_| Conduct::Honest);
+        line.answers[0].ciphertexts.resize(MAX_REQUEST_HANDLES + 1, Default::default());
+        held([line])
+    });
+    // The line's other answers would have opened the request.
+    read(&world.client(Ledger::default(), [gateway]).await, &world).await.unwrap();
+    assert_eq!(calls.lock().len(), 2);
+}
+
 #[tokio::test]
 async fn a_refusal_that_says_when_to_come_back_is_obeyed_before_the_first_line_and_after_it() {
     const PAUSE_MS: u64 = 1_000;
@@ -115,6 +131,32 @@ async fn a_refusal_that_says_when_to_come_back_is_obeyed_before_the_first_line_a
     }
 }
 
+fn one_thread() -> Arc<ThreadPool> {
+    Arc::new(ThreadPoolBuilder::new().num_threads(1).build().unwrap())
+}
+
+/// A lie is reported when the shares have been verified. From then on the thread is taken, until it is released.
+fn taking_once_verified(client: Client, thread: Arc<ThreadPool>) -> (Client, std::sync::mpsc::Sender<()>) {
+    let (release, released) = std::sync::mpsc::channel();
+    let released = Mutex::new(Some(released));
+    let take = move |_, _, _: &_| {
+        let released = released.lock().take().unwrap();
+        thread.spawn_fifo(move || _ = released.recv());
+    };
+    (client.on_lie(take), release)
+}
+
+/// Or a gateway could time the decoding by how long another read takes to verify, and hang up.
+#[tokio::test]
+async fn decoding_takes_no_thread_that_verifies() {
+    let (world, thread) = (World::new(), one_thread());
+    let conduct = |node| if node == 0 { Conduct::WrongShare } else { Conduct::Honest };
+    let gateway = world.gateway(move |world, call| Ok(world.reply(&call, conduct)));
+    let client = world.client(Ledger::default(), [gateway]).await.verifying_on(thread.clone());
+    let (client, _release) = taking_once_verified(client, thread);
+    read(&client, &world).await.unwrap();
+}
+
 /// Decoding takes longer for a larger value, so a gateway could time it.
 #[tokio::test]
 async fn the_reader_hangs_up_before_it_decodes() {
@@ -130,15 +172,9 @@ async fn the_reader_hangs_up_before_it_decodes() {
         });
         streamed(stream::poll_fn(move |context| body.poll_recv(context)))
     });
-    // The lie is reported when the shares have been verified. From then on the reader's only thread is taken.
-    let threads = Arc::new(rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap());
-    let (release, released) = std::sync::mpsc::channel::<()>();
-    let released = Mutex::new(Some(released));
-    let client = world.client(Ledger::default(), [gateway]).await.verifying_on(threads.clone());
-    let client = client.on_lie(move |_, _, _| {
-        let released = released.lock().take().unwrap();
-        threads.spawn_fifo(move || _ = released.recv());
-    });
+    let thread = one_thread();
+    let client = world.client(Ledger::default(), [gateway]).await.decoding_on(thread.clone());
+    let (client, release) = taking_once_verified(client, thread);
 
     let mut reading = std::pin::pin!(read(&client, &world));
     tokio::select! {

@@ -50,7 +50,9 @@ pub struct Means {
 impl Means {
     pub async fn connect(stage: &Stage) -> Result<Self> {
         let watcher = Watcher::start(Rpc::new(&stage.network.ledger)?).await?;
-        let client = Client::connect(stage.network.clone()).await?.verifying_on(idle_cores()?);
+        let threads = idle_cores()?;
+        let client =
+            Client::connect(stage.network.clone()).await?.verifying_on(threads.clone()).decoding_on(threads);
         Ok(Self { watcher, client })
     }
 }
