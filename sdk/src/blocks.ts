@@ -37,15 +37,18 @@ function isMissing(error: unknown): boolean {
   )
 }
 
-/** The furthest that any backend has been seen to be, by which the stale ones are known. */
-const furthest = new WeakMap<Client, Partial<Record<NewestTag, BlockId>>>()
+/**
+ * The furthest that any backend has been seen to be, by which the stale ones are known. A client and
+ * those that extend it have one `request`, and so learn from each other.
+ */
+const furthest = new WeakMap<Client['request'], Partial<Record<NewestTag, BlockId>>>()
 
 export type NewestTag = 'latest' | 'finalized'
 
 /** For one client the finalized block never moves back, and the head only if every answer is lower. */
 export async function getNewestBlock(ledger: Client, blockTag: NewestTag): Promise<BlockId> {
-  const seen = furthest.get(ledger) ?? {}
-  furthest.set(ledger, seen)
+  const seen = furthest.get(ledger.request) ?? {}
+  furthest.set(ledger.request, seen)
   for (let retry = 0; ; retry++) {
     const { number, hash } = await getBlock(ledger, { blockTag })
     const isBehind = (known?: BlockId) => known !== undefined && number < known.number
@@ -65,6 +68,20 @@ export const readNewest = <T>(
   blockTag: NewestTag,
   read: (at: { blockHash: Hash }) => Promise<T>,
 ) => untilFound(async () => read({ blockHash: (await getNewestBlock(ledger, blockTag)).hash }))
+
+/**
+ * For what stays true once it is. A yes counts from any backend, which saves a call. A no may be a
+ * stale backend's, and so is asked again of the newest block.
+ */
+export async function readLasting<T>(
+  ledger: Client,
+  blockTag: NewestTag,
+  read: (at: { blockTag: NewestTag } | { blockHash: Hash }) => Promise<T>,
+  isYes: (answer: T) => unknown = Boolean,
+): Promise<T> {
+  const answer = await read({ blockTag })
+  return isYes(answer) ? answer : readNewest(ledger, blockTag, read)
+}
 
 /** The hash of the final block at this height, or `undefined` if none is known yet. */
 export async function getFinalHash(ledger: Client, number: bigint): Promise<Hash | undefined> {

@@ -3,6 +3,7 @@
 import { type Client, createClient, custom, hexToBytes } from 'viem'
 import { readContract } from 'viem/actions'
 import { keyGenerationAbi } from './abi.ts'
+import { type NewestTag, readLasting } from './blocks.ts'
 import { type Engine, inlineEngine } from './engine.ts'
 import { KeyNotActiveError } from './errors.ts'
 import { GatewayRanking } from './gateway/ranking.ts'
@@ -43,19 +44,22 @@ export function createContext(client: Client, config: VeilConfig): Context {
   const urls = network.gateways.map(({ url }) => url)
   const [gateways, reads] = [new GatewayRanking(urls, config.firstGateway), readLimiterFor(urls)]
   const verified = untilSuccess(() => verifyNetwork(ledger, network))
-  const publicKeys = untilSuccess(() => readPublicKeys(ledger, network))
+  // A key that a reorganization could replace must never be encrypted to.
+  const publicKeys = untilSuccess(() => readPublicKeys(ledger, network, 'finalized'))
   return { client, ledger, network, engine, onFault, gateways, reads, verified, publicKeys }
 }
 
 /** By default viem lets any contract that it reads send it to a web server of that contract's choice. */
-const withoutOffchainLookup = ({ chain, pollingInterval, cacheTime, request }: Client) =>
-  createClient({
+const withoutOffchainLookup = ({ chain, pollingInterval, cacheTime, request }: Client): Client => ({
+  ...createClient({
     chain,
     pollingInterval,
     cacheTime,
     ccipRead: false,
-    transport: custom({ request }, { retryCount: 0 }),
-  })
+    transport: custom({ request }),
+  }),
+  request,
+})
 
 /** Remembers a success, and tries anew after a failure. */
 function untilSuccess<T>(attempt: () => Promise<T>): () => Promise<T> {
@@ -69,14 +73,18 @@ function untilSuccess<T>(attempt: () => Promise<T>): () => Promise<T> {
   }
 }
 
-/** From a final block: a key that a reorganization could replace must never be encrypted to. */
-async function readPublicKeys(ledger: Client, network: Network): Promise<Uint8Array> {
-  const keys = await readContract(ledger, {
-    address: network.contracts.keyGeneration,
-    abi: keyGenerationAbi,
-    functionName: 'publicKeys',
-    blockTag: 'finalized',
-  })
+export async function readPublicKeys(
+  ledger: Client,
+  network: Network,
+  blockTag: NewestTag,
+): Promise<Uint8Array> {
+  const contract = { address: network.contracts.keyGeneration, abi: keyGenerationAbi }
+  const keys = await readLasting(
+    ledger,
+    blockTag,
+    (at) => readContract(ledger, { ...contract, functionName: 'publicKeys', ...at }),
+    (keys) => keys !== '0x',
+  )
   if (keys === '0x') throw new KeyNotActiveError()
   return hexToBytes(keys)
 }

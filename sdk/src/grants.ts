@@ -1,14 +1,16 @@
 /** The lists of permanent grants. The ledger keeps only their hashes, so a request shows them. */
 
-import { getBlockNumber, getContractEvents, readContract } from 'viem/actions'
+import { getContractEvents, readContract } from 'viem/actions'
 import { decryptionAbi, executorAbi } from './abi.ts'
-import { untilFound } from './blocks.ts'
+import { getNewestBlock, untilFound } from './blocks.ts'
 import type { Context } from './context.ts'
 import { Gateway, type SignedRequest } from './gateway/api.ts'
 import type { Handle } from './handle.ts'
 
 /** Operators may not have heard of a handle this new, so these blocks are searched without asking. */
 const RECENT_BLOCKS = 16n
+/** Few ledgers refuse a search of this many blocks. */
+const BLOCKS_PER_SEARCH = 2000n
 const STATUS_TIMEOUT_MS = 2000
 /** The most lists that a request shows. */
 const MAX_GRANTS = 32
@@ -41,16 +43,31 @@ export function neededGrants(handles: List, lists: readonly List[]): Handle[][] 
 }
 
 /**
- * Lists with which the ledger allows a request, if they can be found. A ledger has no index of logs
- * to rely on. But a contract nearly always grants a value in the transaction that computes it, and
- * the operators know that block.
+ * Lists with which the ledger allows a request, or undefined if its whole history has none. A ledger
+ * has no index of logs to rely on. But a contract nearly always grants a value in the transaction that
+ * computes it, and the operators know that block. That is only a hint: gateways may lie, or not answer.
  */
 export async function findGrants(
   { ledger, network }: Context,
   { request: { reader, handles, grants } }: SignedRequest,
   signal: AbortSignal,
 ): Promise<Handle[][] | undefined> {
-  const grantedIn = async (fromBlock: bigint, toBlock: bigint) => {
+  const head = await getNewestBlock(ledger, 'latest')
+  const answers = await untilFound(() =>
+    readContract(ledger, {
+      address: network.contracts.decryption,
+      abi: decryptionAbi,
+      functionName: 'mayRead',
+      args: [handles.map((handle) => ({ reader, handles: [handle], grants }))],
+      blockHash: head.hash,
+    }),
+  )
+  const denied = handles.filter((_, i) => !answers[i]?.isAllowed)
+  const missing = new Set(denied.map((handle) => handle.toLowerCase() as Handle))
+  const found: List[] = []
+
+  const search = async (fromBlock: bigint, toBlock: bigint) => {
+    signal.throwIfAborted()
     const logs = await untilFound(() =>
       getContractEvents(ledger, {
         address: network.contracts.executor,
@@ -62,7 +79,9 @@ export async function findGrants(
         toBlock,
       }),
     )
-    return logs.map(({ args }) => args.handles)
+    for (const { args } of logs)
+      if (args.handles.filter((handle) => missing.delete(handle)).length > 0)
+        found.push(args.handles)
   }
   // Every gateway is asked, since a wrong block only wastes a call.
   const blocksOf = async (handle: Handle) => {
@@ -72,21 +91,26 @@ export async function findGrants(
     return new Set(answers.map((status) => status?.block ?? -1).filter(Number.isSafeInteger))
   }
 
-  const head = await getBlockNumber(ledger, { cacheTime: 0 })
-  const lists = await grantedIn(head > RECENT_BLOCKS ? head - RECENT_BLOCKS : 0n, head)
-  const answers = await readContract(ledger, {
-    address: network.contracts.decryption,
-    abi: decryptionAbi,
-    functionName: 'mayRead',
-    args: [handles.map((handle) => ({ reader, handles: [handle], grants }))],
-  })
-  for (const handle of handles.filter((_, i) => !answers[i]?.isAllowed)) {
-    const isListed = () => lists.some((list) => list.includes(handle.toLowerCase() as Handle))
-    if (!isListed())
-      for (const block of await blocksOf(handle))
-        if (block >= 0 && block <= head)
-          lists.push(...(await grantedIn(BigInt(block), BigInt(block))))
-    if (!isListed()) return undefined
+  let searchedFrom = max(head.number - RECENT_BLOCKS, 0n)
+  await search(searchedFrom, head.number)
+  for (const handle of missing) {
+    for (const block of await blocksOf(handle))
+      if (block >= 0 && block <= head.number) await search(BigInt(block), BigInt(block))
+    if (missing.has(handle)) break
   }
-  return neededGrants(handles, [...lists, ...grants])
+  for (let span = BLOCKS_PER_SEARCH; missing.size > 0; ) {
+    if (searchedFrom <= network.deployedAt) return undefined
+    const first = max(searchedFrom - span, network.deployedAt)
+    try {
+      await search(first, searchedFrom - 1n)
+      searchedFrom = first
+      if (span < BLOCKS_PER_SEARCH / 2n) span *= 2n
+    } catch (error) {
+      if (span === 1n) throw error
+      span /= 2n
+    }
+  }
+  return neededGrants(handles, [...found, ...grants])
 }
+
+const max = (a: bigint, b: bigint) => (a > b ? a : b)

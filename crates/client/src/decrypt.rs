@@ -111,7 +111,7 @@ impl Decrypt {
 
     /// Names lists that the reader was granted for ever. Those that the request does not need are left out.
     /// Unless this is called, a request that is denied looks for its lists on the ledger, and is made again with
-    /// them, under another id.
+    /// them, under another id. It is then denied only once the whole ledger has been searched, which may take long.
     pub fn grants(mut self, lists: impl IntoIterator<Item = Vec<Handle>>) -> Self {
         self.edit().grants = needed_grants(&self.request.handles, lists);
         self.knows_grants = true;
@@ -165,7 +165,9 @@ impl Decrypt {
             match DecryptSession::new(&self.client, query, report, deadline).run(self.key.clone()).await {
                 Ok(Opening { values, shares }) => return Ok((Decrypted { id, values }, shares)),
                 Err(Error::Denied) if !self.knows_grants => {
-                    timeout_at(deadline, self.look_for_grants()).await.map_err(|_| Error::NotIncluded)??;
+                    timeout_at(deadline, self.look_for_grants())
+                        .await
+                        .map_err(|_| Error::StillSearching)??;
                 }
                 Err(error) => return Err(error),
             }

@@ -15,6 +15,10 @@ pub enum Error {
     Malformed(#[from] RequestError),
     #[error("the request is not in a block yet; is the ledger making blocks?")]
     NotIncluded,
+    #[error(
+        "time ran out while the ledger was searched for this account's grants; name them, or wait longer"
+    )]
+    StillSearching,
     #[error("the request's block is not final yet; ask again shortly")]
     NotFinal,
     #[error("the operators are still computing; ask again later")]
@@ -55,7 +59,7 @@ impl Error {
         use Error::*;
         match self {
             NotIncluded | NotFinal | Computing | TooFewKeyNodes | RateLimited | NoGateway | NotRecorded
-            | NoKey => true,
+            | NoKey | StillSearching => true,
             Ledger(error) => error.is_transient(),
             UnverifiedNetwork(error) => !error.is_mismatch(),
             Denied

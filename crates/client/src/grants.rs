@@ -13,38 +13,73 @@ use crate::Client;
 
 /// Operators may not have heard of a handle this new, so these blocks are searched without asking them.
 const RECENT_BLOCKS: u64 = 16;
+/// Few ledgers refuse a search of this many blocks.
+const BLOCKS_PER_SEARCH: u64 = 2_000;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
+struct Search {
+    /// The handles for which no list is known yet.
+    missing: Vec<Handle>,
+    found: Vec<Vec<Handle>>,
+}
+
+impl Search {
+    fn add(&mut self, lists: Vec<Vec<Handle>>) {
+        for list in lists {
+            if self.missing.extract_if(.., |handle| list.contains(handle)).count() > 0 {
+                self.found.push(list);
+            }
+        }
+    }
+}
+
 impl Client {
-    /// Lists with which the ledger allows the request, if they can be found.
+    /// Lists with which the ledger allows the request, or `None` if its whole history has none.
     ///
     /// A ledger has no index of logs to rely on. But a contract nearly always grants a value in the transaction
-    /// that computes it, and the operators know that block.
+    /// that computes it, and the operators know that block. That is only a hint: gateways may lie, or not answer.
     pub(crate) async fn find_grants(
         &self,
         signed: &SignedRequest,
     ) -> Result<Option<Vec<Vec<Handle>>>, RpcError> {
         let (reader, handles) = (signed.request.reader, &signed.request.handles);
         let head = self.rpc().header(Tag::Latest).await?;
-        let mut lists =
-            self.granted_in(reader, head.number.saturating_sub(RECENT_BLOCKS), head.number).await?;
-
         let alone = |handle: &Handle| Decryption::Read { handles: vec![handle.0], ..signed.to_read() };
         let call = Decryption::mayReadCall { reads: handles.iter().map(alone).collect() };
         let answers = self.rpc().call(self.network().contracts.decryption, &call, head.tag()).await?;
-        for (handle, _) in handles.iter().zip(answers).filter(|(_, access)| !access.isAllowed) {
-            let is_listed = |lists: &[Vec<Handle>]| lists.iter().any(|list| list.contains(handle));
-            if !is_listed(&lists) {
-                for block in self.blocks_of(*handle).await.into_iter().filter(|&block| block <= head.number) {
-                    lists.extend(self.granted_in(reader, block, block).await?);
-                }
+        let denied = handles.iter().zip(answers).filter(|(_, access)| !access.isAllowed);
+        let mut search = Search { missing: denied.map(|(&handle, _)| handle).collect(), found: Vec::new() };
+
+        let mut searched_from = head.number.saturating_sub(RECENT_BLOCKS);
+        search.add(self.granted_in(reader, searched_from, head.number).await?);
+        while let Some(&handle) = search.missing.first() {
+            for block in self.blocks_of(handle).await.into_iter().filter(|&block| block <= head.number) {
+                search.add(self.granted_in(reader, block, block).await?);
             }
-            if !is_listed(&lists) {
+            if search.missing.contains(&handle) {
+                break;
+            }
+        }
+        let (deployed_at, mut span) = (self.network().deployed_at, BLOCKS_PER_SEARCH);
+        while !search.missing.is_empty() {
+            if searched_from <= deployed_at {
                 return Ok(None);
+            }
+            let first = searched_from.saturating_sub(span).max(deployed_at);
+            match self.granted_in(reader, first, searched_from - 1).await {
+                Ok(lists) => {
+                    search.add(lists);
+                    (searched_from, span) = (first, BLOCKS_PER_SEARCH.min(2 * span));
+                }
+                Err(_) if span > 1 => span /= 2,
+                Err(error) => return Err(error),
             }
         }
         // What was found is known to be granted, so it goes first, in case there are too many lists.
-        Ok(Some(needed_grants(handles, lists.into_iter().chain(signed.request.grants.iter().cloned()))))
+        Ok(Some(needed_grants(
+            handles,
+            search.found.into_iter().chain(signed.request.grants.iter().cloned()),
+        )))
     }
 
     /// The block of a handle, as each gateway tells it. A wrong one only wastes a call.

@@ -6,7 +6,7 @@ use alloy_primitives::Address;
 use serde::Serialize;
 use veilpay_protocol::Handle;
 
-use crate::{Employer, Error, Micros, contract::Payroll};
+use crate::{Employer, Error, Micros, contract::Payroll, firm::open_own};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Debt {
@@ -24,9 +24,12 @@ impl Employer {
 
     /// Opens what a dismissed worker owes.
     pub async fn debt(&self, worker: Address) -> Result<Debt, Error> {
-        let owed = self.debt_handle(worker).await?.ok_or(Error::NoDebt(worker))?;
-        let ([owed], treasury) =
-            tokio::try_join!(self.firm().decrypt(&self.identity, [owed]), self.treasury())?;
+        let owed = open_own(self.firm().timeout, || async {
+            let owed = self.debt_handle(worker).await?.ok_or(Error::NoDebt(worker))?;
+            self.firm().decrypt(&self.identity, [owed]).await
+        });
+        // The treasury refuses anyone but the employer at once.
+        let (treasury, [owed]) = tokio::try_join!(self.treasury(), owed)?;
         Ok(Debt { worker, owed: Micros(owed), treasury })
     }
 

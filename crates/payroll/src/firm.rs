@@ -5,9 +5,10 @@ use std::{sync::Arc, time::Duration};
 use alloy_primitives::{Address, B256, Bytes};
 use alloy_sol_types::{SolCall, SolEvent};
 use futures::future::try_join_all;
+use tokio::time::{Instant, sleep};
 use veilpay_chain::{Header, Rpc, Sender, Tag, Watcher};
 use veilpay_client::{App, Client, Error as ClientError};
-use veilpay_protocol::{Handle, Identity, Input};
+use veilpay_protocol::{Handle, Identity, Input, abi::Executor};
 
 use crate::{
     Cents, Error, Micros, Rate, Split, Summary, Totals,
@@ -16,6 +17,7 @@ use crate::{
 };
 
 pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(300);
+const REREAD_PAUSE: Duration = Duration::from_millis(250);
 
 /// A genuine payroll contract, with the connections to reach it. Clones share them.
 #[derive(Clone)]
@@ -68,6 +70,17 @@ impl Firm {
 
     /// Opens the totals of a run, by default the latest, for the employer or an auditor.
     pub async fn totals(&self, reader: &Identity, run: Option<u32>) -> Result<Totals, Error> {
+        if reader.address() == self.employer() {
+            return open_own(self.timeout, || self.totals_once(reader, run)).await;
+        }
+        match self.totals_once(reader, run).await {
+            // A reorganization may have taken an auditor's newest copy away, and left an older one.
+            Err(Error::Client(ClientError::Denied)) => self.totals_once(reader, run).await,
+            outcome => outcome,
+        }
+    }
+
+    async fn totals_once(&self, reader: &Identity, run: Option<u32>) -> Result<Totals, Error> {
         let run = match run {
             Some(run) => run,
             None => self.view(Payroll::latestRunCall {}).await?,
@@ -95,11 +108,28 @@ impl Firm {
         })
     }
 
-    pub(crate) async fn treasury(&self, employer: &Identity) -> Result<Micros, Error> {
-        let treasury = Handle(self.view(Payroll::treasuryCall {}).await?);
-        // A pay batch grants the treasury in a list with its totals, which the client finds by itself.
-        let opened = self.client.decrypt(employer, &[treasury]).timeout(self.timeout).await?.values;
-        Ok(Micros(opened[0].value))
+    pub(crate) async fn treasury(&self, reader: &Identity) -> Result<Micros, Error> {
+        if reader.address() != self.employer() {
+            return Err(ClientError::Denied.into());
+        }
+        open_own(self.timeout, || self.treasury_once(reader)).await
+    }
+
+    /// A pay batch grants the treasury in a list with its run's totals, and any other change grants it alone.
+    async fn treasury_once(&self, employer: &Identity) -> Result<Micros, Error> {
+        let treasury = self.view(Payroll::treasuryCall {}).await?;
+        let run = self.view(Payroll::latestRunCall {}).await?;
+        let record = self.view(Payroll::runOfCall { run }).await?;
+        let alone = Executor::appThatGrantedCall { reader: employer.address(), list: vec![treasury] };
+        let executor = self.client.network().contracts.executor;
+        let mut request = self.client.decrypt(employer, &[Handle(treasury)]).timeout(self.timeout);
+        if record.treasury == treasury {
+            request = request.grants([record.handles().to_vec()]);
+        } else if self.rpc().call(executor, &alone, Tag::Head).await? == self.address() {
+            request = request.grants([]);
+        }
+        // Otherwise a batch of another run changed it, and the client searches for that list.
+        Ok(Micros(request.await?.values[0].value))
     }
 
     pub(crate) fn rpc(&self) -> &Rpc {
@@ -162,6 +192,24 @@ impl Firm {
     ) -> Result<[i128; N], Error> {
         let opened = self.client.decrypt(reader, &handles).grants([]).timeout(self.timeout).await?.values;
         Ok(std::array::from_fn(|index| opened[index].value))
+    }
+}
+
+/// For figures that their reader may always open. `open` reads their handles and then decrypts them, so it is denied
+/// only if a reorganization replaces them in between. They are then read again.
+pub(crate) async fn open_own<T, F: Future<Output = Result<T, Error>>>(
+    timeout: Duration,
+    open: impl Fn() -> F,
+) -> Result<T, Error> {
+    let started = Instant::now();
+    loop {
+        match open().await {
+            Err(Error::Client(ClientError::Denied)) if started.elapsed() < timeout => {
+                sleep(REREAD_PAUSE).await
+            }
+            Err(Error::Client(ClientError::Denied)) => return Err(ClientError::NotFinal.into()),
+            outcome => return outcome,
+        }
     }
 }
 

@@ -6,13 +6,13 @@ use alloy_primitives::{Address, B256, Log, U64};
 use alloy_sol_types::SolEvent;
 use serde_json::json;
 use veilpay_chain::{Rpc, Tag};
-use veilpay_client::{App, Client, Error as ClientError};
+use veilpay_client::{App, Client};
 use veilpay_protocol::{Handle, Identity};
 
 use crate::{
     Error, Firm, Micros, Payslip, Split,
     contract::{self, Payroll, WorkerRecord},
-    firm::{DEFAULT_TIMEOUT, verify_payroll},
+    firm::{DEFAULT_TIMEOUT, open_own, verify_payroll},
 };
 
 /// Where the net pay is among a payslip's handles.
@@ -65,11 +65,7 @@ impl Payslips {
     ///
     /// The payment need not be final yet: the answer comes only once it is, and this saves a round of waiting.
     pub async fn open(&self, run: Option<u32>, on_net: impl Fn(u32, Micros)) -> Result<Payslip, Error> {
-        match self.open_once(run, &on_net).await {
-            // A worker is denied its own payslip only if a reorganization took the payment away meanwhile.
-            Err(Error::Client(ClientError::Denied)) => self.open_once(run, &on_net).await,
-            outcome => outcome,
-        }
+        open_own(self.timeout, || self.open_once(run, &on_net)).await
     }
 
     /// The payment of a run, by default the latest, which takes three calls. Each names the block of the one before.

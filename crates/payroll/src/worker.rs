@@ -10,6 +10,7 @@ use veilpay_protocol::{Handle, Identity};
 use crate::{
     Cents, Error, Firm, Micros, Payslip, Payslips, When,
     contract::{self, AMOUNT_LIMBS, Payroll},
+    firm::open_own,
     idempotency::Intent,
     outcome::{unless_done, within},
     rejection::refuse_any,
@@ -145,6 +146,10 @@ impl Worker {
     }
 
     async fn open_credit(&self) -> Result<(Payroll::creditOfReturn, i128), Error> {
+        open_own(self.firm.timeout, || self.open_credit_once()).await
+    }
+
+    async fn open_credit_once(&self) -> Result<(Payroll::creditOfReturn, i128), Error> {
         let credit = self.firm.view(Payroll::creditOfCall { account: self.address() }).await?;
         if credit.headroom.is_zero() {
             return Err(Error::NoCredit(self.address()));

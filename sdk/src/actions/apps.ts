@@ -16,6 +16,7 @@ import {
   writeContract,
 } from 'viem/actions'
 import { appRegistryAbi, executorAbi } from '../abi.ts'
+import { readLasting } from '../blocks.ts'
 import type { Context } from '../context.ts'
 import { AccountRequiredError, ForeignHandleError, UnverifiedAppError } from '../errors.ts'
 import type { Handle } from '../handle.ts'
@@ -36,43 +37,54 @@ export type VerifyAppParameters = { address: Address } & ({ bytecode: Hex } | { 
 export async function verifyApp(context: Context, parameters: VerifyAppParameters): Promise<App> {
   const address = getAddress(parameters.address)
   const expected = 'bytecode' in parameters ? keccak256(parameters.bytecode) : parameters.codeHash
+  const registry = { address: context.network.contracts.appRegistry, abi: appRegistryAbi }
   // The latest block will do, because the address fixes its record on every fork.
-  const [creator, codeHash] = await readContract(context.ledger, {
-    address: context.network.contracts.appRegistry,
-    abi: appRegistryAbi,
-    functionName: 'originOf',
-    args: [address],
-  })
+  const [creator, codeHash] = await readLasting(
+    context.ledger,
+    'latest',
+    (at) =>
+      readContract(context.ledger, {
+        ...registry,
+        functionName: 'originOf',
+        args: [address],
+        ...at,
+      }),
+    ([, codeHash]) => codeHash !== zeroHash,
+  )
   if (codeHash === zeroHash || codeHash !== expected) throw new UnverifiedAppError(address)
   return { address, creator } as App
 }
 
 export type VerifyHoldingParameters = { app: App; handle: Handle }
 
-export async function verifyHolding(context: Context, { app, handle }: VerifyHoldingParameters) {
-  const holds = await readContract(context.ledger, {
-    address: context.network.contracts.executor,
-    abi: executorAbi,
-    functionName: 'canUse',
-    args: [handle, app.address],
-  })
+export async function verifyHolding(
+  { ledger, network }: Context,
+  { app, handle }: VerifyHoldingParameters,
+) {
+  const executor = { address: network.contracts.executor, abi: executorAbi }
+  const holds = await readLasting(ledger, 'latest', (at) =>
+    readContract(ledger, {
+      ...executor,
+      functionName: 'canUse',
+      args: [handle, app.address],
+      ...at,
+    }),
+  )
   if (!holds) throw new ForeignHandleError(app.address, handle)
 }
 
 /** Whether `app` granted `reader` this very list for ever, which shows that it could use each handle. */
-export async function hasGranted(
-  context: Context,
+export function hasGranted(
+  { ledger, network }: Context,
   app: App,
   reader: Address,
   list: readonly Handle[],
 ) {
-  const grantor = await readContract(context.ledger, {
-    address: context.network.contracts.executor,
-    abi: executorAbi,
-    functionName: 'appThatGranted',
-    args: [reader, list],
+  const executor = { address: network.contracts.executor, abi: executorAbi }
+  return readLasting(ledger, 'latest', async (at) => {
+    const call = { functionName: 'appThatGranted', args: [reader, list] } as const
+    return (await readContract(ledger, { ...executor, ...call, ...at })) === app.address
   })
-  return grantor === app.address
 }
 
 export type DeployAppParameters = {

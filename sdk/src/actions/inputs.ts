@@ -5,9 +5,10 @@
  */
 
 import { type Address, type Hex, hexToBytes, isAddressEqual, type Log, parseEventLogs } from 'viem'
-import { getAddresses, getChainId, getCode, readContract } from 'viem/actions'
-import { executorAbi, keyGenerationAbi } from '../abi.ts'
-import type { Context } from '../context.ts'
+import { getAddresses, getChainId, getCode } from 'viem/actions'
+import { executorAbi } from '../abi.ts'
+import { readLasting } from '../blocks.ts'
+import { type Context, readPublicKeys } from '../context.ts'
 import {
   AccountChangedError,
   AccountRequiredError,
@@ -51,7 +52,8 @@ export async function checkInputs(context: Context, parameters: CheckInputsParam
     if (!shared.some((address) => isAddressEqual(address, sender)))
       throw new AccountChangedError(sender)
   }
-  if (!(await getCode(ledger, { address: app }))) throw new NoContractError(app)
+  const code = await readLasting(ledger, 'latest', (at) => getCode(ledger, { address: app, ...at }))
+  if (!code) throw new NoContractError(app)
 
   const uses = inputs.map((input) => ({ app, sender, limbs, input }))
   const index = (await areAccepted(context, uses)).indexOf(false)
@@ -71,16 +73,10 @@ export async function judgeInputs(
 
 async function areAccepted({ ledger, network, engine }: Context, uses: Use[]): Promise<boolean[]> {
   if (uses.length === 0) return []
-  const { executor, keyGeneration } = network.contracts
+  const { executor } = network.contracts
   // Not the key that this client remembers: a network that is set up anew may have the same
   // addresses, but never the same key.
-  const publicKeys = hexToBytes(
-    await readContract(ledger, {
-      address: keyGeneration,
-      abi: keyGenerationAbi,
-      functionName: 'publicKeys',
-    }),
-  )
+  const publicKeys = await readPublicKeys(ledger, network, 'latest')
   return Promise.all(
     uses.map(({ app, sender, limbs, input }) => {
       const context = { chainId: network.chainId, executor, app, sender }

@@ -3,6 +3,7 @@
 import type { Address } from 'viem'
 import { readContract, waitForTransactionReceipt, writeContract } from 'viem/actions'
 import { executorAbi } from '../abi.ts'
+import { readNewest } from '../blocks.ts'
 import type { Context } from '../context.ts'
 import { AccountRequiredError, QuotaNotGrantedError } from '../errors.ts'
 
@@ -31,16 +32,19 @@ export async function getQuota(
   { address }: QuotaParameters,
 ): Promise<Quota | undefined> {
   if (!network.registrar) return undefined
-  const executor = { address: network.contracts.executor, abi: executorAbi }
-  const [sponsor, [addMs, mulMs, inputMs]] = await Promise.all([
-    readContract(ledger, { ...executor, functionName: 'sponsorOf', args: [address] }),
-    readContract(ledger, { ...executor, functionName: 'prices' }),
-  ])
-  const bucket = await readContract(ledger, {
-    ...executor,
-    functionName: 'quotaOf',
-    args: [sponsor],
-  })
+  const [sponsor, [addMs, mulMs, inputMs], bucket] = await readNewest(
+    ledger,
+    'latest',
+    async (at) => {
+      const executor = { address: network.contracts.executor, abi: executorAbi, ...at }
+      const [sponsor, prices] = await Promise.all([
+        readContract(ledger, { ...executor, functionName: 'sponsorOf', args: [address] }),
+        readContract(ledger, { ...executor, functionName: 'prices' }),
+      ])
+      const call = { functionName: 'quotaOf', args: [sponsor] } as const
+      return [sponsor, prices, await readContract(ledger, { ...executor, ...call })] as const
+    },
+  )
   return {
     sponsor,
     capacityMs: Number(bucket.capacityMs),

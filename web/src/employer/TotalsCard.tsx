@@ -1,4 +1,5 @@
 import { useState } from 'preact/hooks'
+import { isAddressEqual } from 'viem'
 import { exactDollars, plural } from '../format.ts'
 import { downloadCsv } from '../payroll/csv.ts'
 import type { Firm } from '../payroll/firm.ts'
@@ -11,9 +12,11 @@ import { useOpener, type Vault } from '../ui/vault.ts'
 
 type Props = { session: Session; firm: Firm; vault: Vault }
 
-export function TotalsCard({ session, firm: { runs }, vault }: Props) {
+export function TotalsCard({ session, firm: { runs, employer }, vault }: Props) {
   const [chosenRun, setChosenRun] = useState<number>()
-  const opener = useOpener(session, vault)
+  const opener = useOpener(session, vault, {
+    isOutsider: !isAddressEqual(employer, session.address),
+  })
   const run = runs.find(({ run }) => run === chosenRun) ?? runs[0]
   if (!run) {
     return (

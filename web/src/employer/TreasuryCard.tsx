@@ -7,10 +7,14 @@ import { useOpener, type Vault } from '../ui/vault.ts'
 
 type Props = { session: Session; firm: Firm; vault: Vault }
 
-export function TreasuryCard({ session, firm: { treasury }, vault }: Props) {
+export function TreasuryCard({ session, firm: { treasury, treasuryGrants }, vault }: Props) {
   const opener = useOpener(session, vault)
   const open = !vault.hasAll([treasury]) && (
-    <button type="button" disabled={opener.busy} onClick={() => opener.open([treasury])}>
+    <button
+      type="button"
+      disabled={opener.busy}
+      onClick={() => opener.open([treasury], { grants: treasuryGrants })}
+    >
       Open treasury
     </button>
   )

@@ -19,6 +19,8 @@ export type Firm = {
   /** What each dismissed worker owes in advances. */
   debts: Map<Address, Handle>
   treasury: Handle
+  /** A pay batch grants the treasury in a list with its run's totals, and any other change grants it alone. */
+  treasuryGrants: Handle[][]
 }
 
 const MEMBERS_PER_CALL = 1000n
@@ -93,10 +95,14 @@ export function followFirm(session: Session): () => Promise<Firm> {
   return async () => {
     start ??= await startFollowing(session)
     const { members, audits, readLogs } = start
-    const [treasury, logs] = await Promise.all([
-      readNewest(session.ledger, 'latest', (at) => payrollOf(session).read.treasury(at)),
-      readLogs(),
-    ])
+    const { read } = payrollOf(session)
+    const treasury = await readNewest(session.ledger, 'latest', (at) => read.treasury(at))
+    // After the treasury, so that they hold the batch that granted it.
+    const logs = await readLogs()
+    const batches = logs.flatMap((log) => (log.eventName === 'BatchPaid' ? log.args : []))
+    const treasuryGrants = [...start.runs, ...batches]
+      .filter((run) => run.treasury === treasury)
+      .map(({ totals }) => [...Object.values(totals), treasury])
     const salaries: Firm['salaries'] = new Map()
     const auditors: Firm['auditors'] = new Map()
     const debts: Firm['debts'] = new Map()
@@ -126,6 +132,7 @@ export function followFirm(session: Session): () => Promise<Firm> {
       auditors,
       debts,
       treasury,
+      treasuryGrants,
       runs: [...runs.values()].sort((a, b) => b.run - a.run),
     }
   }

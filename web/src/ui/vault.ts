@@ -1,6 +1,6 @@
 /** The values that were decrypted on this page. They are kept in memory, and nowhere else. */
 
-import type { DecryptParameters, Handle, Progress } from '@veilpay/sdk'
+import { AccessDeniedError, type DecryptParameters, type Handle, type Progress } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
 import type { Session } from '../session.ts'
 import { useTask } from './hooks.ts'
@@ -20,13 +20,28 @@ export function useVault(): Vault {
   }
 }
 
-/** A task that decrypts, into the vault, those of some handles that are not there yet. Each goes in as it opens. */
-export function useOpener({ wallet }: Session, vault: Vault) {
+/**
+ * A task that decrypts, into the vault, those of some handles that are not there yet. Each goes in as it opens.
+ * Unless `isOutsider`, they are the reader's own, and the ledger denies them only if they are no longer on it.
+ */
+export function useOpener({ wallet }: Session, vault: Vault, { isOutsider = false } = {}) {
   const task = useTask<void, Progress>()
   const open = (wanted: Handle[], how?: Pick<DecryptParameters, 'grants' | 'urgent'>) =>
     task.start(async (onProgress, signal) => {
       const handles = wanted.filter((handle) => vault.get(handle) === undefined)
-      await wallet.decrypt({ handles, ...how, onValues: vault.put, onProgress, signal })
+      try {
+        await wallet.decrypt({
+          handles,
+          grants: [],
+          ...how,
+          onValues: vault.put,
+          onProgress,
+          signal,
+        })
+      } catch (cause) {
+        if (isOutsider || !(cause instanceof AccessDeniedError)) throw cause
+        throw new Error('This figure changed while it was being opened. Open it again.', { cause })
+      }
     })
   return { ...task, open }
 }

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use veilpay_client::{AppCode, Client, Error, HandleStage, HandleStatus, Opened, Waiting};
 use veilpay_protocol::checkpoint::{BatchId, InclusionProof};
 use veilpay_protocol::gateway::{CLAIMS_PATH, ClaimReply, DecryptCall, ProblemKind, Stage};
-use veilpay_protocol::{Digest, Signature, plaintext_hash};
+use veilpay_protocol::{Digest, Handle, Signature, plaintext_hash};
 use world::{Conduct, Ledger, VALUE, World, held, reader, streamed};
 
 /// For calls that can only time out. Any one reply within it settles the error.
@@ -192,6 +192,36 @@ async fn a_denial_is_believed_when_the_ledger_agrees_unless_the_request_got_in_b
     let revoked_since = Ledger { denies: true, requested_at: 3, ..Ledger::default() };
     let client = world.client(revoked_since, [denier(), world.honest_gateway()]).await;
     try_join_all([read(&client, &world), read(&client, &world)]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_list_that_no_gateway_points_to_is_found_on_the_ledger_and_a_search_that_fails_is_a_delay() {
+    let world = World::new();
+    // It answers no look-up of a handle.
+    let gateway = || {
+        world.gateway(|world, call| match call.request.grants.is_empty() {
+            true => Err(ProblemKind::Denied),
+            false => Ok(world.reply(&call, |_| Conduct::Honest)),
+        })
+    };
+    let old_list = Some([world.handle, Handle(B256::repeat_byte(1))]);
+    let ledger = Ledger { denies: true, old_list, search_limit: Some(300), ..Ledger::default() };
+    read(&world.client(ledger, [gateway()]).await, &world).await.unwrap();
+
+    let client = world.client(Ledger { search_limit: Some(0), ..ledger }, [gateway()]).await;
+    let error = client.decrypt(&reader(), &[world.handle]).timeout(BRIEFLY).await.unwrap_err();
+    assert!(error.is_delay(), "{error}");
+}
+
+#[tokio::test]
+async fn one_key_node_that_names_any_block_spoils_no_other_answer() {
+    let world = World::new();
+    let gateway = world.gateway(|world, call| {
+        let mut line = world.reply(&call, |node| if node == 0 { Conduct::Unsigned } else { Conduct::Honest });
+        line.answers[0].shares[0].block = u64::MAX;
+        Ok(line)
+    });
+    read(&world.client(Ledger::default(), [gateway]).await, &world).await.unwrap();
 }
 
 #[tokio::test]

@@ -1,9 +1,10 @@
 //! A scripted network around a real client: real keys, shares and signatures, and gateways that do as they are told.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, Bytes, U256};
-use alloy_sol_types::{SolCall, SolValue};
+use alloy_sol_types::{SolCall, SolEvent, SolValue};
 use axum::body::Body;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
@@ -40,6 +41,10 @@ pub enum Conduct {
 #[derive(Clone, Copy, Default)]
 pub struct Ledger {
     pub denies: bool,
+    /// A list that was granted to every reader in block 1, of 5,000.
+    pub old_list: Option<[Handle; 2]>,
+    /// The most blocks that it searches at once.
+    pub search_limit: Option<u64>,
     pub requested_at: u64,
     pub root: B256,
     /// The code of every app, as final blocks record it. The head is a stale backend's, and records none.
@@ -145,7 +150,14 @@ impl World {
         let code_hashes: Vec<_> = creations.iter().map(|creation| creation.code_hash()).collect();
         let probed = Bytes::from((self.network.chain_id, 0u64, code_hashes).abi_encode_params());
         let rpc = async move |Json(call): Json<Value>| {
-            Json(json!({ "id": call["id"], "result": ledger.answer(&call, &keys, &probed) }))
+            Json(match searched(&call) {
+                Some(blocks)
+                    if ledger.search_limit.is_some_and(|limit| blocks.end - blocks.start > limit) =>
+                {
+                    json!({ "id": call["id"], "error": { "code": -32005, "message": "too many logs" } })
+                }
+                _ => json!({ "id": call["id"], "result": ledger.answer(&call, &keys, &probed) }),
+            })
         };
         let mut network =
             Network { ledger: serve(Router::new().route("/", post(rpc))).await, ..self.network.clone() };
@@ -161,9 +173,17 @@ impl Ledger {
         let zero = B256::ZERO;
         match call["method"].as_str().unwrap() {
             "eth_getBlockByNumber" => json!({
-                "number": "0x9", "hash": zero, "parentHash": zero, "timestamp": "0x1", "receiptsRoot": zero, "transactions": [],
+                "number": "0x1388", "hash": zero, "parentHash": zero, "timestamp": "0x1", "receiptsRoot": zero, "transactions": [],
             }),
-            "eth_getLogs" => json!([]),
+            "eth_getLogs" => {
+                let list = self.old_list.filter(|_| searched(call).is_some_and(|blocks| blocks.contains(&1)));
+                let log = |list: [Handle; 2]| {
+                    let handles = list.map(|handle| handle.0).into();
+                    let (reader, app, grantor) = Default::default();
+                    Executor::GrantedForever { reader, app, grantor, handles }.encode_log_data()
+                };
+                json!(Vec::from_iter(list.map(log)))
+            }
             "eth_call" if call["params"][0]["to"].is_null() => json!(probed),
             _ => {
                 let data: Bytes = call["params"][0]["data"].as_str().unwrap().parse().unwrap();
@@ -182,6 +202,11 @@ impl Ledger {
             }
         }
     }
+}
+
+fn searched(call: &Value) -> Option<Range<u64>> {
+    let height = |name| u64::from_str_radix(call["params"][0][name].as_str()?.strip_prefix("0x")?, 16).ok();
+    Some(height("fromBlock")?..height("toBlock")? + 1)
 }
 
 pub fn reader() -> Identity {

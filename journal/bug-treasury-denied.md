@@ -1,0 +1,18 @@
+# treasury-denied: an employer was told that it may not read its own treasury and totals
+
+**State:** fixed
+
+**How it showed.** `payroll treasury` and `payroll totals` exited 4 while the operators were down, while a stranger made 800 look-ups a second at the gateways, and when a reorganization dropped a deposit during the read. The SDK and the employer's page did the same.
+
+**Cause.** A pay grants the treasury only within a list. The clients asked gateways for the block of that list, and took a look-up that failed for proof that there is none. And a handle that a reorganization had replaced was not read again.
+
+**Fix.** The payroll clients name the list, from the run's record on the ledger, and ask no gateway.
+The libraries take a gateway's word only as a hint. If it leads to no list, they search the ledger's history backwards, and halve a range that is refused. They say `Denied` only when all of it has been searched. That also finds a grant that was made long after its value.
+A search that fails is repeated until the deadline, and then is a delay: `StillSearching` in Rust, and the stage `searching` in TypeScript.
+A reader's own figures (treasury, totals, debt, payslip and headroom) are read again whenever they are denied, and end in a delay. The pages say that the figure changed, and to open it again.
+
+**Cost.** A true denial of a request that names no lists now searches the whole ledger, 2,000 blocks in a call. On an old ledger it ends as a delay; that was not measured. An application avoids it by naming its lists, or none. Reading the treasury takes three more calls to the ledger, and an outsider is refused totals twice before it is told.
+
+**Test.** `an_employer_is_not_denied_its_treasury_…` (two tests), `an_employer_is_not_denied_its_own_treasury_while_no_operator_answers`, `the_treasury_opens_without_a_search_and_is_read_again_if_a_reorganization_replaces_it`, `a_list_that_no_gateway_points_to_is_found_on_the_ledger_and_a_search_that_fails_is_a_delay`, and the first test of `sdk/test/false-denial.test.ts`, which also got a lying gateway and a ledger that refuses searches. The first cases were run again, with a stranger, an outage and a reorganization: none was denied. No test has a reorganization under a page.
+
+**Attack.** Not yet attacked.
