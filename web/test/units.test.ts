@@ -13,7 +13,7 @@ import { privateKeyToAccount } from 'viem/accounts'
 import { describe, expect, test } from 'vitest'
 import { artifact, inRepository } from '../../sdk/test/support/localnet.ts'
 import { parseCents } from '../src/format.ts'
-import { extend, type Overview } from '../src/network/overview.ts'
+import { extend, ledgerHealth, type Overview, type Snapshot } from '../src/network/overview.ts'
 import { payrollAbi } from '../src/payroll/abi.ts'
 import { HIRE_LAYOUT, PAY_LAYOUT, parseCsv } from '../src/payroll/csv.ts'
 import { idempotencyKeys } from '../src/payroll/idempotency.ts'
@@ -114,6 +114,19 @@ describe('the dashboard', () => {
     const [, after] = extend(before, overview([300, 300, 1e9, 0, undefined]), 2000)
     expect(after?.operationsPerS).toBe(100)
     expect(after?.operators[4]?.health).toBe('down')
+  })
+
+  test('calls the ledger well only while its head rises', () => {
+    let history: Snapshot[] = []
+    const see = (atS: number, head: number) => {
+      const now = overview([0])
+      history = extend(history, { ...now, gateway: { ...now.gateway, head } }, 1000 * atS)
+      return ledgerHealth(history)
+    }
+    expect([see(0, 9), see(1, 9), see(31, 9)]).toEqual(['unknown', 'unknown', 'stalled'])
+    expect([see(32, 10), see(62, 10), see(63, 10)]).toEqual(['growing', 'growing', 'stalled'])
+    // Gateways that stopped at different blocks take turns.
+    expect([see(64, 9), see(65, 10), see(66, 11)]).toEqual(['stalled', 'stalled', 'growing'])
   })
 
   test('counts a wrong vote once, however many nodes saw it', () => {

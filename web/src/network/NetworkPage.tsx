@@ -6,7 +6,7 @@ import { usePoll } from '../ui/hooks.ts'
 import { Badge, Failure } from '../ui/parts.tsx'
 import { countUp, KeyNodesCard, LedgerCard, OperatorsCard } from './Committees.tsx'
 import { HandleCard } from './HandleCard.tsx'
-import { followOverview, type Snapshot } from './overview.ts'
+import { followOverview, ledgerHealth, type Snapshot } from './overview.ts'
 import { Trends } from './Trends.tsx'
 
 export function NetworkPage({ site }: { site: Site }) {
@@ -20,7 +20,7 @@ export function NetworkPage({ site }: { site: Site }) {
       <header class="row apart">
         <div class="row">
           <h1>Network</h1>
-          {now && !error && <Verdict network={network} now={now} />}
+          {history && now && !error && <Verdict network={network} history={history} now={now} />}
         </div>
         {now && <span class="muted">Block {formatCount(now.head)}</span>}
       </header>
@@ -44,12 +44,17 @@ export function NetworkPage({ site }: { site: Site }) {
   )
 }
 
-function Verdict({ network, now }: { network: Network; now: Snapshot }) {
+type VerdictProps = { network: Network; history: Snapshot[]; now: Snapshot }
+
+function Verdict({ network, history, now }: VerdictProps) {
+  const ledger = ledgerHealth(history)
+  if (ledger === 'stalled') return <Badge tone="bad">No new blocks: everything waits</Badge>
   const operators = now.operators.map(({ health }) => health)
   if (countUp(operators) < network.operatorQuorum)
     return <Badge tone="bad">Too few operators: new results wait</Badge>
   if (countUp(now.keyNodes) < network.keyThreshold)
     return <Badge tone="bad">Too few key nodes: decryption waits</Badge>
+  if (ledger === 'unknown') return <Badge tone="idle">Waiting for the next block</Badge>
   const everyone = [...operators, ...now.keyNodes, ...now.gateways]
   if (countUp(everyone) < everyone.length)
     return <Badge tone="warn">Working, with nodes down</Badge>

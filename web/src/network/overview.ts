@@ -51,6 +51,8 @@ export type Operator = {
 export type Snapshot = {
   atMs: number
   head: number
+  /** When the head was last seen to rise, if it has since the page was opened. */
+  grewAtMs?: number
   finalized: number
   recordedThrough: number
   operators: Operator[]
@@ -68,15 +70,21 @@ const KEPT_MS = 5 * 60_000
 /** Blocks bring work in bursts, and an overview is cached, so a rate is taken over several. */
 const RATE_WINDOW_MS = 3000
 const TIMEOUT_MS = 4000
+/** Longer than an election, and than two blocks of Ethereum. */
+const STALLED_AFTER_MS = 30_000
 
 const median = (values: number[]) => values.toSorted((a, b) => a - b)[values.length >> 1] ?? 0
 
+/** Gateways relay any JSON that a node gives as its status, so no field is used but through this. */
+const figure = (field: unknown) =>
+  typeof field === 'number' && field >= 0 && field <= Number.MAX_SAFE_INTEGER ? field : 0
+
 const statuses = <Status>(members: Member<Status>[]) =>
-  members.flatMap(({ status }) => status ?? [])
+  members.flatMap(({ status }) => (status ? [status] : []))
 
 function healthOf({ up, status }: Member<{ ready: boolean }>): Health {
   if (!up && !status) return 'down'
-  return status?.ready ? 'up' : 'catching up'
+  return status?.ready === true ? 'up' : 'catching up'
 }
 
 function operatorsOf({ operators, key_nodes, gateway }: Overview): Operator[] {
@@ -90,11 +98,11 @@ function operatorsOf({ operators, key_nodes, gateway }: Overview): Operator[] {
       index,
       address,
       health: healthOf(member),
-      disagreements: Math.max(0, ...accusations.map((counts) => counts?.[index] ?? 0)),
+      disagreements: Math.max(0, ...accusations.map((counts) => figure(counts?.[index]))),
       ...(status && {
-        blocksBehind: Math.max(0, gateway.head - status.head),
-        backlog: status.backlog,
-        resolved: status.evaluated + status.adopted,
+        blocksBehind: Math.max(0, figure(gateway.head) - figure(status.head)),
+        backlog: figure(status.backlog),
+        resolved: figure(status.evaluated) + figure(status.adopted),
       }),
     }
   })
@@ -116,24 +124,39 @@ function rateSince(earlier: Snapshot | undefined, operators: Operator[], atMs: n
 export function extend(history: Snapshot[], overview: Overview, atMs: number): Snapshot[] {
   const operators = operatorsOf(overview)
   const gateways = statuses(overview.gateways)
-  const waits = gateways.flatMap(({ wait_s }) => wait_s ?? [])
+  const waits = gateways.flatMap(({ wait_s }) =>
+    wait_s ? { p50: figure(wait_s.p50), p99: figure(wait_s.p99) } : [],
+  )
   const earlier = history.findLast((past) => past.atMs <= atMs - RATE_WINDOW_MS) ?? history[0]
+  const [before, head] = [history.at(-1), figure(overview.gateway.head)]
   const snapshot: Snapshot = {
     atMs,
-    head: overview.gateway.head,
-    finalized: overview.gateway.finalized,
-    recordedThrough: median(statuses(overview.operators).map((status) => status.recorded_through)),
+    head,
+    grewAtMs:
+      before && head > Math.max(...history.map((past) => past.head)) ? atMs : before?.grewAtMs,
+    finalized: figure(overview.gateway.finalized),
+    recordedThrough: median(
+      statuses(overview.operators).map((status) => figure(status.recorded_through)),
+    ),
     operators,
     keyNodes: overview.key_nodes.map(healthOf),
     gateways: overview.gateways.map(healthOf),
-    reorgs: overview.gateway.reorgs,
-    lastReorgDepth: overview.gateway.last_reorg_depth,
+    reorgs: figure(overview.gateway.reorgs),
+    lastReorgDepth: figure(overview.gateway.last_reorg_depth),
     operationsPerS: rateSince(earlier, operators, atMs),
     backlog: median(operators.flatMap(({ backlog }) => backlog ?? [])),
-    openRequests: gateways.reduce((sum, { open_requests }) => sum + open_requests, 0),
+    openRequests: gateways.reduce((sum, { open_requests }) => sum + figure(open_requests), 0),
     waitS: waits.toSorted((a, b) => b.p99 - a.p99)[0],
   }
   return [...history.filter((past) => past.atMs > atMs - KEPT_MS), snapshot]
+}
+
+/** Nodes can be up and have nothing to follow, so only a new block shows that the ledger works. */
+export function ledgerHealth(history: Snapshot[]): 'growing' | 'stalled' | 'unknown' {
+  const [first, now] = [history[0], history.at(-1)]
+  if (!first || !now) return 'unknown'
+  if (now.atMs - (now.grewAtMs ?? first.atMs) > STALLED_AFTER_MS) return 'stalled'
+  return now.grewAtMs === undefined ? 'unknown' : 'growing'
 }
 
 /** Returns a function that asks for the next snapshot, and gives the last five minutes' worth. */
@@ -148,6 +171,8 @@ export function followOverview({ gateways }: Network): () => Promise<Snapshot[]>
           signal: AbortSignal.timeout(TIMEOUT_MS),
         })
         history = extend(history, await response.json(), Date.now())
+        // It may be only this gateway that has lost the ledger.
+        if (ledgerHealth(history) === 'stalled') preferred = (preferred + 1) % gateways.length
         return history
       } catch {
         preferred = (preferred + 1) % gateways.length
