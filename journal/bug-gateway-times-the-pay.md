@@ -12,6 +12,6 @@ And on any engine a gateway can time what an application does once it has a valu
 
 **Cost.** On the default engine an `urgent` value no longer opens before the rest. A page starts two more workers, and the Rust client a second pool of threads.
 
-**Test.** "on one thread, nothing is decoded while a gateway can time another request of the read", "no job waits for a decoding, even on a machine with one core", and `decoding_takes_no_thread_that_verifies`. The form with two calls has a test that is expected to fail: "on one thread, nothing is decoded while a gateway can time another read". The first case, run again: RESULT Replaced tests: "under one signature an urgent value opens while the rest is held up" now uses an engine that decodes apart, and `the_reader_hangs_up_before_it_decodes` blocks the thread that decodes. Their assertions are the same.
+**Test.** "on one thread, nothing is decoded while a gateway can time another request of the read", "no job waits for a decoding, even on a machine with one core", and `decoding_takes_no_thread_that_verifies`. The form with two calls has a test that is expected to fail: "on one thread, nothing is decoded while a gateway can time another read". The first case, run again: one threshold sorted 11 of 20 reads, which is chance. It was not run for the pages or for Rust. Replaced tests: "under one signature an urgent value opens while the rest is held up" now uses an engine that decodes apart, and `the_reader_hangs_up_before_it_decodes` blocks the thread that decodes. Their assertions are the same.
 
 **Attack.** Not yet attacked.

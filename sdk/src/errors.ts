@@ -208,6 +208,23 @@ export class RequestRejectedError extends VeilError {
   }
 }
 
+export class TransactionUnknownError extends VeilError {
+  override name = 'TransactionUnknownError'
+  constructor(reason: string) {
+    super(
+      `The transaction was sent, but ${reason}.`,
+      'It may yet take effect. Repeating the call is safe.',
+    )
+  }
+}
+
+export class TransactionFailedError extends VeilError {
+  override name = 'TransactionFailedError'
+  constructor() {
+    super('The transaction reverted.', 'Check that it had enough gas, and repeat the call.')
+  }
+}
+
 export class WaitTimeoutError extends VeilError {
   override name = 'WaitTimeoutError'
   /** `progress.stage` tells not final, computing, too few key nodes and rate-limited apart. */

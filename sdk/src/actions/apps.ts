@@ -9,17 +9,13 @@ import {
   keccak256,
   zeroHash,
 } from 'viem'
-import {
-  readContract,
-  simulateContract,
-  waitForTransactionReceipt,
-  writeContract,
-} from 'viem/actions'
+import { readContract, simulateContract, writeContract } from 'viem/actions'
 import { appRegistryAbi, executorAbi } from '../abi.ts'
 import { readLasting } from '../blocks.ts'
 import type { Context } from '../context.ts'
 import { AccountRequiredError, ForeignHandleError, UnverifiedAppError } from '../errors.ts'
 import type { Handle } from '../handle.ts'
+import { waitForSuccess } from '../receipts.ts'
 
 declare const verified: unique symbol
 
@@ -108,6 +104,6 @@ export async function deployApp(context: Context, parameters: DeployAppParameter
     args: [bytecode, encodeDeployData({ abi, bytecode: '0x', args }), salt],
   })
   const hash = await writeContract(client, { ...request, chain: client.chain })
-  await waitForTransactionReceipt(ledger, { hash })
+  await waitForSuccess(ledger, hash)
   return verifyApp(context, { address, bytecode })
 }

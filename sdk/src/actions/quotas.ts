@@ -1,11 +1,12 @@
 /** Quotas. Work that none covers is still computed, but behind everyone's covered work. */
 
 import type { Address } from 'viem'
-import { readContract, waitForTransactionReceipt, writeContract } from 'viem/actions'
+import { readContract, writeContract } from 'viem/actions'
 import { executorAbi } from '../abi.ts'
 import { readNewest } from '../blocks.ts'
 import type { Context } from '../context.ts'
 import { AccountRequiredError, QuotaNotGrantedError } from '../errors.ts'
+import { waitForSuccess } from '../receipts.ts'
 
 const REQUEST_TIMEOUT_MS = 60_000
 
@@ -81,7 +82,7 @@ export async function sponsorApp(
     functionName: 'setSponsorship',
     args: [address, true],
   })
-  await waitForTransactionReceipt(ledger, { hash })
+  await waitForSuccess(ledger, hash)
 }
 
 /** What `quota` would lack if `work` were sent now. Unfinished best-effort work beneath it costs more. */

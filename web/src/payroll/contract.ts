@@ -1,6 +1,6 @@
 /** Calling a firm's Payroll contract. */
 
-import { getFinalHash, type Handle } from '@veilpay/sdk'
+import { getFinalHash, type Handle, waitForReceipt } from '@veilpay/sdk'
 import {
   BaseError,
   ContractFunctionRevertedError,
@@ -112,18 +112,7 @@ function explainUnsent(error: unknown): never {
 /** Waits until a transaction is in a block, and puts a refusal by the contract into words. */
 export async function included(session: Session, sent: Promise<Hash>): Promise<TransactionReceipt> {
   const hash = await sent.catch(explainUnsent)
-  let isReplaced = false
-  const receipt = await session.ledger
-    .waitForTransactionReceipt({
-      hash,
-      timeout: INCLUSION_TIMEOUT_MS,
-      // The receipt is then that of whatever the wallet sent instead.
-      onReplaced: ({ reason }) => {
-        isReplaced = reason !== 'repriced'
-      },
-    })
-    .catch(unknown)
-  if (isReplaced) unknown(new Error('another transaction took its place'))
+  const receipt = await waitForReceipt(session.ledger, hash, INCLUSION_TIMEOUT_MS).catch(unknown)
   // A reorganization may yet turn a revert into a success.
   return receipt.status === 'success' ? receipt : finalized(session, receipt)
 }
@@ -136,9 +125,7 @@ export async function finalized(
   { transactionHash: hash }: TransactionReceipt,
 ) {
   for (;;) {
-    const receipt = await ledger
-      .waitForTransactionReceipt({ hash, timeout: INCLUSION_TIMEOUT_MS, checkReplacement: false })
-      .catch(unknown)
+    const receipt = await waitForReceipt(ledger, hash, INCLUSION_TIMEOUT_MS).catch(unknown)
     // A stale backend may give the receipt of an abandoned fork, at a height that is final.
     if (receipt.blockHash === (await getFinalHash(ledger, receipt.blockNumber).catch(unknown))) {
       if (receipt.status === 'success') return receipt

@@ -1,0 +1,57 @@
+/** Waiting for a transaction to get into a block. */
+
+import type { Client, Hash, Transaction, TransactionReceipt } from 'viem'
+import { getBlock, getTransaction, getTransactionCount, getTransactionReceipt } from 'viem/actions'
+import { getNewestBlock } from './blocks.ts'
+import { TransactionFailedError, TransactionUnknownError } from './errors.ts'
+
+const DEFAULT_TIMEOUT_MS = 180_000
+
+/**
+ * The receipt of a transaction, or of the same call at another price. It throws if anything else took its place.
+ *
+ * viem looks for a replacement in every new block, which any stranger can make too large to fetch. This
+ * watches the sender's nonce, and fetches a block only if another transaction has used that.
+ */
+export async function waitForReceipt(
+  ledger: Client,
+  hash: Hash,
+  timeoutMs = DEFAULT_TIMEOUT_MS,
+): Promise<TransactionReceipt> {
+  const deadlineMs = performance.now() + timeoutMs
+  // A call that fails is as good as one that finds nothing.
+  const orNothing = <T>(call: Promise<T>) => call.catch(() => undefined)
+  const receiptOf = (hash: Hash) => orNothing(getTransactionReceipt(ledger, { hash }))
+  let sent: Transaction | undefined
+  while (performance.now() < deadlineMs) {
+    const receipt = await receiptOf(hash)
+    if (receipt) return receipt
+    sent ??= await orNothing(getTransaction(ledger, { hash }))
+    const taken = sent && (await orNothing(replacementOf(ledger, sent)))
+    if (sent && taken) {
+      if (taken.to !== sent.to || taken.input !== sent.input || taken.value !== sent.value)
+        throw new TransactionUnknownError('another transaction took its place')
+      const repriced = await receiptOf(taken.hash)
+      if (repriced) return repriced
+    }
+    await new Promise((resume) => setTimeout(resume, ledger.pollingInterval))
+  }
+  throw new TransactionUnknownError('it is not in a block yet')
+}
+
+/** For an action that has nothing to give but the transaction's success. */
+export async function waitForSuccess(ledger: Client, hash: Hash) {
+  if ((await waitForReceipt(ledger, hash)).status !== 'success') throw new TransactionFailedError()
+}
+
+async function replacementOf(ledger: Client, { hash, from, nonce }: Transaction) {
+  const isUsedAt = async (blockNumber: bigint) =>
+    (await getTransactionCount(ledger, { address: from, blockNumber })) > nonce
+  let { number: blockNumber } = await getNewestBlock(ledger, 'latest')
+  if (!(await isUsedAt(blockNumber))) return undefined
+  while (await isUsedAt(blockNumber - 1n)) blockNumber--
+  // Most often it is the transaction itself, which has only just landed.
+  if ((await getBlock(ledger, { blockNumber })).transactions.includes(hash)) return undefined
+  const { transactions } = await getBlock(ledger, { blockNumber, includeTransactions: true })
+  return transactions.find((each) => each.from === from && each.nonce === nonce)
+}
