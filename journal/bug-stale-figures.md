@@ -10,10 +10,15 @@
 Any other read goes to the next replica, and round all of them until the call's time-out, so an election is only a delay. Followers still take their tips from a marked reply, which can only make them late.
 The fault tests' balancer goes on dropping the header. It stands for a ledger that has no such mark, on which nodes must be safe too, and passing the header on would make those tests easier.
 
+In TypeScript, `ledgerTransport` did the same, and with one URL ignored the header. It now reads nothing from a marked reply, not even for a block that is named. It asks the other endpoints, asks the stale one again every half second, and after 10 s throws `StaleLedgerError`.
+Only the reply to a transaction is taken with the mark. A page shows the error above whatever it had read before.
+
 **Cost.** While no replica is in touch with a leader, a command that reads the newest state waits 15 s and fails, where it used to show the last state that one replica knew. A node that starts then waits for the ledger.
 A backend that is stale and does not say so still cannot be noticed from one reply. That includes the 1.5 s before a replica marks its replies, which is shorter than finality at one block a second.
 
 **Test.** `a_stale_reply_never_stands_for_the_present_state_but_does_for_a_block_that_is_named` and `an_election_in_which_every_replica_is_stale_is_only_a_delay` in `crates/chain/tests/ledgers/failing_over.rs` fail without the fix.
 The first case, `a_replica_that_says_that_it_is_stale_gets_no_old_figure_shown_as_the_present_one`, passes.
+For TypeScript, see the tests of elections and of an endpoint that stays stale in `sdk/test/transport.test.ts`. "a page that reaches only a stale replica says so, and goes on when the others are back" shows that a browser can see the header.
+Replaced test: in "an endpoint that is stale is called once, and then left", the stale endpoint now gives another figure than the healthy one.
 
 **Attack.** Not yet attacked.
