@@ -160,17 +160,8 @@ library Veil {
     function normalize(eint a, bytes[] calldata carries) internal returns (eint) {
         require(carries.length == carryInputs(a), WrongCarryCount(carryInputs(a)));
         if (carries.length == 0) return a;
-        uint8 limbs = width(a) - 1;
-        // A carry may be negative and an input may not, so the leading digits come raised by 128.
         Program memory p;
-        Term offset = p.asEint(uint64(0x8080808080808080 >> (64 - 8 * uint256(limbs))));
-        Term carry = p.sub(p.fromExternal(carries[0], limbs), offset);
-        for (uint256 i = 1; i < carries.length; ++i) {
-            carry = p.add(p.mul(carry, 255), p.fromExternal(carries[i], limbs));
-        }
-        // 256 times the carries is added one limb up, and taken away in place.
-        Term raised = p.add(p.load(a), p.mul(carry, 256));
-        return p.runFor(p.sub(p.sub(raised, p.mul(carry, 255)), carry));
+        return p.runFor(p.normalize(p.load(a), width(a), carries));
     }
 
     /// @notice How many inputs `normalize` takes. It follows from the bound, which is public.
@@ -416,6 +407,25 @@ library Programs {
 
     function fold(Program memory p, Term a) internal pure returns (Term) {
         return _operation(p, FOLD << 16 | _name(a), 3);
+    }
+
+    /// @dev A term has no shape until it has run, so the caller gives its `width`, and sees to it
+    /// that there are as many `carries` as its bound needs.
+    function normalize(Program memory p, Term a, uint8 width, bytes[] calldata carries)
+        internal
+        view
+        returns (Term)
+    {
+        uint8 limbs = width - 1;
+        // A carry may be negative and an input may not, so the leading digits come raised by 128.
+        Term offset = asEint(p, uint64(0x8080808080808080 >> (64 - 8 * uint256(limbs))));
+        Term carry = sub(p, fromExternal(p, carries[0], limbs), offset);
+        for (uint256 i = 1; i < carries.length; ++i) {
+            carry = add(p, mul(p, carry, 255), fromExternal(p, carries[i], limbs));
+        }
+        // 256 times the carries is added one limb up, and taken away in place.
+        Term raised = add(p, a, mul(p, carry, 256));
+        return sub(p, sub(p, raised, mul(p, carry, 255)), carry);
     }
 
     function markAwaited(Program memory p, Term a) internal pure {

@@ -56,6 +56,7 @@ contract AttacksTest is Firm {
     }
 
     function _keepCheck(uint256 draw, uint256 remainder) private {
+        _coverLimit();
         (uint64 version, eint headroom) = payroll.creditOf(ANN);
         vm.prank(ANN);
         eint check = payroll.requestAdvance(

@@ -14,7 +14,7 @@ import {vm} from "./support/Test.sol";
 contract DebtsTest is Firm {
     // The books of the random history, in plaintext.
     uint256 private _salary = SALARY;
-    int256 private _netRate = NET_RATE;
+    int256 private _rate = NET_RATE;
     int256 private _owed;
     int256 private _withheld;
     /// @dev Since the last draw.
@@ -73,7 +73,10 @@ contract DebtsTest is Firm {
             } else if (move < 6) {
                 _payAndCount(step);
             } else if (
-                ann.advances == 0 || ann.isBalanceAdvanced && ann.repayment.sharePerPay == 1e4
+                _netRate() != 0
+                    && (ann.advances == 0
+                        || ann.isBalanceAdvanced
+                        && payroll.shareCovered(ann.salary, ann.drawnUnder, _netRate()) >= 1e4)
             ) {
                 int256 headroom = int256(_netCents()) - _owed / 10_000;
                 if (headroom < 0) continue;
@@ -92,7 +95,9 @@ contract DebtsTest is Firm {
 
     function test_aDebtIsRepaidInTheInstalmentsThatTheEmployerSchedules() public {
         _advance(LIMIT, 0);
+        payroll.setLimit(payroll.termsVersion(), ANN, _encrypt(50_000));
         _setSalary(80_000, 4_000);
+        _coverLimit();
 
         uint16[4] memory shares = [4_000, 4_000, 2_000, 0];
         for (uint32 run; run < shares.length; ++run) {
@@ -164,7 +169,7 @@ contract DebtsTest is Firm {
             _salary = pick % SALARY;
         } else {
             payroll.setRates(payroll.termsVersion(), PayRuns.Rates(uint16(pick % 10_001), 0, 0, 0));
-            _netRate = 10_000 - int256(pick % 10_001);
+            _rate = 10_000 - int256(pick % 10_001);
         }
         // Setting the same salary again is how a repayment is scheduled after a change of rates.
         uint256 schedules = pick >> 128 & 1;
@@ -178,15 +183,15 @@ contract DebtsTest is Firm {
     function _payAndCount(uint32 run) private {
         (PayRuns.Payslip memory slip,) = _pay(run, ANN, 0);
         int256 net = _open(slip.amounts.net, ANN);
-        int256 repaid = int256(_salary) * _netRate - net;
+        int256 repaid = int256(_salary) * _rate - net;
         vm.assertTrue(net >= 0 && repaid >= 0 && repaid <= _owed);
         if (!_haveTermsChanged) vm.assertEq(repaid, _owed);
         _owed -= repaid;
-        _withheld += int256(_salary) * (10_000 - _netRate);
+        _withheld += int256(_salary) * (10_000 - _rate);
     }
 
     function _netCents() private view returns (uint256) {
-        return _salary * uint256(_netRate) / 10_000;
+        return _salary * uint256(_rate) / 10_000;
     }
 
     function _treasury() private returns (int256) {

@@ -36,13 +36,13 @@ contract DisclosuresTest is Firm {
         uint48 deposit
     ) public {
         payroll.fund(_newKey(), _encrypt(deposit));
-        _setSalary(1, 0);
         _advance(LIMIT, 0);
+        _setSalary(SALARY / 2, 10_000);
         _pay(1, ANN, bonuses[0]);
         _pay(1, BOB, bonuses[1]);
 
         eint[7] memory shown = _showRun(1);
-        int256 cents = int256(1 + SALARY + bonuses[0] + bonuses[1]);
+        int256 cents = int256(SALARY / 2 + SALARY + bonuses[0] + bonuses[1]);
         int16[5] memory rates = [int16(10_000), 2_200, 500, 620, 400];
         for (uint256 i; i < rates.length; ++i) {
             _assertShowsOnly(shown[i], cents * rates[i]);

@@ -3,6 +3,7 @@ pragma solidity ^0.8.28;
 
 import {Decryption} from "../src/Decryption.sol";
 import {eint} from "../src/Veil.sol";
+import {Covers} from "../src/apps/payroll/Covers.sol";
 import {PayRuns} from "../src/apps/payroll/PayRuns.sol";
 import {Staff} from "../src/apps/payroll/Staff.sol";
 import {Firm} from "./support/Firm.sol";
@@ -101,6 +102,15 @@ contract GasTest is Firm {
         eint check = _requestAdvance(1, LIMIT - 1);
         payroll.settleAdvance(check, _attest(check));
         vm.assertLe(_used("settling it"), 600_000);
+
+        bytes memory salary = _input();
+        Covers.Claim memory claim = _future(salary, 0);
+        bytes[] memory carries = new bytes[](2);
+        (carries[0], carries[1]) = (_input(), _input());
+        payroll.claimCover(ANN, claim, salary, _input(), carries);
+        vm.assertLe(_used("claiming a cover"), 600_000);
+        _prove(_future(salary = _encrypt(SALARY), 10_000), salary);
+        vm.assertLe(_used("confirming one"), 600_000);
     }
 
     /// @dev Ethereum caps a transaction at 2^24, and the client adds a quarter and 500,000.

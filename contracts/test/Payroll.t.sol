@@ -246,7 +246,7 @@ contract PayrollTest is Firm {
         Payroll.Carries[] memory none;
         bytes[15] memory calls = [
             abi.encodeCall(Staff.hire, (0, 0, new Staff.Hire[](1))),
-            abi.encodeCall(Staff.setSalary, (0, ANN, "", 0)),
+            abi.encodeCall(Staff.setSalary, (0, ANN, "")),
             abi.encodeCall(Staff.setLimit, (0, ANN, "")),
             abi.encodeCall(Staff.dismiss, (BOB)),
             abi.encodeCall(PayRuns.fund, (0, "")),

@@ -46,6 +46,17 @@ contract SponsorshipTest is Firm {
         vm.assertLe(_spentMs(), PAYMENT_MS + 1_000);
     }
 
+    function test_claimsCountAgainstWhatAWorkerMayCostTheFirm() public {
+        _settleOldDebts();
+        for (uint256 i; i < 20; ++i) {
+            _claim(ANN, _present(1, 1), "", 0);
+            vm.assertEq(_latest().id == 0, i < 2);
+        }
+        _advance(0, LIMIT);
+        _payCovered(2);
+        vm.assertLe(_spentMs(), PAYMENT_MS + 1_000);
+    }
+
     function test_theFirstFewAdvancesAfterEachPayAreCovered() public {
         for (uint32 run = 2; run < 4; ++run) {
             _setQuota(address(this), QUOTA_MS, 0);

@@ -37,8 +37,10 @@ contract TermsTest is Firm {
 
     function test_aDrawBetweenTheCheckAndTheNewSalaryIsRepaidWhole() public {
         uint256 version = payroll.termsVersion();
+        bytes memory salary = _encrypt(200_000);
+        _prove(_future(salary, 10_000), salary);
         _advance(LIMIT, 0);
-        payroll.setSalary(version, ANN, _encrypt(200_000), 10_000);
+        payroll.setSalary(version, ANN, salary);
         (PayRuns.Payslip memory slip,) = _pay(1, ANN, 0);
         vm.assertEq(_open(slip.amounts.net, ANN), 200_000 * NET_RATE - int256(LIMIT) * 10_000);
     }
@@ -47,7 +49,7 @@ contract TermsTest is Firm {
         Staff.Hire[] memory hires = new Staff.Hire[](1);
         hires[0] = Staff.Hire(vm.addr(payroll.termsVersion()), _encrypt(SALARY), _encrypt(LIMIT));
         bytes[4] memory calls = [
-            abi.encodeCall(Staff.setSalary, (version, ANN, _encrypt(SALARY), 10_000)),
+            abi.encodeCall(Staff.setSalary, (version, ANN, _encrypt(SALARY))),
             abi.encodeCall(Staff.setLimit, (version, ANN, _encrypt(LIMIT))),
             abi.encodeCall(PayRuns.setRates, (version, PayRuns.Rates(2_200, 500, 620, 400))),
             abi.encodeCall(Staff.hire, (uint16(uint256(NET_RATE)), 0, hires))

@@ -32,6 +32,7 @@ export {
   readNewest,
   untilFound,
 } from './blocks.ts'
+export { carryInputs } from './cipher/carries.ts'
 export type { Fault, VeilConfig } from './context.ts'
 export { type Engine, serveEngine, workerEngine } from './engine.ts'
 export * from './errors.ts'

@@ -6,8 +6,8 @@ import {PayRuns} from "./payroll/PayRuns.sol";
 
 /// @title One firm's confidential payroll
 /// @notice Created by the employer through the app registry, and written only against the Veil
-/// library. `Staff` holds the terms, `Advances` the credit and `PayRuns` the payments. This file
-/// adds what outsiders may see.
+/// library. `Staff` holds the terms, `Covers` and `Advances` the credit and `PayRuns` the payments.
+/// This file adds what outsiders may see.
 /// @dev An outsider is never granted one of the firm's sums, whose limbs would give away salaries
 /// and bonuses, but a normalized copy. The employer supplies the carries, and cannot change a value.
 contract Payroll is PayRuns {

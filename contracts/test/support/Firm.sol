@@ -3,6 +3,7 @@ pragma solidity ^0.8.28;
 
 import {eint} from "../../src/Veil.sol";
 import {Payroll} from "../../src/apps/Payroll.sol";
+import {Covers} from "../../src/apps/payroll/Covers.sol";
 import {PayRuns} from "../../src/apps/payroll/PayRuns.sol";
 import {Staff} from "../../src/apps/payroll/Staff.sol";
 import {Network} from "./Network.sol";
@@ -30,6 +31,7 @@ abstract contract Firm is Network {
         executor.setSponsorship(address(payroll), true);
         _hire(ANN, SALARY, _encrypt(LIMIT));
         _hire(BOB, SALARY, "");
+        _coverLimit();
         _evaluate();
         vm.recordLogs();
     }
@@ -40,8 +42,67 @@ abstract contract Firm is Network {
         payroll.hire(0, type(uint64).max, hires);
     }
 
-    function _setSalary(uint256 salary, uint16 sharePerPay) internal {
-        payroll.setSalary(payroll.termsVersion(), ANN, _encrypt(salary), sharePerPay);
+    /// @dev Proves first that the new salary covers `share` of the debt's limit, or of the present one.
+    function _setSalary(uint256 salary, uint16 share) internal {
+        bytes memory input = _encrypt(salary);
+        if (share != 0) _prove(_future(input, share), input);
+        payroll.setSalary(payroll.termsVersion(), ANN, input);
+    }
+
+    function _netRate() internal view returns (uint16) {
+        (uint16 federal, uint16 state, uint16 social, uint16 retirement) = payroll.rates();
+        return 10_000 - federal - state - social - retirement;
+    }
+
+    /// @dev A claim about Ann's salary and limit.
+    function _present(uint16 share, uint16 netRate) internal view returns (Covers.Claim memory) {
+        Staff.Worker memory ann = payroll.workerOf(ANN);
+        return Covers.Claim(ann.salary, ann.limit, Covers.Cover(share, netRate));
+    }
+
+    /// @dev The same for a salary that is yet to be set. Making its handle here lets the test open it.
+    function _future(bytes memory salary, uint16 share)
+        internal
+        returns (Covers.Claim memory claim)
+    {
+        claim = _present(share, _netRate());
+        if (payroll.workerOf(ANN).advances != 0) claim.limit = payroll.workerOf(ANN).drawnUnder;
+        vm.prank(address(payroll));
+        claim.salary = eint.wrap(executor.input(salary, address(this), 4));
+    }
+
+    function _coverLimit() internal {
+        Covers.Claim memory claim = _present(10_000, _netRate());
+        if (payroll.shareCovered(claim.salary, claim.limit, _netRate()) < 10_000) {
+            _prove(claim, "");
+        }
+    }
+
+    function _prove(Covers.Claim memory claim, bytes memory newSalary) internal {
+        eint check = _claim(address(this), claim, newSalary, uint256(_slackOf(claim)));
+        payroll.confirmCover(check, _attest(check));
+    }
+
+    function _slackOf(Covers.Claim memory claim) internal returns (int256) {
+        return _valueOf(claim.salary) * int32(uint32(claim.cover.netRate)) - _valueOf(claim.limit)
+            * int32(uint32(claim.cover.share));
+    }
+
+    function _claim(
+        address sender,
+        Covers.Claim memory claim,
+        bytes memory newSalary,
+        uint256 slack
+    ) internal returns (eint) {
+        int256[8] memory limbs =
+            _times(_bytesOf(uint256(_valueOf(claim.salary))), claim.cover.netRate);
+        int256[8] memory owed = _times(_bytesOf(uint256(_valueOf(claim.limit))), claim.cover.share);
+        for (uint256 i; i < limbs.length; ++i) {
+            limbs[i] -= owed[i] + _bytesOf(slack)[i];
+        }
+        bytes[] memory carries = _carries(limbs, 6, 2);
+        vm.prank(sender);
+        return payroll.claimCover(ANN, claim, newSalary, _encrypt(slack), carries);
     }
 
     function _send(uint32 run, address[] memory workers, uint256 bonus) internal {
@@ -76,6 +137,7 @@ abstract contract Firm is Network {
     }
 
     function _requestAdvance(bytes32 key, uint256 draw, uint256 remainder) internal returns (eint) {
+        _coverLimit();
         (uint64 version, eint headroom) = payroll.creditOf(ANN);
         vm.prank(ANN);
         return payroll.requestAdvance(key, version, headroom, _encrypt(draw), _encrypt(remainder));

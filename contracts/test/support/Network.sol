@@ -111,6 +111,12 @@ abstract contract Network {
         return _values[eint.unwrap(value)];
     }
 
+    /// @dev What whoever encrypted a value knows of it.
+    function _valueOf(eint value) internal returns (int256) {
+        _evaluate();
+        return _values[eint.unwrap(value)];
+    }
+
     /// @dev All that `reader` sees on decrypting: each limb, and not only the value that they make.
     function _openLimbs(eint value, address reader) internal returns (int256[8] memory) {
         _open(value, reader);
@@ -118,12 +124,18 @@ abstract contract Network {
     }
 
     /// @dev The inputs for `Veil.normalize`, made as a client makes them from what `reader` sees.
-    function _carries(eint value, address reader) internal returns (bytes[] memory inputs) {
-        int256[8] memory limbs = _openLimbs(value, reader);
-        inputs = new bytes[](value.carryInputs());
+    function _carries(eint value, address reader) internal returns (bytes[] memory) {
+        return _carries(_openLimbs(value, reader), value.width(), value.carryInputs());
+    }
+
+    function _carries(int256[8] memory limbs, uint256 width, uint256 count)
+        internal
+        returns (bytes[] memory inputs)
+    {
+        inputs = new bytes[](count);
         uint256[] memory words = new uint256[](inputs.length);
         int256 carry;
-        for (uint256 i; i + 1 < value.width(); ++i) {
+        for (uint256 i; i + 1 < width; ++i) {
             carry = (limbs[i] + carry) >> 8;
             uint256 rest = uint256(carry + int256(128 * 255 ** (inputs.length - 1)));
             for (uint256 j = inputs.length; j > 0; --j) {

@@ -34,8 +34,10 @@ impl Client {
     }
 }
 
+/// The numbers to encrypt, for whoever knows a sum's limbs without opening it.
+///
 /// Byte `i` of each input is a digit of the carry out of limb `i`, and the first input has the leading digits.
-fn carry_inputs(limbs: &[i64], bound: u64) -> Option<Vec<u64>> {
+pub fn carry_inputs(limbs: &[i64], bound: u64) -> Option<Vec<u64>> {
     let Some((_, carrying @ [_, ..])) = limbs.split_last() else { return Some(Vec::new()) };
     let covers = |&count: &u32| (OFFSET - 1) * BASE.pow(count) >= bound as i64;
     let count = (1..MAX_INPUTS).find(covers).unwrap_or(MAX_INPUTS);

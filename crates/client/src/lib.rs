@@ -31,6 +31,7 @@ mod quota;
 mod session;
 
 pub use app::{App, AppCode};
+pub use carries::carry_inputs;
 pub use client::{Client, EncryptedInput};
 pub use decrypt::{Decrypt, Decrypted, Opened};
 pub use error::{Error, Waiting};

@@ -11,7 +11,7 @@ use veilpay_chain::Tx;
 use veilpay_client::{AppCode, Work};
 use veilpay_protocol::{Contracts, Handle};
 
-use crate::{Cents, Micros, Rate};
+use crate::{Cents, Micros, Rate, cover::Claim};
 
 #[allow(clippy::too_many_arguments)]
 mod generated {
@@ -46,6 +46,8 @@ pub const PAYMENT: Work = Work { adds: 21, muls: 5, inputs: 1 };
 pub const TERM: Work = Work { adds: 0, muls: 0, inputs: 1 };
 pub const ADVANCE_REQUEST: Work = Work { adds: 2, muls: 1, inputs: 2 };
 pub const ADVANCE_SETTLEMENT: Work = Work { adds: 2, muls: 1, inputs: 0 };
+/// A claim that the present salary covers a limit.
+pub const COVER: Work = Work { adds: 7, muls: 5, inputs: 3 };
 
 // Measured in contracts/test/Gas.t.sol, and rounded up by at least a tenth.
 const DEPLOY_GAS: u64 = 1_400_000;
@@ -132,6 +134,25 @@ pub fn request_advance(
 pub fn settle_advance(payroll: Address, check: Handle, signatures: Bytes) -> Tx {
     let gas = attested_gas(&signatures);
     Tx::call(payroll, &Payroll::settleAdvanceCall { check: check.0, signatures }).gas(gas)
+}
+
+/// `inputs` are [`Claim::inputs`], encrypted.
+pub fn claim_cover(payroll: Address, claim: &Claim, inputs: impl IntoIterator<Item = Bytes>) -> Tx {
+    let mut inputs = inputs.into_iter();
+    let cover = generated::Covers::Cover { share: claim.share().0, netRate: claim.net_rate };
+    let call = Payroll::claimCoverCall {
+        account: claim.worker,
+        claim: generated::Covers::Claim { salary: claim.salary.handle, limit: claim.limit.handle, cover },
+        newSalary: claim.new_salary.clone(),
+        slack: inputs.next().unwrap_or_default(),
+        carries: inputs.collect(),
+    };
+    Tx::call(payroll, &call).gas(SMALL_CALL_GAS)
+}
+
+pub fn confirm_cover(payroll: Address, check: Handle, signatures: Bytes) -> Tx {
+    let gas = attested_gas(&signatures);
+    Tx::call(payroll, &Payroll::confirmCoverCall { check: check.0, signatures }).gas(gas)
 }
 
 /// The key committee may have any size.

@@ -90,6 +90,10 @@ pub enum Error {
     NoDebt(Address),
     #[error("{0} has no credit with this firm")]
     NoCredit(Address),
+    #[error(
+        "nothing can be drawn until the employer lowers the limit of {limit}: the salary leaves only {net}"
+    )]
+    LimitNotCovered { limit: Cents, net: Micros },
     #[error("{asked} is more than the {headroom} that can still be drawn")]
     OverLimit { asked: Cents, headroom: Micros },
     #[error("this account cannot pay for gas; on a local network, `veilpay fund` gives it some")]
@@ -173,7 +177,10 @@ fn explain(revert: &Revert) -> String {
         PayrollErrors::DebtInInstalments(_) => {
             "there can be no more advances until the debt is repaid".into()
         }
-        PayrollErrors::StaleTerms(_) => "other terms changed since this was checked; run it again".into(),
+        PayrollErrors::StaleTerms(_) | PayrollErrors::LimitNotCovered(_) => {
+            "other terms changed since this was checked; run it again".into()
+        }
+        PayrollErrors::UnknownClaim(_) => "that claim is malformed, or was never made".into(),
         PayrollErrors::RevokedMeanwhile(_) => {
             "the reader was revoked meanwhile, which voids this grant".into()
         }

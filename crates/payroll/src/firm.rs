@@ -7,7 +7,7 @@ use alloy_sol_types::{SolCall, SolEvent};
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 use veilpay_chain::{Header, Rpc, Sender, Tag, Watcher};
-use veilpay_client::{App, Client, Error as ClientError};
+use veilpay_client::{App, Client, EncryptedInput, Error as ClientError};
 use veilpay_protocol::{Handle, Identity, Input, abi::Executor};
 
 use crate::{
@@ -170,13 +170,23 @@ impl Firm {
         limbs: u8,
         sender: Address,
     ) -> Result<Vec<Bytes>, Error> {
-        let encrypt = async |cents: Cents| {
-            Ok::<_, Error>(
-                self.client.encrypt(cents.within(limbs)?.0, limbs, self.address(), sender).await?.bytes,
-            )
-        };
-        let inputs = try_join_all(amounts.iter().copied().map(encrypt)).await?;
-        let as_used = |bytes: &Bytes| Input { app: self.address(), sender, limbs, bytes: bytes.0.clone() };
+        let values = amounts.iter().map(|cents| Ok((cents.within(limbs)?.0, limbs)));
+        let inputs = self.encrypt_each(&values.collect::<Result<Vec<_>, Error>>()?, sender).await?;
+        Ok(inputs.into_iter().map(|input| input.bytes).collect())
+    }
+
+    /// The same for numbers that each come with their width.
+    pub(crate) async fn encrypt_each(
+        &self,
+        values: &[(u64, u8)],
+        sender: Address,
+    ) -> Result<Vec<EncryptedInput>, Error> {
+        let app = self.address();
+        let inputs =
+            try_join_all(values.iter().map(|&(value, limbs)| self.client.encrypt(value, limbs, app, sender)))
+                .await?;
+        let as_used =
+            |it: &EncryptedInput| Input { app, sender, limbs: it.handle.limbs(), bytes: it.bytes.0.clone() };
         match self.client.check_inputs(inputs.iter().map(as_used).collect::<Vec<_>>()).await {
             // The sender rides out an outage, and halts if what comes back is another ledger.
             Err(error) if !error.is_delay() => Err(error.into()),

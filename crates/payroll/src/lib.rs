@@ -5,6 +5,7 @@
 //! the change is final, or with [`Error::Unknown`] if it cannot tell in time.
 
 pub mod contract;
+pub mod cover;
 mod debt;
 mod disclosure;
 mod employer;

@@ -19,9 +19,14 @@ use crate::{
 pub enum Rejection {
     Salary(Address),
     Limit(Address),
-    Bonus { worker: Address, run: u32 },
+    Bonus {
+        worker: Address,
+        run: u32,
+    },
     Deposit,
     Draw(Address),
+    /// A part of the proof that the worker's pay covers its limit.
+    Cover(Address),
 }
 
 impl fmt::Display for Rejection {
@@ -34,6 +39,7 @@ impl fmt::Display for Rejection {
             }
             Self::Deposit => write!(f, "the deposit: make it again, with a new reference"),
             Self::Draw(worker) => write!(f, "the advance of {worker}: nothing was drawn, so ask again"),
+            Self::Cover(worker) => write!(f, "a proof about the terms of {worker}: run the command again"),
         }
     }
 }
@@ -128,6 +134,7 @@ fn attribute(verdicts: Vec<InputVerdict>, events: impl Iterator<Item = PayrollEv
                 vec![(Rejection::Deposit, None)]
             }
             PayrollEvents::AdvanceRequested(asked) => vec![(Rejection::Draw(asked.worker), None); 2],
+            PayrollEvents::CoverClaimed(claimed) => vec![(Rejection::Cover(claimed.worker), None); 4],
             _ => continue,
         };
         for (what, handle) in inputs {

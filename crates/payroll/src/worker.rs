@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use alloy_primitives::{Address, B256};
+use alloy_primitives::{Address, B256, Bytes};
 use serde::Serialize;
 use veilpay_chain::{SendError, Sender};
 use veilpay_protocol::{Handle, Identity};
 
 use crate::{
-    Cents, Error, Firm, Micros, Payslip, Payslips, When,
-    contract::{self, AMOUNT_LIMBS, Payroll},
+    Cents, Error, Firm, Micros, Payslip, Payslips, Rate, When,
+    contract::{self, AMOUNT_LIMBS, Payroll, Rates},
+    cover::{Claim, Term},
     firm::open_own,
     idempotency::Intent,
     outcome::{unless_done, within},
@@ -35,6 +36,8 @@ pub struct Advance {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AdvanceStep {
     OpeningHeadroom,
+    /// Only for the first advance under a salary and a limit.
+    ProvingCover,
     Checking,
     Settling,
 }
@@ -53,7 +56,8 @@ impl Worker {
         Payslips::of(&self.firm, self.identity.clone()).open(run, |_, _| {}).await
     }
 
-    /// What can still be drawn. It is negative if the limit was lowered below what is drawn already.
+    /// What can still be drawn. It is negative if the limit was lowered below what is drawn already. Fails with the
+    /// reason if nothing can be drawn whatever the limit, as after a dismissal or during instalments.
     pub async fn headroom(&self) -> Result<Micros, Error> {
         Ok(Micros::from_cents(self.open_credit().await?.1))
     }
@@ -79,7 +83,10 @@ impl Worker {
                 let account = self.address();
                 let paid_at = self.firm.view_final(Payroll::workerOfCall { account }).await?.paidAt;
                 self.firm.refuse_unless_repeat(intent, account, key, paid_at).await?;
-                self.headroom().await?
+                match self.headroom().await {
+                    Err(Error::Refused(_) | Error::NoCredit(_) | Error::LimitNotCovered { .. }) => Micros(0),
+                    headroom => headroom?,
+                }
             }
         };
         Ok(Advance { drawn: draw.into(), when: When::of(remainder), headroom })
@@ -94,10 +101,15 @@ impl Worker {
         report: impl Fn(AdvanceStep),
     ) -> Result<Cents, Error> {
         report(AdvanceStep::OpeningHeadroom);
-        let (credit, headroom_cents) = self.open_credit().await?;
+        let (credit, headroom_cents, unproved) = self.open_credit().await?;
         let remainder = u64::try_from(headroom_cents - i128::from(draw.0))
             .map(Cents)
             .map_err(|_| Error::OverLimit { asked: draw, headroom: Micros::from_cents(headroom_cents) })?;
+
+        if let Some(claim) = unproved {
+            report(AdvanceStep::ProvingCover);
+            self.firm.prove(sender, &claim).await?;
+        }
 
         report(AdvanceStep::Checking);
         let (payroll, timeout) = (self.firm.address(), self.firm.timeout);
@@ -145,18 +157,43 @@ impl Worker {
         Ok(!self.firm.events::<Payroll::AdvanceSettled>(&block, check.0).await?.is_empty())
     }
 
-    async fn open_credit(&self) -> Result<(Payroll::creditOfReturn, i128), Error> {
+    /// The headroom, its cents, and what must be proved before it can be drawn.
+    async fn open_credit(&self) -> Result<(Payroll::creditOfReturn, i128, Option<Claim>), Error> {
         open_own(self.firm.timeout, || self.open_credit_once()).await
     }
 
-    async fn open_credit_once(&self) -> Result<(Payroll::creditOfReturn, i128), Error> {
-        let credit = self.firm.view(Payroll::creditOfCall { account: self.address() }).await?;
+    async fn open_credit_once(&self) -> Result<(Payroll::creditOfReturn, i128, Option<Claim>), Error> {
+        let account = self.address();
+        let is_proved = match self.firm.view(Payroll::checkCreditCall { account }).await {
+            Err(Error::Refused(revert)) if revert.is::<Payroll::LimitNotCovered>() => false,
+            checked => checked.map(|_| true)?,
+        };
+        let credit = self.firm.view(Payroll::creditOfCall { account }).await?;
         if credit.headroom.is_zero() {
-            return Err(Error::NoCredit(self.address()));
+            return Err(Error::NoCredit(account));
         }
         // An advance hands this value back to the firm, in two parts.
         self.firm.client.verify_holding(&self.firm.app, Handle(credit.headroom)).await?;
-        let [cents] = self.firm.decrypt(&self.identity, [Handle(credit.headroom)]).await?;
-        Ok((credit, cents))
+        let claim = async { if is_proved { Ok(None) } else { self.whole_cover().await.map(Some) } };
+        let ([cents], claim) =
+            tokio::try_join!(self.firm.decrypt(&self.identity, [Handle(credit.headroom)]), claim)?;
+        Ok((credit, cents, claim))
+    }
+
+    /// The claim that the net salary covers all of the limit, if that is true.
+    async fn whole_cover(&self) -> Result<Claim, Error> {
+        let worker = self.address();
+        let record = self.firm.view(Payroll::workerOfCall { account: worker }).await?;
+        let Payroll::ratesReturn { federal, state, social, retirement } =
+            self.firm.view(Payroll::ratesCall {}).await?;
+        let rates = Rates { federal, state, social, retirement };
+        let handles = [record.salary, record.limit];
+        let cents = self.firm.decrypt(&self.identity, handles.map(Handle)).await?;
+        let [salary, limit] = [0, 1].map(|i| Term { handle: handles[i], cents: Cents(cents[i] as u64) });
+        let claim = Claim { worker, salary, new_salary: Bytes::new(), limit, net_rate: rates.net() };
+        if claim.share() != Rate::WHOLE {
+            return Err(Error::LimitNotCovered { limit: limit.cents, net: rates.net_of(salary.cents) });
+        }
+        Ok(claim)
     }
 }

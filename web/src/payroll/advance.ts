@@ -23,6 +23,7 @@ import {
   UnknownOutcomeError,
   unknown,
 } from './contract.ts'
+import { type Cover, proveCover } from './cover.ts'
 import { idempotencyKeys } from './idempotency.ts'
 import { logsIn } from './logs.ts'
 import { refuseAny, rejectionsOf } from './rejections.ts'
@@ -39,6 +40,8 @@ export type AdvanceStatus = { step: number; detail?: string }
 
 type Advance = {
   credit: Credit
+  /** What must be proved first, if anything. */
+  cover?: Cover
   drawCents: bigint
   remainderCents: bigint
   /** The sum of the advances since the last pay. */
@@ -92,6 +95,10 @@ export async function takeAdvance(session: Session, advance: Advance): Promise<H
 
   report({ step: 0 })
   const key = await unusedKey(session, advance)
+  if (advance.cover) {
+    report({ step: 0, detail: 'Proving that your pay covers your limit, once for these terms' })
+    await proveCover(session, advance.cover, { signal: advance.signal })
+  }
   const [draw, remainder] = await Promise.all([
     encryptCents(session, advance.drawCents),
     encryptCents(session, advance.remainderCents),

@@ -71,6 +71,7 @@ export const REFUSALS: Record<string, string> = {
   StillOwes: 'One of these workers left a debt, which must be closed first.',
   RevokedMeanwhile: 'This auditor was revoked in the meantime, so nothing was granted.',
   DebtInInstalments: 'You cannot take another advance until your debt is repaid.',
+  LimitNotCovered: 'Your terms changed in the meantime. Nothing was drawn, so ask again.',
   NoCredit: 'Your employer has not given you a credit limit.',
   StaleHeadroom: 'Your headroom changed in the meantime. Open it again, and ask anew.',
   AlreadyDone: 'This advance was drawn in the meantime, and only once.',
@@ -96,12 +97,17 @@ export const unknown = (cause: unknown): never => {
   throw new UnknownOutcomeError(cause)
 }
 
+/** The name of the contract's error. viem takes a node's internal error for a revert too, but that has none. */
+export function refusalOf(error: unknown): string | undefined {
+  const revert =
+    error instanceof BaseError && error.walk((e) => e instanceof ContractFunctionRevertedError)
+  return revert instanceof ContractFunctionRevertedError ? revert.data?.errorName : undefined
+}
+
 /** Only what stops a transaction before it is sent is a refusal. Any other error may hide a success. */
 function explainUnsent(error: unknown): never {
   if (!(error instanceof BaseError)) return unknown(error)
-  // viem takes a node's internal error for a revert too, but only a real one has a name.
-  const revert = error.walk((e) => e instanceof ContractFunctionRevertedError)
-  const name = revert instanceof ContractFunctionRevertedError && revert.data?.errorName
+  const name = refusalOf(error)
   if (name) throw REFUSALS[name] ? new Error(REFUSALS[name], { cause: error }) : error
   const isEarly = (e: unknown) =>
     e instanceof UserRejectedRequestError || e instanceof EstimateGasExecutionError

@@ -8,6 +8,7 @@ import {
   takeAdvance,
 } from '../payroll/advance.ts'
 import { isSet } from '../payroll/contract.ts'
+import { slackOf } from '../payroll/cover.ts'
 import type { WorkerRecord } from '../payroll/worker.ts'
 import type { Session } from '../session.ts'
 import { Amount } from '../ui/Amount.tsx'
@@ -18,7 +19,8 @@ import { useOpener, type Vault } from '../ui/vault.ts'
 
 type Props = { session: Session; worker: WorkerRecord; vault: Vault; onChange: () => void }
 
-export function CreditCard({ session, worker: { credit, employed }, vault, onChange }: Props) {
+export function CreditCard({ session, worker, vault, onChange }: Props) {
+  const { credit, employed, salary } = worker
   const opener = useOpener(session, vault)
   const advance = useTask<{ drawCents: bigint; left: Handle }, AdvanceStatus>()
   const [text, setText] = useState('')
@@ -31,7 +33,24 @@ export function CreditCard({ session, worker: { credit, employed }, vault, onCha
   }
 
   const [headroom, limit] = [vault.get(credit.headroom), vault.get(credit.limit)]
-  const isOpen = headroom !== undefined && limit !== undefined
+  const netRate = credit.unprovedAt
+  const needed = [credit.headroom, credit.limit, ...(netRate === undefined ? [] : [salary])]
+  const cover =
+    netRate !== undefined && vault.hasAll(needed)
+      ? {
+          salary,
+          limit: credit.limit,
+          salaryCents: vault.get(salary) ?? 0n,
+          limitCents: limit ?? 0n,
+          netRate,
+        }
+      : undefined
+  const obstacle =
+    cover && slackOf(cover) < 0n
+      ? 'You cannot take an advance until your employer lowers your limit to your net salary.'
+      : credit.obstacle
+  const isOpen = vault.hasAll(needed)
+  const available = !isOpen ? undefined : obstacle || (headroom ?? 0n) < 0n ? 0n : headroom
   const repeat = advance.error instanceof RepeatedAdvanceError ? advance.error : undefined
   const take = (drawCents: bigint | undefined, confirmedVersion?: bigint) =>
     advance.start(async (report, signal) => {
@@ -40,6 +59,7 @@ export function CreditCard({ session, worker: { credit, employed }, vault, onCha
       if (remainderCents < 0n) throw new Error('That is more than you have available.')
       const left = await takeAdvance(session, {
         credit,
+        cover,
         drawCents,
         remainderCents,
         drawnCents: (limit ?? 0n) - (headroom ?? 0n),
@@ -62,19 +82,20 @@ export function CreditCard({ session, worker: { credit, employed }, vault, onCha
       <div class="row apart">
         <div>
           <div class="figure">
-            <Amount cents={headroom && headroom < 0n ? 0n : headroom} />
+            <Amount cents={available} />
           </div>
           <div class="muted">
             available, of a limit of <Amount cents={limit} />
           </div>
         </div>
         {!isOpen && !opener.busy && (
-          <button type="button" onClick={() => opener.open([credit.headroom, credit.limit])}>
+          <button type="button" onClick={() => opener.open(needed)}>
             Show headroom
           </button>
         )}
       </div>
-      {isOpen && <Meter total={Number(limit)} parts={[['good', Number(headroom)]]} />}
+      {isOpen && <Meter total={Number(limit)} parts={[['good', Number(available)]]} />}
+      {obstacle && <Notice tone="info">{obstacle}</Notice>}
       <p class="muted">
         Anyone can see that you took an advance, but not how much. Your employer learns what you owe
         only if it dismisses you before that is repaid.
@@ -87,7 +108,7 @@ export function CreditCard({ session, worker: { credit, employed }, vault, onCha
           detail={advance.status?.detail}
         />
       )}
-      {isOpen && !advance.busy && (
+      {isOpen && !obstacle && !advance.busy && (
         <form class="row" onSubmit={submit}>
           <input
             aria-label="Amount of the advance"

@@ -1,4 +1,4 @@
-import { createWalletClient, type Hex, http } from 'viem'
+import { createWalletClient, getAbiItem, type Hex, http, toFunctionSelector } from 'viem'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
 import { expect, test } from 'vitest'
 import { artifact } from '../../../sdk/test/support/localnet.ts'
@@ -35,6 +35,11 @@ test('a rejected advance is not blamed on the limit, and can be asked for again'
   await press(page, 'Show headroom')
   await page.getByLabel('Amount of the advance').fill(dollars(DRAW))
   await press(page, 'Take advance')
+  await see(page, 'The network rejected the proof of your limit. Nothing was drawn')
+  const request = toFunctionSelector(getAbiItem({ abi: payrollAbi, name: 'requestAdvance' }))
+  quirks.alter = (data) => (data.startsWith(request) ? spoilLastInput(data) : data)
+  await press(page, 'Take advance')
+  await see(page, 'counts each as $0.00')
   expect(await page.getByRole('alert').innerText()).toContain(`The advance of ${BEN.address}`)
   quirks.alter = undefined
   await press(page, 'Take advance')

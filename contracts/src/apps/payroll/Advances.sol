@@ -2,18 +2,18 @@
 pragma solidity ^0.8.28;
 
 import {Program, Term, eint} from "../../Veil.sol";
+import {Covers} from "./Covers.sol";
 import {Idempotent} from "./Idempotent.sol";
-import {Staff} from "./Staff.sol";
 
 /// @title Advances against an encrypted credit limit
 /// @notice The cipher cannot compare, but inputs are proved to be unsigned. So a worker splits the
 /// headroom into a `draw` and a `remainder`, and the key nodes publish what is left over. If that
 /// is zero the draw was within the limit, and a zero is all that anyone has learned.
 ///
-/// The employer keeps each limit within the worker's net salary, so that the next pay covers the
-/// debt. If the salary or the rates change first, a pay repays only the share that it is known to
-/// cover, and the rest stays owed.
-abstract contract Advances is Staff, Idempotent {
+/// Nobody draws until the net salary is proved to cover the limit, so the next pay covers the debt.
+/// If the salary or the rates change first, a pay repays only the share that it is proved to cover,
+/// and the rest stays owed.
+abstract contract Advances is Covers, Idempotent {
     struct Advance {
         address worker;
         uint48 creditVersion;
@@ -45,6 +45,7 @@ abstract contract Advances is Staff, Idempotent {
     error UnknownAdvance(eint check);
     error AdvanceExpired();
     error DebtInInstalments();
+    error LimitNotCovered();
 
     /// @notice Asks for `draw` cents, leaving `remainder`. The key is used up by settling.
     /// @dev The worker names the headroom that was split. Were it stale, the check would publish
@@ -58,27 +59,18 @@ abstract contract Advances is Staff, Idempotent {
         bytes calldata remainder
     ) external returns (eint check) {
         _checkNotDone(msg.sender, idempotencyKey);
-        Worker storage worker = _employed(msg.sender);
-        require(worker.limit.isInitialized(), NoCredit(msg.sender));
+        Worker storage worker = _workers[msg.sender];
         require(
-            creditVersion == worker.creditVersion
-                && eint.unwrap(headroom) == eint.unwrap(_headroom(worker)),
+            creditVersion == worker.creditVersion && _isSame(headroom, _headroom(worker)),
             StaleHeadroom(worker.creditVersion)
         );
-        require(worker.advances < MAX_ADVANCES_BETWEEN_PAYS, TooManyAdvances());
-        // A debt grows only until the next pay, and only while that is known to cover it.
-        require(
-            worker.advances == 0 || worker.isBalanceAdvanced
-                && worker.repayment.sharePerPay == WHOLE,
-            DebtInInstalments()
-        );
+        checkCredit(msg.sender);
 
         Advance memory advance;
         (advance.worker, advance.creditVersion) = (msg.sender, uint48(creditVersion));
         advance.expiresAt = uint40(block.timestamp + REQUEST_LIFETIME);
         advance.idempotencyKey = idempotencyKey;
-        advance.isSponsored = worker.sponsoredRequests < SPONSORED_REQUESTS_BETWEEN_PAYS;
-        if (advance.isSponsored) ++worker.sponsoredRequests;
+        advance.isSponsored = _sponsorRequests(worker, 1);
         _takeSplit(advance, draw, remainder);
         check = _publishCheck(advance, headroom);
         _pending[check] = advance;
@@ -116,7 +108,7 @@ abstract contract Advances is Staff, Idempotent {
         worker.isBalanceAdvanced = true;
         worker.headroom = advance.remainder;
         worker.drawnUnder = worker.limit;
-        worker.repayment = Repayment(WHOLE, WHOLE, _netRate());
+        worker.shareOwed = WHOLE;
         ++worker.advances;
         ++worker.creditVersion;
         _markDone(advance.worker, advance.idempotencyKey);
@@ -132,7 +124,23 @@ abstract contract Advances is Staff, Idempotent {
         emit DebtClosed(account);
     }
 
-    /// @notice What a worker may still draw, in cents. Unset if the worker has no credit.
+    /// @notice Reverts with the reason, if a worker cannot ask for an advance now. The worker can
+    /// cure the last of them, `LimitNotCovered`, with `claimCover`.
+    function checkCredit(address account) public view {
+        Worker storage worker = _employed(account);
+        require(worker.limit.isInitialized(), NoCredit(account));
+        require(worker.advances < MAX_ADVANCES_BETWEEN_PAYS, TooManyAdvances());
+        // A debt grows only until the next pay, and only while that is known to cover it.
+        require(
+            worker.advances == 0 || worker.isBalanceAdvanced
+                && _sharePerPay(worker, worker.drawnUnder) >= WHOLE,
+            DebtInInstalments()
+        );
+        require(_sharePerPay(worker, worker.limit) >= WHOLE, LimitNotCovered());
+    }
+
+    /// @notice The limit less what was drawn, in cents. Unset if the worker has no limit.
+    /// `checkCredit` says whether any of it can be drawn.
     function creditOf(address account) external view returns (uint64 creditVersion, eint headroom) {
         Worker storage worker = _workers[account];
         return (worker.creditVersion, _headroom(worker));
@@ -140,10 +148,8 @@ abstract contract Advances is Staff, Idempotent {
 
     /// @dev Takes from a debt what one pay is known to cover, and returns that.
     function _repay(Worker storage worker, address account) internal returns (eint) {
-        Repayment memory plan = worker.repayment;
-        (uint256 share, uint256 netRate) = (plan.sharePerPay, _netRate());
-        if (netRate < plan.netRate) share = share * netRate / plan.netRate;
-        if (share >= plan.shareOwed) {
+        uint256 share = _sharePerPay(worker, worker.drawnUnder);
+        if (share >= worker.shareOwed) {
             _clearDebt(worker);
             return worker.owed;
         }
@@ -151,10 +157,20 @@ abstract contract Advances is Staff, Idempotent {
         Program memory p;
         Term drawn = p.sub(p.load(worker.limit), p.load(worker.headroom));
         Term instalment = p.mul(drawn, uint16(share));
-        Term rest = p.mul(drawn, worker.repayment.shareOwed = plan.shareOwed - uint16(share));
+        Term rest = p.mul(drawn, worker.shareOwed -= uint16(share));
         worker.owed = _keep(p.runFor(rest), account);
         ++worker.creditVersion;
         return p.valueOf(instalment);
+    }
+
+    function _sponsorRequests(Worker storage worker, uint8 count) internal override returns (bool) {
+        if (worker.sponsoredRequests + count > SPONSORED_REQUESTS_BETWEEN_PAYS) return false;
+        worker.sponsoredRequests += count;
+        return true;
+    }
+
+    function _sharePerPay(Worker storage worker, eint limit) private view returns (uint256) {
+        return shareCovered(worker.salary, limit, _netRate());
     }
 
     /// @dev Brings the headroom back to the limit.

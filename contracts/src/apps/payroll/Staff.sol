@@ -7,7 +7,7 @@ import {Program, Term, Veil, eint} from "../../Veil.sol";
 /// @notice Inputs are in cents. Everything derived from them is in micro-dollars (cents times basis
 /// points), so nothing is ever rounded.
 ///
-/// The contract cannot compare, so the employer checks that each limit is within its net salary.
+/// The employer checks that each limit is within its net salary, or its worker could not draw.
 /// Every change names what that check rested on, and reverts if it no longer holds.
 abstract contract Staff {
     /// @notice The split of one payment, or of a sum of payments.
@@ -53,18 +53,10 @@ abstract contract Staff {
         /// @dev The limit under which the last advance was drawn. It bounds the debt, and the
         /// employer can read it.
         eint drawnUnder;
-        Repayment repayment;
+        /// @dev What no pay has repaid, in basis points of all that was drawn.
+        uint16 shareOwed;
         /// @dev The block in which the salary was set, where a client can see if it was rejected.
         uint64 salarySetAt;
-    }
-
-    /// @notice How a debt is being repaid. Shares are in basis points of all that was drawn.
-    struct Repayment {
-        uint16 shareOwed;
-        /// @dev What one pay is known to cover.
-        uint16 sharePerPay;
-        /// @dev What the rates left of a pay when that was known.
-        uint16 netRate;
     }
 
     /// @notice Somebody who was ever hired.
@@ -104,7 +96,6 @@ abstract contract Staff {
 
     event Hired(address indexed worker, eint salary, eint limit);
     event SalaryChanged(address indexed worker, eint salary);
-    event RepaymentScheduled(address indexed worker, uint16 sharePerPay);
     event LimitChanged(address indexed worker, eint limit);
     event Dismissed(address indexed worker);
 
@@ -117,7 +108,7 @@ abstract contract Staff {
     error StaleTerms();
 
     modifier onlyEmployer() {
-        require(msg.sender == employer, NotEmployer(msg.sender));
+        _checkEmployer();
         _;
     }
 
@@ -160,22 +151,14 @@ abstract contract Staff {
         }
     }
 
-    /// @notice Changes a salary.
-    /// @param sharePerPay The basis points of a debt that each pay will repay. It is the employer's
-    /// word that the new net salary covers that share of `drawnUnder`. A draw that settles after the
-    /// employer's check is within the limit, which the salary covers whole.
-    function setSalary(
-        uint256 checkedVersion,
-        address account,
-        bytes calldata salary,
-        uint16 sharePerPay
-    ) external onlyEmployer changesTerms(checkedVersion) {
+    /// @notice Changes a salary. Prove what it covers first: until then it repays nothing of a debt.
+    function setSalary(uint256 checkedVersion, address account, bytes calldata salary)
+        external
+        onlyEmployer
+        changesTerms(checkedVersion)
+    {
         Worker storage worker = _employed(account);
-        if (worker.advances != 0) {
-            (worker.repayment.sharePerPay, worker.repayment.netRate) = (sharePerPay, _netRate());
-            emit RepaymentScheduled(account, sharePerPay);
-            ++worker.creditVersion;
-        }
+        if (worker.advances != 0) ++worker.creditVersion;
         _setSalary(worker, account, salary);
         emit SalaryChanged(account, worker.salary);
     }
@@ -230,6 +213,11 @@ abstract contract Staff {
 
     /// @dev A worker who owes advances has left.
     function _chargeDebt(Worker storage worker, address account) internal virtual;
+
+    /// @dev A modifier's code is repeated wherever it is used, and this contract has no room for that.
+    function _checkEmployer() internal view {
+        require(msg.sender == employer, NotEmployer(msg.sender));
+    }
 
     function _employed(address account) internal view returns (Worker storage worker) {
         worker = _workers[account];

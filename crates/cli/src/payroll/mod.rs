@@ -92,7 +92,7 @@ pub fn exit_of(error: &Error) -> Exit {
         Error::RunUnfinished { .. } | Error::RunAbandoned(_) => Exit::BadInput,
         Error::DoneLongAgo { .. } | Error::LimitAbovePay(_) => Exit::BadInput,
         Error::NotEmployed(_) | Error::StillOwes(_) => Exit::Refused,
-        Error::Rejected(_) => Exit::Refused,
+        Error::Rejected(_) | Error::LimitNotCovered { .. } => Exit::Refused,
         Error::Stopped(error) => exit_of(error),
         Error::Unknown(_) => Exit::Unknown,
         Error::Refused(revert) if revert.data.is_empty() => Exit::Delayed,

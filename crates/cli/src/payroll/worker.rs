@@ -75,6 +75,7 @@ pub async fn advance(args: AdvanceArgs, output: Output) -> Result<()> {
     let report = |step| {
         output.progress(match step {
             AdvanceStep::OpeningHeadroom => "Opening your headroom",
+            AdvanceStep::ProvingCover => "Proving that your pay covers your limit, once for these terms",
             AdvanceStep::Checking => "The key nodes are checking that the amount fits, without seeing it",
             AdvanceStep::Settling => "Settling; if you interrupt, run the same command again",
         });

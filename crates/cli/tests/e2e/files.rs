@@ -73,12 +73,7 @@ async fn every_rejected_amount_is_named_with_its_worker() {
     office.write("staff.csv", format!("address,salary\n{ann},1000\n"));
     office.run("boss", "payroll hire staff.csv").await.failed(3, &format!("{ann} has a salary of $0.00"));
 
-    let raise = Payroll::setSalaryCall {
-        checkedVersion: U256::from(1),
-        account: cy,
-        salary: bad.clone(),
-        sharePerPay: 0,
-    };
+    let raise = Payroll::setSalaryCall { checkedVersion: U256::from(1), account: cy, salary: bad.clone() };
     assert_eq!(send("boss", Tx::call(payroll, &raise)).await, [Rejection::Salary(cy)]);
     let limit = Payroll::setLimitCall { checkedVersion: U256::from(2), account: cy, limit: bad.clone() };
     assert_eq!(send("boss", Tx::call(payroll, &limit)).await, [Rejection::Limit(cy)]);
@@ -90,6 +85,7 @@ async fn every_rejected_amount_is_named_with_its_worker() {
     let once = keccak256(&key("boss").sign(eip191_hash_message(intent)).0[..64]);
     assert_eq!(send("boss", contract::fund(payroll, once, good.clone())).await, [Rejection::Deposit]);
     office.run("boss", "payroll fund 1000").await.failed(4, "the deposit: make it again");
+    office.run("boss", &format!("payroll salary {bob} 1000")).await.succeeded();
     let credit = Payroll::creditOfCall { account: bob };
     let credit = client.rpc().call(payroll, &credit, veilpay_chain::Tag::Latest).await.unwrap();
     let advance = contract::request_advance(payroll, once, &credit, bad.clone(), bad.clone());

@@ -86,7 +86,7 @@ async fn an_advance_within_the_limit_settles(person: &Person) -> Cents {
 }
 
 async fn an_advance_over_the_limit_does_not(net: &Localnet, firm: &TestFirm, person: &Person) {
-    let cheat = Cheat::new(net, firm, person);
+    let cheat = Cheat::new(net, firm, person).await;
     let (check, attested) = cheat.request(LIMIT.0 + 1, 0).await;
     assert_eq!(attested.decrypted.values[0].value, -1);
     let settled = cheat.settle(check, &attested).await.finalized().await;
@@ -95,7 +95,7 @@ async fn an_advance_over_the_limit_does_not(net: &Localnet, firm: &TestFirm, per
 }
 
 async fn only_one_of_two_racing_advances_does(net: &Localnet, firm: &TestFirm, person: &Person) -> Cents {
-    let cheat = Cheat::new(net, firm, person);
+    let cheat = Cheat::new(net, firm, person).await;
     let draws = [LIMIT.0 - 100, LIMIT.0 - 200];
     let requests = join_all(draws.map(|draw| cheat.request(draw, LIMIT.0 - draw))).await;
     let mut settlements = Vec::new();
@@ -117,7 +117,9 @@ struct Cheat<'a> {
 }
 
 impl<'a> Cheat<'a> {
-    fn new(net: &Localnet, firm: &'a TestFirm, person: &Person) -> Self {
+    async fn new(net: &Localnet, firm: &'a TestFirm, person: &Person) -> Self {
+        // An honest draw of nothing proves that the limit is covered.
+        person.worker.advance(Cents(0), "", |_| ()).await.unwrap();
         Self { firm, sender: Sender::new(net.watcher(), person.identity.clone()) }
     }
 

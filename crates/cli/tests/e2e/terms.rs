@@ -5,8 +5,17 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::SeqCst},
 };
 
+use alloy_primitives::hex;
+use alloy_sol_types::SolCall;
+use serde_json::json;
+use veilpay_chain::{Sender, Tag, Tx};
+use veilpay_client::Client;
 use veilpay_localnet::Options;
-use veilpay_payroll::Cents;
+use veilpay_node::identity_file;
+use veilpay_payroll::{
+    Cents,
+    contract::{AMOUNT_LIMBS, Payroll},
+};
 use veilpay_protocol::Address;
 
 use crate::{
@@ -44,21 +53,30 @@ async fn of_two_changes_that_are_started_together_and_fit_only_apart_one_takes_e
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_change_of_salary_that_is_cut_off_after_one_transaction_leaves_the_debt_to_be_repaid() {
+async fn a_change_of_salary_that_is_cut_off_after_any_transaction_leaves_the_debt_to_be_repaid() {
     let (office, ann) = office_with_ann(2000).await;
-    office.run("ann", "advance 1000").await.succeeded();
-    let has_sent = AtomicBool::new(false);
-    route(&office, "failing.toml", move |method, _| {
-        match has_sent.fetch_or(method == "eth_sendRawTransaction", SeqCst) {
-            true => Handling::ForwardThenFail(-32603, "internal error"),
-            false => Handling::Forward,
-        }
-    })
-    .await;
-    let raise = format!("payroll salary {ann} 5000 --timeout 5");
-    run_on(&office, "failing.toml", "boss", &raise).await.failed(8, "is unknown");
-    office.run("boss", "payroll pay staff.csv --run 1").await.succeeded();
-    assert_eq!(office.run("ann", "payslip").await.json()["amounts"]["net"], "2140.00");
+    let steps = [
+        (Payroll::claimCoverCall::SELECTOR, "1637.60"),
+        (Payroll::confirmCoverCall::SELECTOR, "1637.60"),
+        (Payroll::setSalaryCall::SELECTOR, "2140.00"),
+    ];
+    for (run, (last, net)) in (1..).zip(steps) {
+        office.run("ann", &format!("advance 1000 --reference {run}")).await.succeeded();
+        let (has_sent, last, network) =
+            (AtomicBool::new(false), hex::encode(last), format!("failing-{run}.toml"));
+        route(&office, &network, move |method, params| {
+            let is_last = method == "eth_sendRawTransaction" && params.to_string().contains(&last);
+            match has_sent.fetch_or(is_last, SeqCst) {
+                true => Handling::ForwardThenFail(-32603, "internal error"),
+                false => Handling::Forward,
+            }
+        })
+        .await;
+        let raise = format!("payroll salary {ann} 5000 --timeout 5");
+        run_on(&office, &network, "boss", &raise).await.failed(8, "is unknown");
+        office.run("boss", &format!("payroll pay staff.csv --run {run} --again")).await.succeeded();
+        assert_eq!(office.run("ann", "payslip").await.json()["amounts"]["net"], net);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -125,5 +143,75 @@ async fn a_new_limit_and_a_dismissal_land_although_an_advance_settles_after_thei
         };
         let command = format!("payroll {change}");
         tokio::join!(run_on(&office, &network, "boss", &command), draw).0.succeeded();
+    }
+}
+
+/// Sets a salary as another program would, which checks and proves nothing.
+async fn set_salary_unchecked(office: &Office, worker: Address, cents: u64) {
+    let payroll = office.payroll.parse().unwrap();
+    let key = identity_file::read(&office.dir.path().join("boss")).unwrap();
+    let client = Client::connect(office.net.network().clone()).await.unwrap();
+    let cut = Payroll::setSalaryCall {
+        checkedVersion: client.rpc().call(payroll, &Payroll::termsVersionCall {}, Tag::Latest).await.unwrap(),
+        account: worker,
+        salary: client.encrypt(cents, AMOUNT_LIMBS, payroll, key.address()).await.unwrap().bytes,
+    };
+    let sender = Sender::new(office.net.watcher(), key.into());
+    sender.send(Tx::call(payroll, &cut)).await.unwrap().finalized().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_client_can_make_a_net_pay_negative_and_have_the_debt_count_as_repaid() {
+    let (office, ann) = office_with_ann(2000).await;
+    office.run("ann", "advance 2000").await.succeeded();
+
+    set_salary_unchecked(&office, ann, 42_000).await;
+    office.run("boss", "payroll pay staff.csv --run 1").await.succeeded();
+    let amounts = &office.run("ann", "payslip").await.json()["amounts"];
+    assert_eq!((&amounts["net"], &amounts["repaid"]), (&json!("263.76"), &json!("0.00")));
+
+    // The debt stands, and is repaid once a salary is proved to cover it.
+    office.run("boss", &format!("payroll salary {ann} 4200")).await.succeeded();
+    office.run("boss", "payroll pay staff.csv --run 2 --again").await.succeeded();
+    assert_eq!(office.run("ann", "payslip").await.json()["amounts"]["repaid"], "2000.00");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rise_of_the_rates_that_every_limit_fits_freezes_nobodys_credit() {
+    let (office, _) = office_with_ann(500).await;
+    let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
+    office.run("ann", "advance 100").await.succeeded();
+    boss("rates --federal 22 --state 5.1 --social 6.2 --retirement 4").await.succeeded();
+    boss("pay staff.csv --run 1").await.succeeded();
+
+    let repaid = office.run("ann", "payslip").await.json()["amounts"]["repaid"].clone();
+    let next = office.run("ann", "advance 50").await;
+    assert_eq!((repaid, next.code), (json!("100.00"), 0), "{next:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_worker_is_not_shown_credit_that_cannot_be_drawn() {
+    let (office, ann) = office_with_ann(2000).await;
+    let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
+    let offered = async || {
+        let shown = office.run("ann", "advance").await;
+        office.run("ann", "advance 1").await.failed(4, "");
+        (shown.code == 0).then(|| shown.json()["headroom"].clone()).filter(|headroom| headroom != "0.00")
+    };
+    office.run("ann", "advance 500").await.succeeded();
+    boss(&format!("limit {ann} 600")).await.succeeded();
+    boss(&format!("salary {ann} 1000")).await.succeeded();
+    let in_instalments = offered().await;
+    boss(&format!("dismiss {ann}")).await.succeeded();
+    boss(&format!("close-debt {ann}")).await.succeeded();
+    assert_eq!((in_instalments, offered().await), (None, None));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_limit_above_the_net_salary_is_neither_offered_nor_drawn() {
+    let (office, ann) = office_with_ann(2000).await;
+    set_salary_unchecked(&office, ann, 42_000).await;
+    for command in ["advance", "advance 1"] {
+        office.run("ann", command).await.failed(4, "the salary leaves only $263.76");
     }
 }

@@ -2,17 +2,28 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
+use alloy_primitives::Bytes;
+use alloy_sol_types::SolCall;
 use anyhow::{Result, bail};
 use rand::Rng;
 use tokio::{
-    sync::Mutex,
+    sync::{Mutex, OnceCell},
     time::{sleep, timeout_at},
 };
 use veilpay_chain::{Pending, SendError, Status, Tag};
-use veilpay_payroll::contract::{self, Payroll};
+use veilpay_payroll::{
+    Cents, Rate,
+    contract::{self, Payroll},
+    cover::{Claim, Term},
+};
 use veilpay_protocol::{Handle, Identity};
 
-use crate::{measure::Class, prover::Destination, setup::Venue, stage::Stage};
+use crate::{
+    measure::Class,
+    prover::{Destination, bytes_of},
+    setup::Venue,
+    stage::Stage,
+};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A draw may go stale because a pay restores the headroom. More failures than pays can explain are an error.
@@ -34,10 +45,14 @@ struct Borrower {
     venue: Arc<Venue>,
     identity: Arc<Identity>,
     to: Destination,
+    salary_cents: u64,
     limit_cents: u64,
+    net_rate: u16,
     /// What the worker knows of its own headrooms: the remainders that it encrypted.
     remainders: parking_lot::Mutex<HashMap<Handle, u64>>,
     turn: Mutex<()>,
+    /// Set once the limit is proved to be covered.
+    cover: OnceCell<()>,
 }
 
 pub async fn play(stage: Arc<Stage>, venue: Arc<Venue>) -> Result<()> {
@@ -49,9 +64,12 @@ pub async fn play(stage: Arc<Stage>, venue: Arc<Venue>) -> Result<()> {
             venue: venue.clone(),
             identity: worker.identity.clone(),
             to: Destination { app: venue.apps.payrolls[worker.firm], sender: worker.identity.address() },
+            salary_cents: worker.salary_cents,
             limit_cents: worker.limit_cents.unwrap_or(0),
+            net_rate: Rate::WHOLE.0 - cast.firms[worker.firm].rates.iter().sum::<u16>(),
             remainders: Default::default(),
             turn: Mutex::default(),
+            cover: OnceCell::new(),
         })
     };
     let borrowers: Vec<_> = cast.borrowers.iter().map(borrower).collect();
@@ -78,6 +96,7 @@ impl Borrower {
         if let Conduct::Honest = conduct {
             return self.borrow_honestly(share_of, due_s).await;
         }
+        self.cover.get_or_try_init(|| self.prove_cover()).await?;
         // With few workers, cheats that all waited their turn would still be sending when the run ends.
         let scenario = &self.stage.cast.scenario;
         let needed_s = (LAST_CALL_BLOCKS * scenario.ledger.block_ms) as f64 / 1e3;
@@ -98,6 +117,7 @@ impl Borrower {
     async fn borrow_honestly(&self, share_of: impl Fn(u64) -> u64, due_s: f64) -> Result<()> {
         let waits = &self.stage.waits;
         let wait = waits.begin(Class::Credit, due_s);
+        self.cover.get_or_try_init(|| self.prove_cover()).await?;
         for attempt in 0..self.stage.cast.scenario.pay.runs + SPARE_ATTEMPTS {
             let settled_at_s = async {
                 let turn = self.turn.lock().await;
@@ -121,14 +141,42 @@ impl Borrower {
 
     /// The present headroom, and the cents that it holds.
     async fn credit(&self) -> (Payroll::creditOfReturn, u64) {
+        let credit = self.view(Payroll::creditOfCall { account: self.to.sender }).await;
+        let cents = self.remainders.lock().get(&Handle(credit.headroom)).copied();
+        (credit, cents.unwrap_or(self.limit_cents))
+    }
+
+    async fn view<C: SolCall>(&self, call: C) -> C::Return {
         loop {
-            let call = Payroll::creditOfCall { account: self.to.sender };
-            if let Ok(credit) = self.stage.rpc().call(self.to.app, &call, Tag::Latest).await {
-                let cents = self.remainders.lock().get(&Handle(credit.headroom)).copied();
-                return (credit, cents.unwrap_or(self.limit_cents));
+            if let Ok(answer) = self.stage.rpc().call(self.to.app, &call, Tag::Latest).await {
+                return answer;
             }
             sleep(RETRY_PAUSE).await;
         }
+    }
+
+    /// Proves that the net salary covers the limit, as every worker must before its first draw.
+    async fn prove_cover(&self) -> Result<()> {
+        let (stage, to) = (&self.stage, self.to);
+        let record = self.view(Payroll::workerOfCall { account: to.sender }).await;
+        let claim = Claim {
+            worker: to.sender,
+            salary: Term { handle: record.salary, cents: Cents(self.salary_cents) },
+            new_salary: Bytes::new(),
+            limit: Term { handle: record.limit, cents: Cents(self.limit_cents) },
+            net_rate: self.net_rate,
+        };
+        let values = claim.inputs();
+        let inputs =
+            self.venue.prover.run(move |it| values.map(|(value, limbs)| it.prove(to, value, limbs))).await;
+        let claimed =
+            stage.send(&self.identity, contract::claim_cover(to.app, &claim, bytes_of(inputs.into()))).await;
+        let receipt = claimed.included().await?;
+        let event = contract::events::<Payroll::CoverClaimed>(to.app, &receipt.logs).next();
+        let check = Handle(event.expect("a claim that succeeds names its check").check);
+        let confirmation = contract::confirm_cover(to.app, check, stage.read_public(check).await);
+        stage.send(&self.identity, confirmation).await.included().await?;
+        Ok(())
     }
 
     /// Asks for an advance, has its check decrypted, and tries to settle it whatever the check says. Gives the

@@ -17,7 +17,7 @@ mod zipf;
 use std::sync::Arc;
 
 use veilpay_client::Work;
-use veilpay_payroll::contract::{ADVANCE_REQUEST, ADVANCE_SETTLEMENT, PAYMENT};
+use veilpay_payroll::contract::{ADVANCE_REQUEST, ADVANCE_SETTLEMENT, COVER, PAYMENT};
 use veilpay_scenario::{Scenario, Stream};
 
 use crate::{cast::Cast, setup::Venue, stage::Stage};
@@ -39,6 +39,7 @@ pub fn work_of_firms(cast: &Cast) -> Vec<Work> {
     let draws =
         cast.borrowers.iter().cycle().take(scenario.credits.iter().map(|it| it.stream().count()).sum());
     let draws = draws.map(|&worker| (cast.workers[worker].firm, ADVANCE_REQUEST * 2 + ADVANCE_SETTLEMENT));
+    let draws = draws.chain(cast.borrowers.iter().map(|&worker| (cast.workers[worker].firm, COVER)));
     for (firm, work) in chains.chain(deposits.map(|deposit| (deposit.firm, ADDITION))).chain(draws) {
         all[firm] = all[firm] + work;
     }

@@ -1,14 +1,14 @@
 //! Keeping what a worker may owe within what a pay leaves.
 //!
-//! The contract cannot compare a debt with a pay. But a debt is at most the limit that it was drawn under, and the
-//! employer can read limits and salaries. So no change of terms may leave a limit above its net salary, and a debt
-//! that was drawn under a higher limit is spread over several pays. Each change names the terms that it was
-//! checked against, and the contract refuses it if another change has come first.
+//! A debt is at most the limit that it was drawn under, and a pay repays only the share of that which it is proved
+//! to cover. So no change of terms may leave a limit above its net salary, and a new salary or higher rates come with
+//! new proofs. Those are sent first, so a change that is cut off suspends no repayment. Each change names the terms
+//! that it was checked against, and the contract refuses it if another change has come first.
 
-use alloy_primitives::{Address, B256, U256};
-use futures::{StreamExt, TryStreamExt, stream};
+use alloy_primitives::{Address, B256, Bytes, U256};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use veilpay_chain::Tag;
-use veilpay_protocol::Handle;
+use veilpay_protocol::{Handle, MAX_REQUEST_HANDLES};
 
 use super::{
     Employer,
@@ -17,35 +17,44 @@ use super::{
 use crate::{
     Cents, Error, Micros, Rate,
     contract::{AMOUNT_LIMBS, Payroll, Rates, WorkerRecord},
+    cover::{Claim, Term},
     sheet::{Row, SheetError, Terms},
 };
 
 const MEMBERS_PER_QUERY: usize = 1_000;
-/// The share of a debt that a pay repays is public, so it is rounded down to a whole percent.
-const SHARE_STEP: u16 = 100;
+/// Each is for ten workers, so up to 200 proofs are in the ledger's pool.
+const RENEWALS_IN_FLIGHT: usize = 10;
 
 impl Employer {
     /// Changes a salary. If the worker owes advances, gives the share of them that each pay will repay.
     pub async fn set_salary(&self, account: Address, salary: Cents) -> Result<Option<Rate>, Error> {
-        let input = self.encrypt(salary, AMOUNT_LIMBS).await?;
+        let width = (salary.within(AMOUNT_LIMBS)?.0, AMOUNT_LIMBS);
+        let input = self.firm.encrypt_each(&[width], self.identity.address()).await?.remove(0);
         let version = self.terms_version().await?;
         let (record, rates) = self.present_terms(account).await?;
-        let has_debt = record.advances != 0;
-        let debt_bound = if has_debt { record.drawnUnder } else { record.limit };
-        let [limit, most_owed] = self.open_terms([record.limit, debt_bound]).await?;
-        refuse_uncovered([(account, salary, limit)], &rates)?;
-        let share = share_covered(rates.net_of(salary), most_owed);
-        let call =
-            Payroll::setSalaryCall { checkedVersion: version, account, salary: input, sharePerPay: share.0 };
-        self.transact(call).await?;
-        Ok(has_debt.then_some(share))
+        // The present limit too, since a draw may settle before the salary lands.
+        let limits = limits_of(&record);
+        let cents_of = self.open_each(limits.clone()).await?;
+        refuse_uncovered([(account, salary, cents_of(record.limit))], &rates)?;
+        let claim = |handle| Claim {
+            worker: account,
+            salary: Term { handle: input.handle.0, cents: salary },
+            new_salary: input.bytes.clone(),
+            limit: Term { handle, cents: cents_of(handle) },
+            net_rate: rates.net(),
+        };
+        self.prove(&limits.into_iter().map(claim).collect::<Vec<_>>()).await?;
+        let share = (record.advances != 0).then(|| claim(record.drawnUnder).share());
+        self.transact(Payroll::setSalaryCall { checkedVersion: version, account, salary: input.bytes })
+            .await?;
+        Ok(share)
     }
 
     pub async fn set_limit(&self, account: Address, limit: Cents) -> Result<(), Error> {
         let input = self.encrypt(limit, AMOUNT_LIMBS).await?;
         let version = self.terms_version().await?;
         let (record, rates) = self.present_terms(account).await?;
-        let [salary] = self.open_terms([record.salary]).await?;
+        let salary = self.open_each(vec![record.salary]).await?(record.salary);
         refuse_uncovered([(account, salary, limit)], &rates)?;
         self.transact(Payroll::setLimitCall { checkedVersion: version, account, limit: input }).await
     }
@@ -59,8 +68,62 @@ impl Employer {
                 borrowers.chunks(WORKERS_PER_REQUEST).map(|some| self.terms_of(some)).collect();
             let terms: Vec<_> = stream::iter(requests).buffered(REQUESTS_IN_FLIGHT).try_concat().await?;
             refuse_uncovered(terms, &rates)?;
+            self.renew_covers(&borrowers, rates.net()).await?;
         }
-        self.transact(Payroll::setRatesCall { checkedVersion: version, rates_: rates }).await
+        let net_rate = rates.net();
+        self.transact(Payroll::setRatesCall { checkedVersion: version, rates_: rates }).await?;
+        // Somebody may have drawn for the first time meanwhile.
+        let again = async { self.renew_covers(&self.staff_with_credit().await?, net_rate).await };
+        again.await.map_err(|error| {
+            Error::Unknown(format!(
+                "the rates are changed, but the borrowers could not be checked again: {error}"
+            ))
+        })
+    }
+
+    /// Proves at `net_rate` what is proved only at a higher one. A worker who never drew under its present terms
+    /// is left out, and proves it with the first draw.
+    async fn renew_covers(&self, staff: &[(Address, WorkerRecord)], net_rate: u16) -> Result<(), Error> {
+        let renew = async |staff: &[(Address, WorkerRecord)]| {
+            let pairs: Vec<_> = staff
+                .iter()
+                .flat_map(|(worker, it)| limits_of(it).into_iter().map(move |limit| (*worker, it, limit)))
+                .collect();
+            let shares = async |rate| {
+                let calls: Vec<_> = pairs
+                    .iter()
+                    .map(|&(_, it, limit)| Payroll::shareCoveredCall {
+                        salary: it.salary,
+                        limit,
+                        netRate: rate,
+                    })
+                    .collect();
+                self.firm.rpc().call_each(self.firm.address(), &calls, Tag::Finalized).await
+            };
+            let (known, at_best) = tokio::try_join!(shares(net_rate), shares(Rate::WHOLE.0))?;
+            let mut short = Vec::new();
+            for ((&(worker, it, limit), known), at_best) in pairs.iter().zip(known).zip(at_best) {
+                if known < U256::from(Rate::WHOLE.0) && (it.advances != 0 || !at_best.is_zero()) {
+                    short.push((worker, it.salary, limit, known));
+                }
+            }
+            let cents_of = self.open_each(short.iter().flat_map(|it| [it.1, it.2]).collect()).await?;
+            let claims = short.into_iter().filter_map(|(worker, salary, limit, known)| {
+                let [salary, limit] = [salary, limit].map(|handle| Term { handle, cents: cents_of(handle) });
+                let claim = Claim { worker, salary, new_salary: Bytes::new(), limit, net_rate };
+                (U256::from(claim.share().0) > known).then_some(claim)
+            });
+            self.prove(&claims.collect::<Vec<_>>()).await
+        };
+        // A worker has a salary and up to two limits, and each chunk's are opened in one request.
+        let chunks: Vec<_> = staff.chunks(MAX_REQUEST_HANDLES / 3).map(renew).collect();
+        stream::iter(chunks).buffer_unordered(RENEWALS_IN_FLIGHT).try_collect().await
+    }
+
+    async fn prove(&self, claims: &[Claim]) -> Result<(), Error> {
+        let confirmations =
+            try_join_all(claims.iter().map(|claim| self.firm.prove(&self.sender, claim))).await?;
+        try_join_all(confirmations.iter().flatten().map(|it| self.finalized(it))).await.map(drop)
     }
 
     /// Gives the rates that the limits fit.
@@ -122,10 +185,6 @@ impl Employer {
         Ok(workers.iter().map(|(account, it)| (*account, cents_of(it.salary), cents_of(it.limit))).collect())
     }
 
-    async fn open_terms<const N: usize>(&self, terms: [B256; N]) -> Result<[Cents; N], Error> {
-        Ok(terms.map(self.open_each(terms.to_vec()).await?))
-    }
-
     /// Opens salaries and limits, and gives the way to look one up. One that is unset is zero.
     pub(super) async fn open_each(&self, terms: Vec<B256>) -> Result<impl Fn(B256) -> Cents + use<>, Error> {
         let mut handles: Vec<_> = terms.into_iter().filter(|term| !term.is_zero()).map(Handle).collect();
@@ -158,24 +217,10 @@ fn excess(salary: Cents, limit: Cents, rates: &Rates) -> Option<String> {
         .then(|| format!("the limit {limit} is more than the {net} that the salary leaves after withholding"))
 }
 
-fn share_covered(net: Micros, most_owed: Cents) -> Rate {
-    // Micro-dollars are cents times basis points.
-    let share = net.0.checked_div(most_owed.0.into()).unwrap_or(i128::MAX).min(Rate::WHOLE.0.into()) as u16;
-    Rate(share - share % SHARE_STEP)
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-
-    proptest! {
-        #[test]
-        fn an_instalment_never_exceeds_the_pay_and_is_whole_if_it_can_be(net in 0..1i128 << 34, owed in 0..1u64 << 21) {
-            let share = share_covered(Micros(net), Cents(owed));
-            prop_assert!(i128::from(owed) * i128::from(share.0) <= net);
-            prop_assert_eq!(share == Rate::WHOLE, Micros::from(Cents(owed)) <= Micros(net));
-        }
-    }
+/// The limits that bound a worker's present debt and its next.
+fn limits_of(record: &WorkerRecord) -> Vec<B256> {
+    let mut limits = vec![record.limit, if record.advances == 0 { record.limit } else { record.drawnUnder }];
+    limits.dedup();
+    limits.retain(|limit| !limit.is_zero());
+    limits
 }

@@ -1,0 +1,15 @@
+# headroom-without-credit: a worker who could not draw was told "You can still draw $500.00"
+
+**State:** fixed
+
+**How it showed.** `veilpay advance` offered money to a dismissed worker and to one who repaid in instalments, and then refused $1. The page did so during instalments.
+
+**Cause.** The clients showed the limit less the debt, and only `requestAdvance` knew the other conditions.
+
+**Fix.** Those conditions are one view, `checkCredit`, which `requestAdvance` and both clients call. The command exits 4 with the reason. The page shows $0.00 and the reason, and no form. Both also say so if another client has left the limit above the net salary.
+
+**Cost.** One more call to the ledger. A script gets exit 4 where it got a wrong figure.
+
+**Test.** `terms::a_worker_is_not_shown_credit_that_cannot_be_drawn`, which is the first case: it passes. `terms::a_limit_above_the_net_salary_is_neither_offered_nor_drawn`, and for the page `web/test/no-credit.test.ts`.
+
+**Attack.** Not yet attacked.
