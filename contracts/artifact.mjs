@@ -9,6 +9,10 @@ const [out, source, name, folder] = process.argv.slice(2)
 const read = (path) => JSON.parse(readFileSync(`${out}/${path}`))
 const { abi, bytecode, deployedBytecode } = read(`${source}/${name}.json`)
 
+// Forge's tests deploy code of any size, and no ledger does.
+const size = deployedBytecode.object.length / 2 - 1
+if (size > 24_576) throw new Error(`${name} has ${size} bytes of code, and may have 24,576`)
+
 // Binding generators stumble over a value type that several contracts share.
 const lines = abi.map((item) => JSON.stringify(item).replaceAll(':"eint', ':"bytes32'))
 writeFileSync(`${folder}/${name}.abi.json`, `[\n${lines.join(',\n')}\n]\n`)
