@@ -200,6 +200,13 @@ impl Graph {
         self.expected.contains_key(&handle)
     }
 
+    /// Whatever comes to use the handle later must expect it anew.
+    pub fn unexpect_if_unused(&mut self, handle: Handle) {
+        if self.expected.get(&handle).is_some_and(|expected| expected.dependents.is_empty()) {
+            self.expected.remove(&handle);
+        }
+    }
+
     pub fn take_expected(&mut self, handle: Handle) -> Option<Expected> {
         self.expected.remove(&handle)
     }

@@ -1,6 +1,9 @@
 //! The final blocks that an operator skipped to reach the head, and how far it has come with them.
 //!
 //! They are read in order, a page at a time, so memory holds no more of a long history than of a short one.
+//!
+//! When they are computed again, no block may stay in the page waiting for best-effort work, which can take any time.
+//! Such a block is **passed**: its other operations are done, and it is forgotten. A second reading completes it.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -8,9 +11,10 @@ use std::{
     sync::Arc,
 };
 
+use alloy_primitives::map::HashSet;
 use veilpay_protocol::{Address, B256, BatchId, Block, BlockId, Handle, ProgramId, Tier};
 
-use crate::Record;
+use crate::{Record, graph::Graph};
 
 /// No further block is read while the page has this many operations.
 const PAGE_OPERATIONS: usize = 1 << 16;
@@ -36,6 +40,7 @@ impl OldBlock {
 pub struct Pending {
     pub block: Arc<Block>,
     /// Its covered handles that had no ciphertext when it was read. Those that have come since may still be here.
+    /// Once the block is passed, only those that are computed now.
     pub missing: Vec<Handle>,
 }
 
@@ -43,13 +48,18 @@ pub struct History {
     pub blocks: RangeInclusive<u64>,
     /// The block to read next in order.
     pub next: u64,
-    /// The last block to leave the page. A restart need not look at it, or at any before it.
+    /// A restart need not look at this block, or at any before it.
     pub done: Option<BlockId>,
     /// The blocks that have been read, and whose covered batches are not saved yet.
     pub page: VecDeque<Pending>,
     /// This many at the front of the page have their operations in the engine.
     pub started: usize,
     page_operations: usize,
+    /// The handles of started blocks that are being computed from nothing but ciphertexts at hand, and each other.
+    pub unhindered: HashSet<Handle>,
+    /// From the first to the last of the passed blocks that have not been read again.
+    passed: Option<RangeInclusive<u64>>,
+    is_second_reading: bool,
     /// By block, the unread best-effort programs that covered work builds on, and who paid for them.
     needed: BTreeMap<u64, BTreeMap<ProgramId, Address>>,
     /// Blocks whose best-effort programs were taken ahead of their turn.
@@ -58,11 +68,29 @@ pub struct History {
     pub records: BTreeMap<BatchId, Record>,
 }
 
+impl Pending {
+    pub fn has_all(&mut self, graph: &Graph) -> bool {
+        while self.missing.pop_if(|handle| !graph.is_pending(*handle)).is_some() {}
+        self.missing.is_empty()
+    }
+}
+
 impl History {
     pub fn new(blocks: RangeInclusive<u64>) -> Self {
-        let (page, needed, read_early, records) = Default::default();
-        let next = *blocks.start();
-        Self { blocks, next, done: None, page, started: 0, page_operations: 0, needed, read_early, records }
+        Self {
+            next: *blocks.start(),
+            blocks,
+            done: None,
+            page: VecDeque::new(),
+            started: 0,
+            page_operations: 0,
+            unhindered: HashSet::default(),
+            passed: None,
+            is_second_reading: false,
+            needed: BTreeMap::new(),
+            read_early: BTreeSet::new(),
+            records: BTreeMap::new(),
+        }
     }
 
     /// Whether nothing is known yet of this block's best-effort programs.
@@ -72,7 +100,29 @@ impl History {
 
     /// Whether every covered batch is saved, and every best-effort one is in the backlog.
     pub fn is_read(&self) -> bool {
-        self.next > *self.blocks.end() && self.page.is_empty()
+        self.next > *self.blocks.end() && self.page.is_empty() && self.passed.is_none()
+    }
+
+    /// Whether a block that is about to start must be passed if it would wait. One without a checkpoint is waited for,
+    /// since the checkpoint may need this operator. But none can wait for what an earlier block has left undone.
+    pub fn may_pass(&self, block: u64, is_copied: bool) -> bool {
+        !self.is_second_reading && (self.passed.is_some() || !is_copied && self.covered_root(block).is_some())
+    }
+
+    /// Passes the block that was started last. It leaves the page once `doing` is computed.
+    pub fn pass(&mut self, doing: Vec<Handle>) {
+        let Pending { block, missing } = &mut self.page[self.started - 1];
+        *missing = doing;
+        self.passed = Some(self.passed.as_ref().map_or(block.number, |it| *it.start())..=block.number);
+    }
+
+    /// Whether this is the block that the second reading wants next. If so, it moves on.
+    pub fn read_again(&mut self, block: u64) -> bool {
+        let Some(passed) = self.passed.take_if(|it| self.is_second_reading && *it.start() == block) else {
+            return false;
+        };
+        self.passed = Some(block + 1..=*passed.end()).filter(|rest| !rest.is_empty());
+        true
     }
 
     pub fn need(&mut self, program: ProgramId, sponsor: Address) {
@@ -85,7 +135,11 @@ impl History {
             return self.needed.keys().copied().take(BLOCKS_AT_ONCE).collect();
         }
         let has_room = has_room && !self.is_page_full();
-        (self.next..=*self.blocks.end()).take(if has_room { BLOCKS_AT_ONCE } else { 0 }).collect()
+        let again = self.passed.clone().filter(|_| self.is_second_reading);
+        again
+            .unwrap_or(self.next..=*self.blocks.end())
+            .take(if has_room { BLOCKS_AT_ONCE } else { 0 })
+            .collect()
     }
 
     /// Whether this block goes into the page. One that was wanted out of turn does not enter a full page even if it is
@@ -105,23 +159,29 @@ impl History {
         self.needed.remove(&block).unwrap_or_default()
     }
 
-    /// Adds block [`Self::next`] to the page.
+    /// Adds block [`Self::next`] to the page, or one that is read again.
     pub fn push(&mut self, pending: Pending) {
-        self.read_early.remove(&self.next);
-        self.next += 1;
+        if pending.block.number == self.next {
+            self.read_early.remove(&self.next);
+            self.next += 1;
+        }
         self.page_operations += size(&pending.block);
         self.page.push_back(pending);
     }
 
-    /// Lets go of the started blocks at the front that are saved.
-    pub fn pop_while(&mut self, is_saved: impl Fn(u64) -> bool) {
+    /// Lets go of the started blocks at the front that need nothing more for now.
+    pub fn pop_while(&mut self, mut is_over: impl FnMut(&mut Pending) -> bool) {
         while self.started > 0
-            && let Some(Pending { block, .. }) = self.page.pop_front_if(|it| is_saved(it.block.number))
+            && let Some(Pending { block, .. }) = self.page.pop_front_if(&mut is_over)
         {
             self.started -= 1;
             self.page_operations -= size(&block);
-            self.done = Some(block.id());
+            block.batch(Tier::Covered).for_each(|it| _ = self.unhindered.remove(&it.result));
+            if self.passed.as_ref().is_none_or(|passed| block.number < *passed.start()) {
+                self.done = Some(block.id());
+            }
         }
+        self.is_second_reading |= self.next > *self.blocks.end() && self.page.is_empty();
     }
 
     pub fn covered_root(&self, block: u64) -> Option<B256> {

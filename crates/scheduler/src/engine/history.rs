@@ -5,11 +5,11 @@
 
 use std::{collections::BTreeMap, io, ops::RangeInclusive};
 
-use veilpay_protocol::{B256, BatchId, BlockId, Handle, Operation, Tier};
+use veilpay_protocol::{B256, BatchId, Block, BlockId, Handle, Operation, Tier};
 
-use super::{Engine, GAPS_AT_ONCE};
+use super::{Engine, GAPS_AT_ONCE, follow::Origin};
 use crate::{
-    Archive, Gap, Home, OldBlock, Record, Recording,
+    Archive, Gap, Home, OldBlock, ROOTS, Record, Recording,
     history::{History, Pending},
     policy::CostClass,
 };
@@ -50,6 +50,8 @@ impl<A: Archive> Engine<A> {
         let (OldBlock { block, .. }, Some(history)) = (&old, &mut self.history) else { return Ok(()) };
         let (number, home) = (block.number, Home::from(block.id()));
         let (is_for_page, mut needed) = (history.is_for_page(number), BTreeMap::new());
+        let is_to_complete = history.read_again(number)
+            && ROOTS.get(&self.archive, BatchId::new(number, Tier::Covered))?.is_none();
         if history.is_unread(number) {
             needed = history.read(number);
             let seen_later = history.records.remove(&BatchId::new(number, Tier::BestEffort));
@@ -57,7 +59,7 @@ impl<A: Archive> Engine<A> {
             self.blocks.drop_draft(&mut self.archive, home);
             self.backlog.defer_old(&mut self.archive, block, record);
         }
-        if is_for_page {
+        if is_for_page || is_to_complete {
             let mut missing = Vec::new();
             for program in block.programs().filter(|program| program.tier() == Tier::Covered) {
                 missing.extend(self.expect(home, program)?);
@@ -98,27 +100,63 @@ impl<A: Archive> Engine<A> {
         let mut operations = 0;
         while operations < OPERATIONS_PER_ADVANCE
             && let Some(history) = &mut self.history
-            && let Some(Pending { block, missing }) = history.page.get_mut(history.started)
+            && let Some(pending) = history.page.get_mut(history.started)
         {
-            while missing.pop_if(|handle| !self.graph.is_pending(*handle)).is_some() {}
-            let (block, is_copied) = (block.clone(), missing.is_empty());
+            let (block, is_copied) = (pending.block.clone(), pending.has_all(&self.graph));
             if !is_copied && !must_recompute && history.covered_root(block.number).is_some() {
                 break;
             }
             history.started += 1;
             operations += block.batch(Tier::Covered).count();
-            self.open_batch(&block, !is_copied)?;
-            self.complete_if_done(block.number);
+            if !(history.may_pass(block.number, is_copied) && self.pass_if_hindered(&block)?) {
+                self.open_batch(&block, !is_copied)?;
+                self.complete_if_done(block.number);
+            }
         }
         let Some(history) = &mut self.history else { return Ok(()) };
         let (open, closed) = (&self.blocks.open, &self.closed);
-        history.pop_while(|block| {
-            !open.contains_key(&block) && closed.iter().all(|it| it.block.number != block)
+        history.pop_while(|pending| {
+            let block = pending.block.number;
+            let is_saved = !open.contains_key(&block) && closed.iter().all(|it| it.block.number != block);
+            is_saved && pending.has_all(&self.graph)
         });
         if history.is_read() && !self.backlog.has_unfinished(history.blocks.clone()) {
             self.history = None;
         }
         Ok(())
+    }
+
+    /// Passes a block if any of its covered operations would wait for more than the page's own work, and then admits
+    /// only the others. Returns whether it did.
+    fn pass_if_hindered(&mut self, block: &Block) -> io::Result<bool> {
+        let unhindered = &mut self.history.as_mut().expect("it has a page").unhindered;
+        let is_at_hand =
+            |handle| io::Result::Ok(!self.graph.is_pending(handle) && self.archive.row(handle)?.is_some());
+        let (mut doing, mut left) = (Vec::new(), Vec::new());
+        for program in block.programs().filter(|program| program.tier() == Tier::Covered) {
+            for computation in &program.computations {
+                let mut is_unhindered = true;
+                for operand in computation.operation.operands() {
+                    is_unhindered &= unhindered.contains(&operand) || is_at_hand(operand)?;
+                }
+                if is_unhindered {
+                    unhindered.insert(computation.result);
+                    doing.push((computation, program.sponsor));
+                } else if !is_at_hand(computation.result)? {
+                    left.push(computation.result);
+                }
+            }
+        }
+        if left.is_empty() {
+            return Ok(false);
+        }
+        left.into_iter().for_each(|handle| self.graph.unexpect_if_unused(handle));
+        for &(computation, sponsor) in &doing {
+            self.admit(computation, Origin { home: block.id().into(), sponsor, tier: Tier::Covered }, None)?;
+        }
+        let doing = doing.into_iter().map(|(computation, _)| computation.result).collect();
+        self.history.as_mut().expect("it has a page").pass(doing);
+        Ok(true)
     }
 
     /// Whether a covered batch up to this block is recorded, and not complete here. Skipped blocks do not count.
