@@ -17,7 +17,9 @@ use serde::de::DeserializeOwned;
 use tokio_util::sync::CancellationToken;
 use veilpay_protocol::{Address, Digest, Identity, Network};
 
-use crate::{NodeConfig, Peer, Server, identify_callers, identity_file, network_file, telemetry, tls};
+use crate::{
+    NodeConfig, Peer, Server, identify_callers, identity_file, network_file, telemetry, tls, whole_file,
+};
 
 /// Room for the callers of a full pool and a full gate, so that a gateway refuses by tenant before it does by address.
 const PUBLIC_BUFFERED_BYTES: usize = 4 << 30;
@@ -224,7 +226,7 @@ fn claim(data_dir: &Path, network: &Network) -> Result<()> {
              start on an empty data folder",
             data_dir.display()
         ),
-        None => fs::write(&path, with_checksum(&own))
+        None => whole_file::replace(&path, whole_file::PUBLIC, with_checksum(&own).as_bytes())
             .unwrap_or_else(|error| tracing::warn!(%error, "cannot name the network in the data folder")),
     }
     Ok(())

@@ -5,6 +5,7 @@ use std::{convert::Infallible, time::Duration};
 use futures::future::{join, join_all};
 use tokio::time::sleep;
 use veilpay_chain::{Sender, Tx, Watcher};
+use veilpay_node::whole_file;
 use veilpay_protocol::{abi::Checkpoints, checkpoint::Endorsement, wire::AskEndorsements};
 
 use crate::Operator;
@@ -76,7 +77,8 @@ fn keep_evidence(operator: &Operator) {
         if count == 1 {
             let path = operator.ctx.data_dir.join(format!("evidence-operator-{liar}.json"));
             tracing::warn!(liar, batch = %endorsement.batch, evidence = %path.display(), "a wrong checkpoint was signed");
-            if let Err(error) = std::fs::write(path, serde_json::json!(endorsement).to_string()) {
+            let json = serde_json::json!(endorsement).to_string();
+            if let Err(error) = whole_file::replace(&path, whole_file::PUBLIC, json.as_bytes()) {
                 tracing::warn!(%error, "cannot keep the evidence");
             }
         }

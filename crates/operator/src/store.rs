@@ -115,7 +115,7 @@ impl Store {
     pub fn check(&self) -> io::Result<()> {
         let Inner { database, rows, tables, integrity, .. } = &*self.0;
         let (snapshot, mut found) = (database.snapshot(), Checksum::default());
-        let judge = |error| integrity.judge(error);
+        let (judge, started) = (|error| integrity.judge(error), Instant::now());
         for keyspace in [rows, tables] {
             for entry in snapshot.iter(keyspace) {
                 let key = entry.key().map_err(judge)?;
@@ -130,6 +130,7 @@ impl Store {
             return Err(integrity.condemn("it does not hold what was written to it"));
         }
         integrity.pass();
+        tracing::info!(took = ?started.elapsed(), "the store is whole");
         Ok(())
     }
 

@@ -33,6 +33,7 @@ enum Damage {
     FlippedBit,
     LostTail,
     LostFile,
+    LostFolder,
 }
 
 /// A batch as an undamaged operator has it.
@@ -63,15 +64,18 @@ async fn no_damage_to_its_files_makes_an_operator_answer_wrongly_or_lack_a_value
     eprintln!("seed {seed}: {values} values, {} kinds of file", kinds.len());
 
     let (mut rng, mut failures) = (StdRng::seed_from_u64(seed), Vec::new());
-    for trial in 0..trials {
+    for trial in 0..=trials {
         for file in kinds.iter().flatten() {
             fs::create_dir_all(data.join(file).parent().unwrap()).unwrap();
             fs::copy(pristine.join(file), data.join(file)).unwrap();
         }
         let weight = |files: &Vec<PathBuf>| if is_journal(&files[0]) { 6 } else { 1 };
+        let is_of_values = |file: &&PathBuf| file.parent().unwrap().ends_with("blobs");
         let (file, damage) = match trial {
             // The database loses the rest of that journal, unless it was flushed, and keeps what came later.
             0 => (kinds.iter().flatten().find(|file| is_journal(file)).unwrap(), Damage::ZeroedPage),
+            // The database opens, and panics when it looks for a value.
+            _ if trial == trials => (kinds.iter().flatten().find(is_of_values).unwrap(), Damage::LostFolder),
             _ => (
                 kinds.choose_weighted(&mut rng, weight).unwrap().choose(&mut rng).unwrap(),
                 [Damage::ZeroedPage, Damage::FlippedBit, Damage::LostTail, Damage::LostFile]
@@ -232,6 +236,7 @@ fn inflict(file: &Path, damage: Damage, rng: &mut StdRng) -> usize {
         Damage::FlippedBit => bytes.get_mut(at).into_iter().for_each(|byte| *byte ^= 1 << bit),
         Damage::LostTail => bytes.truncate(at),
         Damage::LostFile => return fs::remove_file(file).map(|()| 0).unwrap(),
+        Damage::LostFolder => return fs::remove_dir_all(file.parent().unwrap()).map(|()| 0).unwrap(),
     }
     fs::write(file, bytes).unwrap();
     at
