@@ -109,10 +109,13 @@ fn edit(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
     fs::write(path, bytes).unwrap();
 }
 
-fn flip_at_a_quarter(path: &Path) {
+/// Inverts bytes in place, this many quarters of the way in. They are more than the padding of a record.
+fn rot(path: &Path, quarters: usize) {
     use std::os::unix::fs::FileExt;
     let (bytes, file) = (fs::read(path).unwrap(), fs::File::options().write(true).open(path).unwrap());
-    file.write_all_at(&[bytes[bytes.len() / 4] ^ 1], bytes.len() as u64 / 4).unwrap();
+    let at = bytes.len() / 4 * quarters;
+    let inverted: Vec<_> = bytes[at..].iter().take(17).map(|byte| !byte).collect();
+    file.write_all_at(&inverted, at as u64).unwrap();
 }
 
 /// Where each batch of the index's journal but the first begins: with a tag, a count of 4 bytes, and a sequence
@@ -220,7 +223,7 @@ async fn a_lone_node_that_may_have_lost_a_block_refuses_to_start_until_the_loss_
         &|| edit(&log, |log| *log.iter_mut().nth_back(20).unwrap() ^= 1),
         &|| edit(&log, Vec::clear),
         &|| fs::remove_file(&log).unwrap(),
-        &|| flip_at_a_quarter(&end),
+        &|| rot(&end, 1),
         &|| fs::remove_file(&end).unwrap(),
         &|| [&log, &end].into_iter().for_each(|file| fs::remove_file(file).unwrap()),
     ];
@@ -241,22 +244,21 @@ async fn an_index_is_not_deleted_unless_the_log_can_replace_it() {
     lone.with_index(|rows| rows.insert("stray", "row").unwrap());
     let reason = lone.assert_refuses(Args { chain_id: 1, ..lone.0.args("ledger", 20) }).await;
     assert!(reason.contains("holds another chain"), "{reason}");
-    flip_at_a_quarter(&lone.path("blocks.log"));
+    rot(&lone.path("blocks.log"), 1);
     let reason = lone.assert_refuses(lone.0.args("ledger", 20)).await;
     assert!(reason.contains("damaged at byte"), "{reason}");
 }
 
-async fn says_that_its_log_is_damaged(client: &Client) {
-    let says_so = async || client.get("/readyz").await?.text().await.ok().filter(|it| it.contains("damaged"));
-    eventually("the node to report the damage", says_so).await;
+async fn reports_damage(client: &Client) -> bool {
+    client.get("/readyz").await.unwrap().text().await.unwrap().contains("damaged")
 }
 
 #[tokio::test]
 async fn a_node_finds_a_damaged_old_block_that_nobody_asks_for_and_goes_on() {
     let lone = Lone::new().await;
-    flip_at_a_quarter(&lone.path("blocks.log"));
+    rot(&lone.path("blocks.log"), 1);
     let (_ledger, client) = lone.0.start(20).await;
-    says_that_its_log_is_damaged(&client).await;
+    eventually("the node to report the damage", async || reports_damage(&client).await.then_some(())).await;
     client.included(client.send(Wallet(3).count(0)).await).await;
 }
 
@@ -286,7 +288,7 @@ async fn a_replica_comes_back_when_any_of_the_engines_files_is_lost_or_damaged()
         if is_lost {
             fs::remove_file(file).unwrap()
         } else {
-            flip_at_a_quarter(&file)
+            rot(&file, 1)
         }
         restart(&mut network, seat, name).await;
         past.assert_kept(&network.clients[seat], name).await;
@@ -348,24 +350,31 @@ async fn a_replica_refuses_the_engines_files_of_another_chain() {
 }
 
 #[tokio::test]
-async fn a_new_replica_copies_from_the_other_follower_what_has_rotted_on_the_leader() {
+async fn a_new_replica_copies_the_chain_from_two_whose_logs_have_rotted_in_different_places() {
     let mut network = Network::new().await;
-    let past = Past::make(&network.clients[0]).await;
-    let [leader, follower, _] = network.seats().await;
-    flip_at_a_quarter(&network.site.path(&format!("{leader}/blocks.log")));
+    let [leader, follower, other] = network.seats().await;
+    let past = Past::make(&network.clients[leader]).await;
+    network.clients[other].reach("finalized", network.clients[leader].height("finalized").await).await;
+    for (seat, quarters) in [(leader, 1), (other, 2)] {
+        rot(&network.site.path(&format!("{seat}/blocks.log")), quarters);
+    }
     network.wipe(follower);
     network.start(follower);
     past.assert_kept(&network.clients[follower], "a copy").await;
-    says_that_its_log_is_damaged(&network.clients[leader]).await;
+    // The one that was asked first has met its damage.
+    assert!(reports_damage(&network.clients[leader]).await || reports_damage(&network.clients[other]).await);
 }
 
 #[tokio::test]
 async fn a_copy_does_not_wait_for_a_source_that_has_gone_silent() {
     let mut network = Network::with_links().await;
     let past = Past::make(&network.clients[0]).await;
-    let [leader, follower, _] = network.seats().await;
-    network.wipe(follower);
-    network.set_link(follower, leader, Passage::NoBlocks);
-    network.start(follower);
-    past.assert_kept(&network.clients[follower], "a copy").await;
+    let [leader, follower, other] = network.seats().await;
+    for silent in [leader, other] {
+        network.wipe(follower);
+        network.heal();
+        network.set_link(follower, silent, Passage::NoBlocks);
+        network.start(follower);
+        past.assert_kept(&network.clients[follower], "a copy").await;
+    }
 }

@@ -1,0 +1,14 @@
+# shut-port: a leader that nobody could connect to stayed leader, and no transaction got in
+**State:** fixed
+
+**How it showed.** Calls to the leader failed while its own got out. It went on sealing empty blocks, and for 45 s neither of the others took a transaction.
+
+**Cause.** Heartbeats go out from the leader, but transactions come in. Nothing acted when only those failed.
+
+**Fix.** Followers call their leader five times a second. One that no replica has called for 4 s logs an error, and hands over to a follower that has its whole log.
+
+**Cost.** None.
+
+**Test.** `elections::a_leader_that_nobody_can_call_hands_over`. The first case, `schedules.py shut-port`, held once: a transaction was taken after 4.3 s.
+
+**Attack.** Not yet attacked.

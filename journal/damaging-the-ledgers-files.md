@@ -1,0 +1,24 @@
+# Damaging the ledger's files at random
+
+`powercut/damage.py` stops a node under load, damages its files, starts it, and compares every final block, every receipt, and six slots of every early transaction with what it gave before.
+The damage is a zeroed page, a flipped bit, a lost or zeroed tail, or a lost file. Runs with one file a round covered `blocks.log`, `blocks.end`, `raft/state`, the entries in `raft/`, and the index's
+journal, lock, version, manifests and tables. A seed fixes the choices, but not the timing, so it does not fix the files' contents either.
+
+In 460 rounds on a lone node and 470 on replicas, no node lacked final data in silence, and none answered wrongly. These are all the runs that were made after the fixes.
+
+| Nodes | Seed | Files a round | Rounds | Went on | Rebuilt its index | Reported a damaged old block | Refused, and said what to do | Crashed once, and then rebuilt |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 1 | 1 | 150 | 23 | 75 | 12 | 37 | 3 |
+| 1 | 11 | 2 | 150 | 3 | 69 | 2 | 76 | |
+| 1 | 21 | 1 (`--tables 4`) | 100 | 17 | 54 | 10 | 19 | |
+| 1 | 31 | 1 | 60 | 11 | 36 | 2 | 11 | |
+| 3 | 3 | 1 | 150 | 56 | 81 | 7 | 5 | 1 |
+| 3 | 13 | 2 | 170 | 21 | 112 | 10 | 27 | |
+| 3 | 23 | 1 | 150 | 51 | 76 | 16 | 7 | |
+
+The four crashes were assertions of the database, on a damaged journal. Such a panic is now caught where the build allows it, and seeds 13, 21, 23 and 31 ran with that change.
+The code from before the fixes failed in the third round of seed 1: it stopped at every start, and did not say what to do.
+
+Power cuts were also run again, with seed 1, and all held: 44 rounds on a lone node, 27 on replicas, 20 of `first-start`, and 13 of `old-copy`.
+
+All of this used debug builds, on chains of some megabytes whose index had one journal. A release build aborts at a panic, and so rebuilds only at its next start.
