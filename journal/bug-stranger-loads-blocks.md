@@ -6,13 +6,13 @@
 
 **Cause.** Reads of old blocks were shared and bounded by stream, and streams are free. Logs that were not the network's events cost the caller nothing, and a caller that hung up during a read was not charged for its size at all.
 
-**Fix.** The reads under way belong to the caller's budget, so all its streams share them: eight for a gateway, and one for all strangers, in each class. The budget is charged for every 2 MB of receipts, also if the stream has gone.
+**Fix.** The reads under way belong to the caller's budget, so all its streams share them: eight for a gateway in each class, and one for all strangers together. The budget is charged for every 2 MB of receipts, also if the stream has gone.
 Each class reads blocks of at most 300 million gas at once, or one larger block, with the limiter that the follower has.
-A first try had all callers share one read of a block. An older test showed that a payslip could then wait for a bad gateway's read.
+A first try had all callers share one read of a block. An older test showed that a payslip could then wait for a bad gateway's read. A second gave strangers a read in each class, and the first case still added 500 MB to the endpoint.
 
-**Cost.** Strangers who call a key node directly get old blocks one at a time. Large blocks use up a gateway's budget sooner. Neither was measured.
+**Cost.** Strangers who call a key node directly get old blocks one at a time, and two a second in all, where each class had two. Large blocks use up a gateway's budget sooner. Neither was measured.
 
-**Test.** `strangers_have_one_block_under_way_in_each_class_however_many_streams_they_open` and `a_block_that_is_full_of_junk_costs_a_stranger_its_size`, in `crates/keynode/tests/machine/memory.rs`.
-Each fails when its part of the fix is taken out. The first case, run again on real nodes with 24 MB of logs: neither the key node nor its endpoint grew by more than 2 MB.
+**Test.** `strangers_have_one_block_under_way_however_many_streams_they_open` and `a_block_that_is_full_of_junk_costs_a_stranger_its_size`, in `crates/keynode/tests/machine/memory.rs`.
+Each fails when its part of the fix is taken out. The first case, run again on real nodes with 24 MB of logs: neither the key node nor its endpoint grew by more than 4 MB.
 
 **Attack.** Not yet attacked.

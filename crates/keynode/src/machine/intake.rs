@@ -110,17 +110,15 @@ impl KeyNode {
     pub(super) fn poll_intake(&mut self, now_ms: u64, actions: &mut Vec<Action>) {
         for (&id, subscriber) in &mut self.subscribers {
             let budgets = self.budgets.get_mut(&subscriber.caller).expect("a caller's budgets are kept");
-            let budget = &mut budgets[subscriber.class];
+            // A stranger names any class that it likes, and must not get a block read once for each.
+            let class = if subscriber.caller == Caller::Other { Class::BestEffort } else { subscriber.class };
+            let budget = &mut budgets[class];
             while budget.may_load(now_ms)
                 && let Some(block) = subscriber.next_load(&budget.loading)
             {
                 budget.blocks.spend(1);
                 budget.loading.insert(block);
-                actions.push(Action::Load(Load {
-                    block,
-                    class: subscriber.class,
-                    caller: subscriber.caller,
-                }));
+                actions.push(Action::Load(Load { block, class, caller: subscriber.caller }));
             }
             if subscriber.is_checking {
                 continue;

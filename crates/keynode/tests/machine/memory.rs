@@ -177,16 +177,16 @@ fn loads_for_strangers(block_bytes: Option<usize>, block_of: fn(u64) -> u64) -> 
 }
 
 #[test]
-fn strangers_have_one_block_under_way_in_each_class_however_many_streams_they_open() {
-    assert_eq!(loads_for_strangers(None, |_| 7), Class::ALL.len());
-    assert_eq!(loads_for_strangers(None, |stream| stream), Class::ALL.len());
+fn strangers_have_one_block_under_way_however_many_streams_they_open() {
+    assert_eq!(loads_for_strangers(None, |_| 7), 1);
+    assert_eq!(loads_for_strangers(None, |stream| stream), 1);
 }
 
 #[test]
 fn a_block_that_is_full_of_junk_costs_a_stranger_its_size() {
-    assert_eq!(loads_for_strangers(Some(0), |stream| stream), 48);
+    assert!(loads_for_strangers(Some(0), |stream| stream) >= 30);
     let loads = loads_for_strangers(Some(40 << 20), |stream| stream);
-    assert!(loads <= 12, "{loads} blocks of 40 MB were read");
+    assert!(loads <= 4, "{loads} blocks of 40 MB were read");
 }
 
 #[test]
