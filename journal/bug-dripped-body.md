@@ -1,0 +1,22 @@
+# dripped-body: a body sent byte by byte cost any node 4 KB for each byte
+**State:** fixed
+
+**How it showed.** 200 KB, sent a byte at a time, added over 700 MB to a gateway, a ledger node, a key node or an operator. Tiny HTTP/2 frames and unfinished HTTP/1 headers did the same.
+
+**Cause.** The limits counted what was declared, and not what was held. Each byte was a slice that kept a whole read buffer alive, and connections, headers and streams cost nothing.
+
+**Fix.** `crates/node` keeps one account (`room.rs`), to which everything is charged in bytes. This bug, `caller-memory`, `unread-pongs`, `unread-copies` and `open-files` share it.
+- A body is copied into pieces of 16 KiB as it comes, and is charged twice more when it is whole, for its joined and its decoded form (`exchange.rs`).
+- What the HTTP and WebSocket libraries hold cannot be seen. So the socket is charged the most that the bytes read from it can have made them hold (`meter.rs`). Those factors come from reading the libraries, and the test holds them against a real process.
+- New requests stop at the limit, and those inside may grow by a quarter more. Otherwise a full node could not send the replies that would empty it.
+- An address that crowds out another used to lose all its connections. Now it loses only its largest, as many as the other needs, since it may be an office.
+
+**Cost.** Each body is copied once more, and its sender must manage 16 KiB in each idle period. HTTP/1 headers may have 32 KiB, where they had 400. Requests now count against `buffered_bytes`, so an operator, a key node
+or the ledger holds about 130,000 at once, and a gateway's default rose to 4 GiB. The cost in speed is unmeasured. Callers who share an address with an attacker are still refused with it while the node is full.
+
+**Test.** `no_caller_makes_a_node_hold_more_than_its_limits_or_keeps_another_out` in `crates/cli/tests/caller_memory.rs`, and the tests in `room.rs`.
+The first case, run again: over 400,000 dripped bytes added 1 MB to a key node and to the ledger, and 81,000 added nothing to a gateway.
+Replaced tests: `a_body_that_comes_byte_by_byte_takes_no_more_memory_than_the_limits_allow` and `node/tests/uploads.rs` are now the form "dripped bodies", on all four kinds of node.
+`equals_are_refused_and_a_hog_is_cut_off_and_everything_is_given_back` follows the account's new calls.
+
+**Attack.** Not yet attacked.

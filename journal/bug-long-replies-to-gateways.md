@@ -1,0 +1,15 @@
+# long-replies-to-gateways: a bad node could make a gateway hold 32 MB for each look-up or claim
+**State:** fixed
+
+**How it showed.** An independent review suspected it from the code. An operator that answers each look-up of a handle with 30 MB, and then stalls, shows it.
+
+**Cause.** Every reply from a peer could have 32 MB, and anyone can have a gateway make hundreds of calls at once.
+
+**Fix.** A gateway takes at most 16 KiB from a node. The caller of a look-up or a claim is charged that much for each node that is asked, in [the account](bug-dripped-body.md).
+Callers of `/v1/overview` who hang up also no longer leave a task behind.
+
+**Cost.** None.
+
+**Test.** The form "an operator's long replies" in `crates/cli/tests/caller_memory.rs`.
+
+**Attack.** Not yet attacked.

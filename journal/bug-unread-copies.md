@@ -1,0 +1,15 @@
+# unread-copies: streamed replies that nobody read were not counted
+**State:** fixed
+
+**How it showed.** 45,568 unread copies of one signed request took a gateway to 3 GB, with a limit of 1 GiB, and none was refused.
+
+**Cause.** A reply was charged its declared size, which is zero for a stream.
+
+**Fix.** Each piece of a streamed reply is charged to [the account](bug-dripped-body.md) as it is made, until it has left. A reply that finds no room is broken off.
+
+**Cost.** A reader whose reply is broken off at a full gateway has to call again.
+
+**Test.** The form "unread copies" in `crates/cli/tests/caller_memory.rs`, which is the first case: the gateway's peak has grown by under 50 MB after it, where it grew by 610.
+It replaces `answers_that_are_never_read_take_no_more_memory_than_the_limits_allow`, with the same 6,000 copies and a bound of 80 MB in place of 200.
+
+**Attack.** Not yet attacked.
