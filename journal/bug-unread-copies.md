@@ -11,5 +11,6 @@
 
 **Test.** The form "unread copies" in `crates/cli/tests/caller_memory.rs`, which is the first case: the gateway's peak has grown by under 50 MB after it, where it grew by 610.
 It replaces `answers_that_are_never_read_take_no_more_memory_than_the_limits_allow`, with the same 6,000 copies and a bound of 80 MB in place of 200.
+With so little room the charges for connections and requests stop that form too, so `streamed_replies_that_are_never_read_do_not_pile_up` shows the charge for pieces by itself.
 
 **Attack.** Not yet attacked.

@@ -185,11 +185,11 @@ fn ledger_forms() -> Vec<Form> {
     let batch = |first: &Value| json!([first, large, large, large, large, large, large, large]).to_string();
     let objects = format!("[{}0]", r#"{"":0},"#.repeat(3 * MB / 7));
     let zeros = ",0".repeat(MB);
-    let filter = format!(r#"{{"method":"eth_getLogs","params":[{{"address":{objects}}}]}}"#);
+    let parameter = format!(r#"{{"method":"eth_call","params":[{{"unknown":{objects}}}]}}"#);
     let reads = json!(vec![json!({"method": "eth_getBlockByNumber", "params": ["0x1", true]}); 100]);
     vec![
         Form::new("a long id", 2, post(format!(r#"{{"method":"eth_chainId","id":{objects}}}"#))),
-        Form::new("a long filter", 2, post(filter)),
+        Form::new("a long parameter", 4, post(parameter)),
         Form::new(
             "many parameters",
             16,

@@ -4,6 +4,7 @@
 #![cfg(target_os = "linux")]
 
 use std::{
+    convert::Infallible,
     net::SocketAddr,
     sync::{
         Arc,
@@ -14,12 +15,15 @@ use std::{
 
 use axum::{
     Router,
-    body::Bytes,
+    body::{Body, Bytes},
     extract::Request,
     middleware::map_request,
     routing::{get, post},
 };
-use futures::future::{join_all, select_all};
+use futures::{
+    future::{join_all, select_all},
+    stream,
+};
 use parking_lot::Mutex;
 use reqwest::{Client, RequestBuilder, StatusCode};
 use serde::{Deserialize, Serialize};
@@ -49,6 +53,10 @@ async fn start(limits: Limits) -> (SocketAddr, mpsc::Receiver<()>) {
     let router = Router::new()
         .route("/small", get(async || "ok"))
         .route("/large", get(async || vec![0; MB]))
+        .route(
+            "/stream",
+            get(async || Body::from_stream(stream::repeat_with(|| Ok::<_, Infallible>(vec![0; MB])))),
+        )
         .route("/upload", post(async |_: Bytes| ()))
         .route("/silent", get(silent));
     let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap();
@@ -83,6 +91,17 @@ async fn replies_that_are_never_read_do_not_pile_up() {
         unread.push(hog.get(format!("http://{server}/large")).send().await.unwrap());
     }
     assert_eq!(unread.iter().filter(|reply| reply.status().is_success()).count(), 8);
+    assert_eq!(status(&http::client(), server).await, 200);
+}
+
+#[tokio::test]
+async fn streamed_replies_that_are_never_read_do_not_pile_up() {
+    let (server, _) = start(Limits { buffered_bytes: Some(8 * MB), ..Limits::default() }).await;
+    let (hog, mut unread) = (hog(), Vec::new());
+    for _ in 0..20 {
+        unread.extend(hog.get(format!("http://{server}/stream")).send().await);
+    }
+    assert!((1..=8).contains(&unread.iter().filter(|reply| reply.status().is_success()).count()));
     assert_eq!(status(&http::client(), server).await, 200);
 }
 
