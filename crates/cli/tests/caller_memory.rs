@@ -52,7 +52,7 @@ const MAX_THREADS: usize = 80;
 /// The stranger gives up on a connection that takes nothing for this long, and soon on one that is merely slow.
 const STANDSTILL: Duration = Duration::from_secs(2);
 
-/// What the stranger sends on each of its connections. It reads nothing but the reply to an upgrade.
+/// What the stranger sends on each of its connections. It reads nothing but the reply to a handshake.
 #[derive(Default)]
 struct Form {
     name: &'static str,
@@ -77,7 +77,13 @@ impl Form {
             send(link, format!("GET {path} HTTP/1.1\r\n{head}\r\n{key}\r\n\r\n").as_bytes()).await?;
             timeout(STANDSTILL, link.read(&mut [0; 512])).await.ok()?.ok()?;
         }
-        send(link, &self.opening).await?;
+        let frames = self.opening.strip_prefix(PREFACE);
+        if frames.is_some() {
+            send(link, PREFACE).await?;
+            // The node's settings, its receipt for ours, and the window without which large bodies break the protocol.
+            timeout(STANDSTILL, link.read_exact(&mut [0; 33 + 9 + 13])).await.ok()?.ok()?;
+        }
+        send(link, frames.unwrap_or(&self.opening)).await?;
         for _ in 0..self.piece.1 {
             sleep(Duration::from_millis(1)).await;
             send(link, &self.piece.0).await?;
@@ -115,10 +121,11 @@ fn post(body: String) -> Vec<u8> {
     [http1_head("/", body.len()), body.into()].concat()
 }
 
+/// It begins HTTP/2, with a window of one byte for each reply.
+const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\x06\x04\0\0\0\0\0\0\x04\0\0\0\x01";
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const RESET: u8 = 3;
-const SETTINGS: u8 = 4;
 const IGNORED: u8 = 0xee;
 const END_STREAM: u8 = 1;
 const END_HEADERS: u8 = 4;
@@ -127,10 +134,9 @@ fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
     [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
 }
 
-/// An HTTP/2 connection that has no window for any reply, and the frames of each of its streams.
+/// An HTTP/2 connection, and the frames of each of its streams.
 fn http2(streams: u32, frames: impl Fn(u32) -> Vec<u8>) -> Vec<u8> {
-    let preface = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(), frame(SETTINGS, 0, 0, &[0, 4, 0, 0, 0, 0])];
-    preface.into_iter().chain((0..streams).map(|n| frames(2 * n + 1))).flatten().collect()
+    PREFACE.iter().copied().chain((0..streams).flat_map(|n| frames(2 * n + 1))).collect()
 }
 
 /// The headers of a POST, whose body is yet to come.
@@ -305,6 +311,7 @@ impl Victim {
 async fn no_caller_makes_a_node_hold_more_than_its_limits_or_keeps_another_out() {
     raise_open_file_limit();
     let net = TestNet::start(Options { gateways: 1, ..Options::small() }).await;
+    let gateway = Victim::in_place_of(&net, NodeId::gateway(0), "gateway");
     let mut at_gateway = common_forms("/v1/claims", None);
     at_gateway.push(unread_copies(&net).await);
     at_gateway.push(long_replies(&net, NodeId::operator(3)).await);
@@ -315,7 +322,6 @@ async fn no_caller_makes_a_node_hold_more_than_its_limits_or_keeps_another_out()
     let (listen, room) = (address.to_string(), BUFFERED_MB.to_string());
     let options = ["--data", data.to_str().unwrap(), "--listen", &listen, "--buffered-mb", &room];
     let ledger = Victim::start("ledger", address, &options);
-    let gateway = Victim::in_place_of(&net, NodeId::gateway(0), "gateway");
     let key_node = Victim::in_place_of(&net, NodeId::key(0), "keynode");
     let operator = Victim::in_place_of(&net, NodeId::operator(0), "operator");
     tokio::join!(
