@@ -30,7 +30,7 @@ audit: tools node_modules/.package-lock.json
 	failed=0; for seed in $(SEED); do node audit/dist/main.js $$seed || failed=1; done; exit $$failed
 
 # Firms and workers on the command line while nodes fail: about seven minutes for each seed in SEED.
-payroll-under-faults: programs
+payroll-under-faults: programs tools
 	failed=0; for seed in $(SEED); do VEILPAY_BIN=$(CURDIR)/bin/veilpay payroll-under-faults/main.py $$seed || failed=1; done; exit $$failed
 
 # Takes from the ledger's disks whatever was not synced, first with one node and then with three.
