@@ -109,6 +109,10 @@ async fn fill_store(net: &Localnet, user: &User, tier: Tier) -> Vec<Batch> {
             let tx = Tx::call(net.network().contracts.executor, &call).gas(5_000_000);
             sent.push(user.sender.send(tx).await.unwrap());
         }
+        // A crash at work is no damage, and must not be taken for any.
+        sent[0].finalized().await.unwrap();
+        net.kill(OPERATOR);
+        net.start(OPERATOR).unwrap();
         let mut blocks = Vec::new();
         for pending in &sent {
             blocks.push(pending.finalized().await.unwrap().block.number);
@@ -136,6 +140,7 @@ async fn fill_store(net: &Localnet, user: &User, tier: Tier) -> Vec<Batch> {
         if is_large() {
             net.terminate(OPERATOR).await;
             if is_large() {
+                assert!(!log(net).contains("the store is damaged"), "{}", log(net));
                 return truth;
             }
             net.start(OPERATOR).unwrap();
