@@ -12,7 +12,7 @@
 - An address that crowds out another used to lose all its connections. Now it loses only its largest, as many as the other needs, since it may be an office.
 
 **Cost.** Each body is copied once more, and its sender must manage 16 KiB in each idle period. HTTP/1 headers may have 32 KiB, where they had 400. Requests now count against `buffered_bytes`, so an operator, a key node
-or the ledger holds about 130,000 at once, and a gateway's default rose to 4 GiB. The cost in speed is unmeasured. Callers who share an address with an attacker are still refused with it while the node is full.
+or the ledger holds about 130,000 at once, and a gateway's default rose to 4 GiB. Its cost in speed was measured only at a gateway, [together with another fix](bug-ungated-flood.md). Callers who share an address with an attacker are still refused with it while the node is full.
 
 **Test.** `no_caller_makes_a_node_hold_more_than_its_limits_or_keeps_another_out` in `crates/cli/tests/caller_memory.rs`, and the tests in `room.rs`.
 The first case, run again: over 400,000 dripped bytes added 1 MB to a key node and to the ledger, and 81,000 added nothing to a gateway.

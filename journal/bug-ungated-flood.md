@@ -9,7 +9,8 @@
 (`address_turns.rs` in `crates/node`). An address has as many turns as there are threads, and a turn lasts until each call that was read in it has begun. Nobody is refused, so promise R21 stands.
 In the first design an HTTP/1 call ran inside its connection, where it could have held one of the gate's turns while it waited for its address's. So each has a task of its own now.
 
-**Cost.** A connection wakes twice for each piece of work, and an HTTP/1 call starts a task. That is unmeasured. A reader who shares an address with a flood still waits behind it, and many addresses get many turns.
+**Cost.** A connection wakes twice for each piece of work, and an HTTP/1 call starts a task. With 12,000 HTTP/1 connections from one address, all were served, and an empty call cost a gateway 45 µs of processor time where it had cost 26
+(debug builds, two runs each, [the new account](bug-dripped-body.md) included). The benchmarks were not repeated. A reader who shares an address with a flood still waits behind it, and many addresses get many turns.
 Addresses are hashed at random to 16,384 queues, so about one reader in that many shares a given attacker's queue.
 
 **Test.** `a_flood_from_one_address_stands_ahead_of_another_by_only_a_few_connections` counts the calls that are answered first. The first case, run again on a debug build and a busy machine:
