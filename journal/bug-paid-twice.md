@@ -14,6 +14,6 @@ Nothing can tell a changed file under a new number and no period from next month
 
 **Cost.** Measured in `Gas.t.sol`, before other changes of this round: a later payment in a batch of 200 went from 243,577 to 243,965 gas, and a batch of one from 600,007 to 608,226. Some 4,000 of that were saved afterwards. A payment in a period's second run takes one more slot, about 22,000 (not measured). Payroll's code grew by 1.1 KB. `payFromFile`, `hire`, `Run` and `BatchPaid` changed. A pay makes one more call for every 100 runs that the firm has had. `--again` no longer waives an abandoned run.
 
-**Test.** `PayFiles.t.sol`: `whoeverAnAbandonedRunPaid…`, `nobodyIsPaidTwiceForANamedPeriod…`, `aPeriodsFirstRun…`. `e2e/runs.rs`: `the_file_of_an_abandoned_run…`, `a_file_is_recognized_however…`, `no_file_and_no_flag…`, `a_rest_that_was_paid_under_another_name…`. The first cases are three of these, and pass. Replaced tests: `whoeverAnAbandonedRunPaid…` now uses two fingerprints and expects the refusal. `the_file_of_an_abandoned_run…` and `a_half_paid_run_must_be_finished…` say `--despite-run 1` where they said `--again`, and the latter's last line asserted this bug. The model of `payroll-under-faults` has periods, and its people give both flags where they gave `--again`.
+**Test.** `PayFiles.t.sol`: `whoeverAnAbandonedRunPaid…`, `nobodyIsPaidTwiceForANamedPeriod…`, `aPeriodsFirstRun…`. `e2e/runs.rs`: `the_file_of_an_abandoned_run…`, `a_file_is_recognized_however…`, `no_file_and_no_flag…`, `a_rest_that_was_paid_under_another_name…`. The first cases are three of these, and pass. Replaced tests: `whoeverAnAbandonedRunPaid…` now uses two fingerprints and expects the refusal. `the_file_of_an_abandoned_run…` and `a_half_paid_run_must_be_finished…` say `--despite-run 1` where they said `--again`, and the latter's last line asserted this bug. The model of `payroll-under-faults` has periods, and its people give both flags where they gave `--again`. They also pay rests and name periods. In 200 s under faults, with 642 payments and 3 abandoned runs, it found no fault with any pay or hire.
 
 **Attack.** Not yet attacked.
