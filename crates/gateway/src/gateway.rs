@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -114,12 +115,16 @@ impl Gateway {
         self.with_state(|state, now_ms| act(&mut state.pool, now_ms))
     }
 
-    pub async fn subscribe(self: &Arc<Self>, call: DecryptCall) -> Result<Subscription, Problem> {
+    pub async fn subscribe(
+        self: &Arc<Self>,
+        call: DecryptCall,
+        caller: IpAddr,
+    ) -> Result<Subscription, Problem> {
         if !self.ctx.is_serving() {
             return Err(Problem::new(ProblemKind::Unavailable, "catching up with the ledger"));
         }
         let turn = self.turn_for(&call).await?;
-        match self.open(call) {
+        match self.open(call, caller) {
             Err(problem) if turn.is_none() => Err(self.refuse(problem).await),
             opened => opened,
         }
@@ -132,7 +137,7 @@ impl Gateway {
         problem
     }
 
-    fn open(self: &Arc<Self>, call: DecryptCall) -> Result<Subscription, Problem> {
+    fn open(self: &Arc<Self>, call: DecryptCall, caller: IpAddr) -> Result<Subscription, Problem> {
         let call = Call::new(&self.ctx.network, call)?;
         if self.pool(|pool, now_ms| pool.precheck(&call, now_ms))? == Signature::Unchecked {
             call.verify(&self.ctx.network)?;
@@ -145,7 +150,7 @@ impl Gateway {
             if was_open {
                 news.mark_changed();
             }
-            pool.open(call, now_ms);
+            pool.open(call, veilpay_node::caller_at(caller), now_ms);
             news
         });
         Ok(Subscription { gateway: self.clone(), id, cursor: Cursor::default(), news: Some(news) })

@@ -131,7 +131,7 @@ impl World {
         }
         let calls = callers.entry(call.id).or_default();
         calls.push(OpenCall { end, cursor: Cursor::default(), has_news: !calls.is_empty() });
-        pool.open(call, self.now_ms);
+        pool.open(call, [127, 0, 0, 1].into(), self.now_ms);
     }
 
     fn carry_out(&mut self, index: usize) {

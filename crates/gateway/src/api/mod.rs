@@ -36,7 +36,9 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
     let (network, status) = (gateway.ctx.network.clone(), gateway.clone());
     let (operators, key_nodes) = (gateway.operators.len(), gateway.key_nodes.len());
 
-    let decrypt = async move |body| with_body(body, |body| decrypt::decrypt(&gateway, body)).await;
+    let decrypt = async move |ConnectInfo(caller): ConnectInfo<SocketAddr>, Extension(meter), body| {
+        with_body(body, |body| decrypt::decrypt(&gateway, body, caller.ip(), &meter)).await
+    };
     let claim = async move |ConnectInfo(caller): ConnectInfo<SocketAddr>, Extension(meter), body| {
         let gather = async |body: Bytes| {
             let _calls = charge_calls(&meter, key_nodes, body.len())?;
@@ -70,8 +72,12 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
 
 /// Charges a caller for the calls that are made on its behalf, each with a copy of what is sent and the longest reply.
 fn charge_calls(meter: &Meter, calls: usize, sent_bytes: usize) -> Result<Hold, Problem> {
+    charge(meter, calls * (sent_bytes + MAX_REPLY_BYTES))
+}
+
+fn charge(meter: &Meter, bytes: usize) -> Result<Hold, Problem> {
     let mut hold = meter.hold();
-    let has_room = hold.take(calls * (sent_bytes + MAX_REPLY_BYTES));
+    let has_room = hold.take(bytes);
     has_room.then_some(hold).ok_or_else(|| rate_limited("the gateway has no room for this call", 1_000))
 }
 

@@ -1,7 +1,7 @@
 //! Which calls are let in, in which class, and who gives way when the gateway is full.
 
 use std::collections::BTreeSet;
-use std::hash::Hash;
+use std::net::IpAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
@@ -10,14 +10,11 @@ use veilpay_protocol::gateway::{DecryptCall, Problem, ProblemKind};
 use veilpay_protocol::{ANYONE, Address, Class, Network, PerClass, RequestId, Requested, SignedRequest, Via};
 use veilpay_reads::{Allowed, Flow, GrantKeys};
 
-use super::screening::LIMBS_PER_SCREENING;
 use super::{Answers, Asked, Basis, Entry, Phase, RequestPool, Route, Serial, rate_limited};
 use crate::Settings;
 
 /// An open call takes about as much memory as the answers for this many limbs.
 const LIMBS_PER_CALL: u64 = 24;
-/// The part of [`Settings::open_limbs`] that calls may take before anything is known to allow them.
-const UNSCREENED_DIVISOR: u64 = 16;
 const BURST_S: u64 = 10;
 const REMEMBERED_ALLOWANCES: NonZeroUsize = NonZeroUsize::new(1 << 16).unwrap();
 const LEAST_RETRY_AFTER_MS: u64 = 1_000;
@@ -98,11 +95,6 @@ impl Admission {
         self.charged.spend(request.id, BURST_S, now_ms);
         self.readers.spend(request.reader, request.handles.len() as u64, now_ms);
     }
-
-    /// With less room than one screening takes, calls would be refused while the ledger had nothing to do.
-    fn max_unscreened(&self) -> u64 {
-        (self.open_limbs / UNSCREENED_DIVISOR).max(LIMBS_PER_SCREENING)
-    }
 }
 
 impl Route {
@@ -124,20 +116,19 @@ impl RequestPool {
             Some((request, basis)) => {
                 self.objection(&request, self.route(&request, basis, now_ms, now_ms), size, now_ms)
             }
-            None => self.over_allowance(reader, now_ms).or_else(|| {
-                self.crowded(&self.screener.queue, reader, size, self.admission.max_unscreened(), now_ms)
-            }),
+            None => self.over_allowance(reader, now_ms),
         };
         problem.map_or(Ok(Signature::Unchecked), Err).inspect_err(|problem| self.stats.refused(problem.error))
     }
 
     /// Opens a request whose signature is right, or joins it if it is open. It may be refused later, or at once.
-    pub fn open(&mut self, Call { id, signed, grant_keys, hedge }: Call, now_ms: u64) {
+    pub fn open(&mut self, Call { id, signed, grant_keys, hedge }: Call, caller: IpAddr, now_ms: u64) {
         let Some(&serial) = self.serials.get(&id) else {
             let entry = Entry {
                 id,
                 signed,
                 grant_keys,
+                caller,
                 hedge,
                 opened_ms: now_ms,
                 phase: Phase::Screening,
@@ -150,6 +141,7 @@ impl RequestPool {
             };
             return self.arrive(entry, now_ms);
         };
+        self.screener.queue.join(serial, caller);
         let entry = self.entries.get_mut(&serial).expect("a serial names an entry");
         // A flow that is emptied, even for a moment, loses its place. So a mere copy of a call must move nothing.
         if hedge >= entry.hedge {
@@ -170,16 +162,12 @@ impl RequestPool {
     pub(super) fn arrive(&mut self, entry: Entry, now_ms: u64) {
         self.last_serial += 1;
         let (serial, reader, size) = (self.last_serial, entry.signed.request.reader, size_of(&entry.signed));
-        let opened_ms = entry.opened_ms;
+        let caller = entry.caller;
         self.serials.insert(entry.id, serial);
         self.entries.insert(serial, entry);
         self.review_soon(serial, now_ms);
         if !self.admit_if_known(serial, true, now_ms) {
-            self.screener.queue.push(reader, (opened_ms, serial), size);
-            let limit = self.admission.max_unscreened();
-            while let Some((newest, problem)) = self.excess(&self.screener.queue, limit, now_ms) {
-                self.refuse(newest, problem);
-            }
+            self.screener.queue.push(serial, caller, reader, size);
         }
     }
 
@@ -222,7 +210,7 @@ impl RequestPool {
         {
             self.refuse(oldest, rate_limited("this request has had its answers", LEAST_RETRY_AFTER_MS));
         }
-        while let Some((newest, problem)) = self.excess(&self.admission.held[route.class], limit, now_ms) {
+        while let Some((newest, problem)) = self.excess(route.class, limit, now_ms) {
             self.refuse(newest, problem);
         }
     }
@@ -269,8 +257,8 @@ impl RequestPool {
             (&self.admission.held[route.class], route.class.part_of(self.admission.open_limbs));
         let none_gives_way = self.admission.lingering[route.class].is_empty()
             && held.keys(route.flow).next_back().is_none_or(|(last_ms, _)| last_ms <= route.stands_ms);
-        over_allowance
-            .or_else(|| self.crowded(held, route.flow, size, limit, now_ms).filter(|_| none_gives_way))
+        let is_crowded = none_gives_way && held.is_full_for(route.flow, size, limit);
+        over_allowance.or_else(|| is_crowded.then(|| self.full(route.class, now_ms)))
     }
 
     fn over_allowance(&mut self, reader: Address, now_ms: u64) -> Option<Problem> {
@@ -278,31 +266,17 @@ impl RequestPool {
         (wait_ms > 0).then(|| rate_limited("this reader asks too often", wait_ms))
     }
 
-    fn crowded<F: Copy + Ord + Hash>(
-        &self,
-        queue: &FairQueue<F, (u64, Serial)>,
-        flow: F,
-        size: u64,
-        limit: u64,
-        now_ms: u64,
-    ) -> Option<Problem> {
-        queue.is_full_for(flow, size, limit).then(|| self.full(queue, now_ms))
-    }
-
     /// The request that must give way, if any must: the last of the flow that holds most.
-    fn excess<F: Copy + Ord + Hash>(
-        &self,
-        queue: &FairQueue<F, (u64, Serial)>,
-        limit: u64,
-        now_ms: u64,
-    ) -> Option<(Serial, Problem)> {
+    fn excess(&self, class: Class, limit: u64, now_ms: u64) -> Option<(Serial, Problem)> {
+        let queue = &self.admission.held[class];
         let mut largest = queue.keys(queue.largest().filter(|_| queue.total() > limit)?);
         let (_, newest) = largest.next_back()?;
         // A bound too small for one request still lets one in at a time.
-        (size_of(&self.entries[&newest].signed) < queue.total()).then(|| (newest, self.full(queue, now_ms)))
+        (size_of(&self.entries[&newest].signed) < queue.total()).then(|| (newest, self.full(class, now_ms)))
     }
 
-    fn full<F: Copy + Ord + Hash>(&self, queue: &FairQueue<F, (u64, Serial)>, now_ms: u64) -> Problem {
+    fn full(&self, class: Class, now_ms: u64) -> Problem {
+        let queue = &self.admission.held[class];
         let oldest = queue.largest().and_then(|flow| queue.keys(flow).next());
         too_many(oldest.map_or(0, |(_, serial)| now_ms - self.entries[&serial].opened_ms))
     }

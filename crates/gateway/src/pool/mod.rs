@@ -17,8 +17,10 @@ mod screening;
 mod stats;
 mod submission;
 mod subscriptions;
+mod unscreened;
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -81,6 +83,8 @@ struct Entry {
     id: RequestId,
     signed: Arc<SignedRequest>,
     grant_keys: GrantKeys,
+    /// The network address that brought it first.
+    caller: IpAddr,
     /// The fewest gateways that any caller has asked before this one.
     hedge: u8,
     opened_ms: u64,
@@ -340,7 +344,7 @@ impl RequestPool {
         self.serials.remove(&entry.id);
         self.expiries.remove(&(entry.signed.request.expiry, serial));
         match entry.route {
-            None => self.screener.remove(&entry, serial),
+            None => self.screener.queue.remove(serial),
             Some(route) => {
                 self.admission.remove(route, serial);
                 self.submitter.remove(route, serial);

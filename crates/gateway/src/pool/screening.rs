@@ -1,18 +1,16 @@
 //! Asks the ledger about requests that recent blocks do not allow, so that strangers cost no gas and no key node's time.
-//!
-//! Nobody knows whom to charge until the ledger has answered, so here it is readers that take turns.
 
 use std::sync::Arc;
 
-use veilpay_fair::FairQueue;
 use veilpay_protocol::gateway::{Problem, ProblemKind};
 use veilpay_protocol::{Address, Grantor, RequestId, Requested, SignedRequest};
 use veilpay_reads::Allowed;
 
+use super::unscreened::Unscreened;
 use super::{Action, Basis, Entry, RequestPool, Serial};
 
 /// Keeps one screening within the gas that public endpoints allow an `eth_call`.
-pub const LIMBS_PER_SCREENING: u64 = 4_096;
+const LIMBS_PER_SCREENING: u64 = 4_096;
 /// Enough for one at every poll, on a link of 150 ms.
 const MAX_SCREENINGS: usize = 32;
 const STRANGERS: Grantor = Grantor { account: Address::ZERO, has_quota: false };
@@ -53,16 +51,10 @@ pub struct Verdict {
 
 #[derive(Debug, Default)]
 pub struct Screener {
-    pub queue: FairQueue<Address, (u64, Serial)>,
+    pub queue: Unscreened,
     under_way: usize,
     /// Verdicts wait for the block at which they were given, since only its events tell a payslip.
     early: Vec<(Screening, Verdicts)>,
-}
-
-impl Screener {
-    pub(super) fn remove(&mut self, entry: &Entry, serial: Serial) {
-        self.queue.remove(entry.signed.request.reader, (entry.opened_ms, serial));
-    }
 }
 
 impl RequestPool {
@@ -99,7 +91,7 @@ impl RequestPool {
             Screening { requests: Vec::new(), serials: Vec::new(), finalized: self.stats.finalized };
         let mut limbs = 0;
         while limbs < LIMBS_PER_SCREENING
-            && let Some(((_, serial), _)) = self.screener.queue.pop()
+            && let Some(serial) = self.screener.queue.pop()
         {
             if !self.admit_if_known(serial, true, now_ms) {
                 let Entry { id, signed, .. } = &self.entries[&serial];

@@ -50,10 +50,6 @@ fn a_full_gateway_refuses_before_the_signature_and_sends_a_caller_away_for_as_lo
         let call = statement(&mut world);
         assert_eq!(precheck(&mut world, &call), Err(Some(waited_ms)));
     }
-    // Strangers, of whom nothing is known before the ledger has been asked.
-    let calls: Vec<_> = (0..200).map(|_| world.request()).collect();
-    calls[1..].iter().for_each(|call| _ = world.call(call));
-    assert_eq!(precheck(&mut world, &calls[0]), Err(Some(1_000)));
 }
 
 #[test]
@@ -208,4 +204,31 @@ fn handles_that_claim_no_limbs_do_not_swell_a_screening() {
     }
     world.pass(1);
     assert_eq!(world.screenings[0].requests.len(), 4_096_usize.div_ceil(8 + 32));
+}
+
+/// How many others are screened before a reader who comes from `caller`, after a flood from free accounts.
+fn screened_before_a_reader_at(caller: [u8; 4], is_overheard: bool) -> usize {
+    let mut world = with_room_for(1);
+    let flood: Vec<_> = (0..2_000).map(|_| world.request_of(&reader(), &[handle(9); 31])).collect();
+    flood.iter().for_each(|call| _ = world.call(call));
+    let honest = world.request_of(&reader(), &[handle(1); 32]);
+    if is_overheard {
+        world.call(&honest);
+    }
+    world.caller = caller.into();
+    let id = world.call(&honest);
+    let order = std::cell::RefCell::new(Vec::new());
+    world.screen_by(|signed| {
+        order.borrow_mut().push(signed.request.reader);
+        if signed.request == honest.request { permanent(FIRM) } else { Verdict::default() }
+    });
+    assert_eq!(world.limited(&[id]), 0);
+    order.into_inner().iter().position(|&reader| reader == honest.request.reader).unwrap()
+}
+
+#[test]
+fn addresses_take_turns_at_screening_and_a_reader_at_a_floods_own_address_only_waits() {
+    assert!(screened_before_a_reader_at([127, 0, 0, 2], false) <= 1);
+    assert!(screened_before_a_reader_at([127, 0, 0, 2], true) <= 1);
+    assert!(screened_before_a_reader_at([127, 0, 0, 1], false) <= 2_000);
 }

@@ -27,7 +27,7 @@ fn a_payslip_gets_in_while_strangers_and_all_other_reads_fill_the_gateway() {
     }
     let strangers: Vec<_> = (0..200).map(|_| world.request()).collect();
     let strangers: Vec<_> = strangers.iter().map(|call| world.call(call)).collect();
-    assert!(world.limited(&strangers) > 0);
+    assert_eq!(world.limited(&strangers), 0, "they all wait for screening");
 
     let payslips: Vec<_> = (10..40).map(|net| world.pay(handle(net)).1).collect();
     let payslips: Vec<_> = payslips.iter().map(|call| world.call(call)).collect();

@@ -67,6 +67,8 @@ pub struct Heard {
 pub struct World {
     pub pool: RequestPool,
     pub network: Network,
+    /// The address from which calls come.
+    pub caller: std::net::IpAddr,
     pub now_ms: u64,
     /// What the pool has asked for, and the test has not answered yet.
     pub screenings: Vec<Screening>,
@@ -97,6 +99,7 @@ impl World {
         let (screenings, batches, held, heard) = Default::default();
         let pool = RequestPool::new(&network, settings);
         let mut world = Self {
+            caller: [127, 0, 0, 1].into(),
             pool,
             network,
             now_ms: 0,
@@ -161,7 +164,7 @@ impl World {
         let call = Call::new(&self.network, call.clone()).unwrap();
         let (id, problem) = (call.id, self.pool.precheck(&call, self.now_ms).err());
         if problem.is_none() {
-            self.pool.open(call, self.now_ms);
+            self.pool.open(call, self.caller, self.now_ms);
         }
         self.heard.insert(id, Heard { problem, ..Heard::default() });
         self.collect();
@@ -181,7 +184,6 @@ impl World {
         let open = |_| {
             let call = self.request_of(&reader(), &[handle(9); 32]);
             let id = self.call(&call);
-            // Ten at a time, so that the smallest queue for screening has room.
             if self.requests.is_multiple_of(10) {
                 self.screen(verdict.clone());
             }
