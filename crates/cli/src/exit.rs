@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde::Serialize;
-use veilpay_chain::VerifyError;
+use veilpay_chain::{SendError, VerifyError};
 use veilpay_node::BadConfig;
 
 use crate::output::Output;
@@ -56,6 +56,9 @@ impl Exit {
             .or_else(|| error.is::<BadConfig>().then_some(Self::BadInput))
             .or_else(|| error.downcast_ref().map(crate::payroll::exit_of))
             .or_else(|| error.downcast_ref().map(Self::of_unverified))
+            .or_else(|| {
+                matches!(error.downcast_ref(), Some(SendError::TooDear { .. })).then_some(Self::Delayed)
+            })
             .unwrap_or(Self::Failed)
     }
 

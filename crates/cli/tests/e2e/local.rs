@@ -66,6 +66,7 @@ async fn a_network_keeps_its_data_across_down_and_up() {
     let payslip = veilpay(dir, &format!("payslip {}", as_sample("ada"))).await.json();
 
     let ann = veilpay(dir, "keygen ann.key --address").await.succeeded();
+    veilpay(dir, &format!("fund {ann} --max-fee-gwei 0")).await.failed(5, "the cap is 0");
     assert_eq!(veilpay(dir, &format!("fund {ann}")).await.succeeded(), format!("Funded {ann}"));
     assert!(veilpay(dir, "fund").await.succeeded().starts_with("No address was given"));
 
