@@ -41,7 +41,7 @@ export class Member {
   }
 
   async isReady() {
-    return (await fetch(`${this.url}/readyz`, { signal: AbortSignal.timeout(5000) })).ok
+    return (await fetch(`${this.url}/readyz?alone`, { signal: AbortSignal.timeout(5000) })).ok
   }
 }
 

@@ -22,6 +22,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Args {
     #[command(flatten)]
     network: NetworkArg,
+    /// How long to wait for the ledger to seal a block and to finalize one
+    #[arg(long, value_name = "SECONDS", default_value_t = READY_FOR.as_secs())]
+    wait: u64,
 }
 
 #[derive(Serialize)]
@@ -46,6 +49,8 @@ struct Heights {
     finalized: u64,
     /// Whether a new block came while we watched.
     sealing: bool,
+    /// Whether a block became final meanwhile. A payslip opens only once its block is.
+    finalizing: bool,
 }
 
 #[derive(Serialize)]
@@ -68,12 +73,14 @@ struct Node {
 enum State {
     Ready,
     CatchingUp,
-    /// It says that it is ready, but did not take in a new block.
+    /// It says that it is ready, but did not take in a new block, or that one is final.
     Behind,
     /// A replica has lost its leader, or another node reaches too few of those that it reads from.
     CutOff,
     /// Such an operator still serves what it has.
     NoWorkers,
+    /// It says that it is ready, but gives no status to show it.
+    Silent,
     Down,
 }
 
@@ -81,6 +88,7 @@ enum State {
 #[derive(Clone, Copy, Default)]
 struct Expected {
     head: u64,
+    finalized: u64,
     /// Streams to operators, for a key node, and to key nodes, for a gateway.
     streams: usize,
 }
@@ -88,12 +96,14 @@ struct Expected {
 pub async fn run(args: Args, output: Output) -> Result<()> {
     let network = args.network.read()?;
     let ask_in_turn = async {
-        let ledger = heights(&network.ledger).await;
-        let head = ledger.as_ref().filter(|ledger| ledger.sealing).map_or(0, |ledger| ledger.head);
+        let ledger = heights(&network.ledger, Duration::from_secs(args.wait)).await;
+        let moving = ledger.as_ref().filter(|ledger| ledger.sealing);
+        let (head, finalized) = moving.map_or((0, 0), |ledger| (ledger.head, ledger.finalized));
+        let expected = Expected { head, finalized, streams: 0 };
         // A node is not blamed for lacking a stream to one that is down.
-        let after = |group: &Group| Expected { head, streams: group.ready.min(group.needed) };
+        let after = |group: &Group| Expected { streams: group.ready.min(group.needed), ..expected };
         let urls = network.operators.iter().map(|node| &node.url);
-        let operators = Group::ask(network.operator_quorum, urls, Expected { head, streams: 0 }).await;
+        let operators = Group::ask(network.operator_quorum, urls, expected).await;
         let urls = network.key_nodes.iter().map(|node| &node.url);
         let key_nodes = Group::ask(network.key_threshold, urls, after(&operators)).await;
         let gateways = Group::ask(1, network.gateways.iter().map(|node| &node.url), after(&key_nodes)).await;
@@ -104,9 +114,14 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         tokio::join!(ask_in_turn, replicas, verify(&network));
 
     let groups = [&operators, &key_nodes, &gateways];
-    let (has_ledger, is_sealing) = (ledger.is_some(), ledger.as_ref().is_some_and(|ledger| ledger.sealing));
+    let has_ledger = ledger.is_some();
+    let (is_sealing, is_finalizing) =
+        ledger.as_ref().map_or((false, false), |ledger| (ledger.sealing, ledger.finalizing));
     let contracts_verified = verified.is_ok();
-    let working = is_sealing && contracts_verified && groups.iter().all(|group| group.ready >= group.needed);
+    let working = is_sealing
+        && is_finalizing
+        && contracts_verified
+        && groups.iter().all(|group| group.ready >= group.needed);
     let mut nodes = groups.iter().flat_map(|group| &group.nodes).chain(&replicas);
     let running = nodes.any(|node| node.state != State::Down);
     output.result(&Status {
@@ -126,6 +141,10 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         (true, ..) => Ok(()),
         (_, false, _) => Err(Exit::Down.because("the network is not running")),
         (.., false) => Err(Exit::Down.because("the ledger seals no blocks; everything waits until it does")),
+        _ if !is_finalizing => Err(Exit::Down.because(format!(
+            "no block became final in {} s, and new payslips wait for that; if this ledger takes longer, raise --wait",
+            args.wait
+        ))),
         _ => Err(Exit::Down.because("too few nodes are ready; requests wait until more are")),
     }
 }
@@ -135,17 +154,20 @@ async fn verify(network: &Network) -> Result<(), VerifyError> {
     timeout(2 * PATIENCE, verify_network(&rpc, network)).await.map_err(|_| RpcError::TimedOut)?
 }
 
-/// Waits for a new block, since a ledger that has stopped may answer all the same.
-async fn heights(url: &str) -> Option<Heights> {
+/// Waits for a new block and a newly final one, since a ledger that has stopped may answer all the same.
+async fn heights(url: &str, wait: Duration) -> Option<Heights> {
     let rpc = Rpc::new(url).ok()?;
     let number = async |tag| Some(timeout(PATIENCE, rpc.header(tag)).await.ok()?.ok()?.number);
-    let (first, deadline) = (number(Tag::Latest).await?, Instant::now() + READY_FOR);
-    let mut head = first;
-    while head == first && Instant::now() < deadline {
+    let tips = async || Some((number(Tag::Latest).await?, number(Tag::Finalized).await?));
+    let ((first_head, first_final), started) = (tips().await?, Instant::now());
+    loop {
         sleep(POLL_INTERVAL).await;
-        head = number(Tag::Latest).await?;
+        let (head, finalized) = tips().await?;
+        let (sealing, finalizing) = (head > first_head, finalized > first_final);
+        if (sealing && finalizing) || started.elapsed() >= wait {
+            return Some(Heights { head, finalized, sealing, finalizing });
+        }
     }
-    Some(Heights { head, finalized: number(Tag::Finalized).await?, sealing: head != first })
 }
 
 impl Group {
@@ -160,14 +182,14 @@ impl Node {
         let (peer, deadline) = (Peer::new(url), Instant::now() + CATCH_UP);
         loop {
             let (ready, status) =
-                tokio::join!(peer.get("/readyz", PATIENCE), peer.get("/v1/status", PATIENCE));
+                tokio::join!(peer.get("/readyz?alone", PATIENCE), peer.get("/v1/status", PATIENCE));
             let status = status.ok().and_then(|body| serde_json::from_slice(&body).ok());
             let state = match ready {
-                Ok(_) => status.as_ref().map_or(State::Ready, |status| expected.judge(status)),
+                Ok(_) => status.as_ref().map_or(State::Silent, |status| expected.judge(status)),
                 Err(PeerError::Refused { .. }) => State::CatchingUp,
                 Err(_) => State::Down,
             };
-            if !matches!(state, State::Behind | State::CutOff) || Instant::now() >= deadline {
+            if !matches!(state, State::Behind | State::CutOff | State::Silent) || Instant::now() >= deadline {
                 return Self { url: url.into(), state, status };
             }
             sleep(POLL_INTERVAL).await;
@@ -193,7 +215,7 @@ impl Expected {
         let is_below = |field: &str, least: u64| status[field].as_u64().is_some_and(|value| value < least);
         if is_below("workers", 1) {
             State::NoWorkers
-        } else if is_below("head", self.head) {
+        } else if is_below("head", self.head) || is_below("finalized", self.finalized) {
             State::Behind
         } else if ["operators_up", "key_nodes_up"].iter().any(|field| is_below(field, self.streams as u64)) {
             State::CutOff
@@ -206,8 +228,12 @@ impl Expected {
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.ledger {
-            Some(Heights { head, finalized, sealing }) => {
-                let stands = if *sealing { "" } else { ", and standing still" };
+            Some(Heights { head, finalized, sealing, finalizing }) => {
+                let stands = match (sealing, finalizing) {
+                    (true, true) => "",
+                    (true, false) => ", and finalizing nothing",
+                    (false, _) => ", and standing still",
+                };
                 write!(f, "ledger     block {head}, final through {finalized}{stands}")?
             }
             None => write!(f, "ledger     down")?,
@@ -248,6 +274,7 @@ fn write_those_that_stand_out(f: &mut fmt::Formatter<'_>, nodes: &[Node]) -> fmt
             State::Behind => "is behind the ledger",
             State::CutOff => "is cut off from its peers",
             State::NoWorkers => "has no workers, and computes nothing",
+            State::Silent => "does not say how it is",
             State::Down => "is down",
         };
         writeln!(f, "  {index:>2} {trouble} ({})", node.url)?;
@@ -263,7 +290,7 @@ mod tests {
 
     #[test]
     fn a_node_that_says_that_it_is_ready_stands_out_if_it_can_answer_nothing_new() {
-        let state = |status| Expected { head: 7, streams: 3 }.judge(&status);
+        let state = |status| Expected { head: 7, finalized: 5, streams: 3 }.judge(&status);
         let node = |url: &str, status| Node { url: url.into(), state: state(status), status: None };
         let nodes = vec![
             node("a", json!({ "workers": 1, "head": 7, "operators_up": 3, "key_nodes_up": 3 })),
@@ -272,14 +299,16 @@ mod tests {
             node("d", json!({ "head": 6 })),
             node("e", json!({ "operators_up": 2 })),
             node("f", json!({ "key_nodes_up": 2 })),
+            node("g", json!({ "head": 7, "finalized": 4 })),
         ];
         assert_eq!(
             Group { ready: 2, needed: 3, nodes }.to_string(),
-            "2 of 6 ready, 3 needed
+            "2 of 7 ready, 3 needed
    1 has no workers, and computes nothing (b)
    3 is behind the ledger (d)
    4 is cut off from its peers (e)
    5 is cut off from its peers (f)
+   6 is behind the ledger (g)
 "
         );
     }

@@ -260,8 +260,11 @@ impl Victim {
     }
 
     async fn is_ready(&self) -> bool {
-        let reply =
-            http::client().get(format!("http://{}/readyz", self.address)).timeout(PATIENCE).send().await;
+        let reply = http::client()
+            .get(format!("http://{}/readyz?alone", self.address))
+            .timeout(PATIENCE)
+            .send()
+            .await;
         reply.is_ok_and(|reply| reply.status() == 200)
     }
 

@@ -63,9 +63,7 @@ async fn apply(gateway: &Arc<Gateway>, mut updates: Updates, head: &watch::Sende
         if let ChainUpdate::Commit(block) = update {
             head.send_replace(block.number);
         }
-        if updates.keeps_up() {
-            gateway.ctx.note_progress();
-        }
+        gateway.ctx.note_update(updates.is_progressing());
         if updates.caught_up() {
             gateway.ctx.set_serving(true);
         }

@@ -92,7 +92,7 @@ impl Nodes {
     }
 }
 
-/// Fails at once, with the end of its log, if the process ends meanwhile.
+/// Waits for this node alone, since its peers may be down or yet to start. Fails at once, with the end of its log, if the process ends meanwhile.
 async fn wait_ready(
     name: &str,
     listen: SocketAddr,
@@ -100,7 +100,7 @@ async fn wait_ready(
     exit_status: impl Fn() -> Option<ExitStatus>,
 ) -> Result<()> {
     let client = veilpay_node::http::client();
-    let url = format!("http://{listen}/readyz");
+    let url = format!("http://{listen}/readyz?alone");
     let deadline = Instant::now() + PATIENCE;
     loop {
         if let Some(status) = exit_status() {

@@ -11,7 +11,11 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, anyhow, bail};
-use axum::{Router, http::StatusCode, routing::get};
+use axum::{
+    Router,
+    http::{StatusCode, Uri},
+    routing::get,
+};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio_util::sync::CancellationToken;
@@ -59,6 +63,7 @@ struct Shared {
     is_serving: AtomicBool,
     /// When it last kept up with the ledger, if it follows one.
     progress_at: Mutex<Option<Instant>>,
+    lacking: Mutex<Option<&'static str>>,
     /// As last published.
     was_ready: AtomicBool,
     alarm: OnceLock<Alarm>,
@@ -87,6 +92,7 @@ impl Context {
                 config,
                 is_serving: AtomicBool::new(false),
                 progress_at: Mutex::new(None),
+                lacking: Mutex::new(None),
                 was_ready: AtomicBool::new(false),
                 alarm: OnceLock::new(),
             }),
@@ -135,16 +141,34 @@ impl Context {
         self.shared.is_serving.load(Ordering::Relaxed) && !self.shutdown.is_cancelled()
     }
 
-    /// Says that the node has just taken in a recent block, which keeps it ready for [`READY_FOR`]. Readiness
-    /// lapses by itself, so it needs no help from a node that is stuck.
-    pub fn note_progress(&self) {
-        *self.shared.progress_at.lock() = Some(Instant::now());
+    /// Says that the node has taken in news of the ledger. If that shows both to be making progress, it keeps the node
+    /// ready for [`READY_FOR`]. Readiness lapses by itself, so it needs no help from a node that is stuck.
+    pub fn note_update(&self, is_progress: bool) {
+        let mut progress_at = self.shared.progress_at.lock();
+        if is_progress || progress_at.is_none() {
+            *progress_at = Some(Instant::now());
+        }
+    }
+
+    /// Names the other processes for want of which the node can answer nothing new. Only `/readyz` heeds it.
+    pub fn set_lacking(&self, lacking: Option<&'static str>) {
+        *self.shared.lacking.lock() = lacking;
     }
 
     /// Whether it serves, and keeps up with the ledger. This is for those who watch: a node that is not ready
     /// may still serve what it has.
     pub fn is_ready(&self) -> bool {
         self.is_serving() && self.shared.progress_at.lock().is_none_or(|at| at.elapsed() < READY_FOR)
+    }
+
+    /// `/readyz?alone` leaves the node's peers and workers out, for whoever starts nodes one after another.
+    fn answer_readyz(&self, uri: &Uri) -> (StatusCode, String) {
+        let lacking = self.shared.lacking.lock().filter(|_| uri.query() != Some("alone"));
+        match (self.is_ready(), lacking) {
+            (true, None) => (StatusCode::OK, "ready\n".into()),
+            (true, Some(what)) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: it lacks {what}\n")),
+            (false, _) => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n".into()),
+        }
     }
 
     fn publish_readiness(&self) {
@@ -191,13 +215,9 @@ impl Context {
         tracing::info!(role = self.shared.role, address = %server.address(), "listening");
 
         let node = self.clone();
-        let readiness = async move || match node.is_ready() {
-            true => (StatusCode::OK, "ready\n"),
-            false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
-        };
         let router = router
             .route("/healthz", get(async || "alive\n"))
-            .route("/readyz", get(readiness))
+            .route("/readyz", get(async move |uri: Uri| node.answer_readyz(&uri)))
             .merge(telemetry::metrics_routes());
         let publish = async {
             loop {

@@ -97,9 +97,7 @@ impl Coordinator {
                 () = ctx.shutdown.cancelled() => return Ok(()),
                 Some(update) = self.updates.recv(), if self.has_room() => {
                     self.take_in(&update.map_err(|fatal| ctx.halt(fatal))?)?;
-                    if self.updates.keeps_up() {
-                        ctx.note_progress();
-                    }
+                    ctx.note_update(self.updates.is_progressing());
                 }
                 event = self.workers.next_event() => self.on_worker(event?),
                 Some(command) = self.commands.recv() => self.on_command(command)?,
@@ -262,6 +260,7 @@ impl Coordinator {
         status.owed_pad_s = counters.owed_pad_us as f64 / 1e6;
         status.adopted_pad_s = counters.adopted_pad_us as f64 / 1e6;
         status.export();
+        self.operator.ctx.set_lacking((status.workers == 0).then_some("workers"));
         Ok(())
     }
 }

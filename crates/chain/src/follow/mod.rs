@@ -72,6 +72,8 @@ pub struct Updates<B = Block> {
     ledger: watch::Receiver<Option<Tips>>,
     /// The consumer's own position, as of the last update that it took.
     position: Option<Position>,
+    /// The height of the head by which another block should have become final.
+    finality_due: u64,
 }
 
 #[derive(Debug)]
@@ -112,6 +114,12 @@ impl<B> Updates<B> {
         both.is_some_and(|(ours, ledger)| ours.head + MAX_LAG_BLOCKS >= ledger.head.number)
     }
 
+    /// Whether the consumer [keeps up](Self::keeps_up), and blocks still become final. Ledgers differ in how long that
+    /// takes, so finality may pause for as many blocks as it was behind the head when it last moved, and 32 more.
+    pub fn is_progressing(&self) -> bool {
+        self.keeps_up() && self.position.is_some_and(|ours| ours.head <= self.finality_due)
+    }
+
     /// Whether the updates taken so far reach the ledger's head and its finalized block, give or take the one
     /// block that may be on its way. Ask after each update.
     pub fn caught_up(&self) -> bool {
@@ -126,7 +134,12 @@ impl<B> Updates<B> {
     }
 
     fn take(&mut self, delivery: Delivery<B>) -> ChainUpdate<B> {
-        self.position = Some(delivery.position);
+        let before = self.position.replace(delivery.position);
+        if before.is_none_or(|before| before.finalized != delivery.position.finalized)
+            && let Some(Tips { head, finalized }) = self.ledger_tips()
+        {
+            self.finality_due = head.number + head.number.saturating_sub(finalized.number) + MAX_LAG_BLOCKS;
+        }
         delivery.update
     }
 }

@@ -42,7 +42,7 @@ where
             }
         }
     });
-    Updates { deliveries, ledger, position: None }
+    Updates { deliveries, ledger, position: None, finality_due: 0 }
 }
 
 async fn drive<B, F>(

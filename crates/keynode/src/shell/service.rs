@@ -13,7 +13,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 use tracing::{debug, warn};
 use veilpay_chain::{GasLimiter, Header, Rpc, RpcError, Scope, Tag, follow};
 use veilpay_node::process::give_way;
-use veilpay_node::{Context, Outbox, Peer};
+use veilpay_node::{Context, Outbox, Peer, READY_FOR};
 use veilpay_protocol::abi::Checkpoints::rootOfCall;
 use veilpay_protocol::abi::{Decryption::mayReadCall, Executor::Access};
 use veilpay_protocol::checkpoint::InclusionProof;
@@ -27,7 +27,7 @@ use crate::{AccessCheck, Action, Bounds, Job, KeyNode, Load, Sealer, SubscriberI
 
 /// What comes in between two polls goes out in one message.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// How often a node that gets no blocks looks whether it has fallen behind.
+/// How often a node that gets no blocks looks whether it has fallen behind, or lost its operators.
 const LAG_INTERVAL: Duration = Duration::from_millis(100);
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 /// Reads of the ledger that one reply of an operator may cause.
@@ -109,22 +109,25 @@ impl Service {
 
     async fn follow_chain(&self, start: BlockId) -> Result<()> {
         let mut updates = follow(self.rpc.clone(), &self.ctx.network, Scope::All, Some(start));
-        let (mut saved_at, mut ticks) = (Instant::now(), interval(LAG_INTERVAL));
+        let (mut saved_at, mut updated_at, mut ticks) =
+            (Instant::now(), Instant::now(), interval(LAG_INTERVAL));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 update = updates.recv() => {
                     let update = update.context("the chain follower stopped")?;
                     self.take_in(&update.map_err(|violation| self.ctx.halt(violation))?, &mut saved_at);
-                    if updates.keeps_up() {
-                        self.ctx.note_progress();
-                    }
+                    self.ctx.note_update(updates.is_progressing());
+                    updated_at = Instant::now();
                 }
-                _ = ticks.tick() => {}
+                _ = ticks.tick() => {
+                    let is_cut_off = self.operators_up() < self.ctx.network.operator_quorum;
+                    self.ctx.set_lacking(is_cut_off.then_some("streams to a quorum of operators"));
+                }
             }
             self.ctx.set_serving(updates.caught_up() || (self.ctx.is_serving() && updates.keeps_up()));
             // No block may come to say that a request has expired. A clock that is wrong does no harm while they do.
-            if self.ctx.is_serving() && !self.ctx.is_ready() {
+            if self.ctx.is_serving() && updated_at.elapsed() >= READY_FOR {
                 self.state.lock().node.pass_time(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
             }
         }
