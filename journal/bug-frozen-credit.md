@@ -10,7 +10,7 @@
 
 A debt can still take two pays if its worker's first draw, the change and a pay all land between those two looks, or if another client raises the rates without proofs. Running `payroll rates` again cures that.
 
-**Cost.** A rise of the rates takes a proof, 444,000 gas, for each worker who has drawn under its present terms or whose salary was changed under its present limit.
+**Cost.** A rise of the rates takes a proof, 444,000 gas, for each worker who has drawn under its present terms or whose salary was changed under its present limit. For 45 borrowers it took 7.2 s, with blocks of 250 ms, and the next pay repaid all 45 debts whole.
 
 **Test.** `terms::a_rise_of_the_rates_that_every_limit_fits_freezes_nobodys_credit`, which is the first case: it passes, and now also holds the repayment. `test_aCoverAtTheNewRates…`. The model in `payroll-under-faults` now fails a pay that covers a whole debt and does not repay it.
 

@@ -10,6 +10,6 @@
 
 **Cost.** One more call to the ledger. A script gets exit 4 where it got a wrong figure.
 
-**Test.** `terms::a_worker_is_not_shown_credit_that_cannot_be_drawn`, which is the first case: it passes. `terms::a_limit_above_the_net_salary_is_neither_offered_nor_drawn`, and for the page `web/test/no-credit.test.ts`.
+**Test.** `terms::a_worker_is_not_shown_credit_that_cannot_be_drawn`, which is the first case: it passes. So does the script that showed it on the command line. `terms::a_limit_above_the_net_salary_is_neither_offered_nor_drawn`, and for the page `web/test/no-credit.test.ts`.
 
 **Attack.** Not yet attacked.

@@ -12,7 +12,7 @@ The result is stored under the two handles, and not under the worker. A handle's
 
 Two simpler ways were only worked out. A folded check fits only rates in whole percent, and would refuse limits that fit. A check in the worker's client would not hold against an employer who hires an account of its own.
 
-**Cost.** A proof is two transactions, of 310,000 and 134,000 gas, one public decryption and 0.31 core-seconds of quota. It is needed for a worker's first advance under its terms, for each change of the salary of a worker with a limit, and for each borrower when rates rise. By count it adds two rounds of finality to that advance, and three to a change of salary; the time was not measured. The benchmark's class `credit` includes it.
+**Cost.** A proof is two transactions, of 310,000 and 134,000 gas, one public decryption and 0.31 core-seconds of quota. It is needed for a worker's first advance under its terms, for each change of the salary of a worker with a limit, and for each borrower when rates rise. With blocks of 250 ms on a busy machine, one first advance took 7.5 s and the next 3.8 s. One change of salary took 7.0 s, of which the proof is three rounds of finality in four. The benchmark's class `credit` includes it.
 A worker's proof uses two of its four sponsored requests. A request for an advance takes 368,000 gas, where it took 361,000, and an instalment 108,000, where it took 104,000. A payment without a debt is unchanged. Payroll's code grew by about 840 bytes, and `artifacts.sh` now fails if it passes a contract's limit. When rates fall, an instalment now grows with the net pay.
 
 **Test.** `Covers.t.sol`, with random histories of unchecked calls by both sides, and `terms::no_client_can_make_a_net_pay_negative…`. That is the first case, less the argument that is gone: it passes, and now holds the exact net and the later repayment.

@@ -10,6 +10,6 @@
 
 **Cost.** The account must hold the fee of 500,000 more gas, which is not spent.
 
-**Test.** `terms::a_new_limit_and_a_dismissal_land_although_an_advance_settles_after_their_gas_was_estimated`.
+**Test.** `terms::a_new_limit_and_a_dismissal_land_although_an_advance_settles_after_their_gas_was_estimated`, which fails without the spare gas, and then with exit 5. The first case, run again: the dismissal exits 0, and the worker can draw no more.
 
 **Attack.** Not yet attacked.
