@@ -8,7 +8,7 @@
 
 **Fix.** Those conditions are one view, `checkCredit`, which `requestAdvance` and both clients call. The command exits 4 with the reason. The page shows $0.00 and the reason, and no form. Both also say so if another client has left the limit above the net salary.
 
-**Cost.** One more call to the ledger. A script gets exit 4 where it got a wrong figure.
+**Cost.** One more call to the ledger, which the page makes only once the worker has opened the headroom. Asking on every visit broke the page's budget of calls for a payslip. A script gets exit 4 where it got a wrong figure.
 
 **Test.** `terms::a_worker_is_not_shown_credit_that_cannot_be_drawn`, which is the first case: it passes. So does the script that showed it on the command line. `terms::a_limit_above_the_net_salary_is_neither_offered_nor_drawn`, and for the page `web/test/no-credit.test.ts`.
 

@@ -1,7 +1,7 @@
 /** A worker's handles on the ledger. */
 
-import { getNewestBlock, type Handle, untilFound } from '@veilpay/sdk'
-import type { Address, Hash } from 'viem'
+import { getNewestBlock, type Handle, readNewest, untilFound } from '@veilpay/sdk'
+import type { Address } from 'viem'
 import type { Session } from '../session.ts'
 import { isSet, payrollOf, REFUSALS, refusalOf } from './contract.ts'
 import { newestPayslips, type Payslip, withEarlier } from './payslips.ts'
@@ -12,6 +12,9 @@ export type Credit = {
   limit: Handle
   /** How many were settled since the last pay. */
   advances: number
+}
+
+export type CreditCheck = {
   /** Why nothing can be drawn, whatever the headroom. */
   obstacle?: string
   /** Set while the worker has yet to prove that what this rate leaves of its salary covers the limit. */
@@ -30,17 +33,19 @@ export type WorkerRecord = {
 }
 
 /** What the contract would say to a request for an advance. */
-async function checkCredit(session: Session, at: { blockHash: Hash }): Promise<Partial<Credit>> {
+export function checkCredit(session: Session): Promise<CreditCheck> {
   const { read } = payrollOf(session)
-  try {
-    await read.checkCredit([session.address], at)
-    return {}
-  } catch (error) {
-    const name = refusalOf(error)
-    if (!name) throw error
-    if (name !== 'LimitNotCovered') return { obstacle: REFUSALS[name] ?? name }
-    return { unprovedAt: (await read.rates(at)).reduce((rest, rate) => rest - rate, 10_000) }
-  }
+  return readNewest(session.ledger, 'latest', async (at) => {
+    try {
+      await read.checkCredit([session.address], at)
+      return {}
+    } catch (error) {
+      const name = refusalOf(error)
+      if (!name) throw error
+      if (name !== 'LimitNotCovered') return { obstacle: REFUSALS[name] ?? name }
+      return { unprovedAt: (await read.rates(at)).reduce((rest, rate) => rest - rate, 10_000) }
+    }
+  })
 }
 
 /** `wanted` is how many payslips to list. One that was read is not read again. */
@@ -51,10 +56,9 @@ export function followWorker(session: Session): (wanted: number) => Promise<Work
   return async (wanted) => {
     const head = await getNewestBlock(session.ledger, 'latest')
     const at = { blockHash: head.hash }
-    const [worker, [version, headroom], checked] = await Promise.all([
+    const [worker, [version, headroom]] = await Promise.all([
       untilFound(() => read.workerOf([session.address], at)),
       untilFound(() => read.creditOf([session.address], at)),
-      untilFound(() => checkCredit(session, at)),
     ])
     const [newest] = await Promise.all([
       // This handle hashes every payment, so it also changes when one is replaced.
@@ -68,7 +72,7 @@ export function followWorker(session: Session): (wanted: number) => Promise<Work
     const payslips = await withEarlier(session, head, newest, wanted)
     known = { balance: worker.balance, payslips }
     const { employed, salary, limit, owed, advances } = worker
-    const credit = { version, headroom, limit, advances, ...checked }
+    const credit = { version, headroom, limit, advances }
     return { employer: session.payroll.creator, employed, salary, payslips, owed, credit }
   }
 }

@@ -9,11 +9,12 @@ import {
 } from '../payroll/advance.ts'
 import { isSet } from '../payroll/contract.ts'
 import { slackOf } from '../payroll/cover.ts'
-import type { WorkerRecord } from '../payroll/worker.ts'
+import { checkCredit, type WorkerRecord } from '../payroll/worker.ts'
 import type { Session } from '../session.ts'
+import { POLL_MS } from '../site.ts'
 import { Amount } from '../ui/Amount.tsx'
 import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
-import { useTask } from '../ui/hooks.ts'
+import { usePoll, useTask } from '../ui/hooks.ts'
 import { Card, Failure, Meter, Notice, Steps } from '../ui/parts.tsx'
 import { useOpener, type Vault } from '../ui/vault.ts'
 
@@ -24,6 +25,10 @@ export function CreditCard({ session, worker, vault, onChange }: Props) {
   const opener = useOpener(session, vault)
   const advance = useTask<{ drawCents: bigint; left: Handle }, AdvanceStatus>()
   const [text, setText] = useState('')
+  // Most visits are for a payslip, so nothing is asked until the worker has opened the limit.
+  const isWanted = vault.hasAll([credit.limit])
+  const check = async () => (isWanted ? checkCredit(session) : undefined)
+  const checked = usePoll(check, POLL_MS, [session, isWanted, credit.version, salary])
   if (!employed || !isSet(credit.limit)) {
     return (
       <Card title="Advance">
@@ -33,8 +38,8 @@ export function CreditCard({ session, worker, vault, onChange }: Props) {
   }
 
   const [headroom, limit] = [vault.get(credit.headroom), vault.get(credit.limit)]
-  const netRate = credit.unprovedAt
-  const needed = [credit.headroom, credit.limit, ...(netRate === undefined ? [] : [salary])]
+  const netRate = checked.data?.unprovedAt
+  const needed = [credit.headroom, credit.limit, salary]
   const cover =
     netRate !== undefined && vault.hasAll(needed)
       ? {
@@ -48,8 +53,8 @@ export function CreditCard({ session, worker, vault, onChange }: Props) {
   const obstacle =
     cover && slackOf(cover) < 0n
       ? 'You cannot take an advance until your employer lowers your limit to your net salary.'
-      : credit.obstacle
-  const isOpen = vault.hasAll(needed)
+      : checked.data?.obstacle
+  const isOpen = vault.hasAll(needed) && checked.data !== undefined
   const available = !isOpen ? undefined : obstacle || (headroom ?? 0n) < 0n ? 0n : headroom
   const repeat = advance.error instanceof RepeatedAdvanceError ? advance.error : undefined
   const take = (drawCents: bigint | undefined, confirmedVersion?: bigint) =>
@@ -88,7 +93,7 @@ export function CreditCard({ session, worker, vault, onChange }: Props) {
             available, of a limit of <Amount cents={limit} />
           </div>
         </div>
-        {!isOpen && !opener.busy && (
+        {!vault.hasAll(needed) && !opener.busy && (
           <button type="button" onClick={() => opener.open(needed)}>
             Show headroom
           </button>
@@ -146,7 +151,7 @@ export function CreditCard({ session, worker, vault, onChange }: Props) {
           </button>
         </Notice>
       )}
-      <Failure error={opener.error ?? (repeat ? undefined : advance.error)} />
+      <Failure error={opener.error ?? (repeat ? undefined : advance.error) ?? checked.error} />
     </Card>
   )
 }
