@@ -1,0 +1,17 @@
+# slow-ledger-start: a key node whose ledger answers slowly keeps starting over, and never gets its key
+
+**State:** open
+
+**How it showed.** In `storm`, seed 51008, on a machine with a load average of 400, six restarted key nodes took 62 to 96 s to get ready, and nothing was decrypted for a minute.
+The slowest logged "the ledger does not have what was asked for", and began again. It breaks R13 and B13 for as long as the ledger stays slow.
+
+**Cause.** At its start a key node makes eight calls one after another. Four name one head and two name one final block, and the bundled ledger keeps state only from 8 blocks before the finalized one.
+So if a call takes about four blocks, the state is gone before the last one is made, although each call is well within its time-out of 12 s.
+
+**Fix.** None yet. An active key never changes, so reading it needs neither a view of the head nor one block for all calls (`crates/keynode/src/shell/ceremony.rs`).
+
+**Cost.** None.
+
+**Test.** `a_key_node_gets_to_the_dealings_although_each_call_takes_five_blocks`, which is expected to fail. Without its delay it passes.
+
+**Attack.** Not yet attacked.
