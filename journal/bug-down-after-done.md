@@ -12,4 +12,4 @@
 
 **Test.** `a_command_that_cannot_read_the_ledger_after_its_change…` in `e2e/runs.rs`.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review ran the test, and read `pay`, `hire` and `year` for a read after the change. It found none that is reported as a refusal. A `pay` or `hire` that is stopped after some batches still exits with the code of what stopped it, and says that some workers may be done.

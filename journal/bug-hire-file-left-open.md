@@ -12,4 +12,4 @@
 
 **Test.** `web/test/meanwhile.test.ts`. Its two first cases pass, with a call ported, and a third has the other hire land after the button is pressed.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read the page's code for a hire or a dismissal before, between and after its batches, and found no hole. It did not run these tests.

@@ -12,4 +12,4 @@
 
 **Test.** `a_hire_that_meets_its_own_repeat…` in `e2e/runs.rs`. The first case, a script that races two commands, no longer shows the bug.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review ran the test. The second look at the file could undo a dismissal under `--rehire`: see [hire-undoes-dismissal](bug-hire-undoes-dismissal.md).

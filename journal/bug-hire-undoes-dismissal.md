@@ -12,4 +12,4 @@
 
 **Test.** `a_repeated_hire_does_not…` in `e2e/runs.rs` is the first case, and passes. Also `a_hire_that_is_overtaken…` there, and `aHireThatWasHeldUp…` in `PayFiles.t.sol`. Other tests that call `hire` got the new argument.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review ran the tests and found one more form. `--rehire` named one block for the whole file. When it met another hire and looked again, it also took back a worker who was employed when it began and had been dismissed since. It now keeps a block for each row, and 0 for those who were employed. The test is `a_rehire_takes_back_only…` in `e2e/runs.rs`. That repair has not been attacked.

@@ -6,10 +6,14 @@
 
 **Cause.** Nothing tied the year or the rates to a run.
 
-**Fix.** The contract refuses both changes while a run is unfinished. The rest of an abandoned run is a new run, with the year and rates of its own time. `abandon` says so. We did not refuse that, since wrong rates are a reason to abandon a run.
+**Fix.** The contract refuses both changes while a run is unfinished. The rest of an abandoned run was at first left to the year and rates of its own time (see below).
 
 **Cost.** Neither can change until the run is finished or abandoned.
 
 **Test.** `allWorkersOfARunArePaidInOneTaxYear` and `allWorkersOfARunArePaidAtTheSameRates`, now in `PayFiles.t.sol`. They are the first cases, and pass.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review found that the bug was one step away. The refusal of a new year advised to abandon the run, the year then started, and `--rest` booked December in the next year without a word. It ran the same with a late worker of a named period, who was paid in the next year with exit 0.
+
+The contract now remembers the latest run at each change, and refuses a run for a period that began before it, unless the run asks for that (`--despite-change`, or a choice on the page). Since a year cannot be taken back, `payroll year` also refuses while an abandoned run of the old year has left somebody unpaid, unless `--despite-run` names it. That last check is the client's: if a race gets past it, the contract still refuses the rest. Paying at a period's old rates was not built, since wrong rates are a reason to abandon a run, and repayments are proved at the present ones.
+
+`Start` has one more field, and Payroll's code grew by some 200 bytes with the review's other repairs. The tests are `aPeriodGoesOn…` in `PayFiles.t.sol`, `the_rest_of_an_abandoned_run_goes…` in `e2e/runs.rs`, and one in `web/test/periods.test.ts`. The model of `payroll-under-faults` has both rules. That repair has not been attacked.

@@ -80,33 +80,33 @@ contract PayFilesTest is Firm {
     }
 
     function test_nobodyIsPaidTwiceForANamedPeriodWhateverRunsHaveFollowed() public {
-        _payAlone(1, PayRuns.Start(0, 1, "2027-01"), ANN);
-        _payAlone(2, PayRuns.Start(1, 2, "2027-02"), ANN);
-        _payAlone(40, PayRuns.Start(2, 40, "2027-01"), BOB);
+        _payAlone(1, PayRuns.Start(0, 1, "2027-01", false), ANN);
+        _payAlone(2, PayRuns.Start(1, 2, "2027-02", false), ANN);
+        _payAlone(40, PayRuns.Start(2, 40, "2027-01", false), BOB);
         payroll.dismiss(ANN);
         _hire(ANN, SALARY, "");
         address[2] memory paid = [ANN, BOB];
         for (uint256 i; i < paid.length; ++i) {
             _expectPaidForPeriod(paid[i]);
-            _payAlone(41, PayRuns.Start(40, 41, "2027-01"), paid[i]);
+            _payAlone(41, PayRuns.Start(40, 41, "2027-01", false), paid[i]);
             _expectPaidForPeriod(paid[i]);
-            _payAlone(41, PayRuns.Start(40, 40, 0), paid[i]);
+            _payAlone(41, PayRuns.Start(40, 40, 0, false), paid[i]);
         }
-        _payAlone(41, PayRuns.Start(40, 41, "2027-01 correction"), ANN);
+        _payAlone(41, PayRuns.Start(40, 41, "2027-01 correction", false), ANN);
         vm.assertEq(_open(payroll.workerOf(ANN).balance, ANN), 3 * int256(SALARY) * NET_RATE);
     }
 
     function test_aPeriodsFirstRunDoesNotPayThoseWhomALaterOneHas() public {
         _send(1, _only(ANN), 0);
-        _payAlone(2, PayRuns.Start(1, 1, 0), BOB);
+        _payAlone(2, PayRuns.Start(1, 1, 0, false), BOB);
         _expectPaidForPeriod(BOB);
         _send(1, _only(BOB), 0);
     }
 
     function test_aRunBeginsOnlyIfNoOtherHasSinceItWasChecked() public {
-        _payAlone(1, PayRuns.Start(0, 1, 0), ANN);
+        _payAlone(1, PayRuns.Start(0, 1, 0, false), ANN);
         vm.expectRevert(abi.encodeWithSelector(PayRuns.RunSuperseded.selector, 1));
-        _payAlone(2, PayRuns.Start(0, 2, 0), ANN);
+        _payAlone(2, PayRuns.Start(0, 2, 0, false), ANN);
     }
 
     function test_allWorkersOfARunArePaidInOneTaxYear() public {
@@ -123,6 +123,40 @@ contract PayFilesTest is Firm {
         try payroll.setRates(payroll.termsVersion(), PayRuns.Rates(1_000, 0, 0, 0)) {} catch {}
         _payFrom(1, "december", BOB);
         vm.assertEq(_open(payroll.workerOf(BOB).balance, BOB), int256(SALARY) * NET_RATE);
+    }
+
+    function test_aPeriodGoesOnInAnotherYearOnlyOnRequest() public {
+        _payFrom(1, "december", ANN);
+        payroll.abandonRun(1);
+        payroll.startYear(2028);
+        _expectRestOnlyOnRequest();
+    }
+
+    function test_aPeriodGoesOnAtOtherRatesOnlyOnRequest() public {
+        _payAlone(1, PayRuns.Start(0, 1, "2027-12", false), ANN);
+        payroll.setRates(payroll.termsVersion(), PayRuns.Rates(1_000, 0, 0, 0));
+        _expectRestOnlyOnRequest();
+    }
+
+    function test_aFirmThatHasNamedAPeriodNamesEachNewOne() public {
+        _payAlone(1, PayRuns.Start(0, 1, "2027-01", false), ANN);
+        vm.expectPartialRevert(PayRuns.PeriodUnnamed.selector);
+        _payAlone(2, PayRuns.Start(1, 2, 0, false), ANN);
+        vm.expectPartialRevert(PayRuns.PeriodUnnamed.selector);
+        _send(2, _only(ANN), 0);
+        _payAlone(2, PayRuns.Start(1, 2, "2027-02", false), ANN);
+    }
+
+    function test_aRunGoesOnOnlyForThePeriodThatItBeganWith() public {
+        _payFrom(1, "the usual", ANN);
+        payroll.abandonRun(1);
+        PayRuns.PayFile memory file = PayRuns.PayFile("the usual", 2);
+        _payOne(2, file, PayRuns.Start(1, 2, "2027-02", false), ANN);
+        vm.expectPartialRevert(PayRuns.RunOfAnotherPeriod.selector);
+        _payOne(2, file, PayRuns.Start(1, 1, 0, false), BOB);
+        vm.expectPartialRevert(PayRuns.RunOfAnotherPeriod.selector);
+        _payOne(2, file, PayRuns.Start(1, 2, "2027-03", false), BOB);
+        _payOne(2, file, PayRuns.Start(1, 2, "2027-02", false), BOB);
     }
 
     function test_noSlipUsesUpTheRunNumbersOrTheYears() public {
@@ -147,13 +181,21 @@ contract PayFilesTest is Firm {
         payroll.hire(0, checked, hires);
     }
 
+    function _expectRestOnlyOnRequest() private {
+        vm.expectPartialRevert(PayRuns.PeriodBeforeChange.selector);
+        _payAlone(2, PayRuns.Start(1, 1, 0, false), BOB);
+        _expectPaidForPeriod(ANN);
+        _payAlone(2, PayRuns.Start(1, 1, 0, true), ANN);
+        _payAlone(2, PayRuns.Start(1, 1, 0, true), BOB);
+    }
+
     function _expectPaidForPeriod(address worker) private {
         vm.expectRevert(abi.encodeWithSelector(PayRuns.PaidForPeriod.selector, worker));
     }
 
     /// @dev One of the two workers of a file.
     function _payFrom(uint32 run, bytes16 fingerprint, address worker) private {
-        _payOne(run, PayRuns.PayFile(fingerprint, 2), PayRuns.Start(latest, 0, 0), worker);
+        _payOne(run, PayRuns.PayFile(fingerprint, 2), PayRuns.Start(latest, 0, 0, false), worker);
     }
 
     /// @dev A whole run, from a file of its own.

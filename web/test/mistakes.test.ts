@@ -87,7 +87,7 @@ test('a half-paid run must be abandoned before another file, which is not paid t
   await send('payFromFile', [
     3,
     file,
-    { checkedRun: 2, period: 0, periodName: zeroHash },
+    { checkedRun: 2, period: 0, periodName: zeroHash, despiteChange: false },
     [first],
     [await encrypt(0n, 4)],
   ])

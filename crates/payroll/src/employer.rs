@@ -109,7 +109,7 @@ impl Employer {
         report: impl Fn(Progress) + Sync,
     ) -> Result<Outcome, Error> {
         self.wait_for_earlier_transactions().await?;
-        self.hire_up_to(rows, 0, report).await
+        self.hire_up_to(rows, &vec![0; rows.len()], report).await
     }
 
     /// Like [`hire`](Self::hire), and takes back those who are dismissed when this begins.
@@ -119,22 +119,24 @@ impl Employer {
         report: impl Fn(Progress) + Sync,
     ) -> Result<Outcome, Error> {
         self.wait_for_earlier_transactions().await?;
-        let dismissed = self.all_records(rows).await?.into_iter().filter(|record| !record.employed);
-        self.hire_up_to(rows, dismissed.map(|record| record.salarySetAt).max().unwrap_or(0), report).await
+        let records = self.all_records(rows).await?;
+        let up_to: Vec<_> = records.iter().map(|it| if it.employed { 0 } else { it.salarySetAt }).collect();
+        self.hire_up_to(rows, &up_to, report).await
     }
 
+    /// A dismissed worker is taken back only if its salary was last set by the block that `rehire_up_to` has for its row.
     async fn hire_up_to(
         &self,
         rows: &[Row<Terms>],
-        rehire_up_to: u64,
+        rehire_up_to: &[u64],
         report: impl Fn(Progress) + Sync,
     ) -> Result<Outcome, Error> {
+        let latest = rehire_up_to.iter().copied().max().unwrap_or(0);
         let mut new = self.newcomers(rows, rehire_up_to).await?;
         loop {
             let rates = self.refuse_uncovered_hires(&new).await?;
-            let batches = new
-                .chunks(self.batch_size)
-                .map(|rows| (rows.len(), self.hire_tx(&rates, rehire_up_to, rows)));
+            let batches =
+                new.chunks(self.batch_size).map(|rows| (rows.len(), self.hire_tx(&rates, latest, rows)));
             let refusal = match self.send_batches::<Payroll::Hired>(batches.collect(), &report).await {
                 Ok((now, rejections)) => {
                     refuse_any(rejections)?;
@@ -200,9 +202,14 @@ impl Employer {
         self.transact_unless(is_done, Payroll::dismissCall { account }).await.map(drop)
     }
 
-    pub async fn start_year(&self, year: u16) -> Result<(), Error> {
+    /// Fails while an abandoned run of the old year has left somebody unpaid, unless it is among `despite_runs`.
+    pub async fn start_year(&self, year: u16, despite_runs: &[u32]) -> Result<(), Error> {
         let is_done = || async { Ok(self.firm.view_final(Payroll::yearCall {}).await? == year) };
-        self.transact_unless(is_done, Payroll::startYearCall { year_: year }).await.map(drop)
+        let start = async {
+            self.refuse_unpaid_rests(despite_runs).await?;
+            self.transact(Payroll::startYearCall { year_: year }).await
+        };
+        unless_done(&self.sender, self.firm.timeout, is_done, start).await.map(drop)
     }
 
     /// Replaces the treasury, and with it the bound that it has gathered, by a fresh statement of it.

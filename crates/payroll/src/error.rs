@@ -22,11 +22,29 @@ pub enum Error {
     NotEmployer { account: Address, employer: Address },
     #[error(
         "nothing was sent: run {0} was begun with another file, and whoever it paid cannot be paid otherwise in it. \
-         Finish it with that file, or abandon it and pay what is still owed in a new run, with `--rest`"
+         If it is unfinished, finish it with that file, or abandon it and pay what is still owed with `--rest`. \
+         A new run for a new period pays everyone in its file a whole salary"
     )]
     RunOfAnotherFile(u32),
     #[error("nothing was sent: run {0} pays for another period. A new period needs a new run")]
     RunOfAnotherPeriod(u32),
+    #[error(
+        "nothing was sent: run {0} pays only the rest of an earlier run's period. `--rest` finishes or confirms it, \
+         and new pay needs a new run"
+    )]
+    RunOfRest(u32),
+    #[error("nothing was sent: this firm names its periods, so give `--period`")]
+    PeriodUnnamed,
+    #[error(
+        "nothing was sent: this would pay for the period that run {period} began, and {change} since. \
+         `--despite-change` pays it in the present year and at the present rates. New pay needs a new `--period`"
+    )]
+    PeriodBeforeChange { period: u32, change: &'static str },
+    #[error(
+        "nothing was sent: run {run} was abandoned, and {unpaid} of its workers were not paid for its period. \
+         Pay them first, with `--rest`, or give `--despite-run {run}` if nothing more belongs to this year"
+    )]
+    RestUnpaid { run: u32, unpaid: u32 },
     #[error("nothing was sent: the latest run is {latest}, and run {run} would use up too many numbers")]
     RunTooFarAhead { run: u32, latest: u32 },
     #[error("nothing was sent: run {latest} has begun, so run {run} can pay nobody more")]
@@ -49,9 +67,10 @@ pub enum Error {
     )]
     UnknownFile(SheetError),
     #[error(
-        "{0}\nRemove these lines if that was the rest of the abandoned run, or give `--again` if it was not"
+        "{lines}\nRemove these lines if that was the rest of the abandoned run, or give `--despite-run {run}` if \
+         it was not"
     )]
-    PaidSince(SheetError),
+    PaidSince { lines: SheetError, run: u32 },
     #[error("{lines}\nNobody is paid twice for a period, and `--rest` pays any others. {}", how_to_pay_anew(.abandoned))]
     PaidForPeriod { lines: SheetError, abandoned: Vec<u32> },
     #[error(
@@ -205,6 +224,9 @@ fn explain(revert: &Revert) -> String {
         PayrollErrors::NotAnOutsider(error) => format!("{} belongs to the firm", error.reader),
         PayrollErrors::EmptyRun(error) => format!("nobody was paid in run {}", error.run),
         PayrollErrors::RunOfAnotherFile(error) => format!("run {} was begun with another file", error.run),
+        PayrollErrors::RunOfAnotherPeriod(error) => format!("run {} was begun for another period", error.run),
+        PayrollErrors::PeriodUnnamed(_) => "this firm names its periods".into(),
+        PayrollErrors::PeriodBeforeChange(_) => "the year or the rates changed since the period began".into(),
         PayrollErrors::RunSuperseded(error) => {
             format!("run {} has begun meanwhile", error.latest)
         }

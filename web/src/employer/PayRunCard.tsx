@@ -14,9 +14,10 @@ import { BatchProgress, FilePicker, Problems } from './batch.tsx'
 import { payments, QuotaWarning } from './QuotaCard.tsx'
 
 type Props = { session: Session; firm: Firm; quota?: Quota }
+type Reviewed = PayPlan & { fileName: string; period: string }
 
 export function PayRunCard({ session, firm, quota }: Props) {
-  const review = useTask<PayPlan & { fileName: string }>()
+  const review = useTask<Reviewed>()
   const payment = useTask<string, Tally>()
   const abandoning = useTask<unknown>()
   const [latest] = usePoll(() => recentRuns(session, 1), POLL_MS, [session]).data ?? []
@@ -28,6 +29,7 @@ export function PayRunCard({ session, firm, quota }: Props) {
     review.start(async () => ({
       ...(await planPay(session, await file.text(), period)),
       fileName: file.name,
+      period: period.trim(),
     }))
   }
   const pay = (choice: Choice) => {
@@ -99,8 +101,9 @@ export function PayRunCard({ session, firm, quota }: Props) {
         <>
           <input
             aria-label="Period"
-            placeholder="Period, such as 2027-01 (optional and public)"
+            placeholder="Period, such as 2027-01 (public)"
             value={period}
+            disabled={review.busy}
             onInput={(event) => setPeriod(event.currentTarget.value)}
           />
           <FilePicker label="Choose or drop a pay file" columns="address,bonus" onPick={pick} />
@@ -131,13 +134,14 @@ function describe({ kind, rows, unpaid }: Choice): string {
 const isPlain = ({ kind }: Choice) => kind === 'start' || kind === 'resume'
 
 type ReviewProps = {
-  plan: PayPlan & { fileName: string }
+  plan: Reviewed
   quota?: Quota
   onPay: (choice: Choice) => void
   onCancel: () => void
 }
 
-function Review({ plan: { fileName, rows, choices, note }, quota, onPay, onCancel }: ReviewProps) {
+function Review({ plan, quota, onPay, onCancel }: ReviewProps) {
+  const { fileName, period, rows, choices, note } = plan
   const [chosen, setChosen] = useState(choices.find(isPlain))
   const bonuses = rows.reduce((sum, { cents }) => sum + (cents.bonus ?? 0n), 0n)
   const isInDoubt = !choices.some(isPlain)
@@ -146,7 +150,7 @@ function Review({ plan: { fileName, rows, choices, note }, quota, onPay, onCance
     <>
       <p>
         <strong>{fileName}</strong> has {plural(rows.length, 'worker')}, and {formatCents(bonuses)}{' '}
-        in bonuses.
+        in bonuses. {period && `It is for the period ${period}.`}
       </p>
       {note && <Notice tone={isInDoubt ? 'warn' : 'info'}>{note}</Notice>}
       {choices.map((choice) => (

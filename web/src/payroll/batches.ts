@@ -4,7 +4,14 @@
  */
 
 import { getNewestBlock, type NewestTag, readNewest, untilFound } from '@veilpay/sdk'
-import { type Address, type Hash, type Hex, parseEventLogs, type TransactionReceipt } from 'viem'
+import {
+  type Address,
+  type Hash,
+  type Hex,
+  parseEventLogs,
+  type TransactionReceipt,
+  zeroHash,
+} from 'viem'
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
 import { checkAmounts, encryptCents, included, nextPoll, payrollOf } from './contract.ts'
@@ -28,7 +35,7 @@ export type Job = {
 export type PlannedRun = {
   run: number
   file: PayFile
-  start: { checkedRun: number; period: number; periodName: Hex }
+  start: { checkedRun: number; period: number; periodName: Hex; despiteChange: boolean }
   rows: Row[]
 }
 
@@ -176,15 +183,20 @@ export async function completeRun(
   report: (tally: Tally) => void,
   signal: AbortSignal,
 ) {
-  const { run, file, rows } = planned
+  const { run, file, start, rows } = planned
   const accepted = await complete(session, paying(session, planned), rows, report, signal)
   const { ledger, firm } = session
   const tip = await getNewestBlock(ledger, 'finalized')
-  const record = await untilFound(() =>
-    payrollOf(session).read.runOf([run], { blockHash: tip.hash }),
-  )
+  const [{ read }, at] = [payrollOf(session), { blockHash: tip.hash }]
+  const record = await untilFound(() => read.runOf([run], at))
   if (record.fingerprint !== file.fingerprint)
     throw new Error(`Run ${run} was paid from another file, and not from this one.`)
+  const meant =
+    start.periodName === zeroHash
+      ? start.period
+      : await untilFound(() => read.periodNamed([start.periodName], at))
+  if (meant !== (record.period || run))
+    throw new Error(`Run ${run} paid this file for another period. Choose your file again.`)
 
   // Whoever sent the other batches may not have stayed to see what became of their bonuses. Each
   // names the block of the one before, so nothing is searched, which a stranger could make too dear.

@@ -62,6 +62,10 @@ export const REFUSALS: Record<string, string> = {
   StaleTerms: 'The rates rose in the meantime. Choose the file again.',
   NoDebt: 'This debt is closed already.',
   RunOfAnotherFile: 'Another file has begun this run in the meantime. Choose your file again.',
+  RunOfAnotherPeriod:
+    'This run was begun for another period in the meantime. Choose your file again.',
+  PeriodUnnamed: 'This firm names its periods. Name this one, and choose your file again.',
+  PeriodBeforeChange: 'The year or the rates changed in the meantime. Choose your file again.',
   RunSuperseded: 'Another run has begun in the meantime. Choose your file again.',
   RunUnfinished: 'An earlier run is unfinished. Finish it, or abandon it.',
   RunNotUnfinished: 'This run was finished or abandoned in the meantime.',

@@ -80,8 +80,9 @@ async function settledRuns(session: Session) {
 /** A period goes by the number of its first run. */
 const periodOf = ({ run, period }: RunRecord) => period || run
 
-/** As the command line writes it. Capitals do not count, so that one month has fewer spellings. */
-function encodePeriod(name: string): Hex {
+/** As the command line writes it. Capitals do not count, and `2027-1` is `2027-01`. */
+function encodePeriod(text: string): Hex {
+  const name = text.replace(/\b\d\b/g, '0$&')
   if (!/^[A-Za-z0-9-]{0,32}$/.test(name))
     throw new Error("A period's name has up to 32 letters, digits and hyphens, such as 2027-01.")
   return stringToHex(name.toLowerCase(), { size: 32 })
@@ -118,11 +119,20 @@ async function chooseRun(
 ): Promise<Pick<PayPlan, 'choices' | 'note'>> {
   const [key, runs] = await Promise.all([keyOf(session), settledRuns(session)])
   const isNamed = periodName !== zeroHash
-  const named = isNamed
-    ? await readNewest(session.ledger, 'latest', (at) =>
-        payrollOf(session).read.periodNamed([periodName], at),
-      )
-    : 0
+  const { read } = payrollOf(session)
+  const [named, namesPeriods, oldYear, oldRates] = await readNewest(
+    session.ledger,
+    'latest',
+    (at) =>
+      Promise.all([
+        read.periodNamed([periodName], at),
+        read.namesPeriods(at),
+        read.lastRunOfOldYear(at),
+        read.lastRunAtOldRates(at),
+      ]),
+  )
+  // A choice that pays for such a period is offered only with a sentence that says so.
+  const isBeforeChange = (period: number) => period !== 0 && period <= Math.max(oldYear, oldRates)
   const [latest] = runs
   const checkedRun = latest?.run ?? 0
   const fileOf = key.payFile(rows)
@@ -130,7 +140,12 @@ async function chooseRun(
     kind,
     run: checkedRun + 1,
     file: { ...fileOf(checkedRun + 1), size: own.length },
-    start: { checkedRun, period: period || checkedRun + 1, periodName },
+    start: {
+      checkedRun,
+      period: period || checkedRun + 1,
+      periodName,
+      despiteChange: isBeforeChange(period),
+    },
     rows: own,
     unpaid: own,
   })
@@ -139,7 +154,12 @@ async function chooseRun(
     const others = runs.filter((other) => other !== record)
     const own = (await paidFor(session, periodOf(record), others, rows)).rest
     // A reorganization may drop the batches so far, and then the next one begins the run.
-    const start = { checkedRun: previous, period: periodOf(record), periodName }
+    const start = {
+      checkedRun: previous,
+      period: periodOf(record),
+      periodName,
+      despiteChange: false,
+    }
     const unpaid = await unpaidIn(session, record, own)
     return { kind, run, file: { fingerprint, size }, start, rows: own, unpaid }
   }
@@ -184,17 +204,28 @@ async function chooseRun(
         `Some whom run ${left.run} left unpaid were paid since, for another period (${lines}). If that was its rest, remove them.`,
       )
   }
+  const isLate = isBeforeChange(restOf) && rest.length > 0
+  if (isLate) {
+    const change = restOf <= oldYear ? 'A new tax year was started' : 'The rates were set anew'
+    sentences.push(
+      `${change} since run ${restOf} began its period. Whoever is paid for that period now is paid in the present year, at the present rates.`,
+    )
+  }
   const [last] = ofFile
   if (last && !doubts.has(last) && !paid.has(last)) {
     const share = last.isAbandoned ? 'a part of ' : ''
     sentences.push(`${await describeRun(session, last)} has already paid ${share}this very file.`)
   }
-  if (sentences.length > 0) {
+  const lacksName = namesPeriods && !isNamed
+  if (sentences.length > 0 || lacksName) {
     const choices = own ? [await goOn('confirm', own)] : []
-    if (paid.size > 0 && rest.length > 0) choices.push(begin('rest', restOf, rest))
+    if (rest.length > 0 && (paid.size > 0 || (restOf !== 0 && (isLate || lacksName))))
+      choices.push(begin('rest', restOf, rest))
     if (isNamed && paid.size > 0)
       sentences.push('Nobody is paid twice for a period. To pay them once more, name another.')
-    else choices.push(begin('repeat', named))
+    else if (lacksName)
+      sentences.push('This firm names its periods. To pay for a new one, cancel and name it first.')
+    else if (!(isNamed && isLate)) choices.push(begin('repeat', named))
     return { note: sentences.join(' '), choices }
   }
   const choices = [begin('start', period)]

@@ -12,6 +12,7 @@ import {Recipe, Recipes} from "./Recipe.sol";
 ///
 /// Every run pays for one period, and nobody is paid twice for a period. Most periods have one run.
 /// A period goes by the number of its first run, and may also have a name, such as a month.
+/// Once a firm has named one, it must name each new one: a forgotten name would pay a month again.
 abstract contract PayRuns is Advances {
     /// @notice Public, in basis points of gross pay.
     struct Rates {
@@ -37,7 +38,7 @@ abstract contract PayRuns is Advances {
         uint32 size;
     }
 
-    /// @notice What a run begins with. The batches after its first ignore this.
+    /// @notice What a run begins with. Of a later batch, only the period counts: it must be the run's.
     struct Start {
         /// @dev The `latestRun` up to which the employer has looked for the file and its workers.
         uint32 checkedRun;
@@ -46,6 +47,8 @@ abstract contract PayRuns is Advances {
         uint32 period;
         /// @dev A name that is in use overrides `period`, and a new one is given to it. May be 0.
         bytes32 periodName;
+        /// @dev The period may be one that began in another tax year, or under other rates.
+        bool despiteChange;
     }
 
     /// @dev The first five fields share one slot.
@@ -85,6 +88,10 @@ abstract contract PayRuns is Advances {
     /// @dev The end and length of the list of runs. They share a slot with the above.
     uint32 private _lastBegun;
     uint32 private _runCount;
+    /// @notice `latestRun` as it was when the year last changed, and when the rates did.
+    uint32 public lastRunOfOldYear;
+    uint32 public lastRunAtOldRates;
+    bool public namesPeriods;
     /// @notice Deposits, less gross pay and what dismissed workers were advanced. It may be
     /// negative: the contract cannot see its sign.
     eint public treasury;
@@ -123,6 +130,9 @@ abstract contract PayRuns is Advances {
     error YearNotNext(uint16 current);
     error LengthMismatch();
     error RunOfAnotherFile(uint32 run);
+    error RunOfAnotherPeriod(uint32 run);
+    error PeriodUnnamed();
+    error PeriodBeforeChange();
     error RunSuperseded(uint32 latest);
     error RunTooFarAhead(uint32 latest);
     error PaidForPeriod(address worker);
@@ -165,6 +175,7 @@ abstract contract PayRuns is Advances {
     {
         _checkNoneUnfinished();
         _setRates(rates_);
+        lastRunAtOldRates = latestRun;
     }
 
     /// @notice Each worker's year to date starts from zero at the next payment.
@@ -173,6 +184,7 @@ abstract contract PayRuns is Advances {
         require(year_ == uint256(year) + 1, YearNotNext(year));
         _checkNoneUnfinished();
         _startYear(year_);
+        lastRunOfOldYear = latestRun;
     }
 
     /// @notice Pays each worker the salary plus a bonus, in cents. A run begins with its first
@@ -181,7 +193,7 @@ abstract contract PayRuns is Advances {
         external
         onlyEmployer
     {
-        _pay(run, PayFile(0, 0), Start(latestRun, 0, 0), workers, bonuses);
+        _pay(run, PayFile(0, 0), Start(latestRun, 0, 0, false), workers, bonuses);
     }
 
     /// @notice Like `pay`, but the first batch ties the run to `file`, and a batch of any other
@@ -222,6 +234,7 @@ abstract contract PayRuns is Advances {
         Run storage record = _runs[run];
         uint32 workersPaid = record.workersPaid;
         if (workersPaid == 0) _begin(run, file, start);
+        else _checkPeriod(run, start);
         require(record.fingerprint == file.fingerprint, RunOfAnotherFile(run));
 
         // Sums inside the batch need only transient rights: just the last ones are stored.
@@ -259,10 +272,28 @@ abstract contract PayRuns is Advances {
             // The latest run is not unfinished, so it was abandoned if it left anybody unpaid.
             Run storage last = _runs[latest];
             if (period == 0) period = last.workersPaid < last.size ? latest : run;
-            if (_runs[period].period != 0) period = _runs[period].period;
-            if (start.periodName != 0) periodNamed[start.periodName] = period;
+            period = _periodOf(period);
+            if (start.periodName == 0) require(period != run || !namesPeriods, PeriodUnnamed());
+            else (periodNamed[start.periodName], namesPeriods) = (period, true);
         }
-        if (period != run) record.period = _runs[period].period = period;
+        if (period == run) return;
+        require(
+            start.despiteChange || (period > lastRunOfOldYear && period > lastRunAtOldRates),
+            PeriodBeforeChange()
+        );
+        record.period = _runs[period].period = period;
+    }
+
+    /// @dev Two clerks may give one file and one number to two periods. Only one of them is paid.
+    function _checkPeriod(uint32 run, Start memory start) private view {
+        if (start.periodName == 0 && start.period == 0) return;
+        uint32 meant = start.periodName == 0 ? start.period : periodNamed[start.periodName];
+        require(_periodOf(meant) == _periodOf(run), RunOfAnotherPeriod(run));
+    }
+
+    function _periodOf(uint32 run) private view returns (uint32 period) {
+        period = _runs[run].period;
+        if (period == 0) period = run;
     }
 
     function runOf(uint32 run) external view returns (Run memory) {

@@ -72,18 +72,23 @@ pub enum Command {
         #[arg(long, value_parser = value_parser!(u32).range(1..))]
         run: u32,
         /// What the run pays for, such as 2027-01. The name is public. Nobody is paid twice for a period, so a
-        /// correction needs a name of its own [default: a new period, unless an abandoned run has left one open]
+        /// correction needs a name of its own. A firm that has named one period must name each new one [default: a
+        /// new period, unless an abandoned run has left one open]
         #[arg(long, value_name = "NAME")]
         period: Option<PeriodName>,
         /// Pay only those who were not yet paid for the period of an abandoned run, or for the one that is named
         #[arg(long)]
         rest: bool,
-        /// Pay this file, or its rest, although an earlier run may have paid it for another period. All other checks stay
+        /// Pay this file although an earlier run may have paid it for another period. All other checks stay
         #[arg(long)]
         again: bool,
-        /// This is new pay, also for those whose last pay was in this abandoned run
+        /// This is new pay, also for those whose last pay was in this abandoned run. With `--rest`: what the others
+        /// were paid since was not its rest
         #[arg(long, value_name = "RUN")]
         despite_run: Vec<u32>,
+        /// Pay for a period that began in an earlier tax year or under other rates. The present ones apply
+        #[arg(long)]
+        despite_change: bool,
         #[command(flatten)]
         quota: QuotaArg,
         #[command(flatten)]
@@ -159,6 +164,9 @@ pub enum Change {
     Year {
         /// The one after the current one
         year: u16,
+        /// Nothing that this abandoned run left unpaid is to be paid in the year that ends
+        #[arg(long, value_name = "RUN")]
+        despite_run: Vec<u32>,
         #[command(flatten)]
         at: AtFirm,
     },

@@ -85,10 +85,10 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             };
             output.result(&Counted { verb: "Hired", outcome })
         }
-        Command::Pay { file, run, period, rest, again, despite_run, quota, batch, at } => {
+        Command::Pay { file, run, period, rest, again, despite_run, despite_change, quota, batch, at } => {
             let rows = read(&file, sheet::bonuses)?;
             let employer = at.employer().await?.with_batch_size(batch.batch.into());
-            let options = PayOptions { period, rest, again, despite_runs: despite_run };
+            let options = PayOptions { period, rest, again, despite_runs: despite_run, despite_change };
             let plan = employer.plan_pay(run, &rows, &options).await?;
             let shortfall = employer.shortfall_of_paying(&plan).await?;
             if quota.check_quota {
@@ -139,7 +139,7 @@ async fn apply(change: Change) -> Result<String> {
             let (unpaid, size) = (record.unpaid(), record.size);
             format!(
                 "Run {run} is abandoned. {unpaid} of its {size} workers were not paid. A new run with `--rest` \
-                 pays them, in the tax year and at the rates that the firm then has."
+                 pays them. Do that before you start a new tax year."
             )
         }
         Change::Limit(TermArgs { worker, amount, at }) => {
@@ -166,8 +166,8 @@ async fn apply(change: Change) -> Result<String> {
             at.employer().await?.set_rates(rates).await?;
             "The rates are changed.".into()
         }
-        Change::Year { year, at } => {
-            at.employer().await?.start_year(year).await?;
+        Change::Year { year, despite_run, at } => {
+            at.employer().await?.start_year(year, &despite_run).await?;
             format!("The year is now {year}.")
         }
         Change::GrantAuditor { auditor, run, at } => {

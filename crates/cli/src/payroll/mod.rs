@@ -85,10 +85,13 @@ pub fn exit_of(error: &Error) -> Exit {
         Error::NoPayslip(_) | Error::EmptyRun | Error::NotDisclosed | Error::NoDebt(_) => Exit::Refused,
         Error::RunOfAnotherFile(_) | Error::RunSuperseded { .. } | Error::FileOfRun { .. } => Exit::BadInput,
         Error::RunOfAnotherPeriod(_) | Error::RunTooFarAhead { .. } | Error::NoRest => Exit::BadInput,
-        Error::PaidSince(_) | Error::PaidForPeriod { .. } | Error::PaidInAbandonedRun { .. } => {
+        Error::PaidSince { .. } | Error::PaidForPeriod { .. } | Error::PaidInAbandonedRun { .. } => {
             Exit::BadInput
         }
-        Error::UnknownFile(_) | Error::OtherTerms(_) | Error::Dismissed(_) => Exit::BadInput,
+        Error::RunOfRest(_) | Error::PeriodUnnamed | Error::PeriodBeforeChange { .. } => Exit::BadInput,
+        Error::RestUnpaid { .. } | Error::UnknownFile(_) | Error::OtherTerms(_) | Error::Dismissed(_) => {
+            Exit::BadInput
+        }
         Error::RunUnfinished { .. } | Error::RunAbandoned(_) => Exit::BadInput,
         Error::DoneLongAgo { .. } | Error::LimitAbovePay(_) => Exit::BadInput,
         Error::NotEmployed(_) | Error::StillOwes(_) => Exit::Refused,

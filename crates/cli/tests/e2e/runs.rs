@@ -335,6 +335,71 @@ async fn a_rest_that_was_paid_under_another_name_is_not_paid_again_unasked() {
     let second = Address::with_last_byte(2);
     office.write("rest.csv", format!("address,bonus\n{second},1\n"));
     boss("pay rest.csv --run 2 --period january").await.succeeded();
-    boss("pay all.csv --run 3 --rest").await.failed(3, &format!("{second} was paid after run 1"));
-    assert_eq!(boss("pay all.csv --run 3 --rest --again").await.json()["now"], 1);
+    for flags in ["--rest", "--rest --again"] {
+        boss(&format!("pay all.csv --run 3 {flags}"))
+            .await
+            .failed(3, &format!("{second} was paid after run 1"));
+    }
+    assert_eq!(boss("pay all.csv --run 3 --rest --despite-run 1").await.json()["now"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_rest_of_an_abandoned_run_goes_to_another_year_or_other_rates_only_on_request() {
+    let office = Office::open().await;
+    office.hire_many(2).await;
+    let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
+    begin_run(&office, 0, "all.csv", 1).await;
+    boss("abandon --run 1").await.succeeded();
+    boss("rates --federal 1 --state 1 --social 1 --retirement 1").await.succeeded();
+    boss("pay all.csv --run 2 --rest").await.failed(3, "the rates were set anew");
+    boss("year 2028").await.failed(3, "1 of its workers were not paid");
+    boss("year 2028 --despite-run 1").await.succeeded();
+    boss("pay all.csv --run 2 --rest --again").await.failed(3, "a new tax year was started");
+    assert_eq!(boss("pay all.csv --run 2 --rest --despite-change").await.json()["now"], 1);
+
+    // A rest that is paid holds up no year.
+    begin_run(&office, 2, "all.csv", 1).await;
+    boss("abandon --run 3").await.succeeded();
+    boss("pay all.csv --run 4 --rest").await.succeeded();
+    boss("year 2029").await.succeeded();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_periods_name_that_is_forgotten_or_lacks_a_zero_does_not_pay_it_again() {
+    let office = Office::open().await;
+    office.hire_many(1).await;
+    let pay = async |arguments: &str| office.run("boss", &format!("payroll pay {arguments}")).await;
+    office.write("corrected.csv", format!("address,bonus\n{},7\n", Address::with_last_byte(1)));
+    pay("all.csv --run 1 --period 2027-01").await.succeeded();
+    pay("corrected.csv --run 2 --again").await.failed(3, "give `--period`");
+    pay("corrected.csv --run 2 --period 2027-1").await.failed(3, "was paid in run 1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_paid_the_same_file_for_another_period_is_not_taken_for_done() {
+    let office = Office::open().await;
+    office.hire_many(2).await;
+    let pay = async |flags: &str| office.run("boss", &format!("payroll pay all.csv {flags}")).await;
+    begin_run(&office, 0, "all.csv", 1).await;
+    office.run("boss", "payroll abandon --run 1").await.succeeded();
+
+    // One clerk means the rest of January, and the other February.
+    let february = "payroll pay all.csv --run 2 --again --despite-run 1";
+    overtaken(&office, "payroll pay all.csv --run 2 --rest", &[february]).await.failed(4, "another period");
+    pay("--run 2 --rest").await.failed(3, "another period");
+    pay("--run 3 --rest --despite-run 1").await.succeeded();
+    pay("--run 3 --again --despite-run 1").await.failed(3, "pays only the rest");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rehire_takes_back_only_those_who_were_dismissed_when_it_began() {
+    let office = Office::open().await;
+    let [ann, bob, cy] = ["ann", "bob", "cy"].map(|name| office.party(name));
+    office.write("old.csv", format!("address,salary\n{ann},1\n{bob},1\n"));
+    office.write("some.csv", format!("address,salary\n{bob},1\n{cy},1\n"));
+    office.write("all.csv", format!("address,salary\n{ann},1\n{bob},1\n{cy},1\n"));
+    office.run("boss", "payroll hire old.csv").await.succeeded();
+    office.run("boss", &format!("payroll dismiss {bob}")).await.succeeded();
+    let meanwhile = ["payroll hire some.csv --rehire", &format!("payroll dismiss {ann}")];
+    overtaken(&office, "payroll hire all.csv --rehire", &meanwhile).await.failed(4, "already works");
 }

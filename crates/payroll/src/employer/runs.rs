@@ -23,10 +23,12 @@ pub struct PayOptions {
     pub period: Option<PeriodName>,
     /// Leaves out whoever was paid for the period, which is that of an abandoned run unless it is named.
     pub rest: bool,
-    /// The file, or the rest of it, may have been paid before, for another period.
+    /// The file may have been paid before, for another period.
     pub again: bool,
-    /// This is new pay for those whom these abandoned runs paid.
+    /// This is new pay for those whom these abandoned runs paid, and what others were paid since was not their rest.
     pub despite_runs: Vec<u32>,
+    /// The period may have begun in another tax year or under other rates. The present ones apply.
+    pub despite_change: bool,
 }
 
 /// A run that has passed the checks. The contract refuses to begin it once another has begun since.
@@ -58,12 +60,7 @@ impl Employer {
         let (runs, mut file) = (self.history().await?, self.fingerprint_key().pay_file(run, rows));
         let latest = runs.iter().map(|(number, _)| *number).max().unwrap_or(0);
         let name = options.period.map_or(B256::ZERO, |name| name.0);
-        let named = match options.period {
-            Some(_) => {
-                Some(self.firm.view_final(Payroll::periodNamedCall { name }).await?).filter(|&run| run != 0)
-            }
-            None => None,
-        };
+        let named = self.period_named(options).await?;
 
         let record = runs.iter().find(|(number, _)| *number == run).map(|(_, record)| record);
         let period = match record {
@@ -72,6 +69,9 @@ impl Employer {
             }
             Some(record) if record.isAbandoned => return Err(Error::RunAbandoned(run)),
             Some(record) if options.period.is_some() && named != Some(record.period(run)) => {
+                return Err(Error::RunOfAnotherPeriod(run));
+            }
+            Some(record) if options.rest && record.period(run) == run => {
                 return Err(Error::RunOfAnotherPeriod(run));
             }
             Some(record) => record.period(run),
@@ -106,9 +106,10 @@ impl Employer {
                 })?;
             }
             self.refuse_doubtful_pay(&own, &runs, options).await?;
-            if !options.again {
-                self.refuse_doubtful_rest(&own, &runs, period).await?;
-            }
+            self.refuse_doubtful_rest(&own, &runs, period, options).await?;
+            self.refuse_period(run, period, options).await?;
+        } else if left_out != 0 && !options.rest {
+            return Err(Error::RunOfRest(run));
         }
 
         file.size = own.len() as u32;
@@ -118,8 +119,52 @@ impl Employer {
         if now.workersPaid != 0 && now.fingerprint != file.fingerprint {
             return Err(Error::RunOfAnotherFile(run));
         }
-        let start = Start { checkedRun: latest, period, periodName: name };
+        if now.workersPaid != 0 {
+            let is_misnamed = options.period.is_some() && self.period_named(options).await? != Some(period);
+            if is_misnamed || now.period(run) != period {
+                return Err(Error::RunOfAnotherPeriod(run));
+            }
+        }
+        let start =
+            Start { checkedRun: latest, period, periodName: name, despiteChange: options.despite_change };
         Ok(PayPlan { run, file, start, due, left_out, paid_at: now.paidAt })
+    }
+
+    async fn period_named(&self, options: &PayOptions) -> Result<Option<u32>, Error> {
+        let Some(PeriodName(name)) = options.period else { return Ok(None) };
+        Ok(Some(self.firm.view_final(Payroll::periodNamedCall { name }).await?).filter(|&run| run != 0))
+    }
+
+    /// The contract checks the same when the run begins, but cannot tell a forgotten name from a rest.
+    async fn refuse_period(&self, run: u32, period: u32, options: &PayOptions) -> Result<(), Error> {
+        let is_said = options.period.is_some() || options.rest;
+        if !is_said && self.firm.view_final(Payroll::namesPeriodsCall {}).await? {
+            return Err(Error::PeriodUnnamed);
+        }
+        if period != run && !options.despite_change {
+            if period <= self.firm.view_final(Payroll::lastRunOfOldYearCall {}).await? {
+                return Err(Error::PeriodBeforeChange { period, change: "a new tax year was started" });
+            }
+            if period <= self.firm.view_final(Payroll::lastRunAtOldRatesCall {}).await? {
+                return Err(Error::PeriodBeforeChange { period, change: "the rates were set anew" });
+            }
+        }
+        Ok(())
+    }
+
+    /// A year cannot be taken back, and what its abandoned runs left unpaid could then never be booked in it.
+    pub(super) async fn refuse_unpaid_rests(&self, despite_runs: &[u32]) -> Result<(), Error> {
+        let runs = self.history().await?;
+        let old = self.firm.view_final(Payroll::lastRunOfOldYearCall {}).await?;
+        for &(run, ref record) in runs.iter().filter(|(run, it)| it.isAbandoned && *run > old) {
+            let rests =
+                runs.iter().filter(|(other, it)| *other > run && it.period(*other) == record.period(run));
+            let unpaid = record.unpaid().saturating_sub(rests.map(|(_, it)| it.workersPaid).sum());
+            if unpaid != 0 && !despite_runs.contains(&run) {
+                return Err(Error::RestUnpaid { run, unpaid });
+            }
+        }
+        Ok(())
     }
 
     /// The period of a new run that names none that exists.
@@ -210,8 +255,10 @@ impl Employer {
         rows: &[Row<Cents>],
         runs: &History,
         period: u32,
+        options: &PayOptions,
     ) -> Result<(), Error> {
-        let Some((run, record)) = runs.iter().find(|(run, it)| it.isAbandoned && it.period(*run) == period)
+        let abandoned = runs.iter().find(|(run, it)| it.isAbandoned && it.period(*run) == period);
+        let Some(&(run, ref record)) = abandoned.filter(|(run, _)| !options.despite_runs.contains(run))
         else {
             return Ok(());
         };
@@ -221,7 +268,7 @@ impl Employer {
         SheetError::of_all(&since, |row| {
             format!("{} was paid after run {run}, for another period", row.worker)
         })
-        .map_err(Error::PaidSince)
+        .map_err(|lines| Error::PaidSince { lines, run })
     }
 
     async fn history(&self) -> Result<Vec<(u32, Run)>, Error> {

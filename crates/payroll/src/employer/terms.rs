@@ -25,7 +25,7 @@ impl Employer {
     /// Fails if a file would take back a worker who was dismissed, as an old file does by accident.
     pub async fn refuse_rehire(&self, rows: &[Row<Terms>]) -> Result<(), Error> {
         self.wait_for_earlier_transactions().await?;
-        refuse_dismissed(rows, &self.all_records(rows).await?, 0)
+        refuse_dismissed(rows, &self.all_records(rows).await?, &vec![0; rows.len()])
     }
 
     /// The rows of those who do not work here. Fails unless all of them can be hired, and the others have the terms
@@ -33,7 +33,7 @@ impl Employer {
     pub(super) async fn newcomers(
         &self,
         rows: &[Row<Terms>],
-        rehire_up_to: u64,
+        rehire_up_to: &[u64],
     ) -> Result<Vec<Row<Terms>>, Error> {
         let records = self.all_records(rows).await?;
         refuse_dismissed(rows, &records, rehire_up_to)?;
@@ -124,7 +124,14 @@ fn rows_where(
 }
 
 /// The contract checks the same for each batch.
-fn refuse_dismissed(rows: &[Row<Terms>], records: &[WorkerRecord], rehire_up_to: u64) -> Result<(), Error> {
-    let dismissed = rows_where(rows, records, |record| !record.employed && record.salarySetAt > rehire_up_to);
+fn refuse_dismissed(
+    rows: &[Row<Terms>],
+    records: &[WorkerRecord],
+    rehire_up_to: &[u64],
+) -> Result<(), Error> {
+    let dismissed: Vec<_> = (rows.iter().zip(records).zip(rehire_up_to))
+        .filter(|((_, record), up_to)| !record.employed && record.salarySetAt > **up_to)
+        .map(|((row, _), _)| row.clone())
+        .collect();
     SheetError::of_all(&dismissed, |row| format!("{} was dismissed", row.worker)).map_err(Error::Dismissed)
 }

@@ -1,0 +1,133 @@
+/** What the employer's page makes of a pay file, after runs that were paid elsewhere. The tests share a firm. */
+
+import { randomBytes } from 'node:crypto'
+import { veilActions } from '@veilpay/sdk'
+import { type Hex, stringToHex, toHex } from 'viem'
+import { privateKeyToAddress } from 'viem/accounts'
+import { afterAll, beforeAll, expect, test } from 'vitest'
+import { artifact, type Localnet, startLocalnet } from '../../sdk/test/support/localnet.ts'
+import { PAY_LAYOUT, parseCsv } from '../src/payroll/csv.ts'
+import { type FingerprintKey, fingerprintKey, keyRequest } from '../src/payroll/fingerprint.ts'
+import { type Browser, card, launch, press, see, upload } from './support/browser.ts'
+
+let net: Localnet
+let browser: Browser
+let key: FingerprintKey
+let noBonus: Hex
+let [ann, bob, cy] = [] as unknown as [Hex, Hex, Hex]
+
+const employer = () =>
+  net.walletOf(net.sample.employer.key).extend(veilActions({ network: net.network }))
+const firm = () => ({ address: net.sample.payroll, abi: artifact('Payroll').abi })
+const read = async (functionName: string) =>
+  (await employer().readContract({ ...firm(), functionName })) as number
+const fileOf = (...workers: Hex[]) =>
+  ['address,bonus', ...workers.map((worker) => `${worker},`)].join('\n')
+
+async function send(functionName: string, args: unknown[]) {
+  const hash = await employer().writeContract({ ...firm(), functionName, args })
+  return employer().waitForTransactionReceipt({ hash })
+}
+
+/** The batch that begins a run, and its new period, by paying the first of a file's workers. */
+function firstBatch(run: number, workers: Hex[], name = '', fingerprints = key) {
+  const file = fingerprints.payFile(parseCsv(fileOf(...workers), PAY_LAYOUT).rows)(run)
+  const periodName = stringToHex(name, { size: 32 })
+  const start = { checkedRun: run - 1, period: run, periodName, despiteChange: false }
+  return [run, file, start, workers.slice(0, 1), [noBonus]]
+}
+
+async function begin(workers: Hex[], name = '', fingerprints = key) {
+  const run = (await read('latestRun')) + 1
+  const { blockNumber } = await send('payFromFile', firstBatch(run, workers, name, fingerprints))
+  return { run, blockNumber }
+}
+
+async function openCard() {
+  const page = await browser.newPage()
+  await page.goto('/#/employer')
+  await press(page, `Continue as ${net.sample.employer.name}`)
+  const payRun = card(page, 'Pay run')
+  await payRun.getByLabel('Period').waitFor()
+  const review = async (workers: Hex[], period = '') => {
+    await payRun.getByLabel('Period').fill(period)
+    await upload(payRun, 'pay.csv', fileOf(...workers))
+    await see(payRun, 'pay.csv')
+    return payRun.innerText()
+  }
+  return { payRun, review }
+}
+
+beforeAll(async () => {
+  net = await startLocalnet()
+  browser = await launch(net)
+  ;[ann, bob, cy] = net.sample.workers.map(({ key }) => privateKeyToAddress(key)) as [Hex, Hex, Hex]
+  const app = net.sample.payroll
+  key = fingerprintKey(await employer().signTypedData(keyRequest(net.network.chainId, app)))
+  noBonus = (await employer().encryptInput({ app, value: 0n, limbs: 4 })).input
+})
+
+afterAll(async () => {
+  await browser?.close()
+  await net?.stop()
+})
+
+test('a file is reviewed only once the latest run is final', async () => {
+  const { review } = await openCard()
+  const { blockNumber } = await begin([ann])
+  await review([bob])
+  const final = await employer().getBlock({ blockTag: 'finalized' })
+  expect(final.number).toBeGreaterThanOrEqual(blockNumber)
+})
+
+test("another key's run of just these workers is named, although it is not the latest", async () => {
+  const { run } = await begin([bob], '', fingerprintKey(toHex(randomBytes(65))))
+  await begin([cy])
+  const { review } = await openCard()
+  expect(await review([bob])).toMatch(new RegExp(`Run ${run}, .* cannot tell from which file`))
+})
+
+test('a file is recognized after a hundred more runs', async () => {
+  const { run } = await begin([ann])
+  const nonce = await employer().getTransactionCount({ address: employer().account.address })
+  for (let i = 0; i < 100; i++) {
+    const args = firstBatch(run + 1 + i, [cy])
+    const call = { functionName: 'payFromFile', args, nonce: nonce + i, gas: 1_500_000n }
+    await employer().writeContract({ ...firm(), ...call })
+  }
+  await expect.poll(() => read('latestRun')).toBe(run + 100)
+  const { review } = await openCard()
+  expect(await review([ann])).toMatch(new RegExp(`Run ${run}, .* has already paid this very file`))
+})
+
+test('a rest is not paid unasked to one who was paid since, or in another year', async () => {
+  const { run } = await begin([ann, bob])
+  await send('abandonRun', [run])
+  await begin([bob])
+  await send('startYear', [(await read('year')) + 1])
+  const { payRun, review } = await openCard()
+  const text = await review([ann, bob])
+  expect(text).toContain(`Some whom run ${run} left unpaid were paid since, for another period`)
+  expect(text).toContain(`A new tax year was started since run ${run}`)
+  expect(await payRun.getByRole('radio', { checked: true }).count()).toBe(0)
+  await payRun.getByLabel('Pay the rest').check()
+  await press(payRun, 'Encrypt and pay 1 worker')
+  await see(payRun, `Run ${run + 2} is final`)
+})
+
+test('a run that paid the same file for another period is not reported as this one', async () => {
+  const { payRun, review } = await openCard()
+  expect(await review([cy], '2027-2')).toContain('It is for the period 2027-2.')
+  const { run } = await begin([cy], '2027-01')
+  await payRun.getByLabel(`Start run ${run}`).check()
+  await press(payRun, /Encrypt and pay/)
+  await see(payRun, `Run ${run} paid this file for another period`)
+})
+
+test("a period's name that is forgotten or lacks a zero does not pay it again", async () => {
+  const { payRun, review } = await openCard()
+  expect(await review([bob, cy])).toContain('This firm names its periods')
+  expect(await payRun.getByRole('radio').count()).toBe(0)
+  await press(payRun, 'Cancel')
+  expect(await review([bob, cy], '2027-1')).toContain('Nobody is paid twice for a period')
+})
