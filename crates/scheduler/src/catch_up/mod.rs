@@ -13,7 +13,7 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 use veilpay_protocol::{
-    B256, BatchId, Handle,
+    B256, BatchId, Handle, Tier,
     wire::{AskOperands, HandleState},
 };
 
@@ -123,8 +123,10 @@ impl CatchUp {
             gaps.extend(engine.best_effort_gaps()?);
             gaps.extend(engine.history_gaps());
         }
-        let missing = gaps.iter().flat_map(|gap| &gap.missing).copied();
-        self.sources.begin_round(missing.clone().count(), engine.time_to_compute(missing));
+        // Covered work never waits for junk to be computed, so a copy of junk saves it no time.
+        let covered = gaps.iter().filter(|gap| gap.batch.tier() == Tier::Covered);
+        let to_compute = engine.time_to_compute(covered.flat_map(|gap| &gap.missing).copied());
+        self.sources.begin_round(gaps.iter().map(|gap| gap.missing.len()).sum(), to_compute);
         let searches = gaps.into_iter().map(|gap| self.sources.begin_search(gap)).collect();
         Ok((self.sources.favourite(), searches))
     }

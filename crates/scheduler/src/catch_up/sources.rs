@@ -33,7 +33,7 @@ pub struct Round {
 struct Turn {
     adopted: usize,
     took: Duration,
-    /// How long this operator's slots would have taken over the same handles.
+    /// How long this operator's slots would have taken over the covered ones of those handles.
     saved: Duration,
 }
 
@@ -66,7 +66,7 @@ impl Sources {
         self.favourite
     }
 
-    /// `to_compute` is how long this operator's slots would take over the `handles` that the round asks for.
+    /// `to_compute` is how long this operator's slots would take over the covered ones of the round's `handles`.
     pub fn begin_round(&mut self, handles: usize, to_compute: Duration) {
         self.saved_by_handle = to_compute / handles.max(1) as u32;
     }
