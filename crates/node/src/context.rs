@@ -33,6 +33,9 @@ const PUBLIC_BUFFERED_BYTES: usize = 4 << 30;
 pub const READY_FOR: Duration = Duration::from_secs(30);
 const READINESS_INTERVAL: Duration = Duration::from_secs(1);
 
+/// In the data folder. It names the network that the folder belongs to.
+const NAME_FILE: &str = "network";
+
 /// A node met something that must never happen, and a person has to look before it runs again.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("ALARM: {0}")]
@@ -97,7 +100,7 @@ impl Context {
                 alarm: OnceLock::new(),
             }),
         };
-        claim(&context.data_dir, &context.network)?;
+        context.check_name()?;
         context.publish_readiness();
         Ok(context)
     }
@@ -208,6 +211,7 @@ impl Context {
     }
 
     async fn serve_on(&self, mut server: Server, router: Router) -> Result<()> {
+        self.write_name();
         let config = self.config();
         if let Some(files) = &config.tls {
             server = server.with_tls(files).context(BadConfig)?;
@@ -231,25 +235,38 @@ impl Context {
         }
         Ok(())
     }
+
+    /// The network that the data folder names, unless that name is lost or damaged.
+    fn read_name(&self) -> Option<String> {
+        let found = fs::read_to_string(self.data_dir.join(NAME_FILE)).ok()?;
+        found.lines().next().filter(|label| found == with_checksum(label)).map(Into::into)
+    }
+
+    fn check_name(&self) -> Result<()> {
+        let own = self.network.label();
+        match self.read_name() {
+            Some(label) if label != own => bail!(
+                "the data folder {} belongs to another network ({label}) than the network file names ({own}); \
+                 start on an empty data folder",
+                self.data_dir.display()
+            ),
+            _ => Ok(()),
+        }
+    }
+
+    /// A folder is named only once the role serves. Until then, its own files may yet show that it is another
+    /// network's. A name that cannot be written stops no node.
+    fn write_name(&self) {
+        if self.read_name().is_none() {
+            let (path, name) = (self.data_dir.join(NAME_FILE), with_checksum(&self.network.label()));
+            whole_file::replace(&path, whole_file::PUBLIC, name.as_bytes())
+                .unwrap_or_else(|error| tracing::warn!(%error, "cannot name the network in the data folder"));
+        }
+    }
 }
 
-/// Refuses the folder of another network, and otherwise writes this one's name in it. A name that is damaged, or
-/// cannot be written, stops no node.
-fn claim(data_dir: &Path, network: &Network) -> Result<()> {
-    let with_checksum = |label: &str| format!("{label}\n{}\n", Digest::of(label.as_bytes()).0);
-    let (path, own) = (data_dir.join("network"), network.label());
-    let found = fs::read_to_string(&path).unwrap_or_default();
-    match found.lines().next().filter(|label| found == with_checksum(label)) {
-        Some(label) if label == own => {}
-        Some(label) => bail!(
-            "the data folder {} belongs to another network ({label}) than the network file names ({own}); \
-             start on an empty data folder",
-            data_dir.display()
-        ),
-        None => whole_file::replace(&path, whole_file::PUBLIC, with_checksum(&own).as_bytes())
-            .unwrap_or_else(|error| tracing::warn!(%error, "cannot name the network in the data folder")),
-    }
-    Ok(())
+fn with_checksum(label: &str) -> String {
+    format!("{label}\n{}\n", Digest::of(label.as_bytes()).0)
 }
 
 /// Two processes on one store would corrupt it. The kernel frees the lock however its holder ends.

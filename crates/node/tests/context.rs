@@ -115,9 +115,15 @@ async fn an_alarm_stops_the_server_and_keeps_its_first_reason() {
     assert!(!node.is_ready());
 }
 
-#[test]
-fn the_data_folder_of_another_network_is_refused_but_a_damaged_name_is_not() {
+#[tokio::test]
+async fn the_data_folder_of_another_network_is_refused_but_a_damaged_name_is_not() {
     let folder = Folder::new();
+    let serve = async || {
+        let context = folder.load("").unwrap();
+        context.shutdown.cancel();
+        context.serve(Router::new()).await.unwrap();
+    };
+    serve().await;
     let own = Network::clone(&folder.load("").unwrap().network);
     let name = fs::read(folder.path("data/network")).unwrap();
     let other =
@@ -132,5 +138,6 @@ fn the_data_folder_of_another_network_is_refused_but_a_damaged_name_is_not() {
 
     fs::write(folder.path("data/network"), [b"x", &name[1..]].concat()).unwrap();
     use_network(&own).unwrap();
+    serve().await;
     assert_eq!(fs::read(folder.path("data/network")).unwrap(), name);
 }
