@@ -17,6 +17,10 @@ use rustix::io::Errno;
 use tokio::sync::watch;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
+/// Files beside the store's folder, by which one process tells the next what it found.
+const DAMAGED: &str = "damaged";
+const SUSPECT: &str = "suspect";
+
 /// The sum of the hashes of a set of entries, so that it follows each change without reading the rest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Checksum(pub u128);
@@ -42,11 +46,14 @@ enum Finding {
 pub struct Integrity {
     folder: Arc<Path>,
     finding: watch::Sender<Finding>,
+    /// The disk failed a read of the last process.
+    is_second_look: bool,
 }
 
 impl Integrity {
     pub fn new(folder: &Path) -> Self {
-        Self { folder: folder.into(), finding: watch::Sender::new(Finding::Unchecked) }
+        let is_second_look = folder.with_extension(SUSPECT).exists();
+        Self { folder: folder.into(), finding: watch::Sender::new(Finding::Unchecked), is_second_look }
     }
 
     pub fn folder(&self) -> &Path {
@@ -66,20 +73,28 @@ impl Integrity {
     }
 
     pub fn pass(&self) {
+        if self.is_second_look {
+            _ = fs::remove_file(self.mark(SUSPECT));
+        }
         self.finding.send_modify(|finding| *finding = Finding::Whole.max(*finding));
     }
 
     pub fn condemn(&self, reason: impl Display) -> io::Error {
-        let error = io::Error::other(format!("the store is damaged: {reason}"));
+        self.give_up(DAMAGED, reason, "It will be rebuilt")
+    }
+
+    fn give_up(&self, mark: &str, reason: impl Display, outlook: &str) -> io::Error {
+        let error = io::Error::other(format!("the store is {mark}: {reason}"));
         // Failing this, the next start finds the damage anew.
-        _ = File::create(self.mark());
+        _ = File::create(self.mark(mark));
         if self.finding.send_replace(Finding::Damaged) != Finding::Damaged {
-            tracing::error!(folder = %self.folder.display(), "{error}. It will be rebuilt; check the disk");
+            tracing::error!(folder = %self.folder.display(), "{error}. {outlook}; check the disk");
         }
         error
     }
 
     /// Condemns the store for an error in reading it, unless that is the machine's, such as too many open files.
+    /// The disk's own error may pass, so the first only has the next start check the store.
     pub fn judge(&self, error: fjall::Error) -> io::Error {
         let mut causes = std::iter::successors(Some(&error as &dyn Error), |&error| error.source());
         let errno = causes.find_map(|cause| Errno::from_io_error(cause.downcast_ref()?));
@@ -87,7 +102,11 @@ impl Integrity {
         // argument, and a file system that keeps checksums reports a bad message.
         let is_of_files =
             |errno| [Errno::NOENT, Errno::EXIST, Errno::IO, Errno::INVAL, Errno::BADMSG].contains(&errno);
-        if errno.is_none_or(is_of_files) && !matches!(error, fjall::Error::Locked | fjall::Error::Poisoned) {
+        if errno == Some(Errno::IO) && !self.is_second_look {
+            self.give_up(SUSPECT, error, "It will be checked again")
+        } else if errno.is_none_or(is_of_files)
+            && !matches!(error, fjall::Error::Locked | fjall::Error::Poisoned)
+        {
             self.condemn(error)
         } else {
             io::Error::other(error)
@@ -111,7 +130,12 @@ impl Integrity {
 
     /// Whether the next start will discard the store.
     pub fn is_marked(&self) -> bool {
-        self.mark().exists()
+        self.mark(DAMAGED).exists()
+    }
+
+    /// Whether the next start will get further than this one, by discarding the store or by a second look.
+    pub fn is_worth_restarting(&self) -> bool {
+        self.is_marked() || !self.is_second_look && self.mark(SUSPECT).exists()
     }
 
     /// Deletes the store if an earlier process condemned it, and says whether it did.
@@ -123,11 +147,11 @@ impl Integrity {
         if self.folder.try_exists()? {
             fs::remove_dir_all(&self.folder)?;
         }
-        fs::remove_file(self.mark())?;
+        fs::remove_file(self.mark(DAMAGED))?;
         Ok(true)
     }
 
-    fn mark(&self) -> PathBuf {
-        self.folder.with_extension("damaged")
+    fn mark(&self, name: &str) -> PathBuf {
+        self.folder.with_extension(name)
     }
 }

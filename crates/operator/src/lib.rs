@@ -89,8 +89,9 @@ pub async fn run(ctx: Context) -> Result<()> {
     let restart = {
         let (ctx, integrity) = (ctx.clone(), integrity.clone());
         move || {
+            let is_stopping = ctx.shutdown.is_cancelled() || ctx.alarm().is_some();
             // A disk that damages a new store too would have it restart for ever.
-            if integrity.is_marked() && !is_rebuilt && !ctx.shutdown.is_cancelled() && ctx.alarm().is_none() {
+            if integrity.is_worth_restarting() && !is_rebuilt && !is_stopping {
                 tracing::error!(error = %start_again(), "cannot restart");
             }
         }

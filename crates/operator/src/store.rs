@@ -51,6 +51,8 @@ struct Inner {
     tables: Keyspace,
     integrity: Integrity,
     unwritten: Mutex<Unwritten>,
+    /// No snapshot is taken during a commit: if a flush ends meanwhile, it would show half of that.
+    commit_or_snapshot: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -107,14 +109,18 @@ impl Store {
                 .index_block_partitioning_policy(PartitioningPolicy::all(true))
         };
         let (rows, tables) = (database.keyspace("rows", options)?, database.keyspace("tables", options)?);
-        let (integrity, unwritten) = (integrity.clone(), Mutex::default());
-        Ok(Self(Arc::new(Inner { database, rows, tables, integrity, unwritten })))
+        let (integrity, (unwritten, commit_or_snapshot)) = (integrity.clone(), Default::default());
+        Ok(Self(Arc::new(Inner { database, rows, tables, integrity, unwritten, commit_or_snapshot })))
     }
 
     /// Reads everything, and so finds the store whole or damaged. It blocks, but holds up no other reader or writer.
     pub fn check(&self) -> io::Result<()> {
         let Inner { database, rows, tables, integrity, .. } = &*self.0;
-        let (snapshot, mut found) = (database.snapshot(), Checksum::default());
+        let snapshot = {
+            let _alone = self.0.commit_or_snapshot.lock();
+            database.snapshot()
+        };
+        let mut found = Checksum::default();
         let (judge, started) = (|error| integrity.judge(error), Instant::now());
         for keyspace in [rows, tables] {
             for entry in snapshot.iter(keyspace) {
@@ -195,6 +201,7 @@ impl Store {
             write(tables, key, value.as_deref())?;
         }
         writes.insert(tables, CHECKSUM_KEY, checksum.0.to_le_bytes());
+        let _alone = self.0.commit_or_snapshot.lock();
         writes.commit().map_err(io::Error::other)
     }
 
@@ -344,6 +351,28 @@ mod tests {
         assert!(store.is_whole());
     }
 
+    /// The end of a flush lets a new snapshot see a batch that is only half written.
+    #[test]
+    fn a_store_that_is_checked_while_it_is_written_and_flushed_is_whole() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::in_folder(folder.path()).unwrap();
+        let home = BlockId { number: 7, hash: B256::ZERO }.into();
+        let handle = |serial: u64| Handle(alloy_primitives::keccak256(serial.to_be_bytes()));
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| {
+                for listed_in in 0..300 {
+                    let row = Row { home, listed_in, rejected: false, ciphertext: Bytes::new() };
+                    let rows = (0..2000).map(|serial| (handle(serial), Some(row.clone()))).collect();
+                    store.0.tables.rotate_memtable().unwrap();
+                    store.commit(&Batch { rows, ..Batch::default() }).unwrap();
+                }
+            });
+            while !writer.is_finished() {
+                store.check().unwrap();
+            }
+        });
+    }
+
     #[test]
     fn a_store_of_another_version_is_refused() {
         let folder = tempfile::tempdir().unwrap();
@@ -429,6 +458,22 @@ mod tests {
                 None => assert!(integrity.is_marked(), "{lost:?}"),
             }
         }
+    }
+
+    #[test]
+    fn a_read_that_the_disk_fails_costs_the_store_only_if_the_next_start_fails_too() {
+        let folder = tempfile::tempdir().unwrap();
+        let start = || Store::in_folder(folder.path()).unwrap();
+        let fail = |store: Store| {
+            let integrity = store.0.integrity.clone();
+            integrity.judge(fjall::Error::Io(rustix::io::Errno::IO.into()));
+            assert!(integrity.is_damaged() && integrity.is_worth_restarting());
+            integrity.is_marked()
+        };
+        assert!(!fail(start()), "one error may pass");
+        start().check().unwrap();
+        assert!(!fail(start()), "the store has been found whole since");
+        assert!(fail(start()));
     }
 
     #[test]
