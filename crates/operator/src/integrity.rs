@@ -15,7 +15,7 @@ use std::{
 
 use rustix::io::Errno;
 use tokio::sync::watch;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
 
 /// Files beside the store's folder, by which one process tells the next what it found.
 const DAMAGED: &str = "damaged";
@@ -111,6 +111,22 @@ impl Integrity {
         } else {
             io::Error::other(error)
         }
+    }
+
+    /// Each keyspace lists its files in `vN`, and `current` holds N and that list's hash. `fjall` never compares them,
+    /// and aborts on a damaged count without a panic. What cannot be read here is left for it to report.
+    pub fn check_lists_of_files(&self) -> io::Result<()> {
+        let is_intact = |keyspace: &Path| {
+            let current = fs::read(keyspace.join("current")).ok()?;
+            let (number, rest) = current.split_first_chunk()?;
+            let list = fs::read(keyspace.join(format!("v{}", u64::from_le_bytes(*number)))).ok()?;
+            Some(rest.starts_with(&xxh3_128(&list).to_le_bytes()))
+        };
+        let mut keyspaces = fs::read_dir(self.folder.join("keyspaces")).into_iter().flatten().flatten();
+        if keyspaces.any(|keyspace| is_intact(&keyspace.path()) == Some(false)) {
+            return Err(self.condemn("a list of its files does not match its hash"));
+        }
+        Ok(())
     }
 
     /// `fjall` panics on some damaged files, and a release build cannot catch that. It would panic at every start.

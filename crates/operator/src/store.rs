@@ -80,6 +80,7 @@ impl Store {
             tables.insert(CHECKSUM_KEY, Checksum::default().0.to_le_bytes())?;
             database.persist(PersistMode::SyncData)
         })?;
+        integrity.check_lists_of_files()?;
         let store = Self::with_cache(integrity, CACHE_BYTES).map_err(|error| integrity.judge(error))?;
         let require =
             |key: &[u8]| store.get(key)?.ok_or_else(|| integrity.condemn("its first entries are gone"));
@@ -457,6 +458,22 @@ mod tests {
                 Some(store) => assert!(store.row(handle).unwrap().is_some(), "{lost:?}"),
                 None => assert!(integrity.is_marked(), "{lost:?}"),
             }
+        }
+    }
+
+    /// One of these bits would have the database ask for 140 GB, and abort.
+    #[test]
+    fn a_flipped_bit_in_a_list_of_files_condemns_the_store() {
+        let folder = tempfile::tempdir().unwrap();
+        let integrity = Store::in_folder(folder.path()).unwrap().0.integrity.clone();
+        let list = integrity.folder().join("keyspaces/1/v0");
+        let intact = fs::read(&list).unwrap();
+        for at in 0..intact.len() {
+            let mut bytes = intact.clone();
+            bytes[at] ^= 0x80;
+            fs::write(&list, bytes).unwrap();
+            let integrity = Integrity::new(integrity.folder());
+            assert!(Store::open(&integrity, "a network").is_err() && integrity.is_damaged(), "byte {at}");
         }
     }
 
