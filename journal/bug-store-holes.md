@@ -27,4 +27,11 @@ None of the eight failures gave a wrong answer. In six, a lost `version` or `cur
 **Test.** `faults`: `an_operator_with_a_page_of_zeros_in_its_store…` (the first case; it passes) and `no_damage_to_its_files…` (the campaign, with nine trials). In the operator: `one_entry_that_is_lost_outdated_or_back_from_the_dead…`, `a_store_that_has_lost_any_of_its_files_or_folders…` and `a_machine_that_is_short_of_something…`. Every fault test that ends in `Scene::finish` now also fails if a store was condemned.
 Replaced: the first case now demands the value back, where it also took a refusal to start, and fails on the first reply that disowns it.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review ran the store alone through 1,278 kills during commits, flushes and compactions, 288 failed system calls (no space, no memory, no files, no threads, an input/output error) and 660 flipped bits in the files that list a keyspace's files. No kill and no shortage cost a store. Three things broke:
+- A healthy store was condemned if its check began during a commit, just as a flush ended, because `fjall`'s snapshot then shows half a batch. That needs a check whose thread starts late. The snapshot now waits for the commit. Test: `a_store_that_is_checked_while_it_is_written_and_flushed_is_whole`; a third of its length failed two runs in four without the repair.
+- One input/output error threw a healthy store away, where it used to cost a restart. Now the first only restarts the operator, and a second in the new process condemns. A real operator with one injected error kept its store. With an error at every read of its journal it restarted twice and ended with code 1, so it does not loop. An error that outlasts the restart still costs the store. Test: `a_read_that_the_disk_fails…`.
+- One of the 660 bits made `fjall` ask for 140 GB and abort at every start, with no advice and no rebuilding. The lists are now compared with the hashes that `fjall` writes and never reads, and all 660 condemn the store. That depends on its layout, which the test pins. Test: `a_flipped_bit_in_a_list_of_files_condemns_the_store`.
+
+By reading only: a value or a root that an unchecked store holds is right, since a handle fixes its bytes and only final batches have roots, and an entry that is missing gives an error and no result. One wrong word remains possible before the check ends: if a dropped block's list of handles is lost and its rows are not, this operator reports them as computed, as it did before the block was dropped. No call was found by which a stranger causes a read error or a panic in the database.
+The campaign's judge does catch silent loss: with the comparison of checksums taken out, 3 of 21 trials of seed 2 failed, two for missing votes and one by hanging. Which trials do so depends on the store's bytes, so it is the unit test and the first case that guard the comparison in every run. The loss of the empty file `store/lock` also costs the whole store.
+The replaced tests are stricter, but for the first case's wait, which is longer and now ends in a demand for the value. Those repairs have not been attacked.
