@@ -43,8 +43,6 @@ impl Replica {
         if self.confirm_leadership().await.is_err() {
             return Ok(());
         }
-        // It has them, unless more than one replica has lost entries.
-        self.recover_through(self.sequence_heard_of()).await;
         tracing::info!(term = vote.leader_id.term, "leading");
         self.copies.lead_in(vote.leader_id.term);
         let term_over = self.shutdown.child_token();

@@ -60,12 +60,15 @@ impl LogFiles {
         let stored: Option<HardState> = files.read(STATE)?;
         let state = stored.unwrap_or_else(HardState::genesis);
 
+        // In a copy, the state may be of a time when a later leader had replaced the entries.
+        let applied = state.snapshot.last_applied;
         let (mut entries, mut last) = (BTreeMap::new(), state.purged);
         while stored.is_some()
             && let Some((entry, previous)) =
                 files.read::<(Entry, Option<LogId>)>(&(last.index + 1).to_string())?
             && entry.log_id.index == last.index + 1
             && previous.is_none_or(|previous| previous == last)
+            && (entry.log_id.index < applied.index || entry.log_id >= applied)
         {
             last = entry.log_id;
             entries.insert(last.index, entry);
@@ -152,5 +155,10 @@ mod tests {
             files.apply(&Change::Append(Entry { log_id, payload: EntryPayload::Blank }, previous)).unwrap();
         }
         assert!(open().2.keys().eq(&[1, 2]));
+
+        // It took the state afterward too. The engine does not start on a log that contradicts its snapshot.
+        let snapshot = Snapshot { last_applied: id(2, 2), head_sequence: 1 };
+        files.apply(&Change::State(HardState { snapshot, ..HardState::genesis() })).unwrap();
+        assert!(open().2.keys().eq(&[1]));
     }
 }

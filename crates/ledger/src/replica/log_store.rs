@@ -17,7 +17,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
 
 use super::log_files::{Change, HardState, LogFiles};
-use super::types::{Entry, LogId, Snapshot, Types, Vote};
+use super::types::{Entry, LogId, Proposal, Snapshot, Types, Vote};
 use crate::chain::Chain;
 
 type Write = (Vec<Change>, Box<dyn FnOnce() + Send>);
@@ -80,9 +80,17 @@ impl LogStore {
 
     /// Of the highest block in the log, committed or not.
     pub fn height(&self) -> u64 {
-        let height =
-            |entry: &Entry| if let EntryPayload::Normal(it) = &entry.payload { it.height } else { 0 };
-        self.memory.lock().entries.values().map(height).max().unwrap_or(0)
+        self.highest(|proposal| proposal.height)
+    }
+
+    /// Of the latest block in the log, committed or not.
+    pub fn sequence(&self) -> u64 {
+        self.highest(|proposal| proposal.after_sequence + proposal.hashes.len() as u64)
+    }
+
+    fn highest(&self, measure: impl Fn(&Proposal) -> u64) -> u64 {
+        let of = |entry: &Entry| if let EntryPayload::Normal(it) = &entry.payload { measure(it) } else { 0 };
+        self.memory.lock().entries.values().map(of).max().unwrap_or(0)
     }
 
     pub fn len(&self) -> usize {

@@ -9,6 +9,7 @@ mod lead;
 mod log_files;
 mod log_store;
 mod peer;
+mod reach;
 mod rejoin;
 mod serve;
 mod stall;
@@ -42,6 +43,7 @@ use crate::view::View;
 use copies::Copies;
 use log_store::LogStore;
 use peer::{Peer, Peers, Request};
+use reach::Reach;
 use rejoin::Logs;
 use state_machine::{Proposed, StateMachine};
 use types::{Raft, Types};
@@ -66,6 +68,7 @@ pub struct Replica {
     copies: Arc<Copies>,
     lanes: Arc<Lanes>,
     store: LogStore,
+    reach: Arc<Reach>,
     proposed: Proposed,
     /// It starts only after [`Self::rejoin`].
     engine: OnceLock<Raft>,
@@ -107,12 +110,14 @@ impl Replica {
         ensure!(args.replicas.len() >= 3, "it takes three replicas to survive the loss of one");
         ensure!(seat < args.replicas.len() as u64, "the seat is not in the list of replicas");
         let secret = read_secret(secret)?;
-        let others = (0..).zip(&args.replicas).filter(|(other, _)| *other != seat);
-        let peers = Peers(others.map(|(seat, url)| Peer::new(seat, url, secret)).collect::<Result<_, _>>()?);
 
         let genesis = inbox.chain().view().hash_of(0)?.context("the chain has no block 0")?;
         let (store, writer) =
             LogStore::open(&args.data.join(FOLDER), genesis).context("opening the consensus log")?;
+        let reach = Arc::new(Reach::new(inbox.chain().clone(), store.clone()));
+        let others = (0..).zip(&args.replicas).filter(|(other, _)| *other != seat);
+        let peers = others.map(|(seat, url)| Peer::new(seat, url, secret, reach.clone()));
+        let peers = Peers(peers.collect::<Result<_, _>>()?);
         let (proposed, engine, heard_of, is_stalled, was_called, fetching) = Default::default();
         let level_at = Mutex::new(Instant::now());
         let replica = Self {
@@ -123,6 +128,7 @@ impl Replica {
             inbox,
             lanes,
             store,
+            reach,
             proposed,
             engine,
             heard_of,
@@ -136,17 +142,16 @@ impl Replica {
     }
 
     pub async fn run(self: Arc<Self>, node: Arc<Node>, interval: Duration) -> anyhow::Result<()> {
-        *self.heard_of.lock() = Some(self.rejoin().await?);
+        let logs = self.rejoin().await?;
+        *self.heard_of.lock() = Some(logs);
         // The engine takes it for granted that the block log has all that its snapshot covers.
         self.recover_through(self.store.state().snapshot.head_sequence).await;
-        // If every replica has lost its entries, no new one will bring the blocks that only some of them have.
-        if self.store.last_log_id().index == 0 && self.inbox.chain().view().head().number() > 0 {
-            self.recover_through(self.sequence_heard_of()).await;
-        }
+        self.start_over_if_all_entries_are_lost(logs).await?;
         let machine = StateMachine::new(
             self.inbox.clone(),
             self.copies.clone(),
             self.store.clone(),
+            self.reach.clone(),
             self.proposed.clone(),
             self.count(),
         );
@@ -165,6 +170,7 @@ impl Replica {
         tokio::select! {
             ended = watch_engine => ended,
             ended = self.keep_asking(raft) => ended,
+            ended = self.fetch_forgotten_blocks() => ended,
             ended = self.lead(&node, interval) => ended,
             ended = self.keep_level(&node) => ended,
         }
@@ -202,10 +208,6 @@ impl Replica {
         ensure!(!self.is_stalled.load(Relaxed), "blocks have stopped");
         self.confirm_leadership().await?;
         let view = self.inbox.chain().view();
-        ensure!(
-            view.head().stamp.sequence >= self.sequence_heard_of(),
-            "it lacks blocks that another replica has"
-        );
         Ok((view.head().stamp.sequence, view.head().number()))
     }
 

@@ -21,6 +21,7 @@ use tokio::sync::{Mutex, Semaphore};
 use tokio::time::timeout;
 
 use super::copies::Serial;
+use super::reach::Reach;
 use super::types::{LogId, Snapshot, Types, Vote};
 
 pub const PATH: &str = "/replica/v1";
@@ -54,7 +55,7 @@ pub enum Request {
     HandOver(TransferLeaderRequest<Types>),
 }
 
-/// The engine's own type has no wire format.
+/// The engine's own type has no wire format. It is sent with what [`Reach::known`] says.
 #[derive(Serialize, Deserialize)]
 pub enum Appended {
     Through(Option<LogId>),
@@ -80,18 +81,21 @@ pub struct Peer {
     pub copies: Arc<Semaphore>,
     /// Held while a heartbeat is overdue. Each further append would make the follower put off its election.
     silence: Arc<Mutex<()>>,
+    /// The caller's.
+    reach: Arc<Reach>,
     secret: B256,
     client: Client,
 }
 
 impl Peer {
-    pub fn new(seat: u64, url: &Url, secret: B256) -> anyhow::Result<Self> {
+    pub fn new(seat: u64, url: &Url, secret: B256, reach: Arc<Reach>) -> anyhow::Result<Self> {
         let client = veilpay_node::http::builder().connect_timeout(QUICK).build()?;
         Ok(Self {
             seat,
             url: url.join(PATH)?,
             copies: Arc::new(Semaphore::new(MAX_COPIES_IN_FLIGHT)),
             silence: Arc::default(),
+            reach,
             secret,
             client,
         })
@@ -108,7 +112,10 @@ impl Peer {
         Ok(postcard::from_bytes(&call.send().await?.error_for_status()?.bytes().await?)?)
     }
 
-    async fn append(&self, request: AppendEntriesRequest<Types>) -> Result<Appended, Unreachable<Types>> {
+    async fn append(
+        &self,
+        request: AppendEntriesRequest<Types>,
+    ) -> Result<(Appended, u64), Unreachable<Types>> {
         drop(self.silence.lock().await);
         if !request.entries.is_empty() {
             return self.engine_call(Request::Append(request), BULKY).await;
@@ -139,7 +146,12 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        Ok(match self.append(request).await? {
+        let (appended, sequence) = self.append(request).await?;
+        self.reach.hear_of(sequence);
+        Ok(match appended {
+            Appended::Through(_) if self.reach.falls_short() => {
+                return Err(Unreachable::new(&AnyError::error("this leader lacks blocks")).into());
+            }
             Appended::Through(last) => Ok(last),
             Appended::Conflict(log_id) => Err(AppendError::Conflict { log_id, hint: None }),
             Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),

@@ -21,7 +21,7 @@ use tokio::time::sleep;
 
 use super::Replica;
 use super::peer::{Peer, QUICK, Request};
-use super::types::{LogId, Raft, Vote};
+use super::types::{LogId, Raft, Snapshot, Vote};
 use crate::store::StoreError;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -77,20 +77,18 @@ impl Replica {
     fn own_log(&self) -> Logs {
         let (view, snapshot) = (self.inbox.chain().view(), self.store.state().snapshot);
         let last_applied = self.store.entry_with(view.head().hash);
-        // A replica that waits for lost blocks cannot be elected, so the others must not wait for its last entries.
-        let lacks_blocks = view.head().stamp.sequence < snapshot.head_sequence;
-        let last = if lacks_blocks { snapshot.last_applied } else { self.store.last_log_id() };
+        // If it lacks blocks that are in no block log, another must be elected and apply their entries before it can
+        // start. Only then may the others pass over its last entries.
+        let is_stuck = self.heard_of.lock().is_some() && self.reach.known() < snapshot.head_sequence;
+        let last = if is_stuck { snapshot.last_applied } else { self.store.last_log_id() };
         Logs { last, last_applied, sequence: view.last_written().stamp.sequence }
-    }
-
-    pub(super) fn sequence_heard_of(&self) -> u64 {
-        self.heard_of.lock().map_or(0, |logs| logs.sequence)
     }
 
     /// Adopts the highest vote, and returns how far the logs go. This replica must help to elect nobody
     /// whose log is shorter than the longest, and that includes itself.
     pub(super) async fn rejoin(&self) -> anyhow::Result<Logs> {
         let (logs, votes) = self.hear_from_all().await?;
+        self.reach.hear_of(logs.sequence);
         for vote in votes {
             if vote.leader_id > self.store.state().vote.leader_id {
                 // Not as an accepted leader's, or a former leader would resume its term with half its log.
@@ -98,6 +96,21 @@ impl Replica {
             }
         }
         Ok(logs)
+    }
+
+    /// No entry will bring the blocks that only some replicas have, so it fetches them. The new log begins after them.
+    pub(super) async fn start_over_if_all_entries_are_lost(&self, logs: Logs) -> anyhow::Result<()> {
+        if logs.last.index > 0 || logs.sequence == 0 {
+            return Ok(());
+        }
+        self.recover_through(logs.sequence).await;
+        self.inbox.chain().when(|view| view.last_written().stamp.sequence >= logs.sequence).await;
+        let snapshot = Snapshot::starting_after(logs.sequence);
+        let vote = Vote::new(snapshot.last_applied.leader_id.term + 1, 0);
+        if vote.leader_id > self.store.state().vote.leader_id {
+            self.store.clone().save_vote(&vote).await?;
+        }
+        Ok(self.store.save_snapshot(snapshot).await?)
     }
 
     /// Stops waiting for entries that no replica has any more. But if their blocks were on a chain, more than

@@ -48,7 +48,15 @@ async fn call(
 
 async fn answer(replica: Arc<Replica>, request: Request) -> anyhow::Result<Vec<u8>> {
     match request {
-        Request::Append(request) => encode(Appended::from(replica.engine()?.append_entries(request).await?)),
+        Request::Append(mut request) => {
+            // The engine remembers a commit that is beyond its log. If the others then lost that entry, it would
+            // announce the commit as their leader, and crash them.
+            let last = request.entries.last().map(|entry| entry.log_id).or(request.prev_log_id);
+            let is_gap = request.prev_log_id.is_some_and(|it| it.index > replica.store.last_log_id().index);
+            request.leader_commit = request.leader_commit.min(last).filter(|_| !is_gap);
+            let appended = Appended::from(replica.engine()?.append_entries(request).await?);
+            encode((appended, replica.reach.known()))
+        }
         Request::PreVote(request) | Request::Vote(request) if !replica.may_elect(request.last_log_id) => {
             encode(VoteResponse::<super::Types>::new(replica.store.state().vote, None, false))
         }

@@ -16,6 +16,7 @@ use tokio::task::spawn_blocking;
 
 use super::copies::Copies;
 use super::log_store::LogStore;
+use super::reach::Reach;
 use super::types::{LogId, Proposal, Snapshot, Types, members};
 use crate::block::Block;
 use crate::producer::Inbox;
@@ -28,6 +29,7 @@ pub struct StateMachine {
     inbox: Arc<Inbox>,
     copies: Arc<Copies>,
     store: LogStore,
+    reach: Arc<Reach>,
     proposed: Proposed,
     replicas: u64,
     applied: Snapshot,
@@ -38,10 +40,11 @@ impl StateMachine {
         inbox: Arc<Inbox>,
         copies: Arc<Copies>,
         store: LogStore,
+        reach: Arc<Reach>,
         proposed: Proposed,
         replicas: u64,
     ) -> Self {
-        Self { inbox, copies, applied: store.state().snapshot, store, proposed, replicas }
+        Self { inbox, copies, applied: store.state().snapshot, store, reach, proposed, replicas }
     }
 
     fn adopt(&self, proposal: &Proposal) -> anyhow::Result<()> {
@@ -83,6 +86,7 @@ impl RaftStateMachine<Types> for StateMachine {
     {
         while let Some((entry, responder)) = entries.try_next().await? {
             if let EntryPayload::Normal(proposal) = entry.payload {
+                self.reach.wait_for(proposal.after_sequence).await;
                 self.inbox.chain().when(|view| view.has_room()).await;
                 let this = self.clone();
                 let apply = move || this.adopt(&proposal).map(|()| this.copies.renew(&proposal.waiting));

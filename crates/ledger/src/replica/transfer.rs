@@ -25,6 +25,18 @@ const HEDGE_AFTER: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 impl Replica {
+    /// No entry will bring the blocks that a replica still lacks when its log is as long as any, or those before the
+    /// entry that it is applying (see `reach`).
+    pub(super) async fn fetch_forgotten_blocks(&self) -> anyhow::Result<()> {
+        loop {
+            if self.may_elect(Some(self.store.last_log_id())) && self.reach.falls_short() {
+                self.recover_through(self.reach.known()).await;
+            }
+            self.recover_through(self.reach.awaited()).await;
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
     /// Does not return until the chain reaches `sequence`, which it is known to have reached before.
     pub(super) async fn recover_through(&self, sequence: u64) {
         let mut attempts = 0u64;

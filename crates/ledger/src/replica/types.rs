@@ -16,6 +16,9 @@ use super::copies::Waiting;
 use crate::block::Block;
 use crate::store::StoreError;
 
+/// On average, and with much to spare: there is normally one entry for each block.
+const MAX_ELECTIONS_AND_ENTRIES_PER_BLOCK: u64 = 1_000;
+
 openraft::declare_raft_types!(pub Types: D = Proposal, R = (), Node = EmptyNode);
 
 pub type Raft = openraft::Raft<Types, super::state_machine::StateMachine>;
@@ -72,7 +75,15 @@ pub struct Snapshot {
 impl Snapshot {
     /// Every replica begins here, already knowing the members, so none has a special first start.
     pub fn genesis() -> Self {
-        Self { last_applied: LogId::new(LeaderIdOf::<Types> { term: 0, node_id: 0 }, 0), head_sequence: 0 }
+        Self::starting_after(0)
+    }
+
+    /// Where a log begins that has only the chain to go by. Its term and index are beyond any that an earlier log
+    /// had reached by that block, so that an old copy of that log is just a shorter one.
+    pub fn starting_after(head_sequence: u64) -> Self {
+        let beyond = head_sequence * MAX_ELECTIONS_AND_ENTRIES_PER_BLOCK;
+        let last_applied = LogId::new(LeaderIdOf::<Types> { term: beyond, node_id: 0 }, beyond);
+        Self { last_applied, head_sequence }
     }
 
     pub fn for_engine(self, replicas: u64) -> SnapshotOf<Types, Self> {

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{TxKind, U64, bytes};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use veilpay_ledger::Args;
 
@@ -310,6 +311,12 @@ async fn a_replica_starts_on_a_copy_whose_parts_are_from_different_times() {
     }
 }
 
+fn lose_engines_files(network: &mut Network, seat: usize) {
+    network.kill(seat);
+    let files = files_in(&network.site.path(&format!("{seat}/raft")));
+    files.iter().for_each(|file| fs::remove_file(file).unwrap());
+}
+
 /// One replica is far behind. Then the two that have the blocks lose the engine's files, and maybe it does too.
 async fn assert_no_block_is_replaced_when_the_engines_files_are_lost(losers: usize) {
     let mut network = Network::new().await;
@@ -318,10 +325,7 @@ async fn assert_no_block_is_replaced_when_the_engines_files_are_lost(losers: usi
     network.kill(behind);
     let past = Past::make(&network.clients[holder]).await;
     (0..3).for_each(|seat| network.kill(seat));
-    for seat in &seats[..losers] {
-        let files = files_in(&network.site.path(&format!("{seat}/raft")));
-        files.iter().for_each(|file| fs::remove_file(file).unwrap());
-    }
+    seats[..losers].iter().for_each(|seat| lose_engines_files(&mut network, *seat));
     (0..3).for_each(|seat| network.start(seat));
     for seat in seats.into_iter().rev() {
         past.assert_kept(&network.clients[seat], "several losses").await;
@@ -336,6 +340,132 @@ async fn a_replica_that_is_elected_because_the_others_lost_their_entries_replace
 #[tokio::test]
 async fn replicas_that_have_all_lost_the_engines_files_replace_no_block() {
     assert_no_block_is_replaced_when_the_engines_files_are_lost(3).await;
+}
+
+/// The one that is behind never restarts, so it does not ask how far the others' blocks go.
+#[tokio::test]
+async fn a_replica_that_was_frozen_while_the_others_lost_their_entries_replaces_no_block() {
+    for frozen in ["a follower", "the leader"] {
+        let mut network = Network::new().await;
+        let mut seats = network.seats().await;
+        seats.rotate_left(usize::from(frozen == "a follower"));
+        let [behind, holders @ ..] = seats;
+        network.clients[behind].reach("finalized", 1).await;
+        network.signal(behind, Signal::STOP);
+        let holder = network.clients[holders[0]].clone();
+        holder.reach("latest", holder.height("latest").await + DEPTH).await;
+        let (past, finalized) = (Past::make(&holder).await, holder.height("finalized").await);
+        holders.into_iter().for_each(|seat| lose_engines_files(&mut network, seat));
+        holders.into_iter().for_each(|seat| network.start(seat));
+        network.signal(behind, Signal::CONT);
+        network.clients[behind].reach("finalized", finalized).await;
+        for seat in seats {
+            past.assert_kept(&network.clients[seat], frozen).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_replica_that_heard_of_entries_which_the_others_then_lost_can_lead_them() {
+    let mut network = Network::with_links().await;
+    let [leader, other, behind] = network.seats().await;
+    network.clients[behind].reach("finalized", 1).await;
+    [leader, other].into_iter().for_each(|seat| network.set_link(seat, behind, Passage::NoEntries));
+    let holder = network.clients[leader].clone();
+    holder.reach("latest", holder.height("latest").await + DEPTH).await;
+    let finalized = holder.block("finalized").await.header;
+    [leader, other].into_iter().for_each(|seat| lose_engines_files(&mut network, seat));
+    network.heal();
+    [leader, other].into_iter().for_each(|seat| network.start(seat));
+    for client in &network.clients {
+        client.ready().await;
+        client.reach("finalized", finalized.number + LONG_AGO).await;
+        assert_eq!(client.block(U64::from(finalized.number)).await.header.hash, finalized.hash);
+    }
+}
+
+#[tokio::test]
+async fn a_follower_fetches_the_blocks_whose_entries_its_leader_has_lost() {
+    let mut network = Network::new().await;
+    network.clients[0].reach("finalized", 1).await;
+    network.stop_the_clock().await;
+    let [leader, holder, behind] = network.seats().await;
+    network.kill(behind);
+    let control = Client::new(network.controls[leader]);
+    control.call::<Value>("ledger_reorg", json!([1, "replay", 0])).await;
+    let head = network.clients[leader].block("latest").await.header;
+    let is_written = async || (network.clients[leader].metric("written").await? == head.number).then_some(());
+    eventually("the block to be written", is_written).await;
+
+    network.kill(leader);
+    network.wipe(holder);
+    let files = files_in(&network.site.path(&format!("{leader}/raft")));
+    let index = |file: &&PathBuf| file.file_name()?.to_str()?.parse::<u64>().ok();
+    fs::remove_file(files.iter().max_by_key(index).unwrap()).unwrap();
+    (0..3).for_each(|seat| network.start(seat));
+    for client in &network.clients {
+        client.ready().await;
+        client.reach("latest", head.number + 1).await;
+        assert_eq!(client.block(U64::from(head.number)).await.header.hash, head.hash);
+    }
+}
+
+/// Its entries have higher terms and numbers than those that the others have made since.
+#[tokio::test]
+async fn a_copy_from_before_all_replicas_lost_the_engines_files_replaces_no_block() {
+    let mut network = Network::with_links().await;
+    network.clients[0].reach("finalized", 5 * LONG_AGO).await;
+    for _ in 0..3 {
+        let [leader, ..] = network.seats().await;
+        network.kill(leader);
+        network.seats().await;
+        restart(&mut network, leader, "a kill").await;
+    }
+    network.kill(0);
+    copy_folder(&network.site.path("0"), &network.site.path("old0"));
+    network.start(0);
+    network.clients[1].reach("finalized", network.clients[1].height("finalized").await + LONG_AGO).await;
+    (0..3).for_each(|seat| lose_engines_files(&mut network, seat));
+    (0..3).for_each(|seat| network.start(seat));
+    network.ready().await;
+    network.rewind(0);
+    // It hears how far the chain goes, and the others then go on without it.
+    (1..3).for_each(|seat| network.set_link(seat, 0, Passage::Cut));
+    network.start(0);
+    network.joined(0).await;
+    (1..3).for_each(|seat| network.set_link(0, seat, Passage::Cut));
+    let past = Past::make(&network.clients[1]).await;
+    let finalized = network.clients[1].height("finalized").await;
+    network.heal();
+    network.clients[0].ready().await;
+    for client in &network.clients {
+        client.reach("finalized", finalized + LONG_AGO).await;
+        past.assert_kept(client, "an old copy").await;
+    }
+}
+
+#[tokio::test]
+async fn the_entries_of_a_replica_that_has_lost_its_block_log_still_count_in_an_election() {
+    let mut network = Network::with_links().await;
+    network.clients[0].reach("finalized", LONG_AGO).await;
+    network.stop_the_clock().await;
+    let [leader, holder, behind] = network.seats().await;
+    network.kill(behind);
+    let control = Client::new(network.controls[leader]);
+    control.call::<Value>("ledger_reorg", json!([1, "replay", 0])).await;
+    let head = network.clients[leader].block("latest").await.header;
+
+    network.kill(holder);
+    network.wipe(leader);
+    fs::remove_file(network.site.path(&format!("{holder}/blocks.log"))).unwrap();
+    [leader, behind].into_iter().for_each(|seat| network.set_link(holder, seat, Passage::NoBlocks));
+    (0..3).for_each(|seat| network.start(seat));
+    network.joined(leader).await;
+    network.joined(behind).await;
+    tokio::time::sleep(2 * A_WHILE).await;
+    network.heal();
+    network.ready().await;
+    assert_eq!(network.clients[behind].block(U64::from(head.number)).await.header.hash, head.hash);
 }
 
 #[tokio::test]

@@ -13,6 +13,8 @@ use crate::harness::Client;
 
 /// The first byte of a call that asks for blocks.
 const BLOCKS_CALL: u8 = 5;
+/// A call that carries a block is longer.
+const MAX_HEARTBEAT_BYTES: usize = 100;
 
 #[derive(Clone, Copy)]
 pub enum Passage {
@@ -25,6 +27,8 @@ pub enum Passage {
     BlocksThrough(usize),
     /// Calls that ask for blocks are swallowed.
     NoBlocks,
+    /// Calls that carry blocks are swallowed, and heartbeats arrive.
+    NoEntries,
 }
 
 pub struct Link {
@@ -73,13 +77,14 @@ async fn pass(
     };
     let now = match *changes.borrow() {
         Passage::NoBlocks if body.first() == Some(&BLOCKS_CALL) => Passage::Cut,
+        Passage::NoEntries if body.len() > MAX_HEARTBEAT_BYTES => Passage::Cut,
         passage => passage,
     };
     let reply = match now {
         Passage::BlocksThrough(_) if body.first() == Some(&BLOCKS_CALL) => {
             deliver.await.map(|reply| withhold_blocks(&reply, passage))
         }
-        Passage::Open | Passage::BlocksThrough(_) | Passage::NoBlocks => deliver.await,
+        Passage::Open | Passage::BlocksThrough(_) | Passage::NoBlocks | Passage::NoEntries => deliver.await,
         Passage::Cut | Passage::OneWay => {
             if matches!(now, Passage::OneWay) {
                 deliver.await;
