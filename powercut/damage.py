@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Damages the files of a stopped ledger node at random, and starts it. Exits 1 if it then lacks final data in
 silence, answers wrongly, or stops without saying what to do. See README.md."""
-import argparse, collections, glob, os, re, shutil, subprocess, sys, time
+import argparse, collections, glob, os, pathlib, re, shutil, subprocess, sys, time
 
 from rig import COUNTER, SENDERS, Broken, Rig
 
@@ -12,6 +12,10 @@ ADVICE = ["delete blocks.end and index/", "from a backup", "on an empty folder"]
 def copy(source, target):
     shutil.rmtree(target, ignore_errors=True)
     subprocess.run(["cp", "-a", "--sparse=always", source, target], check=True)
+
+
+def read(path):
+    return pathlib.Path(path).read_bytes() if os.path.exists(path) else None
 
 
 def damage(rng, folder):
@@ -59,7 +63,9 @@ def questions(rig, node):
             + [("eth_getStorageAt", COUNTER, hex(slot), "latest") for slot in slots])
 
 
-def start_and_judge(rig, node, calls, answers):
+def start_and_judge(rig, node, calls, answers, harmed):
+    """Only damage to the block log, or to the file that says how long it is, excuses a refusal or an error."""
+    is_excused, log_bytes = any(kind.startswith("blocks.") for kind in harmed), read(f"{node.data}/blocks.log")
     for outcome in ["", "crashes once, then "]:
         goal = node.finalized + 2
         node.start()
@@ -67,6 +73,8 @@ def start_and_judge(rig, node, calls, answers):
         if not node.has_exited():
             break
         if any(advice in node.log() for advice in ADVICE):
+            if not is_excused or read(f"{node.data}/blocks.log") != log_bytes:
+                raise Broken(f"it refused without need, or changed its log first: {node.log()[-300:]}")
             return outcome + "refuses"
         print(f"    exit {node.process.returncode}: {node.log()[-300:]}", flush=True)
     else:
@@ -74,7 +82,14 @@ def start_and_judge(rig, node, calls, answers):
 
     # Before any old block is read, which would make it notice.
     admits = b"damaged" in node.http("/readyz")[1] and any(advice in node.log() for advice in ADVICE)
+    if admits and not is_excused:
+        raise Broken(f"it reported damage to a whole log: {node.log()[-300:]}")
     errors = rig.audit(node)
+    # The audit compares nothing after its first error, and that must not hide the loss of the newest blocks.
+    promised = [it for it in dict(rig.promised).items() if it[0] <= node.finalized]
+    for (number, hash), reply in zip(promised, ask(node, [("eth_getHeaderByNumber", hex(it[0])) for it in promised])):
+        if "error" not in reply and (reply["result"] or {}).get("hash") != hash:
+            raise Broken(f"block {number} was {hash}, and is now {reply['result']}")
     for call, reply, answer in zip(calls, ask(node, calls), answers):
         if "error" in reply:
             errors.append(reply["error"]["message"])
@@ -116,7 +131,7 @@ with Rig(args.nodes, args.seed, slots=1_000, can_lose_power=False) as rig:
             shown = dict(rig.promised), rig.finalized, node.finalized
             harms = [damage(rig.rng, node.data) for _ in range(args.files)]
             print(f"round {round}, node {node.seat}: {harms}", flush=True)
-            outcome = start_and_judge(rig, node, calls, answers)
+            outcome = start_and_judge(rig, node, calls, answers, [kind for kind, *_ in harms])
             print(f"    {outcome}", flush=True)
             tally[f"{harms[0][0] if args.files == 1 else 'several'}: {outcome}"] += 1
             if outcome.endswith(("refuses", "reports damage")):
