@@ -190,11 +190,14 @@ export class NotRecordedError extends VeilError {
 
 export class RequestExpiredError extends VeilError {
   override name = 'RequestExpiredError'
-  constructor() {
+  /** In Unix seconds, by the ledger's newest block. */
+  readonly ledgerTime: number
+  constructor(ledgerTime: number) {
     super(
       'The request expired before it reached the ledger.',
       "Check this device's clock, then ask again.",
     )
+    this.ledgerTime = ledgerTime
   }
 }
 

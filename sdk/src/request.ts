@@ -23,7 +23,7 @@ import { decryptionDomain } from './network.ts'
 
 export const MAX_REQUEST_HANDLES = 32
 /** Long enough to find the wallet. A request that is in a block by then does not expire. */
-const LIFETIME_S = 600
+export const LIFETIME_S = 600
 
 export type Request = { id: Hex; signed: SignedRequest; key: SealingKey }
 

@@ -120,5 +120,5 @@ async function confirmRefusal(
   if (allowedAt !== 0n) return undefined
   if (!access?.isAllowed) return new AccessDeniedError(request.reader)
   const { timestamp } = await untilFound(() => getBlock(ledger, { blockHash }))
-  return timestamp > request.expiry ? new RequestExpiredError() : undefined
+  return timestamp > request.expiry ? new RequestExpiredError(Number(timestamp)) : undefined
 }

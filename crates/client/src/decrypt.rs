@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
+use veilpay_chain::Tag;
 use veilpay_cipher::SealingKey;
 use veilpay_protocol::gateway::OpenedShares;
 use veilpay_protocol::{
@@ -17,7 +18,7 @@ use crate::session::{DecryptSession, Progress, Query};
 use crate::{Client, Error, Waiting};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
-/// How long a signed request may still be put into a block, or answered directly. It also absorbs a wrong clock.
+/// How long a signed request may still be put into a block, or answered directly.
 const VALIDITY: Duration = Duration::from_secs(3600);
 /// Before a denied request is sent again as it was, because the search for its lists failed or found nothing new.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -67,8 +68,7 @@ impl Client {
     /// is put on the ledger and waits for its own block.
     pub fn decrypt(&self, reader: &Identity, handles: &[Handle]) -> Decrypt {
         let key = SealingKey::generate(&mut rand::thread_rng());
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let expiry = (now + VALIDITY).as_secs();
+        let expiry = unix_now() + VALIDITY.as_secs();
         Decrypt {
             client: self.clone(),
             timeout: DEFAULT_TIMEOUT,
@@ -169,8 +169,21 @@ impl Decrypt {
                         .await
                         .map_err(|_| Error::StillSearching)??;
                 }
+                Err(Error::Expired) if unix_now() <= self.request.expiry => {
+                    timeout_at(deadline, self.date_by_the_ledger()).await.map_err(|_| Error::Expired)?;
+                }
                 Err(error) => return Err(error),
             }
+        }
+    }
+
+    /// The ledger's time is ahead of this machine's. It may be the one that is wrong, and it never goes back.
+    async fn date_by_the_ledger(&mut self) {
+        match self.client.rpc().header(Tag::Latest).await {
+            Ok(head) if head.timestamp > self.request.expiry => {
+                self.edit().expiry = head.timestamp.saturating_add(VALIDITY.as_secs());
+            }
+            Ok(_) | Err(_) => sleep(RETRY_PAUSE).await,
         }
     }
 
@@ -183,6 +196,10 @@ impl Decrypt {
         }
         Ok(())
     }
+}
+
+fn unix_now() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
 /// A time-out too long for the clock to count is as good as a year.

@@ -5,12 +5,18 @@ import { at, ELEMENT_BYTES, times } from '../cipher/group.ts'
 import type { Plaintext } from '../cipher/share.ts'
 import type { Context } from '../context.ts'
 import { DECODING_THREADS, MAX_DEFAULT_THREADS } from '../engine.ts'
-import { AccessDeniedError, AccountRequiredError } from '../errors.ts'
+import { AccessDeniedError, AccountRequiredError, RequestExpiredError } from '../errors.ts'
 import { sleep, Wait, type WaitOptions } from '../gateway/wait.ts'
 import { findGrants, neededGrants } from '../grants.ts'
 import { type Handle, shapeOf } from '../handle.ts'
 import type { Progress } from '../progress.ts'
-import { MAX_REQUEST_HANDLES, type Request, signRequests, type Terms } from '../request.ts'
+import {
+  LIFETIME_S,
+  MAX_REQUEST_HANDLES,
+  type Request,
+  signRequests,
+  type Terms,
+} from '../request.ts'
 import { DecryptSession } from '../session.ts'
 
 /** Before a denied request is sent again as it was, because the search for its lists found nothing new. */
@@ -67,6 +73,7 @@ export async function decryptLimbs(
   const first = distinct.filter((handle) => urgent.includes(handle))
   const rest = distinct.filter((handle) => !urgent.includes(handle))
   const batches = [first, rest].flatMap((part) => inBatches(part, MAX_REQUEST_HANDLES))
+  let ledgerTime = 0
   const sign = (pair: Handle[][], lists: readonly (readonly Handle[])[]) => {
     const terms = (handles: Handle[]): Terms => ({
       handles,
@@ -74,7 +81,8 @@ export async function decryptLimbs(
       via: 'any',
       fold,
     })
-    return signRequests(context, parseAccount(reader), pair.map(terms))
+    const expiry = Math.max(Math.floor(Date.now() / 1000), ledgerTime) + LIFETIME_S
+    return signRequests(context, parseAccount(reader), pair.map(terms), { expiry })
   }
   const requests: Request[] = []
   for (const pair of inBatches(batches, 2)) {
@@ -103,9 +111,19 @@ export async function decryptLimbs(
           report: (progress) => report(request, progress),
         }).collect()
       } catch (error) {
+        const { handles, grants: shown, expiry } = sent.signed.request
+        const signAgain = async (lists: typeof shown) => {
+          wait.signal.throwIfAborted()
+          report(request, { stage: 'signing' })
+          return collect(request, at(await sign([handles], lists), 0))
+        }
+        // The ledger's time is ahead of this device's. It may be the one that is wrong, and it never goes back.
+        if (error instanceof RequestExpiredError && Date.now() / 1000 <= expiry) {
+          ledgerTime = Math.max(ledgerTime, error.ledgerTime)
+          return signAgain(shown)
+        }
         if (grants || !(error instanceof AccessDeniedError)) throw error
         // A denial ends the request, unless all that it lacked were lists.
-        const { handles, grants: shown } = sent.signed.request
         report(request, { stage: 'searching' })
         const found = await findGrants(context, sent.signed, wait.signal).catch(() => shown)
         if (!found) throw error
@@ -113,9 +131,7 @@ export async function decryptLimbs(
           await sleep(RETRY_PAUSE_MS, wait.signal)
           return collect(request, sent)
         }
-        wait.signal.throwIfAborted()
-        report(request, { stage: 'signing' })
-        return collect(request, at(await sign([handles], found), 0))
+        return signAgain(found)
       }
     }
     const collected = requests.map((request) => collect(request))

@@ -183,6 +183,18 @@ async fn no_refusal_is_believed_on_a_gateways_word() {
 }
 
 #[tokio::test]
+async fn a_ledger_whose_clock_was_once_far_ahead_stops_no_read() {
+    const YEAR_2100: u64 = 4_102_444_800;
+    let world = World::new();
+    let gateway = world.gateway(|world, call| match call.request.expiry < YEAR_2100 {
+        true => Err(ProblemKind::Expired),
+        false => Ok(world.reply(&call, |_| Conduct::Honest)),
+    });
+    let client = world.client(Ledger { timestamp: YEAR_2100, ..Ledger::default() }, [gateway]).await;
+    read(&client, &world).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_denial_is_believed_when_the_ledger_agrees_unless_the_request_got_in_before() {
     let world = World::new();
     let denier = || world.gateway(|_, _| Err(ProblemKind::Denied));

@@ -46,6 +46,7 @@ pub struct Ledger {
     /// The most blocks that it searches at once.
     pub search_limit: Option<u64>,
     pub requested_at: u64,
+    pub timestamp: u64,
     pub root: B256,
     /// The code of every app, as final blocks record it. The head is a stale backend's, and records none.
     pub app_code_hash: B256,
@@ -173,7 +174,8 @@ impl Ledger {
         let zero = B256::ZERO;
         match call["method"].as_str().unwrap() {
             "eth_getBlockByNumber" => json!({
-                "number": "0x1388", "hash": zero, "parentHash": zero, "timestamp": "0x1", "receiptsRoot": zero, "transactions": [],
+                "number": "0x1388", "hash": zero, "parentHash": zero, "timestamp": format!("{:#x}", self.timestamp),
+                "receiptsRoot": zero, "transactions": [],
             }),
             "eth_getLogs" => {
                 let list = self.old_list.filter(|_| searched(call).is_some_and(|blocks| blocks.contains(&1)));
