@@ -13,4 +13,4 @@ A signal ends a start at any point, and `/readyz` also says "waiting for the dis
 **Test.** `durability::a_lone_node_whose_index_cannot_be_written_serves_reads_and_resumes_when_there_is_room` and `a_lone_node_that_starts_without_room_can_be_stopped`. The first cases, `schedules.py full-lone`
 and `full-start`, each held once, and `powercut.py full --nodes 1` went on in 8 rounds of 8.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read the reopening, for writes that are lost and for callers that keep the old files open, and found no fault. It ran nothing new.

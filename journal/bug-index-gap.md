@@ -17,4 +17,5 @@ An index from before this change is rebuilt once.
 `an_index_that_lacks_any_one_file_or_is_another_nodes_is_rebuilt`, `an_index_is_not_deleted_unless_the_log_can_replace_it` and `every_folder_of_a_new_index_is_synced_after_all_that_is_in_it`.
 The first cases, `schedules.py index-gap-bit`, `index-gap-copy` and `index-gap-cut`, each held once. See also [the campaign](damaging-the-ledgers-files.md).
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read the checksum and the rebuild, and ran 160 more rounds of the campaign, in which damage to the index no longer excuses a refusal or an error. They held.
+The test of `known_slots` lost only an assertion about a state that no longer exists.

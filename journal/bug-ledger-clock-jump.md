@@ -8,11 +8,17 @@
 **Fix.** A node compares its clock with its uptime. When the clock leaps ahead by more than a minute, it logs an error, and blocks keep to the time that has really passed. It follows the clock once the leap has lasted an hour.
 
 **Still open:** a clock that is wrong when the node starts, or for over an hour. To the node the first looks like a long outage, and doubting it would date pay runs wrongly after every real one.
-Reads would survive both if clients counted a request's expiry from the later of their clock and the head's timestamp. That was not tried.
+Reads now survive both (see below). But contracts see that future date, standing still, until it comes.
 
 **Cost.** A true correction of over a minute reaches the blocks an hour late, unless the node is restarted.
 
 **Test.** `clocks::blocks_do_not_follow_a_clock_that_leaps_ahead_for_a_while` and `clock::tests::a_leap_is_followed_only_once_it_has_lasted`. The first case was run again once, and the payslip opened.
 Expected to fail: `clocks::blocks_do_not_follow_a_clock_that_is_wrong_when_the_node_starts`.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review set the clock a day **back** for a second. The fix took its correction for a leap, and timestamps stood still from then on, as they would have for an hour.
+A second leap was also believed as soon as the first had lasted. Each leap is now doubted by itself, in either direction: `clock::tests::a_clock_that_falls_back_and_is_put_right_is_followed_at_once`
+and `a_second_leap_is_not_believed_because_the_first_has_lasted`.
+
+It also added the other half of the fix. When the ledger confirms that a request has expired, and the client's own clock says that it has not, the client signs it again, dated by the ledger.
+That costs a second signature for each read while the ledger is ahead. The tests are the Rust client's `a_ledger_whose_clock_was_once_far_ahead_stops_no_read`, and the SDK's
+"a ledger whose time is a day ahead of the reader’s stops no read", on a real network. That repair has not been attacked.

@@ -16,4 +16,5 @@ A backup that is older as a whole still starts. No disk can tell that about itse
 **Test.** `durability::zeros_at_the_end_of_the_log_get_no_final_block_replaced` and `a_log_that_has_lost_its_end_gets_no_final_block_replaced`, which are the first case and now pass.
 `damage::a_lone_node_that_may_have_lost_a_block_refuses_to_start_until_the_loss_is_accepted` tries seven more kinds of loss. See also [the campaign](damaging-the-ledgers-files.md).
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read the order of writes and syncs at a first start, a rebuild, a failed write and an accepted loss, and found no moment at which a cut loses a final block or stops a healthy node.
+It ran 80 more rounds of the campaign on a lone node, with a stricter judge, and they held. The two given tests lost only their marks.

@@ -17,4 +17,5 @@ The first of these failed once in an earlier form, which wanted the leader to re
 Replaced: `replicas::a_wiped_replica_does_not_take_an_unwritten_forks_ancestor_for_the_head` allowed each of two links as many blocks as the ancestor's height, though only the leader's was ever used.
 The second now allows none. It still catches the planted bug `replica-answers-too-soon`.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read the copy and the background check. In 160 more rounds of the campaign, each of the 13 nodes that went on with a damaged old block had reported it unasked.
+The replaced test is as strict: over both links together, the replica still gets exactly the blocks through the ancestor.

@@ -11,4 +11,5 @@
 
 **Test.** `elections::a_leader_that_nobody_can_call_hands_over`. The first case, `schedules.py shut-port`, held once: a transaction was taken after 4.3 s.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read it for needless handovers. It found one: while a replica is down, a follower that cannot apply blocks for 4 s stops calling, and may be handed the lead until it stalls.
+No block is lost by that. It was not shown by a run.

@@ -12,4 +12,5 @@ So `index.opening` exists for just that time, and a start that finds it rebuilds
 
 **Test.** `damage::an_index_whose_last_batch_is_torn_is_rebuilt` and `an_index_that_crashes_one_start_is_rebuilt_by_the_next`. The first case, `schedules.py torn-journal`, held once.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review ran the rounds that [index-gap](bug-index-gap.md) lists, and every damaged journal was rebuilt or harmless. By reading, a kill while the database opens, on a node that
+also has a damaged old block, makes one start refuse, and the next one succeeds.

@@ -22,3 +22,15 @@ The code from before the fixes failed in the third round of seed 1: it stopped a
 Power cuts were also run again, with seed 1, and all held: 44 rounds on a lone node, 27 on replicas, 20 of `first-start`, and 13 of `old-copy`.
 
 All of this used debug builds, on chains of some megabytes whose index had one journal. A release build aborts at a panic, and so rebuilds only at its next start.
+
+## The review of the judge
+
+An independent review gave the script a node that accepts the loss of its log's end in silence, and the code from before the fixes. It failed the first in round 6, and the second in round 1.
+
+It found the judge too lenient in three ways, and closed them. Damage to any file excused a refusal or an error, and now only damage to `blocks.log` or `blocks.end` does. A node that refuses must leave its log
+as it was. And one error for an old block ended the comparison of the newest ones. With that judge, 80 rounds on a lone node (seed 41) and 80 on replicas (seed 43) held.
+
+The script replaced the play `flip` of `powercut.py`. It makes the same flips and runs the same audit, and `flip` allowed any exit and any error, so the judge is stricter. But its load is lighter once
+the first tables exist, so it seldom meets an index with several journals; `schedules.py index-gap-copy` and `index-gap-cut` do.
+
+The script harms one replica at a time. Harming several found [a fork](bug-lost-raft-files.md).
