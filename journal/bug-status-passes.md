@@ -22,12 +22,13 @@ and `a_ledger_that_answers_and_stands_still_does_not_pass_for_working`. `a_reque
 The two scripts, run again: with the only key node cut off, and with two replicas dead, `status` exits 6.
 The unit test `an_operator_without_workers_stands_out` was replaced by one that has its cases and three more, since such an operator no longer counts as ready.
 
-**Attack.** An independent review ran real networks against it, and got four wrong answers:
+**Attack.** An independent review ran real networks against it, and got five wrong answers:
 
 - With finality held back and blocks still coming, `status` exited 0. It now waits for a block to become final too, and each node must take that in.
 - Nodes stayed ready on such a ledger. Readiness now lapses once finality has paused for as many blocks as it last trailed the head, and 32 more. That fits Ethereum's epochs by calculation, and was not run there.
   A node that starts during a long pause allows as long again, since it cannot know what is usual. `status` and the alert do not depend on that.
 - `/readyz` gave 200 for an operator without workers, a key node with too few operators, and a gateway with too few key nodes. It now gives 503, and says what is lacking.
+- The network's page counted those same nodes as up, which its test "counts no node as up that lacks its workers, or streams to enough of its peers" showed. It no longer does.
 - A server that answers 200 to everything, such as a proxy's default page, counted as a ready node. A node that gives no status no longer counts.
 
 The tests are `a_ledger_that_seals_blocks_and_finalizes_none_does_not_pass_for_working`, `a_node_that_reaches_too_few_of_those_that_it_reads_from_is_not_ready`, `a_server_that_only_says_yes_does_not_pass_for_a_gateway`,

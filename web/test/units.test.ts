@@ -129,6 +129,21 @@ describe('the dashboard', () => {
     expect([see(64, 9), see(65, 10), see(66, 11)]).toEqual(['stalled', 'stalled', 'growing'])
   })
 
+  test('counts no node as up that lacks its workers, or streams to enough of its peers', () => {
+    const members = (field: string, counts: number[]) =>
+      counts.map((count, index) => ({ index, up: true, status: { ready: true, [field]: count } }))
+    const said = {
+      operator_quorum: 14,
+      key_threshold: 9,
+      operators: members('workers', [0, 1]),
+      key_nodes: members('operators_up', [13, 14]),
+      gateways: members('key_nodes_up', [8, 9]),
+    }
+    const [now] = extend([], Object.assign(overview([]), said), 0)
+    const operators = now?.operators.map(({ health }) => health)
+    expect([operators, now?.keyNodes, now?.gateways]).toEqual(Array(3).fill(['cut off', 'up']))
+  })
+
   test('counts a wrong vote once, however many nodes saw it', () => {
     const [now] = extend([], overview([0, 0, 0], { 2: 5 }), 0)
     expect(now?.operators.map(({ disagreements }) => disagreements)).toEqual([0, 0, 5])

@@ -7,7 +7,13 @@ import type { Health, Operator, Snapshot } from './overview.ts'
 
 type Props = { network: Network; now: Snapshot }
 
-const TONES: Record<Health, Tone> = { up: 'good', 'catching up': 'warn', down: 'bad' }
+const TONES: Record<Health, Tone> = {
+  up: 'good',
+  'catching up': 'warn',
+  'cut off': 'bad',
+  down: 'bad',
+}
+const OPERATOR_TROUBLES = { 'catching up': 'Catching up', 'cut off': 'No workers', down: 'Down' }
 /** Statuses are gathered at slightly different moments, so a block or two means nothing. */
 const LAGGING_BLOCKS = 3
 
@@ -41,7 +47,7 @@ function OperatorTile({ index, address, health, blocksBehind, backlog, disagreem
   return (
     <li class={tone} title={address} aria-label={`Operator ${index}`}>
       <strong>Operator {index}</strong>
-      {health !== 'up' && <span class="flag">{health === 'down' ? 'Down' : 'Catching up'}</span>}
+      {health !== 'up' && <span class="flag">{OPERATOR_TROUBLES[health]}</span>}
       {health === 'up' && (
         <span class={isLagging ? 'flag' : undefined}>
           {isLagging ? `${plural(blocksBehind ?? 0, 'block')} behind` : 'In step'}

@@ -54,6 +54,8 @@ function Verdict({ network, history, now }: VerdictProps) {
     return <Badge tone="bad">Too few operators: new results wait</Badge>
   if (countUp(now.keyNodes) < network.keyThreshold)
     return <Badge tone="bad">Too few key nodes: decryption waits</Badge>
+  if (countUp(now.gateways) === 0)
+    return <Badge tone="bad">No gateway is ready: decryption waits</Badge>
   if (ledger === 'unknown') return <Badge tone="idle">Waiting for the next block</Badge>
   const everyone = [...operators, ...now.keyNodes, ...now.gateways]
   if (countUp(everyone) < everyone.length)

@@ -7,6 +7,7 @@ type Member<Status> = { index: number; address: string; up: boolean; status: Sta
 type OperatorStatus = {
   ready: boolean
   head: number
+  workers?: number
   recorded_through: number
   backlog: number
   evaluated: number
@@ -14,7 +15,7 @@ type OperatorStatus = {
   disagreements: Record<number, number>
 }
 
-type KeyNodeStatus = { ready: boolean; wrong_votes: number[] }
+type KeyNodeStatus = { ready: boolean; operators_up?: number; wrong_votes: number[] }
 
 type GatewayStatus = {
   ready: boolean
@@ -23,18 +24,22 @@ type GatewayStatus = {
   reorgs: number
   last_reorg_depth: number
   open_requests: number
+  key_nodes_up?: number
   wait_s: { p50: number; p99: number } | null
 }
 
 /** The reply of `GET /v1/overview`. */
 export type Overview = {
+  operator_quorum?: number
+  key_threshold?: number
   gateway: GatewayStatus
   operators: Member<OperatorStatus>[]
   key_nodes: Member<KeyNodeStatus>[]
   gateways: Member<GatewayStatus>[]
 }
 
-export type Health = 'up' | 'catching up' | 'down'
+/** A node is cut off if it lacks workers, or streams to enough of the nodes that it reads from. */
+export type Health = 'up' | 'catching up' | 'cut off' | 'down'
 
 export type Operator = {
   index: number
@@ -82,9 +87,14 @@ const figure = (field: unknown) =>
 const statuses = <Status>(members: Member<Status>[]) =>
   members.flatMap(({ status }) => (status ? [status] : []))
 
-function healthOf({ up, status }: Member<{ ready: boolean }>): Health {
+function healthOf(
+  { up, status }: Member<{ ready: boolean }>,
+  reached: unknown,
+  needed = 1,
+): Health {
   if (!up && !status) return 'down'
-  return status?.ready === true ? 'up' : 'catching up'
+  if (status?.ready !== true) return 'catching up'
+  return reached !== undefined && figure(reached) < figure(needed) ? 'cut off' : 'up'
 }
 
 function operatorsOf({ operators, key_nodes, gateway }: Overview): Operator[] {
@@ -97,7 +107,7 @@ function operatorsOf({ operators, key_nodes, gateway }: Overview): Operator[] {
     return {
       index,
       address,
-      health: healthOf(member),
+      health: healthOf(member, status?.workers),
       disagreements: Math.max(0, ...accusations.map((counts) => figure(counts?.[index]))),
       ...(status && {
         blocksBehind: Math.max(0, figure(gateway.head) - figure(status.head)),
@@ -139,8 +149,12 @@ export function extend(history: Snapshot[], overview: Overview, atMs: number): S
       statuses(overview.operators).map((status) => figure(status.recorded_through)),
     ),
     operators,
-    keyNodes: overview.key_nodes.map(healthOf),
-    gateways: overview.gateways.map(healthOf),
+    keyNodes: overview.key_nodes.map((node) =>
+      healthOf(node, node.status?.operators_up, overview.operator_quorum),
+    ),
+    gateways: overview.gateways.map((node) =>
+      healthOf(node, node.status?.key_nodes_up, overview.key_threshold),
+    ),
     reorgs: figure(overview.gateway.reorgs),
     lastReorgDepth: figure(overview.gateway.last_reorg_depth),
     operationsPerS: rateSince(earlier, operators, atMs),
