@@ -14,4 +14,7 @@ It also leaves one that cannot give a header by its hash, or receipts that match
 **Test.** `a_replica_that_is_down_behind_its_proxy_is_left`, with four more kinds of failure, `a_replica_that_has_lost_or_damaged_a_blocks_receipts_is_left`, and a new case in `a_refusal_does_not_count_if_an_earlier_endpoint_may_have_taken_the_transaction`.
 All three fail without the fix. The first case, run again with real replicas and proxies: none of 14 nodes stopped following.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review found another form: a replica that answers every call, stands still, and sets no mark, as a stuck client of another ledger does, or one behind a proxy that drops the header.
+A follower that began there stayed for good, though a healthy replica was on its list. It now moves on after 15 s without a new block. `a_replica_that_answers_and_stands_still_is_left_though_it_does_not_say_so` fails without that.
+The review only read the paths for mixed failures and repeated transactions, and found no fault. Code -32005 still moves nobody on, since it also refuses a search that is too wide; a follower that gets only that code leaves by the new rule.
+The changed tests only gained cases. That repair has not been attacked.

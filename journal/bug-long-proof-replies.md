@@ -14,4 +14,5 @@ So all 20 operators together can make a key node hold 74 MB of replies.
 **Test.** The first case, `six_bad_operators_cannot_fill_a_key_nodes_memory_with_replies`, failed before and passes. `an_operator_that_never_finishes_its_proofs_is_not_asked_for_more` holds the cause.
 The simulator and the machine's tests now tell the key node when a call for proofs has failed, as the real shell does.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review only read the fix, and found no hole: every call for proofs comes back, whether the operator or the ledger fails, and the longest valid proof fits in 1,200 bytes.
+The changes to the simulator and to the machine's tests report a failed call as the real shell does, and loosen no check.

@@ -12,4 +12,5 @@
 
 **Test.** The first case, `checkpointed_handles_stay_readable_while_many_statements_wait_for_the_quorum`, failed before and passes.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review only read the fix. A handle leaves every queue when it is decided or forgotten, also after an operator has changed its vote, and none is passed for ever.
+As before, only the roots of the 64 oldest batches in a reply are read, so values from many more batches than that take several rounds.

@@ -16,4 +16,6 @@ Operations and requests are still events, so ciphertexts that every operator has
 **Test.** `the_key_outlives_a_ledger_that_has_pruned_the_blocks_of_its_dealings` in `crates/keynode/tests/ceremony.rs` is the first case: it fails without the fix, and passes with it. `test_aDealingIsKeptAndCannotBeEmptyOrTooLongToRead` holds the contract.
 The event left the list of those that `crates/protocol/tests/garbage.rs` decodes.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review saw the contract's test fail without the storage, and again without the bounds on length. It only read the rest, and found no hole.
+It worked out that the largest honest dealing, for 64 key nodes, takes about 5.2 million of the 6.6 million gas that is offered, and that an empty or unfinal dealing is waited for and never complained about.
+The list in `garbage.rs` still has every event that nodes decode.

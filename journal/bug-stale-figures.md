@@ -21,4 +21,5 @@ The first case, `a_replica_that_says_that_it_is_stale_gets_no_old_figure_shown_a
 For TypeScript, see the tests of elections and of an endpoint that stays stale in `sdk/test/transport.test.ts`. "a page that reaches only a stale replica says so, and goes on when the others are back" shows that a browser can see the header.
 Replaced test: in "an endpoint that is stale is called once, and then left", the stale endpoint now gives another figure than the healthy one.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read the Rust half, and followed every call that may still take a marked reply: followers' tips, calls that name a block by its hash, transactions, and the test rigs.
+None of them shows the present state. It ran the tests in `failing_over.rs`, which pass. It made no new attack on real replicas.

@@ -13,4 +13,5 @@
 
 **Test.** `deploy/alerts.test.yml`. Its case "a ledger that stops is noticed at one scrape a minute" is the first case on recorded series: it fails with the old rule, and passes. It was not run again on a real server.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review ran `tools/promtool.sh` in an empty folder with empty package lists, as on a new machine. It fetched the program in 6 s, the rules' test passed, and a second run fetched nothing.
+The review also checked that the code has every metric that the rules name. Nothing broke. Only Debian 12 was tried.

@@ -34,4 +34,4 @@ The unit test `an_operator_without_workers_stands_out` was replaced by one that 
 The tests are `a_ledger_that_seals_blocks_and_finalizes_none_does_not_pass_for_working`, `a_node_that_reaches_too_few_of_those_that_it_reads_from_is_not_ready`, `a_server_that_only_says_yes_does_not_pass_for_a_gateway`,
 and a new assertion in `operators_that_have_no_workers_do_not_pass_for_a_quorum`. None passes with the program as it was before the review.
 `/readyz?alone` leaves peers and workers out, as `/readyz` did before. The local network, the audit, `payroll-under-faults` and the test of callers' memory now ask for that, so that they wait for what they waited for before.
-A node that lies in its status still passes. The replaced unit test has every case of the old one. That repair has not been attacked.
+A node that lies in its status still passes. The replaced unit test has every case of the old one, and the fix's four new tests each failed when their part of it was taken out. That repair has not been attacked.

@@ -15,4 +15,5 @@ A first try had all callers share one read of a block. An older test showed that
 **Test.** `strangers_have_one_block_under_way_however_many_streams_they_open` and `a_block_that_is_full_of_junk_costs_a_stranger_its_size`, in `crates/keynode/tests/machine/memory.rs`.
 Each fails when its part of the fix is taken out. The first case, run again on real nodes with 24 MB of logs: neither the key node nor its endpoint grew by more than 4 MB.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review only read the fix, and found no hole: the budget outlives a stream, naming another class gets a stranger no second read, and a finished read wakes every stream that waits for it.
+The bound of 300 million gas has no test of its own.

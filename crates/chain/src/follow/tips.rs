@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::{SinkExt, StreamExt};
 use serde_json::json;
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_tungstenite::Connector;
 use tokio_tungstenite::tungstenite::Message;
 use tracing::{debug, info, warn};
@@ -19,6 +19,8 @@ use crate::Rpc;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A ledger may announce a head just before finality moves with it, so polls start this close and then double.
 const FIRST_RECHECK: Duration = Duration::from_millis(4);
+/// A replica that has stopped may go on answering, and not know or not say so. This outlasts a slot on Ethereum.
+const STANDSTILL: Duration = Duration::from_secs(15);
 const SUBSCRIPTION_SILENCE: Duration = Duration::from_secs(5);
 const RESUBSCRIBE_DELAY: Duration = Duration::from_secs(1);
 
@@ -37,9 +39,10 @@ pub(super) async fn watch_tips(rpc: &Rpc, tips: &watch::Sender<Option<Tips>>) {
 }
 
 async fn poll(rpc: &Rpc, new_head: &Notify, tips: &watch::Sender<Option<Tips>>) {
-    let (mut pause, mut is_reachable) = (POLL_INTERVAL, true);
+    let (mut pause, mut is_reachable, mut moved_at) = (POLL_INTERVAL, true, Instant::now());
     loop {
         pause = (pause * 2).min(POLL_INTERVAL);
+        let leave = rpc.leaver();
         match rpc.tips().await {
             Ok([finalized, head]) => {
                 if !std::mem::replace(&mut is_reachable, true) {
@@ -51,10 +54,15 @@ async fn poll(rpc: &Rpc, new_head: &Notify, tips: &watch::Sender<Option<Tips>>) 
                     let only_head_moved = before.is_some_and(|before| before.finalized == now.finalized);
                     pause = if only_head_moved { FIRST_RECHECK } else { POLL_INTERVAL };
                     tips.send_replace(Some(now));
+                    moved_at = Instant::now();
                 }
             }
             Err(error) if std::mem::take(&mut is_reachable) => warn!(%error, "waiting for the ledger"),
             Err(_) => {}
+        }
+        if moved_at.elapsed() >= STANDSTILL {
+            leave();
+            moved_at = Instant::now();
         }
         let _ = timeout(pause, new_head.notified()).await;
     }

@@ -74,13 +74,19 @@ impl Rpc {
         Self { takes_stale: true, ..self.clone() }
     }
 
+    /// Gives a way to leave the replica that is in use now, which does nothing once another caller has left it.
+    pub(crate) fn leaver(&self) -> impl FnOnce() {
+        let replica = self.endpoint.replicas.current();
+        move || self.endpoint.replicas.leave(replica)
+    }
+
     /// Moves on from the replica if `read` fails, since it may have lost or damaged what the others still have.
     pub(super) async fn or_leave<T>(
         &self,
         read: impl Future<Output = Result<T, RpcError>>,
     ) -> Result<T, RpcError> {
-        let replica = self.endpoint.replicas.current();
-        read.await.inspect_err(|_| self.endpoint.replicas.leave(replica))
+        let leave = self.leaver();
+        read.await.inspect_err(|_| leave())
     }
 
     /// Gets a reply that can be used. A read that a replica fails at goes to each of the others. If they are stale,

@@ -1,8 +1,10 @@
-use alloy_primitives::B256;
-use veilpay_chain::{FollowError, Start, Tag, follow_logs};
+use alloy_primitives::{Address, B256};
+use serde_json::json;
+use veilpay_chain::{FollowError, Rpc, Start, Tag, follow_logs};
 use veilpay_protocol::BlockId;
 
 use crate::harness::{Bench, Notes, deploy_echo, eventually, note};
+use crate::proxy::{self, Handling};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn following_goes_on_after_a_silent_cut_and_misses_nothing() {
@@ -21,6 +23,20 @@ async fn following_goes_on_after_a_silent_cut_and_misses_nothing() {
     while !notes.updates.caught_up() {
         eventually(notes.updates.recv()).await.unwrap().unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_answers_and_stands_still_is_left_though_it_does_not_say_so() {
+    let bench = Bench::start().await;
+    let stuck = proxy::start(bench.rpc.clone(), |method, _| match method {
+        "eth_getBlockByNumber" => Handling::ForwardAs(json!(["0x0", false])),
+        _ => Handling::Forward,
+    })
+    .await;
+    let mut clients =
+        std::iter::repeat_with(|| Rpc::new(format!("{},{}", stuck.url(), bench.rpc.url())).unwrap());
+    let rpc = clients.find(|rpc| rpc.url() == stuck.url()).unwrap();
+    Notes::follow(&rpc, Address::ZERO).final_through(1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
