@@ -97,8 +97,9 @@ mod tests {
         let (firms, owner) = quotas.split_at(cast.firms.len());
         let [pay, chain, hot, credit] =
             [2 * 2000 * 280, 50 + 5000 * 5, 150 * 20 * 5, 160 * 2 * (2 * 135 + 35)];
+        let covers = 320 * (7 * 5 + 5 * 25 + 3 * 50);
         let total_ms: u64 = firms.iter().map(|(_, bucket)| bucket.capacity_ms).sum();
-        assert_eq!(total_ms, 2 * (pay + chain + hot + credit));
+        assert_eq!(total_ms, 2 * (pay + chain + hot + credit + covers));
         assert_eq!(owner, [(cast.owner().address(), once(2 * 160 * 50))], "the bad inputs");
     }
 
