@@ -57,12 +57,15 @@ struct Member<'a> {
 impl Member<'_> {
     async fn advance(&mut self, now_ms: u64) -> Result<Option<Key>> {
         let contract = self.ctx.network.contracts.key_generation;
+        let active = self.rpc.call(contract, &publicKeysCall {}, Tag::Finalized).await?;
+        if !active.is_empty() {
+            return self.rebuild(&active).await.map(Some);
+        }
         let finalized = self.rpc.header(Tag::Finalized).await?.number;
         let head = self.rpc.header(Tag::Latest).await?;
         let view = self.view(&head).await?;
         let attempt = view.attempt;
         let tx = match self.keygen.step(&view, head.number, finalized, now_ms) {
-            Step::Wait if view.is_active => return self.rebuild().await,
             Step::Wait => return Ok(None),
             Step::Deal => {
                 info!(attempt, "dealing");
@@ -90,18 +93,15 @@ impl Member<'_> {
         Ok(None)
     }
 
-    async fn rebuild(&self) -> Result<Option<Key>> {
+    /// Nothing about a key changes once it is active, so the calls need not name one block. A slow ledger would
+    /// have dropped that block's state before the last of them.
+    async fn rebuild(&self, active: &[u8]) -> Result<Key> {
         let contract = self.ctx.network.contracts.key_generation;
-        let finalized = self.rpc.header(Tag::Finalized).await?;
-        let active = self.rpc.call(contract, &publicKeysCall {}, finalized.tag()).await?;
-        if active.is_empty() {
-            return Ok(None);
-        }
-        let attempt = self.rpc.call(contract, &attemptCall {}, finalized.tag()).await?;
+        let attempt = self.rpc.call(contract, &attemptCall {}, Tag::Finalized).await?;
         let reason = match self.derive(attempt, &self.dealings(attempt).await?) {
             Ok((keys, share)) if keys.to_bytes() == active => {
                 info!(attempt, "rebuilt the key share from the ledger; it matches its public share");
-                return Ok(Some((keys, share)));
+                return Ok((keys, share));
             }
             Ok(_) => "they give other public keys".into(),
             Err(fault) => fault.to_string(),
