@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**How it showed.** A firm without bonuses has one file every month. January was abandoned. One clerk paid February as run 2, and another gave the same file and number with `--rest`. That exited 0, and January's rest was never paid. The other way round, February was never paid. The page said "Run 2 is final" to a clerk who had named another period.
+**How it showed.** A firm without bonuses has one file every month. January was abandoned. One clerk paid February as run 2, and another gave the same file and number with `--rest`. That exited 0, and January's rest was never paid. By reading, the other way round left February unpaid. The page said "Run 2 is final" to a clerk who had named another period.
 
 **Cause.** Only a run's first batch said which period it was for. Later batches, and the clients' check of a run that exists, compared the file alone. An independent review found this in the fix of [paid-twice](bug-paid-twice.md).
 
@@ -10,6 +10,6 @@
 
 **Cost.** A few reads of storage in each later batch, not measured. An interrupted rest needs `--rest` again.
 
-**Test.** `aRunGoesOnOnlyForThePeriod…` in `PayFiles.t.sol`, `a_run_that_paid_the_same_file_for_another_period…` in `e2e/runs.rs`, and its namesake in `web/test/periods.test.ts`. The model of `payroll-under-faults` has the rule.
+**Test.** `aRunGoesOnOnlyForThePeriod…` in `PayFiles.t.sol`, `a_run_that_paid_the_same_file_for_another_period…` in `e2e/runs.rs`, and its namesake in `web/test/periods.test.ts`. The model of `payroll-under-faults` has the rule. Each test was seen to fail with the fix taken out.
 
 **Attack.** Not yet attacked.

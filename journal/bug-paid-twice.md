@@ -18,8 +18,8 @@ The first design had a gap: a rest that was paid under a new name could be paid 
 
 - A month that was paid as `2027-02` was paid again, from a corrected file, when the name was left out. The README's own example named no period. The contract now refuses a new period without a name once a firm has named one, the clients ask such a firm for a name or for the rest, and the example names one. On the page, a name that was typed while the file was being read was ignored. The field is now locked meanwhile, and the review shows the name.
 - `2027-2` paid that month once more. The clients now read it as `2027-02`. Any other misspelling is still a new period, and locks nothing: the right name stays free.
-- By reading: `--again`, which a firm with one monthly file always gives, also waived the check for a rest that was paid since. That now takes `--despite-run`.
+- `--again`, which a firm with one monthly file always gives, also waived the check for a rest that was paid since. That now takes `--despite-run`.
 
 The name stays optional for a firm that has never given one. Its run's number is then the period's name, and a new number with a changed file is new pay. The refusal of a changed file under the old number now says so.
 
-The tests are `aFirmThatHasNamedAPeriod…` in `PayFiles.t.sol`, `a_periods_name_that_is_forgotten…` in `e2e/runs.rs`, and `web/test/periods.test.ts`, which also covers the page's paging and its sentence on a rest. The replaced tests above are as strict as before. The review made `a_rest_that_was_paid_under_another_name…` expect a refusal with `--again`. In `payroll-under-faults`, every other firm now names all its periods from its fifth run or so, and the others name none. That repair has not been attacked.
+The tests are `aFirmThatHasNamedAPeriod…` in `PayFiles.t.sol`, `a_periods_name_that_is_forgotten…` in `e2e/runs.rs`, and `web/test/periods.test.ts`, which also covers the page's paging and its sentence on a rest. The replaced tests above are as strict as before. The review made `a_rest_that_was_paid_under_another_name…` expect a refusal with `--again`. In `payroll-under-faults`, every other firm now names all its periods from its fifth run or so, and the others name none. Its seed 3 then kept every promise for 200 s, with 780 payments and 3 abandoned runs, with killed clients and no faults on nodes. That repair has not been attacked.

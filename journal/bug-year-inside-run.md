@@ -12,7 +12,7 @@
 
 **Test.** `allWorkersOfARunArePaidInOneTaxYear` and `allWorkersOfARunArePaidAtTheSameRates`, now in `PayFiles.t.sol`. They are the first cases, and pass.
 
-**Attack.** An independent review found that the bug was one step away. The refusal of a new year advised to abandon the run, the year then started, and `--rest` booked December in the next year without a word. It ran the same with a late worker of a named period, who was paid in the next year with exit 0.
+**Attack.** An independent review found that the bug was one step away. The refusal of a new year advised to abandon the run, the year then started, and nothing stopped `--rest` from booking December in the next year. The case that the review ran was a late worker of a named period, who was paid in the next year with exit 0.
 
 The contract now remembers the latest run at each change, and refuses a run for a period that began before it, unless the run asks for that (`--despite-change`, or a choice on the page). Since a year cannot be taken back, `payroll year` also refuses while an abandoned run of the old year has left somebody unpaid, unless `--despite-run` names it. That last check is the client's: if a race gets past it, the contract still refuses the rest. Paying at a period's old rates was not built, since wrong rates are a reason to abandon a run, and repayments are proved at the present ones.
 
