@@ -81,6 +81,8 @@ impl Replica {
         // start. Only then may the others pass over its last entries.
         let is_stuck = self.heard_of.lock().is_some() && self.reach.known() < snapshot.head_sequence;
         let last = if is_stuck { snapshot.last_applied } else { self.store.last_log_id() };
+        // Damage may have ended the log before the snapshot, where the engine will resume it.
+        let last = last.max(snapshot.last_applied);
         Logs { last, last_applied, sequence: view.last_written().stamp.sequence }
     }
 

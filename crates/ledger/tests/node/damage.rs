@@ -385,6 +385,38 @@ async fn a_replica_that_heard_of_entries_which_the_others_then_lost_can_lead_the
 }
 
 #[tokio::test]
+async fn the_snapshot_of_a_replica_that_has_lost_its_entries_still_counts_in_an_election() {
+    let mut network = Network::with_links().await;
+    network.clients[0].reach("finalized", LONG_AGO).await;
+    network.stop_the_clock().await;
+    let [holder, wiped, behind] = network.seats().await;
+    network.kill(behind);
+    // Enough for one snapshot, and too few for the engine to delete the last entry that all three have.
+    let control = Client::new(network.controls[holder]);
+    for _ in 0..16 {
+        control.call::<Value>("ledger_reorg", json!([1, "replay", 0])).await;
+    }
+    let finalized = network.clients[holder].height("finalized").await;
+
+    network.kill(holder);
+    network.wipe(wiped);
+    let files = files_in(&network.site.path(&format!("{holder}/raft")));
+    files.iter().filter(|file| !file.ends_with("state")).for_each(|file| fs::remove_file(file).unwrap());
+    [wiped, behind].into_iter().for_each(|seat| network.set_link(holder, seat, Passage::Cut));
+    (0..3).for_each(|seat| network.start(seat));
+    network.joined(wiped).await;
+    // So that it goes by the first answer.
+    network.cut(wiped, holder);
+    network.joined(behind).await;
+    tokio::time::sleep(2 * A_WHILE).await;
+    network.heal();
+    for client in &network.clients {
+        client.ready().await;
+        client.reach("finalized", finalized + 1).await;
+    }
+}
+
+#[tokio::test]
 async fn a_follower_fetches_the_blocks_whose_entries_its_leader_has_lost() {
     let mut network = Network::new().await;
     network.clients[0].reach("finalized", 1).await;
