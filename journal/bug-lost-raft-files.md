@@ -28,7 +28,7 @@ The reply to an append has changed, so all three replicas must be upgraded toget
 `a_replica_that_was_frozen_while_the_others_lost_their_entries_replaces_no_block`, `a_follower_fetches_the_blocks_whose_entries_its_leader_has_lost`,
 `a_replica_that_heard_of_entries_which_the_others_then_lost_can_lead_them`, `the_snapshot_of_a_replica_that_has_lost_its_entries_still_counts_in_an_election`
 and `a_copy_from_before_all_replicas_lost_the_engines_files_replaces_no_block`.
-With the other four in place, 121 random rounds froze or killed one replica, and took files, the whole disk or its recent past from the others. No block was replaced. In one round a replica crashed in the engine, and went on once it was started again. That led to the repair about the snapshot.
+With the other four in place, 121 random rounds froze or killed one replica, and took files, the whole disk or its recent past from the others. No block was replaced. In one round a replica crashed in the engine, and went on once it was started again. That led to the repair about the snapshot. With it, 102 more rounds held, and no replica exited.
 
 Two limits remain, by reading, and both take two damaged disks or more. The one newest block can still be replaced, which halts a replica that has it. And if just two replicas lose their entries, a copy
 from before that loss can still crash the engine. That repair has not been attacked.

@@ -311,6 +311,11 @@ async fn a_replica_starts_on_a_copy_whose_parts_are_from_different_times() {
     }
 }
 
+async fn wait_until_written(client: &Client) {
+    let is_written = async || (client.metric("written").await? == client.metric("head").await?).then_some(());
+    eventually("the head to be written", is_written).await;
+}
+
 fn lose_engines_files(network: &mut Network, seat: usize) {
     network.kill(seat);
     let files = files_in(&network.site.path(&format!("{seat}/raft")));
@@ -426,8 +431,7 @@ async fn a_follower_fetches_the_blocks_whose_entries_its_leader_has_lost() {
     let control = Client::new(network.controls[leader]);
     control.call::<Value>("ledger_reorg", json!([1, "replay", 0])).await;
     let head = network.clients[leader].block("latest").await.header;
-    let is_written = async || (network.clients[leader].metric("written").await? == head.number).then_some(());
-    eventually("the block to be written", is_written).await;
+    wait_until_written(&network.clients[leader]).await;
 
     network.kill(leader);
     network.wipe(holder);
@@ -482,12 +486,19 @@ async fn the_entries_of_a_replica_that_has_lost_its_block_log_still_count_in_an_
     network.clients[0].reach("finalized", LONG_AGO).await;
     network.stop_the_clock().await;
     let [leader, holder, behind] = network.seats().await;
+    let (engine, earlier) = (network.site.path(&format!("{holder}/raft")), network.site.path("earlier"));
+    network.kill(holder);
+    copy_folder(&engine, &earlier);
+    restart(&mut network, holder, "a kill").await;
+    wait_until_written(&network.clients[behind]).await;
     network.kill(behind);
     let control = Client::new(network.controls[leader]);
     control.call::<Value>("ledger_reorg", json!([1, "replay", 0])).await;
     let head = network.clients[leader].block("latest").await.header;
 
     network.kill(holder);
+    // This undoes a snapshot that the new entry may have set off, whose block no block log would have.
+    copy_folder(&earlier.join("."), &engine);
     network.wipe(leader);
     fs::remove_file(network.site.path(&format!("{holder}/blocks.log"))).unwrap();
     [leader, behind].into_iter().for_each(|seat| network.set_link(holder, seat, Passage::NoBlocks));
