@@ -6,7 +6,7 @@
 
 **Cause.** A batch was 200 workers, which declares over 120 million gas, and the cap is 16.7 million. A grant to a tax authority for 24 workers was over it too, and so was revoking 2,000 figures.
 
-**Fix.** The default batch is the most that fits the cap, which is 25. `--batch` still allows 200. A tax grant takes 8 workers at a time, and a revocation 800 figures. Gateways' batches and checkpoints were not tried under the cap.
+**Fix.** The default batch is the most that fits the cap, which was 25, and is 23 since [dearest-batch](bug-dearest-batch.md). `--batch` still allows 200. A tax grant takes 8 workers at a time, and a revocation 800 figures. Gateways' batches and checkpoints were not tried under the cap.
 
 **Cost.** A later payment takes about 250,000 gas in a batch of 25, and 246,000 in one of 200. A large file takes eight times as many transactions, a tax grant three times and a revocation two and a half. The time was not measured.
 

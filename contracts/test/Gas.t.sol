@@ -17,6 +17,8 @@ import {vm} from "./support/Test.sol";
 contract GasTest is Firm {
     uint256 private constant FIRST_PAYMENT_GAS = 443_000;
     uint256 private constant LATER_PAYMENT_GAS = 253_000;
+    /// @dev What `crates/payroll/src/contract.rs` allows each, beside 700,000 for the batch.
+    uint256 private constant CLIENTS_PAYMENT_GAS = 695_000;
     /// @dev That of a real input of four limbs.
     uint256 private constant INPUT_BYTES = 992;
     uint64 private constant AMPLE_MS = 1e9;
@@ -129,8 +131,8 @@ contract GasTest is Firm {
         vm.assertLe(largest * 5 / 4 + 500_000, 2 ** 24);
     }
 
-    /// @dev The client allows a payment 625,000, which is this much more than a year's first takes.
-    function test_anInstalmentFitsTheClientsLimit() public {
+    /// @dev A year's first payment stays within 625,000 with it.
+    function test_anInstalmentIsWithinItsBudget() public {
         _setQuota(address(this), AMPLE_MS, 0);
         workers.push(ANN);
         _payAll(1);
@@ -140,6 +142,35 @@ contract GasTest is Firm {
         uint256 extra = _payAll(3) - plain;
         emit log_named_uint("an instalment adds", extra);
         vm.assertLe(extra, 625_000 - FIRST_PAYMENT_GAS - 27_500);
+    }
+
+    function test_theDearestBatchOfTheDefaultSizeFitsTheClientsLimit() public {
+        _assertDearestBatchFits(23);
+    }
+
+    function test_theDearestBatchOfOneFitsTheClientsLimit() public {
+        _assertDearestBatchFits(1);
+    }
+
+    /// @dev The pages add a quarter to an estimate, and every worker may draw before the batch lands.
+    function test_advancesThatSettleAfterAnEstimateFitThePagesMargin() public {
+        _hireAll(15);
+        for (uint256 i; i < workers.length; ++i) {
+            _giveCredit(workers[i]);
+        }
+        _setQuota(address(this), AMPLE_MS, 0);
+        _payAll(2);
+        uint256 snapshot = vm.snapshotState();
+        uint256 estimate = _payAll(3);
+        vm.revertToState(snapshot);
+        _setQuota(address(this), 0, 0);
+        for (uint256 i; i < workers.length; ++i) {
+            _draw(workers[i]);
+        }
+        uint256 used = _payAll(3);
+        emit log_named_uint("the estimate", estimate);
+        emit log_named_uint("with advances", used);
+        vm.assertLe(used, estimate * 5 / 4);
     }
 
     /// @dev `gas_of` in `crates/gateway/src/desk/limits.rs` is this sum. Each handle is from another
@@ -226,6 +257,56 @@ contract GasTest is Firm {
             hires[i] = Staff.Hire(workers[i], _input(), "");
         }
         payroll.hire(0, 0, hires);
+    }
+
+    /// @dev All that makes a payment dear at once: an instalment, a new year, a new group of runs,
+    /// a period's second run, and best-effort work of another block under every operand.
+    function _assertDearestBatchFits(uint32 size) private {
+        _hireAll(size);
+        bytes[] memory bonuses = new bytes[](size);
+        for (uint256 i; i < size; ++i) {
+            _giveCredit(workers[i]);
+            _draw(workers[i]);
+            bonuses[i] = _input();
+        }
+        payroll.setRates(payroll.termsVersion(), PayRuns.Rates(9_000, 0, 0, 0));
+        payroll.startYear(2028);
+        _send(2, _only(BOB), 0);
+        vm.roll(vm.getBlockNumber() + 1);
+        for (uint64 bucket; bucket <= AMPLE_MS; bucket += AMPLE_MS) {
+            uint256 snapshot = vm.snapshotState();
+            _setQuota(address(this), bucket, 0);
+            payroll.payFromFile(
+                32, PayRuns.PayFile("a", size), PayRuns.Start(2, 2, "b", true), workers, bonuses
+            );
+            vm.assertLe(_used("the dearest batch"), 700_000 + size * CLIENTS_PAYMENT_GAS);
+            vm.revertToState(snapshot);
+        }
+    }
+
+    /// @dev A pay, a salary and a limit, each in a block of its own.
+    function _giveCredit(address account) private {
+        vm.roll(vm.getBlockNumber() + 1);
+        _send(1, _only(account), 0);
+        vm.roll(vm.getBlockNumber() + 1);
+        payroll.setSalary(payroll.termsVersion(), account, _encrypt(SALARY));
+        vm.roll(vm.getBlockNumber() + 1);
+        payroll.setLimit(payroll.termsVersion(), account, _encrypt(LIMIT));
+        Staff.Worker memory worker = payroll.workerOf(account);
+        Covers.Claim memory claim =
+            Covers.Claim(worker.salary, worker.limit, Covers.Cover(10_000, _netRate()));
+        eint check = _claimFor(account, address(this), claim, "", uint256(_slackOf(claim)));
+        payroll.confirmCover(check, _attest(check));
+    }
+
+    function _draw(address account) private {
+        (uint64 version, eint headroom) = payroll.creditOf(account);
+        vm.roll(vm.getBlockNumber() + 1);
+        (bytes memory draw, bytes memory rest) = (_encrypt(LIMIT), _encrypt(0));
+        vm.prank(account);
+        eint check = payroll.requestAdvance(_newKey(), version, headroom, draw, rest);
+        vm.roll(vm.getBlockNumber() + 1);
+        payroll.settleAdvance(check, _attest(check));
     }
 
     function _payAll(uint32 run) private returns (uint256) {

@@ -94,15 +94,26 @@ abstract contract Firm is Network {
         bytes memory newSalary,
         uint256 slack
     ) internal returns (eint) {
-        int256[8] memory limbs =
-            _times(_bytesOf(uint256(_valueOf(claim.salary))), claim.cover.netRate);
+        return _claimFor(ANN, sender, claim, newSalary, slack);
+    }
+
+    function _claimFor(
+        address worker,
+        address sender,
+        Covers.Claim memory claim,
+        bytes memory newSalary,
+        uint256 slack
+    ) internal returns (eint) {
+        int256[8] memory limbs = _times(
+            _bytesOf(uint256(_valueOf(claim.salary))), claim.cover.netRate
+        );
         int256[8] memory owed = _times(_bytesOf(uint256(_valueOf(claim.limit))), claim.cover.share);
         for (uint256 i; i < limbs.length; ++i) {
             limbs[i] -= owed[i] + _bytesOf(slack)[i];
         }
         bytes[] memory carries = _carries(limbs, 6, 2);
         vm.prank(sender);
-        return payroll.claimCover(ANN, claim, newSalary, _encrypt(slack), carries);
+        return payroll.claimCover(worker, claim, newSalary, _encrypt(slack), carries);
     }
 
     function _send(uint32 run, address[] memory workers, uint256 bonus) internal {

@@ -49,13 +49,13 @@ pub const ADVANCE_SETTLEMENT: Work = Work { adds: 2, muls: 1, inputs: 0 };
 /// A claim that the present salary covers a limit.
 pub const COVER: Work = Work { adds: 7, muls: 5, inputs: 3 };
 
-// Measured in contracts/test/Gas.t.sol, and rounded up by at least a tenth.
+// Measured in contracts/test/Gas.t.sol, and rounded up.
 const DEPLOY_GAS: u64 = 1_400_000;
 const GAS_PER_CODE_BYTE: u64 = 245;
 const BATCH_GAS: u64 = 700_000;
 const GAS_PER_HIRE: u64 = 600_000;
-/// For the first payment of a year, which repays an advance and builds on best-effort work of several blocks.
-const GAS_PER_PAYMENT: u64 = 625_000;
+/// The dearest payment takes 663,000 in a batch of the default size, and 680,000 in the largest.
+const GAS_PER_PAYMENT: u64 = 695_000;
 const SMALL_CALL_GAS: u64 = 600_000;
 /// A signature of 65 bytes takes 7,600.
 const GAS_PER_SIGNATURE_BYTE: u64 = 130;

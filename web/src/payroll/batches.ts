@@ -21,7 +21,7 @@ import { logsIn } from './logs.ts'
 import { refuseAny, rejectionsOf } from './rejections.ts'
 import { type Roster, recordsOf, sortWorkers } from './terms.ts'
 
-/** Hiring or paying a worker takes up to 600,000 gas, and many chains cap a transaction at 16.7 million. */
+/** Hiring or paying a worker takes up to 695,000 gas, and many chains cap a transaction at 16.7 million. */
 const BATCH_SIZE = 15
 const ACCOUNTS_PER_CALL = 500
 
