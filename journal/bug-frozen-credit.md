@@ -6,12 +6,12 @@
 
 **Cause.** The contract knew only that the limit had fitted the old rates, and scaled the repayment down to be safe.
 
-**Fix.** `payroll rates` proves each borrower's limit at the new rates, with the proof of [negative-net](bug-negative-net.md), before it changes them. It looks again afterwards, for whoever drew for the first time meanwhile. Letting `setRates` merely state that all limits fit would have brought negative-net back.
+**Fix.** `payroll rates` proves every limit at the new rates, with the proof of [negative-net](bug-negative-net.md), before it changes them. Letting `setRates` merely state that all limits fit would have brought negative-net back.
 
-A debt can still take two pays if its worker's first draw, the change and a pay all land between those two looks, or if another client raises the rates without proofs. Running `payroll rates` again cures that.
+A debt can still take two pays if another client raises the rates without proofs. Running `payroll rates` again cures that.
 
-**Cost.** A rise of the rates takes a proof, 444,000 gas, for each worker who has drawn under its present terms or whose salary was changed under its present limit. For 45 borrowers it took 7.2 s, with blocks of 250 ms, and the next pay repaid all 45 debts whole.
+**Cost.** A rise of the rates takes a proof, 444,000 gas and 0.31 core-seconds of quota, for each worker with a limit. That is a little more quota than paying that worker. For 400 of them it took 21 s on a busy machine; larger firms were not measured. Confirmed proofs last, so a command that is run again sends only the rest.
 
 **Test.** `terms::a_rise_of_the_rates_that_every_limit_fits_freezes_nobodys_credit`, which is the first case: it passes, and now also holds the repayment. `test_aCoverAtTheNewRates…`. The model in `payroll-under-faults` now fails a pay that covers a whole debt and does not repay it.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review broke the first version, which proved only the limits that were in use and looked again after the change. It held the change up until a worker had drawn for the first time, and then killed the command. The pay repaid $99.84, and the next advance was refused, as in the first case. A rise now proves every limit beforehand, and the second look is gone: the change names the version of the terms, so no limit can be missed. `terms::a_first_advance_and_a_pay_on_either_side…` failed before that, and passes. That repair has not been attacked.

@@ -5,9 +5,9 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::SeqCst},
 };
 
-use alloy_primitives::hex;
+use alloy_primitives::{B256, hex, keccak256};
 use alloy_sol_types::SolCall;
-use serde_json::json;
+use serde_json::{Value, json};
 use veilpay_chain::{Sender, Tag, Tx};
 use veilpay_client::Client;
 use veilpay_localnet::Options;
@@ -52,6 +52,36 @@ async fn of_two_changes_that_are_started_together_and_fit_only_apart_one_takes_e
     }
 }
 
+/// Writes `name`, a network whose ledger takes the first transaction with this selector, and fails from then on.
+/// Gives the place where that transaction's hash will be.
+async fn cut_off_after(office: &Office, name: &str, selector: [u8; 4]) -> Arc<OnceLock<B256>> {
+    let sent = Arc::new(OnceLock::new());
+    let (last, selector) = (sent.clone(), hex::encode(selector));
+    route(office, name, move |method, params| {
+        if last.get().is_some() {
+            return Handling::ForwardThenFail(-32603, "internal error");
+        }
+        if method == "eth_sendRawTransaction" && params.to_string().contains(&selector) {
+            last.get_or_init(|| keccak256(hex::decode(params[0].as_str().unwrap()).unwrap()));
+        }
+        Handling::Forward
+    })
+    .await;
+    sent
+}
+
+/// Runs the employer's command, and kills it once `until` has ended.
+async fn run_until(office: &Office, network: &str, arguments: &str, until: impl Future<Output = ()>) {
+    let command = async {
+        run_on(office, network, "boss", arguments).await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = command => {}
+        () = until => {}
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_change_of_salary_that_is_cut_off_after_any_transaction_leaves_the_debt_to_be_repaid() {
     let (office, ann) = office_with_ann(2000).await;
@@ -62,20 +92,32 @@ async fn a_change_of_salary_that_is_cut_off_after_any_transaction_leaves_the_deb
     ];
     for (run, (last, net)) in (1..).zip(steps) {
         office.run("ann", &format!("advance 1000 --reference {run}")).await.succeeded();
-        let (has_sent, last, network) =
-            (AtomicBool::new(false), hex::encode(last), format!("failing-{run}.toml"));
-        route(&office, &network, move |method, params| {
-            let is_last = method == "eth_sendRawTransaction" && params.to_string().contains(&last);
-            match has_sent.fetch_or(is_last, SeqCst) {
-                true => Handling::ForwardThenFail(-32603, "internal error"),
-                false => Handling::Forward,
-            }
-        })
-        .await;
-        let raise = format!("payroll salary {ann} 5000 --timeout 5");
-        run_on(&office, &network, "boss", &raise).await.failed(8, "is unknown");
+        let network = format!("failing-{run}.toml");
+        let sent = cut_off_after(&office, &network, last).await;
+        let lands = eventually("the last transaction lands", async || {
+            let receipt =
+                office.net.rpc().request::<Value>("eth_getTransactionReceipt", json!([sent.get()?]));
+            receipt.await.ok()?.is_object().then_some(())
+        });
+        run_until(&office, &network, &format!("payroll salary {ann} 5000"), lands).await;
         office.run("boss", &format!("payroll pay staff.csv --run {run} --again")).await.succeeded();
         assert_eq!(office.run("ann", "payslip").await.json()["amounts"]["net"], net);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_of_salary_that_is_cut_off_says_that_its_outcome_is_unknown() {
+    let (office, ann) = office_with_ann(2000).await;
+    // Bob has no limit to prove, so on a slow machine too the short time-out meets only the last wait.
+    let bob = office.party("bob");
+    office.write("bob.csv", format!("address,salary\n{bob},4200\n"));
+    office.run("boss", "payroll hire bob.csv").await.succeeded();
+    for (worker, last) in [(bob, Payroll::setSalaryCall::SELECTOR), (ann, Payroll::claimCoverCall::SELECTOR)]
+    {
+        let network = format!("{worker}.toml");
+        cut_off_after(&office, &network, last).await;
+        let raise = format!("payroll salary {worker} 5000 --timeout 5");
+        run_on(&office, &network, "boss", &raise).await.failed(8, "is unknown");
     }
 }
 
@@ -184,6 +226,43 @@ async fn a_rise_of_the_rates_that_every_limit_fits_freezes_nobodys_credit() {
     boss("rates --federal 22 --state 5.1 --social 6.2 --retirement 4").await.succeeded();
     boss("pay staff.csv --run 1").await.succeeded();
 
+    let repaid = office.run("ann", "payslip").await.json()["amounts"]["repaid"].clone();
+    let next = office.run("ann", "advance 50").await;
+    assert_eq!((repaid, next.code), (json!("100.00"), 0), "{next:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_advance_and_a_pay_on_either_side_of_a_rise_of_the_rates_freeze_no_credit() {
+    let (office, _) = office_with_ann(500).await;
+    let (has_sent, is_drawn) = (Arc::new(AtomicBool::new(false)), Arc::new(OnceLock::<()>::new()));
+    let (sent, drawn, change) =
+        (has_sent.clone(), is_drawn.clone(), hex::encode(Payroll::setRatesCall::SELECTOR));
+    // The change is held up until Ann has drawn, and is the last that the command gets through.
+    route(&office, "slow.toml", move |method, params| {
+        if method == "eth_sendRawTransaction" {
+            if params.to_string().contains(&change) {
+                sent.store(true, SeqCst);
+                tokio::task::block_in_place(|| drawn.wait());
+            } else if sent.load(SeqCst) {
+                return Handling::Answer(json!(null));
+            }
+        }
+        Handling::Forward
+    })
+    .await;
+    let rise = "payroll rates --federal 22 --state 5.1 --social 6.2 --retirement 4";
+    let draw = async {
+        eventually("the change is sent", async || has_sent.load(SeqCst).then_some(())).await;
+        let ran = office.run("ann", "advance 100").await;
+        is_drawn.set(()).unwrap();
+        ran.succeeded();
+        let (rpc, payroll) = (office.net.rpc(), office.payroll.parse().unwrap());
+        let state = async || Some(rpc.call(payroll, &Payroll::ratesCall {}, Tag::Latest).await.ok()?.state);
+        eventually("the rates change", async || state().await.filter(|&rate| rate == 510)).await;
+    };
+    run_until(&office, "slow.toml", rise, draw).await;
+
+    office.run("boss", "payroll pay staff.csv --run 1").await.succeeded();
     let repaid = office.run("ann", "payslip").await.json()["amounts"]["repaid"].clone();
     let next = office.run("ann", "advance 50").await;
     assert_eq!((repaid, next.code), (json!("100.00"), 0), "{next:?}");

@@ -59,56 +59,45 @@ impl Employer {
         self.transact(Payroll::setLimitCall { checkedVersion: version, account, limit: input }).await
     }
 
-    /// Higher withholding lowers every net salary, so all limits are checked against it first.
+    /// Higher withholding lowers every net salary, so all limits are checked against it first, and proved. That
+    /// includes those that were never used, since their workers may draw before the change lands.
     pub async fn set_rates(&self, rates: Rates) -> Result<(), Error> {
         let version = self.terms_version().await?;
+        let mut staff = self.staff_with_credit().await?;
         if rates.net() < self.final_rates().await?.net() {
-            let borrowers = self.staff_with_credit().await?;
             let requests: Vec<_> =
-                borrowers.chunks(WORKERS_PER_REQUEST).map(|some| self.terms_of(some)).collect();
+                staff.chunks(WORKERS_PER_REQUEST).map(|some| self.terms_of(some)).collect();
             let terms: Vec<_> = stream::iter(requests).buffered(REQUESTS_IN_FLIGHT).try_concat().await?;
             refuse_uncovered(terms, &rates)?;
-            self.renew_covers(&borrowers, rates.net()).await?;
+        } else {
+            // No cover shrinks, but a debt may lack one, or be repaid faster now.
+            staff.retain(|(_, record)| record.advances != 0);
         }
-        let net_rate = rates.net();
-        self.transact(Payroll::setRatesCall { checkedVersion: version, rates_: rates }).await?;
-        // Somebody may have drawn for the first time meanwhile.
-        let again = async { self.renew_covers(&self.staff_with_credit().await?, net_rate).await };
-        again.await.map_err(|error| {
-            Error::Unknown(format!(
-                "the rates are changed, but the borrowers could not be checked again: {error}"
-            ))
-        })
+        self.renew_covers(&staff, rates.net()).await?;
+        self.transact(Payroll::setRatesCall { checkedVersion: version, rates_: rates }).await
     }
 
-    /// Proves at `net_rate` what is proved only at a higher one. A worker who never drew under its present terms
-    /// is left out, and proves it with the first draw.
+    /// Proves what these workers' salaries cover at `net_rate`, wherever that is more than is known.
     async fn renew_covers(&self, staff: &[(Address, WorkerRecord)], net_rate: u16) -> Result<(), Error> {
         let renew = async |staff: &[(Address, WorkerRecord)]| {
             let pairs: Vec<_> = staff
                 .iter()
-                .flat_map(|(worker, it)| limits_of(it).into_iter().map(move |limit| (*worker, it, limit)))
+                .flat_map(|(worker, it)| {
+                    limits_of(it).into_iter().map(move |limit| (*worker, it.salary, limit))
+                })
                 .collect();
-            let shares = async |rate| {
-                let calls: Vec<_> = pairs
-                    .iter()
-                    .map(|&(_, it, limit)| Payroll::shareCoveredCall {
-                        salary: it.salary,
-                        limit,
-                        netRate: rate,
-                    })
-                    .collect();
-                self.firm.rpc().call_each(self.firm.address(), &calls, Tag::Finalized).await
-            };
-            let (known, at_best) = tokio::try_join!(shares(net_rate), shares(Rate::WHOLE.0))?;
-            let mut short = Vec::new();
-            for ((&(worker, it, limit), known), at_best) in pairs.iter().zip(known).zip(at_best) {
-                if known < U256::from(Rate::WHOLE.0) && (it.advances != 0 || !at_best.is_zero()) {
-                    short.push((worker, it.salary, limit, known));
-                }
-            }
-            let cents_of = self.open_each(short.iter().flat_map(|it| [it.1, it.2]).collect()).await?;
-            let claims = short.into_iter().filter_map(|(worker, salary, limit, known)| {
+            let calls: Vec<_> = pairs
+                .iter()
+                .map(|&(_, salary, limit)| Payroll::shareCoveredCall { salary, limit, netRate: net_rate })
+                .collect();
+            let known = self.firm.rpc().call_each(self.firm.address(), &calls, Tag::Finalized).await?;
+            let short: Vec<_> = pairs
+                .into_iter()
+                .zip(known)
+                .filter(|(_, known)| *known < U256::from(Rate::WHOLE.0))
+                .collect();
+            let cents_of = self.open_each(short.iter().flat_map(|(it, _)| [it.1, it.2]).collect()).await?;
+            let claims = short.into_iter().filter_map(|((worker, salary, limit), known)| {
                 let [salary, limit] = [salary, limit].map(|handle| Term { handle, cents: cents_of(handle) });
                 let claim = Claim { worker, salary, new_salary: Bytes::new(), limit, net_rate };
                 (U256::from(claim.share().0) > known).then_some(claim)
