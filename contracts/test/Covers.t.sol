@@ -113,6 +113,37 @@ contract CoversTest is Firm {
         _assertRefused(address(this), claim, "", Staff.StaleTerms.selector);
     }
 
+    /// @dev Any share and rate that the types allow, and any carries: a false claim is never zero,
+    /// and a true one never promises more than the pay at any later rates.
+    function testFuzz_noCarriesAndNoFactorsProveMoreThanIsTrue(
+        uint32[2] memory terms,
+        uint16[3] memory factors,
+        uint48 slack,
+        uint40[2] memory anyCarries
+    ) public {
+        (uint256 salary, uint256 limit) = (terms[0], terms[1]);
+        payroll.setSalary(payroll.termsVersion(), ANN, _encrypt(salary));
+        payroll.setLimit(payroll.termsVersion(), ANN, _encrypt(limit));
+        Covers.Claim memory claim = _present(factors[0], factors[1] | 1);
+        int256 truth = _slackOf(claim);
+        if (truth >= 0 && slack & 1 == 0) slack = uint48(uint256(truth));
+        bytes[] memory carries = new bytes[](2);
+        (carries[0], carries[1]) = (_encrypt(anyCarries[0]), _encrypt(anyCarries[1]));
+        eint check = payroll.claimCover(ANN, claim, "", _encrypt(slack), carries);
+        vm.assertEq(_open(check, OUTSIDER), truth - int256(uint256(slack)));
+        _tryConfirming(check);
+        uint256 share = payroll.shareCovered(claim.salary, claim.limit, factors[2]);
+        vm.assertLe(limit * share, salary * factors[2]);
+    }
+
+    function test_aRequestThatSettlesAfterAnUnprovedCutMakesNoNetPayNegative() public {
+        eint pending = _requestAdvance(LIMIT, 0);
+        payroll.setSalary(payroll.termsVersion(), ANN, _encrypt(42_000));
+        payroll.settleAdvance(pending, _attest(pending));
+        vm.assertEq(_netOf(1), 42_000 * NET_RATE);
+        vm.assertEq(_open(payroll.workerOf(ANN).owed, ANN), int256(LIMIT) * 10_000);
+    }
+
     function test_theZeroOfAnAdvanceProvesNoCover() public {
         eint check = _requestAdvance(LIMIT, 0);
         bytes memory signatures = _attest(check);

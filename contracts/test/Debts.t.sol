@@ -147,6 +147,24 @@ contract DebtsTest is Firm {
         _hire(ANN, SALARY, _encrypt(LIMIT));
     }
 
+    /// @dev Known issue: dismissal-shows-advances
+    function test_aDismissalShowsNothingOfWhatPaysHaveRepaid() public {
+        vm.expectRevert(bytes("the employer read the advance"));
+        this.readAnAdvanceFromItsLastBasisPoint();
+    }
+
+    function readAnAdvanceFromItsLastBasisPoint() external {
+        _advance(61_234, LIMIT - 61_234);
+        _setSalary(SALARY, 9_999);
+        _pay(1, ANN, 0);
+        payroll.dismiss(ANN);
+        int256 lost = _open(payroll.workerOf(ANN).owed, address(this));
+        payroll.closeDebt(ANN);
+        _hire(ANN, SALARY, _encrypt(LIMIT));
+        // Six cents, in micro-dollars.
+        require(lost != 61_234, "the employer read the advance");
+    }
+
     function test_onlyTheDebtOfADismissedWorkerIsClosedAndOnlyOnce() public {
         _advance(60_000, 40_000);
         vm.expectPartialRevert(Advances.NoDebt.selector);
