@@ -9,6 +9,7 @@ import {
   untilFound,
 } from '@veilpay/sdk'
 import { type Hex, parseEventLogs } from 'viem'
+import { formatCents, plural } from '../format.ts'
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
 import {
@@ -56,16 +57,11 @@ type Advance = {
 export class RepeatedAdvanceError extends Error {
   readonly drawCents: bigint
   readonly version: bigint
-  readonly count: number
-  /** If not, `count` is of all advances since the last pay, whatever their amounts. */
-  readonly isCertain: boolean
 
-  constructor({ drawCents, credit }: Advance, count: number, isCertain: boolean) {
-    super('This amount was drawn before.')
+  constructor({ drawCents, credit }: Advance, taken: string) {
+    super(`You have already taken ${taken}, so nothing was drawn now.`)
     this.drawCents = drawCents
     this.version = credit.version
-    this.count = count
-    this.isCertain = isCertain
   }
 }
 
@@ -80,11 +76,21 @@ async function unusedKey(session: Session, advance: Advance) {
     const { read } = payrollOf(session)
     if (await readNewest(ledger, 'latest', (at) => read.doneAt([address, key], at))) continue
     if (advance.confirmedVersion === credit.version) return key
-    if (count > 0) throw new RepeatedAdvanceError(advance, count, true)
+    if (count > 0)
+      throw new RepeatedAdvanceError(
+        advance,
+        `${plural(count, 'advance')} of ${formatCents(drawCents)}`,
+      )
     // An unused key proves nothing. The command line may have given a reference, and some wallets
-    // sign differently each time. Only the sum can rule a repeat out.
+    // sign differently each time. Only the sum can rule a repeat out, and only until it is repaid.
+    const doubt = (taken: string) =>
+      new RepeatedAdvanceError(
+        advance,
+        `${taken}, and this page cannot tell whether this is a repeat`,
+      )
     if (credit.advances === 1 ? drawnCents === drawCents : drawnCents >= drawCents)
-      throw new RepeatedAdvanceError(advance, credit.advances, false)
+      throw doubt(`${plural(credit.advances, 'advance')} since your last pay`)
+    if (credit.mayHaveRepaid) throw doubt('an advance in the past')
     return key
   }
 }

@@ -12,6 +12,8 @@ export type Credit = {
   limit: Handle
   /** How many were settled since the last pay. */
   advances: number
+  /** Whether there may have been others before those. The ledger's state no longer shows their amounts. */
+  mayHaveRepaid: boolean
 }
 
 export type CreditCheck = {
@@ -72,7 +74,9 @@ export function followWorker(session: Session): (wanted: number) => Promise<Work
     const payslips = await withEarlier(session, head, newest, wanted)
     known = { balance: worker.balance, payslips }
     const { employed, salary, limit, owed, advances } = worker
-    const credit = { version, headroom, limit, advances }
+    // The limit, each advance and the end of a debt all raise the version. So may other changes.
+    const mayHaveRepaid = isSet(worker.drawnUnder) && version >= advances + 3
+    const credit = { version, headroom, limit, advances, mayHaveRepaid }
     return { employer: session.payroll.creator, employed, salary, payslips, owed, credit }
   }
 }

@@ -1,6 +1,6 @@
 import type { Handle } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
-import { formatCents, parseCents, plural } from '../format.ts'
+import { formatCents, parseCents } from '../format.ts'
 import {
   ADVANCE_STEPS,
   type AdvanceStatus,
@@ -135,13 +135,7 @@ export function CreditCard({ session, worker, vault, onChange }: Props) {
       )}
       {repeat && (
         <Notice tone="info">
-          <p>
-            You have already taken {plural(repeat.count, 'advance')}{' '}
-            {repeat.isCertain
-              ? `of ${formatCents(repeat.drawCents)}`
-              : 'since your last pay, and this page cannot tell whether this is a repeat'}
-            , so nothing was drawn now.
-          </p>
+          <p>{repeat.message}</p>
           <button
             type="button"
             disabled={!isOpen}

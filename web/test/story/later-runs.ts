@@ -174,13 +174,15 @@ test('a wallet whose signatures are random draws an equal advance again only on 
   const page = await withWallet('/#/worker', BEN.key, { signsAtRandom: true })
   const advance = card(page, 'Advance')
   await press(advance, 'Show headroom')
-  for (const outcome of ['$1.00 advanced', /cannot tell whether|\$1\.00 advanced/]) {
+  // A pay has repaid this worker's first advance.
+  for (const taken of ['an advance in the past', '1 advance since your last pay']) {
     await advance.getByLabel('Amount of the advance').fill('1')
     await press(advance, 'Take advance')
-    await see(advance, outcome)
+    await see(advance, /cannot tell whether|\$1\.00 advanced/)
+    expect(await advance.innerText()).toContain(`${taken}, and this page cannot tell whether`)
+    await press(advance, 'Take another')
+    await see(advance, '$1.00 advanced')
   }
-  expect(await advance.innerText()).toContain('cannot tell whether')
-  await press(advance, 'Take another')
   await see(advance, formatMicros((LIMIT - 200n) * 10_000n))
 })
 
