@@ -91,11 +91,15 @@ export async function findGrants(
     return new Set(answers.map((status) => status?.block ?? -1).filter(Number.isSafeInteger))
   }
 
+  // A stranger can fill blocks with grants to this reader, so a shortcut that fails ends nothing.
   let searchedFrom = max(head.number - RECENT_BLOCKS, 0n)
-  await search(searchedFrom, head.number)
+  await search(searchedFrom, head.number).catch(() => {
+    searchedFrom = head.number + 1n
+  })
   for (const handle of missing) {
     for (const block of await blocksOf(handle))
-      if (block >= 0 && block <= head.number) await search(BigInt(block), BigInt(block))
+      if (block >= 0 && block <= head.number)
+        await search(BigInt(block), BigInt(block)).catch(() => {})
     if (missing.has(handle)) break
   }
   for (let span = BLOCKS_PER_SEARCH; missing.size > 0; ) {

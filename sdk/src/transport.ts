@@ -23,6 +23,9 @@ const STALE_PAUSE_MS = 500
 /** viem's own, for one call. */
 const DEFAULT_TIMEOUT_MS = 10_000
 
+/** viem's own 10 MiB is less than the logs that a stranger can put into one block. */
+const MAX_REPLY_BYTES = 512 << 20
+
 const gaveNoVerdict = (error: unknown) =>
   error instanceof HttpRequestError || error instanceof TimeoutError
 
@@ -51,6 +54,7 @@ export function ledgerTransport(
     const connect = (takesStale: boolean) =>
       urls.map((url, index) =>
         http(url, {
+          maxResponseBodySize: MAX_REPLY_BYTES,
           ...config,
           retryCount: 0,
           async onFetchResponse(response) {

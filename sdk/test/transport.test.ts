@@ -84,6 +84,12 @@ test('a refusal counts only from the first endpoint that was sent the transactio
   await expect(send(broken, refusing)).rejects.toThrow(TimeoutError)
 })
 
+test("a reply is taken beyond viem's bound, which a stranger's logs can pass in one block", async () => {
+  const logs = [{ data: `0x${'00'.repeat(6 << 20)}` }]
+  const { client } = await connect(reply({ result: logs }))
+  expect(await client.request({ method: 'eth_getLogs', params: [{}] })).toHaveLength(1)
+})
+
 test('a call fails when every endpoint has', async () => {
   const { client, calls } = await connect(broken, broken, broken)
   await expect(client.getBlockNumber()).rejects.toThrow('HTTP request failed')

@@ -50,11 +50,15 @@ impl Client {
         let denied = handles.iter().zip(answers).filter(|(_, access)| !access.isAllowed);
         let mut search = Search { missing: denied.map(|(&handle, _)| handle).collect(), found: Vec::new() };
 
+        // A stranger can fill blocks with grants to this reader, so a shortcut that fails ends nothing.
         let mut searched_from = head.number.saturating_sub(RECENT_BLOCKS);
-        search.add(self.granted_in(reader, searched_from, head.number).await?);
+        match self.granted_in(reader, searched_from, head.number).await {
+            Ok(lists) => search.add(lists),
+            Err(_) => searched_from = head.number + 1,
+        }
         while let Some(&handle) = search.missing.first() {
             for block in self.blocks_of(handle).await.into_iter().filter(|&block| block <= head.number) {
-                search.add(self.granted_in(reader, block, block).await?);
+                search.add(self.granted_in(reader, block, block).await.unwrap_or_default());
             }
             if search.missing.contains(&handle) {
                 break;

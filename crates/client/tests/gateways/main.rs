@@ -219,6 +219,10 @@ async fn a_list_that_no_gateway_points_to_is_found_on_the_ledger_and_a_search_th
     let old_list = Some([world.handle, Handle(B256::repeat_byte(1))]);
     let ledger = Ledger { denies: true, old_list, search_limit: Some(300), ..Ledger::default() };
     read(&world.client(ledger, [gateway()]).await, &world).await.unwrap();
+    // A stranger's logs make even the few newest blocks too many for one search.
+    read(&world.client(Ledger { search_limit: Some(16), ..ledger }, [gateway()]).await, &world)
+        .await
+        .unwrap();
 
     let client = world.client(Ledger { search_limit: Some(0), ..ledger }, [gateway()]).await;
     let error = client.decrypt(&reader(), &[world.handle]).timeout(BRIEFLY).await.unwrap_err();
