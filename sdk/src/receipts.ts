@@ -6,12 +6,14 @@ import { getNewestBlock } from './blocks.ts'
 import { TransactionFailedError, TransactionUnknownError } from './errors.ts'
 
 const DEFAULT_TIMEOUT_MS = 180_000
+/** More than are sealed in that time, at one a second. */
+const LOOK_BACK_BLOCKS = 256n
 
 /**
  * The receipt of a transaction, or of the same call at another price. It throws if anything else took its place.
  *
  * viem looks for a replacement in every new block, which any stranger can make too large to fetch. This
- * watches the sender's nonce, and fetches a block only if another transaction has used that.
+ * watches the sender's nonce, and fetches blocks only if another transaction has used that.
  */
 export async function waitForReceipt(
   ledger: Client,
@@ -47,11 +49,17 @@ export async function waitForSuccess(ledger: Client, hash: Hash) {
 async function replacementOf(ledger: Client, { hash, from, nonce }: Transaction) {
   const isUsedAt = async (blockNumber: bigint) =>
     (await getTransactionCount(ledger, { address: from, blockNumber })) > nonce
-  let { number: blockNumber } = await getNewestBlock(ledger, 'latest')
-  if (!(await isUsedAt(blockNumber))) return undefined
-  while (await isUsedAt(blockNumber - 1n)) blockNumber--
-  // Most often it is the transaction itself, which has only just landed.
-  if ((await getBlock(ledger, { blockNumber })).transactions.includes(hash)) return undefined
-  const { transactions } = await getBlock(ledger, { blockNumber, includeTransactions: true })
-  return transactions.find((each) => each.from === from && each.nonce === nonce)
+  const { number: head } = await getNewestBlock(ledger, 'latest')
+  if (!(await isUsedAt(head))) return undefined
+  for (let blockNumber = head; blockNumber > head - LOOK_BACK_BLOCKS; blockNumber--) {
+    // A ledger keeps state for some seconds only. Before that, the blocks themselves must tell.
+    const wasUsed = await isUsedAt(blockNumber - 1n).catch(() => undefined)
+    if (wasUsed) continue
+    // Most often it is the transaction itself, which has only just landed.
+    if ((await getBlock(ledger, { blockNumber })).transactions.includes(hash)) break
+    const { transactions } = await getBlock(ledger, { blockNumber, includeTransactions: true })
+    const taken = transactions.find((each) => each.from === from && each.nonce === nonce)
+    if (taken || wasUsed === false) return taken
+  }
+  return undefined
 }

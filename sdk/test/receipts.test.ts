@@ -15,9 +15,9 @@ afterAll(() => net?.stop())
 
 /**
  * A wallet whose next transaction never reaches a block: once the ledger has shown it as pending, the
- * wallet sends the same call at a higher price, or a cancellation.
+ * wallet sends the same call at a higher price, or a cancellation. Whoever waits may be asleep meanwhile.
  */
-function replacing(how: 'speeds up' | 'cancels') {
+function replacing(how: 'speeds up' | 'cancels', asleepForBlocks = 0n) {
   const wallet = net.walletOf(net.sample.employer.key)
   const from = wallet.account.address.toLowerCase()
   const hash: Hash = `0x${'11'.repeat(32)}`
@@ -31,6 +31,9 @@ function replacing(how: 'speeds up' | 'cancels') {
     const { to, data } = pending
     const nonce = await wallet.getTransactionCount({ address: wallet.account.address })
     await wallet.sendTransaction(how === 'cancels' ? { to: wallet.account.address } : { to, data })
+    const head = () => wallet.getBlockNumber({ cacheTime: 0 })
+    const wakesAt = (await head()) + asleepForBlocks
+    await expect.poll(head).toBeGreaterThanOrEqual(wakesAt)
     return {
       hash,
       from,
@@ -53,6 +56,25 @@ test('a sponsorship that is sped up counts, and one that is cancelled does not',
   await replacing('speeds up').sponsorApp(app)
   const cancelled = replacing('cancels').sponsorApp(app)
   await expect(cancelled).rejects.toThrow('another transaction took its place')
+})
+
+test('a transaction that was sped up is found after the ledger has dropped the state of that time', async () => {
+  await replacing('speeds up', 24n).sponsorApp({ address: net.sample.payroll })
+})
+
+test('no block is fetched whole while a transaction is pending', async () => {
+  const wallet = net.walletOf(net.sample.employer.key)
+  const hash: Hash = `0x${'33'.repeat(32)}`
+  let [polls, wholeBlocks] = [0, 0]
+  const request = async (call: { method: string; params?: unknown[] }) => {
+    if (call.method === 'eth_getTransactionByHash')
+      return { hash, from: wallet.account.address, nonce: '0xffff' }
+    if (call.method === 'eth_getTransactionReceipt' && ++polls > 8) return { status: '0x1' }
+    if (call.params?.[1] === true) wholeBlocks++
+    return wallet.request(call as never)
+  }
+  await waitForReceipt(createClient({ transport: custom({ request }), pollingInterval: 100 }), hash)
+  expect(wholeBlocks).toBe(0)
 })
 
 test('a transaction that the ledger does not know has an unknown outcome', async () => {
