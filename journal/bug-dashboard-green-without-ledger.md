@@ -12,4 +12,5 @@
 
 **Test.** `web/test/dead-ledger.test.ts`, which is the first case, and passes, and "calls the ledger well only while its head rises".
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review found a false alarm that the fix had brought. One gateway that overstated its head made the page say "No new blocks" for good, since no honest head ever passed it. A head is now held only against the same gateway's earlier ones. "does not call the ledger stalled because one gateway overstates its head" fails without that. That repair has not been attacked.
+Such a gateway can still cause the warning for a few seconds, until the page has asked another twice.

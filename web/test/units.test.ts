@@ -1,6 +1,7 @@
 /** The parts of the pages that need neither a browser nor a network. */
 
 import { readFileSync } from 'node:fs'
+import type { Network } from '@veilpay/sdk'
 import {
   appRegistryAbi,
   checkpointsAbi,
@@ -10,10 +11,16 @@ import {
 } from '@veilpay/sdk'
 import { type Abi, type AbiParameter, encodeAbiParameters, type Hex } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
-import { describe, expect, test } from 'vitest'
+import { describe, expect, onTestFinished, test, vi } from 'vitest'
 import { artifact, inRepository } from '../../sdk/test/support/localnet.ts'
 import { parseCents } from '../src/format.ts'
-import { extend, ledgerHealth, type Overview, type Snapshot } from '../src/network/overview.ts'
+import {
+  extend,
+  followOverview,
+  ledgerHealth,
+  type Overview,
+  type Snapshot,
+} from '../src/network/overview.ts'
 import { payrollAbi } from '../src/payroll/abi.ts'
 import { HIRE_LAYOUT, PAY_LAYOUT, parseCsv } from '../src/payroll/csv.ts'
 import { idempotencyKeys } from '../src/payroll/idempotency.ts'
@@ -142,6 +149,21 @@ describe('the dashboard', () => {
     const [now] = extend([], Object.assign(overview([]), said), 0)
     const operators = now?.operators.map(({ health }) => health)
     expect([operators, now?.keyNodes, now?.gateways]).toEqual(Array(3).fill(['cut off', 'up']))
+  })
+
+  test('does not call the ledger stalled because one gateway overstates its head', async () => {
+    vi.useFakeTimers({ now: 0 })
+    vi.stubGlobal('fetch', async (url: string) => {
+      const now = overview([0])
+      const head = url.startsWith('liar') ? 1e15 : Date.now() / 1000
+      return Response.json({ ...now, gateway: { ...now.gateway, head } })
+    })
+    onTestFinished(() => void vi.useRealTimers().unstubAllGlobals())
+    const read = followOverview({ gateways: [{ url: 'liar' }, { url: 'honest' }] } as Network)
+    const verdicts: string[] = []
+    for (let atS = 0; atS < 100; atS++, vi.advanceTimersByTime(1000))
+      verdicts.push(ledgerHealth(await read()))
+    expect(new Set(verdicts.slice(40))).toEqual(new Set(['growing']))
   })
 
   test('counts a wrong vote once, however many nodes saw it', () => {

@@ -55,6 +55,8 @@ export type Operator = {
 
 export type Snapshot = {
   atMs: number
+  /** The gateway that told it. */
+  source: number
   head: number
   /** When the head was last seen to rise, if it has since the page was opened. */
   grewAtMs?: number
@@ -130,20 +132,37 @@ function rateSince(earlier: Snapshot | undefined, operators: Operator[], atMs: n
   return (1000 * median(gains)) / Math.max(atMs - earlier.atMs, 1)
 }
 
+/** A head is held only against the same gateway's, since another may be behind, or may overstate its own. */
+function lastGrowth(
+  history: Snapshot[],
+  { atMs, source, head }: Pick<Snapshot, 'atMs' | 'source' | 'head'>,
+) {
+  const own = history.filter((past) => past.source === source)
+  const [before, last] = [history.at(-1), own.at(-1)]
+  if (!last || own.some((past) => past.head >= head)) return before?.grewAtMs
+  // If others were asked in between, the rise may be as old as this gateway's last word.
+  return last === before ? atMs : Math.max(last.atMs, before?.grewAtMs ?? 0)
+}
+
 /** Figures for the whole network are medians, which a few bad operators cannot move. */
-export function extend(history: Snapshot[], overview: Overview, atMs: number): Snapshot[] {
+export function extend(
+  history: Snapshot[],
+  overview: Overview,
+  atMs: number,
+  source = 0,
+): Snapshot[] {
   const operators = operatorsOf(overview)
   const gateways = statuses(overview.gateways)
   const waits = gateways.flatMap(({ wait_s }) =>
     wait_s ? { p50: figure(wait_s.p50), p99: figure(wait_s.p99) } : [],
   )
   const earlier = history.findLast((past) => past.atMs <= atMs - RATE_WINDOW_MS) ?? history[0]
-  const [before, head] = [history.at(-1), figure(overview.gateway.head)]
+  const head = figure(overview.gateway.head)
   const snapshot: Snapshot = {
     atMs,
+    source,
     head,
-    grewAtMs:
-      before && head > Math.max(...history.map((past) => past.head)) ? atMs : before?.grewAtMs,
+    grewAtMs: lastGrowth(history, { atMs, source, head }),
     finalized: figure(overview.gateway.finalized),
     recordedThrough: median(
       statuses(overview.operators).map((status) => figure(status.recorded_through)),
@@ -184,7 +203,7 @@ export function followOverview({ gateways }: Network): () => Promise<Snapshot[]>
           redirect: 'error',
           signal: AbortSignal.timeout(TIMEOUT_MS),
         })
-        history = extend(history, await response.json(), Date.now())
+        history = extend(history, await response.json(), Date.now(), preferred)
         // It may be only this gateway that has lost the ledger.
         if (ledgerHealth(history) === 'stalled') preferred = (preferred + 1) % gateways.length
         return history
