@@ -12,4 +12,4 @@
 
 **Test.** `web/test/back-button.test.ts`, which is the first case, and passes.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review only read it. Both pages keep what they decrypt below the one component that signs out, and a sign-in that is under way is ended too. It found no hole.

@@ -13,4 +13,5 @@ The block in a handle's status, which can come from one operator, is read in the
 
 **Test.** "one key node that names block … spoils no other answer" in `sdk/test/network.test.ts`, and `one_key_node_that_names_any_block_spoils_no_other_answer` for Rust, which never had the bug. The first case, a false key node behind real gateways, was run again and passed. Replaced tests: that case, `sdk/test/key-node.test.ts`, wrote the nodes' binary protocol by hand. The new test puts the same junk at the head of every line, and also tries 2^64.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read every field that a key node chooses, from its answer to the SDK. The gateway bounds the number and size of the ciphertexts and the share, and the rest have fixed types, so none can spoil a line. Nothing new was run.
+It judged the new test as strict as the removed one: the cause was in the SDK alone, the same bytes reach it, exactly a threshold of good answers is left, and it also demands that nobody is blamed.

@@ -14,4 +14,6 @@ Where the two differed harmlessly, both now take `"$1,250.50"` and an address in
 
 **Test.** `files_are_taken_and_refused_as_the_vectors_say_whatever_ends_the_lines`, `a_file_that_is_taken_has_a_row_for_each_line`, and "a CSV file is taken or refused as on the command line". The first case, run again on a real network: exit 3, "line 2: a quotation mark is left open, or misplaced". Replaced tests: the two given tests of `crates/payroll/tests/sheets.rs`, the three examples in `sheet.rs` and the CSV tests of `web/test/units.test.ts` became cases of the vectors. The given test for quotation marks let a file be taken if it had all three workers; the vectors demand a refusal that names the line.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review ran both readers on 300,000 files, most of them damaged with quotation marks, odd spaces, control characters and broken UTF-8. They took the same 56,365 with the same rows, and named the same lines in the rest.
+It held the files that were taken against Python's `csv` module, in place of a spreadsheet. No worker was lost or added. The one difference that it saw is a space before an opening quotation mark: both readers take ` "12,345"` as one cell, where that module cuts it at the comma.
+By reading, the vectors are at least as strict as the tests that they replaced.

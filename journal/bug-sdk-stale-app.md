@@ -12,4 +12,4 @@
 
 **Test.** "a stale backend does not make a genuine app seem false" in `sdk/test/trust.test.ts`, which is the first case, and passes. The other callers have no test with a stale backend.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review only read `readLasting`, and found no hole: a no is given only for the newest block that the connection has seen.
