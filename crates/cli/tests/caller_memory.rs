@@ -7,7 +7,7 @@
 #[path = "e2e/support/mod.rs"]
 mod support;
 
-use std::{convert::Infallible, fs, net::SocketAddr, process::Stdio, time::Duration};
+use std::{convert::Infallible, fs, net::SocketAddr, process::Stdio, sync::LazyLock, time::Duration};
 
 use axum::{
     Router,
@@ -15,11 +15,13 @@ use axum::{
     routing,
 };
 use futures::{StreamExt, future::join_all, stream};
+use rustix::process::{Resource, getrlimit};
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
     process::{Child, Command},
+    sync::Semaphore,
     time::{sleep, timeout},
 };
 use veilpay_localnet::{NodeId, Options};
@@ -51,6 +53,16 @@ const MAX_FILES: usize = OPEN_FILES / 2 + 128;
 const MAX_THREADS: usize = 80;
 /// The stranger gives up on a connection that takes nothing for this long, and soon on one that is merely slow.
 const STANDSTILL: Duration = Duration::from_secs(2);
+
+/// The sockets that the stranger may have at once, beside the test's own network. Where few files may be open, the
+/// nodes are attacked one after another. Even with 1,024 there are more than any node may accept.
+static SOCKETS: LazyLock<(usize, Semaphore)> = LazyLock::new(|| {
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 16) as usize;
+    let sockets = files - OWN_FILES;
+    assert!(sockets > MAX_FILES, "this test must be able to open {OPEN_FILES} files");
+    (sockets, Semaphore::new(sockets))
+});
+const OWN_FILES: usize = 360;
 
 /// What the stranger sends on each of its connections. It reads nothing but the reply to a handshake.
 #[derive(Default)]
@@ -259,12 +271,9 @@ impl Victim {
         Self::start(kind, config.listen, &["--config", file.to_str().unwrap()])
     }
 
-    async fn is_ready(&self) -> bool {
-        let reply = http::client()
-            .get(format!("http://{}/readyz?alone", self.address))
-            .timeout(PATIENCE)
-            .send()
-            .await;
+    async fn answers(&self, path: &str) -> bool {
+        let reply =
+            http::client().get(format!("http://{}{path}", self.address)).timeout(PATIENCE).send().await;
         reply.is_ok_and(|reply| reply.status() == 200)
     }
 
@@ -277,10 +286,12 @@ impl Victim {
     }
 
     async fn withstands(&self, forms: Vec<Form>, max_growth_mb: f64) {
-        eventually("the node is ready", async || self.is_ready().await.then_some(())).await;
+        eventually("the node is ready", async || self.answers("/readyz?alone").await.then_some(())).await;
         let (kind, before_mb) = (self.kind, self.peak_mb());
-        for form in forms {
-            let name = form.name;
+        for mut form in forms {
+            let (name, (most, sockets)) = (form.name, &*SOCKETS);
+            form.connections = form.connections.min(*most);
+            let _sockets = sockets.acquire_many(form.connections as u32).await.unwrap();
             // A failure ends the node long before it can harm the machine.
             let watch = async {
                 loop {
@@ -298,8 +309,9 @@ impl Victim {
                 while std::mem::replace(&mut peak_mb, self.peak_mb()) < peak_mb {
                     sleep(Duration::from_millis(500)).await;
                 }
-                // The stranger keeps all that it has, and never lets go by itself.
-                assert!(self.is_ready().await, "{name} kept another caller out of the {kind}");
+                // The stranger keeps all that it has, and never lets go by itself. Readiness would be the wrong
+                // thing to ask for, since it lapses on a busy machine.
+                assert!(self.answers("/healthz").await, "{name} kept another caller out of the {kind}");
             };
             tokio::select! {
                 () = play => {}
