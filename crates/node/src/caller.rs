@@ -16,7 +16,7 @@ use axum::{
 use parking_lot::Mutex;
 use veilpay_protocol::{Address, Credential, Identity, Network, Seat};
 
-use crate::caller_at;
+use crate::{Member, Meter, caller_at};
 
 /// A credential is renewed when half of this has passed, so the two clocks may differ by the other half.
 const LIFETIME_S: u64 = 3600;
@@ -59,6 +59,7 @@ pub fn identify_callers(router: Router, network: Arc<Network>, callee: Address) 
     router.layer(map_request(move |mut request: Request| {
         let header = request.headers().get(AUTHORIZATION);
         if let Some(seat) = header.and_then(|header| verifier.seat(header, unix_now())) {
+            request.extensions().get::<Meter>().inspect(|meter| meter.belongs_to(Member::Seat(seat)));
             request.extensions_mut().insert(seat);
         }
         async { request }

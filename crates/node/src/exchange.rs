@@ -12,7 +12,7 @@ use axum::{
     Router,
     body::{Body, Bytes, HttpBody},
     extract::Request,
-    http::{HeaderValue, StatusCode, Version, header::CONNECTION},
+    http::{HeaderValue, Method, StatusCode, Version, header::CONNECTION},
     response::{IntoResponse, Response},
 };
 use futures::{StreamExt, stream};
@@ -26,6 +26,9 @@ use crate::{Hold, Meter, server::Busy};
 const REQUEST_BYTES: usize = 6 << 10;
 /// A header's place in its table.
 const HEADER_BYTES: usize = 160;
+/// HTTP/2 keeps the trailers of a body that nobody reads for as long as the stream lasts. A few hundred bytes can
+/// fill their table with copies of one header.
+const TRAILER_BYTES: usize = 48 << 10;
 /// A body is handed on in pieces of this size, however it comes.
 const PIECE_BYTES: usize = 16 << 10;
 /// A whole body is joined into one buffer, and then decoded.
@@ -77,7 +80,10 @@ pub fn answer(
 
     let headers =
         request.headers().iter().map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len());
-    let admitted = meter.hold().request(REQUEST_BYTES + 2 * uri.len() + headers.sum::<usize>()).map(|hold| {
+    // Only the handlers of a POST read a body before they wait for anything.
+    let trailer_bytes = if is_read || request.method() == Method::POST { 0 } else { TRAILER_BYTES };
+    let bytes = REQUEST_BYTES + 2 * uri.len() + headers.sum::<usize>() + trailer_bytes;
+    let admitted = meter.hold().request(bytes).map(|hold| {
         let (body, is_refused) = (Mutex::new(Some(hold.another())), AtomicBool::new(false));
         let tab = Arc::new(Tab { request: hold, body, is_refused, is_read: is_read.into(), _busy: busy });
         (router.clone(), request, tab)
@@ -104,7 +110,8 @@ async fn route(router: Router, request: Request, tab: &Arc<Tab>) -> Option<Respo
     drop(tab.body.lock().take());
     // A reply that exists already is charged now, when it can still be refused. A stream pays for each piece.
     let (mut prepaid, size) = (tab.request.another(), response.body().size_hint().exact());
-    if tab.is_refused.load(Ordering::Relaxed) || !prepaid.take(size.unwrap_or(0) as usize) {
+    let trailer_bytes = if tab.is_read.load(Ordering::Relaxed) { 0 } else { TRAILER_BYTES };
+    if tab.is_refused.load(Ordering::Relaxed) || !prepaid.take(size.unwrap_or(0) as usize + trailer_bytes) {
         return None;
     }
     let paid = Arc::new((prepaid, tab.clone()));

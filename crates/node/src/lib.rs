@@ -35,7 +35,7 @@ pub use config::{Limits, NodeConfig, TlsFiles};
 pub use context::{Alarm, BadConfig, Context, READY_FOR};
 pub use meter::Meter;
 pub use peer::{Peer, PeerError};
-pub use room::{Hold, caller_at};
+pub use room::{Hold, Member, caller_at};
 pub use server::Server;
 pub use stream::{Inbox, Outbox, StreamEvent};
 pub use subscribers::{Subscriber, Subscribers, accept_stream};

@@ -7,7 +7,7 @@ use std::{
     io::{self, IoSlice},
     pin::Pin,
     sync::Arc,
-    task::{Context, Poll, ready},
+    task::{Context, Poll},
 };
 
 use axum::extract::WebSocketUpgrade;
@@ -18,19 +18,22 @@ use tokio::{
 };
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
-use crate::{Hold, stream::READ_BUFFER_BYTES};
+use crate::{Hold, Member, stream::READ_BUFFER_BYTES};
 
 /// The most that HTTP/1 reads at once, which bounds a request's headers.
 pub const HTTP1_BUFFER_BYTES: usize = 32 << 10;
 const HTTP2_PREFACE: &[u8] = b"PRI ";
 const HTTP2_BUFFER_BYTES: usize = 32 << 10;
-/// A frame of a dozen bytes opens a stream, or takes a place among those that wait to be read.
-const HTTP2_TABLE_BYTES_PER_BYTE: usize = 64;
-const HTTP2_TABLE_BYTES_PER_STREAM: usize = 2 << 10;
+const HTTP2_PREFACE_BYTES: usize = 24;
+const HTTP2_FRAME_HEAD_BYTES: usize = 9;
+/// A frame opens a stream, or takes a place among those that wait to be read.
+const HTTP2_TABLE_BYTES_PER_FRAME: usize = 2 << 10;
 /// Frames that wait, and compressed headers that are remembered, keep alive the buffers that they came in.
 const HTTP2_PINNED_BYTES: usize = 2 << 20;
 /// A message lies in a buffer that doubles, and may be copied, queued and decoded while the next one comes.
 const WEBSOCKET_COPIES: usize = 6;
+/// No server takes a WebSocket message as long as this.
+const WEBSOCKET_MAX_BYTES: usize = 1 << 24;
 
 /// The account of the connection on which a request came. Every request has it as an extension.
 #[derive(Clone)]
@@ -39,9 +42,63 @@ pub struct Meter(Arc<Mutex<State>>);
 struct State {
     place: Hold,
     buffers: Hold,
+    cut_off: CancellationToken,
     protocol: Protocol,
     /// Since the last message ended. With HTTP/2, since the start.
     read_bytes: usize,
+    frames: Http2Frames,
+    longest: LongestFrame,
+    /// The caller has not taken all that was last written.
+    is_backed_up: bool,
+}
+
+/// Counts the frames since the connection was last at rest.
+#[derive(Default)]
+struct Http2Frames {
+    count: usize,
+    /// Until the next frame's head.
+    skip_bytes: usize,
+    head: Vec<u8>,
+}
+
+impl Http2Frames {
+    fn read(&mut self, mut bytes: &[u8]) {
+        loop {
+            let skipped = self.skip_bytes.min(bytes.len());
+            self.skip_bytes -= skipped;
+            let Some((&byte, rest)) = bytes[skipped..].split_first() else { return };
+            bytes = rest;
+            self.head.push(byte);
+            if let [high, middle, low] = self.head[..] {
+                let length = u32::from_be_bytes([0, high, middle, low]) as usize;
+                self.skip_bytes = HTTP2_FRAME_HEAD_BYTES - self.head.len() + length;
+                self.count += 1;
+                self.head.clear();
+            }
+        }
+    }
+}
+
+/// The longest WebSocket frame that was announced. The library sets its memory aside at once, and the allocator may
+/// give pages that are in use already. Frames may come right behind the request for an upgrade, at a place that only
+/// the HTTP library knows, so whatever reads like the head of a long frame counts as one.
+#[derive(Default)]
+struct LongestFrame {
+    bytes: usize,
+    last_read: u128,
+}
+
+impl LongestFrame {
+    fn read(&mut self, bytes: &[u8]) {
+        const LENGTH_FOLLOWS: u8 = 0x7f;
+        for &byte in bytes {
+            self.last_read = self.last_read << 8 | u128::from(byte);
+            let (mark, length) = ((self.last_read >> 64) as u8, self.last_read as u64);
+            if length < WEBSOCKET_MAX_BYTES as u64 && mark & LENGTH_FOLLOWS == LENGTH_FOLLOWS {
+                self.bytes = self.bytes.max(length as usize);
+            }
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -61,9 +118,28 @@ enum Protocol {
 }
 
 impl Meter {
-    pub(crate) fn new(place: Hold, max_streams: u32) -> Self {
-        let protocol = Protocol::Unknown { matched: 0, max_streams: max_streams as usize };
-        Self(Arc::new(Mutex::new(State { buffers: place.another(), place, protocol, read_bytes: 0 })))
+    pub(crate) fn new(place: Hold, cut_off: CancellationToken, max_streams: u32) -> Self {
+        Self(Arc::new(Mutex::new(State {
+            buffers: place.another(),
+            place,
+            cut_off,
+            protocol: Protocol::Unknown { matched: 0, max_streams: max_streams as usize },
+            read_bytes: 0,
+            frames: Http2Frames { skip_bytes: HTTP2_PREFACE_BYTES, ..Http2Frames::default() },
+            longest: LongestFrame::default(),
+            is_backed_up: false,
+        })))
+    }
+
+    /// Completes when the connection has lost its place. A WebSocket's task must end then, whatever it waits for,
+    /// since nobody can have its room until it does.
+    pub fn cut_off(&self) -> WaitForCancellationFutureOwned {
+        self.0.lock().cut_off.clone().cancelled_owned()
+    }
+
+    /// Takes the connection out of its address's account, since it has shown that it comes from a member.
+    pub fn belongs_to(&self, member: Member) {
+        self.0.lock().place.pass_to(member);
     }
 
     /// An empty hold, with which a handler charges the caller for what it keeps.
@@ -73,6 +149,7 @@ impl Meter {
 
     /// From now on, incoming messages of up to this size are charged as they arrive.
     pub fn websocket(&self, upgrade: WebSocketUpgrade, max_message_bytes: usize) -> WebSocketUpgrade {
+        assert!(max_message_bytes < WEBSOCKET_MAX_BYTES);
         self.0.lock().protocol = Protocol::WebSocket { max_message_bytes };
         let upgrade = upgrade.read_buffer_size(READ_BUFFER_BYTES).write_buffer_size(0);
         upgrade.max_message_size(max_message_bytes).max_frame_size(max_message_bytes)
@@ -83,6 +160,14 @@ impl Meter {
         let state = &mut *self.0.lock();
         if !matches!(state.protocol, Protocol::Http2 { .. }) {
             state.read_bytes = 0;
+        }
+    }
+
+    /// Says that no request is open. Unless replies wait to be written, the next ones will use the same tables.
+    pub(crate) fn rest(&self) {
+        let state = &mut *self.0.lock();
+        if !state.is_backed_up {
+            state.frames.count = 0;
         }
     }
 
@@ -97,17 +182,21 @@ impl Meter {
             };
         }
         state.read_bytes = state.read_bytes.saturating_add(read.len());
+        match state.protocol {
+            Protocol::Unknown { .. } | Protocol::Http2 { .. } => state.frames.read(read),
+            Protocol::Http1 | Protocol::WebSocket { .. } => state.longest.read(read),
+        }
         let read_bytes = state.read_bytes;
         state.buffers.grow_to(match state.protocol {
             Protocol::Unknown { .. } | Protocol::Http1 => 2 * read_bytes.min(HTTP1_BUFFER_BYTES),
             Protocol::Http2 { max_streams } => {
-                let tables = read_bytes.saturating_mul(HTTP2_TABLE_BYTES_PER_BYTE);
                 HTTP2_BUFFER_BYTES
-                    + tables.min(max_streams * HTTP2_TABLE_BYTES_PER_STREAM)
+                    + state.frames.count.min(max_streams) * HTTP2_TABLE_BYTES_PER_FRAME
                     + read_bytes.min(HTTP2_PINNED_BYTES)
             }
             Protocol::WebSocket { max_message_bytes } => {
-                READ_BUFFER_BYTES + WEBSOCKET_COPIES * read_bytes.min(max_message_bytes)
+                READ_BUFFER_BYTES
+                    + WEBSOCKET_COPIES * read_bytes.max(state.longest.bytes).min(max_message_bytes)
             }
         })
     }
@@ -122,8 +211,13 @@ pub(crate) struct Metered<Io> {
 }
 
 impl<Io: Unpin> Metered<Io> {
-    pub fn new(io: Io, meter: Meter, cut_off: CancellationToken, file: OwnedSemaphorePermit) -> Self {
-        Self { io, meter, cut_off: Box::pin(cut_off.cancelled_owned()), _file: file }
+    pub fn new(io: Io, meter: Meter, file: OwnedSemaphorePermit) -> Self {
+        Self { io, cut_off: Box::pin(meter.cut_off()), meter, _file: file }
+    }
+
+    fn wrote<T>(&self, outcome: Poll<T>) -> Poll<T> {
+        self.meter.0.lock().is_backed_up = outcome.is_pending();
+        outcome
     }
 
     fn open(&mut self, context: &mut Context<'_>) -> io::Result<Pin<&mut Io>> {
@@ -141,12 +235,13 @@ impl<Io: AsyncRead + Unpin> AsyncRead for Metered<Io> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
-        ready!(self.open(context)?.poll_read(context, buffer))?;
+        // Even with nothing new, what was read before an upgrade may cost more after it.
+        let outcome = self.open(context)?.poll_read(context, buffer)?;
         if !self.meter.charge(&buffer.filled()[before..]) {
             buffer.set_filled(before);
             return Poll::Ready(Err(io::Error::other("the server is full")));
         }
-        Poll::Ready(Ok(()))
+        outcome.map(Ok)
     }
 }
 
@@ -156,7 +251,8 @@ impl<Io: AsyncWrite + Unpin> AsyncWrite for Metered<Io> {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.open(context)?.poll_write(context, bytes)
+        let outcome = self.open(context)?.poll_write(context, bytes);
+        self.wrote(outcome)
     }
 
     fn poll_write_vectored(
@@ -164,7 +260,8 @@ impl<Io: AsyncWrite + Unpin> AsyncWrite for Metered<Io> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.open(context)?.poll_write_vectored(context, slices)
+        let outcome = self.open(context)?.poll_write_vectored(context, slices);
+        self.wrote(outcome)
     }
 
     /// Otherwise HTTP/1 copies each reply into a buffer of its own, which nobody is charged for.

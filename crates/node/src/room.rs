@@ -2,6 +2,7 @@
 //!
 //! A limit alone lets whoever reaches it first keep everyone else out. So when something runs out, an address that
 //! holds far more of it than the asker loses its largest connections. Below the limits, nobody is treated differently.
+//! The network's own nodes have accounts apart from their addresses, and may hold more before they count as hogs.
 
 use std::{
     cmp::Reverse,
@@ -13,9 +14,12 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
+use veilpay_protocol::Seat;
 
 /// Callers within this factor of each other are equals in an overload, and are refused, not cut off.
 const HOG_FACTOR: usize = 2;
+/// A member may hold as much as this many addresses, since it carries whole blocks, and addresses are cheap.
+const MEMBER_WEIGHT: usize = 64;
 /// Enough for a connection or an ordinary call, which are let in however far a hog has overdrawn.
 const SMALL_BYTES: usize = 128 << 10;
 /// What it takes to keep a piece of a reply, besides its bytes.
@@ -26,6 +30,27 @@ enum Resource {
     Connections,
     Requests,
     Bytes,
+}
+
+/// A caller that has proved that it is part of the network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Member {
+    Seat(Seat),
+    /// The replicas of a ledger trust each other, and share one account.
+    Replica,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Party {
+    Address(IpAddr),
+    Member(Member),
+}
+
+impl Party {
+    /// What holding `amount` counts for in a comparison with others.
+    fn rank(self, amount: usize) -> usize {
+        if let Self::Member(_) = self { amount } else { amount.saturating_mul(MEMBER_WEIGHT) }
+    }
 }
 
 /// By [`Resource`].
@@ -40,7 +65,9 @@ struct Books {
     limits: Amounts,
     /// It includes what a connection that was cut off has yet to let go of.
     used: Amounts,
-    callers: HashMap<IpAddr, Account>,
+    callers: HashMap<Party, Account>,
+    /// Whose each open connection is.
+    open: HashMap<u64, Party>,
     /// How many replies keep each buffer. It counts against each of their callers, but only once in `used`.
     buffers: HashMap<BufferId, usize>,
     arrivals: u64,
@@ -55,7 +82,6 @@ struct Account {
 /// Some of what one connection makes the server hold, given back when it is dropped.
 pub struct Hold {
     room: Room,
-    caller: IpAddr,
     connection: u64,
     held: Amounts,
     /// The buffer that all of `held` stands for, if it stands for one.
@@ -68,6 +94,7 @@ impl Room {
             limits: [connections, requests, bytes],
             used: Amounts::default(),
             callers: HashMap::new(),
+            open: HashMap::new(),
             buffers: HashMap::new(),
             arrivals: 0,
         })))
@@ -75,16 +102,14 @@ impl Room {
 
     /// A place for one connection, and what is cancelled when the connection must be closed.
     pub fn enter(&self, address: IpAddr, bytes: usize) -> Option<(Hold, CancellationToken)> {
-        let (caller, books) = (caller_at(address), &mut *self.0.lock());
+        let (caller, books) = (Party::Address(caller_at(address)), &mut *self.0.lock());
         let fits = books.make_room(caller, Resource::Connections, 1, books.limits[0])
             && books.make_room(caller, Resource::Bytes, bytes, books.bytes_to_finish());
         fits.then(|| {
             books.arrivals += 1;
             let (connection, cut_off) = (books.arrivals, CancellationToken::new());
-            let account = books.callers.entry(caller).or_default();
-            account.connections.insert(connection, (Amounts::default(), cut_off.clone()));
-            let mut hold =
-                Hold { room: self.clone(), caller, connection, held: Amounts::default(), buffer: None };
+            books.attach(connection, caller, Amounts::default(), cut_off.clone());
+            let mut hold = Hold { room: self.clone(), connection, held: Amounts::default(), buffer: None };
             hold.add(books, [1, 0, bytes]);
             (hold, cut_off)
         })
@@ -99,15 +124,15 @@ impl Books {
     }
 
     /// Whether `caller` may take `amount`. The last taker may overdraw, so that no reply is too large ever to be sent.
-    fn make_room(&mut self, caller: IpAddr, resource: Resource, amount: usize, limit: usize) -> bool {
+    fn make_room(&mut self, caller: Party, resource: Resource, amount: usize, limit: usize) -> bool {
         let kind = resource as usize;
         if self.used[kind] < limit {
             return true;
         }
         let own = self.callers.get(&caller).map_or(0, |account| account.held[kind]);
-        let largest = self.callers.iter_mut().max_by_key(|(_, account)| account.held[kind]);
-        let Some((&hog, account)) = largest.filter(|(_, it)| it.held[kind] > HOG_FACTOR * (own + amount))
-        else {
+        let largest = self.callers.iter_mut().max_by_key(|(party, account)| party.rank(account.held[kind]));
+        let bar = caller.rank(HOG_FACTOR * (own + amount));
+        let Some((&hog, account)) = largest.filter(|(party, it)| party.rank(it.held[kind]) > bar) else {
             return false;
         };
         let sizes = account.connections.iter().map(|(&id, (held, _))| (held[kind], Reverse(id)));
@@ -119,31 +144,44 @@ impl Books {
             closed.push(id);
             freed += size;
         }
-        tracing::debug!(caller = %hog, ?resource, "closing connections of a caller that crowds out the others");
+        tracing::debug!(caller = ?hog, ?resource, "closing connections of a caller that crowds out the others");
         metrics::counter!("veilpay_http_cut_off_total").increment(closed.len() as u64);
-        closed.into_iter().for_each(|connection| self.close(hog, connection));
+        closed.into_iter().for_each(|connection| self.close(connection));
         // What they hold is free only in a moment, and until then the asker's bytes come on top.
         amount <= SMALL_BYTES || self.used[2] < self.limits[2].saturating_add(self.limits[2] / 2)
     }
 
-    fn close(&mut self, caller: IpAddr, connection: u64) {
-        let Some(account) = self.callers.get_mut(&caller) else { return };
-        if let Some((held, cut_off)) = account.connections.remove(&connection) {
-            subtract(&mut account.held, held);
-            cut_off.cancel();
-        }
+    /// The same for a connection that is there already. One that was closed gets nothing.
+    fn make_room_for(&mut self, hold: &Hold, resource: Resource, amount: usize, limit: usize) -> bool {
+        let caller = self.open.get(&hold.connection).copied();
+        caller.is_some_and(|caller| self.make_room(caller, resource, amount, limit))
+    }
+
+    fn attach(&mut self, connection: u64, caller: Party, held: Amounts, cut_off: CancellationToken) {
+        let account = self.callers.entry(caller).or_default();
+        add(&mut account.held, held);
+        account.connections.insert(connection, (held, cut_off));
+        self.open.insert(connection, caller);
+    }
+
+    fn detach(&mut self, connection: u64) -> Option<(Amounts, CancellationToken)> {
+        let caller = self.open.remove(&connection)?;
+        let account = self.callers.get_mut(&caller)?;
+        let (held, cut_off) = account.connections.remove(&connection)?;
+        subtract(&mut account.held, held);
         if account.connections.is_empty() {
             self.callers.remove(&caller);
         }
+        Some((held, cut_off))
     }
 
-    fn is_open(&self, hold: &Hold) -> bool {
-        self.callers.get(&hold.caller).is_some_and(|it| it.connections.contains_key(&hold.connection))
+    fn close(&mut self, connection: u64) {
+        self.detach(connection).inspect(|(_, cut_off)| cut_off.cancel());
     }
 
     /// Changes what an open connection and its address hold.
     fn post(&mut self, hold: &Hold, amounts: Amounts, change: fn(&mut Amounts, Amounts)) {
-        if let Some(account) = self.callers.get_mut(&hold.caller)
+        if let Some(account) = self.open.get(&hold.connection).and_then(|it| self.callers.get_mut(it))
             && let Some((held, _)) = account.connections.get_mut(&hold.connection)
         {
             change(held, amounts);
@@ -158,14 +196,23 @@ impl Hold {
         Self { room: self.room.clone(), held: Amounts::default(), buffer: None, ..*self }
     }
 
+    /// Moves the connection and all that it holds from its address's account to `member`'s.
+    pub(crate) fn pass_to(&self, member: Member) {
+        let books = &mut *self.room.0.lock();
+        if let Some(Party::Address(_)) = books.open.get(&self.connection)
+            && let Some((held, cut_off)) = books.detach(self.connection)
+        {
+            books.attach(self.connection, Party::Member(member), held, cut_off);
+        }
+    }
+
     /// A place for one more request of this connection, and the bytes with which it begins.
     pub(crate) fn request(&self, bytes: usize) -> Option<Self> {
         let (room, mut hold) = (&self.room, self.another());
         let mut books = room.0.lock();
         let [_, requests, limit] = books.limits;
-        let fits = books.is_open(self)
-            && books.make_room(self.caller, Resource::Requests, 1, requests)
-            && books.make_room(self.caller, Resource::Bytes, bytes, limit);
+        let fits = books.make_room_for(self, Resource::Requests, 1, requests)
+            && books.make_room_for(self, Resource::Bytes, bytes, limit);
         if fits {
             hold.add(&mut books, [0, 1, bytes]);
         }
@@ -180,8 +227,7 @@ impl Hold {
         }
         let room = self.room.clone();
         let books = &mut *room.0.lock();
-        let fits = books.is_open(self)
-            && books.make_room(self.caller, Resource::Bytes, bytes, books.bytes_to_finish());
+        let fits = books.make_room_for(self, Resource::Bytes, bytes, books.bytes_to_finish());
         if fits {
             self.add(books, [0, 0, bytes]);
         }
@@ -200,7 +246,7 @@ impl Hold {
         let (id, size) = ((bytes.as_ptr().addr(), bytes.len()), bytes.len() + PIECE_BYTES);
         let mut books = self.room.0.lock();
         let (is_new, limit) = (!books.buffers.contains_key(&id), books.bytes_to_finish());
-        if !books.is_open(self) || is_new && !books.make_room(self.caller, Resource::Bytes, size, limit) {
+        if !books.make_room_for(self, Resource::Bytes, size, if is_new { limit } else { usize::MAX }) {
             return None;
         }
         *books.buffers.entry(id).or_default() += 1;
@@ -225,7 +271,7 @@ impl Drop for Hold {
         let books = &mut *self.room.0.lock();
         books.post(self, self.held, subtract);
         if self.held[0] > 0 {
-            books.close(self.caller, self.connection);
+            books.close(self.connection);
         }
         if let Some(id) = self.buffer
             && let Some(keepers @ 2..) = books.buffers.remove(&id)
@@ -276,6 +322,25 @@ mod tests {
     fn assert_is_empty(room: &Room) {
         let books = room.0.lock();
         assert_eq!((books.used, books.callers.len(), books.buffers.len()), ([0; 3], 0, 0));
+        assert!(books.open.is_empty());
+    }
+
+    #[test]
+    fn a_member_gets_room_from_a_hundred_small_strangers_and_loses_none_to_them_unless_it_has_far_more() {
+        let room = Room::new(999, 999, 100_000);
+        let (member, cut_off) = connect(&room, 0, 10_000).unwrap();
+        member.pass_to(Member::Replica);
+        let strangers: Vec<_> = (0..100).map(|host| connect(&room, host, 900).unwrap()).collect();
+        assert!(member.request(10_000).is_some());
+        assert!(connect(&room, 200, 0).unwrap().0.request(1).is_some());
+        assert!(!cut_off.is_cancelled());
+
+        drop(strangers);
+        let all = member.request(90_000).unwrap();
+        assert!(connect(&room, 200, 0).unwrap().0.request(1).is_some());
+        assert!(cut_off.is_cancelled());
+        drop((member, all));
+        assert_is_empty(&room);
     }
 
     #[test]

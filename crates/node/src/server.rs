@@ -177,17 +177,14 @@ impl Service {
         };
         // It fails only on a connection that is already gone, which the first read reports too.
         let _ = stream.set_nodelay(true);
-        let meter = Meter::new(place, self.max_streams);
+        let meter = Meter::new(place, cut_off.clone(), self.max_streams);
         let serve = async {
-            let (meter, cut_off) = (meter.clone(), cut_off.clone());
             let Some(tls) = &self.tls else {
-                return self
-                    .converse(Metered::new(stream, meter.clone(), cut_off, file), caller, meter)
-                    .await;
+                return self.converse(Metered::new(stream, meter.clone(), file), caller, meter).await;
             };
             match self.shutdown.run_until_cancelled(timeout(self.idle, tls.accept(stream))).await {
                 Some(Ok(Ok(stream))) => {
-                    self.converse(Metered::new(stream, meter.clone(), cut_off, file), caller, meter).await;
+                    self.converse(Metered::new(stream, meter.clone(), file), caller, meter).await;
                 }
                 _ => tracing::debug!(%caller, "no TLS handshake"),
             }
@@ -214,6 +211,9 @@ impl Service {
         let (activity, spawner) = (Arc::new(Activity::default()), Spawner::default());
         let handler = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(ConnectInfo(caller));
+            if !activity.is_busy() {
+                meter.rest();
+            }
             let is_detached = self.turns.is_some() && request.version() < Version::HTTP_2;
             let call = exchange::answer(&self.router, request.map(Body::new), &meter, activity.begin());
             let call = if is_detached { spawner.detach(call).left_future() } else { call.right_future() };
@@ -264,11 +264,15 @@ impl Activity {
         Busy(self.clone())
     }
 
+    fn is_busy(self: &Arc<Self>) -> bool {
+        Arc::strong_count(self) > 1
+    }
+
     /// Returns after a whole `period` in which no request was being answered.
     async fn silence(self: &Arc<Self>, period: Duration) {
         loop {
             sleep(period).await;
-            let busy = Arc::strong_count(self) > 1;
+            let busy = self.is_busy();
             if !self.seen.swap(false, Ordering::Relaxed) && !busy {
                 return;
             }

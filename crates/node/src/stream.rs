@@ -3,7 +3,7 @@
 use std::{convert::Infallible, marker::PhantomData, time::Duration};
 
 use bytes::Bytes;
-use futures::{Sink, SinkExt, Stream, StreamExt};
+use futures::{Sink, SinkExt, Stream, StreamExt, future::OptionFuture};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
     net::TcpStream,
@@ -222,6 +222,7 @@ where
             ended = write => ended,
             ended = read => ended,
             () = incoming.closed() => None,
+            Some(()) = OptionFuture::from(meter.as_ref().map(Meter::cut_off)) => None,
         };
     });
     (Outbox(outbox), Inbox { messages, message: PhantomData })

@@ -4,11 +4,16 @@ use std::{sync::Arc, time::Duration};
 
 use axum::Router;
 use serde::{Deserialize, Serialize};
-use veilpay_node::{Account, CancellationToken, Peer, RouterExt, Server, TimeShare, http, identify_callers};
+use tokio::{io::AsyncWriteExt, net::TcpStream};
+use veilpay_node::{
+    Account, CancellationToken, Limits, Peer, RouterExt, Server, TimeShare, http, identify_callers,
+};
 use veilpay_protocol::{
     B256, Credential, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo,
     wire::{self, Call},
 };
+
+const ROOM_BYTES: usize = 4 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct WhoAmI;
@@ -48,6 +53,7 @@ async fn start() -> String {
     };
     let router = Router::new().answer_metered(&TimeShare::new("test", 1, |_| 100), who);
     let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap();
+    let server = server.with_limits(Limits { buffered_bytes: Some(ROOM_BYTES), ..Limits::default() });
     let url = format!("http://{}", server.address());
     let router = identify_callers(router, network(), identity(1).address());
     tokio::spawn(server.run(router, CancellationToken::new()));
@@ -65,6 +71,21 @@ async fn each_role_is_known_by_its_seat_and_anyone_else_is_served_as_a_stranger(
         assert_eq!([who(peer.clone()).await, who(peer).await], [seat; 2]);
     }
     assert_eq!(who(Peer::new(&url)).await, "None");
+}
+
+#[tokio::test]
+async fn a_seat_is_served_while_a_stranger_at_its_own_address_fills_the_node() {
+    let url = start().await;
+    let seated = Peer::new(&url).calling_as(network(), identity(3), identity(1).address());
+    let stranger = Peer::new(&url);
+    let is_served = async |peer: &Peer| peer.call(&WhoAmI, Duration::from_secs(30)).await.is_ok();
+    assert!(is_served(&seated).await && is_served(&stranger).await);
+
+    let mut upload = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
+    let head = format!("POST /who HTTP/1.1\r\nhost: x\r\ncontent-length: {ROOM_BYTES}\r\n\r\n");
+    upload.write_all(&[head.into(), vec![0; ROOM_BYTES - 1]].concat()).await.unwrap();
+    while is_served(&stranger).await {}
+    assert!(is_served(&seated).await);
 }
 
 #[tokio::test]

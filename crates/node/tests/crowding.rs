@@ -16,7 +16,7 @@ use std::{
 use axum::{
     Router,
     body::{Body, Bytes},
-    extract::Request,
+    extract::{Extension, Request},
     middleware::map_request,
     routing::{get, post},
 };
@@ -24,6 +24,8 @@ use futures::{
     future::{join_all, select_all},
     stream,
 };
+use http_body_util::StreamBody;
+use hyper::body::Frame;
 use parking_lot::Mutex;
 use reqwest::{Client, RequestBuilder, StatusCode};
 use serde::{Deserialize, Serialize};
@@ -33,7 +35,7 @@ use tokio::{
     sync::mpsc,
     time::{sleep, timeout},
 };
-use veilpay_node::{Account, CancellationToken, Limits, RouterExt, Server, TimeShare, http};
+use veilpay_node::{Account, CancellationToken, Limits, Meter, RouterExt, Server, TimeShare, http};
 use veilpay_protocol::{
     Seat,
     wire::{self, Call},
@@ -50,6 +52,9 @@ async fn start(limits: Limits) -> (SocketAddr, mpsc::Receiver<()>) {
         arrived.send(()).await.unwrap();
         std::future::pending::<()>().await
     };
+    let socket = async |Extension(meter): Extension<Meter>, upgrade| {
+        meter.websocket(upgrade, MB).on_upgrade(async |mut socket| _ = socket.recv().await)
+    };
     let router = Router::new()
         .route("/small", get(async || "ok"))
         .route("/large", get(async || vec![0; MB]))
@@ -58,6 +63,8 @@ async fn start(limits: Limits) -> (SocketAddr, mpsc::Receiver<()>) {
             get(async || Body::from_stream(stream::repeat_with(|| Ok::<_, Infallible>(vec![0; MB])))),
         )
         .route("/upload", post(async |_: Bytes| ()))
+        .route("/ignored", post(async || "ok"))
+        .route("/socket", get(socket))
         .route("/silent", get(silent));
     let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap();
     let address = server.address();
@@ -119,6 +126,55 @@ async fn uploads_that_never_end_do_not_pile_up() {
     };
     timeout(PATIENCE, refused).await.expect("the upload counts against its caller");
     assert_eq!(status(&http::client(), server).await, 200);
+}
+
+#[tokio::test]
+async fn a_websocket_pays_for_the_frame_that_it_announces_even_before_the_handshake_ends() {
+    let upgrade = b"GET /socket HTTP/1.1\r\nhost: x\r\nconnection: upgrade\r\nupgrade: websocket\r\n\
+        sec-websocket-version: 13\r\nsec-websocket-key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
+    let bytes = [&upgrade[..], b"\x82\xff", &(MB as u64).to_be_bytes(), &[0; 4]].concat();
+    for early_bytes in [0, 5, 14] {
+        let (server, _) = start(Limits { buffered_bytes: Some(6 * MB), ..Limits::default() }).await;
+        let hog = http::builder().local_address(Some(HOG.into())).build().unwrap();
+        let mut socket = hog_connection(server).await;
+        assert_eq!(status(&hog, server).await, 200);
+        let (early, late) = bytes.split_at(upgrade.len() + early_bytes);
+        socket.write_all(early).await.unwrap();
+        assert!(socket.read(&mut [0; 512]).await.unwrap() > 0);
+        socket.write_all(late).await.unwrap();
+        let refused = async {
+            let call = || hog.get(format!("http://{server}/small")).send();
+            while call().await.is_ok_and(|reply| reply.status() == 200) {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(PATIENCE, refused).await.expect("the frame counts against its caller");
+    }
+}
+
+#[tokio::test]
+async fn a_body_that_nobody_reads_pays_for_the_trailers_that_may_follow_it() {
+    // What a few hundred bytes of compressed trailers become.
+    const TRAILER_BYTES: usize = 36 << 10;
+    let (server, _) = start(Limits { buffered_bytes: Some(MB), ..Limits::default() }).await;
+    let (hog, mut unread) = (hog(), Vec::new());
+    for _ in 0..100 {
+        let endless =
+            reqwest::Body::wrap(StreamBody::new(stream::pending::<Result<Frame<Bytes>, Infallible>>()));
+        unread.extend(hog.post(format!("http://{server}/ignored")).body(endless).send().await);
+    }
+    let held = unread.iter().filter(|reply| reply.status().is_success()).count();
+    assert!((1..=MB / TRAILER_BYTES).contains(&held), "{held} were let in");
+}
+
+#[tokio::test]
+async fn callers_that_ask_one_thing_at_a_time_do_not_fill_a_server_by_staying() {
+    let (server, _) = start(Limits { buffered_bytes: Some(4 * MB), ..Limits::default() }).await;
+    let browsers: Vec<_> = (0..20).map(|_| http::multiplexed_client()).collect();
+    for browser in browsers.iter().cycle().take(2_000) {
+        let call = browser.post(format!("http://{server}/upload")).body(vec![0; 300]).timeout(PATIENCE);
+        assert_eq!(call.send().await.unwrap().status(), 200);
+    }
 }
 
 #[tokio::test]

@@ -6,13 +6,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use alloy_primitives::{B256, keccak256};
 use anyhow::{Context, ensure};
 use axum::Router;
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
 use axum::routing::post;
 use openraft::raft::VoteResponse;
 use serde::Serialize;
 use tokio::task::JoinError;
+use veilpay_node::{Member, Meter};
 
 use super::peer::{Appended, PATH, Request};
 use super::{Replica, transfer};
@@ -27,6 +28,7 @@ pub fn routes<S>(replica: Arc<Replica>) -> Router<S> {
 
 async fn call(
     State(replica): State<Arc<Replica>>,
+    Extension(meter): Extension<Meter>,
     request: axum::extract::Request,
 ) -> Result<Vec<u8>, StatusCode> {
     let shown = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
@@ -35,6 +37,7 @@ async fn call(
     if shown.map(keccak256) != Some(keccak256(replica.secret)) {
         return Err(StatusCode::UNAUTHORIZED);
     }
+    meter.belongs_to(Member::Replica);
     replica.was_called.store(true, Relaxed);
     let body = axum::body::to_bytes(request.into_body(), MAX_REQUEST_BYTES).await;
     let request =

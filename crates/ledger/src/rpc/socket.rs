@@ -1,7 +1,8 @@
 //! JSON-RPC over WebSocket, with `newHeads` and `logs` subscriptions.
 //!
 //! Nothing is queued for a subscriber. Each connection compares the chain with what it last told its
-//! client, and one that has fallen too far behind to be told everything is closed.
+//! client, and one that has fallen too far behind to be told everything is closed. That happens at once, however
+//! busy the connection is, or each could keep other blocks in memory.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use alloy_primitives::U64;
 use alloy_rpc_types_eth::Filter;
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 use axum::extract::{ConnectInfo, Extension, State};
 use axum::http::StatusCode;
@@ -36,6 +37,7 @@ const FILTER_BYTES_PER_BYTE: usize = 4;
 const LOG_BYTES: usize = 512;
 const SUBSCRIPTION_BYTES: usize = 4 << 10;
 const SEND_TIMEOUT: Duration = Duration::from_secs(10);
+const TOO_FAR_BEHIND: &str = "the subscriber fell too far behind";
 
 #[derive(Clone)]
 enum Topic {
@@ -81,10 +83,14 @@ pub async fn upgrade(
     require_ready(&node)?;
     let caller = caller_at(from.ip());
     Ok(meter.websocket(request, MAX_MESSAGE_BYTES).on_upgrade(async move |socket| {
-        let (unsent, subscriptions) = (meter.hold(), Mutex::default());
+        let (unsent, cut_off, subscriptions) = (meter.hold(), meter.cut_off(), Mutex::default());
         let connection = Connection { node: node.clone(), caller, socket, meter, unsent, subscriptions };
-        if let Some(Err(error)) = node.shutdown.run_until_cancelled(connection.serve()).await {
-            tracing::debug!(%error, "closed a WebSocket");
+        tokio::select! {
+            ended = connection.serve() => if let Err(error) = ended {
+                tracing::debug!(%error, "closed a WebSocket");
+            },
+            () = cut_off => {}
+            () = node.shutdown.cancelled() => {}
         }
     }))
 }
@@ -106,7 +112,11 @@ impl Connection {
         loop {
             tokio::select! {
                 view = chain.when(|view| view.head().hash != told.head().hash) => {
-                    self.announce(&told, &view).await?;
+                    tokio::select! {
+                        biased;
+                        announced = self.announce(&told, &view) => announced?,
+                        _ = chain.when(|now| has_forgotten(now, &view)) => bail!(TOO_FAR_BEHIND),
+                    }
                     told = view;
                 }
                 message = self.socket.recv() => match message.transpose()? {
@@ -115,14 +125,14 @@ impl Connection {
                     Some(Message::Ping(_) | Message::Pong(_)) => within_send_timeout(self.socket.flush()).await?,
                     Some(request) => {
                         self.meter.end_message();
-                        self.reply(&request.into_data()).await?;
+                        self.reply(&request.into_data(), &mut told).await?;
                     }
                 },
             }
         }
     }
 
-    async fn reply(&mut self, request: &[u8]) -> anyhow::Result<()> {
+    async fn reply(&mut self, request: &[u8], told: &mut Arc<View>) -> anyhow::Result<()> {
         let (node, caller, meter, subscriptions) =
             (&self.node, self.caller, &self.meter, &self.subscriptions);
         let reply = respond(request, meter.hold(), |call| async move {
@@ -132,7 +142,20 @@ impl Connection {
                 _ => methods::handle(node.clone(), caller, call).await,
             }
         });
-        let (pieces, paid) = reply.await.into_pieces();
+        let (mut reply, mut seen) = (Box::pin(reply), told.head().hash);
+        let (pieces, paid) = loop {
+            let view = tokio::select! {
+                reply = &mut reply => break reply.into_pieces(),
+                view = node.chain.when(|view| view.head().hash != seen) => view,
+            };
+            seen = view.head().hash;
+            if subscriptions.lock().topics.is_empty() {
+                *told = view;
+            } else {
+                ensure!(!has_forgotten(&view, told), TOO_FAR_BEHIND);
+            }
+        };
+        drop(reply);
         let texts: Vec<&[u8]> = pieces.iter().map(|piece| &piece.text()[..]).collect();
         self.make_room(texts.iter().map(|text| text.len()).sum())?;
         let text = texts.concat();
@@ -146,7 +169,7 @@ impl Connection {
             return Ok(());
         }
         let common = old.recent().rev().find(|block| new.is_recent(block.number(), block.hash));
-        let ancestor = common.context("the subscriber fell too far behind")?.number();
+        let ancestor = common.context(TOO_FAR_BEHIND)?.number();
         let removed =
             old.recent().rev().take_while(|block| block.number() > ancestor).map(|block| (block, true));
         let added = new.recent().filter(|block| block.number() > ancestor).map(|block| (block, false));
@@ -197,6 +220,11 @@ impl Connection {
         ensure!(self.unsent.grow_to(2 * message_bytes), "no room for a message");
         Ok(())
     }
+}
+
+/// Whether `now` holds none of the blocks of `then` any more.
+fn has_forgotten(now: &View, then: &View) -> bool {
+    now.indexed() > then.head().number()
 }
 
 async fn within_send_timeout(sending: impl Future<Output = Result<(), axum::Error>>) -> anyhow::Result<()> {

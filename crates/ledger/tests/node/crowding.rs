@@ -2,12 +2,18 @@
 
 use std::net::IpAddr;
 
+use alloy_primitives::keccak256;
+use futures::{SinkExt, StreamExt};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
+use tokio_tungstenite::connect_async;
+use tokio_tungstenite::tungstenite::Message;
+use veilpay_ledger::Args;
 
 use crate::harness::*;
+use crate::network::SECRET;
 
 /// JUMPDEST, PUSH0, JUMP: it runs until it is stopped.
 const LOOP: &str = "0x5b5f56";
@@ -72,11 +78,14 @@ async fn a_call_is_stopped_before_it_takes_all_the_memory_that_its_gas_would_buy
     assert!(format!("{error:?}").contains("exceeds the memory limit"), "{error:?}");
 }
 
+fn loops(count: usize) -> Value {
+    vec![json!({"id": 0, "method": "eth_call", "params": [{"data": LOOP}]}); count].into()
+}
+
 /// Starts twenty batches of forty calls that loop.
 async fn loop_for_ever(client: &Client) -> JoinSet<()> {
-    let batch = Value::from(vec![json!({"id": 0, "method": "eth_call", "params": [{"data": LOOP}]}); 40]);
     let mut batches = JoinSet::new();
-    for (client, batch) in vec![(client.clone(), batch); 20] {
+    for (client, batch) in vec![(client.clone(), loops(40)); 20] {
         batches.spawn(async move { _ = client.post(&batch).await });
     }
     eventually("the calls to begin", async || (client.metric("rpc_calls_total").await? >= 160).then_some(()))
@@ -102,6 +111,50 @@ async fn a_short_call_does_not_wait_for_calls_that_loop() {
     assert!(passed_by <= 32, "it waited for {passed_by} of the 160 calls that were there before it");
 }
 
+#[tokio::test]
+async fn a_subscriber_that_is_busy_keeps_no_old_blocks_and_any_other_socket_gets_its_reply() {
+    let site = Site::new();
+    let (ledger, _client) = site.start(20).await;
+    let subscribe = json!({"id": 1, "method": "eth_subscribe", "params": ["logs", {"address": COUNTER}]});
+    for calls in [vec![loops(8)], vec![subscribe, loops(1_000)]] {
+        let (mut socket, _) = connect_async(format!("ws://{}", ledger.addr())).await.unwrap();
+        for call in &calls {
+            socket.send(Message::text(call.to_string())).await.unwrap();
+        }
+        let answered =
+            socket.take(calls.len()).filter(|reply| std::future::ready(reply.is_ok())).count().await;
+        assert_eq!(answered, 1);
+    }
+}
+
+#[tokio::test]
+async fn a_replica_is_heard_while_a_stranger_at_its_own_address_fills_the_node() {
+    const ROOM_MB: usize = 4;
+    let (site, addrs) = (Site::new(), [(); 3].map(|()| free_addr()));
+    std::fs::write(site.path("secret"), SECRET).unwrap();
+    let args = Args {
+        listen: addrs[0],
+        replicas: addrs.iter().map(|addr| format!("http://{addr}").parse().unwrap()).collect(),
+        seat: Some(0),
+        secret_file: Some(site.path("secret")),
+        buffered_mb: ROOM_MB as _,
+        ..site.args("replica", 20)
+    };
+    let ledger = veilpay_ledger::start(args).await.unwrap();
+    let (url, secret) = (format!("{}/replica/v1", ledger.url()), keccak256(SECRET));
+    let [replica, stranger] = [(); 2].map(|()| veilpay_node::http::multiplexed_client());
+    // The call is empty, and only one that was let in is told so.
+    let replica_calls = async || replica.post(&url).bearer_auth(secret).send().await.unwrap().status();
+    assert_eq!(replica_calls().await, 400);
+
+    // Until the node has joined the others it reads no stranger's body, so this one fills it with connections.
+    let mut connections = Vec::new();
+    while stranger.post(&url).send().await.unwrap().status() != 503 {
+        connections.push(TcpStream::connect(ledger.addr()).await.unwrap());
+    }
+    assert_eq!(replica_calls().await, 400);
+}
+
 /// Only Linux answers on every loopback address.
 #[cfg(target_os = "linux")]
 fn from_another_address(client: &Client) -> Client {
@@ -118,4 +171,23 @@ async fn long_calls_take_turns_by_address() {
     let other = from_another_address(&client);
     let passed_by = calls_ended_during(&client, other.error("eth_call", json!([{"data": LOOP}]))).await;
     assert!(passed_by < 80, "it waited for {passed_by} of the 160 calls that were there before it");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_websocket_that_is_cut_off_lets_go_of_its_room_while_its_call_still_waits() {
+    let site = Site::new();
+    let (ledger, client) = start(Args { buffered_mb: 16, ..site.args("ledger", 20) }).await;
+    let _batches = loop_for_ever(&client).await;
+    let (mut socket, _) = connect_async(format!("ws://{}", ledger.addr())).await.unwrap();
+    let before = client.metric("rpc_calls_total").await.unwrap();
+    // It is charged six times its length, which fills the node but leaves its call the room to begin.
+    socket.send(Message::text(loops(1).to_string() + &" ".repeat(2_800_000))).await.unwrap();
+    eventually("a full node", async || client.get("/healthz").await.filter(|it| it.status() == 503)).await;
+
+    let other = from_another_address(&client);
+    assert_eq!(other.get("/healthz").await.unwrap().status(), 200);
+    assert!(socket.next().await.is_none_or(|message| message.is_err()));
+    let passed_by = eventually("room", async || other.metric("rpc_calls_total").await).await - before;
+    assert!(passed_by < 80, "it kept its room during {passed_by} of the 160 calls that were there before it");
 }
