@@ -20,4 +20,8 @@ is parsed. That covers ids, parameters, batches and filters alike. Subscriptions
 Replaced tests: the test of `budget.rs` and `unfinished_batches_share_one_budget_which_cached_results_do_not_use` went with the budget. The form "results behind a slow call" and
 `a_buffer_that_many_replies_share_counts_once_and_until_the_last_is_sent` stand for them.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review found a seventh form, which had no bound. The WebSocket library sets aside a frame's whole length when it reads the frame's head, and the allocator gives it pages that another connection has just used and freed.
+So 14 bytes kept 10 MB, and 150 sockets took a node with 128 MB of room to 1,243 MB. A socket is now charged for the longest frame that it announces, even one that comes right behind its request for an upgrade.
+The same attack then ended at its third socket, with the node at 45 MB (`a_websocket_pays_for_the_frame_that_it_announces_even_before_the_handshake_ends`, seen to fail before). That repair has not been attacked.
+It costs a look at each byte that is read over HTTP/1 or a WebSocket, which is unmeasured. The review also found [stale-views](bug-stale-views.md).
+It read the batches and the lanes for deadlocks, and found none. Searches and reads over full blocks were not played, so the sizes for threads in docs/ledger.md remain estimates.

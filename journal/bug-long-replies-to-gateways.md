@@ -12,4 +12,5 @@ Callers of `/v1/overview` who hang up also no longer leave a task behind.
 
 **Test.** The form "an operator's long replies" in `crates/cli/tests/caller_memory.rs`.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review ran the form again, and read each call that a gateway makes: the longest honest reply has 32 signatures, far below the bound.
+An operator still takes 32 MiB from a peer for each call, at most 24 at once from the peer that it copies from and three from any peer. docs/operating.md now gives those numbers. That was read and not played.

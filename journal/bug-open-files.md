@@ -12,4 +12,5 @@ Some are never given to a connection that stays, so a newcomer can always be loo
 
 **Test.** The form "idle connections" in `crates/cli/tests/caller_memory.rs`, which counts the files of real nodes that may open 1,024. The first case, `schedules.py open-files`, run again: all three replicas kept running.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review ran the form again, and the bound on files held. But idle connections still stopped blocks, by using up a small room
+in place of the files. That is [crowded-out-members](bug-crowded-out-members.md).

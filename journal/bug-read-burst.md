@@ -13,4 +13,4 @@ Operators and key nodes served their callers in the same way, and use `Threads` 
 **Test.** The form "a burst of reads" in `crates/cli/tests/caller_memory.rs`, which counts the process's threads. The first case, `schedules.py read-burst`, run again: 578 MB and 44 threads after the burst, and 201 MB and 24 threads 30 s later.
 The run of 290,000 operations, in which a replica reached 4.3 GB, was not repeated.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read the pools and the lanes, also for callers who hang up, and ran the form again on one, two and 32 cores. It found nothing.

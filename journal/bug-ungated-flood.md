@@ -16,4 +16,4 @@ Addresses are hashed at random to 16,384 queues, so about one reader in that man
 **Test.** `a_flood_from_one_address_stands_ahead_of_another_by_only_a_few_connections` counts the calls that are answered first. The first case, run again on a debug build and a busy machine:
 the net pay took 0.33 s beside the stranger, and 0.16 s without.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read the turns for a deadlock, and found none: a turn is never held across a wait for the caller or for the gate. It ran the test, and played no new flood.

@@ -13,4 +13,5 @@
 It replaces `answers_that_are_never_read_take_no_more_memory_than_the_limits_allow`, with the same 6,000 copies and a bound of 80 MB in place of 200.
 With so little room the charges for connections and requests stop that form too, so `streamed_replies_that_are_never_read_do_not_pile_up` shows the charge for pieces by itself.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review ran the form again. It also read whether a reader who closes its window can keep one of the gate's turns for ever. It cannot, since the HTTP library
+stops polling a reply only after it has taken a piece. The test that replaced the given one has the same copies and a tighter bound.

@@ -12,4 +12,5 @@ A stream between nodes must read while it writes, so its write buffer is bounded
 
 **Test.** `node/tests/pings.rs`, and the form "unread pongs" in `crates/cli/tests/caller_memory.rs`. The first case, run again: 1 MB at the ledger, which closed the socket after 10 s, and 5 MB at a key node.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read both kinds of socket and ran the form again on a ledger node, a key node and an operator. The pongs held.
+But a WebSocket of the ledger could not always be cut off, which is [cut-off-lingers](bug-cut-off-lingers.md).

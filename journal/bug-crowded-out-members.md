@@ -1,0 +1,16 @@
+# crowded-out-members: strangers' idle connections at the followers stopped blocks
+**State:** fixed
+
+**How it showed.** An independent review opened idle connections to the two followers of a ledger with 16 MB of room, from the replicas' own address, and then from 1,000 others. In 25 s the leader made 3 and 4 blocks of 125.
+
+**Cause.** [The account](bug-dripped-body.md) knew only addresses. A replica was refused with a stranger at its address, and among many small strangers it was the hog. Seats at operators and key nodes were treated alike.
+
+**Fix.** A connection that has shown a seat's credential or the replicas' secret moves to an account of that member, which may hold as much as 64 addresses. A bad seat that holds more than that still loses connections.
+
+**Cost.** A bad seat can take room from strangers that it could not take before. A new connection is a stranger's until its first call is read, so at a node that is full it still waits if the attacker has its very address, or thousands of others.
+Those who follow the ledger have no credential there, and count by address.
+
+**Test.** `a_replica_is_heard_while_a_stranger_at_its_own_address_fills_the_node` and `a_seat_is_served_while_a_stranger_at_its_own_address_fills_the_node`, both seen to fail before, and a test of the weights in `room.rs`.
+The first case, run again: 125 blocks of 125, in both forms.
+
+**Attack.** Not yet attacked.
