@@ -1,16 +1,16 @@
 # damaged-finalized-mark: one flipped bit on a key node's disk raises a false alarm at every start
 
-**State:** open
+**State:** fixed
 
 **How it showed.** In payroll under faults, seed 51009, one bit of a key node's `finalized.json` was flipped. At each of its next 12 starts it exited with code 7, "the ledger rewrote finalized block 718", and gave two hashes that differ in one digit.
-A service manager is told not to restart a node after that code, and its owner is told to distrust the ledger. It breaks D1 and D2. Deleting the file gets around it.
+A service manager is told not to restart a node after that code, and its owner is told to distrust the ledger. It breaks D1 and D2.
 
-**Cause.** The file has no checksum, so damage that leaves it valid JSON is believed. By reading, a digit that raises the block's number makes the node wait for that block in silence.
+**Cause.** The file had no checksum, so damage that left it valid JSON was believed. By reading, a digit that raises the block's number makes the node wait for that block in silence.
 
-**Fix.** None yet. A file whose checksum is wrong could be ignored, as one that cannot be parsed already is (`crates/keynode/src/shell/disk.rs`).
+**Fix.** The mark, and the evidence beside it, are saved with a checksum. A file that fails it is ignored with a warning, as one that cannot be parsed already was.
 
-**Cost.** None.
+**Cost.** Both files have a new format, and old ones are ignored. A node whose mark is damaged cannot notice a rewrite that happened while it was down, as with an empty disk.
 
-**Test.** `a_flipped_bit_in_the_block_that_a_node_saw_finalized_raises_no_alarm`, which is expected to fail.
+**Test.** `a_flipped_bit_in_the_block_that_a_node_saw_finalized_raises_no_alarm`. It was written by the review that found the bug, and failed before the fix. Two older tests write this file by hand, and now add the checksum.
 
 **Attack.** Not yet attacked.

@@ -8,7 +8,7 @@ use veilpay_node::Peer;
 use veilpay_protocol::abi::Decryption;
 use veilpay_protocol::stream::{Refused, Want};
 use veilpay_protocol::wire::Answer;
-use veilpay_protocol::{Class, Request, RequestId};
+use veilpay_protocol::{Class, Digest, Request, RequestId};
 use veilpay_scenario::FaultKind::{Kill, Stale};
 use veilpay_scenario::{Fate, FaultKind, Role};
 
@@ -80,7 +80,8 @@ async fn a_stale_backend_gets_no_shares_released_for_an_abandoned_request_and_ha
 
     // At start-up a key node compares the last block that it saw finalized with the ledger's.
     scene.inflict(&crashes).await;
-    let seen = serde_json::to_vec(&scene.net().rpc().final_header(block).await.unwrap().id()).unwrap();
+    let seen = scene.net().rpc().final_header(block).await.unwrap().id();
+    let seen = serde_json::to_vec(&(seen, Digest::of(&serde_json::to_vec(&seen).unwrap()))).unwrap();
     for node in scene.net().plan().nodes_of(Role::Key) {
         std::fs::write(node.data_dir().join("finalized.json"), &seen).unwrap();
     }

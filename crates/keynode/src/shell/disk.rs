@@ -2,15 +2,15 @@
 //!
 //! It needs neither in order to answer, so a full or lost disk costs a warning.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tracing::warn;
-use veilpay_protocol::BlockId;
+use veilpay_node::whole_file;
+use veilpay_protocol::{BlockId, Digest};
 
 use crate::Evidence;
 
@@ -58,30 +58,36 @@ impl Disk {
     }
 }
 
-fn read<T: DeserializeOwned>(path: &Path) -> Option<T> {
-    let parsed = serde_json::from_slice(&fs::read(path).ok()?);
-    parsed.inspect_err(|error| warn!(path = %path.display(), %error, "ignoring a damaged file")).ok()
+/// A file is its value and a checksum, since damage that leaves it valid JSON would be blamed on the ledger or on an
+/// operator.
+fn read<T: DeserializeOwned + Serialize>(path: &Path) -> Option<T> {
+    let parsed = serde_json::from_slice::<(T, Digest)>(&fs::read(path).ok()?).ok();
+    let whole = parsed.filter(|(value, checksum)| checksum_of(value) == *checksum);
+    if whole.is_none() {
+        warn!(path = %path.display(), "ignoring a damaged file");
+    }
+    Some(whole?.0)
 }
 
-/// Replaces the file whole or not at all.
 fn write(path: &Path, value: &impl Serialize) {
-    let draft = path.with_extension("new");
-    let replace = || -> io::Result<()> {
-        let mut file = File::create(&draft)?;
-        file.write_all(&serde_json::to_vec(value)?)?;
-        file.sync_all()?;
-        fs::rename(&draft, path)
-    };
-    if let Err(error) = replace() {
+    if let Err(error) = whole_file::replace(path, whole_file::PUBLIC, &json(&(value, checksum_of(value)))) {
         warn!(path = %path.display(), %error, "cannot write; carrying on without");
     }
+}
+
+fn checksum_of(value: &impl Serialize) -> Digest {
+    Digest::of(&json(value))
+}
+
+fn json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("it is plain data")
 }
 
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
 
-    use veilpay_protocol::{B256, Digest, Handle, Identity, SignedVotes};
+    use veilpay_protocol::{B256, Handle, Identity, SignedVotes};
 
     use super::*;
 
