@@ -14,4 +14,4 @@ A debt can still take two pays if another client raises the rates without proofs
 
 **Test.** `terms::a_rise_of_the_rates_that_every_limit_fits_freezes_nobodys_credit`, which is the first case: it passes, and now also holds the repayment. `test_aCoverAtTheNewRates…`. The model in `payroll-under-faults` now fails a pay that covers a whole debt and does not repay it.
 
-**Attack.** An independent review broke the first version, which proved only the limits that were in use and looked again after the change. It held the change up until a worker had drawn for the first time, and then killed the command. The pay repaid $99.84, and the next advance was refused, as in the first case. A rise now proves every limit beforehand, and the second look is gone: the change names the version of the terms, so no limit can be missed. `terms::a_first_advance_and_a_pay_on_either_side…` failed before that, and passes. That repair has not been attacked.
+**Attack.** An independent review broke the first version, which proved only the limits that were in use and looked again after the change. It held the change up until a worker had drawn for the first time, and then killed the command. The pay repaid $99.84, and the next advance was refused, as in the first case. A rise now proves every limit beforehand, and the second look is gone: the change names the version of the terms, so no limit can be missed. `terms::a_first_advance_and_a_pay_on_either_side…` failed before that, and passes. So does `payroll-under-faults` on seed 5813 without faults, which had 64 proofs. That repair has not been attacked.
