@@ -9,90 +9,109 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 
 | Bug | What happened | Promises | State |
 |---|---|---|---|
-| `lone-log-end` | A lone ledger whose log has lost its end starts, and replaces final blocks. | B1, B15, L1, L11 | Open |
-| `index-gap` | A ready node serves an index with a hole, and runs a final transaction twice. | B1, L9, L11, L12 | Open |
-| `torn-journal` | After a power cut, a node refuses to start. | L1, L12 | Open |
-| `store-holes` | An operator with a damaged page loses values, says `complete`, and never copies them back. | B15, O6 | Open |
-| `unreadable-row-exits-0` | Any caller can stop an operator that has a damaged page, and it exits with 0. | D1 | Open |
-| `foreign-folder` | An operator takes another network's folder, and signs that network's roots. | B14 | Open |
-| `up-lost-identity` | `up` invents a missing key, and ruins the network file. | D2, D5 | Open |
-| `torn-network-file` | A failed write during `up` empties the network file. | B15, D5 | Open |
-| `open-quote` | One `"` in a file drops every worker after it, and `pay` succeeds. | Y2 | Open |
-| `cr-duplicates` | With CR line ends, a worker's second line is lost and reported as done. | Y2 | Open |
-| `two-clerks` | One file, started under two run numbers at once, is paid twice. | Y4 | Open |
-| `paid-twice` | An abandoned or old file is paid again without a question. | Y4, Y6 | Open |
-| `abandoned-monthly-file` | The usual monthly file hides the warning about an abandoned run. | Y6 | Open |
-| `only-20-named` | After an abandoned run, the clerk cannot learn who was paid. | Y6 | Open |
-| `year-inside-run` | The rest of a run is booked in another tax year, or at other rates. | Y10, Y23 | Open |
-| `negative-net` | Another client can make a net pay negative, and erase a debt. | Y14, Y15 | Open |
-| `hire-undoes-dismissal` | A repeated `hire` takes back a worker who is dismissed meanwhile. | Y17 | Open |
-| `hire-file-left-open` | The page takes back a worker who is dismissed while a hire file lies open, and says that nothing changed. | Y17 | Open |
-| `referenced-advance-drawn-twice` | The page draws again an amount that was drawn with `--reference`. | C18 | Open |
-| `drawn-advance-shown-as-refused` | The page says "refused" for an advance that was drawn. | C18 | Open |
-| `refused-then-run` | A node refuses a transaction that it holds, and later runs it. | L9, L10 | Open |
-| `stale-figures` | A replica says that it is stale, and the client shows its old figures as the present ones. | B13, C8, Y11 | Open |
-| `dripped-body` | A body sent byte by byte costs any node 4 KB for each byte. | R23 | Open |
-| `caller-memory` | One caller takes a ledger node past 4 GB, in six ways. | L16, R23 | Open |
-| `unread-pongs` | A WebSocket that pings and never reads fills a node's memory. | R23 | Open |
-| `unread-copies` | Streamed replies that nobody reads are not counted. | R23 | Open |
-| `open-files` | Idle connections make replicas exit. | B10, L16, D1 | Open |
-| `read-burst` | Honest reads on a busy machine cost gigabytes, which are never given back. | R23 | Open |
-| `long-proof-replies` | Six bad operators add 2.5 GB to a key node. | B18, R23 | Open |
-| `stranger-loads-blocks` | 48 short messages make a key node read one block 48 times at once. | R23 | Open |
-| `block-2-53` | One bad key node keeps every SDK reader out. | R9, C15 | Open |
-| `run-stuck` | A stranger's logs make an interrupted run impossible to finish, for good. | Y2 | Open |
-| `gateway-gas` | A stranger with no account spends all of a gateway's gas. | R22 | Open |
-| `public-lockout` | Two seconds of anonymous calls lock a public handle for minutes. | R17 | Open |
-| `uncapped-tip` | A stranger's transfer makes a sender pay 500,000 times the usual fee. |  | Open |
-| `employer-reads-advance` | An employer can read any single advance. | B16 | Open |
-| `back-button-shows-payslip` | The browser's Back button restores a decrypted payslip. | C16 | Open |
-| `tax-grant-in-part` | `grant-tax` says "refused", and has disclosed most of the file. | C4, Y20 | Open |
-| `late-settlement` | A stranger can settle a request for an advance a year later. | C1 | Open |
-| `kept-list-hash` | A kept list has only 176 bits of hash. | B6 | Open |
-| `gateway-times-the-pay` | A gateway can tell a very large amount from an ordinary one. | B16 | Open |
-| `treasury-denied` | An outage, a reorganization or any stranger makes the employer's own books "denied". | B9, C5, C10, Y11 | Open |
-| `stale-denial` | The SDK confirms a gateway's false "denied" against a stale head. | R11, C5 | Open |
-| `sdk-stale-app` | Behind a stale backend, the SDK calls a genuine application false. | L19 | Open |
-| `rehire-locks-terms` | One worker who returns without credit stops the firm from raising its rates. | C5 | Open |
-| `frozen-credit` | Any rise of a rate freezes every borrower's credit. | Y15 | Open |
-| `headroom-without-credit` | A worker who cannot draw is told how much can still be drawn. |  | Open |
-| `out-of-gas-as-refusal` | A dismissal fails with "no reason given" if an advance lands first. | C5, C7 | Open |
-| `settle-gas` | With a larger key committee, an advance runs out of gas. | C7 | Open |
-| `hire-repeat-refused` | A hire that meets its own repeat exits 4, though it is done. | C1, C5 | Open |
-| `saved-unknown` | A saved operation is reported as never emitted. | O2 | Open |
-| `status-passes` | `status` and `/readyz` say that all is well while nothing new can be answered. | R14, D4, D6 | Open |
-| `dashboard-green-without-ledger` | The network's page is green while no block is sealed. |  | Open |
-| `one-operator-blinds-the-dashboard` | A lying operator can hide its wrong votes, or blank the network's page. |  | Open |
-| `stall-alert-needs-fast-scrapes` | At Prometheus's default interval, the alert for a stopped ledger does not fire. | D10 | Open |
-| `bad-table-exit-code` | A mistake in a node's configuration exits with 1, not 3. | D1 | Open |
-| `wrong-root` | The checker passes a checkpoint that contradicts every vote. |  | Open |
-| `late-stamp` | A slow replica hides an early share from the checker. |  | Open |
-| `signed-unchecked` | The checker passes values that were signed without the right. |  | Open |
-| `no-endorsements` | With no endorsement on record, the checker's check of votes cannot fail. |  | Open |
-| `damaged-length` | One flipped bit makes the checker drop the rest of a file in silence. |  | Open |
-| `forgotten-want` | The checker calls a late answer to a cancelled request a leak. |  | Open |
-| `slow-replica` | The checker calls an honest share a leak when replicas are slow. |  | Open |
-| `ungated-flood` | One anonymous address stops new payslips at a gateway. | B19, R18 | Open |
-| `screening-lock-out` | A stranger with free accounts keeps out auditors and old payslips. | R17, R19 | Open |
-| `many-accounts` | One sender with many accounts holds up pay runs. | B10, L16 | Open |
-| `large-blocks-stop-the-pages` | A stranger's large transactions make pays on the pages end as "unknown". | L16 | Open |
-| `junk-freezes-reorg` | Junk freezes operators for 15 to 29 s in a reorganization. | Q6 | Open |
-| `failover-behind-proxy` | A dead replica behind a proxy is never left. | C8 | Open |
-| `shut-port` | A leader that nobody can reach stays leader. | B10, L4 | Open |
-| `ledger-clock-jump` | Two seconds of a wrong clock on the ledger stop every read. | B13 | Open |
-| `rotten-leader` | One bad bit at the leader keeps a new replica out for ever, in silence. | L3 | Open |
-| `typo-for-good` | One mistyped number ends a firm's pay runs or tax years. |  | Open |
-| `proofs-starve` | Without a quorum, a backlog makes checkpointed values unreadable. | O9 | Open |
-| `slow-copy` | One slow liar holds a restarted operator for 45 to 86 s. | B18, O7 | Open |
-| `payslip-replay` | A bad gateway puts old payslips ahead of new ones. | R18 | Open |
-| `costly-lines` | Two bad gateways cost the Rust client 6 to 16 s for each payslip. | R11 | Open |
-| `junk-before-salaries` | When no peer has the past, old junk goes ahead of every later salary. | Q6 | Open |
-| `liar-sets-pace` | A liar with the only copy sets the pace. | O4 | Open |
-| `second-failure` | A leader that freezes while a replica copies stops blocks for 16 s. | L4 | Open |
-| `full-disk` | A lone node exits on a full disk, or ignores SIGTERM. | L5, L15, D1 | Open |
-| `osaka-gas-cap` | By default, 60 workers cannot be hired under Ethereum's present cap on gas. | D11 | Open |
-| `interrupted-sample` | After a badly timed Ctrl-C, `up --sample` fails from then on. | C1 | Open |
-| `up-forgets-its-shape` | A plain `up` after `down` fails with replicas, or adds gateways without gas. | D5 | Open |
+| [`lone-log-end`](bug-lone-log-end.md) | A lone ledger whose log has lost its end starts, and replaces final blocks. | B1, B15, L1, L11 | Fixed |
+| [`index-gap`](bug-index-gap.md) | A ready node serves an index with a hole, and runs a final transaction twice. | B1, L9, L11, L12 | Fixed |
+| [`torn-journal`](bug-torn-journal.md) | After a power cut, a node refuses to start. | L1, L12 | Fixed |
+| [`store-holes`](bug-store-holes.md) | An operator with a damaged page loses values, says `complete`, and never copies them back. | B15, O6 | Fixed |
+| [`unreadable-row-exits-0`](bug-unreadable-row-exits-0.md) | Any caller can stop an operator that has a damaged page, and it exits with 0. | D1 | Fixed |
+| [`foreign-folder`](bug-foreign-folder.md) | An operator takes another network's folder, and signs that network's roots. | B14 | Fixed |
+| [`up-lost-identity`](bug-up-lost-identity.md) | `up` invents a missing key, and ruins the network file. | D2, D5 | Fixed |
+| [`torn-network-file`](bug-torn-network-file.md) | A failed write during `up` empties the network file. | B15, D5 | Fixed |
+| [`open-quote`](bug-open-quote.md) | One `"` in a file drops every worker after it, and `pay` succeeds. | Y2 | Fixed |
+| [`cr-duplicates`](bug-cr-duplicates.md) | With CR line ends, a worker's second line is lost and reported as done. | Y2 | Fixed |
+| [`two-clerks`](bug-two-clerks.md) | One file, started under two run numbers at once, is paid twice. | Y4 | Fixed |
+| [`paid-twice`](bug-paid-twice.md) | An abandoned or old file is paid again without a question. | Y4, Y6 | Fixed |
+| [`abandoned-monthly-file`](bug-abandoned-monthly-file.md) | The usual monthly file hides the warning about an abandoned run. | Y6 | Fixed |
+| [`only-20-named`](bug-only-20-named.md) | After an abandoned run, the clerk cannot learn who was paid. | Y6 | Fixed |
+| [`year-inside-run`](bug-year-inside-run.md) | The rest of a run is booked in another tax year, or at other rates. | Y10, Y23 | Fixed |
+| [`negative-net`](bug-negative-net.md) | Another client can make a net pay negative, and erase a debt. | Y14, Y15 | Fixed |
+| [`hire-undoes-dismissal`](bug-hire-undoes-dismissal.md) | A repeated `hire` takes back a worker who is dismissed meanwhile. | Y17 | Fixed |
+| [`hire-file-left-open`](bug-hire-file-left-open.md) | The page takes back a worker who is dismissed while a hire file lies open, and says that nothing changed. | Y17 | Fixed |
+| [`referenced-advance-drawn-twice`](bug-referenced-advance-drawn-twice.md) | The page draws again an amount that was drawn with `--reference`. | C18 | Fixed |
+| [`drawn-advance-shown-as-refused`](bug-drawn-advance-shown-as-refused.md) | The page says "refused" for an advance that was drawn. | C18 | Fixed |
+| [`refused-then-run`](bug-refused-then-run.md) | A node refuses a transaction that it holds, and later runs it. | L9, L10 | Fixed |
+| [`stale-figures`](bug-stale-figures.md) | A replica says that it is stale, and the client shows its old figures as the present ones. | B13, C8, Y11 | Fixed |
+| [`dripped-body`](bug-dripped-body.md) | A body sent byte by byte costs any node 4 KB for each byte. | R23 | Fixed |
+| [`caller-memory`](bug-caller-memory.md) | One caller takes a ledger node past 4 GB, in six ways. | L16, R23 | Fixed |
+| [`unread-pongs`](bug-unread-pongs.md) | A WebSocket that pings and never reads fills a node's memory. | R23 | Fixed |
+| [`unread-copies`](bug-unread-copies.md) | Streamed replies that nobody reads are not counted. | R23 | Fixed |
+| [`open-files`](bug-open-files.md) | Idle connections make replicas exit. | B10, L16, D1 | Fixed |
+| [`read-burst`](bug-read-burst.md) | Honest reads on a busy machine cost gigabytes, which are never given back. | R23 | Fixed |
+| [`long-proof-replies`](bug-long-proof-replies.md) | Six bad operators add 2.5 GB to a key node. | B18, R23 | Fixed |
+| [`stranger-loads-blocks`](bug-stranger-loads-blocks.md) | 48 short messages make a key node read one block 48 times at once. | R23 | Fixed |
+| [`block-2-53`](bug-block-2-53.md) | One bad key node keeps every SDK reader out. | R9, C15 | Fixed |
+| [`run-stuck`](bug-run-stuck.md) | A stranger's logs make an interrupted run impossible to finish, for good. | Y2 | Fixed |
+| [`gateway-gas`](bug-gateway-gas.md) | A stranger with no account spends all of a gateway's gas. | R22 | Fixed |
+| [`public-lockout`](bug-public-lockout.md) | Two seconds of anonymous calls lock a public handle for minutes. | R17 | Fixed |
+| [`uncapped-tip`](bug-uncapped-tip.md) | A stranger's transfer makes a sender pay 500,000 times the usual fee. |  | Fixed |
+| [`employer-reads-advance`](bug-employer-reads-advance.md) | An employer can read any single advance. | B16 | Fixed |
+| [`back-button-shows-payslip`](bug-back-button-shows-payslip.md) | The browser's Back button restores a decrypted payslip. | C16 | Fixed |
+| [`tax-grant-in-part`](bug-tax-grant-in-part.md) | `grant-tax` says "refused", and has disclosed most of the file. | C4, Y20 | Fixed |
+| [`late-settlement`](bug-late-settlement.md) | A stranger can settle a request for an advance a year later. | C1 | Fixed |
+| [`kept-list-hash`](bug-kept-list-hash.md) | A kept list has only 176 bits of hash. | B6 | Fixed |
+| [`gateway-times-the-pay`](bug-gateway-times-the-pay.md) | A gateway can tell a very large amount from an ordinary one. | B16 | Partly fixed |
+| [`treasury-denied`](bug-treasury-denied.md) | An outage, a reorganization or any stranger makes the employer's own books "denied". | B9, C5, C10, Y11 | Fixed |
+| [`stale-denial`](bug-stale-denial.md) | The SDK confirms a gateway's false "denied" against a stale head. | R11, C5 | Fixed |
+| [`sdk-stale-app`](bug-sdk-stale-app.md) | Behind a stale backend, the SDK calls a genuine application false. | L19 | Fixed |
+| [`rehire-locks-terms`](bug-rehire-locks-terms.md) | One worker who returns without credit stops the firm from raising its rates. | C5 | Fixed |
+| [`frozen-credit`](bug-frozen-credit.md) | Any rise of a rate freezes every borrower's credit. | Y15 | Fixed |
+| [`headroom-without-credit`](bug-headroom-without-credit.md) | A worker who cannot draw is told how much can still be drawn. |  | Fixed |
+| [`out-of-gas-as-refusal`](bug-out-of-gas-as-refusal.md) | A dismissal fails with "no reason given" if an advance lands first. | C5, C7 | Fixed |
+| [`settle-gas`](bug-settle-gas.md) | With a larger key committee, an advance runs out of gas. | C7 | Fixed |
+| [`hire-repeat-refused`](bug-hire-repeat-refused.md) | A hire that meets its own repeat exits 4, though it is done. | C1, C5 | Fixed |
+| [`saved-unknown`](bug-saved-unknown.md) | A saved operation is reported as never emitted. | O2 | Fixed |
+| [`status-passes`](bug-status-passes.md) | `status` and `/readyz` say that all is well while nothing new can be answered. | R14, D4, D6 | Fixed |
+| [`dashboard-green-without-ledger`](bug-dashboard-green-without-ledger.md) | The network's page is green while no block is sealed. |  | Fixed |
+| [`one-operator-blinds-the-dashboard`](bug-one-operator-blinds-the-dashboard.md) | A lying operator can hide its wrong votes, or blank the network's page. |  | Fixed |
+| [`stall-alert-needs-fast-scrapes`](bug-stall-alert-needs-fast-scrapes.md) | At Prometheus's default interval, the alert for a stopped ledger does not fire. | D10 | Fixed |
+| [`bad-table-exit-code`](bug-bad-table-exit-code.md) | A mistake in a node's configuration exits with 1, not 3. | D1 | Fixed |
+| [`wrong-root`](bug-wrong-root.md) | The checker passes a checkpoint that contradicts every vote. |  | Fixed |
+| [`late-stamp`](bug-late-stamp.md) | A slow replica hides an early share from the checker. |  | Fixed |
+| [`signed-unchecked`](bug-signed-unchecked.md) | The checker passes values that were signed without the right. |  | Fixed |
+| [`no-endorsements`](bug-no-endorsements.md) | With no endorsement on record, the checker's check of votes cannot fail. |  | Fixed |
+| [`damaged-length`](bug-damaged-length.md) | One flipped bit makes the checker drop the rest of a file in silence. |  | Fixed |
+| [`forgotten-want`](bug-forgotten-want.md) | The checker calls a late answer to a cancelled request a leak. |  | Fixed |
+| [`slow-replica`](bug-slow-replica.md) | The checker calls an honest share a leak when replicas are slow. |  | Fixed |
+| [`ungated-flood`](bug-ungated-flood.md) | One anonymous address stops new payslips at a gateway. | B19, R18 | Fixed |
+| [`screening-lock-out`](bug-screening-lock-out.md) | A stranger with free accounts keeps out auditors and old payslips. | R17, R19 | Fixed |
+| [`many-accounts`](bug-many-accounts.md) | One sender with many accounts holds up pay runs. | B10, L16 | Partly fixed |
+| [`large-blocks-stop-the-pages`](bug-large-blocks-stop-the-pages.md) | A stranger's large transactions make pays on the pages end as "unknown". | L16 | Fixed |
+| [`junk-freezes-reorg`](bug-junk-freezes-reorg.md) | Junk freezes operators for 15 to 29 s in a reorganization. | Q6 | Fixed |
+| [`failover-behind-proxy`](bug-failover-behind-proxy.md) | A dead replica behind a proxy is never left. | C8 | Fixed |
+| [`shut-port`](bug-shut-port.md) | A leader that nobody can reach stays leader. | B10, L4 | Fixed |
+| [`ledger-clock-jump`](bug-ledger-clock-jump.md) | Two seconds of a wrong clock on the ledger stop every read. | B13 | Partly fixed |
+| [`rotten-leader`](bug-rotten-leader.md) | One bad bit at the leader keeps a new replica out for ever, in silence. | L3 | Fixed |
+| [`typo-for-good`](bug-typo-for-good.md) | One mistyped number ends a firm's pay runs or tax years. |  | Fixed |
+| [`proofs-starve`](bug-proofs-starve.md) | Without a quorum, a backlog makes checkpointed values unreadable. | O9 | Fixed |
+| [`slow-copy`](bug-slow-copy.md) | One slow liar holds a restarted operator for 45 to 86 s. | B18, O7 | Fixed |
+| [`payslip-replay`](bug-payslip-replay.md) | A bad gateway puts old payslips ahead of new ones. | R18 | Fixed |
+| [`costly-lines`](bug-costly-lines.md) | Two bad gateways cost the Rust client 6 to 16 s for each payslip. | R11 | Fixed |
+| [`junk-before-salaries`](bug-junk-before-salaries.md) | When no peer has the past, old junk goes ahead of every later salary. | Q6 | Fixed |
+| [`liar-sets-pace`](bug-liar-sets-pace.md) | A liar with the only copy sets the pace. | O4 | Fixed |
+| [`second-failure`](bug-second-failure.md) | A leader that freezes while a replica copies stops blocks for 16 s. | L4 | Fixed |
+| [`full-disk`](bug-full-disk.md) | A lone node exits on a full disk, or ignores SIGTERM. | L5, L15, D1 | Fixed |
+| [`osaka-gas-cap`](bug-osaka-gas-cap.md) | By default, 60 workers cannot be hired under Ethereum's present cap on gas. | D11 | Fixed |
+| [`interrupted-sample`](bug-interrupted-sample.md) | After a badly timed Ctrl-C, `up --sample` fails from then on. | C1 | Fixed |
+| [`up-forgets-its-shape`](bug-up-forgets-its-shape.md) | A plain `up` after `down` fails with replicas, or adds gateways without gas. | D5 | Fixed |
+| [`call-memory`](bug-call-memory.md) | One free `eth_call` of six bytes took 560 MB. |  | Fixed |
+| [`crowded-out-members`](bug-crowded-out-members.md) | Strangers' idle connections at the followers stopped blocks. |  | Fixed |
+| [`cut-off-lingers`](bug-cut-off-lingers.md) | WebSockets that were cut off kept their room, and one address shut everyone out of a ledger node. |  | Fixed |
+| [`damaged-finalized-mark`](bug-damaged-finalized-mark.md) | One flipped bit on a key node's disk raises a false alarm at every start. |  | Fixed |
+| [`dearest-batch`](bug-dearest-batch.md) | A pay batch could need more gas than the command line gave it. |  | Fixed |
+| [`dismissal-shows-advances`](bug-dismissal-shows-advances.md) | An employer can read a worker's advances for a ten-thousandth of their sum. |  | Open |
+| [`down-after-done`](bug-down-after-done.md) | `abandon`, `dismiss`, `revoke` and `create` could exit 4 or 6 after taking effect. |  | Fixed |
+| [`excused-unresolved`](bug-excused-unresolved.md) | Too few key nodes or gateways excused handles that were never accepted. |  | Fixed |
+| [`foreign-file-paid-again`](bug-foreign-file-paid-again.md) | A file that a wallet with random signatures had paid was paid again unasked. |  | Fixed |
+| [`long-replies-to-gateways`](bug-long-replies-to-gateways.md) | A bad node could make a gateway hold 32 MB for each look-up or claim. |  | Fixed |
+| [`lost-raft-files`](bug-lost-raft-files.md) | A replica did not start without one of its consensus files, and three without any replaced final blocks. |  | Fixed |
+| [`other-periods-run`](bug-other-periods-run.md) | A clerk was told "done" by a run that had paid the same file for another period. |  | Fixed |
+| [`pruned-dealings`](bug-pruned-dealings.md) | A ledger that pruned old receipts took the key with them. |  | Fixed |
+| [`running-copy`](bug-running-copy.md) | A replica did not start on a copy of its running folder. |  | Fixed |
+| [`slow-ledger-start`](bug-slow-ledger-start.md) | A key node whose ledger answers slowly keeps starting over, and never gets its key. |  | Fixed |
+| [`sponsorship-cancelled`](bug-sponsorship-cancelled.md) | `sponsorApp` returned normally when its transaction was cancelled. |  | Fixed |
+| [`stale-views`](bug-stale-views.md) | A busy WebSocket kept old blocks in a ledger node's memory, at no charge. |  | Fixed |
+| [`witness-drops-operators`](bug-witness-drops-operators.md) | One slow reply made the witness give up on an operator. |  | Fixed |
+| [`worn-connections`](bug-worn-connections.md) | Honest HTTP/2 callers filled a node by staying connected. |  | Fixed |
 
 ## Reads
 
