@@ -22,6 +22,9 @@ enum Kind {
 }
 
 impl Flow {
+    /// Every request for public values but the shared ones.
+    pub const STRANGERS: Self = Self { tenant: Address::ZERO, kind: Kind::Public };
+
     pub fn of(request: &Requested) -> Self {
         let mut limbs: Vec<(u64, Address)> = Vec::new();
         for (&handle, &Grantor { account, .. }) in request.handles.iter().zip(&request.grantors) {

@@ -113,9 +113,12 @@ impl RequestPool {
         }
         let (reader, size) = (call.signed.request.reader, size_of(&call.signed));
         let problem = match self.look_up(call.id, &call.signed, &call.grant_keys, true) {
-            Some((request, basis)) => {
-                self.objection(&request, self.route(&request, basis, now_ms, now_ms), size, now_ms)
-            }
+            Some((request, basis)) => self.objection(
+                &request,
+                self.route(&call.signed, &request, basis, now_ms, now_ms),
+                size,
+                now_ms,
+            ),
             None => self.over_allowance(reader, now_ms),
         };
         problem.map_or(Ok(Signature::Unchecked), Err).inspect_err(|problem| self.stats.refused(problem.error))
@@ -141,8 +144,10 @@ impl RequestPool {
             };
             return self.arrive(entry, now_ms);
         };
-        self.screener.queue.join(serial, caller);
         let entry = self.entries.get_mut(&serial).expect("a serial names an entry");
+        if self.screener.queue.join(serial, caller) {
+            entry.caller = caller;
+        }
         // A flow that is emptied, even for a moment, loses its place. So a mere copy of a call must move nothing.
         if hedge >= entry.hedge {
             return;
@@ -181,7 +186,7 @@ impl RequestPool {
 
     pub(super) fn admit(&mut self, serial: Serial, request: &Requested, basis: Basis, now_ms: u64) {
         let Entry { signed, opened_ms, .. } = &self.entries[&serial];
-        let (route, size) = (self.route(request, basis, *opened_ms, now_ms), size_of(signed));
+        let (route, size) = (self.route(signed, request, basis, *opened_ms, now_ms), size_of(signed));
         if let Some(problem) = self.objection(request, route, size, now_ms) {
             // Otherwise a reader without a quota could have any number of calls screened for nothing.
             if route.class == Class::BestEffort {
@@ -243,7 +248,18 @@ impl RequestPool {
             .then_some((request, Basis::Ledger(Some(block))))
     }
 
-    fn route(&self, request: &Requested, basis: Basis, opened_ms: u64, now_ms: u64) -> Route {
+    fn route(
+        &self,
+        signed: &SignedRequest,
+        request: &Requested,
+        basis: Basis,
+        opened_ms: u64,
+        now_ms: u64,
+    ) -> Route {
+        // Anyone can make up any number of these, and put them on the ledger, where they name the value's publisher.
+        if request.is_public && !signed.request.is_shared() {
+            return Route { class: Class::BestEffort, flow: Flow::STRANGERS, basis, stands_ms: opened_ms };
+        }
         let class = self.index.class_of(request);
         let marked_at = self.index.marked_at(&request.handles).filter(|_| class == Class::Awaited);
         let age_ms = marked_at.map_or(0, |at| self.head_timestamp.saturating_sub(at).saturating_mul(1_000));

@@ -83,7 +83,7 @@ struct Entry {
     id: RequestId,
     signed: Arc<SignedRequest>,
     grant_keys: GrantKeys,
-    /// The network address that brought it first.
+    /// The network address in whose turn it is screened.
     caller: IpAddr,
     /// The fewest gateways that any caller has asked before this one.
     hedge: u8,

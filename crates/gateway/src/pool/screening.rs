@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use veilpay_protocol::gateway::{Problem, ProblemKind};
-use veilpay_protocol::{Address, Grantor, RequestId, Requested, SignedRequest};
+use veilpay_protocol::{Grantor, RequestId, Requested, SignedRequest};
 use veilpay_reads::Allowed;
 
 use super::unscreened::Unscreened;
@@ -13,7 +13,6 @@ use super::{Action, Basis, Entry, RequestPool, Serial};
 const LIMBS_PER_SCREENING: u64 = 4_096;
 /// Enough for one at every poll, on a link of 150 ms.
 const MAX_SCREENINGS: usize = 32;
-const STRANGERS: Grantor = Grantor { account: Address::ZERO, has_quota: false };
 
 #[derive(Debug)]
 pub struct Screening {
@@ -112,15 +111,16 @@ impl RequestPool {
             Verdict { is_allowed: true, is_permanent: true, .. } if may_go_directly => {
                 (Basis::OldGrant(block), verdict.grantors)
             }
+            // All public values have one reader, so an old one stays in its publisher's flow, though as best effort.
+            Verdict { requested_at: Some(block), is_public: true, .. } => {
+                let without_quota = |grantor| Grantor { has_quota: false, ..grantor };
+                (Basis::Ledger(Some(block)), verdict.grantors.into_iter().map(without_quota).collect())
+            }
             // A request that got into a block while it was allowed is owed its answer for good. But the ledger is full
             // of old ones that anyone can replay, so no grantor is charged for it, and it is best effort.
             Verdict { requested_at: Some(block), .. } => (Basis::Ledger(Some(block)), Vec::new()),
             _ if signed.request.expiry < self.head_timestamp => {
                 return self.refuse(serial, Problem::new(ProblemKind::Expired, "the request has expired"));
-            }
-            // Anyone can make up any number of other requests for a public value, so all of those are one flow.
-            Verdict { is_allowed: true, is_public: true, .. } if !signed.request.is_shared() => {
-                (Basis::Ledger(None), vec![STRANGERS; verdict.grantors.len()])
             }
             Verdict { is_allowed: true, .. } => (Basis::Ledger(None), verdict.grantors),
             _ => {
@@ -129,7 +129,7 @@ impl RequestPool {
             }
         };
         let request = Arc::unwrap_or_clone(Allowed::directly(*id, &signed.request, grantors, block).request);
-        let is_public = verdict.is_public && basis == Basis::Ledger(None);
+        let is_public = verdict.is_public && matches!(basis, Basis::Ledger(_));
         self.admit(serial, &Requested { is_public, ..request }, basis, now_ms);
     }
 }

@@ -3,7 +3,9 @@
 use veilpay_gateway::Settings;
 use veilpay_gateway::pool::{Call, Signature, Verdict};
 use veilpay_protocol::gateway::DecryptCall;
-use veilpay_protocol::{Event, Handle, Identity, PermanentGrant, Request, RequestId, Via};
+use veilpay_protocol::{
+    Event, Grantor, Handle, Identity, PermanentGrant, Request, RequestId, Requested, Via,
+};
 
 use crate::world::{FIRM, NO_QUOTA, OTHER_FIRM, WIDE_LIMBS, World, handle, permanent, reader, revocable};
 
@@ -162,6 +164,46 @@ fn strangers_who_ask_for_public_handles_share_a_small_budget_and_hold_up_nobodys
     }
 }
 
+/// A stranger's requests for a firm's public value are on the ledger, and it fills the gateway with them.
+#[test]
+fn a_strangers_public_requests_on_the_ledger_take_no_room_from_the_shared_one() {
+    for (junk_is_old, own_is_old) in [(false, false), (true, true), (true, false)] {
+        let mut world = with_room_for(64);
+        let verdict =
+            |is_old: bool| Verdict { is_public: true, requested_at: is_old.then_some(0), ..revocable(FIRM) };
+        let junk: Vec<_> = (0..1_000).map(|_| world.request_of(&Identity::anyone(), &[handle(9)])).collect();
+        if !junk_is_old {
+            let as_public = |call| match world.requested(call) {
+                Event::Requested(request) => Event::Requested(Requested { is_public: true, ..request }),
+                _ => unreachable!(),
+            };
+            world.commit(junk.iter().map(as_public).collect());
+            world.finalize(1);
+        }
+        let junk: Vec<_> = junk.iter().map(|call| world.call(call)).collect();
+        world.screen(verdict(true));
+        assert!(world.limited(&junk) > 0, "the gateway is not full");
+
+        let own = Request::public(vec![handle(1)]).sign(&world.network, &Identity::anyone());
+        let own = world.call(&own.into());
+        world.screen(verdict(own_is_old));
+        assert_eq!(world.refusal(own), None, "old junk: {junk_is_old}, old request: {own_is_old}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "an old shared request was refused")] // Known issue: public-lockout
+fn strangers_with_many_contracts_do_not_keep_out_a_shared_request_that_is_old() {
+    let mut world = with_room_for(64);
+    for account in 10..100 {
+        world.open(permanent(Grantor { account: [account; 20].into(), has_quota: false }));
+    }
+    let own = Request::public(vec![handle(1)]).sign(&world.network, &Identity::anyone());
+    let own = world.call(&own.into());
+    world.screen(Verdict { is_public: true, requested_at: Some(0), ..revocable(FIRM) });
+    assert_eq!(world.refusal(own), None, "an old shared request was refused");
+}
+
 #[test]
 fn replaying_a_readers_requests_does_not_use_up_its_allowance() {
     let (mut world, victim) = (World::new(), reader());
@@ -231,4 +273,20 @@ fn addresses_take_turns_at_screening_and_a_reader_at_a_floods_own_address_only_w
     assert!(screened_before_a_reader_at([127, 0, 0, 2], false) <= 1);
     assert!(screened_before_a_reader_at([127, 0, 0, 2], true) <= 1);
     assert!(screened_before_a_reader_at([127, 0, 0, 1], false) <= 2_000);
+}
+
+#[test]
+fn a_request_that_a_flooder_brought_first_keeps_its_readers_address_when_a_screening_fails() {
+    let mut world = World::new();
+    let flood: Vec<_> = (0..2_000).map(|_| world.request_of(&reader(), &[handle(9); 31])).collect();
+    let honest = world.request_of(&reader(), &[handle(1); 32]);
+    flood.iter().chain([&honest]).for_each(|call| _ = world.call(call));
+    world.caller = [127, 0, 0, 2].into();
+    let id = world.call(&honest);
+    for attempt in 0..2 {
+        world.pass(1);
+        let screening = world.screenings.pop().unwrap();
+        assert!(screening.requests.iter().any(|(it, ..)| *it == id), "attempt {attempt}");
+        world.pool.on_screened(screening, None, world.now_ms);
+    }
 }
