@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use alloy_primitives::map::{B256Map, B256Set, HashSet};
+use alloy_primitives::map::{B256Map, HashSet};
 use alloy_primitives::{Address, B256, Bytes};
 
 use crate::replay::Replay;
@@ -114,10 +114,13 @@ pub struct History {
     pub(crate) manifests: BTreeMap<u64, Vec<B256>>,
 
     pub(crate) inputs: B256Map<i128>,
+    /// The latest time that each request was made. That for a public value has the same id every time.
     pub(crate) asked: B256Map<Ask>,
+    pub(crate) asked_before: B256Map<Vec<Ask>>,
     pub(crate) answers: Vec<(u64, B256, Vec<Opened>)>,
-    pub(crate) refusals: B256Map<String>,
-    pub(crate) withdrawn: B256Set,
+    pub(crate) refusals: B256Map<Vec<(u64, String)>>,
+    /// When each was last withdrawn.
+    pub(crate) withdrawn: B256Map<u64>,
     pub(crate) expected: Vec<(B256, i128, String)>,
     pub(crate) findings: Vec<(Violation, String)>,
     pub(crate) ended: Ending,
@@ -149,11 +152,23 @@ impl History {
         match record {
             Record::Input { handle, value } => _ = self.inputs.insert(handle, value),
             Record::Asked { request, reader, handles, entitled } => {
-                self.asked.insert(request, Ask { at_ms, reader, handles, entitled });
+                let mut ask = Ask { at_ms, reader, handles, entitled };
+                let Some(latest) = self.asked.get_mut(&request) else {
+                    return drop(self.asked.insert(request, ask));
+                };
+                if ask.at_ms >= latest.at_ms {
+                    std::mem::swap(latest, &mut ask);
+                }
+                self.asked_before.entry(request).or_default().push(ask);
             }
             Record::Answered { request, opened } => self.answers.push((at_ms, request, opened)),
-            Record::Refused { request, reason } => _ = self.refusals.insert(request, reason),
-            Record::Withdrawn { request } => _ = self.withdrawn.insert(request),
+            Record::Refused { request, reason } => {
+                self.refusals.entry(request).or_default().push((at_ms, reason))
+            }
+            Record::Withdrawn { request } => {
+                let last_ms = self.withdrawn.entry(request).or_default();
+                *last_ms = at_ms.max(*last_ms);
+            }
             Record::Expected { handle, value, what } => self.expected.push((handle, value, what)),
             Record::Finding { violation, text } => self.findings.push((violation, text)),
             Record::Ended { can_accept, can_answer } => self.ended = Ending { at_ms, can_accept, can_answer },
@@ -206,7 +221,7 @@ impl History {
             Record::Block(block) => self.ledger.apply(&block),
             Record::Certificate { calldata } => self.certificates.push(calldata),
             Record::Manifest { batch, digests } => _ = self.manifests.insert(batch, digests),
-            Record::Note { .. } => {}
+            Record::Note { .. } | Record::Flushed => {}
             Record::Torn => self.torn_files += 1,
         }
     }

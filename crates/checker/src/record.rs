@@ -77,8 +77,10 @@ pub enum Record {
     SeenFinal { number: u64 },
     /// Written by a front that was put before a running operator, which may have endorsed blocks up to `head` unseen.
     Joined { operator: u8, head: u64 },
-    /// Stands for the last frame of a file, if that is cut short.
+    /// Stands for the end of a file, if that is missing.
     Torn,
+    /// Its writer came to the end of its work. A file without one may lack any number of frames.
+    Flushed,
 }
 
 /// One decrypted handle.

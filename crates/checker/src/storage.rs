@@ -67,7 +67,9 @@ impl Recorder {
     }
 
     /// Returns once all that was recorded so far is in the file. Fails if anything ever was not written.
+    /// A writer calls it when it has finished: a file that was never flushed counts as torn.
     pub fn flush(&self) -> io::Result<()> {
+        self.record(Record::Flushed);
         let (done, result) = mpsc::sync_channel(1);
         let _ = self.0.send(Command::Flush(done));
         result.recv().map_err(io::Error::other)?
@@ -113,7 +115,7 @@ fn write_frame(file: &mut File, batch: &[u8]) -> io::Result<()> {
 
 /// Hands over every entry in a folder, file by file, each in the order written.
 ///
-/// A last frame that is cut short, as when its writer was killed, becomes [`Record::Torn`]. Other damage is an error.
+/// A file that ends early, as when its writer was killed, gives [`Record::Torn`]. Other damage is an error.
 pub fn read(dir: &Path, mut visit: impl FnMut(Entry)) -> Result<(), HistoryError> {
     let unreadable = |path: &Path, source| HistoryError::Unreadable { path: path.into(), source };
     let listing = fs::read_dir(dir).and_then(|files| files.map(|file| Ok(file?.path())).collect());
@@ -138,18 +140,23 @@ fn read_file(path: &Path, visit: &mut impl FnMut(Entry)) -> io::Result<()> {
     if version != *VERSION {
         return Err(io::Error::other("another version of the checker wrote it"));
     }
+    let mut is_whole = false;
     while !file.fill_buf()?.is_empty() {
         let Some(frame) = next_frame(&mut file)? else {
-            visit(Entry { at_ms: 0, record: Record::Torn });
+            is_whole = false;
             break;
         };
         let batch = zstd::decode_all(frame.as_slice())?;
         let mut rest = batch.as_slice();
         while !rest.is_empty() {
-            let entry;
+            let entry: Entry;
             (entry, rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
+            is_whole |= matches!(entry.record, Record::Flushed);
             visit(entry);
         }
+    }
+    if !is_whole {
+        visit(Entry { at_ms: 0, record: Record::Torn });
     }
     Ok(())
 }

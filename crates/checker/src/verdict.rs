@@ -92,7 +92,7 @@ impl Gap {
             Self::UnwatchedOperator => "operators had no front: whether shares waited for their votes",
             Self::UnwatchedKeyNode => "key nodes had no front: when and for whom their shares left",
             Self::UnwatchedFinality => "blocks' finality was not watched: whether a final block was replaced",
-            Self::TornFile => "files end in the middle of a frame: what their writers saw last",
+            Self::TornFile => "files end before their writers had finished: what their writers saw last",
             Self::UnknownSigners => "checkpoints whose transaction is not in the history: their signers",
             Self::UnopenedCheckpoint => "checkpoints for which no operator gave a manifest: their digests",
             Self::OlderCheckpoint => {
@@ -101,7 +101,7 @@ impl Gap {
             Self::UnknownValue => "values depend on inputs whose plaintext nobody recorded",
             Self::AfterSaving => "requests were answered after the ledger was saved",
             Self::LateStamp => {
-                "requests' blocks were seen final only well after a share left: whether it was early"
+                "requests' blocks were seen final only well after a share or a signature left: whether it was early"
             }
         }
     }

@@ -50,6 +50,10 @@ pub fn check(history: &History, coverage: &Coverage, verdict: &mut Verdict) {
             verdict.found(Violation::Leaked, || {
                 format!("key node {key_node} signed the values of request {id}, {why}")
             });
+        } else if let Some(request) = history.ledger.requests.get(id)
+            && !was_seen_final(history, request.block, at_ms + STAMP_WITHIN_MS + coverage.slack_ms)
+        {
+            late.insert(*id);
         }
     }
     verdict.skipped(too_new.len(), Gap::AfterSaving);

@@ -1,22 +1,35 @@
 //! Every allowed request is answered in time.
 
-use alloy_primitives::map::B256Set;
+use alloy_primitives::map::B256Map;
 
 use crate::history::Ask;
 use crate::{History, Verdict, Violation};
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     let deadline_ms = history.ended.at_ms;
-    let in_time = history.answers.iter().filter(|(at_ms, ..)| *at_ms <= deadline_ms);
-    let answered: B256Set = in_time.map(|(_, id, _)| *id).collect();
+    let mut answered = B256Map::<u64>::default();
+    for (at_ms, id, _) in history.answers.iter().filter(|(at_ms, ..)| *at_ms <= deadline_ms) {
+        let last_ms = answered.entry(*id).or_default();
+        *last_ms = (*at_ms).max(*last_ms);
+    }
 
     for (id, ask) in &history.asked {
         let taken = history.ledger.requests.get(id);
         let granted = history.ledger.access.all_permanent_since(&ask.handles, ask.reader);
         let owed = granted.is_some() || taken.map_or(ask.entitled, |request| request.allowed);
+        // What came before a request was made again does not settle it.
+        let earlier = history.asked_before.get(id).map_or(&[][..], Vec::as_slice);
+        let settles = |&at_ms: &u64| earlier.is_empty() || at_ms >= ask.at_ms;
+        let refusals = history.refusals.get(id).map_or(&[][..], Vec::as_slice);
         // A client that is told no gives up, and thinks that it was right to. That is not for it to judge.
-        let wronged = history.refusals.contains_key(id) && had_final_access(history, ask);
-        if answered.contains(id) || !(wronged || (owed && !history.withdrawn.contains(id))) {
+        let is_answered = answered.get(id).is_some_and(settles);
+        let is_wrong = |(at_ms, _): &(u64, String)| match settles(at_ms) {
+            true => !is_answered && had_final_access(history, ask),
+            false => (earlier.iter().filter(|it| it.at_ms <= *at_ms).max_by_key(|it| it.at_ms))
+                .is_some_and(|refused| had_final_access(history, refused)),
+        };
+        let is_waiting = owed && !is_answered && !history.withdrawn.get(id).is_some_and(settles);
+        if !is_waiting && !refusals.iter().any(is_wrong) {
             continue;
         }
         if !history.ended.can_answer {
@@ -31,7 +44,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
                 _ => "never reached the finalized ledger".into(),
             };
             let shares = history.releases.get(id).map_or(0, |release| release.usable.nodes().len());
-            let refusal = history.refusals.get(id).map_or("nothing", String::as_str);
+            let refusal = refusals.last().map_or("nothing", |(_, reason)| reason);
             format!(
                 "request {id} {ledger}; {shares} key nodes were seen to answer; the client was told {refusal}"
             )

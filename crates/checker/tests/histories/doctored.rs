@@ -170,6 +170,52 @@ fn a_share_whose_block_was_seen_final_only_much_later_is_not_checked() {
     assert!(story.verdict().is_clean(), "{}", story.verdict());
 }
 
+#[test]
+fn values_signed_well_before_their_block_was_seen_final_are_not_clean() {
+    let mut story = Story::honest();
+    let salary = story.salary;
+    story.add(ENDED_MS, block(4, vec![log(EXECUTOR, &Executor::MadePublic { handle: salary })]));
+    story.logs(4).push(request(OTHER, salary, true));
+    story.add(ANSWERED_MS, signed(OTHER, &[(salary, 5000)]));
+    story.add(ANSWERED_MS + 5_000, Record::Finalized { number: 4, hash: hash_of(4) });
+    assert_eq!((story.violations(), story.gaps()), (vec![], vec![(Gap::LateStamp, 1)]));
+    story.add(ANSWERED_MS, Record::SeenFinal { number: 4 });
+    assert!(story.verdict().is_clean(), "{}", story.verdict());
+}
+
+/// Every request for a public value has the same id, so one id can be asked for more than once.
+#[test]
+fn each_time_that_a_request_is_made_is_judged_by_its_own_outcome() {
+    let violations = |events: &[(u64, &str)]| {
+        let mut story = Story::honest();
+        let find = |is: fn(&Record) -> bool| story.entries.iter().find(|it| is(&it.record)).unwrap().clone();
+        let asked = find(|it| matches!(it, Record::Asked { .. })).record;
+        let answered = find(|it| matches!(it, Record::Answered { .. })).record;
+        remove!(story, Record::Asked { .. } | Record::Answered { .. });
+        for &(at_ms, event) in events {
+            match event {
+                "asked" => story.add(at_ms, asked.clone()),
+                "answered" => story.add(at_ms, answered.clone()),
+                _ => {
+                    story.add(at_ms, Record::Refused { request: REQUEST, reason: "denied".into() });
+                    story.add(at_ms, Record::Withdrawn { request: REQUEST });
+                }
+            }
+        }
+        story.violations()
+    };
+    // The grant is final at 100 ms.
+    let found = [
+        violations(&[(0, "asked"), (10, "denied"), (150, "asked"), (300, "answered")]),
+        violations(&[(0, "asked"), (150, "asked"), (300, "answered"), (310, "answered")]),
+        violations(&[(0, "asked"), (10, "denied"), (20, "asked")]),
+        violations(&[(0, "asked"), (300, "answered"), (310, "asked")]),
+        violations(&[(150, "asked"), (160, "denied"), (170, "asked"), (300, "answered")]),
+    ];
+    let unanswered = &[("unanswered", 1)][..];
+    assert_eq!(found, [&[], &[], unanswered, unanswered, unanswered]);
+}
+
 /// Block 1's checkpoint is duly signed and recorded with another root, and no operator gives a manifest.
 fn with_a_wrong_root() -> Story {
     let mut story = Story::honest();

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use proptest::prelude::*;
-use veilpay_checker::{Entry, Gap, History, HistoryError, Record, Recorder, Verdict, check};
+use veilpay_checker::{Entry, Gap, History, HistoryError, Record, Recorder, Released, Verdict, Way, check};
 
 use crate::story::{Story, edit};
 
@@ -42,6 +42,23 @@ fn a_torn_last_frame_is_not_checked_and_damage_is_an_error() {
     bytes[60] ^= 1;
     fs::write(&path, &bytes).unwrap();
     assert!(matches!(History::load(dir.path()), Err(HistoryError::Unreadable { .. })));
+}
+
+#[test]
+fn the_file_of_a_front_that_was_killed_between_two_frames_is_not_clean() {
+    let (dir, killed) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let front = Recorder::create(dir.path(), "front").unwrap();
+    fs::copy(dir.path().join("front.history"), killed.path().join("front.history")).unwrap();
+    let released =
+        vec![Released { request: Default::default(), way: Way::Ledger, block: 2, digests: vec![] }];
+    front.record(Record::Shares { key_node: 3, finalized: 3, tampered: false, released });
+    front.flush().unwrap();
+    let [whole, cut] = [dir, killed].map(|dir| {
+        save(dir.path(), "load", &Story::honest().entries);
+        check(&History::load(dir.path()).unwrap())
+    });
+    assert_eq!((whole.violations.leaked, whole.not_checked.len()), (1, 0));
+    assert_eq!(cut.not_checked, [(Gap::TornFile, 1)].into());
 }
 
 #[test]
