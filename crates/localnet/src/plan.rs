@@ -311,8 +311,10 @@ fn check_same(dir: &Path, old: &Network, new: &Options) -> Result<()> {
             || format!("{name} holds a network that needs {}; restore it from its backup", file.display());
         identity_file::read(file).with_context(advice)
     };
-    if let Ledger::Bundled { .. } = new.ledger {
-        ensure!(dir.join(NodeId::LEDGER.to_string()).exists(), "{}", on_another_ledger(dir, old));
+    if let Ledger::Bundled { nodes, .. } = new.ledger {
+        // A replica whose folder is lost gets its blocks from the others.
+        let has_folder = |index| dir.join(NodeId { role: Role::Ledger, index }.to_string()).exists();
+        ensure!((0..nodes).any(has_folder), "{}", on_another_ledger(dir, old));
         read(&dir.join(FUNDER_FILE))?;
     }
     let members = (old.operators.iter().zip(0..).map(|(it, at)| (NodeId::operator(at), it.address)))

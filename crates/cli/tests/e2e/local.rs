@@ -199,6 +199,14 @@ async fn a_plain_up_keeps_the_shape_of_a_network_and_a_further_gateway_gets_gas(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn up_starts_a_network_whose_first_replica_has_lost_its_folder() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, _down) = (dir.path(), DownAtTheEnd(dir.path()));
+    fs::remove_dir_all(up_and_down(dir, "--ledger-nodes 3").await.join("ledger-00")).unwrap();
+    veilpay(dir, "up --block-ms 200").await.succeeded();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_key_that_is_missing_or_wrong_stops_up_before_it_changes_anything() {
     let dir = tempfile::tempdir().unwrap();
     let (dir, _down) = (dir.path(), DownAtTheEnd(dir.path()));
