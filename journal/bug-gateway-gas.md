@@ -14,4 +14,4 @@ Strangers can still have the 1M a second spent, which `best_effort_gas_per_s` lo
 **Test.** `public_handles::a_gateway_does_not_pay_to_put_a_strangers_junk_on_the_ledger` is the first case, unchanged. The pool's `strangers_who_ask_for_public_handles_share_a_small_budget_and_hold_up_nobodys_own_request` holds the budget.
 The run on anvil was not repeated.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read the ways to the large budget, and ran none on real processes. A stranger reaches it only with the shared request, once for each public handle, and a signature that the contract would refuse is refused before any gas is spent. It found no way to spend more. The same requests could take a firm's room in a gateway, which is told under [public-lockout](bug-public-lockout.md).

@@ -1,5 +1,5 @@
 # public-lockout: two seconds of anonymous calls locked a public handle for minutes
-**State:** fixed
+**State:** partly fixed
 
 **How it showed.** A stranger asked 6,000 times for a victim's public handle together with one that had no quota. For minutes after it had left, nobody could open the victim's, and so no advance could settle.
 
@@ -15,4 +15,8 @@ The ledger refuses that request while the handle is not public, whatever its rea
 The pool's `strangers_who_ask_for_public_handles_share_a_small_budget_and_hold_up_nobodys_own_request` replaces `fresh_accounts_cannot_multiply_the_allowance_of_a_public_handle`, which let 20 requests a second through for each handle.
 Also `test_theReaderOfPublicValuesReadsNothingElseWhateverItIsGranted`, and a vector that holds both clients to one request.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review broke it twice, in tests of the pool. A stranger's own requests for a firm's public value counted as that firm's once they were on the ledger, so they could fill the flow of the shared request and have it refused. And all old shared requests were one flow, which a stranger's old requests in the same name could fill. Every request for public values but the shared one is now in the strangers' flow wherever it stands, and an old shared one is in its publisher's. `a_strangers_public_requests_on_the_ledger_take_no_room_from_the_shared_one` failed before. That repair has not been attacked.
+
+What stays open is that a shared request which is older than a gateway's recent blocks is best effort, where a fresh request used to be covered. A stranger with many contracts can fill that class, and so hold up an advance that is settled late. `strangers_with_many_contracts_do_not_keep_out_a_shared_request_that_is_old` shows it, and is expected to fail. Making such requests covered was considered and not built: anyone can replay them all, and each would hold a key node's credit for covered reads while its old block is read.
+
+By reading alone: another form of the known signature does no harm, since gateway and contract take the same forms. Two weaknesses are older than the fix, and were not shown. A stranger at the worker's own network address can use up that address's allowance of claims for the request. And key nodes still count a stranger's public request as its publisher's if a bad gateway brings it as covered. The ported first case is stricter than it was. The replaced test of the pool bounds gas in place of a count of requests, and allows less.

@@ -14,4 +14,6 @@ Two designs lost. Refusing the newcomer whatever its size makes a lottery that t
 `a_full_gateway_refuses_before_the_signature…` lost its last three lines, which asserted the old refusal. `requests_that_wait_for_screening_are_charged_to_their_caller` holds the bound in their place.
 `a_payslip_gets_in_while_strangers…` now has all its strangers waiting, where some were refused.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review found one hole. A request that a flooder had brought first went back behind that flood whenever a screening failed, though its reader had come from another address. It now keeps the address to which it moved, and `a_request_that_a_flooder_brought_first_keeps_its_readers_address_when_a_screening_fails` failed before. That repair has not been attacked. It also tried a body of 26,000 empty lists, which would take far more memory than it is charged, but the parser refuses the 33rd.
+
+The two changed tests lost only assertions of the refusal that was the bug. By reading, a flood at a reader's own address is now bounded by the server alone. If it fills the server, payslips from that address are refused with it, as they would be by any other flood of open calls. That was not run.
