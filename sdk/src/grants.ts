@@ -1,6 +1,7 @@
 /** The lists of permanent grants. The ledger keeps only their hashes, so a request shows them. */
 
-import { getContractEvents, readContract } from 'viem/actions'
+import { isAddressEqual, parseEventLogs } from 'viem'
+import { getBlock, getContractEvents, getTransactionReceipt, readContract } from 'viem/actions'
 import { decryptionAbi, executorAbi } from './abi.ts'
 import { getNewestBlock, untilFound } from './blocks.ts'
 import type { Context } from './context.ts'
@@ -66,22 +67,31 @@ export async function findGrants(
   const missing = new Set(denied.map((handle) => handle.toLowerCase() as Handle))
   const found: List[] = []
 
+  const { executor } = network.contracts
+  const event = {
+    abi: executorAbi,
+    eventName: 'GrantedForever',
+    args: { reader },
+    strict: true,
+  } as const
+  const note = (list: List) => {
+    if (list.filter((handle) => missing.delete(handle)).length > 0) found.push(list)
+  }
   const search = async (fromBlock: bigint, toBlock: bigint) => {
     signal.throwIfAborted()
     const logs = await untilFound(() =>
-      getContractEvents(ledger, {
-        address: network.contracts.executor,
-        abi: executorAbi,
-        eventName: 'GrantedForever',
-        args: { reader },
-        strict: true,
-        fromBlock,
-        toBlock,
-      }),
+      getContractEvents(ledger, { ...event, address: executor, fromBlock, toBlock }),
     )
-    for (const { args } of logs)
-      if (args.handles.filter((handle) => missing.delete(handle)).length > 0)
-        found.push(args.handles)
+    for (const { args } of logs) note(args.handles)
+  }
+  // A stranger can make a block's logs too large to fetch, but not another's receipt.
+  const searchReceipts = async (blockNumber: bigint, handle: Handle) => {
+    for (const hash of (await getBlock(ledger, { blockNumber })).transactions) {
+      if (!missing.has(handle) || signal.aborted) return
+      const receipt = await getTransactionReceipt(ledger, { hash }).catch(() => undefined)
+      const logs = receipt?.logs.filter(({ address }) => isAddressEqual(address, executor)) ?? []
+      for (const { args } of parseEventLogs({ ...event, logs })) note(args.handles)
+    }
   }
   // Every gateway is asked, since a wrong block only wastes a call.
   const blocksOf = async (handle: Handle) => {
@@ -93,13 +103,20 @@ export async function findGrants(
 
   // A stranger can fill blocks with grants to this reader, so a shortcut that fails ends nothing.
   let searchedFrom = max(head.number - RECENT_BLOCKS, 0n)
+  const unsearched: bigint[] = []
   await search(searchedFrom, head.number).catch(() => {
-    searchedFrom = head.number + 1n
+    while (searchedFrom <= head.number) unsearched.unshift(searchedFrom++)
   })
   for (const handle of missing) {
-    for (const block of await blocksOf(handle))
-      if (block >= 0 && block <= head.number)
-        await search(BigInt(block), BigInt(block)).catch(() => {})
+    const hints = [...(await blocksOf(handle))].filter(
+      (block) => block >= 0 && block <= head.number,
+    )
+    const refused: bigint[] = []
+    for (const block of new Set([...hints.map(BigInt), ...unsearched]))
+      if (missing.has(handle)) await search(block, block).catch(() => refused.push(block))
+    for (const block of refused)
+      if (missing.has(handle) && !signal.aborted)
+        await searchReceipts(block, handle).catch(() => {})
     if (missing.has(handle)) break
   }
   for (let span = BLOCKS_PER_SEARCH; missing.size > 0; ) {
