@@ -17,4 +17,6 @@ All three fail without the fix. The first case, run again with real replicas and
 **Attack.** An independent review found another form: a replica that answers every call, stands still, and sets no mark, as a stuck client of another ledger does, or one behind a proxy that drops the header.
 A follower that began there stayed for good, though a healthy replica was on its list. It now moves on after 15 s without a new block. `a_replica_that_answers_and_stands_still_is_left_though_it_does_not_say_so` fails without that.
 The review only read the paths for mixed failures and repeated transactions, and found no fault. Code -32005 still moves nobody on, since it also refuses a search that is too wide; a follower that gets only that code leaves by the new rule.
-The changed tests only gained cases. That repair has not been attacked.
+The changed tests only gained cases.
+A second independent review ran three healthy replicas whose blocks were 17 s apart, so that followers move on between any two blocks. `status` counted every node in each of four runs.
+It read the rule for slow calls and paused processes, and found no fault. By reading, a command that follows no blocks still stays with a replica that stands still and sets no mark, and a follower stays with one that crawls.

@@ -16,4 +16,6 @@ It also asks if a pay may have repaid an advance, since the ledger's state no lo
 
 **Attack.** An independent review broke it on a real network: after `veilpay advance 100 --reference repaid` and a pay, the page drew $100 without a question. The first fix had allowed that, but the promise is for any amount that "was drawn before", and a page that is left open over a payday must be as safe to press again as any other.
 The page now also asks whenever a pay may have repaid an advance. The third case of `web/test/referenced-advance.test.ts` fails without that.
-Replaced test: in "a wallet whose signatures are random draws an equal advance again only on purpose", the worker has repaid an advance, so the page now asks before the first draw too. The test tells the two questions apart by their words. That repair has not been attacked.
+Replaced test: in "a wallet whose signatures are random draws an equal advance again only on purpose", the worker has repaid an advance, so the page now asks before the first draw too. The test tells the two questions apart by their words.
+A second independent review read every place where the contract raises the version. A repaid advance always leaves it at least three above the count, through instalments, a closed debt and a rehire too, and a page with an old version draws nothing.
+It ran every test of the pages that takes an advance, and the new question breaks none. It finds both changed tests stricter than before, and sees no race in them.

@@ -34,4 +34,8 @@ The unit test `an_operator_without_workers_stands_out` was replaced by one that 
 The tests are `a_ledger_that_seals_blocks_and_finalizes_none_does_not_pass_for_working`, `a_node_that_reaches_too_few_of_those_that_it_reads_from_is_not_ready`, `a_server_that_only_says_yes_does_not_pass_for_a_gateway`,
 and a new assertion in `operators_that_have_no_workers_do_not_pass_for_a_quorum`. None passes with the program as it was before the review.
 `/readyz?alone` leaves peers and workers out, as `/readyz` did before. The local network, the audit, `payroll-under-faults` and the test of callers' memory now ask for that, so that they wait for what they waited for before.
-A node that lies in its status still passes. The replaced unit test has every case of the old one, and the fix's four new tests each failed when their part of it was taken out. That repair has not been attacked.
+A node that lies in its status still passes. The replaced unit test has every case of the old one, and the fix's four new tests each failed when their part of it was taken out.
+A second independent review looked for false alarms, at a load average of 70 to 190. It started a network with three replicas six times, with blocks 0.1 to 17 s apart, and ran `status` four times right after each `up`. All 24 runs exited 0 and counted every node.
+Once a gateway's `/readyz` still lacked its streams just after `status` had passed it, which fits its looking only once a second. No test asks for 200 there without waiting.
+The review read every use of `status` and `/readyz` in the tests, and found no race. A few run `status` only once, and would fail if the machine held their nodes up for 10 s, or a single call for 5 s. It finds `?alone` as strict as what those callers asked before: it leaves out only what is new, and also heeds finality. A run of `payroll-under-faults` with 25 s of faults passed its `status` and every check; the audit was not run.
+Eleven of the twelve tests that it ran passed. In `one_dead_replica_is_named_and_the_network_still_works`, a second replica had been ended by a SIGKILL whose sender was not found, on a shared machine, so `status` was right to fail. That test then passed five times of five.

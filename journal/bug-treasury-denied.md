@@ -17,5 +17,10 @@ A reader's own figures (treasury, totals, debt, payslip and headroom) are read a
 
 **Attack.** An independent review found no false denial, but stopped the search on a real network. A stranger put 8,000 grants to the employer into one block, for 384 million gas. That is more than the 10 MiB that viem reads, so the SDK never again came to a true denial. And once one gateway pointed to that block, the employer's own treasury did not open either, although the other gateway pointed to the right one.
 In both clients, a failed look at the newest blocks or at a gateway's hint ended the whole search. Now it ends nothing, and `ledgerTransport` reads up to 512 MiB, as the Rust client does. Run again, the treasury opened in 3.5 s and the denial came in 1.8 s.
-The two tests of the search each got a case that fails without this, and "a reply is taken beyond viem's bound…" is new. In the SDK's test, the ledger that refuses searches no longer spares the newest blocks. That repair has not been attacked.
-A stranger's logs can still slow a search. With a transport that keeps viem's bound, such a block still makes a delay of a true denial, and of an older grant to which no gateway points.
+The two tests of the search each got a case that fails without this, and "a reply is taken beyond viem's bound…" is new. In the SDK's test, the ledger that refuses searches no longer spares the newest blocks.
+A second independent review finds the changed test stricter than before, and held what that repair left against the promises:
+
+- A true denial that ends as a time-out on a long ledger breaks none. It is the delay of C5, it ends in time as C6 asks, and no reader is served or denied wrongly. It stays a cost.
+- With viem's plain `http`, one stuffed block broke C10, since it also hid a grant in that very block. That is [stuffed-block-hides-a-grant](bug-stuffed-block-hides-a-grant.md), which is fixed.
+
+A stranger's logs can still slow a search. With a transport that keeps viem's bound, such a block still makes a delay of a true denial, and of an older grant to which no gateway points. Neither is promised to end otherwise.

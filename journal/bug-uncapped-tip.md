@@ -16,5 +16,6 @@ One that was already sent waits, and the log says how to raise the cap.
 Two tests now raise the cap, and assert what they did: `fees_follow_a_base_fee_that_rises_and_an_earlier_process_that_paid_too_little_holds_up_nothing`, whose base fee is 10,000 gwei, and `raised_fees_replace_the_old_ones_and_are_not_raised_again`.
 
 **Attack.** An independent review saw both new tests fail with the cap taken out, and read every place that signs: first sends, raises, fillers and cancellations all stay under the cap. The two changed tests assert what they did.
-It tried the flag itself, and found that `fund` exited 1 at the cap. A command that ends with `TooDear` now exits 5, which `a_network_keeps_its_data_across_down_and_up` holds for `fund`.
-It also corrected a claim: the nodes that `veilpay up` starts take the cap only from the environment. That repair has not been attacked.
+It tried the flag itself, and found that `fund` exited 1 at the cap. A command other than `up` that ends with `TooDear` now exits 5, which `a_network_keeps_its_data_across_down_and_up` holds for `fund`.
+It also corrected a claim: the nodes that `veilpay up` starts take the cap only from the environment.
+A second independent review ran `fund` at the cap, which exits 5, and `veilpay up` on another ledger. That exits 1, as it does whenever its network does not start, and gives the same advice. Other commands were not tried.
