@@ -132,9 +132,12 @@ impl Employer {
         report: impl Fn(Progress) + Sync,
     ) -> Result<Outcome, Error> {
         let latest = rehire_up_to.iter().copied().max().unwrap_or(0);
-        let mut new = self.newcomers(rows, rehire_up_to).await?;
+        let look = async || {
+            let new = self.newcomers(rows, rehire_up_to).await?;
+            Ok::<_, Error>((self.refuse_uncovered_hires(&new).await?, new))
+        };
+        let ((mut rates, mut new), mut has_sent) = (look().await?, false);
         loop {
-            let rates = self.refuse_uncovered_hires(&new).await?;
             let batches =
                 new.chunks(self.batch_size).map(|rows| (rows.len(), self.hire_tx(&rates, latest, rows)));
             let refusal = match self.send_batches::<Payroll::Hired>(batches.collect(), &report).await {
@@ -143,13 +146,14 @@ impl Employer {
                     return Ok(Outcome { now, before: rows.len() - now, left_out: 0 });
                 }
                 Err(error) if error.is_already_employed() => error,
+                Err(error) if has_sent && error.is_failed_read() => return Err(error.after_change()),
                 Err(error) => return Err(error),
             };
             // Another process may be hiring from the same file. If so, what it has done need not be done here.
             self.wait_for_earlier_transactions().await.map_err(Error::after_change)?;
-            match self.newcomers(rows, rehire_up_to).await {
-                Ok(rest) if rest.len() < new.len() => new = rest,
-                Err(error @ (Error::Ledger(_) | Error::Client(_))) => return Err(error.after_change()),
+            match look().await {
+                Ok((now, rest)) if rest.len() < new.len() => (rates, new, has_sent) = (now, rest, true),
+                Err(error) if error.is_failed_read() => return Err(error.after_change()),
                 _ => return Err(refusal),
             }
         }
@@ -350,6 +354,7 @@ impl Employer {
             return error;
         }
         match self.wait_for_earlier_transactions().await {
+            Ok(()) if error.is_failed_read() => Error::Unknown(format!("{error}; some workers may be done")),
             Ok(()) => Error::Stopped(Box::new(error)),
             Err(_) => Error::Unknown(format!("{error}, and other batches are still on their way")),
         }

@@ -143,6 +143,10 @@ impl Error {
         }
     }
 
+    pub(crate) fn is_failed_read(&self) -> bool {
+        matches!(self, Self::Ledger(_) | Self::Client(_))
+    }
+
     pub(crate) fn is_already_employed(&self) -> bool {
         match self {
             Self::Refused(revert) => matches!(revert.decode(), Some(PayrollErrors::AlreadyEmployed(_))),

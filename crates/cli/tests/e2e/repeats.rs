@@ -171,6 +171,27 @@ async fn a_run_that_fails_half_way_waits_for_what_it_has_sent_and_says_that_some
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_cannot_read_the_ledger_half_way_is_not_called_refused() {
+    let office = Office::open().await;
+    office.hire_many(3).await;
+    let has_sent = AtomicBool::new(false);
+    route(&office, "failing.toml", move |method, _| match method {
+        "eth_sendRawTransaction" => {
+            has_sent.store(true, SeqCst);
+            Handling::ForwardThenFail(-32603, "internal error")
+        }
+        "eth_getBalance" if has_sent.load(SeqCst) => {
+            Handling::ForwardThenFail(-32601, "the method is not available")
+        }
+        _ => Handling::Forward,
+    })
+    .await;
+    let pay = "payroll pay all.csv --run 1 --batch 1";
+    run_on(&office, "failing.toml", "boss", pay).await.failed(8, "some workers may be done");
+    assert_eq!(office.run("boss", pay).await.json(), json!({ "now": 2, "before": 1 }));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_grant_that_is_held_up_does_not_outlive_a_revocation() {
     let office = Office::open().await;
     office.hire_many(1).await;

@@ -52,9 +52,23 @@ async fn begin_run_with(fingerprints: &Identity, office: &Office, latest: u32, n
 
 /// Runs `slow` until its checks have passed, and holds up what it sends until `meanwhile` has ended.
 async fn overtaken(office: &Office, slow: &str, meanwhile: &[&str]) -> Ran {
+    overtaken_and_failing(office, slow, meanwhile, None).await
+}
+
+/// From then on, the ledger also fails each call of the function with the selector `failing`.
+async fn overtaken_and_failing(
+    office: &Office,
+    slow: &str,
+    meanwhile: &[&str],
+    failing: Option<[u8; 4]>,
+) -> Ran {
+    let failing = failing.map(alloy_primitives::hex::encode_prefixed);
     let (has_sent, is_held) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicBool::new(true)));
     let (sent, held) = (has_sent.clone(), is_held.clone());
-    route(office, "slow.toml", move |method, _| match method {
+    route(office, "slow.toml", move |method, params| match method {
+        "eth_call" if !held.load(SeqCst) && params[0]["data"].as_str() == failing.as_deref() => {
+            Handling::ForwardThenFail(-32601, "the method is not available")
+        }
         "eth_sendRawTransaction" if held.load(SeqCst) => {
             sent.store(true, SeqCst);
             Handling::Answer(json!(B256::ZERO))
@@ -402,4 +416,39 @@ async fn a_rehire_takes_back_only_those_who_were_dismissed_when_it_began() {
     office.run("boss", &format!("payroll dismiss {bob}")).await.succeeded();
     let meanwhile = ["payroll hire some.csv --rehire", &format!("payroll dismiss {ann}")];
     overtaken(&office, "payroll hire all.csv --rehire", &meanwhile).await.failed(4, "already works");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hire_that_cannot_read_the_rates_after_some_batches_is_not_called_refused() {
+    let office = Office::open().await;
+    let [ann, bob] = ["ann", "bob"].map(|name| office.party(name));
+    office.write("ann.csv", format!("address,salary\n{ann},1\n"));
+    office.write("both.csv", format!("address,salary\n{ann},1\n{bob},1\n"));
+    let (slow, rates) = ("payroll hire both.csv --batch 1", Some(Payroll::ratesCall::SELECTOR));
+    overtaken_and_failing(&office, slow, &["payroll hire ann.csv"], rates)
+        .await
+        .failed(8, "has taken effect");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_firm_with_a_stray_name_an_unpaid_rest_and_a_new_year_can_pay_on_and_repeat_each_command() {
+    let office = Office::open().await;
+    office.hire_many(3).await;
+    let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
+    begin_run(&office, 0, "all.csv", 1).await;
+    boss("abandon --run 1").await.succeeded();
+    office.write("one.csv", format!("address,bonus\n{},5\n", Address::with_last_byte(2)));
+    let steps = [
+        ("pay one.csv --run 2 --period oops", Some(1)),
+        ("year 2028 --despite-run 1", None),
+        ("pay all.csv --run 3 --period 2028-1 --again --despite-run 1", Some(3)),
+        ("pay all.csv --run 4 --rest --despite-run 1 --despite-change", Some(2)),
+        ("pay all.csv --run 5 --period 2028-2 --again --despite-run 1", Some(3)),
+    ];
+    for (step, paid) in steps {
+        assert_eq!(boss(step).await.json()["now"].as_u64(), paid, "{step}");
+    }
+    for (step, paid) in steps {
+        assert_eq!(boss(step).await.json()["now"].as_u64(), paid.map(|_| 0), "{step}, again");
+    }
 }
