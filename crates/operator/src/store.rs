@@ -5,6 +5,7 @@
 //! the disk has kept even that is the matter of [`integrity`](crate::integrity).
 
 use std::{
+    fs::File,
     io,
     sync::Arc,
     time::{Duration, Instant},
@@ -81,6 +82,8 @@ impl Store {
             database.persist(PersistMode::SyncData)
         })?;
         integrity.check_lists_of_files()?;
+        // `fjall` does not open without this empty file, which a person may have taken for a stale one.
+        _ = File::create_new(integrity.folder().join("lock"));
         let store = Self::with_cache(integrity, CACHE_BYTES).map_err(|error| integrity.judge(error))?;
         let require =
             |key: &[u8]| store.get(key)?.ok_or_else(|| integrity.condemn("its first entries are gone"));
@@ -459,6 +462,14 @@ mod tests {
                 None => assert!(integrity.is_marked(), "{lost:?}"),
             }
         }
+    }
+
+    #[test]
+    fn a_deleted_lock_file_costs_no_store() {
+        let folder = tempfile::tempdir().unwrap();
+        drop(Store::in_folder(folder.path()).unwrap());
+        fs::remove_file(folder.path().join("store/lock")).unwrap();
+        Store::in_folder(folder.path()).unwrap().check().unwrap();
     }
 
     /// One of these bits would have the database ask for 140 GB, and abort.
