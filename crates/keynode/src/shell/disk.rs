@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tracing::warn;
 use veilpay_node::whole_file;
-use veilpay_protocol::{BlockId, Digest};
+use veilpay_protocol::{BlockId, Digest, Network};
 
 use crate::Evidence;
 
@@ -25,8 +25,10 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub fn open(dir: &Path) -> Self {
-        let evidence = read(&dir.join(EVIDENCE)).unwrap_or_default();
+    pub fn open(dir: &Path, network: &Network) -> Self {
+        let mut evidence: Vec<Evidence> = read(&dir.join(EVIDENCE)).unwrap_or_default();
+        // A folder that has lost its name may be another network's.
+        evidence.retain(|exhibit| exhibit.batch.voter(network) == Some(exhibit.operator));
         Self { dir: dir.into(), evidence: Mutex::new(evidence), writing: Mutex::new(()) }
     }
 
@@ -87,13 +89,21 @@ fn json(value: &impl Serialize) -> Vec<u8> {
 mod tests {
     use std::sync::Arc;
 
-    use veilpay_protocol::{B256, Handle, Identity, SignedVotes};
+    use veilpay_protocol::{B256, Handle, Identity, OperatorInfo, SignedVotes};
 
     use super::*;
 
+    fn identity(operator: usize) -> Identity {
+        Identity::from_secret(&[operator as u8 + 1; 32]).unwrap()
+    }
+
+    fn network() -> Network {
+        let operator = |index| OperatorInfo { address: identity(index).address(), url: String::new() };
+        Network { operators: (0..3).map(operator).collect(), ..Network::default() }
+    }
+
     fn exhibit(operator: usize) -> Evidence {
-        let signature = Identity::from_secret(&[1; 32]).unwrap().sign(B256::ZERO);
-        let batch = Arc::new(SignedVotes { votes: Vec::new(), signature });
+        let batch = Arc::new(SignedVotes::sign(&network(), &identity(operator), Vec::new()));
         Evidence {
             operator,
             handle: Handle(B256::ZERO),
@@ -106,16 +116,25 @@ mod tests {
     #[test]
     fn evidence_outlives_restarts_and_one_liar_cannot_push_out_another() {
         let dir = tempfile::tempdir().unwrap();
-        Disk::open(dir.path()).keep(exhibit(1));
-        (0..20).for_each(|_| Disk::open(dir.path()).keep(exhibit(2)));
-        let kept = Disk::open(dir.path()).evidence();
+        Disk::open(dir.path(), &network()).keep(exhibit(1));
+        (0..20).for_each(|_| Disk::open(dir.path(), &network()).keep(exhibit(2)));
+        let kept = Disk::open(dir.path(), &network()).evidence();
         assert_eq!((&kept[0], kept.len()), (&exhibit(1), 1 + Evidence::MAX_PER_OPERATOR));
+    }
+
+    #[test]
+    fn the_evidence_of_another_network_accuses_nobody() {
+        let dir = tempfile::tempdir().unwrap();
+        Disk::open(dir.path(), &network()).keep(exhibit(1));
+        let mut other = network();
+        other.contracts.checkpoints = identity(9).address();
+        assert_eq!(Disk::open(dir.path(), &other).evidence(), []);
     }
 
     #[test]
     fn evidence_is_still_served_when_it_cannot_be_written() {
         let dir = tempfile::tempdir().unwrap();
-        let disk = Disk::open(&dir.path().join("gone"));
+        let disk = Disk::open(&dir.path().join("gone"), &network());
         disk.keep(exhibit(1));
         assert_eq!(disk.evidence(), [exhibit(1)]);
     }

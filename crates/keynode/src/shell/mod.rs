@@ -40,7 +40,7 @@ pub async fn run(ctx: Context) -> Result<()> {
     let index = own_index(&ctx).context(BadConfig)?;
     let bounds: Bounds = ctx.settings()?;
     let rpc = Rpc::new(&ctx.ledger_url).context(BadConfig)?.with_timeout(CALL_TIMEOUT);
-    let disk = Arc::new(Disk::open(&ctx.data_dir));
+    let disk = Arc::new(Disk::open(&ctx.data_dir, &ctx.network));
     let service = Arc::new(OnceLock::new());
     let front = Front::new(ctx.clone(), index, disk.clone(), service.clone());
 
