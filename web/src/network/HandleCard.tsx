@@ -14,7 +14,10 @@ const STEPS = [
 ]
 
 const POSITIONS: Record<HandleStage, [step: number, detail: string]> = {
-  unknown: [0, 'No operator has seen it. It was never emitted, or its block was replaced.'],
+  unknown: [
+    0,
+    'No operator has seen it. Unless it was sent just now, it was never emitted, or its block was replaced.',
+  ],
   undetermined: [
     0,
     'The operators cannot tell yet whether it was emitted. It may be saved and waiting for its turn, so do not send it again.',
