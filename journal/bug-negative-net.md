@@ -21,3 +21,5 @@ The contracts' test helpers prove a limit before a draw, and a share before a sa
 **Attack.** An independent review found no way to a negative net pay. It ran claims with any share, rate, slack and carries that their types allow (`testFuzz_noCarriesAndNoFactors…`): the check is always exactly the difference, and no cover is more than the truth at any later rate. It also ran a request that settles after an unproved cut of the salary. Both use the plaintext stand-in.
 It only read the rest. A rejected input is a zero like any other unsigned number. No bound comes near the group's order. A proof that is replayed or late speaks of the same two handles, and cannot weaken a cover. Both clients take each number from the handle that their claim names. Two claims by a worker cost the quota at most 0.72 core-seconds. `salary` and `rates` decide every exit 3 before their first proof. They can exit 4, 5 or 6 after a proof was sent, which changes no terms. A pay below one percent of a debt's limit repays nothing, as before, and `payroll salary` says so.
 It compared the replaced tests with the old ones, and they are as strict. `a_change_of_salary_that_is_cut_off…` needed five waits in a row to end within 5 s each, which a busy machine need not do. It now kills the command at each cut, and `…says_that_its_outcome_is_unknown` holds the exit code.
+
+The benchmark's test `the_quotas_are_twice_all_the_load_that_computes` now also counts one proof of cover for each of its 320 borrowers. An independent review read that change against the scenario and the load. It is as strict as before: the sum is still exact, and written out by hand.

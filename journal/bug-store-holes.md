@@ -33,5 +33,9 @@ Replaced: the first case now demands the value back, where it also took a refusa
 - One of the 660 bits made `fjall` ask for 140 GB and abort at every start, with no advice and no rebuilding. The lists are now compared with the hashes that `fjall` writes and never reads, and all 660 condemn the store. That depends on its layout, which the test pins. Test: `a_flipped_bit_in_a_list_of_files_condemns_the_store`.
 
 By reading only: a value or a root that an unchecked store holds is right, since a handle fixes its bytes and only final batches have roots, and an entry that is missing gives an error and no result. One wrong word remains possible before the check ends: if a dropped block's list of handles is lost and its rows are not, this operator reports them as computed, as it did before the block was dropped. No call was found by which a stranger causes a read error or a panic in the database.
-The campaign's judge does catch silent loss: with the comparison of checksums taken out, 3 of 21 trials of seed 2 failed, two for missing votes and one by hanging. Which trials do so depends on the store's bytes, so it is the unit test and the first case that guard the comparison in every run. The loss of the empty file `store/lock` also costs the whole store.
-The replaced tests are stricter, but for the first case's wait, which is longer and now ends in a demand for the value. Those repairs have not been attacked.
+The campaign's judge does catch silent loss: with the comparison of checksums taken out, 3 of 21 trials of seed 2 failed, two for missing votes and one by hanging. Which trials do so depends on the store's bytes, so it is the unit test and the first case that guard the comparison in every run.
+The replaced tests are stricter, but for the first case's wait, which is longer and now ends in a demand for the value.
+
+A second independent review ran the store's tests, and read those repairs against the database's source. A list of files is synced before `current` names it, so no kill or power cut leaves a healthy store with a wrong hash. No order of errors was found that restarts the operator for ever.
+The wrong word on a dropped block's handles breaks no promise. The bytes are right, since the handle fixes them. The gateway's stage is that of the median operator, and key nodes act only on final requests, so nothing is opened or counted by it. It ends when the check condemns the store.
+The loss of the empty file `store/lock` cost the whole store. It is now made anew: `a_deleted_lock_file_costs_no_store` fails without that. That last repair has not been attacked.
