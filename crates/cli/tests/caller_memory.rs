@@ -277,6 +277,10 @@ impl Victim {
         reply.is_ok_and(|reply| reply.status() == 200)
     }
 
+    async fn until_ready(&self) {
+        eventually("the node is ready", async || self.answers("/readyz?alone").await.then_some(())).await;
+    }
+
     fn peak_mb(&self) -> f64 {
         Usage::of(self.process.id().unwrap()).expect("the node runs").peak_rss_mb
     }
@@ -286,7 +290,7 @@ impl Victim {
     }
 
     async fn withstands(&self, forms: Vec<Form>, max_growth_mb: f64) {
-        eventually("the node is ready", async || self.answers("/readyz?alone").await.then_some(())).await;
+        self.until_ready().await;
         let (kind, before_mb) = (self.kind, self.peak_mb());
         for mut form in forms {
             let (name, (most, sockets)) = (form.name, &*SOCKETS);
@@ -309,9 +313,10 @@ impl Victim {
                 while std::mem::replace(&mut peak_mb, self.peak_mb()) < peak_mb {
                     sleep(Duration::from_millis(500)).await;
                 }
-                // The stranger keeps all that it has, and never lets go by itself. Readiness would be the wrong
-                // thing to ask for, since it lapses on a busy machine.
+                // The stranger keeps all that it has, and never lets go by itself.
                 assert!(self.answers("/healthz").await, "{name} kept another caller out of the {kind}");
+                // Readiness lapses now and then on a busy machine, but the stranger must not end it.
+                self.until_ready().await;
             };
             tokio::select! {
                 () = play => {}
