@@ -58,8 +58,9 @@ pub fn identify_callers(router: Router, network: Arc<Network>, callee: Address) 
     let verifier = Arc::new(Verifier { network, callee, verified: Mutex::default() });
     router.layer(map_request(move |mut request: Request| {
         let header = request.headers().get(AUTHORIZATION);
-        if let Some(seat) = header.and_then(|header| verifier.seat(header, unix_now())) {
-            request.extensions().get::<Meter>().inspect(|meter| meter.belongs_to(Member::Seat(seat)));
+        let seat = header.and_then(|header| verifier.seat(header, unix_now()));
+        request.extensions().get::<Meter>().inspect(|meter| meter.called_by(seat.map(Member::Seat)));
+        if let Some(seat) = seat {
             request.extensions_mut().insert(seat);
         }
         async { request }

@@ -88,6 +88,9 @@ pub fn answer(
         let tab = Arc::new(Tab { request: hold, body, is_refused, is_read: is_read.into(), _busy: busy });
         (router.clone(), request, tab)
     });
+    if admitted.is_none() {
+        meter.refused();
+    }
     async move {
         let (mut response, is_read) = match admitted {
             Some((router, request, tab)) => {

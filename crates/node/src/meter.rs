@@ -5,6 +5,7 @@
 
 use std::{
     io::{self, IoSlice},
+    net::IpAddr,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
@@ -22,14 +23,16 @@ use crate::{Hold, Member, stream::READ_BUFFER_BYTES};
 
 /// The most that HTTP/1 reads at once, which bounds a request's headers.
 pub const HTTP1_BUFFER_BYTES: usize = 32 << 10;
-const HTTP2_PREFACE: &[u8] = b"PRI ";
+/// Empty lines may come before it. Anything else that differs from it, however late, is read as HTTP/1.
+const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const HTTP2_BUFFER_BYTES: usize = 32 << 10;
-const HTTP2_PREFACE_BYTES: usize = 24;
 const HTTP2_FRAME_HEAD_BYTES: usize = 9;
 /// A frame opens a stream, or takes a place among those that wait to be read.
 const HTTP2_TABLE_BYTES_PER_FRAME: usize = 2 << 10;
 /// Frames that wait, and compressed headers that are remembered, keep alive the buffers that they came in.
 const HTTP2_PINNED_BYTES: usize = 2 << 20;
+/// An HTTP/2 connection that has sent this much costs several times what a new one would.
+const HTTP2_WORN_BYTES: usize = 128 << 10;
 /// A message lies in a buffer that doubles, and may be copied, queued and decoded while the next one comes.
 const WEBSOCKET_COPIES: usize = 6;
 /// No server takes a WebSocket message as long as this.
@@ -42,7 +45,10 @@ pub struct Meter(Arc<Mutex<State>>);
 struct State {
     place: Hold,
     buffers: Hold,
+    address: IpAddr,
+    callers: Callers,
     cut_off: CancellationToken,
+    worn_out: CancellationToken,
     protocol: Protocol,
     /// Since the last message ended. With HTTP/2, since the start.
     read_bytes: usize,
@@ -50,6 +56,15 @@ struct State {
     longest: LongestFrame,
     /// The caller has not taken all that was last written.
     is_backed_up: bool,
+}
+
+/// Whose calls a connection has carried.
+#[derive(Clone, Copy, PartialEq)]
+enum Callers {
+    Nobody,
+    Only(Member),
+    /// A stranger's, or those of several members, as a proxy's connection may.
+    Anyone,
 }
 
 /// Counts the frames since the connection was last at rest.
@@ -118,14 +133,17 @@ enum Protocol {
 }
 
 impl Meter {
-    pub(crate) fn new(place: Hold, cut_off: CancellationToken, max_streams: u32) -> Self {
+    pub(crate) fn new(place: Hold, address: IpAddr, cut_off: CancellationToken, max_streams: u32) -> Self {
         Self(Arc::new(Mutex::new(State {
             buffers: place.another(),
             place,
+            address,
+            callers: Callers::Nobody,
             cut_off,
+            worn_out: CancellationToken::new(),
             protocol: Protocol::Unknown { matched: 0, max_streams: max_streams as usize },
             read_bytes: 0,
-            frames: Http2Frames { skip_bytes: HTTP2_PREFACE_BYTES, ..Http2Frames::default() },
+            frames: Http2Frames { skip_bytes: HTTP2_PREFACE.len(), ..Http2Frames::default() },
             longest: LongestFrame::default(),
             is_backed_up: false,
         })))
@@ -137,9 +155,35 @@ impl Meter {
         self.0.lock().cut_off.clone().cancelled_owned()
     }
 
-    /// Takes the connection out of its address's account, since it has shown that it comes from a member.
-    pub fn belongs_to(&self, member: Member) {
-        self.0.lock().place.pass_to(member);
+    /// Says who made a call. The connection is in a member's account for as long as all its calls are that member's.
+    pub fn called_by(&self, member: Option<Member>) {
+        let state = &mut *self.0.lock();
+        match (state.callers, member) {
+            (Callers::Anyone, _) => {}
+            (Callers::Only(first), Some(member)) if first == member => {}
+            (Callers::Nobody, Some(member)) => {
+                state.callers = Callers::Only(member);
+                state.place.pass_to(member);
+            }
+            _ => {
+                state.callers = Callers::Anyone;
+                state.place.pass_to_address(state.address);
+            }
+        }
+    }
+
+    /// Completes when the caller should move to a new connection, since only closing this one frees what it costs.
+    pub(crate) fn worn_out(&self) -> WaitForCancellationFutureOwned {
+        self.0.lock().worn_out.clone().cancelled_owned()
+    }
+
+    /// Says that a request found no room. A member keeps its connection, since a new one would be a stranger's.
+    pub(crate) fn refused(&self) {
+        let state = self.0.lock();
+        let is_worn = matches!(state.protocol, Protocol::Http2 { .. }) && state.read_bytes > HTTP2_WORN_BYTES;
+        if is_worn && !matches!(state.callers, Callers::Only(_)) {
+            state.worn_out.cancel();
+        }
     }
 
     /// An empty hold, with which a handler charges the caller for what it keeps.
@@ -171,8 +215,13 @@ impl Meter {
         }
     }
 
-    fn charge(&self, read: &[u8]) -> bool {
+    fn charge(&self, mut read: &[u8]) -> bool {
         let state = &mut *self.0.lock();
+        state.read_bytes = state.read_bytes.saturating_add(read.len());
+        while let (Protocol::Unknown { matched: 0, .. }, [b'\r' | b'\n', rest @ ..]) = (state.protocol, read)
+        {
+            read = rest;
+        }
         if let Protocol::Unknown { matched, max_streams } = state.protocol {
             let rest = &HTTP2_PREFACE[matched..];
             state.protocol = match (read.starts_with(rest), rest.starts_with(read)) {
@@ -181,7 +230,6 @@ impl Meter {
                 _ => Protocol::Http1,
             };
         }
-        state.read_bytes = state.read_bytes.saturating_add(read.len());
         match state.protocol {
             Protocol::Unknown { .. } | Protocol::Http2 { .. } => state.frames.read(read),
             Protocol::Http1 | Protocol::WebSocket { .. } => state.longest.read(read),

@@ -11,7 +11,8 @@ use veilpay_protocol::{
 
 use crate::{caller::Introduction, http};
 
-const MAX_REPLY_BYTES: usize = 32 << 20;
+/// The longest honest reply has a proof of up to 1,200 bytes for each handle that a call may name.
+const MAX_REPLY_BYTES: usize = wire::MAX_ASK * 1_280;
 const MAX_REASON_CHARS: usize = 300;
 
 /// Another node, which may be down, slow or hostile. Clones share one connection.

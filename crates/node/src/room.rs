@@ -196,13 +196,19 @@ impl Hold {
         Self { room: self.room.clone(), held: Amounts::default(), buffer: None, ..*self }
     }
 
-    /// Moves the connection and all that it holds from its address's account to `member`'s.
     pub(crate) fn pass_to(&self, member: Member) {
+        self.move_to(Party::Member(member));
+    }
+
+    pub(crate) fn pass_to_address(&self, address: IpAddr) {
+        self.move_to(Party::Address(caller_at(address)));
+    }
+
+    /// Moves the connection and all that it holds to another account.
+    fn move_to(&self, party: Party) {
         let books = &mut *self.room.0.lock();
-        if let Some(Party::Address(_)) = books.open.get(&self.connection)
-            && let Some((held, cut_off)) = books.detach(self.connection)
-        {
-            books.attach(self.connection, Party::Member(member), held, cut_off);
+        if let Some((held, cut_off)) = books.detach(self.connection) {
+            books.attach(self.connection, party, held, cut_off);
         }
     }
 

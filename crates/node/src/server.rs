@@ -177,7 +177,7 @@ impl Service {
         };
         // It fails only on a connection that is already gone, which the first read reports too.
         let _ = stream.set_nodelay(true);
-        let meter = Meter::new(place, cut_off.clone(), self.max_streams);
+        let meter = Meter::new(place, caller.ip(), cut_off.clone(), self.max_streams);
         let serve = async {
             let Some(tls) = &self.tls else {
                 return self.converse(Metered::new(stream, meter.clone(), file), caller, meter).await;
@@ -228,16 +228,22 @@ impl Service {
         builder.http2().max_pending_accept_reset_streams(MAX_RESET_STREAMS);
         let mut connection =
             std::pin::pin!(builder.serve_connection_with_upgrades(TokioIo::new(io), handler));
-        let driven = async {
-            match &self.turns {
-                Some(turns) => turns.run(caller.ip(), &spawner, &mut connection).await,
-                None => (&mut connection).await,
+        let mut is_ending = false;
+        loop {
+            let driven = async {
+                match &self.turns {
+                    Some(turns) => turns.run(caller.ip(), &spawner, &mut connection).await,
+                    None => (&mut connection).await,
+                }
+            };
+            tokio::select! {
+                _ = driven => return,
+                () = meter.worn_out(), if !is_ending => is_ending = true,
+                () = activity.silence(self.idle) => break,
+                () = self.shutdown.cancelled() => break,
             }
-        };
-        tokio::select! {
-            _ = driven => return,
-            () = activity.silence(self.idle) => {}
-            () = self.shutdown.cancelled() => {}
+            // It takes no new call, and those that are open may last as long as they need.
+            connection.as_mut().graceful_shutdown();
         }
         connection.as_mut().graceful_shutdown();
         let _ = timeout(GRACE, connection).await;

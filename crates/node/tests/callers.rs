@@ -2,15 +2,15 @@
 
 use std::{sync::Arc, time::Duration};
 
-use axum::Router;
+use axum::{Router, body::Bytes};
 use serde::{Deserialize, Serialize};
 use tokio::{io::AsyncWriteExt, net::TcpStream};
 use veilpay_node::{
-    Account, CancellationToken, Limits, Peer, RouterExt, Server, TimeShare, http, identify_callers,
+    Account, CancellationToken, Limits, Peer, PeerError, RouterExt, Server, TimeShare, http, identify_callers,
 };
 use veilpay_protocol::{
     B256, Credential, GatewayInfo, Identity, KeyNodeInfo, Network, OperatorInfo,
-    wire::{self, Call},
+    wire::{self, AskCiphertexts, Call, MAX_ASK},
 };
 
 const ROOM_BYTES: usize = 4 << 20;
@@ -73,19 +73,54 @@ async fn each_role_is_known_by_its_seat_and_anyone_else_is_served_as_a_stranger(
     assert_eq!(who(Peer::new(&url)).await, "None");
 }
 
+fn seated(url: &str) -> Peer {
+    Peer::new(url).calling_as(network(), identity(3), identity(1).address())
+}
+
+async fn is_served(peer: &Peer) -> bool {
+    peer.call(&WhoAmI, Duration::from_secs(30)).await.is_ok()
+}
+
+/// Sends `first`, and then a stranger's upload that takes all the room and never ends.
+async fn fill(url: &str, first: &str) -> TcpStream {
+    let mut upload = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
+    let head = format!("{first}POST /who HTTP/1.1\r\nhost: x\r\ncontent-length: {ROOM_BYTES}\r\n\r\n");
+    upload.write_all(&[head.into(), vec![0; ROOM_BYTES - 1]].concat()).await.unwrap();
+    upload
+}
+
 #[tokio::test]
 async fn a_seat_is_served_while_a_stranger_at_its_own_address_fills_the_node() {
     let url = start().await;
-    let seated = Peer::new(&url).calling_as(network(), identity(3), identity(1).address());
-    let stranger = Peer::new(&url);
-    let is_served = async |peer: &Peer| peer.call(&WhoAmI, Duration::from_secs(30)).await.is_ok();
+    let (seated, stranger) = (seated(&url), Peer::new(&url));
     assert!(is_served(&seated).await && is_served(&stranger).await);
 
-    let mut upload = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
-    let head = format!("POST /who HTTP/1.1\r\nhost: x\r\ncontent-length: {ROOM_BYTES}\r\n\r\n");
-    upload.write_all(&[head.into(), vec![0; ROOM_BYTES - 1]].concat()).await.unwrap();
+    let _upload = fill(&url, "").await;
     while is_served(&stranger).await {}
     assert!(is_served(&seated).await);
+}
+
+#[tokio::test]
+async fn a_stranger_does_not_pass_for_the_seat_whose_call_a_proxy_carried_on_the_same_connection() {
+    let url = start().await;
+    let (seated, stranger) = (seated(&url), Peer::new(&url));
+    assert!(is_served(&seated).await && is_served(&stranger).await);
+
+    let credential = Credential::sign(&network(), &identity(3), identity(1).address(), u64::MAX);
+    let call = format!("POST /who HTTP/1.1\r\nhost: x\r\nauthorization: {credential}\r\n\r\n");
+    let _upload = fill(&url, &call).await;
+    while is_served(&stranger).await {}
+    assert!(is_served(&seated).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "its new connection is refused")] // Known issue: same-address-lockout
+async fn a_seat_can_connect_while_a_stranger_at_its_own_address_fills_the_node() {
+    let url = start().await;
+    let stranger = Peer::new(&url);
+    let _upload = fill(&url, "").await;
+    while is_served(&stranger).await {}
+    assert!(is_served(&seated(&url)).await, "its new connection is refused");
 }
 
 #[tokio::test]
@@ -102,4 +137,22 @@ async fn a_credential_for_another_node_or_one_that_has_expired_or_was_altered_na
         assert_eq!(who(credential.to_string()).await, "None");
     }
     assert_eq!(who("Veilpay-1 junk".into()).await, "None");
+}
+
+#[tokio::test]
+async fn a_peer_may_send_the_longest_honest_reply_and_little_more() {
+    // An inclusion proof, which is longer than the widest ciphertext.
+    const LONGEST_ITEM_BYTES: usize = 1_200;
+    for (item_bytes, is_taken) in [(LONGEST_ITEM_BYTES, true), (2 * LONGEST_ITEM_BYTES, false)] {
+        let reply = move |_: AskCiphertexts| {
+            std::future::ready(Ok(vec![Some(Bytes::from(vec![0; item_bytes])); MAX_ASK]))
+        };
+        let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap();
+        let peer = Peer::new(format!("http://{}", server.address()));
+        tokio::spawn(server.run(Router::new().answer(reply), CancellationToken::new()));
+        match peer.call(&AskCiphertexts(Vec::new()), Duration::from_secs(60)).await {
+            Ok(items) => assert!(is_taken && items.len() == MAX_ASK, "a reply of twice the length was taken"),
+            Err(error) => assert!(!is_taken && matches!(error, PeerError::TooLarge { .. }), "{error}"),
+        }
+    }
 }

@@ -133,11 +133,16 @@ async fn a_websocket_pays_for_the_frame_that_it_announces_even_before_the_handsh
     let upgrade = b"GET /socket HTTP/1.1\r\nhost: x\r\nconnection: upgrade\r\nupgrade: websocket\r\n\
         sec-websocket-version: 13\r\nsec-websocket-key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
     let bytes = [&upgrade[..], b"\x82\xff", &(MB as u64).to_be_bytes(), &[0; 4]].concat();
-    for early_bytes in [0, 5, 14] {
+    // The last connection begins as HTTP/2 does, and is HTTP/1 all the same.
+    for (method, early_bytes) in [(None, 0), (None, 5), (None, 14), (Some("GET"), 14), (Some("PRI"), 14)] {
         let (server, _) = start(Limits { buffered_bytes: Some(6 * MB), ..Limits::default() }).await;
         let hog = http::builder().local_address(Some(HOG.into())).build().unwrap();
         let mut socket = hog_connection(server).await;
         assert_eq!(status(&hog, server).await, 200);
+        if let Some(method) = method {
+            socket.write_all(format!("{method} * HTTP/1.1\r\nhost: x\r\n\r\n").as_bytes()).await.unwrap();
+            assert!(socket.read(&mut [0; 512]).await.unwrap() > 0);
+        }
         let (early, late) = bytes.split_at(upgrade.len() + early_bytes);
         socket.write_all(early).await.unwrap();
         assert!(socket.read(&mut [0; 512]).await.unwrap() > 0);
@@ -149,6 +154,22 @@ async fn a_websocket_pays_for_the_frame_that_it_announces_even_before_the_handsh
             }
         };
         timeout(PATIENCE, refused).await.expect("the frame counts against its caller");
+    }
+}
+
+#[tokio::test]
+async fn a_connection_pays_as_http2_even_if_empty_lines_come_before_its_preface() {
+    const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+    const PING: &[u8] = b"\0\0\x08\x06\0\0\0\0\0the end.";
+    let ignored = [&b"\0\x40\0\xee\0\0\0\0\0"[..], &[0; 1 << 14]].concat().repeat((2 * MB) >> 14);
+    for lines in ["", "\n", "\r\n\r\n"] {
+        let (server, _) = start(Limits { buffered_bytes: Some(2 * MB), ..Limits::default() }).await;
+        let (mut link, mut heard) = (hog_connection(server).await, Vec::new());
+        link.write_all(&[lines.as_bytes(), PREFACE, &ignored, PING].concat()).await.unwrap();
+        while !heard.ends_with(b"the end.") {
+            heard.push(link.read_u8().await.unwrap());
+        }
+        assert_eq!(status(&hog(), server).await, 503, "after {lines:?}");
     }
 }
 
@@ -175,6 +196,51 @@ async fn callers_that_ask_one_thing_at_a_time_do_not_fill_a_server_by_staying() 
         let call = browser.post(format!("http://{server}/upload")).body(vec![0; 300]).timeout(PATIENCE);
         assert_eq!(call.send().await.unwrap().status(), 200);
     }
+}
+
+#[tokio::test]
+async fn a_crowd_whose_connections_have_sent_enough_to_fill_a_server_gets_new_ones() {
+    let (server, _) = start(Limits { buffered_bytes: Some(4 * MB), ..Limits::default() }).await;
+    let browsers: Vec<_> = (0..2).map(|_| http::multiplexed_client()).collect();
+    for browser in browsers.iter().cycle().take(1_000) {
+        let call = || browser.post(format!("http://{server}/upload")).body(vec![0; 10_000]).timeout(PATIENCE);
+        let mut refusals = 0;
+        while !call().send().await.is_ok_and(|reply| reply.status() == 200) {
+            refusals += 1;
+            assert!(refusals < 50, "a server at which no request is open stays full");
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_call_that_waits_outlives_the_renewal_of_its_connection() {
+    let (server, _) = start(Limits { buffered_bytes: Some(MB), ..Limits::default() }).await;
+    let browser = http::multiplexed_client();
+    let upload = || browser.post(format!("http://{server}/upload")).timeout(PATIENCE);
+    let (pieces, mut unsent) = mpsc::channel::<Result<Frame<Bytes>, Infallible>>(1);
+    let body = StreamBody::new(stream::poll_fn(move |context| unsent.poll_recv(context)));
+    let waiting = tokio::spawn(upload().body(reqwest::Body::wrap(body)).send());
+    for _ in 0..2 {
+        pieces.send(Ok(Frame::data(Bytes::from("x")))).await.unwrap();
+    }
+    while upload().body(vec![0; 10_000]).send().await.is_ok_and(|reply| reply.status() == 200) {}
+    // Longer than a connection is given when the server stops.
+    sleep(Duration::from_millis(1_500)).await;
+    drop(pieces);
+    assert_eq!(waiting.await.unwrap().unwrap().status(), 200);
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is refused with its neighbour")] // Known issue: same-address-lockout
+async fn a_caller_is_served_while_another_at_its_address_fills_the_server() {
+    let (server, _) = start(Limits { buffered_bytes: Some(8 * MB), ..Limits::default() }).await;
+    let (hog, mut unread) = (hog(), Vec::new());
+    for _ in 0..20 {
+        unread.push(hog.get(format!("http://{server}/large")).send().await.unwrap());
+    }
+    let neighbour = http::builder().local_address(Some(HOG.into())).build().unwrap();
+    assert_eq!(status(&neighbour, server).await, 200, "it is refused with its neighbour");
 }
 
 #[tokio::test]

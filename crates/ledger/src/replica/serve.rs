@@ -34,10 +34,11 @@ async fn call(
     let shown = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     let shown = shown.and_then(|value| value.strip_prefix("Bearer ")?.parse::<B256>().ok());
     // Hashes are compared, so that the time taken says nothing of the secret.
-    if shown.map(keccak256) != Some(keccak256(replica.secret)) {
+    let is_replica = shown.map(keccak256) == Some(keccak256(replica.secret));
+    meter.called_by(is_replica.then_some(Member::Replica));
+    if !is_replica {
         return Err(StatusCode::UNAUTHORIZED);
     }
-    meter.belongs_to(Member::Replica);
     replica.was_called.store(true, Relaxed);
     let body = axum::body::to_bytes(request.into_body(), MAX_REQUEST_BYTES).await;
     let request =

@@ -19,6 +19,7 @@ use axum::body::{Body, to_bytes};
 use axum::extract::{ConnectInfo, Extension, Request, State};
 use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
+use axum::middleware::map_request;
 use axum::response::Response;
 use axum::routing::{get, post};
 use bytes::Bytes;
@@ -50,6 +51,10 @@ pub fn routes() -> Router<Arc<Node>> {
         .route("/leader", get(leader))
         .route("/metrics", get(metrics))
         .layer(CorsLayer::permissive().max_age(PREFLIGHT_LIFETIME))
+        .layer(map_request(async |Extension(meter): Extension<Meter>, request: Request| {
+            meter.called_by(None);
+            request
+        }))
 }
 
 pub fn control_routes() -> Router<Arc<Node>> {

@@ -142,16 +142,20 @@ async fn a_replica_is_heard_while_a_stranger_at_its_own_address_fills_the_node()
     };
     let ledger = veilpay_ledger::start(args).await.unwrap();
     let (url, secret) = (format!("{}/replica/v1", ledger.url()), keccak256(SECRET));
-    let [replica, stranger] = [(); 2].map(|()| veilpay_node::http::multiplexed_client());
+    let [replica, stranger, proxy] = [(); 3].map(|()| veilpay_node::http::multiplexed_client());
     // The call is empty, and only one that was let in is told so.
     let replica_calls = async || replica.post(&url).bearer_auth(secret).send().await.unwrap().status();
     assert_eq!(replica_calls().await, 400);
+    let proxy_calls = async || proxy.post(&url).bearer_auth(secret).send().await.unwrap().status();
+    assert_eq!(proxy_calls().await, 400);
+    proxy.get(format!("{}/healthz", ledger.url())).send().await.unwrap();
 
     // Until the node has joined the others it reads no stranger's body, so this one fills it with connections.
     let mut connections = Vec::new();
     while stranger.post(&url).send().await.unwrap().status() != 503 {
         connections.push(TcpStream::connect(ledger.addr()).await.unwrap());
     }
+    assert_eq!(proxy_calls().await, 503, "a connection that strangers share passes for a replica's");
     assert_eq!(replica_calls().await, 400);
 }
 
