@@ -22,6 +22,11 @@ Replaced tests: the test of `budget.rs` and `unfinished_batches_share_one_budget
 
 **Attack.** An independent review found a seventh form, which had no bound. The WebSocket library sets aside a frame's whole length when it reads the frame's head, and the allocator gives it pages that another connection has just used and freed.
 So 14 bytes kept 10 MB, and 150 sockets took a node with 128 MB of room to 1,243 MB. A socket is now charged for the longest frame that it announces, even one that comes right behind its request for an upgrade.
-The same attack then ended at its third socket, with the node at 45 MB (`a_websocket_pays_for_the_frame_that_it_announces_even_before_the_handshake_ends`, seen to fail before). That repair has not been attacked.
+The same attack then ended at its third socket, with the node at 45 MB (`a_websocket_pays_for_the_frame_that_it_announces_even_before_the_handshake_ends`, seen to fail before).
 It costs a look at each byte that is read over HTTP/1 or a WebSocket, which is unmeasured. The review also found [stale-views](bug-stale-views.md).
 It read the batches and the lanes for deadlocks, and found none. Searches and reads over full blocks were not played, so the sizes for threads in docs/ledger.md remain estimates.
+
+A second independent review attacked that repair on a real ledger node, and broke it. The meter took any connection that began with `PRI ` for HTTP/2, and did not look for frames in it. But `PRI / HTTP/1.1` is an ordinary request, and an upgrade can follow it.
+80 such sockets added 804 MB to a node with 128 MB of room. The meter now wants the whole preface. The same attack then added 30 MB, and the test above has that case, which was seen to fail before. That repair has not been attacked.
+The rest held. Frames just under 64 KiB, which are not charged ahead, added 11 MB to a node with 16 MB of room. With 4 MB of room, honest traffic was all answered: requests, chunked bodies, an upgrade and a fragmented message sent byte by byte,
+200 pipelined requests, and 6 MB of masked messages. The meter sits above TLS and never refuses bytes for what they look like, which was read, and only the older tests ran over TLS.

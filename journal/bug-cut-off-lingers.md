@@ -12,4 +12,5 @@ the node refused every address until the calls ended. A longer queue would have 
 
 **Test.** `a_websocket_that_is_cut_off_lets_go_of_its_room_while_its_call_still_waits`, seen to fail before. The first case, run again: all 150 calls of another address were answered, where over 50 in a row had failed.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review ran the test again, and read both kinds of socket: each waits for the cut-off beside everything else that it can wait for, and a call that waits in a lane holds no socket. It found nothing, and played no new form.
+The branch for streams between nodes has no test of its own.

@@ -21,9 +21,12 @@ Replaced tests: `a_body_that_comes_byte_by_byte_takes_no_more_memory_than_the_li
 
 **Attack.** An independent review played new forms against a real ledger node with 128 MB of room. Floods of empty, one-byte and 256-byte HTTP/2 frames added under 10 MB, and headers that were compressed 30 to 1 added 120 MB.
 One form broke the ceiling of three times the limit: trailers behind a body that no handler reads, of which 500 bytes become 36 KiB that stay as long as the stream does. They added 560 MB.
-Such a request now costs 48 KiB more, and the same attack adds 63 MB (`a_body_that_nobody_reads_pays_for_the_trailers_that_may_follow_it`, seen to fail before). That repair has not been attacked.
+Such a request now costs 48 KiB more, and the same attack adds 63 MB (`a_body_that_nobody_reads_pays_for_the_trailers_that_may_follow_it`, seen to fail before).
+A second independent review attacked that repair with trailers of 440 different names, whose table is larger. They added 59 MB with 128 MB of room. It also read that every handler of a POST reads its body, or returns, before it waits.
 The review also found [cut-off-lingers](bug-cut-off-lingers.md), [crowded-out-members](bug-crowded-out-members.md) and [worn-connections](bug-worn-connections.md).
 The replaced tests were judged from their descriptions and from the forms that stand for them, and nothing was found missing.
 
 `caller_memory.rs` failed where only 1,024 files may be open, since it opened up to 8,192 sockets. It now attacks the nodes one after another there, with as many sockets as it may have, which is still more than a node may accept.
 It also asks `/healthz` in place of `/readyz` whether another caller is let in, since readiness lapses on a busy machine. It then passed with 1,024 files, on one core, on two, and at a load of 200 on 32.
+The second review checked that change. No bound moved, and the cap on sockets does nothing where 2,408 files may be open. `/healthz` passes through the same account, but the test no longer showed that a node stays ready.
+It now also waits for `/readyz` while the stranger keeps all that it has.

@@ -14,3 +14,6 @@ Callers of `/v1/overview` who hang up also no longer leave a task behind.
 
 **Attack.** An independent review ran the form again, and read each call that a gateway makes: the longest honest reply has 32 signatures, far below the bound.
 An operator still takes 32 MiB from a peer for each call, at most 24 at once from the peer that it copies from and three from any peer. docs/operating.md now gives those numbers. That was read and not played.
+A second independent review lowered that bound, which let one bad peer add 864 MiB. No reply between nodes may now exceed 5 MiB, since the longest honest one has 4,096 proofs of up to 1,200 bytes, and 4,096 ciphertexts take 2.1 MB.
+So a bad peer can add 135 MiB of replies, by calculation. They stay outside the account of callers, since the operator alone decides how many calls it makes, and docs/operating.md counts them in its ceiling.
+`a_peer_may_send_the_longest_honest_reply_and_little_more` was seen to fail before. That repair has not been attacked.
