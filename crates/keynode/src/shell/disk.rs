@@ -87,6 +87,7 @@ fn json(value: &impl Serialize) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::FileExt;
     use std::sync::Arc;
 
     use veilpay_protocol::{B256, Handle, Identity, OperatorInfo, SignedVotes};
@@ -129,6 +130,29 @@ mod tests {
         let mut other = network();
         other.contracts.checkpoints = identity(9).address();
         assert_eq!(Disk::open(dir.path(), &other).evidence(), []);
+    }
+
+    #[test]
+    fn no_flipped_bit_in_either_file_is_believed() {
+        let (network, kept) = (network(), exhibit(1));
+        let dir = tempfile::tempdir().unwrap();
+        let (disk, block) =
+            (Disk::open(dir.path(), &network), BlockId { number: 718, hash: B256::repeat_byte(0x1a) });
+        disk.keep(exhibit(1));
+        disk.set_finalized(block);
+        assert_eq!(disk.finalized(), Some(block));
+        for path in [EVIDENCE, FINALIZED].map(|name| dir.path().join(name)) {
+            let (whole, file) =
+                (fs::read(&path).unwrap(), fs::File::options().write(true).open(&path).unwrap());
+            for (at, byte) in (0..).zip(whole) {
+                for written in (0..8).map(|bit| byte ^ (1 << bit)).chain([byte]) {
+                    file.write_all_at(&[written], at).unwrap();
+                    let disk = Disk::open(dir.path(), &network);
+                    assert!(disk.finalized().is_none_or(|read| read == block));
+                    assert!(disk.evidence().iter().all(|read| *read == kept));
+                }
+            }
+        }
     }
 
     #[test]
