@@ -68,8 +68,8 @@ impl Claim {
 impl Firm {
     /// Has a claim checked, and gives its confirmation once that is in a block.
     ///
-    /// Gives none for a share of nothing, or if the terms are gone by then. Whatever needed the claim names those
-    /// terms too, and is refused.
+    /// Gives none for a share of nothing, or if the terms are gone by then. Whatever still needs the claim names
+    /// those terms too, and is refused.
     pub(crate) async fn prove(&self, sender: &Sender, claim: &Claim) -> Result<Option<Pending>, Error> {
         if claim.net_rate == 0 || claim.share() == Rate(0) {
             return Ok(None);

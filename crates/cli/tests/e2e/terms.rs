@@ -14,7 +14,7 @@ use veilpay_localnet::Options;
 use veilpay_node::identity_file;
 use veilpay_payroll::{
     Cents,
-    contract::{AMOUNT_LIMBS, Payroll},
+    contract::{self, AMOUNT_LIMBS, PayFile, Payroll, Start},
 };
 use veilpay_protocol::Address;
 
@@ -109,14 +109,19 @@ async fn a_change_of_salary_that_is_cut_off_after_any_transaction_leaves_the_deb
 async fn a_change_of_salary_that_is_cut_off_says_that_its_outcome_is_unknown() {
     let (office, ann) = office_with_ann(2000).await;
     // Bob has no limit to prove, so on a slow machine too the short time-out meets only the last wait.
+    // Ann's changes wait for the key nodes first.
     let bob = office.party("bob");
     office.write("bob.csv", format!("address,salary\n{bob},4200\n"));
     office.run("boss", "payroll hire bob.csv").await.succeeded();
-    for (worker, last) in [(bob, Payroll::setSalaryCall::SELECTOR), (ann, Payroll::claimCoverCall::SELECTOR)]
-    {
-        let network = format!("{worker}.toml");
+    let cuts = [
+        (bob, Payroll::setSalaryCall::SELECTOR, 5),
+        (ann, Payroll::claimCoverCall::SELECTOR, 15),
+        (ann, Payroll::confirmCoverCall::SELECTOR, 15),
+    ];
+    for (worker, last, timeout) in cuts {
+        let network = format!("{}.toml", hex::encode(last));
         cut_off_after(&office, &network, last).await;
-        let raise = format!("payroll salary {worker} 5000 --timeout 5");
+        let raise = format!("payroll salary {worker} 5000 --timeout {timeout}");
         run_on(&office, &network, "boss", &raise).await.failed(8, "is unknown");
     }
 }
@@ -266,6 +271,24 @@ async fn a_first_advance_and_a_pay_on_either_side_of_a_rise_of_the_rates_freeze_
     let repaid = office.run("ann", "payslip").await.json()["amounts"]["repaid"].clone();
     let next = office.run("ann", "advance 50").await;
     assert_eq!((repaid, next.code), (json!("100.00"), 0), "{next:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rise_of_the_rates_takes_no_quota_from_a_run_that_is_unfinished() {
+    let (office, ann) = office_with_ann(500).await;
+    let (payroll, boss) = (office.payroll.parse().unwrap(), office.party("boss"));
+    let key = identity_file::read(&office.dir.path().join("boss")).unwrap();
+    let client = Client::connect(office.net.network().clone()).await.unwrap();
+    let bonus = client.encrypt(0, AMOUNT_LIMBS, payroll, boss).await.unwrap().bytes;
+    let file = PayFile { fingerprint: [1; 16].into(), size: 2 };
+    let half = contract::pay_from_file(payroll, 1, file, Start::default(), [(ann, bonus)]);
+    Sender::new(office.net.watcher(), key.into()).send(half).await.unwrap().finalized().await.unwrap();
+
+    let sent = || client.rpc().request::<String>("eth_getTransactionCount", json!([boss, "latest"]));
+    let before = sent().await.unwrap();
+    let ran = office.run("boss", "payroll rates --federal 23 --state 5 --social 6.2 --retirement 4").await;
+    assert_eq!(sent().await.unwrap(), before, "it sent proofs for a change that had to be refused");
+    ran.failed(3, "run 1 has paid only 1 of its 2");
 }
 
 #[tokio::test(flavor = "multi_thread")]

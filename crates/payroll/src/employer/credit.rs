@@ -63,6 +63,8 @@ impl Employer {
     /// includes those that were never used, since their workers may draw before the change lands.
     pub async fn set_rates(&self, rates: Rates) -> Result<(), Error> {
         let version = self.terms_version().await?;
+        // The contract would refuse too, but only after the proofs had taken the quota that the run needs.
+        self.refuse_unfinished_run().await?;
         let mut staff = self.staff_with_credit().await?;
         if rates.net() < self.final_rates().await?.net() {
             let requests: Vec<_> =

@@ -319,6 +319,11 @@ impl Employer {
         Ok(if record.is_unfinished() { 0 } else { record.paidAt.into() })
     }
 
+    pub(super) async fn refuse_unfinished_run(&self) -> Result<(), Error> {
+        let run = self.firm.view_final(Payroll::latestRunCall {}).await?;
+        refuse_unfinished(run, &self.firm.view_final(Payroll::runOfCall { run }).await?)
+    }
+
     fn fingerprint_key(&self) -> FingerprintKey {
         FingerprintKey::new(&self.identity, self.firm.client.network().chain_id, self.firm.address())
     }
