@@ -27,6 +27,15 @@ struct Memory {
     entries: BTreeMap<u64, Entry>,
 }
 
+impl Memory {
+    fn proposals(&self) -> impl Iterator<Item = &Proposal> {
+        self.entries.values().filter_map(|entry| match &entry.payload {
+            EntryPayload::Normal(proposal) => Some(proposal),
+            _ => None,
+        })
+    }
+}
+
 #[derive(Clone)]
 pub struct LogStore {
     memory: Arc<Mutex<Memory>>,
@@ -80,17 +89,17 @@ impl LogStore {
 
     /// Of the highest block in the log, committed or not.
     pub fn height(&self) -> u64 {
-        self.highest(|proposal| proposal.height)
+        self.memory.lock().proposals().map(|proposal| proposal.height).max().unwrap_or(0)
     }
 
-    /// Of the latest block in the log, committed or not.
-    pub fn sequence(&self) -> u64 {
-        self.highest(|proposal| proposal.after_sequence + proposal.hashes.len() as u64)
+    pub fn has_block(&self, block: B256) -> bool {
+        self.memory.lock().proposals().any(|proposal| proposal.hashes.contains(&block))
     }
 
-    fn highest(&self, measure: impl Fn(&Proposal) -> u64) -> u64 {
-        let of = |entry: &Entry| if let EntryPayload::Normal(it) = &entry.payload { measure(it) } else { 0 };
-        self.memory.lock().entries.values().map(of).max().unwrap_or(0)
+    /// The log shows this entry to be committed, since a block is proposed only after one that is on the chain.
+    pub fn last_surely_committed(&self) -> LogId {
+        let parent = self.memory.lock().proposals().last().map(|proposal| proposal.after_hash);
+        self.entry_with(parent.unwrap_or_default())
     }
 
     pub fn len(&self) -> usize {

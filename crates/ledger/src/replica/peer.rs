@@ -22,7 +22,7 @@ use tokio::time::timeout;
 
 use super::copies::Serial;
 use super::reach::Reach;
-use super::types::{LogId, Snapshot, Types, Vote};
+use super::types::{LogId, Mark, Snapshot, Types, Vote};
 
 pub const PATH: &str = "/replica/v1";
 /// For a call that carries little and waits for no disk.
@@ -115,7 +115,7 @@ impl Peer {
     async fn append(
         &self,
         request: AppendEntriesRequest<Types>,
-    ) -> Result<(Appended, u64), Unreachable<Types>> {
+    ) -> Result<(Appended, Mark), Unreachable<Types>> {
         drop(self.silence.lock().await);
         if !request.entries.is_empty() {
             return self.engine_call(Request::Append(request), BULKY).await;
@@ -146,8 +146,8 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let (appended, sequence) = self.append(request).await?;
-        self.reach.hear_of(sequence);
+        let (appended, known) = self.append(request).await?;
+        self.reach.hear_of(known);
         Ok(match appended {
             Appended::Through(_) if self.reach.falls_short() => {
                 return Err(Unreachable::new(&AnyError::error("this leader lacks blocks")).into());

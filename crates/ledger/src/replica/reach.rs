@@ -6,39 +6,48 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use parking_lot::Mutex;
+
 use super::log_store::LogStore;
+use super::types::{Mark, Proposal};
 use crate::chain::Chain;
 
 pub struct Reach {
     chain: Chain,
     store: LogStore,
-    heard_of: AtomicU64,
-    /// That of the block which the entry that is being applied follows.
+    heard_of: Mutex<Mark>,
+    /// The sequence that the chain must reach before the next entry is applied.
     awaited: AtomicU64,
 }
 
 impl Reach {
     pub fn new(chain: Chain, store: LogStore) -> Self {
-        Self { chain, store, heard_of: AtomicU64::new(0), awaited: AtomicU64::new(0) }
+        Self { chain, store, heard_of: Mutex::default(), awaited: AtomicU64::new(0) }
     }
 
-    pub fn hear_of(&self, sequence: u64) {
-        self.heard_of.fetch_max(sequence, Relaxed);
+    pub fn hear_of(&self, block: Mark) {
+        let mut heard_of = self.heard_of.lock();
+        *heard_of = block.max(*heard_of);
     }
 
-    /// The highest sequence that is known to have been on any replica's chain.
-    pub fn known(&self) -> u64 {
-        self.heard_of.load(Relaxed).max(self.head())
+    /// The latest block that is known to have been on any replica's chain.
+    pub fn known(&self) -> Mark {
+        self.head().max(*self.heard_of.lock())
     }
 
     /// Whether another replica has had a block that neither this chain nor the engine's log reaches.
     pub fn falls_short(&self) -> bool {
+        let heard_of = *self.heard_of.lock();
         // In this order, since a block gets onto the chain before its entry is deleted.
-        self.heard_of.load(Relaxed) > self.store.sequence().max(self.head())
+        !self.store.has_block(heard_of.hash) && heard_of.sequence > self.head().sequence
     }
 
     /// A leader may have blocks that no entry brings. This has them fetched, and returns once they are here.
-    pub async fn wait_for(&self, sequence: u64) {
+    pub async fn wait_for(&self, proposal: &Proposal) {
+        // If another block took its place, this chain must get that one first, so that the proposal does nothing.
+        let known = self.known();
+        let is_stale = proposal.hash_at(known.sequence).is_some_and(|hash| hash != known.hash);
+        let sequence = proposal.after_sequence + u64::from(is_stale);
         self.awaited.store(sequence, Relaxed);
         self.chain.when(|view| view.head().stamp.sequence >= sequence).await;
     }
@@ -47,7 +56,7 @@ impl Reach {
         self.awaited.load(Relaxed)
     }
 
-    fn head(&self) -> u64 {
-        self.chain.view().head().stamp.sequence
+    fn head(&self) -> Mark {
+        Mark::of(self.chain.view().head())
     }
 }

@@ -21,7 +21,7 @@ use tokio::time::sleep;
 
 use super::Replica;
 use super::peer::{Peer, QUICK, Request};
-use super::types::{LogId, Raft, Snapshot, Vote};
+use super::types::{LogId, Mark, Raft, Snapshot, Vote};
 use crate::store::StoreError;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -33,8 +33,8 @@ pub struct Logs {
     last: LogId,
     /// Clients may have seen its blocks.
     last_applied: LogId,
-    /// That of the last block in the block log, which outlives the engine's files.
-    sequence: u64,
+    /// The last block in the block log, which outlives the engine's files.
+    written: Mark,
 }
 
 impl Logs {
@@ -42,7 +42,7 @@ impl Logs {
         Self {
             last: self.last.max(other.last),
             last_applied: self.last_applied.max(other.last_applied),
-            sequence: self.sequence.max(other.sequence),
+            written: self.written.max(other.written),
         }
     }
 }
@@ -78,19 +78,19 @@ impl Replica {
         let (view, snapshot) = (self.inbox.chain().view(), self.store.state().snapshot);
         let last_applied = self.store.entry_with(view.head().hash);
         // If it lacks blocks that are in no block log, another must be elected and apply their entries before it can
-        // start. Only then may the others pass over its last entries.
-        let is_stuck = self.heard_of.lock().is_some() && self.reach.known() < snapshot.head_sequence;
-        let last = if is_stuck { snapshot.last_applied } else { self.store.last_log_id() };
+        // start. Only then may the others pass over its last entries, and only those that may not be committed.
+        let is_stuck = self.heard_of.lock().is_some() && self.reach.known().sequence < snapshot.head_sequence;
+        let last = if is_stuck { self.store.last_surely_committed() } else { self.store.last_log_id() };
         // Damage may have ended the log before the snapshot, where the engine will resume it.
         let last = last.max(snapshot.last_applied);
-        Logs { last, last_applied, sequence: view.last_written().stamp.sequence }
+        Logs { last, last_applied, written: Mark::of(view.last_written()) }
     }
 
     /// Adopts the highest vote, and returns how far the logs go. This replica must help to elect nobody
     /// whose log is shorter than the longest, and that includes itself.
     pub(super) async fn rejoin(&self) -> anyhow::Result<Logs> {
         let (logs, votes) = self.hear_from_all().await?;
-        self.reach.hear_of(logs.sequence);
+        self.reach.hear_of(logs.written);
         for vote in votes {
             if vote.leader_id > self.store.state().vote.leader_id {
                 // Not as an accepted leader's, or a former leader would resume its term with half its log.
@@ -102,12 +102,13 @@ impl Replica {
 
     /// No entry will bring the blocks that only some replicas have, so it fetches them. The new log begins after them.
     pub(super) async fn start_over_if_all_entries_are_lost(&self, logs: Logs) -> anyhow::Result<()> {
-        if logs.last.index > 0 || logs.sequence == 0 {
+        let sequence = logs.written.sequence;
+        if logs.last.index > 0 || sequence == 0 {
             return Ok(());
         }
-        self.recover_through(logs.sequence).await;
-        self.inbox.chain().when(|view| view.last_written().stamp.sequence >= logs.sequence).await;
-        let snapshot = Snapshot::starting_after(logs.sequence);
+        self.recover_through(sequence).await;
+        self.inbox.chain().when(|view| view.last_written().stamp.sequence >= sequence).await;
+        let snapshot = Snapshot::starting_after(sequence);
         let vote = Vote::new(snapshot.last_applied.leader_id.term + 1, 0);
         if vote.leader_id > self.store.state().vote.leader_id {
             self.store.clone().save_vote(&vote).await?;

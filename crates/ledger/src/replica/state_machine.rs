@@ -86,7 +86,7 @@ impl RaftStateMachine<Types> for StateMachine {
     {
         while let Some((entry, responder)) = entries.try_next().await? {
             if let EntryPayload::Normal(proposal) = entry.payload {
-                self.reach.wait_for(proposal.after_sequence).await;
+                self.reach.wait_for(&proposal).await;
                 self.inbox.chain().when(|view| view.has_room()).await;
                 let this = self.clone();
                 let apply = move || this.adopt(&proposal).map(|()| this.copies.renew(&proposal.waiting));

@@ -30,7 +30,7 @@ impl Replica {
     pub(super) async fn fetch_forgotten_blocks(&self) -> anyhow::Result<()> {
         loop {
             if self.may_elect(Some(self.store.last_log_id())) && self.reach.falls_short() {
-                self.recover_through(self.reach.known()).await;
+                self.recover_through(self.reach.known().sequence).await;
             }
             self.recover_through(self.reach.awaited()).await;
             sleep(RETRY_PAUSE).await;

@@ -51,6 +51,24 @@ impl Proposal {
             waiting,
         })
     }
+
+    /// That of its block with this sequence, if it has one.
+    pub fn hash_at(&self, sequence: u64) -> Option<B256> {
+        self.hashes.get(sequence.checked_sub(self.after_sequence + 1)? as usize).copied()
+    }
+}
+
+/// Names a block that was committed. A sequence alone does not, since a proposal that failed may have had it too.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Mark {
+    pub sequence: u64,
+    pub hash: B256,
+}
+
+impl Mark {
+    pub fn of(block: &Block) -> Self {
+        Self { sequence: block.stamp.sequence, hash: block.hash }
+    }
 }
 
 impl fmt::Display for Proposal {

@@ -511,6 +511,99 @@ async fn the_entries_of_a_replica_that_has_lost_its_block_log_still_count_in_an_
     assert_eq!(network.clients[behind].block(U64::from(head.number)).await.header.hash, head.hash);
 }
 
+/// The reorganization was never committed. It has as many blocks as the others have sealed since, or more.
+#[tokio::test]
+async fn a_stale_proposal_does_not_stand_in_for_blocks_whose_entries_are_lost() {
+    for is_one_wiped in [false, true] {
+        let mut network = Network::with_links().await;
+        network.clients[0].reach("finalized", 1).await;
+        network.stop_the_clock().await;
+        let seats @ [stale, holder, other] = network.seats().await;
+        let number = network.clients[stale].height("finalized").await + 1;
+        [holder, other].into_iter().for_each(|seat| network.set_link(stale, seat, Passage::NoEntries));
+        let control = Client::new(network.controls[stale]);
+        tokio::spawn(
+            async move { control.try_call::<Value>("ledger_reorg", json!([DEPTH, "replay", 0])).await },
+        );
+        let is_proposed = async || {
+            let has_moved_on = network.clients[holder].height("finalized").await >= number;
+            (network.swallowed(stale, holder) > 0 || has_moved_on).then_some(())
+        };
+        eventually("the proposal", is_proposed).await;
+        [holder, other].into_iter().for_each(|seat| network.cut(stale, seat));
+        network.clients[holder].reach("finalized", number).await;
+        wait_until_written(&network.clients[holder]).await;
+        let hash = network.clients[holder].block(U64::from(number)).await.header.hash;
+
+        [holder, other].into_iter().for_each(|seat| lose_engines_files(&mut network, seat));
+        network.heal();
+        if is_one_wiped {
+            // It gets as far as the proposal by the leader's entries, and no further by itself.
+            network.wipe(other);
+            network.set_link(other, holder, Passage::NoBlocks);
+            network.set_link(other, stale, Passage::BlocksThrough((number - 1 + DEPTH) as usize));
+        }
+        [holder, other].into_iter().for_each(|seat| network.start(seat));
+        if is_one_wiped {
+            network.clients[stale].reach("finalized", number).await;
+            tokio::time::sleep(A_WHILE).await;
+            network.heal();
+        }
+        for client in seats.map(|seat| &network.clients[seat]) {
+            client.ready().await;
+            client.reach("finalized", number).await;
+            assert_eq!(client.block(U64::from(number)).await.header.hash, hash);
+        }
+    }
+}
+
+/// It cannot start, since no block log has what its snapshot covers. But only it has the newest entries.
+#[tokio::test]
+async fn the_entries_of_a_replica_that_cannot_start_are_not_passed_over() {
+    let mut network = Network::new().await;
+    network.clients[0].reach("finalized", 1).await;
+    network.stop_the_clock().await;
+    let [leader, holder, behind] = network.seats().await;
+    let control = Client::new(network.controls[leader]);
+    let add_entries = async |count| {
+        for _ in 0..count {
+            control.call::<Value>("ledger_reorg", json!([1, "replay", 0])).await;
+        }
+    };
+    let [folder, early, engine, earlier] =
+        [&behind.to_string(), "early", &format!("{holder}/raft"), "earlier"].map(|it| network.site.path(it));
+    network.kill(behind);
+    copy_folder(&folder, &early);
+    restart(&mut network, behind, "a kill").await;
+    // Enough for a snapshot. One replica is left with the entries and without their blocks, as if its disk were slow.
+    add_entries(16).await;
+    let head = network.clients[leader].block("latest").await.header;
+    for seat in [holder, behind] {
+        let has_it = async || network.clients[seat].block("latest").await.header == head;
+        eventually("the last entry", async || has_it().await.then_some(())).await;
+    }
+    network.kill(holder);
+    copy_folder(&engine, &earlier);
+    restart(&mut network, holder, "a kill").await;
+    network.kill(behind);
+    fs::remove_dir_all(folder.join("index")).unwrap();
+    copy_folder(&early.join("."), &folder);
+    add_entries(2).await;
+    let head = network.clients[leader].block("latest").await.header;
+
+    network.kill(holder);
+    // This undoes a snapshot that the last two may have set off.
+    copy_folder(&earlier.join("."), &engine);
+    network.wipe(leader);
+    fs::remove_file(network.site.path(&format!("{holder}/blocks.log"))).unwrap();
+    (0..3).for_each(|seat| network.start(seat));
+    network.joined(leader).await;
+    network.joined(behind).await;
+    if tokio::time::timeout(3 * A_WHILE, network.clients[behind].ready()).await.is_ok() {
+        assert_eq!(network.clients[behind].block(U64::from(head.number)).await.header.hash, head.hash);
+    }
+}
+
 #[tokio::test]
 async fn a_replica_refuses_the_engines_files_of_another_chain() {
     let mut network = Network::new().await;
