@@ -63,9 +63,12 @@ def questions(rig, node):
             + [("eth_getStorageAt", COUNTER, hex(slot), "latest") for slot in slots])
 
 
-def start_and_judge(rig, node, calls, answers, harmed):
+def start_and_judge(rig, node, calls, answers, harms):
     """Only damage to the block log, or to the file that says how long it is, excuses a refusal or an error."""
-    is_excused, log_bytes = any(kind.startswith("blocks.") for kind in harmed), read(f"{node.data}/blocks.log")
+    # A replica whose log is merely shorter has an older disk, and must start on it.
+    is_shorter = lambda way: len(rig.nodes) > 1 and way in ["lost file", "lost tail"]
+    is_excused = any(kind.startswith("blocks.") and not is_shorter(way) for kind, way, _ in harms)
+    log_bytes = read(f"{node.data}/blocks.log")
     for outcome in ["", "crashes once, then "]:
         goal = node.finalized + 2
         node.start()
@@ -77,6 +80,8 @@ def start_and_judge(rig, node, calls, answers, harmed):
                 raise Broken(f"it refused without need, or changed its log first: {node.log()[-300:]}")
             return outcome + "refuses"
         print(f"    exit {node.process.returncode}: {node.log()[-300:]}", flush=True)
+        if not any(kind.startswith("index/") for kind, *_ in harms):
+            raise Broken("it crashed, and only damage to the index excuses that")
     else:
         raise Broken("it stopped twice, and did not say what to do")
 
@@ -131,7 +136,7 @@ with Rig(args.nodes, args.seed, slots=1_000, can_lose_power=False) as rig:
             shown = dict(rig.promised), rig.finalized, node.finalized
             harms = [damage(rig.rng, node.data) for _ in range(args.files)]
             print(f"round {round}, node {node.seat}: {harms}", flush=True)
-            outcome = start_and_judge(rig, node, calls, answers, [kind for kind, *_ in harms])
+            outcome = start_and_judge(rig, node, calls, answers, harms)
             print(f"    {outcome}", flush=True)
             tally[f"{harms[0][0] if args.files == 1 else 'several'}: {outcome}"] += 1
             if outcome.endswith(("refuses", "reports damage")):
