@@ -13,8 +13,9 @@
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use futures::future::try_join_all;
+use openraft::async_runtime::WatchReceiver;
 use openraft::storage::RaftLogStorage;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -129,6 +130,22 @@ impl Replica {
                 self.campaign_if_eligible(raft);
             }
         }
+    }
+
+    /// A copy from before several replicas lost their entries may have a later term where others are now committed.
+    /// The engine would crash at such an entry, or acknowledge it without keeping it.
+    pub(super) fn check_history(&self, leader: &Vote, offered: &LogId) -> anyhow::Result<()> {
+        let committed = self.engine()?.metrics().borrow_watched().local_committed;
+        let is_current = leader.leader_id >= self.store.state().vote.leader_id;
+        if is_current && committed.is_some_and(|it| offered.index <= it.index && *offered > it) {
+            let seat = leader.leader_id.node_id;
+            tracing::error!(
+                seat,
+                "its entries contradict committed ones; start that replica on an empty folder"
+            );
+            bail!("its entries contradict committed ones");
+        }
+        Ok(())
     }
 
     pub(super) fn may_elect(&self, last_log_id: Option<LogId>) -> bool {

@@ -53,6 +53,9 @@ async fn call(
 async fn answer(replica: Arc<Replica>, request: Request) -> anyhow::Result<Vec<u8>> {
     match request {
         Request::Append(mut request) => {
+            for offered in request.prev_log_id.iter().chain(request.entries.iter().map(|it| &it.log_id)) {
+                replica.check_history(&request.vote, offered)?;
+            }
             // The engine remembers a commit that is beyond its log. If the others then lost that entry, it would
             // announce the commit as their leader, and crash them.
             let last = request.entries.last().map(|entry| entry.log_id).or(request.prev_log_id);
@@ -72,6 +75,7 @@ async fn answer(replica: Arc<Replica>, request: Request) -> anyhow::Result<Vec<u
             encode(replica.engine()?.handle_transfer_leader(request).await?)
         }
         Request::Snapshot(vote, snapshot) => {
+            replica.check_history(&vote, &snapshot.last_applied)?;
             let raft = replica.engine()?;
             // Spawned, so that the copy goes on when the leader's call times out.
             let copier = replica.clone();

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{TxKind, U64, bytes};
+use alloy_rpc_types_eth::Block;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use veilpay_ledger::Args;
@@ -477,6 +478,44 @@ async fn a_copy_from_before_all_replicas_lost_the_engines_files_replaces_no_bloc
     for client in &network.clients {
         client.reach("finalized", finalized + LONG_AGO).await;
         past.assert_kept(client, "an old copy").await;
+    }
+}
+
+/// Its entries have a higher term than those that the others have committed since, and lower numbers.
+#[tokio::test]
+async fn a_copy_from_before_two_replicas_lost_the_engines_files_replaces_no_block() {
+    let mut network = Network::with_links().await;
+    let [away, copied, other] = network.seats().await;
+    [copied, other].into_iter().for_each(|seat| network.cut(away, seat));
+    let (client, witness) = (network.clients[copied].clone(), network.clients[other].clone());
+    client.reach("latest", client.height("latest").await + DEPTH).await;
+    network.kill(copied);
+    copy_folder(&network.site.path(&copied.to_string()), &network.site.path(&format!("old{copied}")));
+    [copied, other].into_iter().for_each(|seat| lose_engines_files(&mut network, seat));
+    network.heal();
+    [copied, other].into_iter().for_each(|seat| network.start(seat));
+    network.ready().await;
+    witness.reach("finalized", witness.height("finalized").await + 3 * LONG_AGO).await;
+
+    // What it calls final, if it gets to lead, must outlive its disk.
+    let finalized = witness.block("finalized").await.header;
+    network.rewind(copied);
+    network.start(copied);
+    let has_gone_on = async || {
+        let block: Block = client.try_call("eth_getBlockByNumber", json!(["finalized", false])).await.ok()?;
+        (block.header.number > finalized.number + LONG_AGO).then_some(block.header)
+    };
+    let later = tokio::time::timeout(3 * A_WHILE, eventually("final blocks", has_gone_on)).await;
+    let finalized = later.unwrap_or(finalized);
+    network.wipe(copied);
+    for seat in [away, other] {
+        assert!(network.processes[seat].as_mut().unwrap().0.try_wait().unwrap().is_none(), "it exited");
+    }
+    network.start(copied);
+    for client in &network.clients {
+        client.ready().await;
+        client.reach("finalized", finalized.number + LONG_AGO).await;
+        assert_eq!(client.block(U64::from(finalized.number)).await.header.hash, finalized.hash);
     }
 }
 
