@@ -17,6 +17,7 @@ use crate::harness::*;
 #[derive(Default)]
 struct Record {
     finalized: BTreeMap<u64, B256>,
+    has_transaction: bool,
     violations: Vec<String>,
 }
 
@@ -52,7 +53,9 @@ impl Witness {
         self.record.lock().finalized.last_key_value().map_or(0, |(number, _)| *number)
     }
 
+    /// The first blocks that it sees may all be older than its load, so it waits for a transaction as well.
     pub async fn see_progress(&self, blocks: u64) {
+        eventually("a final transaction", async || self.record.lock().has_transaction.then_some(())).await;
         let target = self.finalized() + blocks;
         eventually("finality to move", async || (self.finalized() >= target).then_some(())).await;
     }
@@ -61,7 +64,7 @@ impl Witness {
     pub async fn check(mut self, nodes: &[Client]) {
         self.tasks.shutdown().await;
         let last = self.finalized();
-        let Record { finalized, violations } = std::mem::take(&mut *self.record.lock());
+        let Record { finalized, violations, .. } = std::mem::take(&mut *self.record.lock());
         assert_eq!(violations, Vec::<String>::new());
         for node in nodes {
             node.ready().await;
@@ -77,7 +80,10 @@ impl Witness {
 async fn settled(node: &Client) -> bool {
     let logs: Vec<Log> = node.call("eth_getLogs", json!([{"fromBlock": "earliest"}])).await;
     let counts: Vec<u64> = logs.iter().map(|log| U256::from_be_slice(&log.data().data).to()).collect();
-    assert!(!counts.is_empty() && counts.iter().copied().eq(1..=counts.len() as u64));
+    assert!(
+        !counts.is_empty() && counts.iter().copied().eq(1..=counts.len() as u64),
+        "the counts are {counts:?}"
+    );
     let mut sent = 0;
     for wallet in (0..WALLETS).map(Wallet) {
         sent += node.nonce(wallet, "latest").await;
@@ -97,6 +103,7 @@ async fn watch(node: Client, record: Arc<Mutex<Record>>) {
             if *record.finalized.entry(number).or_insert(hash) != hash {
                 record.violations.push(format!("{}: final block {number} changed", node.url));
             }
+            record.has_transaction |= !block.transactions.is_empty();
             highest = highest.max(number);
         }
         sleep(Duration::from_millis(1)).await;
