@@ -21,4 +21,8 @@ and `a_second_leap_is_not_believed_because_the_first_has_lasted`.
 
 It also added the other half of the fix. When the ledger confirms that a request has expired, and the client's own clock says that it has not, the client signs it again, dated by the ledger.
 That costs a second signature for each read while the ledger is ahead. The tests are the Rust client's `a_ledger_whose_clock_was_once_far_ahead_stops_no_read`, and the SDK's
-"a ledger whose time is a day ahead of the reader’s stops no read", on a real network. That repair has not been attacked.
+"a ledger whose time is a day ahead of the reader’s stops no read", on a real network.
+
+A second independent review read both repairs, ran the tests in `clocks.rs`, and broke neither. It followed a clock that is wrong at the start and then put right, leaps in both directions, and a leap during a doubt.
+A client signs again only after the ledger itself has confirmed the expiry, and only until its time-out, so a gateway cannot make it sign. The changed tests have the same assertions as before.
+Two costs remain. A follower may not look at its clock until it leads, and the hour of doubt then begins. And a request that was dated by a ledger which lies about the time stays valid for that long.

@@ -30,5 +30,20 @@ The reply to an append has changed, so all three replicas must be upgraded toget
 and `a_copy_from_before_all_replicas_lost_the_engines_files_replaces_no_block`.
 With the other four in place, 121 random rounds froze or killed one replica, and took files, the whole disk or its recent past from the others. No block was replaced. In one round a replica crashed in the engine, and went on once it was started again. That led to the repair about the snapshot. With it, 102 more rounds held, and no replica exited.
 
-Two limits remain, by reading, and both take two damaged disks or more. The one newest block can still be replaced, which halts a replica that has it. And if just two replicas lose their entries, a copy
-from before that loss can still crash the engine. That repair has not been attacked.
+**A second independent review** attacked those repairs, and the limits that they had left. Both limits were worse than had been thought, and both are closed. Each takes two damaged disks or more.
+
+- **A final block was replaced in silence.** The leader compared only sequences, so a proposal of its own that had never been committed could stand in for the others' blocks. If that was a reorganization, it
+  replaced a final block, and the leader was ready. Followers now name the block by its hash too, and no replica applies a proposal whose place it knows another block to have taken.
+  The test is `a_stale_proposal_does_not_stand_in_for_blocks_whose_entries_are_lost`, which found another final hash before.
+- **A copy from before two replicas lost their entries** was elected, since its term was higher, and it crashed both others at every start. Only the engine's debug assertions did that. With some of them off, the copy
+  became ready before the others crashed. By reading, a release build would have acknowledged its blocks without keeping them. A follower now refuses a leader whose entries contradict committed ones, and logs that
+  this leader must be started on an empty folder. Blocks may stop until then. The test is `a_copy_from_before_two_replicas_lost_the_engines_files_replaces_no_block`, in which the others exited before.
+
+The reply to an append and the status call have changed again. The review also ran 568 random rounds on real processes, with reorganizations of every depth all through them. Each froze, killed or cut off one replica, most often the leader.
+In 315, any of them were killed and at most one disk was harmed. In 253, the other two lost entries, and one of those sometimes its block log or its whole disk. No final block changed, no replica exited, and blocks always resumed.
+Of these rounds, 218 had all of the repairs. By reading, one damaged disk cannot make a leader wait for ever: every block that a follower names is committed, and so is in the leader's entries or on its chain.
+
+What remains is beyond L3 and L7: blocks are replaced if every disk that had them, or their entries, has lost them, since nothing then shows that they existed. No release build was run.
+
+The tests that the first review changed are as strict as before. `elections::replicas_do_not_wait_for_an_uncommitted_entry_that_was_wiped` failed 6 times in 40 on a busy machine, because it could strike before any
+transaction had landed. The witness now waits for a final one first, and it passed 40 times in 40. The second review's repairs have had only those rounds, and no review of their own.
