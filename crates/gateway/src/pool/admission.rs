@@ -131,7 +131,7 @@ impl RequestPool {
                 id,
                 signed,
                 grant_keys,
-                caller,
+                callers: [caller].into(),
                 hedge,
                 opened_ms: now_ms,
                 phase: Phase::Screening,
@@ -145,8 +145,9 @@ impl RequestPool {
             return self.arrive(entry, now_ms);
         };
         let entry = self.entries.get_mut(&serial).expect("a serial names an entry");
-        if self.screener.queue.join(serial, caller) {
-            entry.caller = caller;
+        if entry.route.is_none() {
+            entry.callers.insert(caller);
+            self.screener.queue.join(serial, caller);
         }
         // A flow that is emptied, even for a moment, loses its place. So a mere copy of a call must move nothing.
         if hedge >= entry.hedge {
@@ -167,7 +168,8 @@ impl RequestPool {
     pub(super) fn arrive(&mut self, entry: Entry, now_ms: u64) {
         self.last_serial += 1;
         let (serial, reader, size) = (self.last_serial, entry.signed.request.reader, size_of(&entry.signed));
-        let caller = entry.caller;
+        let caller = entry.callers.iter().copied().min_by_key(|&it| self.screener.queue.held_at(it));
+        let caller = caller.expect("an entry has a caller");
         self.serials.insert(entry.id, serial);
         self.entries.insert(serial, entry);
         self.review_soon(serial, now_ms);

@@ -83,8 +83,8 @@ struct Entry {
     id: RequestId,
     signed: Arc<SignedRequest>,
     grant_keys: GrantKeys,
-    /// The network address in whose turn it is screened.
-    caller: IpAddr,
+    /// The network addresses that brought it while it was not yet admitted.
+    callers: BTreeSet<IpAddr>,
     /// The fewest gateways that any caller has asked before this one.
     hedge: u8,
     opened_ms: u64,

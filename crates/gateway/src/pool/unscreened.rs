@@ -36,16 +36,17 @@ impl Unscreened {
     }
 
     /// A request waits at the less crowded of the addresses that bring it. Otherwise whoever has seen one could
-    /// bring it first, and put it behind its own flood. Returns whether it has moved to `caller`.
-    pub fn join(&mut self, serial: Serial, caller: IpAddr) -> bool {
-        let held_at = |caller| self.readers.get(&caller).map_or(0, FairQueue::total);
-        let is_better = |it: &Waiting| held_at(caller) + it.cost < held_at(it.caller);
-        let Some(Waiting { reader, cost, .. }) = self.waiting.get(&serial).copied().filter(is_better) else {
-            return false;
-        };
-        self.remove(serial);
-        self.push(serial, caller, reader, cost);
-        true
+    /// bring it first, and put it behind its own flood.
+    pub fn join(&mut self, serial: Serial, caller: IpAddr) {
+        let is_better = |it: &Waiting| self.held_at(caller) + it.cost < self.held_at(it.caller);
+        if let Some(Waiting { reader, cost, .. }) = self.waiting.get(&serial).copied().filter(is_better) {
+            self.remove(serial);
+            self.push(serial, caller, reader, cost);
+        }
+    }
+
+    pub fn held_at(&self, caller: IpAddr) -> u64 {
+        self.readers.get(&caller).map_or(0, FairQueue::total)
     }
 
     pub fn remove(&mut self, serial: Serial) {

@@ -290,3 +290,47 @@ fn a_request_that_a_flooder_brought_first_keeps_its_readers_address_when_a_scree
         world.pool.on_screened(screening, None, world.now_ms);
     }
 }
+
+/// The flooder's address is the better one until its flood begins, and the reader may come while the ledger is asked.
+#[test]
+fn a_request_whose_screening_fails_waits_at_the_least_crowded_address_that_brought_it() {
+    let (flooders, readers) = ([127, 0, 0, 2].into(), [127, 0, 0, 3].into());
+    for reader_is_late in [false, true] {
+        let mut world = World::new();
+        let honest = world.request_of(&reader(), &[handle(1); 32]);
+        world.caller = flooders;
+        world.call(&honest);
+        world.pass(u64::from(reader_is_late));
+        world.caller = readers;
+        let id = world.call(&honest);
+        world.pass(u64::from(!reader_is_late));
+        let failed = world.screenings.pop().unwrap();
+
+        world.caller = flooders;
+        for _ in 0..500 {
+            let junk = world.request_of(&reader(), &[handle(9); 31]);
+            world.call(&junk);
+        }
+        world.pool.on_screened(failed, None, world.now_ms);
+        world.pass(1);
+        let next = world.screenings.pop().unwrap();
+        assert!(next.requests.iter().any(|(it, ..)| *it == id), "the reader was late: {reader_is_late}");
+    }
+}
+
+/// The ledger names the publisher as the grantor of a public value, and calls a request public only if all of it is.
+#[test]
+#[should_panic(expected = "the firm's own reader was refused")] // Known issue: public-lockout
+fn a_stranger_who_adds_a_value_of_its_own_to_a_firms_public_ones_takes_no_room_from_the_firm() {
+    let mut world = with_room_for(8);
+    let junk: Vec<_> =
+        (0..500).map(|_| world.request_of(&reader(), &[handle(7), handle(8), handle(9)])).collect();
+    let junk: Vec<_> = junk.iter().map(|call| world.call(call)).collect();
+    world.screen(Verdict { grantors: vec![FIRM, FIRM, OTHER_FIRM], ..revocable(FIRM) });
+    assert!(world.limited(&junk) > 0, "the gateway is not full");
+
+    let own = world.request_of(&reader(), &[handle(1); 3]);
+    let own = world.call(&own);
+    world.screen(revocable(FIRM));
+    assert_eq!(world.refusal(own), None, "the firm's own reader was refused");
+}
