@@ -70,9 +70,12 @@ impl Witness {
     /// every handle that is final by now must be accepted.
     pub async fn finish(self) -> Result<()> {
         let urls = self.network.operators.iter().map(|operator| operator.url.clone()).collect();
-        self.finish_asking(urls).await
+        let recorder = self.recorder.clone();
+        self.finish_asking(urls).await?;
+        recorder.flush().context("cannot write the history")
     }
 
+    /// Leaves the flush to its caller, which has more to record.
     pub(crate) async fn finish_asking(mut self, operator_urls: Vec<String>) -> Result<()> {
         let ledger = &self.ledger;
         let header = |tag| patiently(move || ledger.header(tag));
@@ -103,7 +106,7 @@ impl Witness {
         let fetch = |operator: usize, batch, timeout| manifest::fetch(&operators[operator], batch, timeout);
         let save = |batch, digests| self.recorder.record(Record::Manifest { batch, digests });
         gather_manifests(roots, operators.len(), self.network.operator_quorum, fetch, save).await;
-        self.recorder.flush().context("cannot write the history")
+        Ok(())
     }
 
     async fn fetch(&self, number: u64) -> Result<Fetched, RpcError> {

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 use veilpay_adversary::{Exposure, Testbed};
 use veilpay_chain::{Sender, Tag, Tx, deploy};
-use veilpay_checker::{Gap, History, Opened, Record, Recorder, Verdict, check};
+use veilpay_checker::{Entry, Gap, History, Opened, Record, Recorder, Verdict, check};
 use veilpay_client::{Client, Error};
 use veilpay_localnet::{Localnet, NodeId, Options, Plan, Role};
 use veilpay_node::Peer;
@@ -189,7 +189,11 @@ impl Scene {
     /// The checker's verdict, and the mishaps.
     pub async fn audit(&self) -> (Verdict, Vec<String>) {
         let mishaps = self.bed.finish().await.unwrap();
-        (check(&History::load(&self.dir.path().join("history")).unwrap()), mishaps)
+        let (history, mut flushes) = (self.dir.path().join("history"), 0);
+        let count = |entry: Entry| flushes += usize::from(matches!(entry.record, Record::Flushed));
+        veilpay_checker::read(&history, count).unwrap();
+        assert_eq!(flushes, 1, "a file that is cut after an earlier flush would pass as whole");
+        (check(&History::load(&history).unwrap()), mishaps)
     }
 
     /// Waits until these sums are recorded, and asserts that every promise was checked and kept.
