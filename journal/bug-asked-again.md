@@ -11,4 +11,5 @@
 
 **Test.** `each_time_that_a_request_is_made_is_judged_by_its_own_outcome` holds the three histories, and failed before.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review looked for a false alarm, by reading every place that records a request and in two short storms on a busy machine, and found none. Only the benchmark's reader of public values asks twice for one id. It has one reader for each value, pauses after a refusal, and gives up only on a draw that is not on the ledger.
+By reading, a load with two readers of one value at once would need more: one reader's rightful refusal could be held against the other's later request.
