@@ -18,6 +18,7 @@ A debt can still take two pays if another client raises the rates without proofs
 
 A second review attacked that repair on real nodes, with 301 workers who all had limits. It killed the command after 9 s, ran it again, and dismissed a worker meanwhile. Then it raised the rates again with a quota of one core-second. Each rise took 38 s, the pay repaid the debt whole, and the next advance was drawn. With the full pad, 111 workers and that quota, a rise took 29 s. With `--timeout 5` it exited 5 and left the rates as they were. It did not try a busy network. By reading, no worker can make the change stale or shrink a cover.
 
-It found one fault. During an unfinished run, the command sent all its proofs before the contract refused the change, and so took the quota that the run needed. It now refuses first, with exit 3 where it was 4. `terms::a_rise_of_the_rates_takes_no_quota…` failed before that. That repair has not been attacked.
+It found one fault. During an unfinished run, the command sent all its proofs before the contract refused the change, and so took the quota that the run needed. It now refuses first, with exit 3 where it was 4. `terms::a_rise_of_the_rates_takes_no_quota…` failed before that. A further independent review read that repair against the contract, and ran its test again. It played no new case. The command refuses on the contract's own condition, after it has waited for the key's earlier transactions, so it refuses nothing that the contract would have taken when the command began.
+It also ran `a_change_of_salary_that_is_cut_off_says_that_its_outcome_is_unknown`, which has one more cut and the same assertion. Its longer time-out only decides when the command gives up, so the test is as strict.
 
 It also checked the two tests that the first review changed. That of the tax grant is stricter. That of a salary change which is cut off no longer demanded exit 8 after `confirmCover`, and now does again. The cuts that first wait for the key nodes get 15 s in place of 5, so that a busy machine still reaches them.

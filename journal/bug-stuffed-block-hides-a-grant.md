@@ -14,4 +14,5 @@ A denial still needs the logs of every block. The Rust client reads 512 MiB, and
 
 **Test.** Both cases of "a grant in a block with too many logs for viem is found" in `sdk/test/false-denial.test.ts` time out without the fix, and pass with it. They pad the real ledger's replies to 11 MiB. No real stranger filled a block.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review ran `false-denial.test.ts` again, in which no older test changed, and otherwise only read. It found no false denial: a block whose logs were not read is still searched before any denial, and a receipt counts only for the executor's own logs.
+With viem's plain `http`, a grant that is neither recent nor in a block that a gateway points to is still not found behind such a block. That is a delay, and naming the list avoids it.

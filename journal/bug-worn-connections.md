@@ -19,5 +19,7 @@
 - The HTTP library skips empty lines before HTTP/2's preface, and the meter did not. With one newline in front, a connection was charged as HTTP/1, at most 64 KiB for up to 4 MiB. 400 of them added 228 MB to a real ledger node with 128 MB of room, and 64 MB after the repair.
   The meter now skips them too (`a_connection_pays_as_http2_even_if_empty_lines_come_before_its_preface`). A preface behind an HTTP/1 request does not begin HTTP/2, which was played.
 
-Those repairs have not been attacked. The count of frames kept step with frames that came byte by byte, as far as 400 honest calls in 4 MB of room can show.
+A third independent review attacked both repairs on a real server, and they held. It put 11 beginnings before the preface, each with and without a pause: lone carriage returns, blanks, 20,000 newlines, and HTTP/1 requests with and without an upgrade. Every connection that then spoke HTTP/2 paid as HTTP/2.
+It also had 32 honest callers on 8 connections make 9,600 uploads to a server with 8 MB of room, with and without a gateway's turns by address. About 240 tries were refused with 503, no call failed in any other way, and none was handled twice. TLS and browsers were not played.
+The count of frames kept step with frames that came byte by byte, as far as 400 honest calls in 4 MB of room can show.
 The HTTP library itself answers 400 to a preface that comes byte by byte. Clients send it in one piece.
