@@ -46,4 +46,16 @@ Of these rounds, 218 had all of the repairs. By reading, one damaged disk cannot
 What remains is beyond L3 and L7: blocks are replaced if every disk that had them, or their entries, has lost them, since nothing then shows that they existed. No release build was run.
 
 The tests that the first review changed are as strict as before. `elections::replicas_do_not_wait_for_an_uncommitted_entry_that_was_wiped` failed 6 times in 40 on a busy machine, because it could strike before any
-transaction had landed. The witness now waits for a final one first, and it passed 40 times in 40. The second review's repairs have had only those rounds, and no review of their own.
+transaction had landed. The witness now waits for a final one first, and it passed 40 times in 40.
+
+**A third independent review** attacked the second's repairs, and replaced no final block. Its scripts are not in the project, and it ran no release build.
+
+- It ran 30 random rounds with one faulty disk, under reorganizations. A replica, most often the leader, was killed, wiped or rewound up to three times in a row, also as it rejoined and also to a copy of its running folder.
+  In some rounds a second was then frozen or restarted. No final block changed, and blocks always resumed. By reading, one damaged disk cannot make a follower refuse a rightful leader.
+- It staged a race that the second review had suspected. After two replicas had forgotten a term, a copy from that term was elected by a follower that had yet to apply more than 180 blocks, while the leader that had made
+  them final was cut off. The copy lacked the newest 8 to 12. The final block that was compared was kept in 7 runs of 7, in the last of them with a transaction in it. By reading, the follower applies its committed entries before it
+  installs the copy's snapshot, and then names their blocks.
+- **A first form of that race stopped blocks** until the run was ended, after more than a minute. It had two damaged disks, an old copy restored after that, and the third replica cut off. The follower stayed one block beyond the old leader's
+  last committed one. By reading, it had applied that leader's stale proposal, which it can tell only if the block that it knows of lies within the proposal, and it needs an empty folder. This is beyond L3, and is not fixed.
+
+The change to the witness only adds a wait and a message, so it is as strict as before. The four tests that use it passed.

@@ -22,7 +22,8 @@ The first case is now `schedules.py running-copy`: it broke before the fix, and 
 
 A second independent review broke the first of those repairs. A replica that waited for a block which no block log had still let the others pass over all its entries after the snapshot. If a second replica was wiped,
 the third was elected, and replaced blocks that only those entries held, in silence. Now the others may pass over only its last proposal, since a block is proposed only after a committed one.
-`damage::the_entries_of_a_replica_that_cannot_start_are_not_passed_over` found another block before. That repair has had the random rounds of [lost-raft-files](bug-lost-raft-files.md), and no review of its own.
+`damage::the_entries_of_a_replica_that_cannot_start_are_not_passed_over` found another block before. That repair has had the random rounds of [lost-raft-files](bug-lost-raft-files.md).
+A third review only read it, and found no fault: with one damaged disk, every committed entry is also in the log of a replica that reports all of its own.
 The second repair was only read, and holds.
 
 In that case all three now wait, and the one without its block log logs an error, though their entries together still hold every block. That breaks no promise. It takes two lost block logs, where L3 allows for one, and no block
@@ -30,3 +31,5 @@ is replaced. With one lost, another replica has every committed entry, so it is 
 
 The review also attacked the judge of `powercut/damage.py`. It caught a lone node whose log was shortened in silence, and a wrong slot that was put into a reply. But it excused a replica that refused to start on a log
 that was only shorter or gone, which is this bug, and it excused one crash after any damage. Both now fail a round. With that, 70 rounds on replicas and 50 on a lone node held, on a small index (`--tables 0`).
+The third review found that change to be only stricter. The judge caught a planted refusal and a planted crash on a lost block log. It raised no false alarm in 40 more rounds on replicas, or in 15 that only cut or deleted
+the block log, again on a small index.
