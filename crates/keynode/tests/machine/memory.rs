@@ -189,6 +189,21 @@ fn a_block_that_is_full_of_junk_costs_a_stranger_its_size() {
     assert!(loads <= 4, "{loads} blocks of 40 MB were read");
 }
 
+/// The audit's intruder asks for about 580 old blocks, and the audit gives what is left of them two minutes.
+#[test]
+#[should_panic(expected = "of the stranger's requests still wait")] // Known issue: stranger-backlog
+fn a_strangers_requests_in_many_small_old_blocks_are_answered_within_the_audits_wait() {
+    let mut world = World::new();
+    (1..=580).for_each(|n| world.commit_final([request(n, &[10])]));
+    world.compute([10]);
+    world.restart();
+    let wants = || (1..=580).zip(Class::ALL.into_iter().cycle());
+    wants().for_each(|(n, class)| world.on(Caller::Other, class).ask(n, n));
+    world.run_ms(120_000);
+    let waiting = wants().filter(|&(n, class)| !world.on(Caller::Other, class).is_answered(n)).count();
+    assert!(waiting == 0, "{waiting} of the stranger's requests still wait");
+}
+
 #[test]
 fn wants_that_keep_coming_for_older_and_newer_blocks_starve_no_other() {
     let mut world = World::new();
