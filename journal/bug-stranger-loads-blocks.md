@@ -10,7 +10,7 @@
 Each class reads blocks of at most 300 million gas at once, or one larger block, with the limiter that the follower has.
 A first try had all callers share one read of a block. An older test showed that a payslip could then wait for a bad gateway's read. A second gave strangers a read in each class, and the first case still added 500 MB to the endpoint.
 
-**Cost.** Strangers who call a key node directly get old blocks one at a time, and two a second in all, where each class had two. Large blocks use up a gateway's budget sooner. Neither was measured. The slower pace makes the audit fail: see [stranger-backlog](bug-stranger-backlog.md).
+**Cost.** Strangers who call a key node directly get old blocks one at a time. They were also cut to two a second in all, which [was a bug](bug-stranger-backlog.md), and have two in each class again. Large blocks use up a gateway's budget sooner. Neither was measured.
 
 **Test.** `strangers_have_one_block_under_way_however_many_streams_they_open` and `a_block_that_is_full_of_junk_costs_a_stranger_its_size`, in `crates/keynode/tests/machine/memory.rs`.
 Each fails when its part of the fix is taken out. The first case, run again on real nodes with 24 MB of logs: neither the key node nor its endpoint grew by more than 4 MB.

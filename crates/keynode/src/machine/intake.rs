@@ -17,6 +17,14 @@ const EVENTS_PER_BLOCK: usize = 8_192;
 /// So is one whose receipts have this many bytes, since anyone can fill a block with logs that are no events of ours.
 const BYTES_PER_BLOCK: usize = 2 << 20;
 
+impl Caller {
+    /// A stranger names any class that it likes, and must not get a block read once for each. So its classes share
+    /// their reads under way, and each pays for the size of all.
+    fn loads_in(self, class: Class) -> Class {
+        if self == Self::Other { Class::BestEffort } else { class }
+    }
+}
+
 impl KeyNode {
     /// Opens a stream. Its wants are served in `class`, or in a less urgent one if that is what they have.
     pub fn subscribe(&mut self, caller: Caller, class: Class) -> SubscriberId {
@@ -78,12 +86,14 @@ impl KeyNode {
     /// `loaded` must be the final block that `load` names, with the bytes that its receipts took. It is `None` if
     /// the ledger gave no answer.
     pub fn on_loaded(&mut self, load: Load, loaded: Option<(&Block, usize)>) {
-        let budget =
-            &mut self.budgets.get_mut(&load.caller).expect("a caller's budgets are kept")[load.class];
-        budget.loading.remove(&load.block);
+        let budgets = self.budgets.get_mut(&load.caller).expect("a caller's budgets are kept");
+        budgets[load.class].loading.remove(&load.block);
         let Some((block, size_bytes)) = loaded else { return };
         let events = block.events.len() + block.computations().count();
-        budget.blocks.spend((events / EVENTS_PER_BLOCK).max(size_bytes / BYTES_PER_BLOCK) as u64);
+        let size = (events / EVENTS_PER_BLOCK).max(size_bytes / BYTES_PER_BLOCK) as u64;
+        for class in Class::ALL.into_iter().filter(|&class| load.caller.loads_in(class) == load.class) {
+            budgets[class].blocks.spend(size);
+        }
         self.loaded += 1;
         self.index.learn(block);
         // The block may hold more requests than the index does.
@@ -110,14 +120,13 @@ impl KeyNode {
     pub(super) fn poll_intake(&mut self, now_ms: u64, actions: &mut Vec<Action>) {
         for (&id, subscriber) in &mut self.subscribers {
             let budgets = self.budgets.get_mut(&subscriber.caller).expect("a caller's budgets are kept");
-            // A stranger names any class that it likes, and must not get a block read once for each.
-            let class = if subscriber.caller == Caller::Other { Class::BestEffort } else { subscriber.class };
-            let budget = &mut budgets[class];
-            while budget.may_load(now_ms)
-                && let Some(block) = subscriber.next_load(&budget.loading)
+            let class = subscriber.caller.loads_in(subscriber.class);
+            while budgets[subscriber.class].blocks.has_any(now_ms)
+                && budgets[class].may_load()
+                && let Some(block) = subscriber.next_load(&budgets[class].loading)
             {
-                budget.blocks.spend(1);
-                budget.loading.insert(block);
+                budgets[subscriber.class].blocks.spend(1);
+                budgets[class].loading.insert(block);
                 actions.push(Action::Load(Load { block, class, caller: subscriber.caller }));
             }
             if subscriber.is_checking {

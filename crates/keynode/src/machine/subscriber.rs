@@ -55,8 +55,8 @@ impl Budget {
         }
     }
 
-    pub fn may_load(&mut self, now_ms: u64) -> bool {
-        self.loading.len() < self.max_loads && self.blocks.has_any(now_ms)
+    pub fn may_load(&self) -> bool {
+        self.loading.len() < self.max_loads
     }
 }
 

@@ -191,7 +191,6 @@ fn a_block_that_is_full_of_junk_costs_a_stranger_its_size() {
 
 /// The audit's intruder asks for about 580 old blocks, and the audit gives what is left of them two minutes.
 #[test]
-#[should_panic(expected = "of the stranger's requests still wait")] // Known issue: stranger-backlog
 fn a_strangers_requests_in_many_small_old_blocks_are_answered_within_the_audits_wait() {
     let mut world = World::new();
     (1..=580).for_each(|n| world.commit_final([request(n, &[10])]));
