@@ -42,7 +42,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`block-2-53`](bug-block-2-53.md) | One bad key node keeps every SDK reader out. | R9, C15 | Fixed |
 | [`run-stuck`](bug-run-stuck.md) | A stranger's logs make an interrupted run impossible to finish, for good. | Y2 | Fixed |
 | [`gateway-gas`](bug-gateway-gas.md) | A stranger with no account spends all of a gateway's gas. | R22 | Fixed |
-| [`public-lockout`](bug-public-lockout.md) | Two seconds of anonymous calls lock a public handle for minutes. | R17 | Fixed |
+| [`public-lockout`](bug-public-lockout.md) | Two seconds of anonymous calls lock a public handle for minutes. | R17 | Partly fixed |
 | [`uncapped-tip`](bug-uncapped-tip.md) | A stranger's transfer makes a sender pay 500,000 times the usual fee. |  | Fixed |
 | [`employer-reads-advance`](bug-employer-reads-advance.md) | An employer can read any single advance. | B16 | Fixed |
 | [`back-button-shows-payslip`](bug-back-button-shows-payslip.md) | The browser's Back button restores a decrypted payslip. | C16 | Fixed |
@@ -93,6 +93,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`osaka-gas-cap`](bug-osaka-gas-cap.md) | By default, 60 workers cannot be hired under Ethereum's present cap on gas. | D11 | Fixed |
 | [`interrupted-sample`](bug-interrupted-sample.md) | After a badly timed Ctrl-C, `up --sample` fails from then on. | C1 | Fixed |
 | [`up-forgets-its-shape`](bug-up-forgets-its-shape.md) | A plain `up` after `down` fails with replicas, or adds gateways without gas. | D5 | Fixed |
+| [`asked-again`](bug-asked-again.md) | The checker let one outcome stand for every time that a public value was asked for. |  | Fixed |
 | [`call-memory`](bug-call-memory.md) | One free `eth_call` of six bytes took 560 MB. |  | Fixed |
 | [`crowded-out-members`](bug-crowded-out-members.md) | Strangers' idle connections at the followers stopped blocks. |  | Fixed |
 | [`cut-off-lingers`](bug-cut-off-lingers.md) | WebSockets that were cut off kept their room, and one address shut everyone out of a ledger node. |  | Fixed |
@@ -107,9 +108,12 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`other-periods-run`](bug-other-periods-run.md) | A clerk was told "done" by a run that had paid the same file for another period. |  | Fixed |
 | [`pruned-dealings`](bug-pruned-dealings.md) | A ledger that pruned old receipts took the key with them. |  | Fixed |
 | [`running-copy`](bug-running-copy.md) | A replica did not start on a copy of its running folder. |  | Fixed |
+| [`same-address-lockout`](bug-same-address-lockout.md) | An attacker who fills a node shuts out the callers at its own address. |  | Open |
 | [`slow-ledger-start`](bug-slow-ledger-start.md) | A key node whose ledger answers slowly keeps starting over, and never gets its key. |  | Fixed |
 | [`sponsorship-cancelled`](bug-sponsorship-cancelled.md) | `sponsorApp` returned normally when its transaction was cancelled. |  | Fixed |
 | [`stale-views`](bug-stale-views.md) | A busy WebSocket kept old blocks in a ledger node's memory, at no charge. |  | Fixed |
+| [`stranger-backlog`](bug-stranger-backlog.md) | Key nodes answered a stranger's old requests too slowly for the audit to pass. |  | Fixed |
+| [`stuffed-block-hides-a-grant`](bug-stuffed-block-hides-a-grant.md) | With viem's plain `http`, a stranger's logs kept a reader from finding its own list. |  | Fixed |
 | [`witness-drops-operators`](bug-witness-drops-operators.md) | One slow reply made the witness give up on an operator. |  | Fixed |
 | [`worn-connections`](bug-worn-connections.md) | Honest HTTP/2 callers filled a node by staying connected. |  | Fixed |
 
@@ -191,3 +195,4 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [First use](first-use.md) | 2027-01-04 | |
 | [The second review](second-review.md) | 2027-01-04 | |
 | [The third review](third-review.md) | 2027-01-05 | |
+| [Damaging the ledger's files at random](damaging-the-ledgers-files.md) | 2027-01-05 | |

@@ -13,3 +13,5 @@
 **Test.** `web/test/abandoned-monthly-file.test.ts`, which is the first case with its call ported, and passes. It now goes on to pay the rest and a named period. For the command line, `a_firm_that_pays_one_file_every_month…` in `e2e/runs.rs`.
 
 **Attack.** An independent review ran both tests, and read each flag against each check. The warning held. `--again` still waived another check ([paid-twice](bug-paid-twice.md)), and the monthly file let one run pass for two periods ([other-periods-run](bug-other-periods-run.md)). The ported test is as strict as the first.
+
+**Commits.** 27e1cab, 4b50dd3.

@@ -13,3 +13,5 @@
 
 **Attack.** An independent review looked for a false alarm, by reading every place that records a request and in two short storms on a busy machine, and found none. Only the benchmark's reader of public values asks twice for one id. It has one reader for each value, pauses after a refusal, and gives up only on a draw that is not on the ledger.
 By reading, a load with two readers of one value at once would need more: one reader's rightful refusal could be held against the other's later request.
+
+**Commits.** 0539797.

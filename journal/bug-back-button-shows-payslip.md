@@ -13,3 +13,5 @@
 **Test.** `web/test/back-button.test.ts`, which is the first case, and passes.
 
 **Attack.** An independent review only read it. Both pages keep what they decrypt below the one component that signs out, and a sign-in that is under way is ended too. It found no hole.
+
+**Commits.** f1f10dd.

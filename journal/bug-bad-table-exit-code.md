@@ -12,3 +12,5 @@
 **Test.** `local::a_mistake_in_a_nodes_configuration_ends_it_with_code_3`. It is the first case, widened to those forms and to the registrar.
 
 **Attack.** An independent review only read the fix and its test, which keeps the first case's three roles and its mistake. It found nothing.
+
+**Commits.** 32efc16.

@@ -15,3 +15,5 @@ The block in a handle's status, which can come from one operator, is read in the
 
 **Attack.** An independent review read every field that a key node chooses, from its answer to the SDK. The gateway bounds the number and size of the ciphertexts and the share, and the rest have fixed types, so none can spoil a line. Nothing new was run.
 It judged the new test as strict as the removed one: the cause was in the SDK alone, the same bytes reach it, exactly a threshold of good answers is left, and it also demands that nobody is blamed.
+
+**Commits.** 26afe7e.

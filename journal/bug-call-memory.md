@@ -12,3 +12,5 @@
 **Test.** `a_call_is_stopped_before_it_takes_all_the_memory_that_its_gas_would_buy`. The first case, run again: 160 and 300 MB.
 
 **Attack.** An independent review read the meter and ran the test, and found nothing. One instruction between two checks can add at most 23 MB, which is what a billion gas buys. Calls that load many large contracts were not tried.
+
+**Commits.** fb69b07.

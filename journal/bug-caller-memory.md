@@ -30,3 +30,5 @@ A second independent review attacked that repair on a real ledger node, and brok
 80 such sockets added 804 MB to a node with 128 MB of room. The meter now wants the whole preface. The same attack then added 30 MB, and the test above has that case, which was seen to fail before. A third independent review read the meter's rule against the HTTP library's source, and played 22 beginnings of a connection, which [worn-connections](bug-worn-connections.md) lists. It found no new hole. The changed tests only gained cases, and `caller_memory.rs` a wait for readiness after each form. That file was read, and not run again.
 The rest held. Frames just under 64 KiB, which are not charged ahead, added 11 MB to a node with 16 MB of room. With 4 MB of room, honest traffic was all answered: requests, chunked bodies, an upgrade and a fragmented message sent byte by byte,
 200 pipelined requests, and 6 MB of masked messages. The meter sits above TLS and never refuses bytes for what they look like, which was read, and only the older tests ran over TLS.
+
+**Commits.** 13744db, 85f3a4b, 83e4490.

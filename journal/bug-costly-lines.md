@@ -14,3 +14,5 @@
 
 **Attack.** An independent review ran the first case again, eight times for each of four kinds of line of about 4 MB. The longest wait was 0.1 s with 1.3 million ciphertexts, 0.7 s with one long ciphertext, 0.7 s with 19,000 shares and 1.1 s with 30,000 groups. With short junk it was 0.6 s.
 It judged the new test as strict as the removed one, which tried only this cause, and far beyond the bound.
+
+**Commits.** a289005.

@@ -13,3 +13,5 @@
 **Test.** The case "a worker who is named twice" of `vectors/sheets.json`, with each line end, in Rust and in TypeScript. The first case, run again on a real network: exit 3, "line 4: 0x… is already on line 2". The replaced tests are listed under open-quote.
 
 **Attack.** It held. The 300,000 files of an independent review (see [open-quote](bug-open-quote.md)) had all three line ends, stray ones among them, and workers who were named twice, in either case of letters.
+
+**Commits.** 4bf073d.

@@ -17,3 +17,5 @@ The first case, run again: 125 blocks of 125, in both forms.
 Its upload then filled the seat's account, and the seat was refused on its own connection too. A connection now stays a member's only while all its calls are that member's, and then returns to its address for good.
 `a_stranger_does_not_pass_for_the_seat_whose_call_a_proxy_carried_on_the_same_connection` was seen to fail before. The ledger's test above has the same case for replicas, which was run only with the repair. A third independent review ran the seats' tests again, and otherwise only read. No honest node loses its account: a replica's client calls one path, and a seat shows its credential on every call.
 The rule has one exception, which was not played. At an operator or a key node, `/healthz`, `/readyz` and `/metrics` do not look at the caller, so a stranger's calls to those on a shared connection are still charged to the seat. The changed tests only gained cases.
+
+**Commits.** 85f3a4b, 83e4490.

@@ -14,3 +14,5 @@ the node refused every address until the calls ended. A longer queue would have 
 
 **Attack.** An independent review ran the test again, and read both kinds of socket: each waits for the cut-off beside everything else that it can wait for, and a call that waits in a lane holds no socket. It found nothing, and played no new form.
 The branch for streams between nodes has no test of its own.
+
+**Commits.** 85f3a4b.

@@ -14,3 +14,5 @@ A service manager is told not to restart a node after that code, and its owner i
 **Test.** `a_flipped_bit_in_the_block_that_a_node_saw_finalized_raises_no_alarm`. It was written by the review that found the bug, and failed before the fix. Two older tests write this file by hand, and now add the checksum.
 
 **Attack.** An independent review flipped every bit of both files in turn, and each was ignored or read as it had been written (`no_flipped_bit_in_either_file_is_believed`, which fails if the checksum is not compared). It ran the bug's test and the two ported ones, which pass and assert what they did before. The one in `ceremony.rs` needs its file to be believed, so it shows that the format written by hand is right. The one in `stale.rs` writes the same format, but would pass if its file were ignored. By reading, damage to one exhibit costs all the evidence in the file, and a node that is killed in the middle of a write leaves a small draft that nothing removes.
+
+**Commits.** 4c8e658.

@@ -14,3 +14,5 @@
 
 **Attack.** An independent review cut a front's file between two frames, as a SIGKILL does. A leak was lost, and the verdict was clean. A writer now records when it flushes, which it does only as it finishes, and a file without that record is the gap `torn_file`. `the_file_of_a_front_that_was_killed_between_two_frames_is_not_clean` failed before. A second review cut the history of a real storm at each of its 70 frames. One cut still passed: the witness flushed the file before the fronts had recorded their last shares. Only the testbed flushes it now, and every fault test that is audited asserts that there is one flush, which failed before. A third review only read that last repair, and found no fault. The testbed, a front that runs alone and a witness that runs alone each flush once, as they finish, and the new assertion only makes the tests stricter.
 It also looked for a false alarm, and found none: the fronts of the storm and of the fault tests run inside the test, so no fault kills them, and every writer whose file is checked flushes it first. Both replaced tests are stricter.
+
+**Commits.** c3e9ba8, 0539797, a3e365e.

@@ -15,3 +15,5 @@
 **Attack.** An independent review found a false alarm that the fix had brought. One gateway that overstated its head made the page say "No new blocks" for good, since no honest head ever passed it. A head is now held only against the same gateway's earlier ones. "does not call the ledger stalled because one gateway overstates its head" fails without that.
 A second independent review ran both tests and the frozen ledger, and only read that repair. It found no false alarm with honest gateways. A gateway that makes up a rising head can still hide a stall from a page that asks it.
 Such a gateway can still cause the warning for a few seconds, until the page has asked another twice.
+
+**Commits.** bee8f80, 816e6a3.

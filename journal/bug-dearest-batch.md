@@ -13,3 +13,5 @@
 **Test.** `test_theDearestBatch…` in `Gas.t.sol`, which fails with the old limit. `test_anInstalmentFitsTheClientsLimit` is now `test_anInstalmentIsWithinItsBudget`, with the same numbers.
 
 **Attack.** An independent review ran the gas tests: the dearest batch of 23 takes 15,697,488 gas of the 16,685,000 that it is given, which is within the cap. On real nodes, a file of 301 workers was hired in batches of 23. It searched the documents, pages and tests for the old size and limit. The help takes the default from the constant, no document outside the journal names it, and the pages send 15 at a time with an estimate. The renamed test has the same numbers. It did not look for a dearer payment, or send the dearest through the command line. `Gas.t.sol` repeats the limit by hand, so it would not notice if the client's were lowered.
+
+**Commits.** 0083326.

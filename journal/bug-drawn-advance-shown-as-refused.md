@@ -14,3 +14,5 @@ Otherwise it says that the outcome is not known, and that anyone can still settl
 **Test.** `web/test/settled-by-another.test.ts`, which is the first case, and passes. It was made stricter: a drawn advance must be shown as drawn, where "not known" used to pass. It also has a fourth wallet, which declines while nobody settles. No test has a rejected remainder.
 
 **Attack.** An independent review ran the four wallets again, and read the code for a reorganization, a second request with the same key, a change of terms, an expiry and a rejected amount. It found no way to a false "refused" or "advanced". A request that has expired is called unknown, which is safe. The changed test is stricter than the given one.
+
+**Commits.** 9dc816d.

@@ -30,3 +30,5 @@ The replaced tests were judged from their descriptions and from the forms that s
 It also asks `/healthz` in place of `/readyz` whether another caller is let in, since readiness lapses on a busy machine. It then passed with 1,024 files, on one core, on two, and at a load of 200 on 32.
 The second review checked that change. No bound moved, and the cap on sockets does nothing where 2,408 files may be open. `/healthz` passes through the same account, but the test no longer showed that a node stays ready.
 It now also waits for `/readyz` while the stranger keeps all that it has.
+
+**Commits.** 13744db.

@@ -13,3 +13,5 @@
 **Test.** `test_aRunsBooksAreTheSameWhateverWasAdvanced`, and `terms::an_employer_cannot_read_an_advance…`, which is the first case: it passes, and now also holds the exact net. These held the old total, and hold the new one as exactly: `testFuzz_anAuditorSeesLimbs…`, `lines_add_up_to_the_net…`, `TestFirm::pay_and_check`, two steps of the pages' story, the benchmark's books and the model in `payroll-under-faults`.
 
 **Attack.** An independent review read every grant to the employer, an auditor and a tax authority, and the new claims. No total, copy or check depends on a debt, and neither does the treasury before a dismissal. A dismissal shows more than the threat model said, which it ran: see [dismissal-shows-advances](bug-dismissal-shows-advances.md). The replaced tests are as strict, and the model's totals are exact. It did not check the benchmark's books.
+
+**Commits.** c49d2f3, 4da79d8.

@@ -13,3 +13,5 @@
 **Test.** `handles_with_neither_votes_nor_checkpoint_are_unresolved_or_without_a_quorum_delayed` and `a_quorum_is_lost_only_by_faults_that_never_heal` each have one more assertion. Neither can be written with the old single flag, so they were not run against the old code.
 
 **Attack.** An independent review only read the fix and its tests, and found nothing.
+
+**Commits.** c3e9ba8.

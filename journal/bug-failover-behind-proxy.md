@@ -20,3 +20,5 @@ The review only read the paths for mixed failures and repeated transactions, and
 The changed tests only gained cases.
 A second independent review ran three healthy replicas whose blocks were 17 s apart, so that followers move on between any two blocks. `status` counted every node in each of four runs.
 It read the rule for slow calls and paused processes, and found no fault. By reading, a command that follows no blocks still stays with a replica that stands still and sets no mark, and a follower stays with one that crawls.
+
+**Commits.** 7707dae, 76b1781.

@@ -15,3 +15,5 @@ We also looked at a wallet that alters a call, and changed nothing. It holds the
 **Test.** `a_file_that_a_wallet_with_random_signatures_paid…` in `e2e/runs.rs`. The page has the same rule, tested in `web/test/periods.test.ts`.
 
 **Attack.** An independent review read both clients, ran the test, and gave the page its own. The rule held. It cannot tell such a file once lines were added or removed, which only a named period guards.
+
+**Commits.** a3a316c.

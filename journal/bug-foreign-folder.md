@@ -17,3 +17,5 @@ Key nodes had a mild form of the fault, by reading: they would serve the old net
 By reading, a key node whose folder has lost its name takes it as its own. All that it holds is evidence, and the last final block that it saw. The author's change to the first case only adds a demand.
 
 A second independent review read that repair, and ran the changed test, which is as strict as before. It showed that a key node on such a folder served the other network's evidence against its own operators. A key node now drops, at its start, every exhibit that its operator did not sign for this network: `the_evidence_of_another_network_accuses_nobody` fails without that. The last final block needs no such check, by reading. On the same ledger it is true, and on another the node waits for that height and then halts with an alarm, so it never answers wrongly. A third independent review read that last repair, and ran the tests of the key node's files again. It played no new case. True evidence is not lost, since the check at the start is the one that each batch passed when it came. The two changed tests keep their assertions, and the dealing that moved in `ceremony.rs` is the same.
+
+**Commits.** ccce0cb, f4f9344, 5b8c1fd.

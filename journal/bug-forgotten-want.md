@@ -13,3 +13,5 @@
 **Test.** `a_late_answer_to_a_cancelled_direct_want_is_a_leak_only_without_a_grant` is the first case, and passed in its given form, in 62 s of real time. Also `a_direct_want_excuses_one_outcome_and_no_answer_to_a_bare_id`. Replaced tests: the first case now waits a day on tokio's simulated clock. It would not notice a limit that read the system's clock, and the code now reads none.
 
 **Attack.** An independent review read the fix, and ran its tests. A want that is kept for longer excuses nothing by itself, since the answer must still have its reader's signature and a final permanent grant. The replaced test makes the same three cases with a longer wait, and still demands the leak without a grant. It allows `late_stamp`, which the given form could not see. It is as strict.
+
+**Commits.** c3e9ba8.

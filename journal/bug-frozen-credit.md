@@ -22,3 +22,5 @@ It found one fault. During an unfinished run, the command sent all its proofs be
 It also ran `a_change_of_salary_that_is_cut_off_says_that_its_outcome_is_unknown`, which has one more cut and the same assertion. Its longer time-out only decides when the command gives up, so the test is as strict.
 
 It also checked the two tests that the first review changed. That of the tax grant is stricter. That of a salary change which is cut off no longer demanded exit 8 after `confirmCover`, and now does again. The cuts that first wait for the key nodes get 15 s in place of 5, so that a busy machine still reaches them.
+
+**Commits.** 466e86c, aa8b3ff, 1424993.

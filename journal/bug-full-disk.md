@@ -14,3 +14,5 @@ A signal ends a start at any point, and `/readyz` also says "waiting for the dis
 and `full-start`, each held once, and `powercut.py full --nodes 1` went on in 8 rounds of 8.
 
 **Attack.** An independent review read the reopening, for writes that are lost and for callers that keep the old files open, and found no fault. It ran nothing new.
+
+**Commits.** cd32ae8.

@@ -15,3 +15,5 @@ Strangers can still have the 1M a second spent, which `best_effort_gas_per_s` lo
 The run on anvil was not repeated.
 
 **Attack.** An independent review read the ways to the large budget, and ran none on real processes. A stranger reaches it only with the shared request, once for each public handle, and a signature that the contract would refuse is refused before any gas is spent. It found no way to spend more. The same requests could take a firm's room in a gateway, which is told under [public-lockout](bug-public-lockout.md).
+
+**Commits.** 968617e.

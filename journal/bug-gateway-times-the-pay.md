@@ -15,3 +15,5 @@ And on any engine a gateway can time what an application does once it has a valu
 **Test.** "on one thread, nothing is decoded while a gateway can time another request of the read", "no job waits for a decoding, even on a machine with one core", and `decoding_takes_no_thread_that_verifies`. The form with two calls has a test that is expected to fail: "on one thread, nothing is decoded while a gateway can time another read". The first case, run again: one threshold sorted 11 of 20 reads, which is chance. It was not run for the pages or for Rust. Replaced tests: "under one signature an urgent value opens while the rest is held up" now uses an engine that decodes apart, and `the_reader_hangs_up_before_it_decodes` blocks the thread that decodes. Their assertions are the same.
 
 **Attack.** An independent review only read it, and found no form beyond those that are listed as open. An engine that an application wraps loses `decodesApart`, and so falls back to the safe order. The tests assert an order and not a time, and the two replaced tests keep their assertions.
+
+**Commits.** 6896445.

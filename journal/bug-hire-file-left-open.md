@@ -13,3 +13,5 @@
 **Test.** `web/test/meanwhile.test.ts`. Its two first cases pass, with a call ported, and a third has the other hire land after the button is pressed.
 
 **Attack.** An independent review read the page's code for a hire or a dismissal before, between and after its batches, and found no hole. It did not run these tests.
+
+**Commits.** 27e1cab.

@@ -13,3 +13,5 @@
 **Test.** `a_hire_that_meets_its_own_repeat…` in `e2e/runs.rs`. The first case, a script that races two commands, no longer shows the bug.
 
 **Attack.** An independent review ran the test. The second look at the file could undo a dismissal under `--rehire`: see [hire-undoes-dismissal](bug-hire-undoes-dismissal.md).
+
+**Commits.** 27e1cab.

@@ -15,3 +15,5 @@
 **Attack.** An independent review ran the tests and found one more form. `--rehire` named one block for the whole file. When it met another hire and looked again, it also took back a worker who was employed when it began and had been dismissed since. It now keeps a block for each row, and 0 for those who were employed. The test is `a_rehire_takes_back_only…` in `e2e/runs.rs`.
 
 A second independent review ran that test, and read the contract's single block for a batch against a hire that is held up. It is enough: whoever is hired and dismissed meanwhile has a later block than any that was final when the command began. The second look had a wrong exit code, which is in [down-after-done](bug-down-after-done.md).
+
+**Commits.** 27e1cab, 4b50dd3.

@@ -19,3 +19,5 @@ The first cases, `schedules.py index-gap-bit`, `index-gap-copy` and `index-gap-c
 
 **Attack.** An independent review read the checksum and the rebuild, and ran 160 more rounds of the campaign, in which damage to the index no longer excuses a refusal or an error. They held.
 The test of `known_slots` lost only an assertion about a state that no longer exists.
+
+**Commits.** cd32ae8.

@@ -12,3 +12,5 @@
 **Test.** `local::an_interrupted_sample_is_finished_by_the_next_up`, which is the first case.
 
 **Attack.** An independent review removed the record of a finished sample, which is what an interruption at the very end leaves. The next `up --sample` kept the same firm, with one run and one deposit. Five kills earlier in the start, all before the firm was founded, did no harm either. The moved test is as strict as the first case. Nothing broke.
+
+**Commits.** 32efc16.

@@ -13,3 +13,5 @@ Letting complete blocks leave the page out of order was not enough, since one `n
 **Test.** `after_all_were_wiped_a_salary_does_not_wait_for_junk_that_it_does_not_use`, the first case, passes. `junk_that_every_old_block_uses_holds_up_no_salary…` lays the trap in each of 200 blocks, with junk that never ends before the payslip. Both fail without the fix. 40,000 random histories and 2,000 fresh seeds of the simulator, from 5,000,000, passed. Of the first 1,500 histories, 264 pass a block.
 
 **Attack.** An independent review ran the engine's tests and random histories, and otherwise only read: a restart between the readings, a handle that several blocks of the page repeat, best-effort work that uses a forgotten operation, and a block without a checkpoint after a passed one. It found no stall and no batch that stays incomplete. An old covered chain, paid for with a quota, still holds the page while it is computed. The tests' shared set-up changed no assertion.
+
+**Commits.** ee67418.

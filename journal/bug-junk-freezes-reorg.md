@@ -12,3 +12,5 @@
 **Test.** `junk_that_repeats_one_operation_does_not_freeze_the_engine_in_a_reorganization` passes. The case on real processes was not run again.
 
 **Attack.** An independent review ran the test, and read the other walks over a node's entries (`resolve`, `is_listed_in`, several reverted blocks in a row) for the same growth. It found none that is repeated for each repeat. It did not run real processes. The test compares two times, with 200 ms to spare.
+
+**Commits.** 0abc35b.

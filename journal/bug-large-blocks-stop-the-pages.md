@@ -16,3 +16,5 @@
 A second independent review ran the tests of receipts and of large blocks, and only read that repair. It found no way to a wrong receipt, since a replacement must have the sender, the nonce and the call. A search that has begun can outlast the wait's time-out by the calls for those 256 blocks.
 A stranger's logs were another form of the root: see [treasury-denied](bug-treasury-denied.md). Since `ledgerTransport` now takes large replies, the first case no longer shows that no block is fetched, and "no block is fetched whole while a transaction is pending" does.
 By reading, 200,000 requests within 2,000 blocks make the worker's list of readers fail with an error. [The pages' limits](../docs/pages.md#limits) already say that it needs an indexer at that size.
+
+**Commits.** 2726890, 5c99c27.

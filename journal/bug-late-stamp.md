@@ -13,3 +13,5 @@
 **Test.** `a_slow_replica_does_not_hide_an_early_share` is the first case, and passed in its given form, in real time. Also `a_share_whose_block_was_seen_final_only_much_later_is_not_checked` and `a_share_that_no_majority_ever_stamps_is_recorded_and_not_clean`. Replaced tests: the first case now runs on a simulated clock, demands a leak where a note used to do, and adds a frozen replica. `a_short_storm_breaks_no_promise`, the fault tests' `Scene::finish` and the test of standalone fronts tolerate `late_stamp`.
 
 **Attack.** An independent review compared the stamps with the old ones by reading, and ran the fronts' tests. Tolerating `late_stamp` in the tests on real processes loses nothing that the old tests caught, but for the two cases under [slow-replica](bug-slow-replica.md): a late stamp used to pass in silence. The first case now demands more of a slow replica. It no longer asserts that a run with quick replicas has no gap, which `an_honest_history_is_clean_and_wholly_checked` holds for the checker alone. One limit remains: if its stamp is late too, a share that is less than 250 ms early is clean, and at 200 ms a block that is a whole block.
+
+**Commits.** c3e9ba8.

@@ -26,3 +26,5 @@ That costs a second signature for each read while the ledger is ahead. The tests
 A second independent review read both repairs, ran the tests in `clocks.rs`, and broke neither. It followed a clock that is wrong at the start and then put right, leaps in both directions, and a leap during a doubt.
 A client signs again only after the ledger itself has confirmed the expiry, and only until its time-out, so a gateway cannot make it sign. The changed tests have the same assertions as before.
 Two costs remain. A follower may not look at its clock until it leads, and the hour of doubt then begins. And a request that was dated by a ledger which lies about the time stays valid for that long.
+
+**Commits.** b4c8cdf, f7155ed, 32d3232.

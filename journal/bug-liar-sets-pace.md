@@ -14,3 +14,5 @@
 **Attack.** An independent review broke it with junk. Copies of best-effort work counted as time saved, though no salary waits for that to be computed. With some junk in each of 1,000 old blocks, the liar seemed worth its time, and a payslip waited 114 s. Now only covered work counts, and it waits less than 30 s. The cost is that on a history of mostly junk, with slow peers, more covered work is computed again; that is unmeasured. Test: `a_liar_with_the_only_copy_cannot_set_the_pace_by_giving_junk_that_is_dear_to_compute`, which fails without that. It shares its liar with the first case, whose figures and assertion are unchanged.
 
 A second independent review ran both tests. The shared liar gives one tier of a block where it gave all of it, which is the same in the first case, since that has no junk. By reading, a liar that gives only the junk of a round fails the round, and gets no credit. Junk still buys it the 50 µs for each handle that any peer is allowed, which is no slower than an honest peer may be.
+
+**Commits.** 12958d6, 31c25f5.

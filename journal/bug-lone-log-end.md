@@ -18,3 +18,5 @@ A backup that is older as a whole still starts. No disk can tell that about itse
 
 **Attack.** An independent review read the order of writes and syncs at a first start, a rebuild, a failed write and an accepted loss, and found no moment at which a cut loses a final block or stops a healthy node.
 It ran 80 more rounds of the campaign on a lone node, with a stricter judge, and they held. The two given tests lost only their marks.
+
+**Commits.** cd32ae8.

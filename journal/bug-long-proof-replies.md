@@ -16,3 +16,5 @@ The simulator and the machine's tests now tell the key node when a call for proo
 
 **Attack.** An independent review only read the fix, and found no hole: every call for proofs comes back, whether the operator or the ledger fails, and the longest valid proof fits in 1,200 bytes.
 The changes to the simulator and to the machine's tests report a failed call as the real shell does, and loosen no check.
+
+**Commits.** f9bf482.

@@ -17,3 +17,5 @@ An operator still takes 32 MiB from a peer for each call, at most 24 at once fro
 A second independent review lowered that bound, which let one bad peer add 864 MiB. No reply between nodes may now exceed 5 MiB, since the longest honest one has 4,096 proofs of up to 1,200 bytes, and 4,096 ciphertexts take 2.1 MB.
 So a bad peer can add 135 MiB of replies, by calculation. They stay outside the account of callers, since the operator alone decides how many calls it makes, and docs/operating.md counts them in its ceiling.
 `a_peer_may_send_the_longest_honest_reply_and_little_more` was seen to fail before. A third independent review ran that test again, and read each call between nodes for an honest reply that the new bound would refuse. It found none: a manifest comes in pages of 4,096 entries, and 1,024 operands with their proofs take under 2 MB. That was worked out, and not played.
+
+**Commits.** c54445c.

@@ -59,3 +59,5 @@ transaction had landed. The witness now waits for a final one first, and it pass
   last committed one. By reading, it had applied that leader's stale proposal, which it can tell only if the block that it knows of lies within the proposal, and it needs an empty folder. This is beyond L3, and is not fixed.
 
 The change to the witness only adds a wait and a message, so it is as strict as before. The four tests that use it passed.
+
+**Commits.** 8fe534d, b5a5ec3, 9cd9540, ffb5bbc, 6536c2d.

@@ -19,3 +19,5 @@ Expected to fail: `pool::tests::a_crowd_that_outbids_a_pay_run_and_never_pays_ca
 
 **Attack.** An independent review read the bids and the suggestion, and found no new way to shut a sender out. It corrected the price of a stall: the quarter can also be filled with logs, for about a seventh of the gas.
 It did not try to close what is open.
+
+**Commits.** b4c8cdf.

@@ -23,3 +23,5 @@ It only read the rest. A rejected input is a zero like any other unsigned number
 It compared the replaced tests with the old ones, and they are as strict. `a_change_of_salary_that_is_cut_off…` needed five waits in a row to end within 5 s each, which a busy machine need not do. It now kills the command at each cut, and `…says_that_its_outcome_is_unknown` holds the exit code.
 
 The benchmark's test `the_quotas_are_twice_all_the_load_that_computes` now also counts one proof of cover for each of its 320 borrowers. An independent review read that change against the scenario and the load. It is as strict as before: the sum is still exact, and written out by hand.
+
+**Commits.** 466e86c.

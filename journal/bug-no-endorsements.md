@@ -13,3 +13,5 @@
 **Test.** `shares_with_no_vote_and_no_endorsement_from_watched_operators_do_not_pass_in_silence` is the first case, and passes. Replaced tests: it moved to `doctored.rs`, and now demands the violation where a note used to do.
 
 **Attack.** An independent review only read the fix. No share passes as clean without a quorum of votes or endorsements from watched operators, provided that its answer names its ciphertexts, as every real one does. The moved test is stricter.
+
+**Commits.** c3e9ba8.

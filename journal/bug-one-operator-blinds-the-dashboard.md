@@ -13,3 +13,5 @@
 **Test.** `web/test/lying-status.test.ts`, which is the first case, and passes. It got a fourth lie, and now also checks the other figures. The lie was not played again on a real network.
 
 **Attack.** An independent review read every use of a node's status on the page, and ran the test, which is stricter than the given one. No field is used unchecked. One liar can still accuse others, as before; the page says what nodes report.
+
+**Commits.** bee8f80.

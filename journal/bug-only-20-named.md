@@ -13,3 +13,5 @@
 **Test.** `everyone_whom_an_abandoned_run_paid_is_named_and_can_be_left_out` in `e2e/runs.rs`. It replaces the first case, which accepted either cure, and asks for both. It passes.
 
 **Attack.** An independent review ran the test, and read how the lists are made in both clients. Nothing cuts them. The replaced test is stricter than the first.
+
+**Commits.** 27e1cab.

@@ -14,3 +14,5 @@ Some are never given to a connection that stays, so a newcomer can always be loo
 
 **Attack.** An independent review ran the form again, and the bound on files held. But idle connections still stopped blocks, by using up a small room
 in place of the files. That is [crowded-out-members](bug-crowded-out-members.md).
+
+**Commits.** 13744db.

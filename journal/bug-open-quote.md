@@ -17,3 +17,5 @@ Where the two differed harmlessly, both now take `"$1,250.50"` and an address in
 **Attack.** An independent review ran both readers on 300,000 files, most of them damaged with quotation marks, odd spaces, control characters and broken UTF-8. They took the same 56,365 with the same rows, and named the same lines in the rest.
 It held the files that were taken against Python's `csv` module, in place of a spreadsheet. No worker was lost or added. The one difference that it saw is a space before an opening quotation mark: both readers take ` "12,345"` as one cell, where that module cuts it at the comma.
 By reading, the vectors are at least as strict as the tests that they replaced.
+
+**Commits.** 4bf073d.

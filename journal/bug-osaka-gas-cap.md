@@ -13,3 +13,5 @@
 **Test.** `a_firm_of_sixty_needs_no_option…` in `e2e/anvil.rs`, and `theLargestRevocationFits…` in `Gas.t.sol`. The first case, a script, now hires and pays all 60. Replaced tests: `the_gas_formulas_cover_the_largest_batch…` and its helper ask for `--batch 200`.
 
 **Attack.** An independent review read the formulas and the replaced tests, which still reach the largest batch, and ran the test on anvil.
+
+**Commits.** ba41e56.

@@ -13,3 +13,5 @@
 **Test.** `aRunGoesOnOnlyForThePeriod…` in `PayFiles.t.sol`, `a_run_that_paid_the_same_file_for_another_period…` in `e2e/runs.rs`, and its namesake in `web/test/periods.test.ts`. The model of `payroll-under-faults` has the rule. Each test was seen to fail with the fix taken out.
 
 **Attack.** A second independent review ran the tests of the contract and the command line, and read the page. It looked for a run that is refused both with `--rest` and without. That would need a period's first run to be unfinished after a later one has paid, which the contract forbids. Five commands with names, a rest and a new year were each repeated after the others, and all said "done" (`a_firm_with_a_stray_name…`).
+
+**Commits.** 4b50dd3.

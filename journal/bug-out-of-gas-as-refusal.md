@@ -13,3 +13,5 @@
 **Test.** `terms::a_new_limit_and_a_dismissal_land_although_an_advance_settles_after_their_gas_was_estimated`, which fails without the spare gas, and then with exit 5. The first case, run again: the dismissal exits 0, and the worker can draw no more.
 
 **Attack.** An independent review looked for other calls whose gas a worker can raise. The pages add only a quarter to the estimate of a pay batch. It ran a batch in which all 15 workers draw after the estimate, without quota: that adds 19%, so it held (`test_advancesThatSettleAfterAnEstimate…`). The command line's fixed limit for a batch did not: see [dearest-batch](bug-dearest-batch.md).
+
+**Commits.** 4da79d8.

@@ -25,3 +25,5 @@ The name stays optional for a firm that has never given one. Its run's number is
 The tests are `aFirmThatHasNamedAPeriod…` in `PayFiles.t.sol`, `a_periods_name_that_is_forgotten…` in `e2e/runs.rs`, and `web/test/periods.test.ts`, which also covers the page's paging and its sentence on a rest. The replaced tests above are as strict as before. The review made `a_rest_that_was_paid_under_another_name…` expect a refusal with `--again`. In `payroll-under-faults`, every other firm now names all its periods from its fifth run or so, and the others name none. Its seed 3 then kept every promise for 200 s, with 780 payments and 3 abandoned runs, with killed clients and no faults on nodes.
 
 A second independent review looked in that repair for a false refusal or a firm that is locked for good, and found neither. It read the contract and both clients for every way to resume a run. It ran a firm with a stray name, an unpaid rest and a new year, which paid on, and whose commands all did nothing when repeated (`a_firm_with_a_stray_name…`). A name that is given by mistake does oblige the firm to name every later period. The changed tests are as strict as before: the one in `e2e/runs.rs` gained a refusal, and the others only the new field. The checks of `payroll-under-faults` are unchanged, and its model forbids only what the program now refuses. It never gives `--despite-change`. With it, seed 3 kept every promise for 240 s under faults, with the hazards `files` and `clerks`: 760 payments, 5 abandoned runs, 9 new years and 17 changes of rates.
+
+**Commits.** 27e1cab, a3a316c, 4b50dd3.

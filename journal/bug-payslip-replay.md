@@ -14,3 +14,5 @@ Other firms' old payslips still get those firms' turns.
 **Test.** `replays::payslips_that_were_served_long_ago_do_not_stand_ahead_of_a_new_one` is the first case. `replays::old_payslips_that_this_gateway_never_saw_give_way_to_a_new_one_when_it_is_full` is new.
 
 **Attack.** An independent review only read the fix. It looked for a way to make an old mark new, to starve a late worker, and to use a leap of the ledger's clock, and found none. Requests that are already in a key node's own queue keep their order of arrival, but that queue is short. No test was replaced.
+
+**Commits.** 26bfb44.

@@ -14,3 +14,5 @@
 
 **Attack.** An independent review only read the fix. A handle leaves every queue when it is decided or forgotten, also after an operator has changed its vote, and none is passed for ever.
 As before, only the roots of the 64 oldest batches in a reply are read, so values from many more batches than that take several rounds.
+
+**Commits.** f9bf482.

@@ -19,3 +19,5 @@ The event left the list of those that `crates/protocol/tests/garbage.rs` decodes
 **Attack.** An independent review saw the contract's test fail without the storage, and again without the bounds on length. It only read the rest, and found no hole.
 It worked out that the largest honest dealing, for 64 key nodes, takes about 5.2 million of the 6.6 million gas that is offered, and that an empty or unfinal dealing is waited for and never complained about.
 The list in `garbage.rs` still has every event that nodes decode.
+
+**Commits.** 8217519.

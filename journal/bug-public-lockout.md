@@ -27,3 +27,5 @@ Also open: a request that joins a firm's public values to one private value of t
 `a_stranger_who_adds_a_value_of_its_own_to_a_firms_public_ones_takes_no_room_from_the_firm` shows it in the pool, and is expected to fail. The grantors that it gives were read from `accessOf`, and no ledger was run. No fix was tried. That function could charge such a request wholly to the grantors of its private values.
 
 By reading alone: another form of the known signature does no harm, since gateway and contract take the same forms. One weakness is older than the fix, and was not shown: key nodes still count a stranger's public request as its publisher's if a bad gateway brings it as covered. The ported first case is stricter than it was. The replaced test of the pool bounds gas in place of a count of requests, and allows less.
+
+**Commits.** 968617e, dbebbcc.

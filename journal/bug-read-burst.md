@@ -14,3 +14,5 @@ Operators and key nodes served their callers in the same way, and use `Threads` 
 The run of 290,000 operations, in which a replica reached 4.3 GB, was not repeated.
 
 **Attack.** An independent review read the pools and the lanes, also for callers who hang up, and ran the form again on one, two and 32 cores. It found nothing.
+
+**Commits.** 13744db.

@@ -19,3 +19,5 @@ The page now also asks whenever a pay may have repaid an advance. The third case
 Replaced test: in "a wallet whose signatures are random draws an equal advance again only on purpose", the worker has repaid an advance, so the page now asks before the first draw too. The test tells the two questions apart by their words.
 A second independent review read every place where the contract raises the version. A repaid advance always leaves it at least three above the count, through instalments, a closed debt and a rehire too, and a page with an old version draws nothing.
 It ran every test of the pages that takes an advance, and the new question breaks none. It finds both changed tests stricter than before, and sees no race in them.
+
+**Commits.** 9dc816d, 7d34ee6.

@@ -12,3 +12,5 @@
 **Test.** `refusals::a_lone_node_does_not_refuse_a_transaction_that_it_still_holds`, which is the first case and now passes.
 
 **Attack.** An independent review read every path on which a lone node or a leader refuses a transaction, and found none that refuses one which the pool holds. It ran nothing new.
+
+**Commits.** cd32ae8.

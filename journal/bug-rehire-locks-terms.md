@@ -13,3 +13,5 @@
 **Test.** `terms::terms_can_be_changed_after_a_worker_came_back_without_credit`, which is the first case: it passes.
 
 **Attack.** An independent review read every place that stores a salary or a limit, and each grants it to both sides. It ran the test again, now that a rise of the rates also proves a cover for that zero limit, and it passes.
+
+**Commits.** c49d2f3.

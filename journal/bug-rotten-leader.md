@@ -19,3 +19,5 @@ The second now allows none. It still catches the planted bug `replica-answers-to
 
 **Attack.** An independent review read the copy and the background check. In 160 more rounds of the campaign, each of the 13 nodes that went on with a damaged old block had reported it unasked.
 The replaced test is as strict: over both links together, the replica still gets exactly the blocks through the ancestor.
+
+**Commits.** cd32ae8.

@@ -13,3 +13,5 @@
 **Test.** `a_run_can_be_finished_although…` in `e2e/runs.rs`, in which a proxy plays the refusal, and `a run is confirmed although…` in `web/test/mistakes.test.ts`. Both pass. The flood of a real ledger was not run again. Replaced test: `aRunGoesOnOnlyWithTheFile…` checks the latest batch's block in place of the first's.
 
 **Attack.** An independent review ran both tests, and read the walk from batch to batch, also for several batches in one block. It held. The review did not flood a real ledger either. The replaced test is as strict.
+
+**Commits.** 27e1cab.

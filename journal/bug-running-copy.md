@@ -33,3 +33,5 @@ The review also attacked the judge of `powercut/damage.py`. It caught a lone nod
 that was only shorter or gone, which is this bug, and it excused one crash after any damage. Both now fail a round. With that, 70 rounds on replicas and 50 on a lone node held, on a small index (`--tables 0`).
 The third review found that change to be only stricter. The judge caught a planted refusal and a planted crash on a lost block log. It raised no false alarm in 40 more rounds on replicas, or in 15 that only cut or deleted
 the block log, again on a small index.
+
+**Commits.** cd32ae8, b5a5ec3, ffb5bbc.

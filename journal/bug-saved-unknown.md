@@ -14,3 +14,5 @@ The gateway had another form of the fault: it said `unknown` when no operator an
 
 **Attack.** An independent review ran the first case, and read the rest: work in a block that is not final, on disk, in a skipped block, expected from a peer, and after a restart; and the gateway's median against six liars. It found no way to `unknown` for a handle of a block that the operator has taken in. An operator counts as at the head while it is one block behind what its ledger last said, so a handle of the very newest block can still be `unknown` for a moment.
 A second independent review found by reading that this breaks no promise. Such a block is not final, so its operations are not yet saved, and no operator can know of a block before it hears of it. No client acts on that stage. The page's sentence did claim too much, and now excepts a handle that was sent just now.
+
+**Commits.** 233a285, 58ae991.

@@ -19,3 +19,5 @@ A request now remembers every address that brings it before it is admitted, and 
 The first review also tried a body of 26,000 empty lists, which would take far more memory than it is charged, but the parser refuses the 33rd.
 
 The two changed tests lost only assertions of the refusal that was the bug. By reading, a flood at a reader's own address is now bounded by the server alone. If it fills the server, payslips from that address are refused with it, as they would be by any other flood of open calls. That was not run.
+
+**Commits.** 9d790ca, dbebbcc, 47e5be1.

@@ -13,3 +13,5 @@
 **Test.** "a stale backend does not make a genuine app seem false" in `sdk/test/trust.test.ts`, which is the first case, and passes. The other callers have no test with a stale backend.
 
 **Attack.** An independent review only read `readLasting`, and found no hole: a no is given only for the newest block that the connection has seen.
+
+**Commits.** 2ec2c65.

@@ -13,3 +13,5 @@ with the leader gone and one disk empty, only one disk has the chain, and a bloc
 **Test.** `damage::a_copy_does_not_wait_for_a_source_that_has_gone_silent`. The first case, `schedules.py second-failure`, held once: blocks resumed after 3.3 s.
 
 **Attack.** An independent review read it, and found no fault. The random rounds of [lost-raft-files](bug-lost-raft-files.md) also copied from peers that lacked the blocks.
+
+**Commits.** cd32ae8.

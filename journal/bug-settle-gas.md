@@ -13,3 +13,5 @@
 **Test.** `terms::an_advance_is_settled_on_a_network_of_forty_key_nodes`, which is the first case: it passes.
 
 **Attack.** An independent review read the formula, and it held: 130 gas a byte is more than the 117 that a signature takes, a proof of cover uses it too, and the pages estimate. It ran the test with forty key nodes again, which passes.
+
+**Commits.** 4da79d8.

@@ -13,3 +13,5 @@
 
 **Attack.** An independent review read it for needless handovers. It found one: while a replica is down, a follower that cannot apply blocks for 4 s stops calling, and may be handed the lead until it stalls.
 No block is lost by that. It was not shown by a run.
+
+**Commits.** cd32ae8.

@@ -13,3 +13,5 @@
 **Test.** `values_signed_for_a_request_of_an_abandoned_fork_are_a_violation` and `values_signed_for_a_handle_that_was_never_made_public_are_a_violation` are the first cases, and pass. Also `signed_values_that_match_no_handle_are_wrong`. The planted bug `false-claim-signed` was played once, and caught as `wrong` ten times. Replaced tests: the first cases moved to `doctored.rs` and now name the violation. `only_what_was_made_public_may_be_signed_for_all_to_see` and `the_values_of_a_direct_read_may_not_be_signed_for_all_to_see` now carry real signatures, and the first has one more case.
 
 **Attack.** An independent review wrote a history in which true values were signed five seconds before their request's block was final, and it passed as clean. Such a signature is now the gap `late_stamp`, and `values_signed_well_before_their_block_was_seen_final_are_not_clean` failed before. It is not called a violation, since signatures have no stamp. A second review looked for a false alarm in that repair, by reading and in two short storms on a busy machine. A late stamp on a signature is only ever that gap, which every test with fronts tolerates, and a test without fronts records no signature. Nothing broke. The replaced tests are as strict or stricter.
+
+**Commits.** c3e9ba8, be517b6, 0539797.

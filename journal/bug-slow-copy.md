@@ -14,3 +14,5 @@ A liar can still cost one page, which is two time-outs of 3 s, where a silent pe
 **Test.** `e2e`: `a_peer_that_copies_slowly_holds_a_restarted_operator_little_longer_than_a_silent_one`, the first case, passes. `a_slow_peer_is_left_after_one_page_and_the_next_goes_on_from_there`. Replaced: `a_batch_whose_manifest_exceeds_one_reply_is_copied` takes its search up again if a busy machine made it slow, and checks the same results.
 
 **Attack.** An independent review ran the first case (7.7 s with the slow peer, 7.5 s with a silent one), and read the search against true but useless pages and a peer that leads it past the end. It found nothing beyond the cost that is stated above. The replaced test checks the same results.
+
+**Commits.** 12958d6.

@@ -16,3 +16,5 @@ While the key is still being made, four calls name one head as before.
 **Test.** `a_key_node_gets_to_the_dealings_although_each_call_takes_five_blocks`. It was written by the review that found the bug, and failed before the fix.
 
 **Attack.** An independent review looked for a false alarm from a stale backend, which would name an earlier, failed attempt after the node has read the active key. It held: each call is pinned to the hash of the newest final block that the node has heard of. `a_backend_that_is_still_at_a_failed_attempt…` plays that, and raises the alarm if the attempt is read through a client without that memory.
+
+**Commits.** 34ba37b.

@@ -13,3 +13,5 @@
 **Test.** `a_block_that_only_a_slow_leader_calls_final_is_no_leak` and `a_block_that_a_slow_majority_calls_final_is_no_leak` are the first cases, and passed in their given form, in real time, with `late_stamp` allowed. Strictness is held by `a_share_between_logging_and_commit_is_a_leak_once_the_slow_replica_has_replied` and `a_replica_that_stays_away_is_credited_with_nothing_that_was_logged_after_it_went`. Replaced tests: the first cases now run on a simulated clock, with the same delays. `a_replica_that_has_gone_is_credited_only_with_blocks_that_another_has_logged` moved to `share_log.rs`, with the same figures.
 
 **Attack.** An independent review compared the replaced tests with the given ones. They have the same delays and heights, and still demand a leak for the early share, so they are as strict. It also judged the two cases that are no longer called leaks. When two replicas go at once, they may have committed a block that the third never saw, so the old verdict could accuse an honest node. The share now waits, and is a leak as soon as one returns without that block: `a_share_that_leaves_while_two_replicas_are_away_is_judged_when_one_returns` is new, and passed unchanged. A frozen replica beside a logged block is the false alarm itself. In both cases a share that is more than 250 ms early is never clean, though `make test` would tolerate it. Nothing broke.
+
+**Commits.** c3e9ba8.

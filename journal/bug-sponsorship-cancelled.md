@@ -13,3 +13,5 @@
 **Test.** "a sponsorship that is sped up counts, and one that is cancelled does not" in `sdk/test/receipts.test.ts`. No test has a revert.
 
 **Attack.** An independent review read it and ran its test. It found no false success. It did find a sped-up transaction that was called unknown: see [large-blocks-stop-the-pages](bug-large-blocks-stop-the-pages.md).
+
+**Commits.** 2726890, 5c99c27.

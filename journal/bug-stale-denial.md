@@ -13,3 +13,5 @@
 **Test.** The second test of `sdk/test/false-denial.test.ts`, which is the first case, and passes. It now also has a head that only the application saw.
 
 **Attack.** An independent review read it and ran its test, which is stricter than the given one. It found nothing beyond the cost above.
+
+**Commits.** 2ec2c65.

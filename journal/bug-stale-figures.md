@@ -24,3 +24,5 @@ Replaced test: in "an endpoint that is stale is called once, and then left", the
 **Attack.** An independent review read the Rust half, and followed every call that may still take a marked reply: followers' tips, calls that name a block by its hash, transactions, and the test rigs.
 None of them shows the present state. It ran the tests in `failing_over.rs`, which pass. It made no new attack on real replicas.
 For TypeScript, an independent review read `ledgerTransport` and ran its tests, also in a browser. It found no way to read from a marked reply, and the changed test is stricter than before.
+
+**Commits.** 1d707b5, 7707dae.

@@ -15,3 +15,5 @@
 
 **Attack.** An independent review ran `tools/promtool.sh` in an empty folder with empty package lists, as on a new machine. It fetched the program in 6 s, the rules' test passed, and a second run fetched nothing.
 The review also checked that the code has every metric that the rules name. Nothing broke. Only Debian 12 was tried.
+
+**Commits.** 42de288.

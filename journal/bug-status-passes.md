@@ -39,3 +39,5 @@ A second independent review looked for false alarms, at a load average of 70 to 
 Once a gateway's `/readyz` still lacked its streams just after `status` had passed it, which fits its looking only once a second. No test asks for 200 there without waiting.
 The review read every use of `status` and `/readyz` in the tests, and found no race. A few run `status` only once, and would fail if the machine held their nodes up for 10 s, or a single call for 5 s. It finds `?alone` as strict as what those callers asked before: it leaves out only what is new, and also heeds finality. A run of `payroll-under-faults` with 25 s of faults passed its `status` and every check; the audit was not run.
 Eleven of the twelve tests that it ran passed. In `one_dead_replica_is_named_and_the_network_still_works`, a second replica had been ended by a SIGKILL whose sender was not found, on a shared machine, so `status` was right to fail. That test then passed five times of five.
+
+**Commits.** 759f926, 7d5026d, e842860.

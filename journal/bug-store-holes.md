@@ -39,3 +39,5 @@ The replaced tests are stricter, but for the first case's wait, which is longer 
 A second independent review ran the store's tests, and read those repairs against the database's source. A list of files is synced before `current` names it, so no kill or power cut leaves a healthy store with a wrong hash. No order of errors was found that restarts the operator for ever.
 The wrong word on a dropped block's handles breaks no promise. The bytes are right, since the handle fixes them. The gateway's stage is that of the median operator, and key nodes act only on final requests, so nothing is opened or counted by it. It ends when the check condemns the store.
 The loss of the empty file `store/lock` cost the whole store. It is now made anew: `a_deleted_lock_file_costs_no_store` fails without that. A third independent review read that last repair, and ran its test again. It played no new case. An existing lock file is left as it is, and the data folder's own lock still keeps a second process out, unless that file too is deleted under a running node.
+
+**Commits.** ccce0cb, 377e513, 4e39826, a95cf3f, ad48123.

@@ -16,3 +16,5 @@ A denial still needs the logs of every block. The Rust client reads 512 MiB, and
 
 **Attack.** An independent review ran `false-denial.test.ts` again, in which no older test changed, and otherwise only read. It found no false denial: a block whose logs were not read is still searched before any denial, and a receipt counts only for the executor's own logs.
 With viem's plain `http`, a grant that is neither recent nor in a block that a gateway points to is still not found behind such a block. That is a delay, and naming the list avoids it.
+
+**Commits.** e7f7a77.

@@ -13,3 +13,5 @@
 **Test.** `a_grant_to_a_tax_authority_that_fails_half_way_says_that_some_is_granted`, which is the first case: it passes.
 
 **Attack.** An independent review read the fix, and it held. The test also passed if nothing was granted, or if nothing failed. It now requires exit 4 with those words, that the first worker can be read, and that the same command does the rest. That was run, and passes.
+
+**Commits.** 4da79d8.

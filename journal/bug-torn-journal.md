@@ -14,3 +14,5 @@ So `index.opening` exists for just that time, and a start that finds it rebuilds
 
 **Attack.** An independent review ran the rounds that [index-gap](bug-index-gap.md) lists, and every damaged journal was rebuilt or harmless. By reading, a kill while the database opens, on a node that
 also has a damaged old block, makes one start refuse, and the next one succeeds.
+
+**Commits.** cd32ae8.

@@ -14,3 +14,5 @@ rename without replacing, so they overwrite nothing even in a race, and a failed
 It aims its fault at the file's own name, though, which is no longer written to. No power was cut.
 
 **Attack.** An independent review ran `up` on a network file that was empty and on one that was cut short, and both exit with 3. It killed a first `up --sample` with SIGKILL at five moments from 0.3 to 4 s, before and after the network file was written, and each next `up` finished. It only read `whole_file`, and cut no power. Nothing broke.
+
+**Commits.** 32efc16.

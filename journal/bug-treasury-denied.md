@@ -24,3 +24,5 @@ A second independent review finds the changed test stricter than before, and hel
 - With viem's plain `http`, one stuffed block broke C10, since it also hid a grant in that very block. That is [stuffed-block-hides-a-grant](bug-stuffed-block-hides-a-grant.md), which is fixed.
 
 A stranger's logs can still slow a search. With a transport that keeps viem's bound, such a block still makes a delay of a true denial, and of an older grant to which no gateway points. Neither is promised to end otherwise.
+
+**Commits.** 2ec2c65, c731e46.

@@ -13,3 +13,5 @@
 **Test.** `two_clerks_who_give_one_file…` in `e2e/runs.rs`, which is the first case and now also expects the refusal, and `aRunBeginsOnlyIfNoOtherHas…` in `PayFiles.t.sol`. Both pass. The page's wait is tested in `web/test/periods.test.ts`.
 
 **Attack.** An independent review read the check against held-up batches and reorganizations, and ran its tests. Two run numbers held. One number for two periods did not, which is [other-periods-run](bug-other-periods-run.md). The ported test is as strict as the first.
+
+**Commits.** 27e1cab.

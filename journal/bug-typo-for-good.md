@@ -13,3 +13,5 @@
 **Test.** `no_run_number_ends…` and `a_mistyped_year…` in `e2e/runs.rs` are the first cases, and pass. `noSlipUsesUp…` in `PayFiles.t.sol`. Replaced tests: `nobodyIsPaidTwiceInARun` draws its numbers from the allowed range, and `anyEarlierYearsTaxes…` starts 2029 on its way to 2030.
 
 **Attack.** An independent review ran the tests, and looked by reading for other slips that last. A mistyped period uses up only its own name, and every refusal that concerns a period has a way on. The replaced tests are as strict within the numbers that are now allowed.
+
+**Commits.** 27e1cab.

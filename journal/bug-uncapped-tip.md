@@ -19,3 +19,5 @@ Two tests now raise the cap, and assert what they did: `fees_follow_a_base_fee_t
 It tried the flag itself, and found that `fund` exited 1 at the cap. A command other than `up` that ends with `TooDear` now exits 5, which `a_network_keeps_its_data_across_down_and_up` holds for `fund`.
 It also corrected a claim: the nodes that `veilpay up` starts take the cap only from the environment.
 A second independent review ran `fund` at the cap, which exits 5, and `veilpay up` on another ledger. That exits 1, as it does whenever its network does not start, and gives the same advice. Other commands were not tried.
+
+**Commits.** f2a4dad, e0b13e5.

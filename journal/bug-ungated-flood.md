@@ -17,3 +17,5 @@ Addresses are hashed at random to 16,384 queues, so about one reader in that man
 the net pay took 0.33 s beside the stranger, and 0.16 s without.
 
 **Attack.** An independent review read the turns for a deadlock, and found none: a turn is never held across a wait for the caller or for the gate. It ran the test, and played no new flood.
+
+**Commits.** 03a58c7.

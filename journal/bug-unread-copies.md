@@ -15,3 +15,5 @@ With so little room the charges for connections and requests stop that form too,
 
 **Attack.** An independent review ran the form again. It also read whether a reader who closes its window can keep one of the gate's turns for ever. It cannot, since the HTTP library
 stops polling a reply only after it has taken a piece. The test that replaced the given one has the same copies and a tighter bound.
+
+**Commits.** 13744db.

@@ -14,3 +14,5 @@ A stream between nodes must read while it writes, so its write buffer is bounded
 
 **Attack.** An independent review read both kinds of socket and ran the form again on a ledger node, a key node and an operator. The pongs held.
 But a WebSocket of the ledger could not always be cut off, which is [cut-off-lingers](bug-cut-off-lingers.md).
+
+**Commits.** 13744db.

@@ -12,3 +12,5 @@
 **Test.** `e2e`: `an_operator_that_cannot_read_its_store_does_not_report_success`, the first case, passes. Replaced: it took any exit code but 0. It now demands that the operator, which has no peer, stays up and computes all its values again. The exit with code 1 has no test.
 
 **Attack.** An independent review read every way out of `run`, and found none that gives code 0 without a signal to stop. It ran the first case, and saw a real operator end with code 1 when its new store could not be read either. The replaced test is stricter. [store-holes](bug-store-holes.md) has what it found about errors that pass.
+
+**Commits.** ccce0cb.

@@ -12,3 +12,5 @@
 **Test.** `local::a_plain_up_keeps_the_shape_of_a_network_and_a_further_gateway_gets_gas`. It joins the two tests that first showed the bug, and also adds a gateway on purpose.
 
 **Attack.** An independent review ran `--ledger-nodes 3` on a lone ledger and `--ledger-nodes 1` on three replicas. Both are refused with the reason, and a plain `up` worked after the first. By reading, the joined test asserts all that the two did. Nothing broke.
+
+**Commits.** 32efc16.

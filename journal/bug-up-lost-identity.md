@@ -13,3 +13,5 @@ and be the right one. The funder's must be there, and the ledger refuses a wrong
 **Test.** `local::a_key_that_is_missing_or_wrong_stops_up_before_it_changes_anything`. The script that first showed the bug fails on b897c52, and passes now.
 
 **Attack.** An independent review ran `up` with an empty key file, which is refused by name, and with one replica's whole folder gone. That broke: if it was the first replica's, `up` said that the network was on another ledger and advised a new folder, where the code before the fix had started it. Any replica's folder now does, and `local::up_starts_a_network_whose_first_replica_has_lost_its_folder` holds that. A second review ran `up` on three replicas without the first one's folder, without the first two, and without the last two. Each time all three came back with the same hash for an old final block, and went on. Without any of the three, `up` refuses. Nothing broke.
+
+**Commits.** 32efc16, 67f843d.

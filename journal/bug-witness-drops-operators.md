@@ -13,3 +13,5 @@
 **Test.** `operators_that_were_too_slow_are_asked_again_but_not_for_ever`. It fails when the witness is held to one round, as it was before.
 
 **Attack.** An independent review read the fix, and ran its test. An operator that refuses connections is not asked again, but the checkpoints that it leaves unopened are a gap. Nothing broke.
+
+**Commits.** c3e9ba8.

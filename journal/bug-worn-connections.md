@@ -23,3 +23,5 @@ A third independent review attacked both repairs on a real server, and they held
 It also had 32 honest callers on 8 connections make 9,600 uploads to a server with 8 MB of room, with and without a gateway's turns by address. About 240 tries were refused with 503, no call failed in any other way, and none was handled twice. TLS and browsers were not played.
 The count of frames kept step with frames that came byte by byte, as far as 400 honest calls in 4 MB of room can show.
 The HTTP library itself answers 400 to a preface that comes byte by byte. Clients send it in one piece.
+
+**Commits.** 85f3a4b, 83e4490.

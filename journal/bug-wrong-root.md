@@ -13,3 +13,5 @@
 **Test.** `a_recorded_root_that_contradicts_a_quorums_votes_on_every_handle_is_a_violation` is the first case, and passes. Also `a_checkpoint_that_nothing_opens_is_not_clean`, `a_manifest_that_contradicts_the_root_is_saved_if_an_honest_operator_must_have_given_it` and `what_could_not_be_checked_does_not_pass`. The planted bug `wrong-root` was played once, and caught as `changed` for 58 checkpoints. Replaced tests: the first case moved to `doctored.rs` and now names the violation. `their_records_merge_into_the_history_which_says_what_nobody_watched` and the measurement in `full_size.rs` used "clean" to mean "no violation", and now say so.
 
 **Attack.** An independent review read the rebuilding of roots and the witness's rule, and found no wrong root that passes as clean. The moved test names its violation, and is stricter. Elsewhere it found histories with violations that did pass: see [damaged-length](bug-damaged-length.md), [signed-unchecked](bug-signed-unchecked.md) and [asked-again](bug-asked-again.md).
+
+**Commits.** c3e9ba8, be517b6.
