@@ -1,3 +1,4 @@
+import { availableParallelism } from 'node:os'
 import { defineConfig } from 'vitest/config'
 
 // No test asserts a speed. These limits only end one that hangs, even on two busy cores.
@@ -8,7 +9,7 @@ export default defineConfig(({ mode }) => ({
     testTimeout: 300_000,
     hookTimeout: 300_000,
     expect: { poll: { timeout: 120_000, interval: 100 } },
-    // Some files start a network of their own.
-    fileParallelism: false,
+    // Most files start a network of their own, so each has eight cores. What is measured has the machine to itself.
+    maxWorkers: mode === 'test' ? Math.ceil(availableParallelism() / 8) : 1,
   },
 }))
