@@ -11,12 +11,14 @@ No answer was wrong, and the users' reads through gateways were all answered. On
 **Fix.** Strangers have two blocks a second in each class again, as at b897c52. They still have one read under way in all, which is what bounds memory, and a block's size is charged to all three classes.
 A first try gave them six a second in one budget. An older test holds one class to two, so that was dropped.
 
-**Cost.** Sizes are rounded down, so blocks of just under 2 MB now get strangers 12 MB a second, where it was 4 (worked out).
+**Cost.** Sizes were rounded down, so this fix tripled what strangers could have read in blocks of under 2 MB. That is [block-size-rounds-down](bug-block-size-rounds-down.md), which is fixed.
 
 **Test.** `a_strangers_requests_in_many_small_old_blocks_are_answered_within_the_audits_wait`, in `crates/keynode/tests/machine/memory.rs`. The review wrote it, and 325 of its 580 requests still waited before the fix.
 The audit's seed 51101 was played once more with the fix, and kept `recovers`. It failed another check: see [the record](../docs/promises.md#the-latest-check).
 
 **Attack.** An independent review only read it. It found one read at a time, no leak of that place, and no change to gateways' budgets, and it pointed out the rounding.
 It also saw, in code older than this fix, that a stranger's oldest stream can take all strangers' reads of old blocks. That was not shown by a run.
+A second independent review ran both, and both were real: [block-size-rounds-down](bug-block-size-rounds-down.md) and [oldest-stream-takes-all](bug-oldest-stream-takes-all.md). With those fixed, this fix's test still passes.
+It read the rest for a read that fails, a stream that leaves during its read, and a stranger who changes class to use a budget that has been idle. The last gains one burst of 16 blocks in each class, as before the fix. Nothing else broke.
 
 **Commits.** 05fdad5.

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use veilpay_protocol::stream::Refused;
-use veilpay_protocol::{Block, Class, Grantor, PerClass, RequestId, cost_of_reading};
+use veilpay_protocol::{Block, Class, Grantor, PerClass, RequestId, Requested};
 use veilpay_reads::Allowed;
 
 use super::subscriber::{Budget, Place, Subscriber, Unproven, Wait};
@@ -12,10 +12,8 @@ use super::{AccessCheck, Action, Caller, KeyNode, Load, NoCredit, SubscriberId};
 
 /// Keeps one check within the gas that ledger clients allow an `eth_call`.
 const LIMBS_PER_CHECK: u64 = 4_096;
-/// A block with this many events and operations is charged as two.
-const EVENTS_PER_BLOCK: usize = 8_192;
-/// So is one whose receipts have this many bytes, since anyone can fill a block with logs that are no events of ours.
-const BYTES_PER_BLOCK: usize = 2 << 20;
+/// An event or operation is charged as this many bytes, if that comes to more than the block's receipts took.
+const BYTES_PER_EVENT: usize = 256;
 
 impl Caller {
     /// A stranger names any class that it likes, and must not get a block read once for each. So its classes share
@@ -30,16 +28,19 @@ impl KeyNode {
     pub fn subscribe(&mut self, caller: Caller, class: Class) -> SubscriberId {
         self.last_subscriber += 1;
         let (id, bounds) = (SubscriberId(self.last_subscriber), self.bounds);
-        self.budgets
+        let budgets = self
+            .budgets
             .entry(caller)
             .or_insert_with(|| PerClass::new(|class| Budget::new(caller, class, bounds)));
-        self.subscribers.insert(id, Subscriber::new(caller, class));
+        self.subscribers.insert(id, Subscriber::new(id, caller, class, &mut budgets[class]));
+        self.load_order.push(id);
         id
     }
 
     pub fn unsubscribe(&mut self, id: SubscriberId) {
         let wanted = self.subscribers.get(&id).map(Subscriber::wanted).unwrap_or_default();
         wanted.into_iter().for_each(|request| self.cancel(id, request));
+        self.load_order.retain(|&other| other != id);
         if let Some(subscriber) = self.subscribers.remove(&id) {
             let budgets = self.budgets.get_mut(&subscriber.caller).expect("a caller's budgets are kept");
             subscriber.settle(budgets);
@@ -58,7 +59,7 @@ impl KeyNode {
     pub fn cancel(&mut self, id: SubscriberId, request: RequestId) {
         let Some(subscriber) = self.subscribers.get_mut(&id) else { return };
         match subscriber.take(request) {
-            Some(Place::Unproven(_, unproven)) => subscriber.charge(&unproven.want, subscriber.class, 0),
+            Some(Place::Unproven(_, unproven)) => self.charge(id, &unproven.want, None),
             Some(Place::Pool(class, path)) => self.pools[class].leave((request, path), id),
             None => {}
         }
@@ -76,7 +77,7 @@ impl KeyNode {
                 .filter(|grantors| grantors.len() == signed.request.handles.len())
                 .map(|grantors| Allowed::directly(*id, &signed.request, grantors, check.block.number));
             match &allowed {
-                Some(allowed) => self.index.confirm(allowed),
+                Some(allowed) => self.looked_up.confirm(allowed),
                 None => unproven.denied_at = Some(check.block.number),
             }
             self.judge(check.subscriber, unproven, allowed);
@@ -90,12 +91,12 @@ impl KeyNode {
         budgets[load.class].loading.remove(&load.block);
         let Some((block, size_bytes)) = loaded else { return };
         let events = block.events.len() + block.computations().count();
-        let size = (events / EVENTS_PER_BLOCK).max(size_bytes / BYTES_PER_BLOCK) as u64;
+        let size_bytes = size_bytes.max(events * BYTES_PER_EVENT) as u64;
         for class in Class::ALL.into_iter().filter(|&class| load.caller.loads_in(class) == load.class) {
-            budgets[class].blocks.spend(size);
+            budgets[class].charge_bytes(size_bytes);
         }
         self.loaded += 1;
-        self.index.learn(block);
+        self.looked_up.learn(block);
         // The block may hold more requests than the index does.
         let requests: foldhash::HashMap<_, _> =
             block.requests().map(|request| (request.id, request)).collect();
@@ -118,17 +119,8 @@ impl KeyNode {
 
     /// Each stream has only a few questions at the ledger, so none can hold up another's.
     pub(super) fn poll_intake(&mut self, now_ms: u64, actions: &mut Vec<Action>) {
+        actions.extend(std::iter::from_fn(|| self.next_load(now_ms)).map(Action::Load));
         for (&id, subscriber) in &mut self.subscribers {
-            let budgets = self.budgets.get_mut(&subscriber.caller).expect("a caller's budgets are kept");
-            let class = subscriber.caller.loads_in(subscriber.class);
-            while budgets[subscriber.class].blocks.has_any(now_ms)
-                && budgets[class].may_load()
-                && let Some(block) = subscriber.next_load(&budgets[class].loading)
-            {
-                budgets[subscriber.class].blocks.spend(1);
-                budgets[class].loading.insert(block);
-                actions.push(Action::Load(Load { block, class, caller: subscriber.caller }));
-            }
             if subscriber.is_checking {
                 continue;
             }
@@ -152,6 +144,24 @@ impl KeyNode {
         }
     }
 
+    /// Streams take turns, since those of one caller share its reads of old blocks.
+    fn next_load(&mut self, now_ms: u64) -> Option<Load> {
+        let (at, load) = self.load_order.iter().enumerate().find_map(|(at, id)| {
+            let subscriber = self.subscribers.get_mut(id)?;
+            let budgets = self.budgets.get_mut(&subscriber.caller)?;
+            let class = subscriber.caller.loads_in(subscriber.class);
+            if !budgets[subscriber.class].blocks.has_any(now_ms) || !budgets[class].may_load() {
+                return None;
+            }
+            let block = subscriber.next_load(&budgets[class].loading)?;
+            budgets[subscriber.class].blocks.spend(1);
+            budgets[class].loading.insert(block);
+            Some((at, Load { block, class, caller: subscriber.caller }))
+        })?;
+        self.load_order[at..].rotate_left(1);
+        Some(load)
+    }
+
     /// Admits a want, refuses it, or has it wait for what could still allow it. `found` is the ledger's own word.
     fn judge(&mut self, id: SubscriberId, unproven: Box<Unproven>, found: Option<Allowed>) {
         let (want, claimed) = (&unproven.want, self.subscribers[&id].class);
@@ -160,14 +170,23 @@ impl KeyNode {
         let allowed = match &want.basis {
             Basis::Nothing => return self.refuse(id, want, Refused::NotAllowed),
             _ if self.timestamp > want.expiry() => return self.refuse(id, want, Refused::NotAllowed),
-            Basis::Grants(signed, keys) => {
-                held.or(found).or_else(|| self.index.granted(want.id, &signed.request, keys))
-            }
-            Basis::Ledger => held.or(found).or_else(|| self.index.requested(want.id)),
+            Basis::Grants(signed, keys) => held.or(found).or_else(|| {
+                let indexes = [&mut self.index, &mut self.looked_up].into_iter();
+                let granted = indexes.filter_map(|index| index.granted(want.id, &signed.request, keys));
+                granted.min_by_key(|allowed| allowed.block)
+            }),
+            Basis::Ledger => held
+                .or(found)
+                .or_else(|| self.index.requested(want.id))
+                .or_else(|| self.looked_up.requested(want.id)),
         };
         let (is_direct, is_final) = (matches!(want.basis, Basis::Grants(..)), want.block <= self.finalized());
         // Only its block tells a payslip from another read, and this node may have started since.
-        let lacks_marks = |handles| claimed == Class::Awaited && !self.index.are_marked(handles);
+        let lacks_marks = |handles| {
+            claimed == Class::Awaited
+                && !self.index.are_marked(handles)
+                && !self.looked_up.are_marked(handles)
+        };
         // The ledger answers for hundreds of grants at once, and reading a block is slow.
         let needs_block = match &want.basis {
             Basis::Grants(signed, _) => lacks_marks(&signed.request.handles),
@@ -191,28 +210,34 @@ impl KeyNode {
     }
 
     fn classify(&mut self, id: SubscriberId, want: &CheckedWant, allowed: Allowed) {
-        let class = self.index.class_of(&allowed.request).max(self.subscribers[&id].class);
-        if !self.subscribers[&id].has_room_in(class) {
+        let is_recent = self.index.are_marked(&allowed.request.handles);
+        let index = if is_recent { &mut self.index } else { &mut self.looked_up };
+        let class = index.class_of(&allowed.request).max(self.subscribers[&id].class);
+        if !self.subscribers[&id].has_room_in(class, &allowed.request) {
             return self.refuse(id, want, Refused::Shed);
         }
         if class == Class::Awaited {
-            self.index.count_read(&allowed.request);
+            index.count_read(&allowed.request);
         }
         self.admit(id, want, allowed, class);
     }
 
     fn admit(&mut self, id: SubscriberId, want: &CheckedWant, allowed: Allowed, class: Class) {
-        let subscriber = self.subscriber(id);
-        subscriber.charge(want, class, cost_of_reading(&allowed.request.handles));
-        subscriber.place(want.id, Place::Pool(class, want.key().1));
+        self.charge(id, want, Some((class, &allowed.request)));
+        self.subscriber(id).place(want.id, Place::Pool(class, want.key().1));
         self.pools[class].admit(want.key(), allowed, want.expiry(), id);
         self.deliver(class);
     }
 
     fn refuse(&mut self, id: SubscriberId, want: &CheckedWant, refused: Refused) {
-        let subscriber = self.subscriber(id);
-        subscriber.charge(want, subscriber.class, 0);
-        subscriber.conclude(want.id, Err(refused));
+        self.charge(id, want, None);
+        self.subscriber(id).conclude(want.id, Err(refused));
+    }
+
+    fn charge(&mut self, id: SubscriberId, want: &CheckedWant, served: Option<(Class, &Requested)>) {
+        let subscriber = self.subscribers.get_mut(&id).expect("a stream's wants go with it");
+        let budgets = self.budgets.get_mut(&subscriber.caller).expect("a caller's budgets are kept");
+        subscriber.charge(budgets, want, served);
     }
 
     fn take_unproven(

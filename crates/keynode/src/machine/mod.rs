@@ -44,6 +44,10 @@ pub struct KeyNode {
     finalized: BlockId,
     index: LedgerIndex,
     subscribers: BTreeMap<SubscriberId, Subscriber>,
+    /// What callers have had looked up in final blocks. It is kept apart, or they could push out what is new.
+    looked_up: LedgerIndex,
+    /// The streams, with the one that last began to read an old block at the end.
+    load_order: Vec<SubscriberId>,
     last_subscriber: u64,
     /// For each caller, a stream that nobody reads. It brings in the requests of that caller's claims.
     claimants: BTreeMap<Caller, SubscriberId>,
@@ -66,6 +70,8 @@ impl KeyNode {
             finalized,
             index: LedgerIndex::new(bounds.grants, bounds.grants),
             subscribers: BTreeMap::new(),
+            looked_up: LedgerIndex::new(bounds.grants, bounds.grants),
+            load_order: Vec::new(),
             last_subscriber: 0,
             claimants: BTreeMap::new(),
             budgets: BTreeMap::new(),
@@ -163,9 +169,16 @@ impl KeyNode {
 
     /// The next message for a subscriber. Ask only when its stream has room.
     pub fn next_push(&mut self, id: SubscriberId, now_ms: u64) -> Option<Shares> {
-        let subscriber = self.subscribers.get_mut(&id)?;
-        let budgets = self.budgets.get_mut(&subscriber.caller)?;
-        subscriber.next_push(budgets, |class| self.pools[class].is_congested(), now_ms)
+        let budgets = self.budgets.get_mut(&self.subscribers.get(&id)?.caller)?;
+        for class in Class::ALL {
+            while let Some(debt) = budgets[class].pay(self.pools[class].is_congested(), now_ms) {
+                self.subscribers
+                    .get_mut(&debt.stream)
+                    .expect("a stream's debts go with it")
+                    .on_paid(class, &debt);
+            }
+        }
+        self.subscriber(id).next_push()
     }
 
     /// The next message for an operator. Ask only when its stream has room.

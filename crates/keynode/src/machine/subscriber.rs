@@ -2,17 +2,20 @@
 //!
 //! Credit is the only bound on what a caller can make a key node do. A want's credit comes back once the want has been
 //! judged, and its cost paid from the caller's [`Budget`]. A want that turns out to have a less urgent class leaves a debt
-//! in that class, which holds no credit.
+//! in that class, which holds no credit. A budget pays its debts in the order in which they were made, whichever stream
+//! made them, so no stream can take all of it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use foldhash::HashMap;
 use veilpay_fair::TokenBucket;
 use veilpay_protocol::stream::{MAX_MESSAGE_BYTES, Refused, Shares};
 use veilpay_protocol::wire::{Answer, MAX_ASK};
-use veilpay_protocol::{B256, Class, PerClass, RequestId};
+use veilpay_protocol::{B256, Class, PerClass, RequestId, Requested, cost_of_reading};
+use veilpay_reads::Flow;
 
 use super::want::{CheckedWant, ReadPath};
-use super::{Bounds, Caller, NoCredit};
+use super::{Bounds, Caller, NoCredit, SubscriberId};
 
 /// What a gateway may have under way on its covered stream. It is about half a second of a key node's work.
 const WINDOW_LIMBS: u64 = 1 << 16;
@@ -27,17 +30,34 @@ const OTHERS_BLOCKS_PER_S: u64 = 2;
 const BURST_OF_BLOCKS_S: u64 = 8;
 /// So many blocks are read at once for a gateway in one class, or a slow ledger would keep it far below its rate.
 const GATEWAY_LOADS: usize = 8;
+/// So many bytes are charged as one more block.
+const BYTES_PER_BLOCK: u64 = 2 << 20;
 
 /// What one caller may have done in one class, over all its streams.
 pub struct Budget {
-    pub limbs: TokenBucket,
+    limbs: TokenBucket,
     limbs_per_s: u64,
+    unpaid: VecDeque<Debt>,
     /// Final blocks that are read again.
     pub blocks: TokenBucket,
+    /// Bytes that have been read, and do not add up to a block yet.
+    odd_bytes: u64,
     /// Those that are being read. The caller's streams share them, but none waits for another caller's read.
     pub loading: BTreeSet<u64>,
     max_loads: usize,
 }
+
+/// A want that has been judged, and is yet to be paid for.
+pub struct Debt {
+    pub stream: SubscriberId,
+    credit: u64,
+    cost: u64,
+    borrower: Borrower,
+}
+
+/// The flow that a stream's debt to another class is held against. Tenants without a quota are free to make, and
+/// strangers can replay anyone's requests, so all of those are one borrower.
+type Borrower = Option<Flow>;
 
 impl Budget {
     pub fn new(caller: Caller, class: Class, bounds: Bounds) -> Self {
@@ -50,6 +70,8 @@ impl Budget {
             limbs: TokenBucket::new(limbs_per_s, limbs_per_s / 8),
             limbs_per_s: limbs_per_s.max(1),
             blocks: TokenBucket::new(blocks_per_s, BURST_OF_BLOCKS_S * blocks_per_s),
+            unpaid: VecDeque::new(),
+            odd_bytes: 0,
             loading: BTreeSet::new(),
             max_loads: if caller == Caller::Other { 1 } else { GATEWAY_LOADS },
         }
@@ -57,6 +79,19 @@ impl Budget {
 
     pub fn may_load(&self) -> bool {
         self.loading.len() < self.max_loads
+    }
+
+    pub fn charge_bytes(&mut self, size_bytes: u64) {
+        self.odd_bytes += size_bytes;
+        self.blocks.spend(self.odd_bytes / BYTES_PER_BLOCK);
+        self.odd_bytes %= BYTES_PER_BLOCK;
+    }
+
+    /// Pays the oldest debt, if it can.
+    pub fn pay(&mut self, is_congested: bool, now_ms: u64) -> Option<Debt> {
+        let debt = self.unpaid.pop_front_if(|_| self.limbs.has_any(now_ms))?;
+        self.limbs.spend(debt.cost * if is_congested { CONGESTION_FACTOR } else { 1 });
+        Some(debt)
     }
 }
 
@@ -88,6 +123,7 @@ pub enum Place {
 }
 
 pub struct Subscriber {
+    id: SubscriberId,
     pub caller: Caller,
     pub class: Class,
     /// The block whose reading it began last.
@@ -97,18 +133,18 @@ pub struct Subscriber {
     /// The unproven wants, by the blocks that they name.
     waits: BTreeSet<(Wait, u64, RequestId)>,
     credit: i64,
-    /// The credit and the cost of each judged want, by the budget that pays for it.
-    unpaid: PerClass<VecDeque<(u64, u64)>>,
+    /// Credit that has been paid for, and is yet to be pushed.
+    earned: u64,
     /// The credit that is unpaid in each class but its own.
-    borrowed: PerClass<u64>,
+    borrowed: PerClass<HashMap<Borrower, u64>>,
     outcomes: VecDeque<(RequestId, Result<Answer, Refused>)>,
 }
 
 impl Subscriber {
-    pub fn new(caller: Caller, class: Class) -> Self {
-        let mut unpaid = PerClass::<VecDeque<_>>::default();
-        unpaid[class].push_back((window(caller, class), 0));
+    pub fn new(id: SubscriberId, caller: Caller, class: Class, budget: &mut Budget) -> Self {
+        budget.unpaid.push_front(Debt { stream: id, credit: window(caller, class), cost: 0, borrower: None });
         Self {
+            id,
             caller,
             class,
             last_loaded: 0,
@@ -116,7 +152,7 @@ impl Subscriber {
             places: BTreeMap::new(),
             waits: BTreeSet::new(),
             credit: 0,
-            unpaid,
+            earned: 0,
             borrowed: PerClass::default(),
             outcomes: VecDeque::new(),
         }
@@ -130,20 +166,48 @@ impl Subscriber {
         Ok(())
     }
 
-    /// Notes that a want has been judged, and that serving it in `class` takes `cost`.
-    pub fn charge(&mut self, want: &CheckedWant, class: Class, cost: u64) {
-        self.unpaid[class].push_back((want.credit, cost.max(want.credit)));
+    /// Notes that a want has been judged, and the class and the request that it is served as, if it is.
+    pub fn charge(
+        &mut self,
+        budgets: &mut PerClass<Budget>,
+        want: &CheckedWant,
+        served: Option<(Class, &Requested)>,
+    ) {
+        let own = Debt { stream: self.id, credit: want.credit, cost: want.credit, borrower: None };
+        let Some((class, request)) = served else { return budgets[self.class].unpaid.push_back(own) };
+        let mut debt = Debt { cost: cost_of_reading(&request.handles).max(want.credit), ..own };
         // An insider can make an honest gateway mistake a request's class. If its credit came back at the slower
         // class's pace, so would that of all else on the stream.
         if class != self.class {
-            self.borrowed[class] += want.credit;
-            self.unpaid[self.class].push_back((want.credit, want.credit));
+            debt.borrower = self.borrower(class, request);
+            *self.borrowed[class].entry(debt.borrower).or_default() += want.credit;
+            budgets[self.class].unpaid.push_back(own);
+        }
+        budgets[class].unpaid.push_back(debt);
+    }
+
+    /// The budget of this class has paid one of the stream's debts.
+    pub fn on_paid(&mut self, class: Class, debt: &Debt) {
+        if class == self.class {
+            self.earned += debt.credit;
+        } else if let Some(owed) = self.borrowed[class].remove(&debt.borrower)
+            && owed > debt.credit
+        {
+            self.borrowed[class].insert(debt.borrower, owed - debt.credit);
         }
     }
 
-    /// A stream may owe another class as much as a stream of that class could.
-    pub fn has_room_in(&self, class: Class) -> bool {
-        self.borrowed[class] < window(self.caller, class)
+    /// Those who owe another class have equal parts of what a stream of that class could owe.
+    pub fn has_room_in(&self, class: Class, request: &Requested) -> bool {
+        let borrowed = &self.borrowed[class];
+        borrowed.is_empty()
+            || borrowed
+                .get(&self.borrower(class, request))
+                .is_none_or(|owed| owed * (borrowed.len() as u64) < window(self.caller, class))
+    }
+
+    fn borrower(&self, class: Class, request: &Requested) -> Borrower {
+        (self.caller != Caller::Other && class != Class::BestEffort).then(|| Flow::of(request))
     }
 
     pub fn place(&mut self, id: RequestId, place: Place) {
@@ -204,12 +268,7 @@ impl Subscriber {
     }
 
     /// Credit comes only after all outcomes, so a subscriber that does not read cannot make them pile up.
-    pub fn next_push(
-        &mut self,
-        budgets: &mut PerClass<Budget>,
-        is_congested: impl Fn(Class) -> bool,
-        now_ms: u64,
-    ) -> Option<Shares> {
+    pub fn next_push(&mut self) -> Option<Shares> {
         let (mut push, mut size_bytes) = (Shares::default(), 0);
         while size_bytes < MAX_MESSAGE_BYTES / 2
             && push.answers.len() + push.refused.len() < MAX_ASK
@@ -223,17 +282,8 @@ impl Subscriber {
                 Err(refused) => push.refused.push((id, refused)),
             }
         }
-        for class in Class::ALL.into_iter().filter(|_| self.outcomes.is_empty()) {
-            let (limbs, factor) =
-                (&mut budgets[class].limbs, if is_congested(class) { CONGESTION_FACTOR } else { 1 });
-            while let Some((credit, cost)) = self.unpaid[class].pop_front_if(|_| limbs.has_any(now_ms)) {
-                limbs.spend(cost * factor);
-                if class == self.class {
-                    push.credit += credit;
-                } else {
-                    self.borrowed[class] -= credit;
-                }
-            }
+        if self.outcomes.is_empty() {
+            push.credit = std::mem::take(&mut self.earned);
         }
         self.credit = self.credit.saturating_add_unsigned(push.credit);
         (push != Shares::default()).then_some(push)
@@ -244,7 +294,9 @@ impl Subscriber {
     pub fn settle(self, budgets: &mut PerClass<Budget>) {
         let own_per_s = budgets[self.class].limbs_per_s;
         for class in Class::ALL {
-            let debt: u64 = self.unpaid[class].iter().map(|&(_, cost)| cost).sum();
+            let unpaid = &mut budgets[class].unpaid;
+            let debt: u64 = unpaid.iter().filter(|debt| debt.stream == self.id).map(|debt| debt.cost).sum();
+            unpaid.retain(|debt| debt.stream != self.id);
             let scaled = debt.saturating_mul(own_per_s) / budgets[class].limbs_per_s;
             budgets[self.class].limbs.spend(scaled);
         }

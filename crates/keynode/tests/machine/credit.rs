@@ -1,8 +1,8 @@
 //! Credit is all that bounds what a subscriber can make a key node do.
 
-use veilpay_keynode::{Caller, CheckedWant, NoCredit};
+use veilpay_keynode::{Bounds, Caller, CheckedWant, NoCredit};
 use veilpay_protocol::Class::{self, Awaited, BestEffort, Covered};
-use veilpay_protocol::stream::{MAX_MESSAGE_BYTES, Want};
+use veilpay_protocol::stream::{MAX_MESSAGE_BYTES, Refused, Want};
 use veilpay_protocol::{Grantor, wire};
 
 use crate::world::{BAD_GATEWAY, FIRM, GATEWAY, World, by, grantor, request, word};
@@ -67,5 +67,64 @@ fn reconnecting_earns_no_fresh_budget_on_the_stream_of_any_class() {
             [false, true].map(|reconnects| taken(caller, class, grantor, reconnects));
         // A stream that has paid its debts may overdraw by a window once more, and strangers' is 64 requests.
         assert!(reconnecting <= staying + 64, "{caller:?} on {class:?}: {reconnecting} against {staying}");
+    }
+}
+
+#[test]
+fn a_strangers_older_stream_does_not_take_all_credit() {
+    let mut world = World::slow(Bounds::default());
+    world.commit_final((0..100).map(|id| request(id, &[10])));
+    let replays = (0..50_000).map(|n| Want::OnLedger { id: word(n % 90), block: 1 });
+    world.on(Caller::Other, Covered).flood(replays);
+    world.run_ms(1_000);
+    assert!(world.open_another().is_answered_within(99, 1, 2_000));
+}
+
+/// The workers are behind with a backlog of covered reads. All the while an insider brings reads that only
+/// the gateway takes for payslips. `first` is the class of the gateway's older stream.
+fn backlog_and_insider(first: Class) -> World {
+    let mut world = World::new();
+    world.answers_per_tick = Some(1);
+    world.compute([10]);
+    world.on(GATEWAY, first).reconnect();
+    world.on(GATEWAY, if first == Covered { Awaited } else { Covered }).reconnect();
+    world.on(GATEWAY, Covered).submit_final((0..20_000).map(|id| request(id, &[10; 4])));
+    world.on(GATEWAY, Awaited).commit_final((50_000..55_000).map(|id| by(grantor(2, true), id, &[10; 4])));
+    (0..100).for_each(|_| pester(&mut world));
+    world
+}
+
+/// For 100 ms, the insider brings more than the covered budget pays for.
+fn pester(world: &mut World) {
+    let start = world.now_ms / 2;
+    let wants = (start..start + 50).map(|n| Want::OnLedger { id: word(50_000 + n % 5_000), block: 2 });
+    world.on(GATEWAY, Awaited).flood(wants);
+    world.run_ms(100);
+}
+
+#[test]
+fn an_insiders_debt_gets_no_other_firms_read_shed() {
+    for first in [Covered, Awaited] {
+        let mut world = backlog_and_insider(first);
+        for id in 60_000..60_020 {
+            pester(&mut world);
+            world.commit_final([by(grantor(3, true), id, &[10])]);
+            world.ask(id, world.node.finalized());
+        }
+        (0..100).for_each(|_| pester(&mut world));
+        let shed = (60_000..60_020).filter(|&id| world.outcome(word(id)) == Some(Err(Refused::Shed))).count();
+        assert_eq!(shed, 0, "the older stream is {first:?}");
+        assert!((60_000..60_020).all(|id| world.is_answered(id)));
+    }
+}
+
+#[test]
+fn an_insiders_debt_does_not_take_all_credit_from_the_stream_of_that_class() {
+    for first in [Covered, Awaited] {
+        let mut world = backlog_and_insider(first);
+        let before = world.on(GATEWAY, Covered).stream().backlog.len();
+        (0..200).for_each(|_| pester(&mut world));
+        let sent = before - world.on(GATEWAY, Covered).stream().backlog.len();
+        assert!(sent > 1_000, "{sent} covered reads were taken in 20 s, and the older stream is {first:?}");
     }
 }

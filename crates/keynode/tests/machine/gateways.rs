@@ -38,9 +38,17 @@ impl World {
         self.on(self.speaker.0, self.speaker.1);
     }
 
-    /// Sends what there is credit for, and takes what is pushed, on every stream.
+    /// Opens one more stream for the same caller and class, and speaks on that.
+    pub fn open_another(&mut self) -> &mut Self {
+        self.earlier_streams.extend(self.streams.remove(&self.speaker));
+        self.on(self.speaker.0, self.speaker.1)
+    }
+
+    /// Sends what there is credit for, and takes what is pushed, on every stream. Like the shell, it begins with the oldest.
     pub fn exchange(&mut self) {
-        for stream in self.streams.values_mut() {
+        let mut streams: Vec<_> = self.earlier_streams.iter_mut().chain(self.streams.values_mut()).collect();
+        streams.sort_by_key(|stream| stream.id);
+        for stream in streams {
             loop {
                 while let Some(want) = stream.backlog.pop_front_if(|_| stream.credit > 0) {
                     stream.credit -= want.credit() as i64;

@@ -189,6 +189,36 @@ fn a_block_that_is_full_of_junk_costs_a_stranger_its_size() {
     assert!(loads <= 4, "{loads} blocks of 40 MB were read");
 }
 
+#[test]
+fn strangers_are_read_four_megabytes_a_second_whatever_the_size_of_the_blocks() {
+    for block_bytes in [1 << 20, (2 << 20) - 1, (4 << 20) - 1] {
+        let mut world = World::new();
+        (0..500).for_each(|_| world.commit_final([]));
+        world.restart();
+        world.block_bytes = Some(block_bytes);
+        for (class, block) in Class::ALL.into_iter().cycle().zip(0..500) {
+            world.on(Caller::Other, class).flood([Want::OnLedger { id: word(block), block }]);
+        }
+        world.run_ms(60_000);
+        let read_mb = (world.node.stats().loaded as usize * block_bytes) >> 20;
+        // A minute, and a burst of eight seconds' worth.
+        assert!((120..=4 * 68).contains(&read_mb), "{read_mb} MB in blocks of {block_bytes} bytes");
+    }
+}
+
+#[test]
+fn a_strangers_older_stream_does_not_take_all_reads_of_old_blocks() {
+    let mut world = World::new();
+    world.commit_final([request(1_000, &[10])]);
+    (0..500).for_each(|_| world.commit_final([]));
+    world.compute([10]);
+    world.restart();
+    let unknown = (2..500).map(|block| Want::OnLedger { id: word(block), block });
+    world.on(Caller::Other, Class::Covered).flood(unknown);
+    world.run_ms(1_000);
+    assert!(world.open_another().is_answered_within(1_000, 1, 2_000));
+}
+
 /// The audit's intruder asks for about 580 old blocks, and the audit gives what is left of them two minutes.
 #[test]
 fn a_strangers_requests_in_many_small_old_blocks_are_answered_within_the_audits_wait() {

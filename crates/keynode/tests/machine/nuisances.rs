@@ -106,6 +106,29 @@ fn checks_for_strangers_bad_gateways_and_heavy_reads_delay_no_payslips_check() {
 }
 
 #[test]
+fn a_gateways_heavy_reads_that_nothing_allows_are_checked_no_faster_than_its_budget_pays() {
+    // The window, and the limbs in a second, of which an eighth may be saved up.
+    for (class, window, per_s) in
+        [(Awaited, 16_384, 250_000), (Covered, 65_536, 250_000), (BestEffort, 1_024, 1_500)]
+    {
+        let mut world = World::new();
+        world.commit_final([]);
+        let wide: Vec<_> = (100..132).collect();
+        let heavy = |nonce| Want::Direct { signed: world.direct(nonce, &wide, &[]).into(), block: 1 };
+        let heavy: Vec<_> = (0..300).map(heavy).collect();
+        let most = (window + per_s / 8 + 5 * per_s) / heavy[0].credit() + 2;
+        world.on(BAD_GATEWAY, class).flood(heavy.into_iter().cycle().take(10_000));
+        world.run_ms(5_000);
+        let checked =
+            world.total(
+                |action| if let Action::CheckAccess(check) = action { check.requests().count() } else { 0 },
+            );
+        assert!((1..=most).contains(&(checked as u64)), "{checked} of at most {most} in {class:?}");
+        assert!(world.node.stats().asked <= most, "{class:?}");
+    }
+}
+
+#[test]
 fn floods_of_light_requests_that_nothing_allows_delay_no_payslips_check() {
     let mut world = World::new();
     world.commit_events([grant(FIRM, &[10, 11])]);

@@ -150,3 +150,27 @@ fn an_old_payslip_whose_mark_is_remembered_takes_none_of_the_few_blocks_that_a_s
     assert_eq!(sealed_as(&world, payslip.request.id(&world.network)), [Awaited]);
     assert_eq!(world.node.stats().loaded, 0);
 }
+
+#[test]
+fn old_blocks_and_grants_that_a_bad_gateway_has_looked_up_push_out_nothing_of_a_new_payslip() {
+    let mut world = World::slow(Bounds { grants: 64, ..Bounds::default() });
+    let old = |block: u64| Vec::from_iter(100 * block..100 * block + 20);
+    for block in 1..=10 {
+        world.commit_events(old(block).into_iter().map(|n| grant(FIRM, &[n])).chain([mark(&old(block))]));
+    }
+    (0..4).for_each(|n| {
+        world.commit_events(old(20 + n).into_iter().flat_map(|n| [mark(&[n]), grant(FIRM, &[n])]))
+    });
+    world.commit_final([]);
+    world.commit_events([mark(&[11]), grant(FIRM, &[11])]);
+
+    world.on(BAD_GATEWAY, Covered).flood((1..=10).map(|block| Want::OnLedger { id: word(block), block }));
+    world.run_ms(100);
+    (1..=10).flat_map(old).for_each(|n| _ = world.ask_direct(&world.direct(0, &[n], &[])));
+    world.run_ms(100);
+
+    let payslip = world.direct(0, &[11], &[]);
+    let id = world.on(GATEWAY, Awaited).ask_direct(&payslip);
+    world.run_ms(200);
+    assert_eq!(sealed_as(&world, id), [Awaited], "it is sealed before its block is final");
+}

@@ -29,6 +29,8 @@ pub struct World {
     pub dealer: Dealer,
     pub operators: Committee,
     pub streams: BTreeMap<(Caller, Class), Stream>,
+    /// Streams on which the test no longer speaks. They go on sending their backlogs.
+    pub earlier_streams: Vec<Stream>,
     /// The stream on which the test speaks. At first it is the honest gateway's covered one.
     pub speaker: (Caller, Class),
     pub checker: WantChecker,
@@ -136,6 +138,7 @@ impl World {
             sealer: sealer.unwrap(),
             operators: Committee::default(),
             streams: BTreeMap::new(),
+            earlier_streams: Vec::new(),
             speaker: (GATEWAY, Class::Covered),
             checker: WantChecker::new(network.clone()),
             log: Vec::new(),
@@ -194,7 +197,7 @@ impl World {
     pub fn restart(&mut self) {
         let finalized = &self.chain[self.node.finalized() as usize];
         self.node = KeyNode::new(&self.network, 0, Bounds::default(), finalized.id(), finalized.timestamp);
-        (self.streams, self.jobs, self.operators.owing) = Default::default();
+        (self.streams, self.earlier_streams, self.jobs, self.operators.owing) = Default::default();
         self.connect();
     }
 

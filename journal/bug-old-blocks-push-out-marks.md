@@ -1,0 +1,17 @@
+# old-blocks-push-out-marks: a bad gateway made a key node forget new payslips
+
+**State:** fixed
+
+**How it showed.** [The journal](a-quarter-of-payday.md) admitted it. In a test, a bad gateway asked about old blocks and replayed old reads. The key node then no longer knew a payslip's grant or mark, though its block was the newest, and did not begin on it before finality.
+One that has lost only its mark is served as covered. That breaks the promise that nothing takes a payslip's place (R18).
+
+**Cause.** One cache held what new blocks said, and what callers had the node look up in old ones. Each old block pushed out as much as it held.
+
+**Fix.** What callers have had looked up is kept in a second cache. Only new blocks add to the first.
+
+**Cost.** A second cache of `grants` entries, which takes memory only as it fills. It was not measured.
+A bad gateway can still empty the second one. A node that has restarted then reads an older payslip's block again, from the honest gateway's own budget, and the payslip keeps its class.
+
+**Test.** `old_blocks_and_grants_that_a_bad_gateway_has_looked_up_push_out_nothing_of_a_new_payslip`, in `crates/keynode/tests/machine/payslips.rs`. It is the first case, and fails without the fix.
+
+**Attack.** Not yet attacked.
