@@ -20,7 +20,7 @@ contract CoversTest is Firm {
         _advance(LIMIT, 0);
         payroll.setSalary(payroll.termsVersion(), ANN, _encrypt(42_000));
         vm.assertEq(_netOf(1), 42_000 * NET_RATE);
-        vm.assertEq(_open(payroll.workerOf(ANN).owed, ANN), int256(LIMIT) * 10_000);
+        vm.assertEq(_leftToRepay(), int256(LIMIT) * 10_000);
     }
 
     function test_nobodyDrawsUnderALimitThatIsAboveTheNetSalaryByACent() public {
@@ -83,8 +83,7 @@ contract CoversTest is Firm {
                 vm.assertTrue(net >= 0);
                 owed -= int256(salary * rate) - net;
             }
-            Staff.Worker memory ann = payroll.workerOf(ANN);
-            vm.assertEq(ann.advances == 0 ? int256(0) : _open(ann.owed, ANN), owed);
+            vm.assertEq(_leftToRepay(), owed);
         }
     }
 
@@ -141,7 +140,7 @@ contract CoversTest is Firm {
         payroll.setSalary(payroll.termsVersion(), ANN, _encrypt(42_000));
         payroll.settleAdvance(pending, _attest(pending));
         vm.assertEq(_netOf(1), 42_000 * NET_RATE);
-        vm.assertEq(_open(payroll.workerOf(ANN).owed, ANN), int256(LIMIT) * 10_000);
+        vm.assertEq(_leftToRepay(), int256(LIMIT) * 10_000);
     }
 
     function test_theZeroOfAnAdvanceProvesNoCover() public {

@@ -16,6 +16,8 @@ contract DebtsTest is Firm {
     uint256 private _salary = SALARY;
     int256 private _rate = NET_RATE;
     int256 private _owed;
+    /// @dev The whole of the debt, of which `_owed` is left.
+    int256 private _drawn;
     int256 private _withheld;
     /// @dev Since the last draw.
     bool private _haveTermsChanged;
@@ -68,6 +70,7 @@ contract DebtsTest is Firm {
                 _hire(ANN, _salary, _encrypt(_netCents()));
             } else if (move == 0) {
                 payroll.dismiss(ANN);
+                if (_owed != 0) _owed = _drawn;
             } else if (move < 3) {
                 _changeTerms(move == 1, pick);
             } else if (move < 6) {
@@ -83,11 +86,11 @@ contract DebtsTest is Firm {
                 uint256 draw = pick % uint256(headroom + 1);
                 payroll.setLimit(payroll.termsVersion(), ANN, _encrypt(_netCents()));
                 _advance(draw, uint256(headroom) - draw);
-                _owed += int256(draw) * 10_000;
+                _drawn = _owed += int256(draw) * 10_000;
                 _haveTermsChanged = false;
             }
             ann = payroll.workerOf(ANN);
-            vm.assertEq(ann.advances == 0 ? int256(0) : _open(ann.owed, ANN), _owed);
+            vm.assertEq(_leftToRepay(), _owed);
             int256 toRepay = ann.employed ? _owed : int256(0);
             vm.assertEq(-_treasury(), _open(ann.balance, ANN) + _withheld - toRepay);
         }
@@ -137,7 +140,7 @@ contract DebtsTest is Firm {
         int256 net = _open(slip.amounts.net, ANN);
         vm.assertTrue(net >= 0);
         int256 repaid = int256(SALARY) * 1_000 - net;
-        vm.assertEq(_open(payroll.workerOf(ANN).owed, ANN), int256(LIMIT) * 10_000 - repaid);
+        vm.assertEq(_leftToRepay(), int256(LIMIT) * 10_000 - repaid);
     }
 
     function test_anEmployerCannotReadADebtByDismissingAndThenCollectIt() public {
@@ -147,22 +150,38 @@ contract DebtsTest is Firm {
         _hire(ANN, SALARY, _encrypt(LIMIT));
     }
 
-    /// @dev Known issue: dismissal-shows-advances
-    function test_aDismissalShowsNothingOfWhatPaysHaveRepaid() public {
-        vm.expectRevert(bytes("the employer read the advance"));
-        this.readAnAdvanceFromItsLastBasisPoint();
-    }
-
-    function readAnAdvanceFromItsLastBasisPoint() external {
+    function test_aDismissalBeforeTheLastBasisPointCostsTheWholeDebt() public {
         _advance(61_234, LIMIT - 61_234);
         _setSalary(SALARY, 9_999);
         _pay(1, ANN, 0);
+        _dismissAnnWhoDrew(61_234, 1);
+    }
+
+    /// @dev Whatever the employer schedules, it either reads nothing or bears all that was drawn.
+    function testFuzz_noInstalmentsMakeADebtCheaperToRead(uint256 draw, uint16[3] memory shares)
+        public
+    {
+        draw %= LIMIT + 1;
+        _advance(draw, LIMIT - draw);
+        for (uint32 run; run < shares.length; ++run) {
+            _setSalary(SALARY, shares[run] % 6_000);
+            _pay(run, ANN, 0);
+        }
+        _dismissAnnWhoDrew(payroll.workerOf(ANN).advances == 0 ? 0 : draw, shares.length);
+    }
+
+    function test_instalmentsThatWereHandedBackStayInTheBalanceAfterANewHire() public {
+        _advance(60_000, 40_000);
+        _setSalary(SALARY, 4_000);
+        (PayRuns.Payslip memory slip,) = _pay(1, ANN, 0);
         payroll.dismiss(ANN);
-        int256 lost = _open(payroll.workerOf(ANN).owed, address(this));
+        // Clients know the latest payslip by this.
+        vm.assertEq(eint.unwrap(payroll.workerOf(ANN).balanceBefore), eint.unwrap(slip.balance));
         payroll.closeDebt(ANN);
         _hire(ANN, SALARY, _encrypt(LIMIT));
-        // Six cents, in micro-dollars.
-        require(lost != 61_234, "the employer read the advance");
+        _advance(10_000, 90_000);
+        (slip,) = _pay(2, ANN, 0);
+        vm.assertEq(_open(slip.balance, ANN), 2 * int256(SALARY) * NET_RATE + 60_000 * 10_000);
     }
 
     function test_onlyTheDebtOfADismissedWorkerIsClosedAndOnlyOnce() public {
@@ -173,6 +192,19 @@ contract DebtsTest is Firm {
         payroll.closeDebt(ANN);
         vm.expectPartialRevert(Advances.NoDebt.selector);
         payroll.closeDebt(ANN);
+    }
+
+    /// @dev The treasury loses what the employer reads, and Ann has all of it beside her pays.
+    function _dismissAnnWhoDrew(uint256 cents, uint256 pays) private {
+        int256 before = _treasury();
+        eint owed = payroll.workerOf(ANN).owed;
+        payroll.dismiss(ANN);
+        int256 lost = before - _treasury();
+        vm.assertEq(lost, int256(cents) * 10_000);
+        vm.assertEq(_canRead(owed, address(this)) ? _open(owed, address(this)) : int256(0), lost);
+        eint balance = payroll.workerOf(ANN).balance;
+        vm.assertEq(_open(balance, ANN), int256(pays * SALARY) * NET_RATE + lost);
+        vm.assertFalse(_canRead(balance, address(this)));
     }
 
     /// @dev Equal handles, so not even their limbs differ.

@@ -144,6 +144,15 @@ contract GasTest is Firm {
         vm.assertLe(extra, 625_000 - FIRST_PAYMENT_GAS - 27_500);
     }
 
+    /// @dev A client estimates a dismissal, perhaps before there is a debt, and adds 500,000.
+    function test_theDearestDismissalFitsTheClientsSpareGas() public {
+        _advance(1, LIMIT - 1);
+        _setSalary(SALARY, 5_000);
+        _pay(1, ANN, 0);
+        payroll.dismiss(ANN);
+        vm.assertLe(_used("a dismissal during instalments"), 500_000);
+    }
+
     function test_theDearestBatchOfTheDefaultSizeFitsTheClientsLimit() public {
         _assertDearestBatchFits(23);
     }

@@ -159,6 +159,13 @@ abstract contract Firm is Network {
         payroll.settleAdvance(check, _attest(check));
     }
 
+    /// @dev What later pays have yet to take from Ann, or all of her debt once she is dismissed.
+    function _leftToRepay() internal returns (int256) {
+        Staff.Worker memory ann = payroll.workerOf(ANN);
+        if (ann.advances == 0) return 0;
+        return _open(ann.owed, ANN) / 10_000 * int32(ann.employed ? uint32(ann.shareOwed) : 10_000);
+    }
+
     /// @dev Discloses a run to the outsider, and returns the seven figures that it may open.
     function _showRun(uint32 run) internal returns (eint[7] memory figures) {
         payroll.grantAuditor(OUTSIDER, payroll.revocationsOf(OUTSIDER), run, _runCarries(run));

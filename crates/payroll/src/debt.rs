@@ -11,13 +11,14 @@ use crate::{Employer, Error, Micros, contract::Payroll, firm::open_own};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Debt {
     pub worker: Address,
+    /// All that was drawn. The dismissal handed back any instalments.
     pub owed: Micros,
     /// As it stands now, with the debt charged to it.
     pub treasury: Micros,
 }
 
 impl Employer {
-    /// Whether the worker is dismissed and has advances that no pay has repaid. That much is public.
+    /// Whether the worker is dismissed and has advances that were not repaid in full. That much is public.
     pub async fn is_owed_by(&self, worker: Address) -> Result<bool, Error> {
         Ok(self.debt_handle(worker).await?.is_some())
     }

@@ -69,7 +69,7 @@ pub struct Payslip {
     pub amounts: Split,
     pub year_to_date: Split,
     pub bonus_to_date: Micros,
-    /// All net pay and advances up to and including this payment.
+    /// All net pay and advances up to and including this payment, and instalments that a dismissal handed back.
     pub balance: Micros,
 }
 

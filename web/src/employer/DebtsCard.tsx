@@ -32,8 +32,9 @@ export function DebtsCard({ session, firm: { debts }, vault }: Props) {
   return (
     <Card title="Owed by former staff" aside={open}>
       <p class="muted">
-        These advances are charged to the treasury. Close a debt when it is handed back or written
-        off. Until then its worker cannot be hired again.
+        These advances are charged to the treasury in full, and any instalments on them went back to
+        the worker. Close a debt when it is handed back or written off. Until then its worker cannot
+        be hired again.
       </p>
       {opener.busy && <DecryptionSteps progress={opener.status} />}
       <Failure error={opener.error ?? closing.error} />

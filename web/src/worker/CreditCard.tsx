@@ -103,7 +103,8 @@ export function CreditCard({ session, worker, vault, onChange }: Props) {
       {obstacle && <Notice tone="info">{obstacle}</Notice>}
       <p class="muted">
         Anyone can see that you took an advance, but not how much. Your employer learns what you owe
-        only if it dismisses you before that is repaid.
+        only if it dismisses you before that is repaid. You then get back any instalments, and owe
+        the whole.
       </p>
       {opener.busy && <DecryptionSteps progress={opener.status} />}
       {advance.busy && (

@@ -13,6 +13,10 @@ import {Idempotent} from "./Idempotent.sol";
 /// Nobody draws until the net salary is proved to cover the limit, so the next pay covers the debt.
 /// If the salary or the rates change first, a pay repays only the share that it is proved to cover,
 /// and the rest stays owed.
+///
+/// That share is public, so what is left of a debt would show the whole of it. Instalments
+/// therefore count only once the last is paid. A dismissal before then hands them back, and the
+/// employer, who may then read the debt, bears all of it.
 abstract contract Advances is Covers, Idempotent {
     struct Advance {
         address worker;
@@ -90,27 +94,19 @@ abstract contract Advances is Covers, Idempotent {
         check.checkSignatures(0, signatures);
         delete _pending[check];
 
-        if (worker.advances == 0) {
-            bool isInSums = !worker.isBalanceAdvanced && worker.year != 0;
-            worker.balanceBefore = isInSums
-                ? _recallSums(advance.worker, worker.year)[BALANCE].allowThis()
-                : worker.balance;
-        }
+        if (worker.advances == 0) _noteBalance(worker, advance.worker);
         // The sum of the draws is the same value. But its limbs would give the draws away, and the
         // next pay would have to cover the work of every one of them.
         Program memory p;
         Term owed = p.mul(p.sub(p.load(worker.limit), p.load(advance.remainder)), MICROS_PER_CENT);
-        Term balance = p.add(p.load(worker.balanceBefore), owed);
-        p.run(advance.isSponsored);
+        _handOut(worker, advance.worker, p, owed, advance.isSponsored);
 
         worker.owed = _keep(p.valueOf(owed), advance.worker);
-        worker.balance = _keep(p.valueOf(balance), advance.worker);
-        worker.isBalanceAdvanced = true;
         worker.headroom = advance.remainder;
         worker.drawnUnder = worker.limit;
         worker.shareOwed = WHOLE;
         ++worker.advances;
-        ++worker.creditVersion;
+        _voidRequests(worker);
         _markDone(advance.worker, advance.idempotencyKey);
         emit AdvanceSettled(advance.worker, check, advance.draw, advance.remainder);
     }
@@ -147,20 +143,26 @@ abstract contract Advances is Covers, Idempotent {
     }
 
     /// @dev Takes from a debt what one pay is known to cover, and returns that.
-    function _repay(Worker storage worker, address account) internal returns (eint) {
+    function _repay(Worker storage worker) internal returns (eint) {
         uint256 share = _sharePerPay(worker, worker.drawnUnder);
         if (share >= worker.shareOwed) {
+            share = worker.shareOwed;
             _clearDebt(worker);
-            return worker.owed;
+            if (share == WHOLE) return worker.owed;
+        } else {
+            worker.shareOwed -= uint16(share);
+            _voidRequests(worker);
         }
-        // Cents times basis points are micro-dollars, so the parts add up exactly.
         Program memory p;
-        Term drawn = p.sub(p.load(worker.limit), p.load(worker.headroom));
-        Term instalment = p.mul(drawn, uint16(share));
-        Term rest = p.mul(drawn, worker.shareOwed -= uint16(share));
-        worker.owed = _keep(p.runFor(rest), account);
-        ++worker.creditVersion;
-        return p.valueOf(instalment);
+        return p.runFor(_shareOfDebt(p, worker, uint16(share)));
+    }
+
+    /// @dev Gives a worker who leaves the instalments that pays have withheld.
+    function _returnInstalments(Worker storage worker, address account) internal {
+        if (worker.shareOwed == WHOLE) return;
+        _noteBalance(worker, account);
+        Program memory p;
+        _handOut(worker, account, p, _shareOfDebt(p, worker, WHOLE - worker.shareOwed), true);
     }
 
     function _sponsorRequests(Worker storage worker, uint8 count) internal override returns (bool) {
@@ -173,10 +175,40 @@ abstract contract Advances is Covers, Idempotent {
         return shareCovered(worker.salary, limit, _netRate());
     }
 
+    /// @dev Cents times basis points are micro-dollars, so the parts add up exactly.
+    function _shareOfDebt(Program memory p, Worker storage worker, uint16 share)
+        private
+        view
+        returns (Term)
+    {
+        return p.mul(p.sub(p.load(worker.limit), p.load(worker.headroom)), share);
+    }
+
+    /// @dev Makes the present balance the one that `_handOut` adds to.
+    function _noteBalance(Worker storage worker, address account) private {
+        bool isInSums = !worker.isBalanceAdvanced && worker.year != 0;
+        worker.balanceBefore =
+            isInSums ? _recallSums(account, worker.year)[BALANCE].allowThis() : worker.balance;
+    }
+
+    /// @dev Runs `p`, and leaves the balance at `amount` more than was noted.
+    function _handOut(
+        Worker storage worker,
+        address account,
+        Program memory p,
+        Term amount,
+        bool isSponsored
+    ) private {
+        Term balance = p.add(p.load(worker.balanceBefore), amount);
+        p.run(isSponsored);
+        worker.balance = _keep(p.valueOf(balance), account);
+        worker.isBalanceAdvanced = true;
+    }
+
     /// @dev Brings the headroom back to the limit.
     function _clearDebt(Worker storage worker) private {
         worker.advances = 0;
-        ++worker.creditVersion;
+        _voidRequests(worker);
     }
 
     /// @dev A program of its own, so that the remainder builds on no earlier advance.

@@ -342,6 +342,7 @@ abstract contract PayRuns is Advances {
 
     /// @dev An advance is a part of the next gross pay, handed out early. Now there will be none.
     function _chargeDebt(Worker storage worker, address account) internal override {
+        _returnInstalments(worker, account);
         Program memory p;
         _setTreasury(p, p.sub(p.load(treasury), p.load(worker.owed)));
         emit DebtCharged(account, worker.owed.allowReadForever(employer), treasury);
@@ -397,8 +398,7 @@ abstract contract PayRuns is Advances {
     {
         Worker storage worker = _employed(account);
         eint[] memory terms = new eint[](2);
-        (terms[0], terms[1]) =
-        (worker.salary, worker.advances == 0 ? _zero : _repay(worker, account));
+        (terms[0], terms[1]) = (worker.salary, worker.advances == 0 ? _zero : _repay(worker));
         Program memory p = recipe.program;
         p.bind(recipe.salaryAndOwed, terms);
         p.bind(recipe.sumsBefore, _takeSums(worker, account));

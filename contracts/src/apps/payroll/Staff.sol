@@ -36,7 +36,7 @@ abstract contract Staff {
         /// @dev A bit for each of the 32 runs from 32 times `runGroup`. Other groups are put away.
         uint32 runGroup;
         uint32 paidRuns;
-        /// @dev An advance has changed the balance since the latest payslip.
+        /// @dev An advance or a dismissal has changed the balance since the latest payslip.
         bool isBalanceAdvanced;
         /// @dev In cents, for each run.
         eint salary;
@@ -44,16 +44,17 @@ abstract contract Staff {
         eint limit;
         /// @dev In cents. Like `owed`, it has a meaning only while `advances` is not zero.
         eint headroom;
-        /// @dev The employer may read it once the worker is dismissed.
+        /// @dev All that was drawn, whatever instalments were withheld. The employer may read it
+        /// once the worker is dismissed.
         eint owed;
-        /// @dev Before the advances that are owed. It has a meaning only while there are some.
+        /// @dev Before that change. It has a meaning only while `isBalanceAdvanced`.
         eint balanceBefore;
         /// @dev Stored here only while `isBalanceAdvanced`. Otherwise it is one of `_sums`.
         eint balance;
         /// @dev The limit under which the last advance was drawn. It bounds the debt, and the
         /// employer can read it.
         eint drawnUnder;
-        /// @dev What no pay has repaid, in basis points of all that was drawn.
+        /// @dev What no pay has withheld, in basis points of all that was drawn.
         uint16 shareOwed;
         /// @dev The block in which the salary was set, where a client can see if it was rejected.
         uint64 salarySetAt;
@@ -158,7 +159,7 @@ abstract contract Staff {
         changesTerms(checkedVersion)
     {
         Worker storage worker = _employed(account);
-        if (worker.advances != 0) ++worker.creditVersion;
+        if (worker.advances != 0) _voidRequests(worker);
         _setSalary(worker, account, salary);
         emit SalaryChanged(account, worker.salary);
     }
@@ -174,12 +175,13 @@ abstract contract Staff {
         emit LimitChanged(account, worker.limit);
     }
 
-    /// @notice Ends pay and credit. The worker can still read every payslip. Advances that no pay
-    /// has repaid are charged to the treasury, and the employer may read their sum.
+    /// @notice Ends pay and credit. The worker can still read every payslip. A debt that is not
+    /// repaid in full is charged to the treasury in full, and the employer may read it. Any
+    /// instalments on it go back to the worker.
     function dismiss(address account) external onlyEmployer {
         Worker storage worker = _employed(account);
         worker.employed = false;
-        ++worker.creditVersion;
+        _voidRequests(worker);
         emit Dismissed(account);
         if (worker.advances != 0) _chargeDebt(worker, account);
     }
@@ -222,6 +224,11 @@ abstract contract Staff {
     function _employed(address account) internal view returns (Worker storage worker) {
         worker = _workers[account];
         require(worker.employed, NotEmployed(account));
+    }
+
+    /// @dev A request for an advance names the version, so none that is pending can settle now.
+    function _voidRequests(Worker storage worker) internal {
+        ++worker.creditVersion;
     }
 
     /// @dev Readies a value for storage: this contract may use it later, and `reader` may read it for ever.
@@ -269,7 +276,7 @@ abstract contract Staff {
             worker.headroom = _keep(p.runFor(p.sub(raised, p.load(worker.limit))), account);
         }
         worker.limit = limit;
-        ++worker.creditVersion;
+        _voidRequests(worker);
     }
 
     /// @dev Both sides may read every salary and every limit.

@@ -68,7 +68,8 @@ pub enum Command {
     Pay {
         /// With the columns address and bonus, in dollars. An empty bonus is zero
         file: PathBuf,
-        /// The number of this pay run. The same number and file resume it
+        /// The number of this pay run. The same number and file resume it. A new number with another file pays
+        /// everyone a whole salary anew, even if that file only corrects an earlier one
         #[arg(long, value_parser = value_parser!(u32).range(1..))]
         run: u32,
         /// What the run pays for, such as 2027-01. The name is public. Nobody is paid twice for a period, so a
@@ -139,7 +140,8 @@ pub enum Change {
     Salary(TermArgs),
     /// Change a worker's credit limit, to at most the net salary
     Limit(TermArgs),
-    /// End a worker's pay and credit. Advances that are still owed are charged to the treasury
+    /// End a worker's pay and credit. Advances that are still owed are charged to the treasury in full, and any
+    /// instalments on them go back to the worker
     Dismiss {
         /// The worker's address
         worker: Address,

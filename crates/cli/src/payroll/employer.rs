@@ -128,9 +128,10 @@ async fn apply(change: Change) -> Result<String> {
                 Some(Rate(0)) => {
                     " It is too small to repay any of the worker's advances, which stay owed.".into()
                 }
-                Some(share) => {
-                    format!(" Each pay repays {share}% of the worker's advances, until they are repaid.")
-                }
+                Some(share) => format!(
+                    " Each pay repays {share}% of the worker's advances, until they are repaid. A dismissal \
+                     before then hands these instalments back, and charges the whole debt to the treasury."
+                ),
             };
             format!("The salary of {worker} is now {amount}.{debt}")
         }
@@ -151,8 +152,8 @@ async fn apply(change: Change) -> Result<String> {
             employer.dismiss(worker).await?;
             match employer.is_owed_by(worker).await.map_err(Error::after_change)? {
                 true => format!(
-                    "Dismissed {worker}, whose advances are charged to the treasury. \
-                     `veilpay payroll debt {worker}` shows how much is owed."
+                    "Dismissed {worker}, whose advances are charged to the treasury in full. Any instalments on \
+                     them went back to the worker. `veilpay payroll debt {worker}` shows how much is owed."
                 ),
                 false => format!("Dismissed {worker}."),
             }

@@ -259,5 +259,12 @@ async fn a_debt_that_is_larger_than_the_pay_is_repaid_in_instalments() {
     assert_eq!(office.run("ann", "payslip").await.json()["amounts"]["net"], "3.76");
     boss(&format!("dismiss {ann}")).await.succeeded();
     let debt = boss(&format!("debt {ann}")).await.json();
-    assert_eq!((&debt["owed"], &debt["treasury"]), (&json!("1740.00"), &json!("-2160.00")));
+    assert_eq!((&debt["owed"], &debt["treasury"]), (&json!("2000.00"), &json!("-2420.00")));
+
+    // Her first pay is whole again, and the advance stays with her.
+    boss(&format!("close-debt {ann}")).await.succeeded();
+    office.write("back.csv", format!("address,salary\n{ann},420\n"));
+    boss("hire back.csv --rehire").await.succeeded();
+    boss("pay staff.csv --run 2 --again").await.succeeded();
+    assert_eq!(office.run("ann", "payslip").await.json()["balance"], "2527.52");
 }
