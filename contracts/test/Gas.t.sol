@@ -3,6 +3,7 @@ pragma solidity ^0.8.28;
 
 import {Decryption} from "../src/Decryption.sol";
 import {eint} from "../src/Veil.sol";
+import {Payroll} from "../src/apps/Payroll.sol";
 import {Covers} from "../src/apps/payroll/Covers.sol";
 import {PayRuns} from "../src/apps/payroll/PayRuns.sol";
 import {Staff} from "../src/apps/payroll/Staff.sol";
@@ -129,6 +130,24 @@ contract GasTest is Firm {
         uint256 used = _used("revoking 40 figures");
         uint256 largest = used * payroll.MAX_REVOKED_AT_ONCE() / 40;
         vm.assertLe(largest * 5 / 4 + 500_000, 2 ** 24);
+    }
+
+    /// @dev The client grants eight workers at a time. Daily pay makes each figure need a third input.
+    function test_aTaxGrantForWorkersWhoArePaidDailyFitsEthereumsCap() public {
+        workers.push(ANN);
+        for (uint32 run = 1; run <= 366; ++run) {
+            _payAll(run);
+        }
+        eint[4] memory sums = payroll.taxesOf(ANN, 2027);
+        Payroll.Carries[] memory carries = new Payroll.Carries[](sums.length);
+        for (uint256 i; i < sums.length; ++i) {
+            carries[i] = Payroll.Carries(sums[i], new bytes[](3));
+            for (uint256 j; j < 3; ++j) {
+                carries[i].inputs[j] = _input();
+            }
+        }
+        payroll.grantTaxAuthority(OUTSIDER, 0, 2027, workers, carries);
+        vm.assertLe(8 * _used("a tax grant for one") * 5 / 4, 2 ** 24);
     }
 
     /// @dev A year's first payment stays within 625,000 with it.

@@ -22,6 +22,7 @@ pub use follow::{
 pub use receipts::{RawLog, RawReceipt, Receipts};
 pub use rpc::{Header, Rejection, Revert, Rpc, RpcError, Tag, until_found};
 pub use send::{
-    DEFAULT_MAX_FEE_GWEI, Pending, Receipt, SendError, Sender, Status, Tx, Watcher, deploy, set_max_fee_gwei,
+    DEFAULT_MAX_FEE_GWEI, MAX_TX_GAS, Pending, Receipt, SendError, Sender, Status, Tx, Watcher, deploy,
+    set_max_fee_gwei,
 };
 pub use verify::{VerifyError, verify_network, wait_until_verified};

@@ -4,7 +4,7 @@ use std::{convert::Infallible, time::Duration};
 
 use futures::future::{join, join_all};
 use tokio::time::sleep;
-use veilpay_chain::{Sender, Tx, Watcher};
+use veilpay_chain::{MAX_TX_GAS, Sender, Tx, Watcher};
 use veilpay_node::whole_file;
 use veilpay_protocol::{abi::Checkpoints, checkpoint::Endorsement, wire::AskEndorsements};
 
@@ -15,7 +15,7 @@ const POLL: Duration = Duration::from_millis(100);
 const BACK_OFF: Duration = Duration::from_millis(200);
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 const BATCHES_PER_ASK: usize = 256;
-const CHECKPOINTS_PER_TRANSACTION: usize = 32;
+const CHECKPOINTS_PER_TRANSACTION: u64 = 32;
 const GAS_PER_CHECKPOINT: u64 = 60_000;
 const GAS_PER_SIGNATURE: u64 = 20_000;
 
@@ -52,20 +52,26 @@ async fn submit(operator: &Operator) -> Infallible {
         }
     };
     let sender = Sender::new(&watcher, operator.ctx.identity.clone());
+    let (gas_each, most) = gas_and_count(network.operator_quorum);
     loop {
         sleep(POLL).await;
         keep_evidence(operator);
-        let checkpoints = operator.recording.lock().take_submissions(network, CHECKPOINTS_PER_TRANSACTION);
+        let checkpoints = operator.recording.lock().take_submissions(network, most);
         if checkpoints.is_empty() {
             continue;
         }
-        let gas_each = GAS_PER_CHECKPOINT + GAS_PER_SIGNATURE * network.operator_quorum as u64;
         let gas = gas_each * checkpoints.len() as u64;
         let record = Tx::call(network.contracts.checkpoints, &Checkpoints::recordCall { checkpoints });
         if let Err(error) = sender.send(record.gas(gas)).await {
             tracing::warn!(%error, "cannot submit checkpoints; will try again");
         }
     }
+}
+
+/// The gas for one checkpoint, and how many go into a transaction.
+fn gas_and_count(quorum: usize) -> (u64, usize) {
+    let gas = GAS_PER_CHECKPOINT + GAS_PER_SIGNATURE * quorum as u64;
+    (gas, CHECKPOINTS_PER_TRANSACTION.min(MAX_TX_GAS / gas) as usize)
 }
 
 /// One signed wrong checkpoint is enough to convict, so only each operator's first is written down.
@@ -81,6 +87,19 @@ fn keep_evidence(operator: &Operator) {
             if let Err(error) = whole_file::replace(&path, whole_file::PUBLIC, json.as_bytes()) {
                 tracing::warn!(%error, "cannot keep the evidence");
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backlog_of_checkpoints_fits_ethereums_cap_with_any_quorum() {
+        for quorum in 1..=64 {
+            let (gas, count) = gas_and_count(quorum);
+            assert!((1..=MAX_TX_GAS).contains(&(gas * count as u64)), "a quorum of {quorum}");
         }
     }
 }

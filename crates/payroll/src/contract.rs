@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 
 use alloy_primitives::{Address, B256, Bytes, Log, hex};
 use alloy_sol_types::{SolConstructor, SolEvent};
-use veilpay_chain::Tx;
+use veilpay_chain::{MAX_TX_GAS, Tx};
 use veilpay_client::{AppCode, Work};
 use veilpay_protocol::{Contracts, Handle};
 
@@ -34,9 +34,9 @@ pub const AMOUNT_LIMBS: u8 = 4;
 pub const FUNDING_LIMBS: u8 = 6;
 /// The most workers that one transaction hires or pays.
 pub const MAX_BATCH: usize = 200;
-/// The most that fit Ethereum's cap on a transaction's gas (EIP-7825), which other ledgers have too.
-pub const DEFAULT_BATCH: usize = (((1 << 24) - BATCH_GAS) / GAS_PER_PAYMENT) as usize;
-const _: () = assert!(SMALL_CALL_GAS + GAS_PER_HIRE * DEFAULT_BATCH as u64 <= 1 << 24);
+/// The most that fit Ethereum's cap on a transaction's gas.
+pub const DEFAULT_BATCH: usize = ((MAX_TX_GAS - BATCH_GAS) / GAS_PER_PAYMENT) as usize;
+const _: () = assert!(SMALL_CALL_GAS + GAS_PER_HIRE * DEFAULT_BATCH as u64 <= MAX_TX_GAS);
 /// How far a new run's number may be above the latest.
 pub const MAX_RUN_STEP: u32 = 100_000_000;
 
@@ -54,12 +54,12 @@ const DEPLOY_GAS: u64 = 1_400_000;
 const GAS_PER_CODE_BYTE: u64 = 245;
 const BATCH_GAS: u64 = 700_000;
 const GAS_PER_HIRE: u64 = 600_000;
-/// The dearest payment takes 663,000 in a batch of the default size, and 680,000 in the largest.
+/// The dearest payment takes about 600,000 in a batch of the default size, and a little more in the largest.
 const GAS_PER_PAYMENT: u64 = 695_000;
 const SMALL_CALL_GAS: u64 = 600_000;
 /// A signature of 65 bytes takes 7,600.
 const GAS_PER_SIGNATURE_BYTE: u64 = 130;
-/// Added to an estimate, since an advance may settle first. A dismissal or a new limit then runs one more program.
+/// Added to an estimate, since an advance may settle first. A dismissal or a new limit then runs more programs.
 pub(crate) const SPARE_GAS: u64 = 500_000;
 
 /// The code of every genuine payroll.

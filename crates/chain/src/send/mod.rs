@@ -25,7 +25,7 @@ use account::Account;
 pub use fees::{DEFAULT_MAX_FEE_GWEI, set_max_fee_gwei};
 pub use pending::{Pending, Receipt, SendError, Status};
 use stall::Stall;
-pub use tx::Tx;
+pub use tx::{MAX_TX_GAS, Tx};
 pub use watcher::Watcher;
 
 use crate::{Rpc, RpcError, Tag};

@@ -7,6 +7,8 @@ use veilpay_protocol::Identity;
 
 use super::fees::Fees;
 
+/// Ethereum's cap on a transaction's gas (EIP-7825), which other ledgers have too.
+pub const MAX_TX_GAS: u64 = 1 << 24;
 const TRANSFER_GAS: u64 = 21_000;
 
 /// A transaction before it has a nonce, a fee and a signature.
