@@ -81,6 +81,29 @@ test('a run is confirmed although the blocks after its start are too full to sea
   await page.unrouteAll({ behavior: 'ignoreErrors' })
 })
 
+test('an open page follows the firm again after blocks that are too full to search', async () => {
+  const page = await asEmployer()
+  await see(card(page, 'Staff'), `${staff().length} workers`)
+  const full = await employer().getBlockNumber({ cacheTime: 0 })
+  const error = { code: -32005, message: 'too many logs' }
+  await page.route(net.network.ledger, async (route) => {
+    const calls = [route.request().postDataJSON()].flat()
+    const response = await route.fetch()
+    const json = await response.json()
+    for (const [i, reply] of [json].flat().entries()) {
+      const { method, params } = calls[i]
+      if (method === 'eth_getLogs' && params[0].fromBlock && BigInt(params[0].fromBlock) <= full)
+        Object.assign(reply, { result: undefined, error })
+    }
+    await route.fulfill({ response, json })
+  })
+  const worker = privateKeyToAddress(generatePrivateKey())
+  await send('hire', [0, 0n, [{ worker, salary: await encrypt(1n, 4), limit: '0x' }]])
+  await see(card(page, 'Staff'), `${staff().length + 1} workers`)
+  await page.unrouteAll({ behavior: 'ignoreErrors' })
+  await send('dismiss', [worker])
+})
+
 test('a half-paid run must be abandoned before another file, which is not paid twice unasked', async () => {
   const [first, second, third] = staff() as [Hex, Hex, Hex]
   const file = { fingerprint: `0x${'ab'.repeat(16)}`, size: 3 }

@@ -94,19 +94,23 @@ export function followFirm(session: Session): () => Promise<Firm> {
   let start: Awaited<ReturnType<typeof startFollowing>> | undefined
   return async () => {
     start ??= await startFollowing(session)
-    const { members, audits, readLogs } = start
+    const { members, runs: earlier, audits, readLogs } = start
     const { read } = payrollOf(session)
     const treasury = await readNewest(session.ledger, 'latest', (at) => read.treasury(at))
     // After the treasury, so that they hold the batch that granted it.
-    const logs = await readLogs()
+    const logs = await readLogs().catch((error: unknown) => {
+      // A stranger's logs can make these blocks too full to search, ever. A new snapshot is past them.
+      start = undefined
+      throw error
+    })
     const batches = logs.flatMap((log) => (log.eventName === 'BatchPaid' ? log.args : []))
-    const treasuryGrants = [...start.runs, ...batches]
+    const treasuryGrants = [...earlier, ...batches]
       .filter((run) => run.treasury === treasury)
       .map(({ totals }) => [...Object.values(totals), treasury])
     const salaries: Firm['salaries'] = new Map()
     const auditors: Firm['auditors'] = new Map()
     const debts: Firm['debts'] = new Map()
-    const runs = new Map<number, Run>(start.runs.map((run) => [run.run, run]))
+    const runs = new Map<number, Run>(earlier.map((run) => [run.run, run]))
     for (const { account, salary, owed } of members) {
       if (isSet(salary)) salaries.set(account, salary)
       if (isSet(owed)) debts.set(account, owed)
