@@ -12,6 +12,15 @@ import {vm} from "./support/Test.sol";
 contract DisclosuresTest is Firm {
     uint256 private constant FIFTY_DOLLARS = 5_000;
 
+    /// @dev The figures that `restartTreasury` gives. Four inputs carry limbs of up to 127 * 255^4.
+    function test_aTreasuryCanBeShownFor19MillionPaymentsAndPaidFromFor150() public {
+        uint256 before = payroll.treasury().bound();
+        _pay(1, ANN, 0);
+        uint256 growth = payroll.treasury().bound() - before;
+        vm.assertLe(19e6 * growth, 127 * 255 ** 4);
+        vm.assertLe(150e6 * growth, 2 ** 42);
+    }
+
     function test_aTaxAuthorityCannotTellTheSalaryFromTheBonus() public {
         uint256 bonus = 730_000;
         for (uint32 run = 1; run <= 12; ++run) {
