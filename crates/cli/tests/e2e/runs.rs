@@ -297,6 +297,27 @@ async fn no_file_and_no_flag_pays_a_worker_twice_for_a_named_period() {
     assert_eq!(pay("all.csv --run 4 --period january-correction --again").await.json()["now"], 2);
 }
 
+/// Next month's file is a changed file too, so a firm that names no period says which is meant by the run's number.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_corrected_file_is_new_pay_only_under_a_new_number_and_outside_an_abandoned_runs_period() {
+    let office = Office::open().await;
+    office.hire_many(2).await;
+    let [first, second] = [1, 2].map(Address::with_last_byte);
+    let pay = async |bonus: u32, arguments: &str| {
+        office.write("corrected.csv", format!("address,bonus\n{first},{bonus}\n{second},{bonus}\n"));
+        office.run("boss", &format!("payroll pay corrected.csv {arguments}")).await
+    };
+    begin_run(&office, 0, "all.csv", 1).await;
+    office.run("boss", "payroll abandon --run 1").await.succeeded();
+    pay(71, "--run 2 --again").await.failed(3, &format!("{first} was paid in run 1"));
+    assert_eq!(pay(71, "--run 2 --rest").await.json()["now"], 1);
+    pay(72, "--run 3 --again").await.failed(3, &format!("{second} was paid in run 2"));
+
+    assert_eq!(pay(73, "--run 3 --despite-run 1").await.json()["now"], 2);
+    pay(74, "--run 3").await.failed(3, "pays everyone in its file a whole salary");
+    assert_eq!(pay(74, "--run 4").await.json()["now"], 2);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_file_that_a_wallet_with_random_signatures_paid_is_not_paid_again_unasked_after_another_run() {
     let office = Office::open().await;

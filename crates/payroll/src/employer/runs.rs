@@ -99,14 +99,15 @@ impl Employer {
             self.refuse_paid_file(rows, &runs, period, options).await?;
             if own.is_empty() || !options.rest {
                 refuse(paid_for_period, |lines| {
-                    let abandoned =
-                        runs.iter().filter(|(run, it)| it.isAbandoned && it.period(*run) == period);
-                    let abandoned = abandoned.map(|(run, _)| *run).filter(|_| named.is_none()).collect();
-                    Error::PaidForPeriod { lines, abandoned }
+                    let abandoned = abandoned_in(&runs, period).map(|(run, _)| *run);
+                    Error::PaidForPeriod { lines, abandoned: abandoned.filter(|_| named.is_none()).collect() }
                 })?;
             }
             self.refuse_doubtful_pay(&own, &runs, options).await?;
-            self.refuse_doubtful_rest(&own, &runs, period, options).await?;
+            let abandoned = abandoned_in(&runs, period).next();
+            if let Some((run, record)) = abandoned.filter(|(run, _)| !options.despite_runs.contains(run)) {
+                self.refuse_doubtful_rest(&own, *run, record).await?;
+            }
             self.refuse_period(run, period, options).await?;
         } else if left_out != 0 && !options.rest {
             return Err(Error::RunOfRest(run));
@@ -250,18 +251,7 @@ impl Employer {
     }
 
     /// Whoever an abandoned run left unpaid may since have been paid that very money, under another period's name.
-    async fn refuse_doubtful_rest(
-        &self,
-        rows: &[Row<Cents>],
-        runs: &History,
-        period: u32,
-        options: &PayOptions,
-    ) -> Result<(), Error> {
-        let abandoned = runs.iter().find(|(run, it)| it.isAbandoned && it.period(*run) == period);
-        let Some(&(run, ref record)) = abandoned.filter(|(run, _)| !options.despite_runs.contains(run))
-        else {
-            return Ok(());
-        };
+    async fn refuse_doubtful_rest(&self, rows: &[Row<Cents>], run: u32, record: &Run) -> Result<(), Error> {
         let records = self.all_records(rows).await?;
         let since = rows.iter().zip(records).filter(|(_, worker)| worker.paidAt > record.paidAt.into());
         let since: Vec<_> = since.map(|(row, _)| row.clone()).collect();
@@ -327,6 +317,10 @@ impl Employer {
     fn fingerprint_key(&self) -> FingerprintKey {
         FingerprintKey::new(&self.identity, self.firm.client.network().chain_id, self.firm.address())
     }
+}
+
+fn abandoned_in(runs: &History, period: u32) -> impl Iterator<Item = &(u32, Run)> {
+    runs.iter().filter(move |(run, it)| it.isAbandoned && it.period(*run) == period)
 }
 
 fn refuse_unfinished(run: u32, record: &Run) -> Result<(), Error> {
