@@ -97,28 +97,32 @@ class RashOffice(Office):
 
 
 def replay_calls(hazards, office):
-    """Sends the bytes of a firm's final calls again with `cast`, from their own sender or from somebody else."""
     dice = hazards.dice("raw calls")
     while not hazards.calm.wait(dice.uniform(0.3, 2)):
-        firm, leader = dice.choice(office.firms), office.witness.leader()
-        if not leader or not firm.is_open.is_set():
-            continue
-        try:
-            events = ledger.final_events(leader.url, firm.address, office.witness.final, timeout=5)
-            # A firm's first two events come from its creation.
-            events = [it for it in events[2:] if it["kind"] != "CoverProved"]
-            kind = dice.choice(sorted({it["kind"] for it in events}) or [None])
-            event = dice.choice([it for it in events if it["kind"] == kind][-3:])
-            call = ledger.call(leader.url, "eth_getTransactionByHash", event["transaction"])
-            outsiders = [firm.stranger, firm.auditor, dice.choice(firm.workers), office.firms[firm.index - 1].auditor]
-            who = dice.choice(outsiders) if kind in REPEATABLE or dice.random() < 0.5 else call["from"].lower()
-        except (*ledger.FAILURES, IndexError, TypeError):
-            continue
-        command = ["cast", "send", "--async", "--rpc-url", leader.url, "--gas-limit", str(int(call["gas"], 16))]
-        command += ["--private-key", office.keys[who].read_text().strip(), firm.address, call["input"]]
-        try:
-            sent = subprocess.run(command, capture_output=True, text=True, timeout=10).stdout.strip()
-        except subprocess.TimeoutExpired:
-            continue
-        if sent:
-            hazards.record["raw_calls"].append({"firm": firm.index, "who": who, "like": event, "transaction": sent})
+        firm, leader, start = dice.choice(office.firms), office.witness.leader(), hazards.now()
+        if leader and firm.is_open.is_set():
+            call = replay_call(dice, office, firm, leader)
+            hazards.record["raw_calls"] += [call] if call else []
+            hazards.note("raw call", [], start, landed=bool(call))
+
+
+def replay_call(dice, office, firm, leader):
+    """Sends the bytes of one of a firm's final calls again with `cast`, from their own sender or from somebody else."""
+    try:
+        events = ledger.final_events(leader.url, firm.address, office.witness.final, timeout=5)
+        # A firm's first two events come from its creation.
+        events = [it for it in events[2:] if it["kind"] != "CoverProved"]
+        kind = dice.choice(sorted({it["kind"] for it in events}) or [None])
+        event = dice.choice([it for it in events if it["kind"] == kind][-3:])
+        call = ledger.call(leader.url, "eth_getTransactionByHash", event["transaction"])
+        outsiders = [firm.stranger, firm.auditor, dice.choice(firm.workers), office.firms[firm.index - 1].auditor]
+        who = dice.choice(outsiders) if kind in REPEATABLE or dice.random() < 0.5 else call["from"].lower()
+    except (*ledger.FAILURES, IndexError, TypeError):
+        return None
+    command = ["cast", "send", "--async", "--rpc-url", leader.url, "--gas-limit", str(int(call["gas"], 16))]
+    command += ["--private-key", office.keys[who].read_text().strip(), firm.address, call["input"]]
+    try:
+        sent = subprocess.run(command, capture_output=True, text=True, timeout=10).stdout.strip()
+    except subprocess.TimeoutExpired:
+        return None
+    return sent and {"firm": firm.index, "who": who, "like": event, "transaction": sent}

@@ -7,15 +7,19 @@ OFFSETS_S = [90, 2400, 7200, 366 * 86_400]
 
 
 def set_offset(node, seconds):
+    """Gives how often the node read the time under the last offset."""
     with open(node.dir / "clock", "r+b") as file:
-        file.write(seconds.to_bytes(8, "little", signed=True))
+        misreadings = int.from_bytes(file.read()[8:], "little")
+        file.seek(0)
+        file.write(seconds.to_bytes(8, "little", signed=True) + bytes(8))
+    return misreadings
 
 
 def give_to(nodes, root):
     if nodes:
         subprocess.run(["cc", "-shared", "-fPIC", "-O2", "-o", root / "clock.so", Path(__file__).with_name("clock.c")], check=True)
     for node in nodes:
-        (node.dir / "clock").write_bytes(bytes(8))
+        (node.dir / "clock").write_bytes(bytes(16))
         node.command = ["env", f"LD_PRELOAD={root / 'clock.so'}", f"CLOCK_OFFSET={node.dir / 'clock'}", *node.command]
     return nodes
 
@@ -29,6 +33,5 @@ def set_wrong(hazards):
         for node in struck:
             set_offset(node, offset)
         hazards.calm.wait(dice.uniform(1, 6))
-        for node in struck:
-            set_offset(node, 0)
-        hazards.note("wrong clock", [node.name for node in struck], start, offset=offset)
+        landed = sum(set_offset(node, 0) for node in struck)
+        hazards.note("wrong clock", [node.name for node in struck], start, offset=offset, landed=landed)

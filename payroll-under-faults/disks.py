@@ -99,8 +99,8 @@ class DiskFaults(Faults):
 
     def offer_foreign_folder(self, node):
         """It must refuse the folder, and leave the data in it alone."""
-        theirs = next((it for it in sorted(self.foreign.glob(f"{node.role}*/data")) if files_in(it)), None)
-        if not theirs or not node.data.exists():
+        theirs = min(self.foreign.glob(f"{node.name.partition('-')[0]}*/data"))
+        if not node.data.exists():
             return
         start, own = self.now(), node.data.rename(node.dir / "own-data")
         subprocess.run(["cp", "-a", theirs, node.data], check=True)

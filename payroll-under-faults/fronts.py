@@ -21,11 +21,14 @@ def frame(kind, flags, stream, payload=b""):
 
 class Front(Link):
     def __init__(self, node, loop):
-        self.lie = None
+        self.lie, self.told = None, 0
         super().__init__(node, loop)
 
     def pass_on(self, reply):
-        return LONG_HEX.sub(lambda it: b"1" if it[0] == b"0" else b"0", reply) if self.lie == "false shares" else reply
+        if self.lie == "false shares":
+            reply, count = LONG_HEX.subn(lambda it: b"1" if it[0] == b"0" else b"0", reply)
+            self.told += count
+        return reply
 
     async def relay(self, from_caller, to_caller):
         if self.lie not in REPLIES:
@@ -40,6 +43,7 @@ class Front(Link):
         """Gives every request the same reply, in HTTP/1 or HTTP/2."""
         if not (await from_caller.readexactly(24)).startswith(b"PRI"):
             await from_caller.read(1 << 16)
+            self.told += 1
             return to_caller.write(b"HTTP/1.1 %d No\r\ncontent-length: %d\r\nconnection: close\r\n\r\n%s" % (status, len(body), body))
         to_caller.write(frame(SETTINGS, 0, 0))
         while (head := await from_caller.readexactly(9)) and self.lie in REPLIES:
@@ -48,6 +52,7 @@ class Front(Link):
             if kind == SETTINGS and not flags:
                 to_caller.write(frame(SETTINGS, 1, 0))
             elif kind == HEADERS:
+                self.told += 1
                 # Literal values for the static table's `:status` and `content-type`.
                 headers = b"\x08\x03%d\x0f\x10\x10application/json" % status
                 to_caller.write(frame(HEADERS, END_HEADERS, stream, headers) + frame(DATA, END_STREAM, stream, body))
@@ -60,11 +65,11 @@ def mislead(hazards, links):
         role = "ledger" if lie == "bad gateway" else "gateway"
         struck = dice.sample([link for link in links if role in link.name], dice.choice([1, 2, 2, 3]))
         for link in struck:
-            link.lie = lie
+            link.lie, link.told = lie, 0
         hazards.calm.wait(dice.uniform(1, 6))
         for link in struck:
             link.lie = None
-        hazards.note(lie, [link.name for link in struck], start)
+        hazards.note(lie, [link.name for link in struck], start, landed=sum(link.told for link in struck))
 
 
 def put_between(replicas):
@@ -88,8 +93,8 @@ def cut_off_replicas(hazards, witness):
         node, kind = leader if leader and dice.random() < 0.3 else node, dice.choice(["cut off", "cut off", "shut port"])
         struck = [link for link, caller, other in hazards.between_replicas if node is other or (node is caller and kind == "cut off")]
         for link in struck:
-            link.mode = "hold"
+            link.mode, link.held = "hold", 0
         hazards.calm.wait(dice.uniform(2, 10))
         for link in struck:
             link.mode = None
-        hazards.note(kind, [node.name], start)
+        hazards.note(kind, [node.name], start, landed=sum(link.held for link in struck))

@@ -1,6 +1,7 @@
 """Callers with no key who drip, flood, idle and never read. They are a process of their own, on an address of their own."""
 
 import asyncio
+import itertools
 import json
 import os
 import subprocess
@@ -37,28 +38,39 @@ def costly_call(role):
     return head("POST", POSTS[role], f"content-length: {len(body)}\r\n") + body
 
 
+def land():
+    """Tells the test that a node has taken part of what was meant for it."""
+    os.write(1, b".")
+
+
 async def idle(role, reader, writer):
+    land()
     await reader.read()
 
 
 async def drip(role, reader, writer):
     writer.write(head("POST", POSTS[role], "content-length: 1000000\r\n"))
-    while True:
+    for count in itertools.count():
         writer.write(b" ")
         await writer.drain()
+        if count == 10:
+            land()
         await asyncio.sleep(0.02)
 
 
 async def flood(role, reader, writer):
-    while True:
+    for count in itertools.count():
         writer.write(costly_call(role))
-        if not await reader.read(1 << 24):
+        if not (reply := await reader.read(1 << 24)):
             return
+        if count == 0 and reply.startswith(b"HTTP/1.1 200"):
+            land()
         await asyncio.sleep(0.5 if role == "ledger" else 0.01)
 
 
 async def never_read(role, reader, writer):
     writer.transport.pause_reading()
+    land()
     while True:
         writer.write(costly_call(role))
         await writer.drain()
@@ -66,9 +78,10 @@ async def never_read(role, reader, writer):
 
 
 async def unread_pings(role, reader, writer):
-    writer.write(head("GET", STREAMS.get(role, "/"), UPGRADE))
+    writer.write(head("GET", STREAMS[role], UPGRADE))
     if b" 101 " in await reader.readuntil(b"\r\n\r\n"):
         writer.transport.pause_reading()
+        land()
         while True:
             writer.write((b"\x89\xfd" + bytes(4 + 125)) * 500)
             await writer.drain()
@@ -94,7 +107,10 @@ async def pester(way, role, url):
 
 async def main(name, seconds, role, *urls):
     way = next(it for it in CONNECTIONS if it.__name__ == name)
-    await asyncio.wait([asyncio.create_task(pester(way, role, url)) for url in urls for _ in range(CONNECTIONS[way])], timeout=float(seconds))
+    callers = [asyncio.create_task(pester(way, role, url)) for url in urls for _ in range(CONNECTIONS[way])]
+    crashed, _ = await asyncio.wait(callers, timeout=float(seconds))
+    for caller in crashed:
+        caller.result()
     os._exit(0)
 
 
@@ -109,8 +125,11 @@ def let_loose(hazards):
     dice, peaks = hazards.dice("strangers"), hazards.record["peak_bytes"]
     while not hazards.calm.wait(dice.uniform(0, 2)):
         way, role, start = dice.choice(list(CONNECTIONS)).__name__, dice.choice([*POSTS, "ledger", "gateway"]), hazards.now()
+        if way == "unread_pings" and role not in STREAMS:
+            role = "keynode"
         nodes = dice.sample(hazards.network.of(role), 3)
-        crowd = subprocess.Popen([sys.executable, __file__, way, str(dice.uniform(4, 12)), role, *(node.url for node in nodes)])
+        command = [sys.executable, __file__, way, str(dice.uniform(4, 12)), role, *(node.url for node in nodes)]
+        crowd = subprocess.Popen(command, stdout=subprocess.PIPE)
         while crowd.poll() is None and not hazards.calm.wait(0.2):
             for node in nodes:
                 process = node.process
@@ -121,7 +140,7 @@ def let_loose(hazards):
         crowd.kill()
         if crowd.wait() > 0:
             raise RuntimeError(f"the strangers who {way} failed")
-        hazards.note(way, [node.name for node in nodes], start)
+        hazards.note(way, [node.name for node in nodes], start, landed=len(crowd.stdout.read()))
 
 
 if __name__ == "__main__":
