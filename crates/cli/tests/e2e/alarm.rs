@@ -1,10 +1,21 @@
-//! What nodes do when the one thing that they trust, the ledger's finality, fails.
+//! What nodes do when the ledger contradicts what they know.
 
 use std::fs;
 
+use veilpay_chain::Tx;
 use veilpay_localnet::{NodeId, Options, Role};
+use veilpay_node::Peer;
+use veilpay_protocol::{
+    B256, Operation, Signature, Tier,
+    abi::Checkpoints::{SignedCheckpoint, recordCall},
+    checkpoint::{BatchId, Endorsement},
+    wire::AskEndorsements,
+};
 
-use crate::support::network::{TestNet, eventually};
+use crate::support::{
+    calculator::Calculator,
+    network::{PATIENCE, TestNet, eventually},
+};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_ledger_that_rewrites_finalized_blocks_halts_every_node_with_an_alarm() {
@@ -19,4 +30,31 @@ async fn a_ledger_that_rewrites_finalized_blocks_halts_every_node_with_an_alarm(
         assert_eq!(status.code(), Some(7), "{log}");
         assert!(log.contains(r#""alarm":true"#), "{log}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_halts_with_an_alarm_if_a_checkpoint_contradicts_its_own_results() {
+    let net = TestNet::start(Options::small()).await;
+    let (honest, others) = (net.plan().node(NodeId::operator(0)), [1, 2, 3].map(NodeId::operator));
+    let calculator = Calculator::deploy(&net).await;
+    others.into_iter().for_each(|id| net.kill(id));
+    let (block, _) = calculator.run(&[Operation::Constant(1)]).await.unwrap();
+    let ask = AskEndorsements([Tier::Covered, Tier::BestEffort].map(|tier| BatchId::new(block, tier)).into());
+    let peer = Peer::new(honest.direct_url());
+    let Endorsement { batch, .. } =
+        eventually("it has a root of its own", async || peer.call(&ask, PATIENCE).await.ok()?.pop()).await;
+
+    let root = B256::repeat_byte(1);
+    let signatures = Signature::concatenate(others.map(|id| {
+        let signer = net.identity(id);
+        (signer.address(), Endorsement::sign(net.network(), signer, batch, root).signature)
+    }));
+    let record = recordCall { checkpoints: vec![SignedCheckpoint { batch: batch.0, root, signatures }] };
+    let sent = calculator.sender.send(Tx::call(net.network().contracts.checkpoints, &record)).await;
+    sent.unwrap().included().await.unwrap();
+
+    let status = eventually("the operator halts", async || net.exit_status(honest.id)).await;
+    let log = fs::read_to_string(honest.log_file()).unwrap();
+    assert_eq!(status.code(), Some(7), "{log}");
+    assert!(log.contains(r#""alarm":true"#) && log.contains(&format!("checkpoint of {batch}")), "{log}");
 }

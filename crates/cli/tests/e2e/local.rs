@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use alloy_primitives::{Address, U256};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
@@ -17,7 +18,7 @@ use veilpay_node::{http, identity_file, network_file};
 
 use crate::support::{
     command::{BINARY, command, processes_in, veilpay},
-    network::{PATIENCE, eventually, full_size},
+    network::{PATIENCE, TestNet, eventually, full_size},
 };
 
 const SMALL: &str = "--operators 4 --key-nodes 4 --gateways 1 --block-ms 200 --pad-scale 0";
@@ -88,6 +89,26 @@ async fn a_network_keeps_its_data_across_down_and_up() {
         (&next["amounts"]["gross"], &next["year_to_date"]["gross"]),
         (&"4550.00".into(), &"9100.00".into())
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fund_sends_only_what_is_missing() {
+    let net = TestNet::start(Options::small()).await;
+    let [ann, bob] = [1, 2].map(Address::repeat_byte);
+    let balances_after = async |accounts: String, ether: u8| {
+        let line = format!("fund {accounts} --ether {ether} --key funder.key --network network.toml");
+        veilpay(net.plan().dir(), &line).await.succeeded();
+        let balance = async |account| net.rpc().balance(account, Tag::Latest).await.unwrap();
+        [balance(ann).await, balance(bob).await, balance(net.funder().address()).await]
+    };
+    let ether = |count: u64| U256::from(count * 10u64.pow(18));
+
+    assert_eq!(balances_after(format!("{ann}"), 1).await[..2], [1, 0].map(ether));
+    let funded = balances_after(format!("{ann} {bob} {bob}"), 3).await;
+    assert_eq!(funded[..2], [3, 3].map(ether));
+    for wanted in [3, 2] {
+        assert_eq!(balances_after(format!("{ann} {bob}"), wanted).await, funded);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

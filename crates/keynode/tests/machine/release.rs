@@ -99,6 +99,31 @@ fn a_request_that_moves_to_a_later_block_waits_for_that_block() {
 }
 
 #[test]
+fn a_request_is_not_refused_while_its_block_may_still_come_to_hold_it() {
+    let mut world = World::new();
+    world.compute([10]);
+    world.submit([request(1, &[10])]);
+    // The node is on a fork whose second block is empty, and has not heard of the third.
+    world.commit([]);
+    world.ask(2, 2);
+    world.ask(3, 3);
+    let assert_open = |world: &mut World| {
+        world.run_ms(10_000);
+        assert_eq!([1, 2, 3].map(|id| world.outcome(word(id))), [None, None, None]);
+    };
+    assert_open(&mut world);
+    world.revert();
+    assert_open(&mut world);
+    for id in [2, 3] {
+        world.commit([request(id, &[10])]);
+        assert_open(&mut world);
+    }
+    world.finalize(3);
+    world.run_ms(1_000);
+    assert_eq!([1, 2, 3].map(|id| world.is_answered(id)), [true; 3]);
+}
+
+#[test]
 fn a_stale_fork_that_a_lagging_node_followed_releases_nothing() {
     let mut world = World::new();
     world.compute([10]);
