@@ -5,9 +5,10 @@ import { join } from 'node:path'
 import { type Act, reorg, type Stage } from './acts.ts'
 import { now } from './record.ts'
 import { Relay } from './rig/relay.ts'
-import { must, sleep } from './util.ts'
+import { must, range, sleep } from './util.ts'
 
 const LINK_PORTS = 3000
+const BREAKS = 6
 /** Longer than nodes bear a silent stream, so that they end it themselves. */
 const LONG_CUT_MS = 17_000
 
@@ -34,8 +35,12 @@ async function interpose({ cluster }: Stage) {
 
 export const BROKEN_STREAMS: { [name: string]: Act } = {
   async "the gateways' streams are cut and killed under reads of every class"(stage, dice) {
-    const { cluster, record } = stage
-    const links = await interpose(stage)
+    const { cluster, record, load } = stage
+    // The load's own reads are of blocks that are not final, and a reorganization may rightly end them all in denial.
+    const [links, readings] = await Promise.all([
+      interpose(stage),
+      Promise.all(range(BREAKS).map((i) => load.oneOfEachClass(dice.fork(`values/${i}`)))),
+    ])
     const [gateways, keyNodes] = [cluster.all('gateway'), cluster.all('keynode')]
     const cut = async (count: number, forMs: number) => {
       const chosen = dice.sample(links, count)
@@ -54,7 +59,9 @@ export const BROKEN_STREAMS: { [name: string]: Act } = {
       'all key nodes are killed': () => cluster.kill(keyNodes),
     }
     for (const [what, play] of dice.sample(Object.entries(breaks))) {
-      await sleep(3000 + dice.below(500))
+      await sleep(2000 + dice.below(500))
+      must(readings.pop())()
+      await sleep(1000)
       record.breaks.push({ what, ms: now() })
       await play()
       cluster.restore()

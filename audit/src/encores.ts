@@ -4,6 +4,7 @@ import { appendFile, readFile, rm, writeFile } from 'node:fs/promises'
 import { join } from 'node:path'
 import type { Hex } from 'viem'
 import { type Act, outage, reorg, type Stage, unmask } from './acts.ts'
+import { now } from './record.ts'
 import type { Member } from './rig/cluster.ts'
 import { lyingKeyNode, truthFrom } from './rig/impostors.ts'
 import { Relay } from './rig/relay.ts'
@@ -206,11 +207,10 @@ export const ENCORES: { [name: string]: Act } = {
     await reorg(stage, dice, 6).finally(async () => {
       await sleep(7000)
       // Liars are slower than honest nodes, so their shares reach readers mostly when nine cannot be had without.
-      const accusations = record.accused.length
+      const fromMs = now()
       cluster.pause(ninth)
       await sleep(6000)
-      if (record.accused.length === accusations)
-        record.mishaps.push('no reader named a lying key node')
+      record.liarsNeeded.push({ fromMs, toMs: now() })
       readers.tampering = undefined
       await unmask(stage, 'forge shares', seats, liars)
     })

@@ -36,6 +36,10 @@ export type Read = {
   values?: string[]
   signatures?: Hex
   error?: string
+  /** When the SDK had been handed untampered lines with the answers of nine key nodes. */
+  enoughMs?: number
+  /** Whether it found a key node's answer wrong. */
+  hasAccused?: boolean
 }
 
 /** While it lasts, too few of `role` are in reach for anything new to be accepted, or opened. A backlog only delays. */
@@ -96,6 +100,8 @@ export function emptyRecord(seed: number, commit: string) {
     tamperedReplies: 0,
     liars: [] as string[],
     accused: [] as string[],
+    /** Times in which nine answers could not be had without a liar's. */
+    liarsNeeded: [] as { fromMs: number; toMs: number }[],
     /** Nodes that ended by themselves or never came back, and faults that could not be played. */
     mishaps: [] as string[],
 

@@ -141,6 +141,25 @@ export class Load {
     this.#spawn(this.#chain(dice, SHARED_BANKS + dice.below(8), 5000))
   }
 
+  /**
+   * Makes an unread value of each class final, and gives a call that begins to read them. Their grants are revocable,
+   * so each read is open until its request is final. No reorganization can take those grants away.
+   */
+  async oneOfEachClass(dice: Dice) {
+    const [sender, reader] = [dice.pick(this.senders), privateKeyToAccount(hex(dice.bytes()))]
+    const { input } = await this.readers.encrypt(1n, 1, sender.account.address)
+    const sent = await Promise.all([
+      this.#call(sender, 'put', [BASE_BANK, 2, input, 1, reader.address], 2e6),
+      ...[this.record.network.contracts.probe, this.#unsponsored].map((app) =>
+        sender.send(app, this.#payslipCall(dice, reader, 0), 10e6),
+      ),
+    ])
+    const made = await Promise.all(sent.map(async (it) => madeIn(await it.final())))
+    return () => {
+      for (const handles of made) this.#spawn(this.readers.read(reader, handles, 'values'))
+    }
+  }
+
   async #readOld(dice: Dice, settled = this.settled) {
     if (settled.length === 0) return
     const { handle, reader } = dice.pick(settled)
@@ -252,14 +271,18 @@ export class Load {
   /** A marked value. One in four has a revocable grant, so its request goes on the ledger. */
   async #payslip(dice: Dice, app: Address) {
     const [reader, sentMs] = [dice.pick(this.#readers), now()]
-    const bank = BigInt(PAYSLIP_BANK + dice.below(SHARED_BANKS))
-    const salt = 2n ** 24n + ++this.#payslipSalt
-    const args = [bank, BigInt(dice.below(2 ** 40)), salt, reader.address, dice.chance(75)] as const
-    const data = encodeFunctionData({ abi: probeAbi, functionName: 'payslip', args })
+    const data = this.#payslipCall(dice, reader, 75)
     const sent = await dice.pick(this.senders).send(app, data, 10e6)
     for (const handle of madeIn(await sent.included()))
       this.record.fresh.push({ handle, ms: sentMs })
     await this.#readResults(sent, reader, this.#oldPayslips)
+  }
+
+  #payslipCall(dice: Dice, reader: Account, percentPermanent: number) {
+    const bank = BigInt(PAYSLIP_BANK + dice.below(SHARED_BANKS))
+    const [salt, seed] = [2n ** 24n + ++this.#payslipSalt, BigInt(dice.below(2 ** 40))]
+    const args = [bank, seed, salt, reader.address, dice.chance(percentPermanent)] as const
+    return encodeFunctionData({ abi: probeAbi, functionName: 'payslip', args })
   }
 
   #chain(dice: Dice, bank: number, length: number) {

@@ -13,7 +13,7 @@ import {
   http,
   keccak256,
 } from 'viem'
-import { KEY_NODES, typed } from '../formats.ts'
+import { KEY_NODES, THRESHOLD, typed } from '../formats.ts'
 import { now, type Read, type RunRecord } from '../record.ts'
 import { type Dice, hex, lower, must, sha256, unhex } from '../util.ts'
 import type { Asked, SignedRequest } from '../wire.ts'
@@ -71,8 +71,11 @@ export class Readers {
           network,
           engine,
           firstGateway,
-          onFault: ({ role, index }) =>
-            role === 'keyNode' && record.accused.push(`keynode-${index}`),
+          onFault: ({ role, index }) => {
+            if (role !== 'keyNode') return
+            record.accused.push(`keynode-${index}`)
+            must(this.#reading.getStore()).hasAccused = true
+          },
         }),
       ),
     )
@@ -154,7 +157,14 @@ export class Readers {
     const response = await pending
     if (!response.ok) return response
     const lines = linesOf(must(response.body), signal ?? undefined)
-    const pass = (truth: Line) => this.#hear(request, response.url, truth)
+    const handed = new Set<number>()
+    const pass = (truth: Line) => {
+      const line = this.#hear(request, response.url, truth)
+      const shares = line === truth ? truth.answers?.flatMap(({ shares }) => shares) : []
+      for (const { key_node } of shares ?? []) handed.add(key_node)
+      if (handed.size >= THRESHOLD) read.enoughMs ??= now()
+      return line
+    }
     const first = await lines.next()
     const opening = first.done ? undefined : pass(first.value)
     if (opening?.error) {

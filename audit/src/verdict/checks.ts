@@ -217,8 +217,14 @@ export const CHECKS = {
         yield `key node ${keyNode} disowned ${request} in block ${block}`
   },
 
-  *named({ liars, accused }) {
+  /** The answers must come while the liars are needed. The audit's own threads may verify them later. */
+  *named({ liars, accused, liarsNeeded, reads }) {
     for (const node of new Set(accused)) if (!liars.includes(node)) yield `${node} was framed`
+    if (liarsNeeded.length === 0) yield 'no lying key node was needed'
+    const accusers = reads.filter(({ hasAccused }) => hasAccused)
+    for (const { fromMs, toMs } of liarsNeeded)
+      if (!accusers.some(({ enoughMs = 0 }) => fromMs < enoughMs && enoughMs <= toMs))
+        yield `no reader named a lying key node for answers that came from ${fromMs} to ${toMs} ms`
   },
 
   *secret({ filesWithPlaintext }) {

@@ -221,5 +221,15 @@ export const FORGERIES: Forgery[] = [
   ],
   ['recovers', 'a node answers too soon', (r) => r.firstReplies.push({ node: '', unknown: 1 })],
   ['named', 'an honest node is accused', (r) => r.accused.push('ledger-0')],
+  [
+    'named',
+    'no reader names a liar',
+    (r) => r.reads.map((read) => edit(read, { hasAccused: false })),
+  ],
+  [
+    'named',
+    "the liars' answers come too late",
+    (r) => r.reads.map((read) => edit(read, { enoughMs: must(r.liarsNeeded[0]).toMs + 1 })),
+  ],
   ['secret', 'a log holds an amount', (r) => r.filesWithPlaintext.push('node.log')],
 ]
