@@ -34,4 +34,6 @@ def set_wrong(hazards):
             set_offset(node, offset)
         hazards.calm.wait(dice.uniform(1, 6))
         landed = sum(set_offset(node, 0) for node in struck)
-        hazards.note("wrong clock", [node.name for node in struck], start, offset=offset, landed=landed)
+        # The registrar seldom asks the time, so it often misses a wrong one.
+        evidence = {} if role == "registrar" else {"landed": landed}
+        hazards.note("wrong clock", [node.name for node in struck], start, offset=offset, **evidence)
