@@ -1,5 +1,5 @@
 # many-accounts: one sender who split a little money among many accounts held up pay runs
-**State:** partly fixed
+**State:** fixed
 
 **How it showed.** 240 accounts burned gas. A full pay batch that offered a million times their price waited 18 blocks.
 
@@ -8,16 +8,28 @@
 **Fix.** A quarter of each block goes to the highest tips, and the rest by turns as before, so neither a crowd nor a high bid is enough alone. After a block that was over three quarters full, the ledger suggests
 twice the lowest winning tip, up to 1 gwei, which is below what senders follow. Above that it suggests nothing, so a stranger cannot make others pay more. By arithmetic, a stall by gas now costs half an ether a block, and one by bytes about 0.07.
 
-**Still open:** a transaction that runs out of time is in no block, and pays nothing. So seven new accounts a second can outbid a pay run for free, and take the turns as well. A cure has to charge for that time,
-and so to put such a transaction in a block as failed, which a busy machine could then do to an honest one. That was not tried. By reading, a crowd can also still fill the pool, where a tip buys no place.
+**That left two holes, which are now closed.** A transaction that ran out of time was in no block and paid nothing, so seven new accounts a second could outbid a pay run for free. Their blocks looked empty,
+so no tip was suggested either. And a crowd could fill the pool, where a tip bought no place.
 
-**Cost.** While blocks are over three quarters full, honest senders pay tips, and can bid each other up to 1 gwei. Throughput was not measured.
+- A transaction that wins by its tip now gets all the time that any may have, 500 ms of the thread's own processor time. If it must be stopped even so, it is in the block as failed, and pays for its whole gas limit.
+  Such a transaction could never get into a block before, so nothing fails now that used to succeed. A sender that was once slow may bid too, so a busy machine cannot leave an honest one behind a crowd.
+- Since a winner may run that long, bidding is only at the start of a block. A transaction that comes later has its turn, or bids for the next block.
+- The producer now suggests the tip, in the header's `nonce`, and also does so when time ran out while senders were in line.
+- The highest 256 bids, up to a quarter of the pool, get into a full pool and stay there. Only a sender's next transaction bids, and a replacement may not lower its tip, since those would hold a place for free.
 
-**Test.** `stuffing::one_sender_that_splits_its_money_among_many_accounts_cannot_hold_up_a_pay_run`, which is the first case and now passes. Its body became a helper, with the same numbers, for
-`the_tip_that_the_ledger_suggests_gets_a_pay_run_past_a_crowd_that_tips`. Also `pool::tests::the_highest_tips_go_first_but_get_only_a_quarter_of_each_block`.
-Expected to fail: `pool::tests::a_crowd_that_outbids_a_pay_run_and_never_pays_cannot_hold_it_up`.
+A stall by time now costs about 0.004 ether a block. That is arithmetic: 250 ms of instructions that take 60 ns for a unit of gas, at 1 gwei.
+
+**Cost.** While blocks are crowded, honest senders pay tips, and can bid each other up to 1 gwei. One that tips and needs over 500 ms of processor time now pays, where it was dropped; `eth_estimateGas` refuses it beforehand.
+A winner can take half of a block's time. All replicas must be upgraded for the suggestion to be right. Throughput was not measured.
+
+**Test.** In `stuffing.rs`: `one_sender_that_splits_its_money_among_many_accounts_cannot_hold_up_a_pay_run`, which is the first case and passes. Its body became a helper, with the same numbers, for
+`the_tip_that_the_ledger_suggests_gets_a_pay_run_past_a_crowd_that_tips` and `…_that_takes_time_and_no_gas`. That last one and `a_transaction_that_wins_by_its_tip_and_is_stopped_fails_and_pays_for_all_its_gas` failed before the second fix.
+In `pool/tests.rs`: `the_highest_tips_go_first_but_get_only_a_quarter_of_each_block`, `a_tip_buys_a_place_in_a_full_pool_and_keeps_it`, `high_bids_take_only_a_quarter_of_a_full_pool_and_only_if_they_must_pay`
+and `a_sender_that_was_once_slow_can_still_bid_and_a_bid_that_comes_late_waits_for_the_next_block`.
+Replaced: `a_crowd_that_outbids_a_pay_run_and_never_pays_cannot_hold_it_up` was expected to fail. Its crowd now pays, and whoever pays more does go first. With the same crowd and numbers,
+`a_crowd_that_outbids_a_pay_run_pays_in_every_block_and_the_suggested_tip_passes_it` asserts that it pays in each of the 30 blocks, and that the pay run gets in with the first suggestion that it follows.
 
 **Attack.** An independent review read the bids and the suggestion, and found no new way to shut a sender out. It corrected the price of a stall: the quarter can also be filled with logs, for about a seventh of the gas.
-It did not try to close what is open.
+The second fix has not yet been attacked.
 
 **Commits.** b4c8cdf.

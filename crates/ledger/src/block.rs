@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use crate::evm::BASE_FEE_WEI;
 use crate::json::Json;
 use crate::limits::BLOCK_GAS;
-use crate::pool;
 use crate::state::StateDiff;
 use crate::store::{Location, StoreError};
 use crate::transaction::Transaction;
@@ -105,7 +104,6 @@ pub struct Block {
     pub location: OnceLock<Location>,
     positions: B256Map<usize>,
     raw_receipts: OnceLock<Arc<Json>>,
-    suggested_tip_wei: OnceLock<u128>,
 }
 
 impl Block {
@@ -123,7 +121,6 @@ impl Block {
             positions,
             location: OnceLock::new(),
             raw_receipts: OnceLock::new(),
-            suggested_tip_wei: OnceLock::new(),
         }
     }
 
@@ -153,9 +150,10 @@ impl Block {
         self.raw_receipts.get_or_init(|| Arc::new(encode())).clone()
     }
 
-    /// For a transaction that is sent while this block is the head.
+    /// For a transaction that is sent while this block is the head. Only the producer knows what took its time,
+    /// so it says this in the header's `nonce`, which has no other use.
     pub fn suggested_tip_wei(&self) -> u128 {
-        *self.suggested_tip_wei.get_or_init(|| pool::suggested_tip_wei(self))
+        u64::from(self.header.nonce).into()
     }
 
     pub fn encode(&self) -> Result<Vec<u8>, StoreError> {

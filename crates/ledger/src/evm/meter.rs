@@ -15,6 +15,8 @@ use revm::interpreter::interpreter_types::LoopControl;
 use revm::interpreter::{FrameInput, InstructionResult, InterpreterAction};
 use rustix::time::{ClockId, clock_gettime};
 
+use super::Mode;
+use crate::limits::MAX_CALL_MEMORY_BYTES;
 use crate::state::State;
 use crate::store::StoreError;
 
@@ -57,20 +59,14 @@ fn thread_time() -> Duration {
 pub struct Meter<'a> {
     stopwatch: Stopwatch,
     limit: Duration,
-    max_bytes: usize,
+    mode: Mode,
     overran: Cell<bool>,
     state: PhantomData<State<'a>>,
 }
 
 impl<'a> Meter<'a> {
-    pub fn new(limit: Duration, max_bytes: usize) -> Self {
-        Self {
-            stopwatch: Stopwatch::start(),
-            limit,
-            max_bytes,
-            overran: Cell::new(false),
-            state: PhantomData,
-        }
+    pub fn new(limit: Duration, mode: Mode) -> Self {
+        Self { stopwatch: Stopwatch::start(), limit, mode, overran: Cell::new(false), state: PhantomData }
     }
 
     /// Whether the error that ended the run was this meter's.
@@ -90,8 +86,12 @@ impl<'a> Meter<'a> {
     /// The data of logs is left out, since gas bounds it to 125 MB.
     fn check_memory(&self, context: &MainnetContext<WrapDatabaseRef<State<'a>>>) -> Result<(), Error> {
         let entries = context.journaled_state.journal.len() + context.journaled_state.logs.len();
-        if context.local.shared_memory_buffer.borrow().len() + entries * ENTRY_BYTES > self.max_bytes {
-            return Err(EVMError::Custom(format!("exceeds the memory limit: {} MiB", self.max_bytes >> 20)));
+        let bytes = context.local.shared_memory_buffer.borrow().len() + entries * ENTRY_BYTES;
+        if self.mode == Mode::Simulation && bytes > MAX_CALL_MEMORY_BYTES {
+            return Err(EVMError::Custom(format!(
+                "exceeds the memory limit: {} MiB",
+                MAX_CALL_MEMORY_BYTES >> 20
+            )));
         }
         Ok(())
     }
@@ -146,7 +146,12 @@ impl<'a> Handler for Meter<'a> {
     type Error = Error;
     type HaltReason = HaltReason;
 
-    fn run_exec_loop(&mut self, evm: &mut Evm<'a>, first: FrameInit) -> Result<FrameResult, Error> {
+    fn run_exec_loop(&mut self, evm: &mut Evm<'a>, mut first: FrameInit) -> Result<FrameResult, Error> {
+        match &mut first.frame_input {
+            FrameInput::Call(call) if self.mode == Mode::Forfeit => call.gas_limit = 0,
+            FrameInput::Create(create) if self.mode == Mode::Forfeit => create.set_gas_limit(0),
+            _ => {}
+        }
         if let Some(result) = self.enter(evm, first)? {
             return Ok(result);
         }

@@ -15,7 +15,7 @@ use revm::{Context, ExecuteEvm, MainBuilder, MainContext};
 
 pub use meter::{MAX_PRECOMPILE_GAS, Stopwatch};
 
-use crate::limits::{MAX_CALL_MEMORY_BYTES, MAX_LOG_BYTES, MAX_TRANSACTION_GAS};
+use crate::limits::{MAX_LOG_BYTES, MAX_TRANSACTION_GAS};
 use crate::state::State;
 use crate::store::StoreError;
 use crate::transaction::Rejection;
@@ -29,6 +29,8 @@ const LOG_OVERHEAD_BYTES: usize = 32;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Mode {
     Transaction,
+    /// For one that was stopped and must pay all the same: it is out of gas before its first instruction.
+    Forfeit,
     /// `eth_call`: anyone may pose as any account, with any nonce, and pay nothing.
     Simulation,
 }
@@ -68,8 +70,7 @@ pub fn execute(
         ..BlockEnv::default()
     };
     let context = Context::mainnet().with_db(WrapDatabaseRef(state)).with_cfg(cfg).with_block(block);
-    let max_bytes = if simulated { MAX_CALL_MEMORY_BYTES } else { usize::MAX };
-    let (mut evm, mut meter) = (context.with_tx(tx).build_mainnet(), Meter::new(time_limit, max_bytes));
+    let (mut evm, mut meter) = (context.with_tx(tx).build_mainnet(), Meter::new(time_limit, mode));
     Ok(match meter.run(&mut evm) {
         Ok(result) if result.is_success() && size_bytes(result.logs()) > MAX_LOG_BYTES => {
             Err(Failure::TooManyLogs)

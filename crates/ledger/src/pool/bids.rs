@@ -1,22 +1,29 @@
-//! The part of each block that goes to the highest tips.
+//! The part of each block, and of the pool, that goes to the highest tips.
 //!
 //! Accounts are free, so turns alone would let a crowd of them keep everyone else waiting. Money alone would let the
 //! richest do so. To shut someone out takes both: a crowd for the turns, and a higher tip for a quarter of each block.
+//!
+//! A bid must not win what it will not pay for. So only a sender's next transaction bids, and one that wins is in
+//! the block even if it has to be stopped.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::Address;
+use alloy_primitives::map::B256Set;
 
-use crate::block::Block;
-use crate::limits::{BLOCK_BYTES, BLOCK_GAS, Cost};
+use super::weight;
 use crate::transaction::Transaction;
 
 /// As in `turns`, a whole block is a second.
 const SHARE: Duration = Duration::from_millis(250);
 /// A stranger can move the suggestion, so it must never be more than a sender can afford.
 const MAX_SUGGESTED_TIP_WEI: u128 = 1_000_000_000;
+/// Bounds the work of a full pool for each newcomer.
+const MAX_HELD_PLACES: usize = 256;
 
 type Bid = (Reverse<u128>, Address, u64);
 
@@ -26,32 +33,33 @@ fn bid_of(tx: &Transaction) -> Bid {
 
 #[derive(Default)]
 pub struct Bids {
-    waiting: BTreeSet<Bid>,
-    /// Those that did not fit the open block.
-    postponed: BTreeSet<Bid>,
+    waiting: BTreeMap<Bid, Arc<Transaction>>,
+    /// The last that was offered the open block.
+    offered: Option<Bid>,
+    /// A winner may run for as long as any transaction, so bidding is only at the start of a block.
+    is_closed: bool,
     used: Duration,
 }
 
 impl Bids {
-    pub fn add(&mut self, tx: &Transaction) {
+    pub fn add(&mut self, tx: &Arc<Transaction>) {
         if tx.tip_wei() > 0 {
-            self.waiting.insert(bid_of(tx));
+            self.waiting.insert(bid_of(tx), tx.clone());
         }
     }
 
     pub fn remove(&mut self, tx: &Transaction) {
         self.waiting.remove(&bid_of(tx));
-        self.postponed.remove(&bid_of(tx));
     }
 
-    /// The sender and nonce of the highest, while the open block has any of their share left.
-    pub fn next(&mut self) -> Option<(Address, u64)> {
-        let highest = if self.used < SHARE { self.waiting.pop_first() } else { None };
-        highest.map(|(_, sender, nonce)| (sender, nonce))
-    }
-
-    pub fn postpone(&mut self, tx: &Transaction) {
-        self.postponed.insert(bid_of(tx));
+    /// The highest that has not been offered the open block, while that has any of their share left.
+    pub fn next(&mut self) -> Option<Arc<Transaction>> {
+        let after = self.offered.map_or(Bound::Unbounded, Bound::Excluded);
+        let highest = self.waiting.range((after, Bound::Unbounded)).next();
+        self.is_closed |= highest.is_none() || self.used >= SHARE;
+        let (bid, tx) = highest.filter(|_| !self.is_closed)?;
+        self.offered = Some(*bid);
+        Some(tx.clone())
     }
 
     pub fn charge(&mut self, cost: Duration) {
@@ -59,26 +67,30 @@ impl Bids {
     }
 
     pub fn next_block(&mut self) {
-        self.waiting.extend(std::mem::take(&mut self.postponed));
-        self.used = Duration::ZERO;
+        (self.offered, self.is_closed, self.used) = Default::default();
     }
-}
 
-/// A tip that gets into the next block, if that is like this one. It is zero if this one had room for the largest
-/// pay run, and also if no tip within reason would have helped.
-pub fn suggested_tip_wei(block: &Block) -> u128 {
-    if block.header.gas_used <= BLOCK_GAS / 4 * 3 && block.size_bytes() <= BLOCK_BYTES / 4 * 3 {
-        return 0;
+    /// The highest that fit into `bytes`, which nothing evicts. A `newcomer` goes after those that tip as much.
+    pub fn held_places(&self, mut bytes: usize, newcomer: Option<&Arc<Transaction>>) -> B256Set {
+        let tip_wei = newcomer.map_or(0, |tx| tx.tip_wei());
+        let bids = || self.waiting.values().take(MAX_HELD_PLACES);
+        let higher = bids().take_while(|tx| tx.tip_wei() >= tip_wei);
+        let lower = bids().skip_while(|tx| tx.tip_wei() >= tip_wei);
+        let in_order = higher.chain(newcomer.filter(|_| tip_wei > 0)).chain(lower).take(MAX_HELD_PLACES);
+        let fitting =
+            in_order.take_while(|tx| bytes.checked_sub(weight(tx)).map(|left| bytes = left).is_some());
+        fitting.map(|tx| tx.hash).collect()
     }
-    let mut paid: Vec<_> =
-        block.body.iter().map(|it| (it.transaction().map_or(0, |tx| tx.tip_wei()), it)).collect();
-    paid.sort_unstable_by_key(|(tip_wei, _)| Reverse(*tip_wei));
-    let mut used = Cost::default();
-    let last_winner = paid.into_iter().find(|(_, executed)| {
-        used += Cost { gas: executed.gas_used, bytes: executed.size_bytes(), time: Duration::ZERO };
-        used.dominant() >= SHARE
-    });
-    // Twice as much, so that whoever stays ahead of the suggestion soon pays the most.
-    let to_beat = last_winner.map(|(tip_wei, _)| tip_wei).filter(|tip_wei| *tip_wei < MAX_SUGGESTED_TIP_WEI);
-    to_beat.map_or(0, |tip_wei| (2 * tip_wei + 1).min(MAX_SUGGESTED_TIP_WEI))
+
+    /// A tip that wins in the next block, if that is like the open one. It is zero if that one's winners paid so
+    /// much that no tip within reason would have helped.
+    pub fn suggested_tip_wei(&self) -> u128 {
+        let to_beat = match self.offered.filter(|_| self.used >= SHARE) {
+            Some((Reverse(lowest_winner), ..)) if lowest_winner >= MAX_SUGGESTED_TIP_WEI => return 0,
+            Some((Reverse(lowest_winner), ..)) => lowest_winner,
+            None => self.waiting.values().next().map_or(0, |highest| highest.tip_wei()),
+        };
+        // Twice as much, so that whoever stays ahead of the suggestion soon pays the most.
+        (2 * to_beat.min(MAX_SUGGESTED_TIP_WEI) + 1).min(MAX_SUGGESTED_TIP_WEI)
+    }
 }

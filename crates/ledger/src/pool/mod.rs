@@ -14,14 +14,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_consensus::Transaction as _;
-use alloy_primitives::map::{AddressMap, B256Map};
+use alloy_primitives::map::{AddressMap, B256Map, B256Set};
 use alloy_primitives::{Address, B256};
 use lru::LruCache;
 
 use crate::limits::{Cost, MAX_RUN_TIME, first_try_time};
 use crate::transaction::{Rejection, Transaction};
 use bids::Bids;
-pub use bids::suggested_tip_wei;
 use turns::Turns;
 
 /// Each transaction is charged this much on top of its size, so that one limit bounds the count too.
@@ -30,6 +29,8 @@ const OVERHEAD_BYTES: usize = 1 << 10;
 const LIFETIME_BLOCKS: u64 = 1_200;
 const SWEEP_EVERY_BLOCKS: u64 = 100;
 const SENDER_SHARE: usize = 4;
+/// The highest bids keep this fraction of the pool.
+const BIDS_SHARE: usize = 4;
 /// Bounds the search for a sender's first gap.
 const MAX_PER_SENDER: usize = 16_384;
 const REMEMBERED_REFUSALS: NonZeroUsize = NonZeroUsize::new(4_096).unwrap();
@@ -58,7 +59,8 @@ struct Rank {
 pub struct Attempt {
     pub tx: Arc<Transaction>,
     pub time_limit: Duration,
-    is_for_its_tip: bool,
+    /// It has won by its bid, so it must pay even if it is stopped.
+    pub is_for_its_tip: bool,
 }
 
 pub enum Outcome {
@@ -150,7 +152,10 @@ impl Pool {
         let (sender, queue) = (tx.sender, self.queues.get(&tx.sender));
         if let Some(old) = queue.and_then(|queue| queue.by_nonce.get(&tx.nonce())) {
             let old_fee = old.tx.envelope.max_fee_per_gas();
-            if old.taken || tx.envelope.max_fee_per_gas() < old_fee.saturating_add(old_fee / 10) {
+            // A bid that could be lowered would hold its place for free.
+            let is_dearer = tx.envelope.max_fee_per_gas() >= old_fee.saturating_add(old_fee / 10)
+                && tx.tip_wei() >= old.tx.tip_wei();
+            if old.taken || !is_dearer {
                 return Err(Rejection::Underpriced);
             }
         }
@@ -165,15 +170,22 @@ impl Pool {
         {
             return Err(Rejection::PoolFull);
         }
-        while self.bytes + weight(&tx) > self.capacity_bytes {
-            self.evict_above(rank).ok_or(Rejection::PoolFull)?;
+        let is_next = tx.nonce() == account_nonce;
+        if self.bytes + weight(&tx) > self.capacity_bytes {
+            let held = self.bids.held_places(self.capacity_bytes / BIDS_SHARE, is_next.then_some(&tx));
+            let rank = if held.contains(&tx.hash) { Rank::default() } else { rank };
+            while self.bytes + weight(&tx) > self.capacity_bytes {
+                self.evict_above(rank, &held).ok_or(Rejection::PoolFull)?;
+            }
         }
 
         self.remove(sender, tx.nonce());
         let (nonce, bytes) = (tx.nonce(), weight(&tx));
         self.bytes += bytes;
         self.by_hash.insert(tx.hash, tx.clone());
-        self.bids.add(&tx);
+        if is_next {
+            self.bids.add(&tx);
+        }
         let entry = Entry { tx, arrived_at_block: self.head, taken: false };
         self.change_queue(sender, |queue| {
             queue.rank.bytes += bytes;
@@ -183,11 +195,11 @@ impl Pool {
         Ok(())
     }
 
-    fn evict_above(&mut self, newcomer: Rank) -> Option<()> {
+    fn evict_above(&mut self, newcomer: Rank, held: &B256Set) -> Option<()> {
         let above = self.ranking.iter().rev().take_while(|(rank, _)| *rank > newcomer);
         let mut lasts =
             above.filter_map(|(_, sender)| self.queues.get(sender)?.by_nonce.values().next_back());
-        let victim = lasts.find(|entry| !entry.taken)?.tx.clone();
+        let victim = lasts.find(|entry| !entry.taken && !held.contains(&entry.tx.hash))?.tx.clone();
         self.remove(victim.sender, victim.nonce());
         Some(())
     }
@@ -214,19 +226,15 @@ impl Pool {
         fits: impl Fn(&Transaction) -> bool,
         nonce_of: impl Fn(Address) -> Result<u64, E>,
     ) -> Result<Option<Attempt>, E> {
-        while let Some((sender, nonce)) = self.bids.next() {
-            // One that is not its sender's next bids again when the one before it has run.
-            let entry = self.queues.get_mut(&sender).and_then(|queue| queue.by_nonce.get_mut(&nonce));
-            let Some(entry) = entry else { continue };
-            if self.turns.is_slow(sender) || nonce_of(sender)? != nonce {
-                continue;
-            }
-            if fits(&entry.tx) {
+        while let Some(tx) = self.bids.next() {
+            let entry = self.queues.get_mut(&tx.sender).and_then(|queue| queue.by_nonce.get_mut(&tx.nonce()));
+            if nonce_of(tx.sender)? != tx.nonce() {
+                // After a reorganization. It bids again when the one before it has run.
+                self.bids.remove(&tx);
+            } else if let Some(entry) = entry.filter(|_| fits(&tx)) {
                 entry.taken = true;
-                let time_limit = first_try_time(entry.tx.gas_limit());
-                return Ok(Some(Attempt { tx: entry.tx.clone(), time_limit, is_for_its_tip: true }));
+                return Ok(Some(Attempt { tx, time_limit: MAX_RUN_TIME, is_for_its_tip: true }));
             }
-            self.bids.postpone(&entry.tx);
         }
         while let Some(turn) = self.turns.next(slow_may_run) {
             let (sender, nonce) = (turn.sender, nonce_of(turn.sender)?);
@@ -254,8 +262,12 @@ impl Pool {
         let (sender, nonce) = (tx.sender, tx.nonce());
         let was_last_try = *time_limit == MAX_RUN_TIME;
         self.turns.charge(sender, cost.dominant());
-        if *is_for_its_tip {
-            self.bids.charge(cost.dominant());
+        if matches!(outcome, Outcome::Included) {
+            self.bids.remove(tx);
+            self.let_bid(sender, nonce.wrapping_add(1));
+            if *is_for_its_tip {
+                self.bids.charge(cost.dominant());
+            }
         }
         self.turns.set_slow(
             sender,
@@ -276,11 +288,22 @@ impl Pool {
             Outcome::TooManyLogs => self.refuse(tx, Rejection::TooManyLogs),
         }
         self.turns.rejoin(sender);
-        if let Some(next) =
-            self.queues.get(&sender).and_then(|queue| queue.by_nonce.get(&nonce.wrapping_add(1)))
-        {
+    }
+
+    /// `nonce` has become the sender's next.
+    fn let_bid(&mut self, sender: Address, nonce: u64) {
+        if let Some(next) = self.queues.get(&sender).and_then(|queue| queue.by_nonce.get(&nonce)) {
             self.bids.add(&next.tx);
         }
+    }
+
+    /// Whether any sender is still in line for the open block.
+    pub fn has_line(&self) -> bool {
+        !self.turns.is_empty()
+    }
+
+    pub fn suggested_tip_wei(&self) -> u128 {
+        self.bids.suggested_tip_wei()
     }
 
     fn refuse(&mut self, tx: &Transaction, reason: Rejection) {
@@ -318,6 +341,7 @@ impl Pool {
         for (sender, nonce) in nonces {
             let Some(queue) = self.queues.get(&sender) else { continue };
             self.remove_all(queue.by_nonce.range(..nonce).map(|(_, entry)| entry.tx.clone()).collect());
+            self.let_bid(sender, nonce);
         }
         if number.is_multiple_of(SWEEP_EVERY_BLOCKS) {
             let entries = self.queues.values().flat_map(|queue| queue.by_nonce.values());
@@ -340,12 +364,10 @@ impl Pool {
     /// The open block was thrown away, and account nonces may have changed: everyone gets another turn.
     pub fn reopen(&mut self) {
         self.turns.next_block();
-        self.bids.next_block();
+        self.bids = Bids::default();
         for (sender, queue) in &mut self.queues {
-            for entry in queue.by_nonce.values_mut() {
-                entry.taken = false;
-                self.bids.add(&entry.tx);
-            }
+            queue.by_nonce.values_mut().for_each(|entry| entry.taken = false);
+            queue.by_nonce.values().take(1).for_each(|first| self.bids.add(&first.tx));
             self.turns.join(*sender);
         }
     }

@@ -42,7 +42,7 @@ impl Rig {
         let nonce_of = |sender: Address| Ok::<_, Infallible>(self.nonces[usize::from(sender[19])]);
         let attempt = self.pool.take(slow_may_run, |_| true, nonce_of).unwrap()?;
         let sender = attempt.tx.sender[19];
-        let ends = needs(sender) <= attempt.time_limit;
+        let ends = needs(sender) <= attempt.time_limit || attempt.is_for_its_tip;
         self.nonces[usize::from(sender)] += u64::from(ends);
         let cost = Cost { time: needs(sender).min(attempt.time_limit), ..Cost::default() };
         self.pool.settle(&attempt, if ends { Outcome::Included } else { Outcome::OutOfTime }, cost);
@@ -92,19 +92,53 @@ fn the_highest_tips_go_first_but_get_only_a_quarter_of_each_block() {
     }
 }
 
-/// A transaction that runs out of time is in no block, so its tip costs nothing.
 #[test]
-#[should_panic(expected = "the pay run never ran")] // Known issue: many-accounts
-fn a_crowd_that_outbids_a_pay_run_and_never_pays_cannot_hold_it_up() {
+fn a_crowd_that_outbids_a_pay_run_pays_in_every_block_and_the_suggested_tip_passes_it() {
     let mut rig = Rig::new(1_000);
     (1..=255).for_each(|sender| rig.add(tipping(sender, 0, 30_000_000, 1_000)).unwrap());
     rig.add(tipping(0, 0, 231_000_000, 100)).unwrap();
     for block in 1..=30 {
         // Seven first tries take the block's second.
         (0..7).for_each(|_| _ = rig.step(false, |sender| if sender == 0 { QUICK } else { Duration::MAX }));
+        let tip_wei = rig.pool.suggested_tip_wei();
         rig.seal(block);
+        assert_eq!(rig.nonces[1..].iter().sum::<u64>(), block, "the crowd did not pay");
+        if block == 29 {
+            rig.add(tipping(0, 0, 231_000_000, tip_wei)).unwrap();
+        }
     }
     assert_eq!(rig.nonces[0], 1, "the pay run never ran");
+}
+
+#[test]
+fn a_sender_that_was_once_slow_can_still_bid_and_a_bid_that_comes_late_waits_for_the_next_block() {
+    let mut rig = Rig::new(100);
+    assert_eq!(rig.step(false, |_| QUICK), None);
+    rig.add(tipping(1, 0, GAS, 1)).unwrap();
+    assert_eq!([(); 2].map(|()| rig.step(false, |_| MAX_RUN_TIME)), [Some(1), None]);
+    assert_eq!(rig.nonces[1], 0);
+    rig.seal(1);
+    assert_eq!((rig.step(false, |_| MAX_RUN_TIME), rig.nonces[1]), (Some(1), 1));
+}
+
+#[test]
+fn a_tip_buys_a_place_in_a_full_pool_and_keeps_it() {
+    let mut rig = Rig::new(8);
+    (1..=8).for_each(|sender| rig.add(tx(sender, 0, 100)).unwrap());
+    // It is the largest, so by rank it would be the first to go.
+    let pay_run = tipping(0, 0, 231_000_000, 1);
+    rig.add(pay_run.clone()).unwrap();
+    (9..=255).for_each(|sender| _ = rig.add(tx(sender, 0, 100)));
+    assert!(rig.pool.get(pay_run.hash).is_some());
+}
+
+#[test]
+fn high_bids_take_only_a_quarter_of_a_full_pool_and_only_if_they_must_pay() {
+    let mut rig = Rig::new(41);
+    (1..=41).for_each(|sender| rig.add(tx(sender, 0, 100)).unwrap());
+    assert_eq!(rig.add(tipping(1, 1, GAS, 1_000_000)), Err(Rejection::PoolFull));
+    assert_eq!((100..200).filter(|sender| rig.add(tipping(*sender, 0, GAS, 1_000_000)).is_ok()).count(), 10);
+    assert_eq!(rig.add(tx(100, 0, 2_000_000)), Err(Rejection::Underpriced));
 }
 
 #[test]

@@ -79,6 +79,10 @@ impl Turns {
         self.waiting.insert((usage.served_until + expected, self.arrivals), sender);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.slow.is_empty()
+    }
+
     pub fn next(&mut self, slow_may_run: bool) -> Option<Turn> {
         match self.waiting.pop_first() {
             Some(((place, _), sender)) => Some(Turn { sender, place: Some(place) }),

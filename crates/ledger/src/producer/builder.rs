@@ -49,14 +49,14 @@ impl OpenBlock {
         &mut self,
         view: &View,
         tx: &Transaction,
+        mode: Mode,
         time_limit: Duration,
     ) -> Result<Result<&Executed, Failure>, StoreError> {
         let env = tx.env();
         if env.gas_limit > self.header.gas_limit - self.header.gas_used {
             return Ok(Err(Failure::Invalid(InvalidTransaction::CallerGasLimitMoreThanBlock)));
         }
-        let outcome = match evm::execute(self.state(view), &self.header, env, Mode::Transaction, time_limit)?
-        {
+        let outcome = match evm::execute(self.state(view), &self.header, env, mode, time_limit)? {
             Ok(outcome) => outcome,
             Err(failure) => return Ok(Err(failure)),
         };
@@ -81,6 +81,10 @@ impl OpenBlock {
             first_log_index,
         };
         Ok(Ok(self.body.push_mut(executed)))
+    }
+
+    pub fn suggest_tip(&mut self, tip_wei: u128) {
+        self.header.nonce = (tip_wei as u64).into();
     }
 
     pub fn seal(mut self) -> Block {

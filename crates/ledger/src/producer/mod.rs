@@ -18,7 +18,7 @@ pub use inbox::Inbox;
 pub use reorg::{Fate, Reorg};
 
 use crate::block::{Block, Stamp};
-use crate::evm::{Failure, Stopwatch};
+use crate::evm::{Failure, Mode, Stopwatch};
 use crate::limits::Cost;
 use crate::metrics::Metrics;
 use crate::pool::{Attempt, Outcome};
@@ -150,7 +150,13 @@ impl Producer<'_> {
 
     fn execute(&mut self, attempt: &Attempt) -> anyhow::Result<()> {
         let (tx, started, stopwatch) = (&attempt.tx, Instant::now(), Stopwatch::start());
-        let (outcome, gas, bytes) = match self.open.push(&self.inbox.chain.view(), tx, attempt.time_limit)? {
+        let view = self.inbox.chain.view();
+        let mut ran = self.open.push(&view, tx, Mode::Transaction, attempt.time_limit)?;
+        let overran = matches!(ran, Err(Failure::OutOfTime));
+        if attempt.is_for_its_tip && matches!(ran, Err(Failure::OutOfTime | Failure::TooManyLogs)) {
+            ran = self.open.push(&view, tx, Mode::Forfeit, Duration::MAX)?;
+        }
+        let (outcome, gas, bytes) = match ran {
             Ok(executed) => (Outcome::Included, executed.gas_used, executed.size_bytes()),
             Err(Failure::OutOfTime) => (Outcome::OutOfTime, 0, 0),
             Err(Failure::TooManyLogs) => (Outcome::TooManyLogs, 0, 0),
@@ -160,13 +166,19 @@ impl Producer<'_> {
             }
         };
         let cost = Cost { gas, bytes, time: stopwatch.elapsed() };
-        self.metrics.executed(started.elapsed(), matches!(outcome, Outcome::OutOfTime));
+        self.metrics.executed(started.elapsed(), overran);
         self.room.charge(tx.sender, cost);
         self.inbox.mail.lock().pool.settle(attempt, outcome, cost);
         Ok(())
     }
 
     fn seal(mut self) -> anyhow::Result<Self> {
+        {
+            let pool = &self.inbox.mail.lock().pool;
+            if self.room.is_crowded(pool.has_line()) {
+                self.open.suggest_tip(pool.suggested_tip_wei());
+            }
+        }
         let block = Arc::new(self.open.seal());
         (self.publish)(vec![block.clone()])?;
         self.metrics.sealed(&block, self.ticks.due().elapsed());

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::builder::OpenBlock;
 use crate::block::{Block, Stamp};
+use crate::evm::Mode;
 use crate::limits::MAX_RUN_TIME;
 use crate::transaction::Transaction;
 use crate::view::View;
@@ -144,7 +145,7 @@ impl ForkBuilder {
     fn run(&mut self, transactions: Vec<Transaction>, timestamp_s: u64) -> anyhow::Result<Block> {
         let mut open = OpenBlock::new(self.view.head(), self.stamp, timestamp_s);
         for tx in transactions {
-            if open.push(&self.view, &tx, MAX_RUN_TIME)?.is_err() {
+            if open.push(&self.view, &tx, Mode::Transaction, MAX_RUN_TIME)?.is_err() {
                 self.fork.left_out.push(tx);
             }
         }

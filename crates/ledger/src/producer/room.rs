@@ -31,6 +31,13 @@ impl Room {
             && (used.time < AMPLE_TIME || first_try_time(tx.gas_limit()) <= until_tick)
     }
 
+    /// Whether a sender may have needed a tip to get in. Time is short if it was used, and senders are still in line.
+    pub fn is_crowded(&self, has_line: bool) -> bool {
+        self.total.gas > BLOCK_GAS - RESERVED_GAS
+            || self.total.bytes > BLOCK_BYTES / 4 * 3
+            || (has_line && self.total.time >= AMPLE_TIME)
+    }
+
     pub fn charge(&mut self, sender: Address, cost: Cost) {
         self.total += cost;
         *self.by_sender.entry(sender).or_default() += cost;
