@@ -56,7 +56,7 @@ transaction had landed. The witness now waits for a final one first, and it pass
   them final was cut off. The copy lacked the newest 8 to 12. The final block that was compared was kept in 7 runs of 7, in the last of them with a transaction in it. By reading, the follower applies its committed entries before it
   installs the copy's snapshot, and then names their blocks.
 - **A first form of that race stopped blocks** until the run was ended, after more than a minute. It had two damaged disks, an old copy restored after that, and the third replica cut off. The follower stayed one block beyond the old leader's
-  last committed one. By reading, it had applied that leader's stale proposal, which it can tell only if the block that it knows of lies within the proposal, and it needs an empty folder. This is beyond L3, and is not fixed.
+  last committed one. By reading, it had applied that leader's stale proposal, which it can tell only if the block that it knows of lies within the proposal, and it needs an empty folder. That is now [stale-proposal-stall](bug-stale-proposal-stall.md), and is fixed.
 
 The change to the witness only adds a wait and a message, so it is as strict as before. The four tests that use it passed.
 

@@ -96,6 +96,14 @@ impl LogStore {
         self.memory.lock().proposals().any(|proposal| proposal.hashes.contains(&block))
     }
 
+    /// Whether `block` is one of the proposal's, or of a proposal in the log that builds on it.
+    pub fn leads_to(&self, proposal: &Proposal, block: B256) -> bool {
+        let memory = self.memory.lock();
+        let builds_on = |it: &&Proposal, tip: &Proposal| tip.hashes.last() == Some(&it.after_hash);
+        std::iter::successors(Some(proposal), |tip| memory.proposals().find(|it| builds_on(it, tip)))
+            .any(|it| it.hashes.contains(&block))
+    }
+
     /// The log shows this entry to be committed, since a block is proposed only after one that is on the chain.
     pub fn last_surely_committed(&self) -> LogId {
         let parent = self.memory.lock().proposals().last().map(|proposal| proposal.after_hash);

@@ -5,12 +5,16 @@
 //! counts no acknowledgment, and so commits nothing, until it has fetched those blocks.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use super::log_store::LogStore;
 use super::types::{Mark, Proposal};
 use crate::chain::Chain;
+
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 pub struct Reach {
     chain: Chain,
@@ -44,12 +48,19 @@ impl Reach {
 
     /// A leader may have blocks that no entry brings. This has them fetched, and returns once they are here.
     pub async fn wait_for(&self, proposal: &Proposal) {
-        // If another block took its place, this chain must get that one first, so that the proposal does nothing.
-        let known = self.known();
-        let is_stale = proposal.hash_at(known.sequence).is_some_and(|hash| hash != known.hash);
-        let sequence = proposal.after_sequence + u64::from(is_stale);
-        self.awaited.store(sequence, Relaxed);
-        self.chain.when(|view| view.head().stamp.sequence >= sequence).await;
+        loop {
+            // Some block is known to have had its place. Unless the entries show that to be its own, this chain must
+            // get that block first, so that the proposal does nothing. Entries that come later may still show it.
+            let known = self.known();
+            let may_be_stale =
+                known.sequence > proposal.after_sequence && !self.store.leads_to(proposal, known.hash);
+            let sequence = proposal.after_sequence + u64::from(may_be_stale);
+            self.awaited.store(sequence, Relaxed);
+            let arrived = self.chain.when(|view| view.head().stamp.sequence >= sequence);
+            if timeout(LOOK_AGAIN_AFTER, arrived).await.is_ok() {
+                return;
+            }
+        }
     }
 
     pub fn awaited(&self) -> u64 {

@@ -66,7 +66,9 @@ impl Replica {
             let (source, blocks) = first_newer_blocks(&sources, &request, head_sequence).await?;
             sources.rotate_left(source);
             let inbox = self.inbox.clone();
-            spawn_blocking(move || inbox.adopt(blocks)).await??;
+            spawn_blocking(move || inbox.adopt(blocks)).await?.context(
+                "the others' blocks do not follow this replica's; if that lasts, start it on an empty folder",
+            )?;
         }
         Ok(())
     }

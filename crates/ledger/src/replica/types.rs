@@ -51,11 +51,6 @@ impl Proposal {
             waiting,
         })
     }
-
-    /// That of its block with this sequence, if it has one.
-    pub fn hash_at(&self, sequence: u64) -> Option<B256> {
-        self.hashes.get(sequence.checked_sub(self.after_sequence + 1)? as usize).copied()
-    }
 }
 
 /// Names a block that was committed. A sequence alone does not, since a proposal that failed may have had it too.

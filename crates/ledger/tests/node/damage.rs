@@ -1,6 +1,7 @@
 //! A node does not believe whatever its disk holds. It rebuilds what it can, and otherwise says what is wrong.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use alloy_consensus::TxEip1559;
@@ -593,6 +594,58 @@ async fn a_stale_proposal_does_not_stand_in_for_blocks_whose_entries_are_lost() 
             client.reach("finalized", number).await;
             assert_eq!(client.block(U64::from(number)).await.header.hash, hash);
         }
+    }
+}
+
+/// The follower knows only of a block far beyond the proposal, and the leader's entries arrive before any block does.
+#[tokio::test]
+async fn an_old_copy_does_not_apply_a_stale_proposal_that_later_blocks_have_passed() {
+    let mut network = Network::with_links().await;
+    network.clients[0].reach("finalized", 1).await;
+    network.stop_the_clock().await;
+    let seats @ [stale, holder, rewound] = network.seats().await;
+    let [leader, witness] = [stale, holder].map(|seat| network.clients[seat].clone());
+    wait_until_written(&network.clients[rewound]).await;
+    network.kill(rewound);
+    copy_folder(&network.site.path(&rewound.to_string()), &network.site.path(&format!("old{rewound}")));
+    restart(&mut network, rewound, "a kill").await;
+
+    let number = leader.height("latest").await;
+    [holder, rewound].into_iter().for_each(|seat| network.set_link(stale, seat, Passage::NoEntries));
+    let reorganize = async |seat: usize, control: [SocketAddr; 3]| {
+        Client::new(control[seat]).try_call::<Value>("ledger_reorg", json!([1, "replay", 0])).await
+    };
+    tokio::spawn(reorganize(stale, network.controls));
+    let is_proposed = async || {
+        (network.swallowed(stale, holder) > 0 || witness.height("latest").await > number).then_some(())
+    };
+    eventually("the proposal", is_proposed).await;
+    [holder, rewound].into_iter().for_each(|seat| network.cut(stale, seat));
+    witness.reach("latest", number + 1).await;
+    let hash = witness.block(U64::from(number)).await.header.hash;
+    // Its sequence then lies beyond the proposal's.
+    let reorganized = async || {
+        reorganize(holder, network.controls).await.or(reorganize(rewound, network.controls).await).ok()
+    };
+    let later = eventually("a later block", reorganized).await["replacements"][0].clone();
+    eventually("its copy", async || {
+        witness.call::<Option<Value>>("eth_getBlockByHash", json!([later, false])).await
+    })
+    .await;
+    wait_until_written(&witness).await;
+
+    lose_engines_files(&mut network, holder);
+    network.rewind(rewound);
+    network.heal();
+    [stale, holder].into_iter().for_each(|seat| network.set_link(rewound, seat, Passage::NoBlocks));
+    [holder, rewound].into_iter().for_each(|seat| network.start(seat));
+    leader.reach("latest", number + 1).await;
+    tokio::time::sleep(A_WHILE).await;
+    network.heal();
+    for client in seats.map(|seat| &network.clients[seat]) {
+        client.ready().await;
+        client.reach("latest", number + 1).await;
+        assert_eq!(client.block(U64::from(number)).await.header.hash, hash);
     }
 }
 
