@@ -7,13 +7,22 @@
 
 **Fix.** A node compares its clock with its uptime. When the clock leaps ahead by more than a minute, it logs an error, and blocks keep to the time that has really passed. It follows the clock once the leap has lasted an hour.
 
-**Still open:** a clock that is wrong when the node starts, or for over an hour. To the node the first looks like a long outage, and doubting it would date pay runs wrongly after every real one.
-Reads now survive both (see below). But contracts see that future date, standing still, until it comes.
+A second attempt closed two more cases. Replicas now tell each other the time, at every start and with every heartbeat, and one that is over a minute from the middle of the three goes by that. So one wrong clock
+never gets into a block, whether it is wrong from the start or for good. And every node notes its clock and its uptime in the file `clock`, so that it also sees a leap that happened while it was down.
 
-**Cost.** A true correction of over a minute reaches the blocks an hour late, unless the node is restarted.
+**Still open:** a lone node's clock that is wrong at its first start, when its machine restarts, or for over an hour; and the same on two replicas at once. Reads survive (see below). But contracts see that future date, standing still, until it comes.
+
+No fix is possible there without a second source of time. All that such a node can read is the same, byte for byte, as when its clock is right and a day has really passed, or a slow clock has been corrected. So it must seal the same
+blocks in both cases, and either they are ahead in the first or behind in the second. Catching up gradually only chooses the second: after every real outage, expired requests and advances would be valid again, and pay runs would bear a past date.
+A first start has not even an earlier block to catch up from. Nor can timestamps be taken back, since contracts subtract them. Senders' clocks are no source, since any stranger could then set the date.
+
+**Cost.** A true correction of over a minute reaches the blocks an hour late, unless the file `clock` is deleted while the node is stopped. Two wrong clocks now outvote a leader whose own is right.
+The status call and the reply to an append have changed, so all three replicas must be upgraded together.
 
 **Test.** `clocks::blocks_do_not_follow_a_clock_that_leaps_ahead_for_a_while` and `clock::tests::a_leap_is_followed_only_once_it_has_lasted`. The first case was run again once, and the payslip opened.
-Expected to fail: `clocks::blocks_do_not_follow_a_clock_that_is_wrong_when_the_node_starts`.
+For the second attempt, `clocks::blocks_do_not_follow_a_replica_that_starts_with_a_wrong_clock_and_then_leads` and `blocks_do_not_follow_a_clock_that_leapt_while_a_lone_node_was_down`, which both failed without it,
+and `clock::tests::one_wrong_clock_of_three_is_outvoted_whichever_it_is` and `a_note_that_is_damaged_or_from_another_boot_is_not_believed`.
+Expected to fail: `clocks::blocks_do_not_follow_a_clock_that_is_wrong_when_the_node_starts`, which is a lone node's first start.
 
 **Attack.** An independent review set the clock a day **back** for a second. The fix took its correction for a leap, and timestamps stood still from then on, as they would have for an hour.
 A second leap was also believed as soon as the first had lasted. Each leap is now doubted by itself, in either direction: `clock::tests::a_clock_that_falls_back_and_is_put_right_is_followed_at_once`
@@ -25,6 +34,6 @@ That costs a second signature for each read while the ledger is ahead. The tests
 
 A second independent review read both repairs, ran the tests in `clocks.rs`, and broke neither. It followed a clock that is wrong at the start and then put right, leaps in both directions, and a leap during a doubt.
 A client signs again only after the ledger itself has confirmed the expiry, and only until its time-out, so a gateway cannot make it sign. The changed tests have the same assertions as before.
-Two costs remain. A follower may not look at its clock until it leads, and the hour of doubt then begins. And a request that was dated by a ledger which lies about the time stays valid for that long.
+One cost remains: a request that was dated by a ledger which lies about the time stays valid for that long. The second attempt has not yet been attacked.
 
 **Commits.** b4c8cdf, f7155ed, 32d3232.

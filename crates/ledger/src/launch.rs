@@ -85,6 +85,7 @@ pub async fn start(args: Args) -> anyhow::Result<Ledger> {
         spawn_blocking(recover).await?.with_context(|| format!("opening {}", args.data.display()))?;
     let chain = Chain::new(view);
     let (mut node, mut tasks) = (Node::new(chain.clone()), JoinSet::new());
+    tasks.spawn(node.inbox.clone().keep_time(&args.data));
     if !alone {
         let (replica, log_writer) = Replica::open(&args, &node)?;
         node.replica = Some(replica);

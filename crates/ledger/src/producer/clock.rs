@@ -3,11 +3,20 @@
 //! A timestamp can never be taken back, and requests expire by it. So when the machine's clock leaps forward, blocks
 //! keep to the time that has really passed, until the leap has lasted long enough to be a correction. A leap back
 //! only holds timestamps still, so it is followed at once. But it is doubted too, or its correction would be a leap.
+//!
+//! A node notes what it believes, so that it also sees a leap across a restart. But uptime begins again when the
+//! machine does. Only the other replicas' clocks can show that a clock is wrong from then on, or for good.
 
+use std::collections::BTreeMap;
+use std::fs;
 use std::time::{Duration, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
+/// In the data folder.
+pub const CLOCK_FILE: &str = "clock";
 /// A step of up to this much is followed at once. Requests are valid for far longer.
 const SMALL_STEP: Duration = Duration::from_secs(60);
 const BELIEVED_AFTER: Duration = Duration::from_secs(3_600);
@@ -19,7 +28,7 @@ const UPTIME: ClockId = ClockId::Boottime;
 const UPTIME: ClockId = ClockId::Monotonic;
 
 /// What the machine's two clocks say at one moment.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Reading {
     unix: Duration,
     uptime: Duration,
@@ -36,6 +45,12 @@ impl Reading {
         self.unix + uptime.saturating_sub(self.uptime)
     }
 
+    /// It differs for each start of each machine, since uptimes can be compared only within one.
+    fn checksum(self) -> Option<u64> {
+        let boot = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
+        Some(xxh3_64(&postcard::to_stdvec(&(self, boot)).ok()?))
+    }
+
     fn agrees_with(self, later: Self) -> bool {
         self.unix_at(later.uptime).abs_diff(later.unix) <= SMALL_STEP
     }
@@ -45,17 +60,65 @@ pub struct Clock {
     believed: Reading,
     /// The first reading after the last leap.
     doubted_since: Option<Reading>,
+    /// What each other replica last said that the time was, by its seat.
+    others: BTreeMap<u64, Reading>,
+    is_outvoted: bool,
 }
 
 impl Clock {
     /// The first reading is believed, since a wrong one looks like a long outage.
     pub fn start() -> Self {
-        Self { believed: Reading::now(), doubted_since: None }
+        Self::believing(Reading::now())
+    }
+
+    fn believing(believed: Reading) -> Self {
+        Self { believed, doubted_since: None, others: BTreeMap::new(), is_outvoted: false }
     }
 
     /// Since the Unix epoch.
     pub fn now(&mut self) -> Duration {
+        let reading = Reading::now();
+        let unix = self.judge(reading);
+        self.put_to_the_vote(Reading { unix, ..reading })
+    }
+
+    /// For [`Self::recall`] in the next process.
+    pub fn note(&mut self) -> Option<Vec<u8>> {
+        self.own_time();
+        postcard::to_stdvec(&(self.believed, self.believed.checksum()?)).ok()
+    }
+
+    pub fn recall(&mut self, note: &[u8]) {
+        if let Ok((noted, checksum)) = postcard::from_bytes::<(Reading, u64)>(note)
+            && noted.checksum() == Some(checksum)
+            && noted.uptime <= self.believed.uptime
+        {
+            self.believed = noted;
+        }
+    }
+
+    /// By this machine alone, which is what the others are told.
+    pub fn own_time(&mut self) -> Duration {
         self.judge(Reading::now())
+    }
+
+    pub fn hear(&mut self, seat: u64, unix: Duration) {
+        self.others.insert(seat, Reading { unix, ..Reading::now() });
+    }
+
+    fn put_to_the_vote(&mut self, own: Reading) -> Duration {
+        let mut times: Vec<_> = self.others.values().chain([&own]).map(|it| it.unix_at(own.uptime)).collect();
+        times.sort_unstable();
+        let median = times[(times.len() - 1) / 2];
+        let off_by = median.abs_diff(own.unix);
+        let was_outvoted = std::mem::replace(&mut self.is_outvoted, off_by > SMALL_STEP);
+        if self.is_outvoted && !was_outvoted {
+            tracing::error!(
+                "this machine's clock is {} s from the other replicas', so blocks follow theirs. Put it right",
+                off_by.as_secs()
+            );
+        }
+        if self.is_outvoted { median } else { own.unix }
     }
 
     fn judge(&mut self, reading: Reading) -> Duration {
@@ -64,7 +127,7 @@ impl Clock {
             let since = self.doubted_since.filter(|since| since.agrees_with(reading)).unwrap_or_else(|| {
                 tracing::error!(
                     "this machine's clock has leapt by {} s. If it is wrong, put it right within an hour. \
-                     It will be believed then, or after a restart",
+                     It will be believed then. If it is right, delete the file `{CLOCK_FILE}` while the node is stopped",
                     reading.unix.abs_diff(expected).as_secs()
                 );
                 reading
@@ -74,7 +137,7 @@ impl Clock {
                 return expected.min(reading.unix);
             }
         }
-        *self = Self { believed: reading, doubted_since: None };
+        (self.believed, self.doubted_since) = (reading, None);
         reading.unix
     }
 }
@@ -87,7 +150,7 @@ mod tests {
     fn clock_that_started_at(unix: u64) -> impl FnMut(u64, u64) -> u64 {
         let reading =
             |unix, uptime| Reading { unix: Duration::from_secs(unix), uptime: Duration::from_secs(uptime) };
-        let mut clock = Clock { believed: reading(unix, 0), doubted_since: None };
+        let mut clock = Clock::believing(reading(unix, 0));
         move |unix, uptime| clock.judge(reading(unix, uptime)).as_secs()
     }
 
@@ -102,6 +165,27 @@ mod tests {
     fn a_clock_that_falls_back_and_is_put_right_is_followed_at_once() {
         let mut at = clock_that_started_at(90_000);
         assert_eq!([at(1_001, 1), at(90_002, 2)], [1_001, 90_002]);
+    }
+
+    #[test]
+    fn one_wrong_clock_of_three_is_outvoted_whichever_it_is() {
+        let at =
+            |unix, uptime| Reading { unix: Duration::from_secs(unix), uptime: Duration::from_secs(uptime) };
+        for wrong in [0, 900_000] {
+            for [own, one, other] in [[wrong, 9_000, 9_000], [9_000, wrong, 9_000], [9_000, 9_000, wrong]] {
+                let mut clock = Clock::believing(at(own, 0));
+                clock.others = [(1, at(one, 0)), (2, at(other, 0))].into();
+                assert_eq!(clock.put_to_the_vote(at(own + 7_200, 7_200)).as_secs(), 16_200);
+            }
+        }
+    }
+
+    #[test]
+    fn a_note_that_is_damaged_or_from_another_boot_is_not_believed() {
+        let wrong = Reading { unix: Duration::ZERO, uptime: Duration::ZERO };
+        let mut clock = Clock::start();
+        clock.recall(&postcard::to_stdvec(&(wrong, clock.believed.checksum().unwrap_or(0))).unwrap());
+        assert!(clock.believed.agrees_with(Reading::now()));
     }
 
     #[test]

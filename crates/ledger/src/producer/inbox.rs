@@ -1,5 +1,7 @@
 //! How other threads reach the producer: the pool, and requests to reorganize. New blocks come through here too.
 
+use std::fs;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -7,9 +9,11 @@ use std::time::Duration;
 use alloy_primitives::{Address, B256, Bytes};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
 use super::Deposed;
-use super::clock::Clock;
+use super::clock::{CLOCK_FILE, Clock};
 use super::reorg::{Fate, Reorg};
 use crate::block::Block;
 use crate::chain::Chain;
@@ -22,6 +26,7 @@ use crate::view::ExtendError;
 /// Anyone may have a sender's transactions listed, and a sender may hold a large part of the pool.
 const MAX_LISTED_BYTES: usize = 4 << 20;
 const POOL_BYTES: usize = 512 << 20;
+const NOTE_TIME_EVERY: Duration = Duration::from_secs(10);
 
 pub(super) struct ReorgOrder {
     pub depth: u64,
@@ -69,6 +74,33 @@ impl Inbox {
     /// The time since the Unix epoch, as a new block would have it.
     pub fn now(&self) -> Duration {
         self.clock.lock().now()
+    }
+
+    /// The same by this machine's clock alone.
+    pub fn own_time(&self) -> Duration {
+        self.clock.lock().own_time()
+    }
+
+    pub fn hear_time(&self, seat: u64, time: Duration) {
+        self.clock.lock().hear(seat, time);
+    }
+
+    /// Takes up what the last process in `folder` believed the time to be. The future does the same for the next.
+    pub fn keep_time(self: Arc<Self>, folder: &Path) -> impl Future<Output = anyhow::Result<()>> + use<> {
+        let path = folder.join(CLOCK_FILE);
+        self.clock.lock().recall(&fs::read(&path).unwrap_or_default());
+        // It is not synced, since it means nothing after a power cut. A node that lacks it believes its clock.
+        let write_note = move || {
+            let note = self.clock.lock().note();
+            _ = note.map(|note| fs::write(&path, note));
+        };
+        write_note();
+        async move {
+            loop {
+                sleep(NOTE_TIME_EVERY).await;
+                spawn_blocking(write_note.clone()).await?;
+            }
+        }
     }
 
     pub fn is_producing(&self) -> bool {

@@ -116,7 +116,7 @@ impl Replica {
             LogStore::open(&args.data.join(FOLDER), genesis).context("opening the consensus log")?;
         let reach = Arc::new(Reach::new(inbox.chain().clone(), store.clone()));
         let others = (0..).zip(&args.replicas).filter(|(other, _)| *other != seat);
-        let peers = others.map(|(seat, url)| Peer::new(seat, url, secret, reach.clone()));
+        let peers = others.map(|(seat, url)| Peer::new(seat, url, secret, reach.clone(), inbox.clone()));
         let peers = Peers(peers.collect::<Result<_, _>>()?);
         let (proposed, engine, heard_of, is_stalled, was_called, fetching) = Default::default();
         let level_at = Mutex::new(Instant::now());

@@ -23,6 +23,7 @@ use tokio::time::timeout;
 use super::copies::Serial;
 use super::reach::Reach;
 use super::types::{LogId, Mark, Snapshot, Types, Vote};
+use crate::producer::Inbox;
 
 pub const PATH: &str = "/replica/v1";
 /// For a call that carries little and waits for no disk.
@@ -55,7 +56,7 @@ pub enum Request {
     HandOver(TransferLeaderRequest<Types>),
 }
 
-/// The engine's own type has no wire format. It is sent with what [`Reach::known`] says.
+/// The engine's own type has no wire format. It is sent with what [`Reach::known`] says, and the time.
 #[derive(Serialize, Deserialize)]
 pub enum Appended {
     Through(Option<LogId>),
@@ -81,14 +82,21 @@ pub struct Peer {
     pub copies: Arc<Semaphore>,
     /// Held while a heartbeat is overdue. Each further append would make the follower put off its election.
     silence: Arc<Mutex<()>>,
-    /// The caller's.
+    /// These two are the caller's.
     reach: Arc<Reach>,
+    inbox: Arc<Inbox>,
     secret: B256,
     client: Client,
 }
 
 impl Peer {
-    pub fn new(seat: u64, url: &Url, secret: B256, reach: Arc<Reach>) -> anyhow::Result<Self> {
+    pub fn new(
+        seat: u64,
+        url: &Url,
+        secret: B256,
+        reach: Arc<Reach>,
+        inbox: Arc<Inbox>,
+    ) -> anyhow::Result<Self> {
         let client = veilpay_node::http::builder().connect_timeout(QUICK).build()?;
         Ok(Self {
             seat,
@@ -96,6 +104,7 @@ impl Peer {
             copies: Arc::new(Semaphore::new(MAX_COPIES_IN_FLIGHT)),
             silence: Arc::default(),
             reach,
+            inbox,
             secret,
             client,
         })
@@ -115,7 +124,7 @@ impl Peer {
     async fn append(
         &self,
         request: AppendEntriesRequest<Types>,
-    ) -> Result<(Appended, Mark), Unreachable<Types>> {
+    ) -> Result<(Appended, Mark, Duration), Unreachable<Types>> {
         drop(self.silence.lock().await);
         if !request.entries.is_empty() {
             return self.engine_call(Request::Append(request), BULKY).await;
@@ -146,7 +155,8 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let (appended, known) = self.append(request).await?;
+        let (appended, known, time) = self.append(request).await?;
+        self.inbox.hear_time(self.seat, time);
         self.reach.hear_of(known);
         Ok(match appended {
             Appended::Through(_) if self.reach.falls_short() => {

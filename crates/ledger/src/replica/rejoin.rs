@@ -57,6 +57,7 @@ pub struct Status {
     genesis: Option<B256>,
     /// The newest block that is final both here and at the asker.
     common_final: (u64, Option<B256>),
+    time: Duration,
 }
 
 impl Replica {
@@ -72,6 +73,7 @@ impl Replica {
             logs,
             genesis: view.hash_of(0)?,
             common_final: (number, view.hash_of(number)?),
+            time: self.inbox.own_time(),
         })
     }
 
@@ -188,6 +190,7 @@ impl Replica {
         );
         let (number, hash) = status.common_final;
         ensure!(hash == view.hash_of(number)?, "{url} and this replica differ on finalized block {number}");
+        self.inbox.hear_time(peer.seat, status.time);
         Ok(status)
     }
 }

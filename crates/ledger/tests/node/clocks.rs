@@ -3,6 +3,7 @@
 use std::time::SystemTime;
 
 use crate::harness::*;
+use crate::network::*;
 
 /// The node's clock is a day fast for some blocks, and is then put right.
 async fn assert_no_trace_of_a_fast_clock(is_fast_from_the_start: bool) {
@@ -18,7 +19,10 @@ async fn assert_no_trace_of_a_fast_clock(is_fast_from_the_start: bool) {
     client.reach("latest", client.height("latest").await + 3).await;
     std::fs::remove_file(&flag).unwrap();
     client.reach("latest", client.height("latest").await + 3).await;
+    assert_is_not_ahead(&client).await;
+}
 
+async fn assert_is_not_ahead(client: &Client) {
     let timestamp = client.block("latest").await.header.timestamp;
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
     assert!(timestamp < now + 60, "blocks are {} s ahead", timestamp - now);
@@ -27,6 +31,42 @@ async fn assert_no_trace_of_a_fast_clock(is_fast_from_the_start: bool) {
 #[tokio::test]
 async fn blocks_do_not_follow_a_clock_that_leaps_ahead_for_a_while() {
     assert_no_trace_of_a_fast_clock(false).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn blocks_do_not_follow_a_clock_that_leapt_while_a_lone_node_was_down() {
+    let (site, addr) = (Site::new(), free_addr());
+    let (client, flag, library) = (Client::new(addr), site.path("fast"), site.build_library("fast_clock"));
+    for _ in 0..3 {
+        let mut command = limitable();
+        command.env("LD_PRELOAD", &library).env("FAST_CLOCK", &flag);
+        let process = site.spawn_with(command, "ledger", addr, &[]);
+        client.ready().await;
+        client.reach("latest", client.height("latest").await + 3).await;
+        assert_is_not_ahead(&client).await;
+        drop(process);
+        std::fs::write(&flag, "").unwrap();
+    }
+}
+
+#[tokio::test]
+async fn blocks_do_not_follow_a_replica_that_starts_with_a_wrong_clock_and_then_leads() {
+    let mut network = Network::with_clocks_that_can_be_fast().await;
+    let [leader, fast, other] = network.seats().await;
+    // With an empty disk it has nothing but the others to go by.
+    network.wipe(fast);
+    network.make_clock_fast(fast);
+    network.start(fast);
+    let client = network.clients[fast].clone();
+    client.ready().await;
+    // The other's log is then too short for it to be elected.
+    network.set_link(leader, other, Passage::NoEntries);
+    client.reach("latest", network.clients[leader].height("latest").await + 3).await;
+    network.kill(leader);
+    assert_eq!(network.seats().await[0], fast);
+    client.reach("latest", client.height("latest").await + 3).await;
+    assert_is_not_ahead(&client).await;
 }
 
 #[tokio::test]

@@ -14,7 +14,6 @@ pub use crate::link::Passage;
 /// Long enough for many ticks and for an election, when a test has to see that nothing happens.
 pub const A_WHILE: Duration = Duration::from_secs(2);
 pub const SECRET: &str = "what only the replicas know";
-const PRELOAD: &str = "hung_disk.so";
 
 pub struct Network {
     pub processes: [Option<Process>; 3],
@@ -42,6 +41,13 @@ impl Network {
         let site = Site::new();
         site.build_library("hung_disk");
         Self::launch(site, false).await
+    }
+
+    /// With links too.
+    pub async fn with_clocks_that_can_be_fast() -> Self {
+        let site = Site::new();
+        site.build_library("fast_clock");
+        Self::launch(site, true).await
     }
 
     async fn launch(site: Site, is_linked: bool) -> Self {
@@ -76,9 +82,13 @@ impl Network {
             self.block_ms.to_string(),
         ];
         let mut command = limitable();
-        if self.site.path(PRELOAD).exists() {
-            command.env("LD_PRELOAD", self.site.path(PRELOAD));
-            command.env("HUNG_DISK", self.site.path(&format!("hung{seat}")));
+        for (library, variable, flag) in
+            [("hung_disk.so", "HUNG_DISK", "hung"), ("fast_clock.so", "FAST_CLOCK", "fast")]
+        {
+            if self.site.path(library).exists() {
+                command.env("LD_PRELOAD", self.site.path(library));
+                command.env(variable, self.site.path(&format!("{flag}{seat}")));
+            }
         }
         self.processes[seat] =
             Some(self.site.spawn_with(command, &seat.to_string(), self.addrs[seat], &flags));
@@ -140,6 +150,11 @@ impl Network {
 
     pub fn mend_disk(&self, seat: usize) {
         std::fs::remove_file(self.site.path(&format!("hung{seat}"))).unwrap();
+    }
+
+    /// Needs [`Self::with_clocks_that_can_be_fast`].
+    pub fn make_clock_fast(&self, seat: usize) {
+        std::fs::write(self.site.path(&format!("fast{seat}")), "").unwrap();
     }
 
     pub fn signal(&self, seat: usize, signal: Signal) {
