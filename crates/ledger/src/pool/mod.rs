@@ -297,9 +297,11 @@ impl Pool {
         }
     }
 
-    /// Whether any sender is still in line for the open block.
+    /// Whether any sender is still in line for the open block, and has something left to run.
     pub fn has_line(&self) -> bool {
-        !self.turns.is_empty()
+        let mut lasts =
+            self.turns.in_line().filter_map(|it| self.queues.get(it)?.by_nonce.values().next_back());
+        lasts.any(|entry| !entry.taken)
     }
 
     pub fn suggested_tip_wei(&self) -> u128 {

@@ -79,8 +79,8 @@ impl Turns {
         self.waiting.insert((usage.served_until + expected, self.arrivals), sender);
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty() && self.slow.is_empty()
+    pub fn in_line(&self) -> impl Iterator<Item = &Address> {
+        self.waiting.values().chain(&self.slow)
     }
 
     pub fn next(&mut self, slow_may_run: bool) -> Option<Turn> {
