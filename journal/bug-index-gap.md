@@ -18,6 +18,8 @@ An index from before this change is rebuilt once.
 The first cases, `schedules.py index-gap-bit`, `index-gap-copy` and `index-gap-cut`, each held once. See also [the campaign](damaging-the-ledgers-files.md).
 
 **Attack.** An independent review read the checksum and the rebuild, and ran 160 more rounds of the campaign, in which damage to the index no longer excuses a refusal or an error. They held.
-The test of `known_slots` lost only an assertion about a state that no longer exists.
+The test of `known_slots` lost only an assertion about a state that no longer exists. A second review checked that. The clause "only once complete" kept a filter that was still being filled from hiding a stored slot.
+Now `Index::open` returns only after it has filled the filter, and `Index::create` makes an empty index, so nobody can ask a filter that is incomplete. But no test was aimed at that,
+so `damage::an_index_that_is_kept_hides_no_slot_from_the_first_call_after_a_start` now holds it. It fails with the filling taken out.
 
 **Commits.** cd32ae8.

@@ -155,6 +155,12 @@ async fn an_index_that_lacks_blocks_in_its_middle_is_rebuilt() {
     lone.assert_recovers("a gap").await;
 }
 
+/// The filter of slots says "absent" of whatever it lacks, so it must be full before anyone can ask.
+#[tokio::test]
+async fn an_index_that_is_kept_hides_no_slot_from_the_first_call_after_a_start() {
+    Lone::new().await.assert_recovers("a plain restart").await;
+}
+
 #[tokio::test]
 async fn an_index_with_a_wrong_sequence_number_is_rebuilt() {
     let lone = Lone::new().await;
