@@ -80,6 +80,37 @@ contract KeyGenerationTest is Network {
         ceremony.restart(0);
     }
 
+    /// @dev Known issue: absent-key-node
+    function test_theKeyIsMadeWhileOneKeyNodeIsAbsent() public {
+        vm.expectPartialRevert(KeyGeneration.DealingsMissing.selector);
+        this.makeTheKeyWithoutTheLastNode();
+    }
+
+    function makeTheKeyWithoutTheLastNode() external {
+        for (uint256 i; i < 12; ++i) {
+            vm.prank(nodes[i]);
+            ceremony.deal(0, "dealing");
+        }
+        _confirm(0, 0, 12, _keys(1));
+        require(ceremony.publicKeys().length > 0, "there is no key");
+    }
+
+    /// @dev Known issue: lost-seats
+    function test_theOthersCanDealNewSharesWhenASeatIsLost() public {
+        _dealAll(0);
+        _confirm(0, 0, 13, _keys(1));
+        vm.expectPartialRevert(KeyGeneration.AlreadyActive.selector);
+        this.dealAgainWithoutTheLastNode();
+    }
+
+    /// @dev Any way to replace a seat begins so. Until there is one, each lost seat is lost for good.
+    function dealAgainWithoutTheLastNode() external {
+        for (uint256 i; i < 12; ++i) {
+            vm.prank(nodes[i]);
+            ceremony.deal(1, "a dealing of its own share");
+        }
+    }
+
     function _dealAll(uint32 attempt) private {
         for (uint256 i; i < nodes.length; ++i) {
             vm.prank(nodes[i]);
