@@ -165,9 +165,7 @@ export function lyingOperator(
   const account = accountOf(seat.dir)
   const sign = async ({ votes: truth }: { votes: Vote[] }) => {
     const votes = manner === 'collude' ? truth.map(falseVote) : truth
-    const hash = hex(
-      sha256(...votes.flatMap(({ handle, digest }) => [unhex(handle), unhex(digest)])),
-    )
+    const hash = rootOf(votes)
     return { votes, signature: await account.signTypedData(typed(network, 'Votes', { hash })) }
   }
   const endorse = async ({ batch }: { batch: number }) => {

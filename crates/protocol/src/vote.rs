@@ -4,8 +4,8 @@
 
 use alloy_primitives::B256;
 use serde::{Deserialize, Serialize};
-use sha2::{Digest as _, Sha256};
 
+use crate::checkpoint::{Tree, root_above};
 use crate::{Digest, Handle, Identity, Network, Signature, abi::typed};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -14,7 +14,7 @@ pub struct Vote {
     pub digest: Digest,
 }
 
-/// Many votes under one signature.
+/// Many votes under one signature. It is on the root of their [`Tree`], so one vote can be shown without the others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedVotes {
     pub votes: Vec<Vote>,
@@ -23,23 +23,29 @@ pub struct SignedVotes {
 
 impl SignedVotes {
     pub fn sign(network: &Network, operator: &Identity, votes: Vec<Vote>) -> Self {
-        Self { signature: operator.sign(signing_hash(network, &votes)), votes }
+        Self { signature: operator.sign(signing_hash(network, Tree::new(&votes).root())), votes }
     }
 
     /// The index of the operator that signed these votes, if one did.
     pub fn voter(&self, network: &Network) -> Option<usize> {
-        network.operator_index(self.signature.signer(signing_hash(network, &self.votes))?)
+        Self::voter_of_root(network, Tree::new(&self.votes).root(), &self.signature)
+    }
+
+    pub fn voter_of_root(network: &Network, root: B256, signature: &Signature) -> Option<usize> {
+        network.operator_index(signature.signer(signing_hash(network, root))?)
+    }
+
+    /// The operator that signed a batch in which `vote` has this path, if one did.
+    pub fn voter_of_one(
+        network: &Network,
+        vote: Vote,
+        path: &[B256],
+        signature: &Signature,
+    ) -> Option<usize> {
+        Self::voter_of_root(network, root_above(vote, path), signature)
     }
 }
 
-fn signing_hash(network: &Network, votes: &[Vote]) -> B256 {
-    let mut hash = Sha256::new();
-    for vote in votes {
-        hash.update(vote.handle.0);
-        hash.update(vote.digest.0);
-    }
-    network.signing_hash(
-        network.contracts.checkpoints,
-        &typed::Votes { hash: B256::new(hash.finalize().into()) },
-    )
+fn signing_hash(network: &Network, root: B256) -> B256 {
+    network.signing_hash(network.contracts.checkpoints, &typed::Votes { hash: root })
 }

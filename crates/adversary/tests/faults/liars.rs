@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::future::join_all;
 use veilpay_keynode::{Evidence, Status};
 use veilpay_localnet::{NodeId, Options};
-use veilpay_protocol::{Class, Vote, wire::MAX_ASK};
+use veilpay_protocol::{Class, wire::MAX_ASK};
 use veilpay_scenario::FaultKind::{Equivocate, Kill, Lie, Withhold};
 
 use crate::scene::{A_WHILE, Scene, each, eventually, full, is_recorded};
@@ -26,10 +26,10 @@ async fn six_colluding_operators_change_nothing_and_are_named_with_their_own_sig
     .await;
     let evidence: Vec<Evidence> = scene.get(NodeId::key(0), "/v1/evidence").await;
     assert!(evidence.len() >= liars.len());
-    for Evidence { operator, handle, voted, batch, .. } in evidence {
+    for exhibit @ Evidence { operator, handle, voted, .. } in evidence {
         let accepted = scene.user.client.prove(handle, crate::scene::PATIENCE).await.unwrap().proof.digest;
-        assert_eq!(batch.voter(scene.net().network()), Some(operator));
-        assert!(batch.votes.contains(&Vote { handle, digest: voted }) && voted != accepted);
+        assert_eq!(exhibit.voter(scene.net().network()), Some(operator));
+        assert_ne!(voted, accepted);
     }
     let verdict = scene.finish(&sums).await;
     assert!(verdict.dissent.keys().map(|&operator| usize::from(operator)).eq(liars), "{verdict}");

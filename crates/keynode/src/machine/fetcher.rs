@@ -131,10 +131,12 @@ impl CiphertextFetcher {
     pub fn on_votes(&mut self, votes: &CheckedVotes, now_ms: u64) {
         let operator = votes.operator();
         self.records.remember(votes);
-        for &Vote { handle, digest } in votes.votes() {
+        let may_be_bad = self.links.len() - self.quorum;
+        for signed in votes.votes() {
+            let Vote { handle, digest } = signed.vote;
             let accepted = match self.wanted.get_mut(&handle) {
                 Some(Wanted { stage: Stage::Digest { ballot, .. }, due_ms }) => {
-                    if ballot.cast(operator, digest).len() >= self.quorum {
+                    if ballot.cast(signed, may_be_bad).len() >= self.quorum {
                         self.accept(handle, digest, NodeSet::default(), now_ms);
                     } else if due_ms.is_none() {
                         self.proofs_due.insert((*due_ms.insert(proof_due_ms(0, now_ms)), handle));
@@ -145,7 +147,7 @@ impl CiphertextFetcher {
                 None => self.ciphertexts.peek(&handle).map(|&(accepted, _)| accepted),
             };
             if let Some(accepted) = accepted.filter(|&accepted| accepted != digest) {
-                self.records.blame(operator, handle, accepted);
+                self.records.blame(operator, handle, accepted, Some(&signed));
             }
         }
     }
@@ -250,11 +252,9 @@ impl CiphertextFetcher {
             return;
         };
         let voters = ballot.voters_of(digest);
-        ballot
-            .voters()
-            .except(voters)
-            .iter()
-            .for_each(|operator| self.records.blame(operator, handle, digest));
+        for (operator, signed) in ballot.dissent(digest) {
+            self.records.blame(operator, handle, digest, signed);
+        }
         self.take(handle);
         let accepted = Backing { digest, voters: voters.union(provers) };
         let stage = Stage::Bytes { accepted, tried: NodeSet::default() };

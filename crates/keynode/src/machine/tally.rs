@@ -4,33 +4,54 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use veilpay_protocol::checkpoint::{SharedPath, Tree};
 use veilpay_protocol::wire::MAX_ASK;
-use veilpay_protocol::{Digest, Handle, Network, SignedVotes, Vote};
+use veilpay_protocol::{B256, Digest, Handle, Network, Signature, SignedVotes, Vote};
 use veilpay_reads::NodeSet;
 
-/// Each operator's newest votes are kept with their signatures, in case one turns out wrong.
+/// Each operator's newest votes are kept with their signatures, in case one turns out wrong. A [`Ballot`] keeps those
+/// that are in doubt for longer, but this also catches liars who are too many for that.
 const KEPT_VOTES: usize = MAX_ASK;
 
 /// A batch whose signature has been checked. Checking is slow, so it is done before the machine is entered.
 #[derive(Clone, Debug)]
 pub struct CheckedVotes {
     operator: usize,
-    batch: Arc<SignedVotes>,
+    votes: Arc<[(Vote, SharedPath)]>,
+    signature: Arc<Signature>,
+}
+
+/// One vote of a batch, with all that it takes to show it to others.
+#[derive(Clone)]
+pub struct SignedVote {
+    pub operator: usize,
+    pub vote: Vote,
+    path: SharedPath,
+    signature: Arc<Signature>,
 }
 
 impl CheckedVotes {
     /// Takes only the votes of the operator whose stream carried them.
     pub fn check(network: &Network, operator: usize, batch: SignedVotes) -> Option<Self> {
-        (batch.votes.len() <= MAX_ASK && batch.voter(network) == Some(operator))
-            .then(|| Self { operator, batch: Arc::new(batch) })
+        let tree = (batch.votes.len() <= MAX_ASK).then(|| Tree::new(&batch.votes))?;
+        (SignedVotes::voter_of_root(network, tree.root(), &batch.signature) == Some(operator)).then(|| Self {
+            operator,
+            votes: batch.votes.into_iter().zip(tree.shared_paths()).collect(),
+            signature: Arc::new(batch.signature),
+        })
     }
 
     pub fn operator(&self) -> usize {
         self.operator
     }
 
-    pub(super) fn votes(&self) -> &[Vote] {
-        &self.batch.votes
+    pub(super) fn votes(&self) -> impl Iterator<Item = SignedVote> {
+        self.votes.iter().map(|(vote, path)| SignedVote {
+            operator: self.operator,
+            vote: *vote,
+            path: path.clone(),
+            signature: self.signature.clone(),
+        })
     }
 }
 
@@ -42,12 +63,20 @@ pub struct Evidence {
     pub handle: Handle,
     pub accepted: Digest,
     pub voted: Digest,
-    pub batch: Arc<SignedVotes>,
+    /// From the vote up to the root of its batch, which is what the operator signed.
+    pub path: Vec<B256>,
+    pub signature: Signature,
 }
 
 impl Evidence {
-    /// One is enough to convict, and each may be a whole batch.
+    /// One is enough to convict.
     pub const MAX_PER_OPERATOR: usize = 4;
+
+    /// The operator that signed the vote, if one did.
+    pub fn voter(&self, network: &Network) -> Option<usize> {
+        let vote = Vote { handle: self.handle, digest: self.voted };
+        SignedVotes::voter_of_one(network, vote, &self.path, &self.signature)
+    }
 }
 
 /// A digest, and the operators that vouch for it.
@@ -59,15 +88,19 @@ pub struct Backing {
 
 /// Each operator's latest vote on one handle.
 #[derive(Default)]
-pub struct Ballot(Vec<Backing>);
+pub struct Ballot {
+    backings: Vec<Backing>,
+    /// The votes that may be wrong, even if they have been replaced. Two of one operator are enough: one of them is.
+    doubtful: Vec<SignedVote>,
+}
 
 impl Ballot {
     pub fn voters(&self) -> NodeSet {
-        self.0.iter().fold(NodeSet::default(), |all, backing| all.union(backing.voters))
+        self.backings.iter().fold(NodeSet::default(), |all, backing| all.union(backing.voters))
     }
 
     pub fn voters_of(&self, digest: Digest) -> NodeSet {
-        self.0
+        self.backings
             .iter()
             .find(|backing| backing.digest == digest)
             .map(|backing| backing.voters)
@@ -76,18 +109,36 @@ impl Ballot {
 
     /// Two voters of each digest. Successive turns reach all.
     pub fn pair_for_each_digest(&self, turn: usize) -> NodeSet {
-        self.0.iter().fold(NodeSet::default(), |all, backing| all.union(backing.voters.pair(turn)))
+        self.backings.iter().fold(NodeSet::default(), |all, backing| all.union(backing.voters.pair(turn)))
     }
 
     /// Returns the digest's voters. A new vote replaces an old one, so that a repaired operator counts again.
-    pub fn cast(&mut self, operator: usize, digest: Digest) -> NodeSet {
+    /// A digest is beyond doubt once it has more voters than may be bad.
+    pub fn cast(&mut self, signed: SignedVote, may_be_bad: usize) -> NodeSet {
+        let (operator, digest) = (signed.operator, signed.vote.digest);
         let voters = self.voters_of(digest).with(operator);
-        self.0.retain_mut(|backing| {
+        self.backings.retain_mut(|backing| {
             backing.voters = backing.voters.without(operator);
             backing.digest != digest && !backing.voters.is_empty()
         });
-        self.0.push(Backing { digest, voters });
+        self.backings.push(Backing { digest, voters });
+
+        let earlier = || self.doubtful.iter().filter(|kept| kept.operator == operator);
+        if voters.len() > may_be_bad {
+            self.doubtful.retain(|kept| kept.vote.digest != digest);
+            self.doubtful.shrink_to_fit();
+        } else if earlier().count() < 2 && earlier().all(|kept| kept.vote.digest != digest) {
+            self.doubtful.push(signed);
+        }
         voters
+    }
+
+    /// Those who have voted against `accepted`, each with its signed vote if that was kept here.
+    pub fn dissent(&self, accepted: Digest) -> impl Iterator<Item = (usize, Option<&SignedVote>)> {
+        let wrong = move || self.doubtful.iter().filter(move |kept| kept.vote.digest != accepted);
+        let still = self.voters().except(self.voters_of(accepted));
+        let all = wrong().fold(still, |all, kept| all.with(kept.operator));
+        all.iter().map(move |operator| (operator, wrong().find(|kept| kept.operator == operator)))
     }
 }
 
@@ -99,7 +150,7 @@ pub struct VoteRecords {
 
 #[derive(Default)]
 struct Record {
-    batches: VecDeque<Arc<SignedVotes>>,
+    batches: VecDeque<CheckedVotes>,
     held_votes: usize,
     wrong_votes: u64,
     exhibits: usize,
@@ -110,8 +161,8 @@ impl VoteRecords {
         Self { records: (0..operators).map(|_| Record::default()).collect(), evidence: Vec::new() }
     }
 
-    pub fn remember(&mut self, CheckedVotes { operator, batch }: &CheckedVotes) {
-        let record = &mut self.records[*operator];
+    pub fn remember(&mut self, batch: &CheckedVotes) {
+        let record = &mut self.records[batch.operator];
         record.held_votes += batch.votes.len();
         while record.held_votes > KEPT_VOTES
             && let Some(oldest) = record.batches.pop_back()
@@ -123,20 +174,19 @@ impl VoteRecords {
         }
     }
 
-    pub fn blame(&mut self, operator: usize, handle: Handle, accepted: Digest) {
+    /// Without `signed`, the vote is looked for among the operator's newest.
+    pub fn blame(&mut self, operator: usize, handle: Handle, accepted: Digest, signed: Option<&SignedVote>) {
         let record = &mut self.records[operator];
         record.wrong_votes += 1;
-        let exhibit = |batch: &Arc<SignedVotes>| {
-            let vote = batch.votes.iter().find(|vote| vote.handle == handle && vote.digest != accepted)?;
-            Some(Evidence { operator, handle, accepted, voted: vote.digest, batch: batch.clone() })
-        };
-        // The search is slow, so a liar that buries its votes is not searched for at every one.
+        let is_wrong = |signed: &SignedVote| signed.vote.handle == handle && signed.vote.digest != accepted;
+        // The search is slow, so it is not made for every vote of liars whose exhibits are never found.
         let is_due = record.wrong_votes <= KEPT_VOTES as u64 || record.wrong_votes.is_power_of_two();
+        let search = || record.batches.iter().filter(|_| is_due).flat_map(CheckedVotes::votes).find(is_wrong);
         if record.exhibits < Evidence::MAX_PER_OPERATOR
-            && is_due
-            && let Some(exhibit) = record.batches.iter().find_map(exhibit)
+            && let Some(SignedVote { vote, path, signature, .. }) = signed.cloned().or_else(search)
         {
-            self.evidence.push(exhibit);
+            let (voted, path, signature) = (vote.digest, path.siblings(vote), *signature);
+            self.evidence.push(Evidence { operator, handle, accepted, voted, path, signature });
             record.exhibits += 1;
         }
     }

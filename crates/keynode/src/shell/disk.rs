@@ -28,7 +28,7 @@ impl Disk {
     pub fn open(dir: &Path, network: &Network) -> Self {
         let mut evidence: Vec<Evidence> = read(&dir.join(EVIDENCE)).unwrap_or_default();
         // A folder that has lost its name may be another network's.
-        evidence.retain(|exhibit| exhibit.batch.voter(network) == Some(exhibit.operator));
+        evidence.retain(|exhibit| exhibit.voter(network) == Some(exhibit.operator));
         Self { dir: dir.into(), evidence: Mutex::new(evidence), writing: Mutex::new(()) }
     }
 
@@ -88,9 +88,8 @@ fn json(value: &impl Serialize) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::FileExt;
-    use std::sync::Arc;
 
-    use veilpay_protocol::{B256, Handle, Identity, OperatorInfo, SignedVotes};
+    use veilpay_protocol::{B256, Handle, Identity, OperatorInfo, SignedVotes, Vote};
 
     use super::*;
 
@@ -104,14 +103,10 @@ mod tests {
     }
 
     fn exhibit(operator: usize) -> Evidence {
-        let batch = Arc::new(SignedVotes::sign(&network(), &identity(operator), Vec::new()));
-        Evidence {
-            operator,
-            handle: Handle(B256::ZERO),
-            accepted: Digest::of(b"a"),
-            voted: Digest::of(b"b"),
-            batch,
-        }
+        let (handle, accepted, voted) = (Handle(B256::ZERO), Digest::of(b"a"), Digest::of(b"b"));
+        let SignedVotes { signature, .. } =
+            SignedVotes::sign(&network(), &identity(operator), vec![Vote { handle, digest: voted }]);
+        Evidence { operator, handle, accepted, voted, path: Vec::new(), signature }
     }
 
     #[test]

@@ -77,7 +77,6 @@ impl Front {
                 streams::serve(service, for_wants[subscriber.class].account(subscriber.caller), subscriber)
             },
         );
-        // Each exhibit may be a whole batch of votes.
         let for_evidence = for_claims.clone();
         let evidence = async move |request: Extensions| {
             for_evidence

@@ -12,7 +12,7 @@ use super::service::Service;
 use crate::{Caller, CheckedVotes, SubscriberId};
 
 /// The part of a core that one operator's stream may take. An honest one needs half of it at a key node's peak.
-const OPERATOR_PERCENT: u32 = 4;
+const OPERATOR_PERCENT: u32 = 6;
 
 pub fn caller_of(account: &Account) -> Caller {
     match account.caller.seat() {

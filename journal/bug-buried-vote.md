@@ -1,0 +1,22 @@
+# buried-vote: an operator could vote wrongly and leave no evidence
+
+**State:** fixed
+
+**How it showed.** docs/key-nodes.md admitted it, against the promise that a wrong vote is kept as evidence (R10). In a test, an operator voted wrongly before anyone else, and then sent 4,096 other votes. The key node counted the wrong vote and had no exhibit.
+A cheaper way was found too: an operator that replaced its wrong vote with the right one before the quorum formed was not even counted. Neither could get a wrong value accepted.
+
+**Cause.** A signature covered a whole batch as one hash, so showing one vote meant keeping up to 256 KB. A key node could afford that only for each operator's newest 4,096 votes. A handle's ballot held only each operator's latest vote.
+
+**Fix.** An operator signs the Merkle root of its batch. The ballot keeps each vote's path and signature, replaced votes included, until the handle is decided or more operators agree with the vote than may be bad.
+Keeping whole batches for open ballots was considered. A liar could then have pinned 256 KB with each vote, and any cap on that would have let it bury a vote again.
+The newest 4,096 votes are still kept, since they name liars who are more than may be bad.
+
+**Cost.** The signature on votes has changed, so operators and key nodes must be upgraded together. An exhibit has a path in place of the batch, and an older `evidence.json` is ignored.
+Checking a batch of 1,000 votes takes 0.43 ms, where it took about 0.07 (measured on a shared machine, the second from its parts). Signing one costs the operator most of that too. An operator's stream may now take 6% of a key node's core, where it was 4.
+A vote in doubt takes about 150 bytes, and up to 900 if it was alone among junk in a full batch (worked out). A handle has none from honest operators once seven of them have voted. No benchmark was run.
+
+**Test.** `a_wrong_vote_that_is_buried_under_others_is_kept` and `a_wrong_vote_that_is_taken_back_before_the_quorum_forms_is_kept`, in `crates/keynode/tests/machine/operators.rs`, are the first cases. Both fail without the fix.
+`a_wrong_vote_can_be_shown_wherever_it_stands_in_its_batch_and_shows_no_other` holds the paths, and `liars_who_are_more_than_may_be_bad_are_named_too` what the old code already did.
+Three older tests looked at an exhibit's batch: `liars_are_named_with_their_own_signatures…`, `six_colluding_operators_change_nothing…`, and the fixture of those in `disk.rs`. They now check the signature through the path, which shows the voter and the vote at once. The audit's lying operators sign the root too.
+
+**Attack.** Not yet attacked.
