@@ -59,13 +59,19 @@ contract Decryption {
     );
     uint256 private constant PAIR_SIGNATURE_LENGTH = Signatures.LENGTH + 1 + 32;
     bytes32 private constant PLAINTEXT_TYPE = keccak256("Plaintext(bytes32 handle,int256 value)");
+    /// @dev The key and the expiry of the request that everybody makes for a public handle.
+    bytes32 private constant ANYONES_SEALING_KEY =
+        0xbdaabcadf1c96719711f44de87eb34ddcf3a37f39305f8d8f46264137121a632;
+    uint64 private constant NEVER = 2 ** 53 - 1;
 
     Executor public immutable executor;
     Committees public immutable committees;
     /// @notice The block in which a request was allowed, or 0. Its id is its EIP-712 hash.
     mapping(bytes32 id => uint64 blockNumber) public requestedAt;
 
-    /// @param grantors For each handle, who is charged for the key nodes' work.
+    /// @param grantors For each handle, who is charged for the key nodes' work. Anyone can make up
+    /// any number of requests for public handles, so for all but the shared one it is nobody: the
+    /// zero address, with no quota.
     event Requested(
         bytes32 indexed id,
         address reader,
@@ -187,6 +193,16 @@ contract Decryption {
         if (block.timestamp > request.expiry) return (Refusal.Expired, access);
         access = executor.accessOf(request.reader, request.handles, request.grants);
         if (!access.isAllowed) return (Refusal.NotAllowed, access);
+        if (access.isPublic && !_isShared(request)) {
+            access.grantors = new Quotas.Grantor[](request.handles.length);
+        }
         return (Refusal.None, access);
+    }
+
+    /// @dev Whether this is the one request that everybody makes for a public handle.
+    function _isShared(SignedRequest calldata request) private pure returns (bool) {
+        return request.reader == Reads.ANYONE && request.handles.length == 1
+            && request.publicKey == ANYONES_SEALING_KEY && request.expiry == NEVER
+            && request.grants.length == 0 && request.viaLedger && request.isFolded;
     }
 }

@@ -13,6 +13,10 @@ import {Vm, vm} from "./support/Test.sol";
 contract DecryptionTest is Network {
     uint256 private constant READER_KEY = 1;
     uint256 private constant STRANGER_KEY = 2;
+    address private constant FIRM = address(0xf00);
+    /// @dev As in `vectors/public-request.json`.
+    bytes32 private constant ANYONES_SEALING_KEY =
+        0xbdaabcadf1c96719711f44de87eb34ddcf3a37f39305f8d8f46264137121a632;
     uint256 private constant CURVE_ORDER =
         0xfffffffffffffffffffffffffffffffebaaedce6af48a03bbfd25e8cd0364141;
 
@@ -177,16 +181,48 @@ contract DecryptionTest is Network {
     }
 
     function test_aRequestNamesTheGrantorOfEachHandle() public {
-        address other = address(0xf00);
-        executor.allow(secret, other);
-        vm.prank(other);
-        executor.makePublic(secret);
-        Vm.Log memory log = _submit(_request(READER_KEY, readable, secret))[0];
-        (,,,, Quotas.Grantor[] memory grantors) =
-            abi.decode(log.data, (address, bytes32, bool, bytes32[], Quotas.Grantor[]));
+        executor.allow(secret, FIRM);
+        vm.prank(FIRM);
+        executor.allowRead(secret, vm.addr(READER_KEY));
+        Quotas.Grantor[] memory grantors = _grantorsOf(_request(READER_KEY, readable, secret));
         vm.assertEq(grantors.length, 2);
         vm.assertEq(grantors[0].account, address(this));
-        vm.assertEq(grantors[1].account, other);
+        vm.assertEq(grantors[1].account, FIRM);
+    }
+
+    function test_publicValuesBesideAPrivateOneAreChargedToItsGrantor() public {
+        _publishAsFirm();
+        Quotas.Grantor[] memory grantors = _grantorsOf(_request(READER_KEY, secret, readable));
+        vm.assertEq(grantors[0].account, address(this));
+        vm.assertEq(grantors[1].account, address(this));
+        grantors = _grantorsOf(_request(READER_KEY, readable, secret));
+        vm.assertEq(grantors[0].account, address(this));
+        vm.assertEq(grantors[1].account, address(this));
+    }
+
+    function test_aPublisherIsChargedForTheSharedRequestAndForNoOther() public {
+        _publishAsFirm();
+        uint256 anyone = uint256(sha256("veilpay/anyone"));
+        for (uint256 change; change <= 7; ++change) {
+            uint256 key = change == 1 ? STRANGER_KEY : anyone;
+            Decryption.SignedRequest memory request = Decryption.SignedRequest(
+                vm.addr(key),
+                change == 2 ? _listOf(secret, secret) : _listOf(secret),
+                change == 3 ? bytes32("one-time") : ANYONES_SEALING_KEY,
+                change == 4 ? 100 : 2 ** 53 - 1,
+                _fullLists(change == 5 ? 1 : 0),
+                change != 6,
+                change != 7,
+                ""
+            );
+            request.signature = _sign(key, _id(request));
+            Quotas.Grantor[] memory grantors = _grantorsOf(request);
+            vm.assertEq(grantors.length, request.handles.length);
+            for (uint256 i; i < grantors.length; ++i) {
+                vm.assertEq(grantors[i].account, change == 0 ? FIRM : address(0));
+                vm.assertTrue(grantors[i].hasQuota == (change == 0));
+            }
+        }
     }
 
     function test_oneViewAnswersForManyReads() public {
@@ -230,6 +266,21 @@ contract DecryptionTest is Network {
         bytes memory eight = _signAll(keyNodeKeys, 8, 0);
         vm.expectPartialRevert(Committees.TooFewSignatures.selector);
         decryption.checkSignatures(secret, 2, eight);
+    }
+
+    function _publishAsFirm() private {
+        executor.allow(secret, FIRM);
+        vm.prank(FIRM);
+        executor.makePublic(secret);
+    }
+
+    function _grantorsOf(Decryption.SignedRequest memory request)
+        private
+        returns (Quotas.Grantor[] memory grantors)
+    {
+        (,,,, grantors) = abi.decode(
+            _submit(request)[0].data, (address, bytes32, bool, bytes32[], Quotas.Grantor[])
+        );
     }
 
     function _assertOutcome(Decryption.SignedRequest memory request, Decryption.Refusal refusal)
@@ -279,5 +330,27 @@ contract DecryptionTest is Network {
 
     function _isPublic(Vm.Log memory requested) private pure returns (bool isPublic) {
         (,, isPublic) = abi.decode(requested.data, (address, bytes32, bool));
+    }
+}
+
+contract DecryptionQuotasTest is Network {
+    function test_aQuotaDoesNotCoverThePublicValuesOfAContractThatHasNone() public {
+        address reader = address(0x4ead);
+        address publisher = address(0xf00);
+        _setQuota(address(this), 1_000, 0);
+        bytes32 own = executor.constantOf(1);
+        bytes32 published = executor.constantOf(2);
+        executor.allowRead(own, reader);
+        executor.allow(published, publisher);
+        vm.prank(publisher);
+        executor.makePublic(published);
+        Quotas.Grantor[] memory grantors =
+        executor.accessOf(reader, _listOf(own, published), new bytes32[][](0)).grantors;
+        vm.assertTrue(grantors[0].hasQuota && !grantors[1].hasQuota);
+        vm.assertEq(grantors[1].account, address(this));
+    }
+
+    function _registrar() internal pure override returns (address) {
+        return REGISTRAR;
     }
 }

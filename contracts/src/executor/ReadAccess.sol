@@ -19,10 +19,6 @@ abstract contract ReadAccess is AccessList, Quotas {
         Grantor[] grantors;
     }
 
-    /// @dev The reader of public values, whose key is no secret. All who want a value make the
-    /// same request in its name, so no grant may get that request taken as one that is not public.
-    address private constant ANYONE = 0xA51250c6177ff3aa689d16ca115cB854AC246709;
-
     mapping(bytes32 readerAndList => address grantor) private _permanent;
     mapping(bytes32 handle => address) private _publisherOf;
 
@@ -69,7 +65,7 @@ abstract contract ReadAccess is AccessList, Quotas {
     /// @notice Whether `account` may decrypt `handle` without showing a list.
     function canRead(bytes32 handle, address account) external view returns (bool) {
         (address app,) = _grantOn(handle, account);
-        return app != address(0);
+        return app != address(0) || isPublic(handle);
     }
 
     /// @notice Whether `reader` may decrypt all of `handles`, and on whose account.
@@ -89,19 +85,40 @@ abstract contract ReadAccess is AccessList, Quotas {
         }
 
         (bool arePermanent, bool arePublic) = (true, true);
-        Grantor[] memory grantors = new Grantor[](handles.length);
         for (uint256 i; i < handles.length; ++i) {
             if (apps[i] == address(0)) {
                 bool isPermanent;
                 (apps[i], isPermanent) = _grantOn(handles[i], reader);
-                if (apps[i] == address(0)) return access;
+                if (apps[i] == address(0) && !isPublic(handles[i])) return access;
                 arePermanent = arePermanent && isPermanent;
             }
             arePublic = arePublic && isPublic(handles[i]);
-            grantors[i] = i != 0 && apps[i] == apps[i - 1] ? grantors[i - 1] : grantorOf(apps[i]);
         }
-        if (reader == ANYONE && !arePublic) return access;
-        return Access(true, arePermanent, arePublic, grantors);
+        // No grant may get the request that all share taken as one that is not public.
+        if (reader == Reads.ANYONE && !arePublic) return access;
+        return Access(true, arePermanent, arePublic, _grantorsOf(handles, apps));
+    }
+
+    /// @dev Anyone can add public handles to a read of its own, so those are charged to whoever
+    /// granted the rest. Their publishers must still have a quota for the read to be covered.
+    /// @param apps For each handle, the contract that granted it, or zero if it is only public.
+    function _grantorsOf(bytes32[] calldata handles, address[] memory apps)
+        private
+        view
+        returns (Grantor[] memory grantors)
+    {
+        grantors = new Grantor[](apps.length);
+        address charged;
+        for (uint256 i; i < apps.length; ++i) {
+            if (apps[i] == address(0)) continue;
+            grantors[i] = i != 0 && apps[i] == apps[i - 1] ? grantors[i - 1] : grantorOf(apps[i]);
+            if (charged == address(0)) charged = grantors[i].account;
+        }
+        for (uint256 i; i < apps.length; ++i) {
+            if (apps[i] != address(0)) continue;
+            grantors[i] = grantorOf(_publisherOf[handles[i]]);
+            if (charged != address(0)) grantors[i].account = charged;
+        }
     }
 
     /// @dev If `list` was granted to `reader`, notes its grantor for each of `handles` that it has.
@@ -118,7 +135,7 @@ abstract contract ReadAccess is AccessList, Quotas {
         }
     }
 
-    /// @dev The contract that lets `reader` decrypt this one handle, or zero.
+    /// @dev The contract that granted `reader` this one handle, or zero.
     function _grantOn(bytes32 handle, address reader)
         private
         view
@@ -126,8 +143,7 @@ abstract contract ReadAccess is AccessList, Quotas {
     {
         app = _permanent[keccak256(abi.encodePacked(reader, handle))];
         if (app != address(0)) return (app, true);
-        app = _holdings[handle][reader].firstGrantor;
-        return (app != address(0) ? app : _publisherOf[handle], false);
+        return (_holdings[handle][reader].firstGrantor, false);
     }
 
     function _key(address reader, bytes32[] calldata list) private pure returns (bytes32) {

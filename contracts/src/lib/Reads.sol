@@ -3,6 +3,8 @@ pragma solidity ^0.8.28;
 
 /// @title The lists of handles in a read
 library Reads {
+    /// @dev The reader of public values, whose key is no secret.
+    address internal constant ANYONE = 0xA51250c6177ff3aa689d16ca115cB854AC246709;
     /// @notice The most handles in a read or a permanent grant, and the most lists that a read shows.
     uint256 internal constant MAX_HANDLES = 32;
 
