@@ -3,7 +3,7 @@
 //! Every operator is told once of each handle, and pushes its vote when it has one. Where votes fall short of a
 //! quorum, a checkpoint proof takes their place.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::num::NonZeroUsize;
 
 use bytes::Bytes;
@@ -12,8 +12,8 @@ use lru::LruCache;
 use veilpay_protocol::checkpoint::InclusionProof;
 use veilpay_protocol::stream::{MAX_FETCH, WantResults};
 use veilpay_protocol::wire::MAX_ASK;
-use veilpay_protocol::{B256, BatchId, Digest, Handle, Network, Vote};
-use veilpay_reads::NodeSet;
+use veilpay_protocol::{B256, BatchId, Digest, Handle, MAX_REQUEST_HANDLES, Network, Vote};
+use veilpay_reads::{Flow, NodeSet};
 
 use super::prover::Prover;
 use super::sources::Sources;
@@ -34,18 +34,33 @@ struct Wanted {
 }
 
 enum Stage {
-    Digest { serial: u64, ballot: Ballot, proof_rounds: usize },
+    Digest { flow: Flow, serial: u64, ballot: Ballot, proof_rounds: usize },
     Bytes { accepted: Backing, tried: NodeSet },
 }
 
 /// What an open stream to one operator has yet to be told.
 #[derive(Default)]
 struct Link {
-    /// It has been told of every handle with a lower serial number.
-    next_serial: u64,
+    /// For each flow of which it has not been told everything, the serial number from which to go on.
+    untold: HashMap<Flow, u64>,
+    /// The same flows, in the order of their turns. A turn is as many handles as one request may have.
+    turns: VecDeque<Flow>,
     cancel: Vec<Handle>,
     fetch: Vec<Handle>,
     next_ms: u64,
+}
+
+impl Link {
+    fn owe(&mut self, flow: Flow, serial: u64) {
+        self.untold.entry(flow).or_insert_with(|| {
+            self.turns.push_back(flow);
+            serial
+        });
+    }
+
+    fn was_told(&self, flow: Flow, serial: u64) -> bool {
+        self.untold.get(&flow).is_none_or(|&next| serial < next)
+    }
 }
 
 pub struct CiphertextFetcher {
@@ -53,6 +68,7 @@ pub struct CiphertextFetcher {
     wanted: HashMap<Handle, Wanted>,
     /// The handles that lack a digest, in the order in which they were first wanted.
     undecided: BTreeMap<u64, Handle>,
+    by_flow: BTreeSet<(Flow, u64)>,
     last_serial: u64,
     proofs_due: BTreeSet<(u64, Handle)>,
     fetches_due: BTreeSet<(u64, Handle)>,
@@ -70,6 +86,7 @@ impl CiphertextFetcher {
             quorum: network.operator_quorum,
             wanted: HashMap::default(),
             undecided: BTreeMap::new(),
+            by_flow: BTreeSet::new(),
             last_serial: 0,
             proofs_due: BTreeSet::new(),
             fetches_due: BTreeSet::new(),
@@ -81,16 +98,18 @@ impl CiphertextFetcher {
         }
     }
 
-    /// Gives the handle's accepted ciphertext, or else starts looking for it.
-    pub fn want(&mut self, handle: Handle) -> Option<Bytes> {
+    /// Gives the handle's accepted ciphertext, or else starts looking for it, in this flow's turn.
+    pub fn want(&mut self, handle: Handle, flow: Flow) -> Option<Bytes> {
         if let Some((_, ciphertext)) = self.ciphertexts.get(&handle) {
             return Some(ciphertext.clone());
         }
         self.wanted.entry(handle).or_insert_with(|| {
             self.last_serial += 1;
-            self.undecided.insert(self.last_serial, handle);
-            let stage =
-                Stage::Digest { serial: self.last_serial, ballot: Ballot::default(), proof_rounds: 0 };
+            let serial = self.last_serial;
+            self.undecided.insert(serial, handle);
+            self.by_flow.insert((flow, serial));
+            self.links.iter_mut().flatten().for_each(|link| link.owe(flow, serial));
+            let stage = Stage::Digest { flow, serial, ballot: Ballot::default(), proof_rounds: 0 };
             Wanted { stage, due_ms: None }
         });
         None
@@ -107,6 +126,11 @@ impl CiphertextFetcher {
     /// A new stream is told of all that is undecided, so an operator that has been repaired votes again.
     pub fn on_stream(&mut self, operator: usize, is_open: bool, now_ms: u64) {
         self.links[operator] = is_open.then(Link::default);
+        if let Some(link) = &mut self.links[operator] {
+            let after = |&(flow, _): &(Flow, u64)| self.by_flow.range((flow, u64::MAX)..).next().copied();
+            let firsts = std::iter::successors(self.by_flow.first().copied(), after);
+            firsts.for_each(|(flow, serial)| link.owe(flow, serial));
+        }
         self.sources.on_reply(operator, |_| true, now_ms);
     }
 
@@ -117,9 +141,15 @@ impl CiphertextFetcher {
             message.cancel = link.cancel.drain(..link.cancel.len().min(MAX_ASK)).collect();
             // A handle may be cancelled and then wanted again, so no addition passes a cancellation.
             let room = if link.cancel.is_empty() { MAX_ASK } else { 0 };
-            for (&serial, &handle) in self.undecided.range(link.next_serial..).take(room) {
-                link.next_serial = serial + 1;
-                message.add.push(handle);
+            while message.add.len() < room
+                && let Some(flow) = link.turns.pop_front()
+            {
+                let next = link.untold.remove(&flow).expect("a flow has a turn while something is untold");
+                let mut serials =
+                    self.by_flow.range((flow, next)..(flow, u64::MAX)).map(|&(_, serial)| serial);
+                let turn = serials.by_ref().take(MAX_REQUEST_HANDLES.min(room - message.add.len()));
+                message.add.extend(turn.map(|serial| self.undecided[&serial]));
+                serials.next().into_iter().for_each(|next| link.owe(flow, next));
             }
             if !message.add.is_empty() || !message.cancel.is_empty() {
                 link.next_ms = now_ms + PACE_MS;
@@ -194,7 +224,7 @@ impl CiphertextFetcher {
     pub fn poll(&mut self, now_ms: u64) -> Vec<(usize, Vec<Handle>)> {
         self.assign_fetches(now_ms);
         while let Some(handle) = pop_due(&mut self.proofs_due, now_ms) {
-            let Some(Wanted { stage: Stage::Digest { serial, ballot, proof_rounds }, due_ms }) =
+            let Some(Wanted { stage: Stage::Digest { serial, ballot, proof_rounds, .. }, due_ms }) =
                 self.wanted.get_mut(&handle)
             else {
                 unreachable!("a timer goes with its stage")
@@ -267,14 +297,15 @@ impl CiphertextFetcher {
     fn take(&mut self, handle: Handle) {
         let Some(Wanted { stage, due_ms }) = self.wanted.remove(&handle) else { return };
         let timer = (due_ms.unwrap_or_default(), handle);
-        let Stage::Digest { serial, ballot, .. } = stage else {
+        let Stage::Digest { flow, serial, ballot, .. } = stage else {
             self.fetches_due.remove(&timer);
             return;
         };
         self.proofs_due.remove(&timer);
         self.undecided.remove(&serial);
+        self.by_flow.remove(&(flow, serial));
         ballot.voters().iter().for_each(|operator| self.provers[operator].remove(serial));
-        let told = self.links.iter_mut().flatten().filter(|link| serial < link.next_serial);
+        let told = self.links.iter_mut().flatten().filter(|link| link.was_told(flow, serial));
         told.for_each(|link| link.cancel.push(handle));
     }
 }

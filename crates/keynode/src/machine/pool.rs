@@ -123,7 +123,7 @@ impl RequestPool {
         self.last_serial += 1;
         let (serial, flow, handles) =
             (self.last_serial, Flow::of(&allowed.request), &allowed.request.handles);
-        let ciphertexts = handles.iter().map(|&handle| self.fetcher.want(handle)).collect();
+        let ciphertexts = handles.iter().map(|&handle| self.fetcher.want(handle, flow)).collect();
         if allowed.block > self.finalized {
             self.unsettled.insert((allowed.block, serial));
         }

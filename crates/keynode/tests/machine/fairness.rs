@@ -4,7 +4,7 @@ use veilpay_keynode::Bounds;
 use veilpay_protocol::Class::{Awaited, BestEffort, Covered};
 use veilpay_protocol::{Requested, cost_of_reading};
 
-use crate::world::{FIRM, GATEWAY, World, by, grant, grantor, mark, request};
+use crate::world::{FIRM, GATEWAY, World, by, grant, grantor, handle, mark, request};
 
 /// Another firm marks 2,048 handles and reads each four times, on a node that seals 400 answers a second.
 fn flooded_with_marked_reads() -> World {
@@ -107,4 +107,22 @@ fn best_effort_keeps_its_share_under_a_covered_flood_and_one_handle_without_quot
     world.log.clear();
     world.run_ms(5_000);
     assert!((100..110).contains(&world.handles_sealed_for(poor)), "ten requests of 24 limbs a second");
+}
+
+#[test]
+fn operators_that_come_back_hear_of_a_firms_one_read_without_first_hearing_all_of_anothers_backlog() {
+    let mut world = World::new();
+    let wide = |id| by(grantor(2, true), id, &Vec::from_iter(1_000 + 32 * id..1_032 + 32 * id));
+    world.submit_final((100..700).map(wide));
+    world.run_ms(5_000);
+    world.submit_final([request(1, &[10])]);
+    world.run_ms(1_000);
+    assert_eq!(world.node.stats().waiting_handles, 600 * 32 + 1);
+
+    world.node.on_stream(0, Covered, true, world.now_ms);
+    let messages = (0..6).filter_map(|at| world.node.next_message(0, Covered, world.now_ms + 50 * at));
+    let told: Vec<_> = messages.flat_map(|message| message.add).collect();
+    assert_eq!(told.len(), 600 * 32 + 1);
+    let ahead = told.iter().position(|&it| it == handle(10)).unwrap();
+    assert!(ahead <= 32, "{ahead} of another firm's handles stood ahead of it");
 }
