@@ -23,9 +23,10 @@ async fn transactions_by_gateway(net: &TestNet) -> Vec<u64> {
     join_all(net.network().gateways.iter().map(|gateway| nonce(gateway.address))).await
 }
 
-async fn is_on_ledger(net: &TestNet, id: RequestId) -> bool {
+/// Zero if no block holds it.
+async fn block_of(net: &TestNet, id: RequestId) -> u64 {
     let call = Decryption::requestedAtCall { id };
-    net.rpc().call(net.network().contracts.decryption, &call, Tag::Latest).await.unwrap() != 0
+    net.rpc().call(net.network().contracts.decryption, &call, Tag::Latest).await.unwrap()
 }
 
 /// Gives the URL.
@@ -61,7 +62,7 @@ async fn a_payslip_costs_no_gas_and_both_ways_get_past_two_bad_gateways() {
         let read = async |_| {
             let request = client.decrypt(worker, &salary).timeout(PATIENCE);
             let opened = if is_via_ledger { request.via_ledger() } else { request }.await.unwrap();
-            (opened.values[0].value, is_on_ledger(&net, opened.id).await)
+            (opened.values[0].value, block_of(&net, opened.id).await != 0)
         };
         assert_eq!(join_all((0..3).map(read)).await, [(cents, is_via_ledger); 3]);
     }
@@ -101,9 +102,11 @@ async fn gateways_that_stand_by_do_not_submit_what_the_first_has_sent() {
         for reply in [first, second, third] {
             assert!(reply.text().await.unwrap().contains(r#""stage":"ready""#));
         }
-        is_telling.then_some(())?;
-        assert_eq!(transactions_by_gateway(&net).await[1..], sent_before[1..]);
-        Some(())
+        // Every try is judged. Only a block that was made meanwhile and lacks the request excuses a duplicate.
+        let was_missed = !is_telling && block_of(&net, request.id()).await > before + 1;
+        let sent = transactions_by_gateway(&net).await;
+        assert!((1..3).all(|at| sent[at] - sent_before[at] <= u64::from(was_missed)), "{sent:?}");
+        is_telling.then_some(())
     })
     .await;
 }

@@ -1,8 +1,8 @@
 //! A gateway that was not asked first.
 
 use veilpay_gateway::pool::POLL_MS;
-use veilpay_protocol::RequestId;
 use veilpay_protocol::gateway::{DecryptCall, HEDGE_STEP_MS};
+use veilpay_protocol::{Class, RequestId};
 
 use crate::world::{FIRM, World, handle, permanent, revocable};
 
@@ -50,6 +50,25 @@ fn it_fetches_an_old_value_at_once_since_its_caller_has_given_the_others_their_h
 }
 
 #[test]
+fn it_fetches_no_old_value_that_slow_key_nodes_give_the_first_gateway_meanwhile() {
+    let mut world = World::busy();
+    let call = DecryptCall { hedge: 1, ..world.request() };
+    let hedged = world.call(&call);
+    world.screen(permanent(FIRM));
+    // For four seconds, key nodes take just as much as callers bring who asked this gateway first.
+    for _ in 0..8 {
+        let (_, id) = world.open(permanent(FIRM));
+        (0..13).for_each(|key_node| world.give_credit(key_node, Class::Covered, 16));
+        world.pass(480);
+        assert_eq!(world.asked_of(0).last(), Some(&id));
+    }
+    world.pool.close(hedged);
+    (0..13).for_each(|key_node| world.give_credit(key_node, Class::Covered, 16));
+    world.pass(60_000);
+    assert_eq!(world.told, 8 * 13);
+}
+
+#[test]
 fn it_spends_no_gas_on_a_request_that_another_gateway_has_sent() {
     let mut world = World::new();
     let (call, _) = on_the_ledger_way(&mut world, 1);
@@ -64,8 +83,11 @@ fn it_submits_after_one_block_what_the_others_only_acknowledged() {
     for hedge in [1, 2, u8::MAX] {
         let mut world = World::new();
         let (_, id) = on_the_ledger_way(&mut world, hedge);
-        assert!(world.submitted().is_empty());
+        world.pass(60_000);
+        assert!(world.submitted().is_empty(), "only a block shows that the others have not sent it");
         world.commit_empty(1);
+        world.pass(POLL_MS);
+        assert_eq!(world.batches.len(), 1, "it waits for nothing but that block");
         assert_eq!(world.submitted(), [id]);
     }
 }

@@ -56,7 +56,7 @@ fn a_firm_gains_no_turns_by_asking_for_narrow_and_wide_values_at_once() {
 fn grantors_without_a_quota_share_a_little_room_and_their_own_credit_and_delay_nobody_who_has_one() {
     let mut world = World::busy();
     let flood = world.flood(1000, permanent(NO_QUOTA));
-    assert!(world.limited(&flood) > 550);
+    assert_eq!(1000 - world.limited(&flood), 434, "a 64th of the memory holds so many");
 
     let modest = Grantor { account: Address::ZERO, ..NO_QUOTA };
     let [(_, modest), (_, covered)] = [modest, FIRM].map(|grantor| world.open(permanent(grantor)));

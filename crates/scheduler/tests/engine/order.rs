@@ -141,12 +141,16 @@ fn a_marked_handle_passes_older_requests_once_it_is_asked_for() {
 
 #[test]
 fn other_requests_pass_payslips_only_after_a_wait_and_by_their_lanes_share() {
-    for (blocks, limit_s) in [(REQUESTS_WAIT_BLOCKS, 3.1), (REQUESTS_WAIT_BLOCKS + 1, 3.3)] {
+    for (blocks, may_pass) in [(REQUESTS_WAIT_BLOCKS, 0), (REQUESTS_WAIT_BLOCKS + 1, 8)] {
         let mut rig = Rig::new(1);
         let payslips = payslips(&mut rig, 1, 100);
-        requested_products(&mut rig, 2, 20);
+        let others = requested_products(&mut rig, 2, 20);
         rig.commit_empty(blocks);
-        assert!(rig.work_until(|rig| payslips.iter().all(|&payslip| rig.has(payslip))) < limit_s);
+        let took_s = rig.work_until(|rig| payslips.iter().all(|&payslip| rig.has(payslip)));
+        let passed = others.iter().filter(|&&other| rig.has(other)).count();
+        assert_eq!(passed, may_pass);
+        // Each takes 30 ms of the rig's clock, and nothing else may hold the payslips up.
+        assert!(took_s - 0.03 * (passed as f64) < 3.01);
     }
 }
 
