@@ -1,6 +1,6 @@
 /** Gathers key nodes' answers to one request, from any gateways, until enough of them verify. */
 
-import { bytesToHex, concat, type Hex, hashTypedData, hexToBytes, sha256, size } from 'viem'
+import { concat, type Hex, hashTypedData, hexToBytes, sha256, size } from 'viem'
 import { at, ELEMENT_BYTES } from './cipher/group.ts'
 import { type Plaintext, shareLength } from './cipher/share.ts'
 import type { Context } from './context.ts'
@@ -110,14 +110,6 @@ export class Collector {
       }
     }
     return undefined
-  }
-
-  /** The shares that `open` used, in the clear. Only for handles that are public anyway. */
-  reveal() {
-    return this.#chosen().map(({ keyNode, share }) => ({
-      key_node: keyNode,
-      opened: bytesToHex(share),
-    }))
   }
 
   #keep(answer: Answer) {

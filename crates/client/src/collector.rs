@@ -5,7 +5,7 @@
 
 use alloy_primitives::Bytes;
 use veilpay_cipher::{Combiner, Error, Plaintext, SealingKey, Share, Subject, value_of};
-use veilpay_protocol::gateway::{AnswerGroup, OpenedShares, SealedShares};
+use veilpay_protocol::gateway::{AnswerGroup, SealedShares};
 use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{Digest, Fold, Handle, Network, Request, RequestId};
 
@@ -56,12 +56,6 @@ pub(crate) struct Verified {
     plaintexts: Vec<(Handle, Digest, Plaintext)>,
     fold: Fold,
     shares: Vec<Share>,
-}
-
-pub(crate) struct Opening {
-    pub values: Vec<Opened>,
-    /// The shares that were combined, which are the evidence for a public claim.
-    pub shares: Vec<OpenedShares>,
 }
 
 impl Collector {
@@ -168,7 +162,7 @@ impl Collector {
 
 impl Verified {
     /// Takes longer for larger values, so no gateway may be able to time it.
-    pub fn decode(self) -> Result<Opening, Error> {
+    pub fn decode(self) -> Result<Vec<Opened>, Error> {
         let mut values = Vec::with_capacity(self.plaintexts.len());
         for (handle, digest, plaintext) in self.plaintexts {
             let limbs = plaintext.decode_limbs(handle.bound())?;
@@ -180,8 +174,7 @@ impl Verified {
                 key_nodes: self.shares.iter().map(|share| share.key_node).collect(),
             });
         }
-        let opened = |Share { key_node, bytes }| OpenedShares { key_node, opened: bytes.into() };
-        Ok(Opening { values, shares: self.shares.into_iter().map(opened).collect() })
+        Ok(values)
     }
 }
 

@@ -8,12 +8,10 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 use veilpay_chain::Tag;
 use veilpay_cipher::SealingKey;
-use veilpay_protocol::gateway::OpenedShares;
 use veilpay_protocol::{
     Digest, Fold, Handle, Identity, Request, RequestId, SignedRequest, Via, needed_grants,
 };
 
-use crate::collector::Opening;
 use crate::session::{DecryptSession, Progress, Query};
 use crate::{Client, Error, Waiting};
 
@@ -95,7 +93,7 @@ impl IntoFuture for Decrypt {
     type IntoFuture = BoxFuture<'static, Self::Output>;
 
     fn into_future(self) -> Self::IntoFuture {
-        Box::pin(async { Ok(self.run().await?.0) })
+        Box::pin(self.run())
     }
 }
 
@@ -153,7 +151,7 @@ impl Decrypt {
         })
     }
 
-    pub(crate) async fn run(mut self) -> Result<(Decrypted, Vec<OpenedShares>), Error> {
+    pub(crate) async fn run(mut self) -> Result<Decrypted, Error> {
         let deadline = deadline_in(self.timeout);
         let on_progress = self.on_progress.take().map(|report| Arc::new(Mutex::new(report)));
         loop {
@@ -163,7 +161,7 @@ impl Decrypt {
             let report =
                 on_progress.clone().map(|report| Box::new(move |waiting| report.lock()(waiting)) as Progress);
             match DecryptSession::new(&self.client, query, report, deadline).run(self.key.clone()).await {
-                Ok(Opening { values, shares }) => return Ok((Decrypted { id, values }, shares)),
+                Ok(values) => return Ok(Decrypted { id, values }),
                 Err(Error::Denied) if !self.knows_grants => {
                     timeout_at(deadline, self.look_for_grants())
                         .await

@@ -59,12 +59,10 @@ impl DecryptPublic {
 
     async fn run(self) -> Result<Attested, Error> {
         let (client, deadline) = (self.0.client.clone(), deadline_in(self.0.timeout));
-        let (decrypted, shares) = self.0.run().await?;
+        let decrypted = self.0.run().await?;
         let claim = ClaimCall {
-            id: decrypted.id,
             handles: decrypted.values.iter().map(|opened| opened.handle).collect(),
             values: decrypted.values.iter().map(|opened| I256::unchecked_from(opened.value)).collect(),
-            shares,
         };
         let mut error = Error::TooFewKeyNodes;
         let gather = gather(&client, &claim, &decrypted.values, &mut error);

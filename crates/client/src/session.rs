@@ -11,10 +11,10 @@ use veilpay_protocol::gateway::{AnswerGroup, DecryptCall, DecryptUpdate, Problem
 use veilpay_protocol::{RequestId, SignedRequest};
 
 use crate::client::off_thread;
-use crate::collector::{Collector, Opening, Verified};
+use crate::collector::{Collector, Verified};
 use crate::gateways::{Blame, Updates};
 use crate::hedge::Hedge;
-use crate::{Client, Error, Waiting};
+use crate::{Client, Error, Opened, Waiting};
 
 pub(crate) type Progress = Box<dyn FnMut(Waiting) + Send + Sync>;
 
@@ -59,7 +59,7 @@ impl<'a> DecryptSession<'a> {
         }
     }
 
-    pub async fn run(mut self, key: SealingKey) -> Result<Opening, Error> {
+    pub async fn run(mut self, key: SealingKey) -> Result<Vec<Opened>, Error> {
         let collector = Collector::new(self.query.id, &self.query.signed.request, key);
         let opening = timeout_at(self.deadline, async {
             // Hanging up comes first, because the time that decoding takes shows how large the values are.

@@ -249,6 +249,10 @@ impl Gateway {
 }
 
 impl Subscription {
+    pub fn id(&self) -> RequestId {
+        self.id
+    }
+
     /// Waits for news. `None` once every key node's answer has been given.
     pub async fn next(&mut self) -> Option<Result<DecryptUpdate, Problem>> {
         let news = self.news.as_mut().filter(|_| !self.cursor.is_complete())?;

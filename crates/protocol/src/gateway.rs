@@ -97,22 +97,14 @@ pub struct SealedShares {
     pub signature: Signature,
 }
 
-/// Asks the key nodes to sign the values of a finalized request on publicly decryptable handles.
+/// Asks for the key nodes' signatures on the values of publicly decryptable handles.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClaimCall {
-    pub id: RequestId,
-    /// Decimal strings, one for each handle.
-    pub values: Vec<I256>,
-    pub shares: Vec<OpenedShares>,
-    /// The request's handles, so that the gateway can pass over key nodes whose signatures are wrong.
+    #[serde(deserialize_with = "at_most::<MAX_REQUEST_HANDLES, _, _>")]
     pub handles: Vec<Handle>,
-}
-
-/// What one key node's sealed answer held.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct OpenedShares {
-    pub key_node: u8,
-    pub opened: Bytes,
+    /// Decimal strings, one for each handle.
+    #[serde(deserialize_with = "at_most::<MAX_REQUEST_HANDLES, _, _>")]
+    pub values: Vec<I256>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -61,13 +61,16 @@ pub enum Want {
     Direct { signed: Box<SignedRequest>, block: u64 },
     /// The request is in `block`.
     OnLedger { id: RequestId, block: u64 },
+    /// The [shared request](crate::Request::is_shared) for this public handle is in `block`. The ledger's state can show
+    /// that, so however old the request is, its block need not be read.
+    Shared { handle: Handle, block: u64 },
 }
 
 impl Want {
     pub fn credit(&self) -> u64 {
         match self {
             Self::Direct { signed, .. } => signed.request.cost(),
-            Self::OnLedger { .. } => ON_LEDGER_CREDIT,
+            Self::OnLedger { .. } | Self::Shared { .. } => ON_LEDGER_CREDIT,
         }
     }
 }

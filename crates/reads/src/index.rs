@@ -30,6 +30,12 @@ impl Allowed {
         let request = Requested { id, reader, public_key, is_public: false, handles, grantors, fold };
         Self { request: Arc::new(request), block }
     }
+
+    /// A request for public values that `block` holds.
+    pub fn publicly(id: RequestId, request: &Request, grantors: Vec<Grantor>, block: u64) -> Self {
+        let request = Arc::unwrap_or_clone(Self::directly(id, request, grantors, block).request);
+        Self { request: Arc::new(Requested { is_public: true, ..request }), block }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -143,6 +143,7 @@ impl World {
             for want in add {
                 match &want {
                     Want::OnLedger { id, .. } => asked.entry(*id).or_default().on_ledger = true,
+                    Want::Shared { .. } => unreachable!("nothing is public in a simulation"),
                     Want::Direct { signed, .. } => {
                         if let Some(id) = self.bad_gateway.id_if_genuine(signed) {
                             asked.entry(id).or_default().direct = true;

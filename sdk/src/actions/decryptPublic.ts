@@ -36,10 +36,9 @@ export async function decryptPublic(
       throw error instanceof AccessDeniedError ? new NotPublicError(handle) : error
     })
     const value = valueOfLimbs(at(limbs, 0))
-    const claim = { id: request.id, handles: [handle], values: [`${value}`] }
 
     const call = async ({ gateway }: Call) => {
-      const reply = await gateway.claim({ ...claim, shares: session.collector.reveal() })
+      const reply = await gateway.claim({ handles: [handle], values: [`${value}`] })
       const [signatures = '0x'] = reply.signatures
       // The check that the caller's contract will make.
       await readContract(context.ledger, {

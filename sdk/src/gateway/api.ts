@@ -105,12 +105,7 @@ const handleStatus = object({
 /** What a gateway says of a handle. It is for display, and proves nothing. */
 export type HandleStatus = ReturnType<typeof handleStatus>
 
-export type Claim = {
-  id: Hex
-  handles: Handle[]
-  values: string[]
-  shares: { key_node: number; opened: Hex }[]
-}
+export type Claim = { handles: Handle[]; values: string[] }
 
 export class Gateway {
   constructor(

@@ -7,7 +7,7 @@ use alloy_primitives::map::HashMap;
 use lru::LruCache;
 use parking_lot::Mutex;
 use veilpay_protocol::stream::{Want, WantShares};
-use veilpay_protocol::{Approval, Network, RequestId, SignedRequest};
+use veilpay_protocol::{Approval, Network, Request, RequestId, SignedRequest};
 
 const SHARED_REQUESTS: NonZeroUsize = NonZeroUsize::new(1 << 16).unwrap();
 
@@ -54,6 +54,9 @@ impl Wants {
                     (id, Some(signed), None)
                 }
                 Want::OnLedger { id, block } => (id, None, Some(block)),
+                Want::Shared { handle, block } => {
+                    (Request::public(vec![handle]).id(network), None, Some(block))
+                }
             };
             let wanted = self.0.entry(id).or_default();
             *wanted = Wanted { direct: direct.or(wanted.direct.take()), on_ledger, open: wanted.open + 1 };

@@ -86,29 +86,6 @@ async fn a_gateway_without_gas_sends_its_readers_to_another() {
     assert_eq!(tokio::join!(calculator.read(&handles), calculator.read(&handles)), (vec![5], vec![5]));
 }
 
-/// Only on Linux is there a second loopback address for the stranger.
-#[cfg(target_os = "linux")]
-#[tokio::test(flavor = "multi_thread")]
-async fn a_strangers_false_claims_do_not_use_up_a_requests_allowance() {
-    let net = TestNet::start(Options { gateways: 1, ..Options::small() }).await;
-    let calculator = Calculator::deploy(&net).await;
-    let (_, handles) = calculator.run(&[Operation::Constant(5)]).await.unwrap();
-    let id = calculator.client.decrypt(&calculator.owner, &handles).timeout(PATIENCE).await.unwrap().id;
-
-    let shares = vec![json!({ "key_node": 0, "opened": "0x" }); net.network().key_threshold];
-    let claim = json!({ "id": id, "handles": handles, "values": ["6"], "shares": shares });
-    let url = format!("{}/v1/claims", net.network().gateways[0].url);
-    let callers =
-        [2, 1].map(|host| http::builder().local_address(Some([127, 0, 0, host].into())).build().unwrap());
-    let (stranger, claimant) = (0, 1);
-    let is_limited =
-        async |caller: usize| callers[caller].post(&url).json(&claim).send().await.unwrap().status() == 429;
-    for _ in 0..3 {
-        while !futures::future::join_all((0..16).map(|_| is_limited(stranger))).await.contains(&true) {}
-        assert!(!is_limited(claimant).await);
-    }
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn replies_have_the_fields_that_the_openapi_description_gives_them() {
     let net = TestNet::start(Options::small()).await;

@@ -23,7 +23,7 @@ use crate::support::{
 };
 
 /// More than a key node reads again at its start.
-const BLOCKS_TO_FORGET: u64 = 70;
+pub const BLOCKS_TO_FORGET: u64 = 70;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn key_nodes_answer_directly_for_new_and_old_permanent_grants_and_for_no_revocable_one() {

@@ -1,133 +1,278 @@
-//! `POST /v1/claims`: gathers the key nodes' signatures on the values of a public request.
+//! `POST /v1/claims`: gathers the key nodes' signatures on public values.
+//!
+//! The key of the [request for public values](Request::public) is no secret, so the gateway opens the answers itself,
+//! and key nodes hear only of claims that are true. Claims that come together share that work. So a false one costs
+//! only a comparison, and nobody needs an allowance that a stranger could use up.
 
+use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
+use futures::future::{BoxFuture, FutureExt, WeakShared};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 use veilpay_chain::Tag;
-use veilpay_fair::{TokenBucket, TokenBuckets};
-use veilpay_protocol::abi::Decryption;
-use veilpay_protocol::gateway::{ClaimCall, ClaimReply, Problem, ProblemKind};
+use veilpay_cipher::{Combiner, Error, Plaintext, PublicKeys, SealingKey, Share, Subject};
+use veilpay_node::Threads;
+use veilpay_protocol::abi::KeyGeneration;
+use veilpay_protocol::gateway::{AnswerGroup, ClaimCall, ClaimReply, Problem, ProblemKind};
 use veilpay_protocol::wire::{Claim, ClaimRefusal};
-use veilpay_protocol::{Address, B256, MAX_REQUEST_HANDLES, RequestId, Signature, plaintext_hash};
+use veilpay_protocol::{
+    Address, B256, Handle, Identity, Request, RequestId, Signature, cost_of_reading, plaintext_hash,
+};
+use veilpay_reads::Flow;
 
 use super::malformed;
 use crate::Gateway;
-use crate::pool::rate_limited;
+use crate::gateway::Subscription;
+use crate::pool::{MAX_BYTES_PER_LIMB, rate_limited};
 
-/// Every key node verifies a claim's shares, so one request is not claimed over and over. Request ids are
-/// public, so each caller has its own allowance, or a stranger's false claims would keep the true one out.
-const CLAIMS_PER_S: u64 = 2;
-const MAX_CLAIMS: NonZeroUsize = NonZeroUsize::new(512).unwrap();
 /// Long, because a very slow key node may still be the ninth.
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// A flow may have so many pieces of work under way, here or at the key nodes. The rest wait, so tenants take turns.
+const TURNS_PER_FLOW: usize = 8;
+/// Flows are hashed to these, so that nothing is kept for each.
+const QUEUES: usize = 1024;
+const SHARE_BYTES_PER_LIMB: usize = 32;
 
 pub struct Claims {
     gateway: Arc<Gateway>,
-    places: Semaphore,
-    by_request: Mutex<TokenBuckets<(RequestId, IpAddr)>>,
+    anyone: Identity,
+    combiner: OnceCell<Combiner>,
+    thread: Threads,
+    queues: Box<[Semaphore]>,
+    hasher: RandomState,
+    opening: UnderWay<Arc<Opened>>,
+    signing: UnderWay<ClaimReply>,
+}
+
+/// What a threshold of right answers to a public request came to.
+struct Opened {
+    block: u64,
+    /// None for best effort, which takes its turns as one.
+    flow: Option<Flow>,
+    plaintexts: Vec<Plaintext>,
+    shares: Vec<Share>,
 }
 
 impl Claims {
     pub fn new(gateway: Arc<Gateway>) -> Self {
-        let by_request = TokenBuckets::new(TokenBucket::new(CLAIMS_PER_S, 2 * CLAIMS_PER_S), MAX_CLAIMS);
-        Self { gateway, places: Semaphore::new(MAX_CLAIMS.get()), by_request: Mutex::new(by_request) }
+        Self {
+            gateway,
+            anyone: Identity::anyone(),
+            combiner: OnceCell::new(),
+            thread: Threads::new("claims", 1),
+            queues: (0..QUEUES).map(|_| Semaphore::new(TURNS_PER_FLOW)).collect(),
+            hasher: RandomState::new(),
+            opening: UnderWay::default(),
+            signing: UnderWay::default(),
+        }
     }
 
-    pub async fn gather(&self, call: ClaimCall, caller: IpAddr) -> Result<ClaimReply, Problem> {
-        let network = &self.gateway.ctx.network;
+    pub async fn gather(self: &Arc<Self>, call: ClaimCall, caller: IpAddr) -> Result<ClaimReply, Problem> {
+        let (gateway, ClaimCall { handles, values }) = (&self.gateway, call);
         let values: Vec<i128> =
-            call.values.iter().map(|&value| value.try_into()).collect::<Result<_, _>>().map_err(malformed)?;
-        if !(1..=MAX_REQUEST_HANDLES).contains(&values.len()) || values.len() != call.handles.len() {
-            return Err(malformed("a claim has one value for each of its request's handles"));
+            values.into_iter().map(TryInto::try_into).collect::<Result<_, _>>().map_err(malformed)?;
+        if values.len() != handles.len() {
+            return Err(malformed("a claim has one value for each of its handles"));
         }
-        if !(network.key_threshold..=network.key_nodes.len()).contains(&call.shares.len()) {
-            return Err(malformed(format!(
-                "a claim needs the shares of {} key nodes",
-                network.key_threshold
-            )));
-        }
-        let _place = self.places.try_acquire().map_err(|_| rate_limited("too many claims at once", 200))?;
-        let block = self.final_block(call.id).await?;
-        self.charge(call.id, caller)?;
+        let request = Request::public(handles).sign(&gateway.ctx.network, &self.anyone);
+        let subscription = gateway.subscribe(request.clone().into(), caller).await?;
+        let (id, request) = (subscription.id(), Arc::new(request.request));
+        let opened = self.opening.join(id, self.clone().open(request.clone(), subscription).boxed()).await?;
 
-        let hashes: Vec<B256> = call
-            .handles
-            .iter()
-            .zip(&values)
-            .map(|(&handle, &value)| plaintext_hash(network, handle, value))
-            .collect();
-        let shares = call.shares.into_iter().map(|shares| (shares.key_node, shares.opened.0)).collect();
-        let signed = self.ask_key_nodes(&Claim { request: call.id, block, values, shares }, &hashes).await?;
-        let quorum = |index| {
-            Signature::concatenate(signed.iter().map(|(signer, signatures)| (*signer, signatures[index])))
+        let (shown, claimed) = (opened.clone(), values.clone());
+        let is_true = move || shown.plaintexts.iter().zip(claimed).all(|(shown, value)| shown.is(value));
+        if !self.compute(opened.flow, is_true).await? {
+            return Err(Problem::new(ProblemKind::WrongClaim, ClaimRefusal::Wrong));
+        }
+        let shares = opened.shares.iter().map(|it| (it.key_node, it.bytes.clone().into())).collect();
+        let (claims, claim) = (self.clone(), Claim { request: id, block: opened.block, values, shares });
+        let sign = async move {
+            let _turn = claims.queue(opened.flow).acquire().await;
+            claims.ask_key_nodes(&claim, &request.handles).await
         };
-        Ok(ClaimReply { signatures: (0..hashes.len()).map(quorum).collect() })
+        self.signing.join(id, sign.boxed()).await
     }
 
-    async fn final_block(&self, id: RequestId) -> Result<u64, Problem> {
-        let decryption = self.gateway.ctx.network.contracts.decryption;
-        match self.gateway.rpc.call(decryption, &Decryption::requestedAtCall { id }, Tag::Finalized).await {
-            Ok(0) => Err(Problem::new(ProblemKind::NotFinal, "no final block holds this request")),
-            Ok(block) => Ok(block),
-            Err(error) => Err(Problem::new(ProblemKind::Unavailable, error)),
+    /// Waits until a threshold of the request's answers are right.
+    async fn open(
+        self: Arc<Self>,
+        request: Arc<Request>,
+        mut subscription: Subscription,
+    ) -> Result<Arc<Opened>, Problem> {
+        let (id, threshold) = (subscription.id(), self.gateway.ctx.network.key_threshold);
+        let mut groups: Vec<AnswerGroup> = Vec::new();
+        while let Some(update) = subscription.next().await.transpose()? {
+            for new in update.answers {
+                // Only a key node's latest answer is kept.
+                for group in &mut groups {
+                    group.shares.retain(|old| new.shares.iter().all(|it| it.key_node != old.key_node));
+                }
+                match groups.iter_mut().find(|group| group.ciphertexts == new.ciphertexts) {
+                    Some(group) => group.shares.extend(new.shares),
+                    None => groups.push(new),
+                }
+                groups.retain(|group| !group.shares.is_empty());
+            }
+            let Some(block) = update.block else { continue };
+            let flow = self.gateway.pool(|pool, _| pool.covered_flow(id));
+            for group in groups.iter().filter(|group| group.shares.len() >= threshold) {
+                let key = SealingKey::from_bytes(&self.anyone.sealing_secret());
+                let (combiner, request, group) =
+                    (self.combiner().await?.clone(), request.clone(), group.clone());
+                let combined = self.compute(flow, move || combine(&combiner, &key, id, &request, &group));
+                if let Some((plaintexts, mut shares)) = combined.await? {
+                    shares.truncate(threshold);
+                    return Ok(Arc::new(Opened { block, flow, plaintexts, shares }));
+                }
+            }
         }
+        Err(Problem::new(ProblemKind::TooFewKeyNodes, "too few key nodes gave a right answer"))
     }
 
-    fn charge(&self, id: RequestId, caller: IpAddr) -> Result<(), Problem> {
-        let (mut by_request, now_ms) = (self.by_request.lock(), self.gateway.now_ms());
-        let key = (id, veilpay_node::caller_at(caller));
-        match by_request.wait_ms(&key, now_ms) {
-            0 => by_request.spend(key, 1, now_ms),
-            wait_ms => return Err(rate_limited("this request is claimed too often", wait_ms)),
-        }
-        Ok(())
+    /// Only a final key will do, and there is one once key nodes answer.
+    async fn combiner(&self) -> Result<&Combiner, Problem> {
+        let Gateway { rpc, ctx, .. } = &*self.gateway;
+        let fetch = async || {
+            let call = KeyGeneration::publicKeysCall {};
+            let keys = rpc.call(ctx.network.contracts.key_generation, &call, Tag::Finalized).await;
+            let keys = PublicKeys::from_bytes(&keys.map_err(unavailable)?).map_err(unavailable)?;
+            Combiner::new(&keys, ctx.network.key_threshold).map_err(unavailable)
+        };
+        self.combiner.get_or_try_init(fetch).await
     }
 
-    /// A threshold of key nodes, each with a good signature on every hash.
-    async fn ask_key_nodes(
+    fn queue(&self, flow: Option<Flow>) -> &Semaphore {
+        &self.queues[flow.map_or(0, |flow| 1 + self.hasher.hash_one(flow) as usize % (QUEUES - 1))]
+    }
+
+    async fn compute<T: Send + 'static>(
         &self,
-        claim: &Claim,
-        hashes: &[B256],
-    ) -> Result<Vec<(Address, Vec<Signature>)>, Problem> {
+        flow: Option<Flow>,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Problem> {
+        let _turn = self.queue(flow).acquire().await;
+        self.thread.reserve().await.run(work).await.map_err(unavailable)
+    }
+
+    /// For each handle, the good signatures of a threshold of key nodes.
+    async fn ask_key_nodes(&self, claim: &Claim, handles: &[Handle]) -> Result<ClaimReply, Problem> {
         let network = &self.gateway.ctx.network;
+        let hash = |(&handle, &value)| plaintext_hash(network, handle, value);
+        let hashes: Vec<B256> = handles.iter().zip(&claim.values).map(hash).collect();
         let mut replies: FuturesUnordered<_> = (self.gateway.key_nodes.iter().zip(&network.key_nodes))
             .map(async |(peer, info)| (info.address, peer.call(claim, CALL_TIMEOUT).await))
             .collect();
-        let (mut signed, mut refusals) = (Vec::new(), Vec::new());
-        while let Some((key_node, reply)) = replies.next().await {
+        let (mut signed, mut busy) = (Vec::new(), 0);
+        while signed.len() + replies.len() >= network.key_threshold
+            && let Some((key_node, reply)) = replies.next().await
+        {
             match reply {
-                Ok(Ok(signatures)) if signs_all(key_node, &signatures, hashes) => {
+                Ok(Ok(signatures)) if signs_all(key_node, &signatures, &hashes) => {
                     signed.push((key_node, signatures))
                 }
-                Ok(Err(refusal)) => refusals.push(refusal),
+                Ok(Err(ClaimRefusal::Busy)) => busy += 1,
                 _ => {}
             }
             if signed.len() == network.key_threshold {
-                return Ok(signed);
+                let quorum =
+                    |at| Signature::concatenate(signed.iter().map(|(signer, all)| (*signer, all[at])));
+                return Ok(ClaimReply { signatures: (0..hashes.len()).map(quorum).collect() });
             }
         }
         // A reason is passed on only if more key nodes give it than can be bad.
-        let tolerated = network.key_nodes.len() - network.key_threshold;
-        let is_credible =
-            |refusal: &&ClaimRefusal| refusals.iter().filter(|other| other == refusal).count() > tolerated;
-        Err(match refusals.iter().find(is_credible) {
-            Some(refusal @ ClaimRefusal::NotReady) => Problem::new(ProblemKind::NotFinal, refusal),
-            Some(refusal @ ClaimRefusal::NotPublic) => Problem::new(ProblemKind::Denied, refusal),
-            Some(refusal @ ClaimRefusal::Wrong) => Problem::new(ProblemKind::WrongClaim, refusal),
-            Some(ClaimRefusal::Busy) => rate_limited("the key nodes have too many claims", 200),
-            None => {
-                Problem::new(ProblemKind::TooFewKeyNodes, format!("only {} key nodes signed", signed.len()))
-            }
+        Err(if busy > network.key_nodes.len() - network.key_threshold {
+            rate_limited("the key nodes have too many claims", 200)
+        } else {
+            Problem::new(ProblemKind::TooFewKeyNodes, format!("only {} key nodes signed", signed.len()))
         })
+    }
+}
+
+/// What a claim makes the gateway hold for each key node: its answer, and the shares that are sent to it.
+pub fn bytes_per_key_node(call: &ClaimCall, key_nodes: usize) -> usize {
+    cost_of_reading(&call.handles) as usize
+        * (2 * MAX_BYTES_PER_LIMB as usize + key_nodes * SHARE_BYTES_PER_LIMB)
+}
+
+/// The plaintexts, and the shares whose first gave them, if enough of the group's are right.
+fn combine(
+    combiner: &Combiner,
+    key: &SealingKey,
+    id: RequestId,
+    request: &Request,
+    group: &AnswerGroup,
+) -> Option<(Vec<Plaintext>, Vec<Share>)> {
+    let subjects = (request.handles.iter().zip(&group.ciphertexts))
+        .map(|(&handle, bytes)| Subject::new(handle.0.0, bytes, request.fold.limbs_of(handle)).ok());
+    let subjects: Vec<_> = subjects.collect::<Option<_>>()?;
+    let mut shares: Vec<_> =
+        group.shares.iter().filter_map(|it| key.open_answer(&id.0, it.key_node, &it.sealed).ok()).collect();
+    loop {
+        match combiner.combine(&id.0, &subjects, &shares) {
+            Err(Error::BadShares { key_nodes }) if !key_nodes.is_empty() => {
+                shares.retain(|share| !key_nodes.contains(&share.key_node));
+            }
+            outcome => return Some((outcome.ok()?, shares)),
+        }
     }
 }
 
 fn signs_all(key_node: Address, signatures: &[Signature], hashes: &[B256]) -> bool {
     signatures.len() == hashes.len()
         && signatures.iter().zip(hashes).all(|(signature, &hash)| signature.signer(hash) == Some(key_node))
+}
+
+fn unavailable(reason: impl ToString) -> Problem {
+    Problem::new(ProblemKind::Unavailable, reason)
+}
+
+type Work<T> = BoxFuture<'static, Result<T, Problem>>;
+
+/// One piece of work for each request. It goes on for as long as anyone waits for it.
+struct UnderWay<T>(Arc<Mutex<HashMap<RequestId, WeakShared<Work<T>>>>>);
+
+impl<T> Default for UnderWay<T> {
+    fn default() -> Self {
+        Self(Arc::default())
+    }
+}
+
+impl<T: Clone + Send + Sync + 'static> UnderWay<T> {
+    /// `work` is done only if none is under way. Otherwise it is held, unbegun, until that has ended.
+    async fn join(&self, id: RequestId, work: Work<T>) -> Result<T, Problem> {
+        let mut spare = None;
+        let shared = {
+            let mut all = self.0.lock();
+            if let Some(shared) = all.get(&id).and_then(WeakShared::upgrade) {
+                spare = Some(work);
+                shared
+            } else {
+                let listed = Listed(Self(self.0.clone()), id);
+                let work = async move {
+                    let _listed = listed;
+                    work.await
+                };
+                let shared = work.boxed().shared();
+                all.extend(shared.downgrade().map(|weak| (id, weak)));
+                shared
+            }
+        };
+        let outcome = shared.await;
+        drop(spare);
+        outcome
+    }
+}
+
+/// Forgets a piece of work when it ends or is given up.
+struct Listed<T>(UnderWay<T>, RequestId);
+
+impl<T> Drop for Listed<T> {
+    fn drop(&mut self) {
+        self.0.0.lock().remove(&self.1);
+    }
 }

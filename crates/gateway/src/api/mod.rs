@@ -18,7 +18,7 @@ use axum::{Json, Router, body::Bytes};
 use serde::de::DeserializeOwned;
 use tower_http::cors::{Any, CorsLayer};
 use veilpay_node::{Hold, Meter};
-use veilpay_protocol::gateway::{CLAIMS_PATH, DECRYPT_PATH, HANDLES_PATH, Problem, ProblemKind};
+use veilpay_protocol::gateway::{CLAIMS_PATH, ClaimCall, DECRYPT_PATH, HANDLES_PATH, Problem, ProblemKind};
 
 use crate::Gateway;
 use crate::gateway::MAX_REPLY_BYTES;
@@ -41,8 +41,9 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
     };
     let claim = async move |ConnectInfo(caller): ConnectInfo<SocketAddr>, Extension(meter), body| {
         let gather = async |body: Bytes| {
-            let _calls = charge_calls(&meter, key_nodes, body.len())?;
-            Ok(Json(claims.gather(parse(&body)?, caller.ip()).await?))
+            let call: ClaimCall = parse(&body)?;
+            let _calls = charge_calls(&meter, key_nodes, claims::bytes_per_key_node(&call, key_nodes))?;
+            Ok(Json(claims.gather(call, caller.ip()).await?))
         };
         with_body(body, gather).await
     };
@@ -113,7 +114,7 @@ fn respond(result: Result<impl IntoResponse, Problem>) -> Response {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use veilpay_protocol::gateway::{ClaimCall, DecryptCall};
+    use veilpay_protocol::gateway::DecryptCall;
 
     use super::*;
 
@@ -125,7 +126,7 @@ mod tests {
                 "request": { "reader": word[..42], "handles": [word], "public_key": word, "expiry": 1,
                     "grants": [], "via": "any", "fold": "high" },
                 "signature": format!("0x{}", "22".repeat(65)),
-                "id": word, "handles": [word], "values": ["-7"], "shares": [{ "key_node": 3, "opened": word }],
+                "handles": [word], "values": ["-7"],
             });
             let mut body = call.to_string().into_bytes();
             prop_assert!(parse::<DecryptCall>(&body).is_ok());

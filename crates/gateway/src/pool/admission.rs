@@ -15,9 +15,13 @@ use crate::Settings;
 
 /// An open call takes about as much memory as the answers for this many limbs.
 const LIMBS_PER_CALL: u64 = 24;
+/// An admitted request may stay open for long, so it remembers only so many of the addresses that bring it.
+const REMEMBERED_CALLERS: usize = 16;
 const BURST_S: u64 = 10;
 const REMEMBERED_ALLOWANCES: NonZeroUsize = NonZeroUsize::new(1 << 16).unwrap();
 const LEAST_RETRY_AFTER_MS: u64 = 1_000;
+/// Anyone can bring all of a firm's old shared requests again, so they stand this far behind its new ones.
+const OLD_SHARED_SETBACK_MS: u64 = 60_000;
 
 /// A well-formed [`DecryptCall`]. Hashing it is slow, so that is done before the pool is entered.
 #[derive(Debug)]
@@ -145,7 +149,7 @@ impl RequestPool {
             return self.arrive(entry, now_ms);
         };
         let entry = self.entries.get_mut(&serial).expect("a serial names an entry");
-        if entry.route.is_none() {
+        if entry.route.is_none() || entry.callers.len() < REMEMBERED_CALLERS {
             entry.callers.insert(caller);
             self.screener.queue.join(serial, caller);
         }
@@ -258,13 +262,21 @@ impl RequestPool {
         opened_ms: u64,
         now_ms: u64,
     ) -> Route {
-        // Anyone can make up any number of these, and put them on the ledger, where they name the value's publisher.
+        // Anyone can make up any number of these. The ledger charges nobody for them either, once it has them.
         if request.is_public && !signed.request.is_shared() {
             return Route { class: Class::BestEffort, flow: Flow::STRANGERS, basis, stands_ms: opened_ms };
         }
         let class = self.index.class_of(request);
         let marked_at = self.index.marked_at(&request.handles).filter(|_| class == Class::Awaited);
-        let age_ms = marked_at.map_or(0, |at| self.head_timestamp.saturating_sub(at).saturating_mul(1_000));
+        let age_ms = match (marked_at, basis) {
+            (Some(at), _) => self.head_timestamp.saturating_sub(at).saturating_mul(1_000),
+            (None, Basis::Ledger(Some(_)))
+                if request.is_public && self.index.requested(request.id).is_none() =>
+            {
+                OLD_SHARED_SETBACK_MS
+            }
+            (None, _) => 0,
+        };
         let stands_ms = opened_ms.saturating_add(age_ms.saturating_sub(now_ms - opened_ms));
         Route { class, flow: Flow::of(request), basis, stands_ms }
     }

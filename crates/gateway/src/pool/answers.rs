@@ -9,7 +9,7 @@ use veilpay_reads::NodeSet;
 use super::{Entry, Phase, RequestPool};
 
 /// More than an honest answer takes for each limb of its request's cost.
-const MAX_BYTES_PER_LIMB: u64 = 192;
+pub const MAX_BYTES_PER_LIMB: u64 = 192;
 
 /// Answers are sealed, so a gateway cannot tell right from wrong. It keeps each key node's latest, and the reader judges.
 #[derive(Debug, Default)]

@@ -32,7 +32,7 @@ use veilpay_reads::{Flow, GrantKeys, LedgerIndex, Marks};
 use admission::Admission;
 pub use admission::{Call, Signature, too_many};
 use answers::Answers;
-pub use answers::Cursor;
+pub use answers::{Cursor, MAX_BYTES_PER_LIMB};
 use screening::Screener;
 pub use screening::{Screening, Verdict, Verdicts};
 use stats::Stats;
@@ -83,7 +83,7 @@ struct Entry {
     id: RequestId,
     signed: Arc<SignedRequest>,
     grant_keys: GrantKeys,
-    /// The network addresses that brought it while it was not yet admitted.
+    /// The network addresses that brought it. Whenever it is screened, it waits at the least crowded.
     callers: BTreeSet<IpAddr>,
     /// The fewest gateways that any caller has asked before this one.
     hedge: u8,
@@ -216,6 +216,12 @@ impl RequestPool {
     /// None until the request is admitted.
     pub fn class_of(&self, id: RequestId) -> Option<Class> {
         Some(self.entries[self.serials.get(&id)?].route?.class)
+    }
+
+    /// None for best effort, and until the request is admitted.
+    pub fn covered_flow(&self, id: RequestId) -> Option<Flow> {
+        let route = self.entries[self.serials.get(&id)?].route?;
+        (route.class != Class::BestEffort).then_some(route.flow)
     }
 
     /// The request's last caller has gone.

@@ -111,10 +111,9 @@ impl RequestPool {
             Verdict { is_allowed: true, is_permanent: true, .. } if may_go_directly => {
                 (Basis::OldGrant(block), verdict.grantors)
             }
-            // All public values have one reader, so an old one stays in its publisher's flow, though as best effort.
+            // A public value has one shared request, so an old one must do as well as a new one would.
             Verdict { requested_at: Some(block), is_public: true, .. } => {
-                let without_quota = |grantor| Grantor { has_quota: false, ..grantor };
-                (Basis::Ledger(Some(block)), verdict.grantors.into_iter().map(without_quota).collect())
+                (Basis::Ledger(Some(block)), verdict.grantors)
             }
             // A request that got into a block while it was allowed is owed its answer for good. But the ledger is full
             // of old ones that anyone can replay, so no grantor is charged for it, and it is best effort.

@@ -239,6 +239,9 @@ impl Entry {
             Some(Basis::Grant(block) | Basis::OldGrant(block)) => {
                 Want::Direct { signed: Box::new((*self.signed).clone()), block }
             }
+            Some(Basis::Ledger(Some(block))) if self.signed.request.is_shared() => {
+                Want::Shared { handle: self.signed.request.handles[0], block }
+            }
             Some(Basis::Ledger(Some(block))) => Want::OnLedger { id: self.id, block },
             Some(Basis::Ledger(None)) | None => unreachable!("only an allowed entry subscribes"),
         }

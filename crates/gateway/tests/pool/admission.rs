@@ -3,8 +3,9 @@
 use veilpay_gateway::Settings;
 use veilpay_gateway::pool::{Call, Signature, Verdict};
 use veilpay_protocol::gateway::DecryptCall;
+use veilpay_protocol::stream::Want;
 use veilpay_protocol::{
-    Event, Grantor, Handle, Identity, PermanentGrant, Request, RequestId, Requested, Via,
+    Class, Event, Grantor, Handle, Identity, PermanentGrant, Request, RequestId, Requested, Via,
 };
 
 use crate::world::{FIRM, NO_QUOTA, OTHER_FIRM, WIDE_LIMBS, World, handle, permanent, reader, revocable};
@@ -86,7 +87,7 @@ fn a_reader_whose_requests_without_a_quota_find_no_room_is_not_screened_for_a_wh
         world.screen(permanent(NO_QUOTA))
     };
     let screened: usize = (0..20).map(|_| ask(&mut world, 100)).sum();
-    assert!(screened <= 500, "{screened} were screened");
+    assert_eq!(screened, 400, "its allowance is 313 of them, and ends with the hundred in which that falls");
     world.pass(5000);
     assert_eq!(ask(&mut world, 1), 1);
 }
@@ -192,7 +193,6 @@ fn a_strangers_public_requests_on_the_ledger_take_no_room_from_the_shared_one() 
 }
 
 #[test]
-#[should_panic(expected = "an old shared request was refused")] // Known issue: public-lockout
 fn strangers_with_many_contracts_do_not_keep_out_a_shared_request_that_is_old() {
     let mut world = with_room_for(64);
     for account in 10..100 {
@@ -202,6 +202,23 @@ fn strangers_with_many_contracts_do_not_keep_out_a_shared_request_that_is_old() 
     let own = world.call(&own.into());
     world.screen(Verdict { is_public: true, requested_at: Some(0), ..revocable(FIRM) });
     assert_eq!(world.refusal(own), None, "an old shared request was refused");
+    assert_eq!(world.class_of(own), Some(Class::Covered));
+    assert!(world.held[0].iter().any(|held| held.want == Want::Shared { handle: handle(1), block: 0 }));
+}
+
+#[test]
+fn a_firms_old_shared_requests_give_way_to_its_new_one_and_to_its_readers() {
+    let mut world = with_room_for(8);
+    let shared = |world: &mut World, at, requested_at| {
+        let call = Request::public(vec![handle(at)]).sign(&world.network, &Identity::anyone());
+        let id = world.call(&call.into());
+        world.screen(Verdict { is_public: true, requested_at, ..revocable(FIRM) });
+        id
+    };
+    let old: Vec<_> = (10..110).map(|at| shared(&mut world, at, Some(0))).collect();
+    assert!(world.limited(&old) > 0, "the gateway is not full");
+    let ids = [shared(&mut world, 1, None), world.open(revocable(FIRM)).1];
+    assert_eq!(world.limited(&ids), 0);
 }
 
 #[test]
@@ -318,15 +335,32 @@ fn a_request_whose_screening_fails_waits_at_the_least_crowded_address_that_broug
     }
 }
 
-/// The ledger names the publisher as the grantor of a public value, and calls a request public only if all of it is.
 #[test]
-#[should_panic(expected = "the firm's own reader was refused")] // Known issue: public-lockout
+fn a_request_that_starts_over_waits_at_an_address_that_joined_it_after_its_admission() {
+    let mut world = World::new();
+    let call = world.request_of(&reader(), &[handle(1); 32]);
+    let id = world.call(&call);
+    world.screen(revocable(FIRM));
+    let abandoned = world.commit(vec![world.requested(&call)]);
+    for _ in 0..500 {
+        let junk = world.request_of(&reader(), &[handle(9); 31]);
+        world.call(&junk);
+    }
+    world.caller = [127, 0, 0, 2].into();
+    world.call(&call);
+    world.revert(abandoned);
+    world.pass(1);
+    assert!(world.screenings[0].requests.iter().any(|(it, ..)| *it == id));
+}
+
+/// `test_publicValuesBesideAPrivateOneAreChargedToItsGrantor` holds the ledger to these grantors.
+#[test]
 fn a_stranger_who_adds_a_value_of_its_own_to_a_firms_public_ones_takes_no_room_from_the_firm() {
     let mut world = with_room_for(8);
     let junk: Vec<_> =
         (0..500).map(|_| world.request_of(&reader(), &[handle(7), handle(8), handle(9)])).collect();
     let junk: Vec<_> = junk.iter().map(|call| world.call(call)).collect();
-    world.screen(Verdict { grantors: vec![FIRM, FIRM, OTHER_FIRM], ..revocable(FIRM) });
+    world.screen(Verdict { grantors: vec![OTHER_FIRM; 3], ..revocable(FIRM) });
     assert!(world.limited(&junk) > 0, "the gateway is not full");
 
     let own = world.request_of(&reader(), &[handle(1); 3]);

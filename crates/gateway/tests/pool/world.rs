@@ -228,6 +228,7 @@ impl World {
                         let id = match &want {
                             Want::Direct { signed, .. } => signed.request.id(&self.network),
                             Want::OnLedger { id, .. } => *id,
+                            Want::Shared { handle, .. } => Request::public(vec![*handle]).id(&self.network),
                         };
                         self.held[key_node].push(Held { id, class, want });
                     }

@@ -65,18 +65,23 @@ impl KeyNode {
         }
     }
 
-    /// For each request of `check`: its handles' grantors, if permanent grants alone allow it at `check.block`.
-    /// `None` if the ledger gave no answer.
+    /// For each request of `check`: its handles' grantors, if permanent grants alone allow it at `check.block`, or if it is
+    /// [shared](AccessCheck::shared) and the ledger took it in the block that was named. `None` if the ledger gave no answer.
     pub fn on_access(&mut self, check: &AccessCheck, verdicts: Option<Vec<Option<Vec<Grantor>>>>) {
         let Some(subscriber) = self.subscribers.get_mut(&check.subscriber) else { return };
         subscriber.is_checking = false;
-        for ((id, signed), grantors) in check.requests.iter().zip(verdicts.unwrap_or_default()) {
+        for ((id, signed, shared_in), grantors) in check.requests.iter().zip(verdicts.unwrap_or_default()) {
             let subscriber = self.subscribers.get_mut(&check.subscriber).expect("judging closes no stream");
             let Some(mut unproven) = subscriber.take_unproven(*id, Wait::Access) else { continue };
-            let allowed = grantors
-                .filter(|grantors| grantors.len() == signed.request.handles.len())
-                .map(|grantors| Allowed::directly(*id, &signed.request, grantors, check.block.number));
+            let allowed =
+                grantors.filter(|grantors| grantors.len() == signed.request.handles.len()).map(|grantors| {
+                    match *shared_in {
+                        Some(block) => Allowed::publicly(*id, &signed.request, grantors, block),
+                        None => Allowed::directly(*id, &signed.request, grantors, check.block.number),
+                    }
+                });
             match &allowed {
+                Some(_) if shared_in.is_some() => {}
                 Some(allowed) => self.looked_up.confirm(allowed),
                 None => unproven.denied_at = Some(check.block.number),
             }
@@ -126,12 +131,16 @@ impl KeyNode {
             }
             let (mut requests, mut limbs) = (Vec::new(), 0);
             for want in subscriber.waiting(Wait::Access, 0) {
-                let Basis::Grants(signed, _) = &want.basis else { continue };
+                let (signed, shared_in) = match &want.basis {
+                    Basis::Grants(signed, _) => (signed, None),
+                    Basis::Shared(signed) => (signed, Some(want.block)),
+                    Basis::Ledger | Basis::Nothing => continue,
+                };
                 if limbs >= LIMBS_PER_CHECK {
                     break;
                 }
                 limbs += want.credit;
-                requests.push((want.id, signed.clone()));
+                requests.push((want.id, signed.clone(), shared_in));
             }
             if !requests.is_empty() {
                 subscriber.is_checking = true;
@@ -175,12 +184,17 @@ impl KeyNode {
                 let granted = indexes.filter_map(|index| index.granted(want.id, &signed.request, keys));
                 granted.min_by_key(|allowed| allowed.block)
             }),
-            Basis::Ledger => held
+            Basis::Ledger | Basis::Shared(_) => held
                 .or(found)
                 .or_else(|| self.index.requested(want.id))
                 .or_else(|| self.looked_up.requested(want.id)),
         };
-        let (is_direct, is_final) = (matches!(want.basis, Basis::Grants(..)), want.block <= self.finalized());
+        let is_final = want.block <= self.finalized();
+        let state_may_allow = match want.basis {
+            Basis::Grants(..) => true,
+            Basis::Shared(_) => is_final,
+            Basis::Ledger | Basis::Nothing => false,
+        };
         // Only its block tells a payslip from another read, and this node may have started since.
         let lacks_marks = |handles| {
             claimed == Class::Awaited
@@ -190,7 +204,8 @@ impl KeyNode {
         // The ledger answers for hundreds of grants at once, and reading a block is slow.
         let needs_block = match &want.basis {
             Basis::Grants(signed, _) => lacks_marks(&signed.request.handles),
-            _ => true,
+            Basis::Shared(_) => false,
+            Basis::Ledger | Basis::Nothing => true,
         };
         let wait = match allowed {
             Some(allowed) if is_held => return self.admit(id, want, allowed, claimed),
@@ -200,7 +215,7 @@ impl KeyNode {
             _ if want.block > self.head => Wait::Head,
             _ if is_final && !unproven.has_loaded && needs_block => Wait::Load,
             Some(allowed) => return self.classify(id, want, allowed),
-            None if is_direct && unproven.denied_at.is_none_or(|at| is_final && at < want.block) => {
+            None if state_may_allow && unproven.denied_at.is_none_or(|at| is_final && at < want.block) => {
                 Wait::Access
             }
             None if !is_final => Wait::Finality,

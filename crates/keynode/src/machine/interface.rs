@@ -88,13 +88,19 @@ pub struct Load {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AccessCheck {
     pub block: BlockId,
-    pub(super) requests: Vec<(RequestId, Arc<SignedRequest>)>,
+    /// A shared request comes with the block that is said to hold it.
+    pub(super) requests: Vec<(RequestId, Arc<SignedRequest>, Option<u64>)>,
     pub(super) subscriber: SubscriberId,
 }
 
 impl AccessCheck {
     pub fn requests(&self) -> impl Iterator<Item = &SignedRequest> {
-        self.requests.iter().map(|(_, signed)| &**signed)
+        self.requests.iter().map(|(_, signed, _)| &**signed)
+    }
+
+    /// The place of each shared request, its id, and the block that `Decryption.requestedAt` must name for it.
+    pub fn shared(&self) -> impl Iterator<Item = (usize, RequestId, u64)> {
+        self.requests.iter().enumerate().filter_map(|(at, &(id, _, block))| Some((at, id, block?)))
     }
 
     /// What to ask `Decryption.mayRead`.

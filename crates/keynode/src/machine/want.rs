@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lru::LruCache;
 use parking_lot::Mutex;
 use veilpay_protocol::stream::Want;
-use veilpay_protocol::{Approval, Network, RequestId, SignedRequest, Via};
+use veilpay_protocol::{Approval, Identity, Network, Request, RequestId, SignedRequest, Via};
 use veilpay_reads::GrantKeys;
 
 /// A few seconds of reads, within which the other gateways bring the same request.
@@ -34,6 +34,8 @@ pub enum Basis {
     /// Its reader signed it, and did not ask for it to be put on the ledger.
     Grants(Arc<SignedRequest>, GrantKeys),
     Ledger,
+    /// It is on the ledger, and the request that all share for a public handle.
+    Shared(Arc<SignedRequest>),
     Nothing,
 }
 
@@ -43,7 +45,8 @@ impl CheckedWant {
     }
 
     pub(super) fn key(&self) -> (RequestId, ReadPath) {
-        (self.id, if matches!(self.basis, Basis::Ledger) { ReadPath::Ledger } else { ReadPath::Direct })
+        let is_on_ledger = matches!(self.basis, Basis::Ledger | Basis::Shared(_));
+        (self.id, if is_on_ledger { ReadPath::Ledger } else { ReadPath::Direct })
     }
 
     /// Unix seconds. A request that the ledger took in time is owed its answer for good.
@@ -55,18 +58,28 @@ impl CheckedWant {
 /// Any number of threads may share it.
 pub struct WantChecker {
     network: Arc<Network>,
+    anyone: Identity,
     verified: Mutex<LruCache<(RequestId, Approval), ()>>,
 }
 
 impl WantChecker {
     pub fn new(network: Arc<Network>) -> Self {
-        Self { network, verified: Mutex::new(LruCache::new(REMEMBERED_SIGNATURES)) }
+        Self {
+            network,
+            anyone: Identity::anyone(),
+            verified: Mutex::new(LruCache::new(REMEMBERED_SIGNATURES)),
+        }
     }
 
     pub fn check(&self, want: Want) -> CheckedWant {
         let credit = want.credit();
         let (signed, block) = match want {
             Want::OnLedger { id, block } => return CheckedWant::on_ledger(id, block),
+            Want::Shared { handle, block } => {
+                let signed = Request::public(vec![handle]).sign(&self.network, &self.anyone);
+                let id = signed.request.id(&self.network);
+                return CheckedWant { id, block, credit, basis: Basis::Shared(signed.into()) };
+            }
             Want::Direct { signed, block } => (Arc::<SignedRequest>::from(signed), block),
         };
         let id = signed.request.id(&self.network);

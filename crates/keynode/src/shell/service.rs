@@ -15,7 +15,8 @@ use veilpay_chain::{GasLimiter, Header, Rpc, RpcError, Scope, Tag, follow};
 use veilpay_node::process::give_way;
 use veilpay_node::{Context, Outbox, Peer, READY_FOR};
 use veilpay_protocol::abi::Checkpoints::rootOfCall;
-use veilpay_protocol::abi::{Decryption::mayReadCall, Executor::Access};
+use veilpay_protocol::abi::Decryption::{mayReadCall, requestedAtCall};
+use veilpay_protocol::abi::Executor::Access;
 use veilpay_protocol::checkpoint::InclusionProof;
 use veilpay_protocol::stream::{Shares, WantResults};
 use veilpay_protocol::wire::{Answer, AskProofs};
@@ -214,13 +215,21 @@ impl Service {
         let call = mayReadCall { reads: check.reads() };
         counter!("veilpay_keynode_access_checks_total").increment(call.reads.len() as u64);
         // By hash, so that no backend of the endpoint can answer from another block at that height.
-        let reply =
-            self.rpc.call(self.ctx.network.contracts.decryption, &call, Tag::Hash(check.block.hash)).await?;
-        let verdict = |access: Access| {
-            (access.isAllowed && access.isPermanent)
-                .then(|| access.grantors.into_iter().map(Grantor::from).collect())
+        let (decryption, at) = (self.ctx.network.contracts.decryption, Tag::Hash(check.block.hash));
+        let reply = self.rpc.call(decryption, &call, at).await?;
+        let mut is_proven: Vec<bool> = reply.iter().map(|access| access.isPermanent).collect();
+        let look_ups: Vec<_> = check.shared().map(|(_, id, _)| requestedAtCall { id }).collect();
+        if !look_ups.is_empty() {
+            let mut taken_in = self.rpc.call_each(decryption, &look_ups, at).await?.into_iter();
+            for (place, _, block) in check.shared().filter(|&(place, ..)| place < reply.len()) {
+                // Zero stands for a request that no block holds.
+                is_proven[place] = taken_in.next() == Some(block) && block != 0 && reply[place].isPublic;
+            }
+        }
+        let verdict = |(access, is_proven): (Access, bool)| {
+            (access.isAllowed && is_proven).then(|| access.grantors.into_iter().map(Grantor::from).collect())
         };
-        Ok(reply.into_iter().map(verdict).collect())
+        Ok(reply.into_iter().zip(is_proven).map(verdict).collect())
     }
 
     async fn load(&self, load: Load) -> Result<(Block, usize), RpcError> {

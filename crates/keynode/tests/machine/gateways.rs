@@ -67,6 +67,7 @@ impl World {
         let id = match &want {
             Want::Direct { signed, .. } => signed.request.id(&self.network),
             Want::OnLedger { id, .. } => *id,
+            Want::Shared { handle, .. } => veilpay_protocol::Request::public(vec![*handle]).id(&self.network),
         };
         self.exchange();
         self.stream().outcomes.remove(&id);

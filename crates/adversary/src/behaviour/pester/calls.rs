@@ -151,7 +151,7 @@ mod tests {
         targets.requests = vec![(B256::ZERO, 1); 2 * MAX_ASK];
         let asked = targets.old_requests(&mut rand::thread_rng());
         let block_of = |want: &Want| match *want {
-            Want::Direct { block, .. } | Want::OnLedger { block, .. } => block,
+            Want::Direct { block, .. } | Want::OnLedger { block, .. } | Want::Shared { block, .. } => block,
         };
         let blocks: BTreeSet<u64> = asked.iter().map(block_of).collect();
         assert_eq!((asked.len(), blocks.len()), (MAX_ASK, 65));
