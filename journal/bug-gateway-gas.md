@@ -12,7 +12,8 @@ That budget fell from 40M to 1M gas a second, since a stranger with one grant fr
 Strangers can still have the 1M a second spent, which `best_effort_gas_per_s` lowers.
 
 **Test.** `public_handles::a_gateway_does_not_pay_to_put_a_strangers_junk_on_the_ledger` is the first case, unchanged. The pool's `strangers_who_ask_for_public_handles_share_a_small_budget_and_hold_up_nobodys_own_request` holds the budget.
-The run on anvil was not repeated.
+The case on anvil was repeated once, with one gateway that had an ether. In 45 s a stranger brought it 12,600 padded requests. It submitted 27 requests, three of them honest, and paid 33M gas, or 0.033 ether.
+A public value, which is what an advance waits for, was opened and signed in 3.6 s before, 3.3 s during and 3.2 s after. The advance itself was not played. At that rate the small budget still takes an ether in about 23 minutes.
 
 **Attack.** An independent review read the ways to the large budget, and ran none on real processes. A stranger reaches it only with the shared request, once for each public handle, and a signature that the contract would refuse is refused before any gas is spent. It found no way to spend more. The same requests could take a firm's room in a gateway, which is told under [public-lockout](bug-public-lockout.md).
 

@@ -1,5 +1,5 @@
 # public-lockout: two seconds of anonymous calls locked a public handle for minutes
-**State:** partly fixed
+**State:** fixed
 
 **How it showed.** A stranger asked 6,000 times for a victim's public handle together with one that had no quota. For minutes after it had left, nobody could open the victim's, and so no advance could settle.
 
@@ -9,23 +9,34 @@
 so a stranger can only join the worker's. Not charging refusals would have ended the debt, but 20 calls a second would still have held up an advance for as long as they lasted.
 The ledger refuses that request while the handle is not public, whatever its reader was granted. Otherwise it could be taken, once and for good, as a request whose value key nodes do not sign.
 
-**Cost.** The setting `public_handle_requests_per_s` is gone, and the executor has another address. A public value whose request is no longer in a gateway's recent blocks is served as best effort, and key nodes read its block again.
+**Cost.** The setting `public_handle_requests_per_s` is gone, and the executor has another address.
 
 **Test.** `public_handles::a_stranger_who_has_left_keeps_nobody_from_a_public_handle` is the first case. It no longer opens the handle beforehand, which would now make it pass for nothing.
 The pool's `strangers_who_ask_for_public_handles_share_a_small_budget_and_hold_up_nobodys_own_request` replaces `fresh_accounts_cannot_multiply_the_allowance_of_a_public_handle`, which let 20 requests a second through for each handle.
 Also `test_theReaderOfPublicValuesReadsNothingElseWhateverItIsGranted`, and a vector that holds both clients to one request.
 
-**Attack.** An independent review broke it twice, in tests of the pool. A stranger's own requests for a firm's public value counted as that firm's once they were on the ledger, so they could fill the flow of the shared request and have it refused. And all old shared requests were one flow, which a stranger's old requests in the same name could fill. Every request for public values but the shared one is now in the strangers' flow wherever it stands, and an old shared one is in its publisher's. `a_strangers_public_requests_on_the_ledger_take_no_room_from_the_shared_one` failed before. A second review read every way into a flow, and found none by which a request for public values alone reaches a firm's. It found two other ways to do harm, which are told below.
+**Attack.** An independent review broke it twice, in tests of the pool. A stranger's own requests for a firm's public value counted as that firm's once they were on the ledger, so they could fill the flow of the shared request and have it refused. And all old shared requests were one flow, which a stranger's old requests in the same name could fill. Every request for public values but the shared one is now in the strangers' flow wherever it stands, and an old shared one is in its publisher's. `a_strangers_public_requests_on_the_ledger_take_no_room_from_the_shared_one` failed before. A second review read every way into a flow, and found none by which a request for public values alone reaches a firm's. The reviews left four other forms open, which are told below.
 
-What stays open is that a shared request which is older than a gateway's recent blocks is best effort, where a fresh request used to be covered. A stranger with many contracts can fill that class, and so hold up an advance that is settled late. `strangers_with_many_contracts_do_not_keep_out_a_shared_request_that_is_old` shows it, and is expected to fail. Making such requests covered was considered and not built: anyone can replay them all, and each would hold a key node's credit for covered reads while its old block is read.
+**The four other forms.** Their fixes are not yet attacked.
 
-Also open: a stranger at the worker's own network address, as behind one proxy, can use up that address's allowance of two claims a second for the request, with false claims. The worker then gets no signatures from that gateway, except by luck, for as long as the stranger goes on.
-`public_handles::false_claims_from_a_readers_own_address_do_not_keep_its_true_one_out` shows it on real processes with one gateway, and is expected to fail. The known id is not the cause, since a claim needs a final request, whose id was always on the ledger.
-No fix was tried. An allowance for each distinct claim would bound nothing, so the gateway would have to verify a claim's shares itself before it charges for it.
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| False claims from the worker's own address, as behind one proxy, kept its true claim out. | A gateway could not tell a false claim from a true one, so it gave each address an allowance. | The gateway makes the public request itself, opens the answers, and compares. Key nodes hear only of true claims. Claims for one request share the work, and tenants take turns. The allowance and the 512 places are gone. | `public_handles::false_claims_from_a_readers_own_address_do_not_keep_its_true_one_out`, `a_claim_does_not_tell_whether_it_has_guessed_a_private_value` |
+| Strangers with many contracts kept out a shared request that was older than the gateway's recent blocks. | It was best effort, because a key node had to read its old block, and replays would have held the credit of covered reads meanwhile. | A key node looks a shared request up in the ledger's final state, hundreds at a time. So an old one is covered. It stands a minute behind its publisher's new ones, since anyone can replay the old. | The pool's `strangers_with_many_contracts_do_not_keep_out_a_shared_request_that_is_old` and `a_firms_old_shared_requests_give_way_to_its_new_one_and_to_its_readers`; `public_handles::a_key_node_reads_no_old_block_for_a_shared_request_and_answers_only_one_that_the_ledger_took` |
+| A sponsor who added one value of its own to a firm's public ones filled the firm's flow. | `accessOf` named the publisher as the grantor of each public value. | It charges them to whoever granted the rest. They are still best effort if their publisher has no quota. | `test_publicValuesBesideAPrivateOneAreChargedToItsGrantor`, `test_aQuotaDoesNotCoverThePublicValuesOfAContractThatHasNone` |
+| Key nodes counted a stranger's public request as its publisher's if a bad gateway brought it as covered. | Only gateways told the shared request from others, and the event named the publisher. | The event names nobody, with no quota, unless the request is the shared one. Every node reads that, so key nodes needed no rule. | `test_aPublisherIsChargedForTheSharedRequestAndForNoOther` |
 
-Also open: a request that joins a firm's public values to one private value of the stranger's is not public, and still counts as the firm's, since the firm granted most of it. If the stranger's contract has a quota, such requests fill the flow of the firm's own reads of several values, though not that of the shared request.
-`a_stranger_who_adds_a_value_of_its_own_to_a_firms_public_ones_takes_no_room_from_the_firm` shows it in the pool, and is expected to fail. The grantors that it gives were read from `accessOf`, and no ledger was run. No fix was tried. That function could charge such a request wholly to the grantors of its private values.
+The first three had tests that were expected to fail, and which now pass. The two tests of whom the contracts charge were seen to fail first.
 
-By reading alone: another form of the known signature does no harm, since gateway and contract take the same forms. One weakness is older than the fix, and was not shown: key nodes still count a stranger's public request as its publisher's if a bad gateway brings it as covered. The ported first case is stricter than it was. The replaced test of the pool bounds gas in place of a count of requests, and allows less.
+They cost three changes of format. A claim at a gateway is now only handles and values, a stream to a key node has a third kind of want, and the executor and the decryption contract have other code.
+A claim makes the gateway read the value once more and verify nine shares, which was not measured. A stranger at a worker's own address can still make its claim wait behind its own open calls, as at screening.
+
+These tests were replaced:
+- The test of false claims has the same stranger, with 32 calls at once. It looked for one refusal in 17 reads with short deadlines. It now wants all 17 to succeed, every false claim to be called wrong, and no key node to hear of one.
+- `a_strangers_false_claims_do_not_use_up_a_requests_allowance` is gone. It waited for the allowance to run out, and held for another address what the test above holds for the same one.
+- The pool's `a_stranger_who_adds_a_value_of_its_own…` now gives the grantors that the contract gives, so the contract's test is the one that holds the fix.
+- `test_aRequestNamesTheGrantorOfEachHandle` had a public value as its second handle, and so asserted the bug. That handle is now granted by the second contract.
+
+By reading alone: another form of the known signature does no harm, since gateway and contract take the same forms. The ported first case is stricter than it was. The replaced test of the pool bounds gas in place of a count of requests, and allows less.
 
 **Commits.** 968617e, dbebbcc.

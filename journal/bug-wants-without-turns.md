@@ -1,0 +1,17 @@
+# wants-without-turns: operators heard of one firm's read only after all of another's backlog
+**State:** fixed
+
+**How it showed.** A key node had 19,200 handles of one firm waiting, and one of another. When its stream to an operator opened again, it told the operator of all 19,200 first. A key node may hold a million. The documents admitted it, against promise R19.
+
+**Cause.** The handles that a key node wants were one queue, in the order of their arrival.
+
+**Fix.** Flows take turns on each stream, 32 handles at a time. A stream keeps one place for each flow, and no copy of the queue.
+
+A window was considered and not built. A want has no answer until its handle is computed, which may be never, so a window of unanswered wants could shut for good.
+What is already written to a socket cannot be passed, but that is bounded by the socket's buffers and two messages, whatever the backlog. How long that takes was not measured.
+
+**Cost.** About 50 bytes for each wanted handle, and one look-up for each handle and operator. The time was not measured.
+
+**Test.** The key node's `fairness::operators_that_come_back_hear_of_a_firms_one_read_without_first_hearing_all_of_anothers_backlog` is the first case. 19,200 handles stood ahead before, and at most 32 do now.
+
+**Attack.** Not yet attacked.
