@@ -156,7 +156,7 @@ export function rootOf(manifest: Vote[]): Hex {
 /** How many of a handle's highest limbs a folded request decrypts as one. */
 export function foldedLimbsOf(handle: Hex) {
   const fits = (count: number, weight: bigint) =>
-    count <= limbsOf(handle) && boundOf(handle) * weight <= 2n ** 36n
+    count <= limbsOf(handle) && boundOf(handle) * weight <= 2n ** 26n
   return fits(3, 0x010101n) ? 3 : fits(2, 0x0101n) ? 2 : 1
 }
 

@@ -1,34 +1,36 @@
 /** Where the heavy cryptography runs: on the caller's thread, or on Web Workers. */
 
 import { openAnswer } from './cipher/answer.ts'
+import { decodeLimbs, decodePublicLimbs } from './cipher/decode.ts'
 import { encryptInput, verifyInput } from './cipher/input.ts'
-import { decodeLimbs, openShares } from './cipher/share.ts'
+import { openShares } from './cipher/share.ts'
 import { warmUp } from './cipher/warm-up.ts'
 import { type JobOptions, JobQueue } from './job-queue.ts'
 
 /** Pure functions whose arguments and results can be copied between threads. */
-const JOBS = { encryptInput, verifyInput, openAnswer, openShares, decodeLimbs, warmUp }
+const JOBS = {
+  encryptInput,
+  verifyInput,
+  openAnswer,
+  openShares,
+  decodeLimbs,
+  decodePublicLimbs,
+  warmUp,
+}
 
 type Jobs = typeof JOBS
 
 export type { Priority } from './job-queue.ts'
 
-export type Engine = {
-  <Name extends keyof Jobs>(
-    name: Name,
-    argument: Parameters<Jobs[Name]>[0],
-    options?: JobOptions,
-  ): Promise<ReturnType<Jobs[Name]>>
-  /** Whether no other job ever waits for a decoding, whose length shows how large the values are. */
-  decodesApart?: boolean
-}
+export type Engine = <Name extends keyof Jobs>(
+  name: Name,
+  argument: Parameters<Jobs[Name]>[0],
+  options?: JobOptions,
+) => Promise<ReturnType<Jobs[Name]>>
 
 const runJob: Engine = async (name, argument) => JOBS[name](argument as never) as never
 
 export const inlineEngine: Engine = async (name, argument, options) => {
-  // Decoding holds this thread, so a hang-up must be over first. Node's `fetch` ends one by
-  // connecting again, on the event loop's next turn, and a gateway could time that.
-  if (name === 'decodeLimbs') await new Promise((resume) => setTimeout(resume))
   options?.signal?.throwIfAborted()
   return runJob(name, argument)
 }
@@ -83,22 +85,11 @@ class Thread {
   }
 }
 
-/** One for an urgent value, and one for the rest. */
-export const DECODING_THREADS = 2
-
-/** Spreads jobs over workers that run {@link serveEngine}. Decoding has workers of its own. */
+/** Spreads jobs over workers that run {@link serveEngine}. One starts only when all are busy. */
 export function workerEngine(
   spawn: () => Worker,
   maxThreads = Math.min(navigator.hardwareConcurrency, MAX_DEFAULT_THREADS),
 ): Engine {
-  const [others, decoders] = [pool(spawn, maxThreads), pool(spawn, DECODING_THREADS)]
-  const run: Engine = (name, argument, options) =>
-    (name === 'decodeLimbs' ? decoders : others)(name, argument, options)
-  return Object.assign(run, { decodesApart: true })
-}
-
-/** A worker starts only when all are busy. */
-function pool(spawn: () => Worker, maxThreads: number): Engine {
   const idle: Thread[] = []
   const queue = new JobQueue<Thread>()
   let started = 0

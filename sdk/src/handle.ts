@@ -35,7 +35,7 @@ export function shapeOf(handle: string): Shape {
 }
 
 const MAX_FOLDED_LIMBS = 3
-const MAX_FOLDED_BOUND = 1n << 36n
+const MAX_FOLDED_BOUND = 1n << 26n
 
 /** The bound on `count` limbs that were folded into one. */
 export const foldedBound = (bound: bigint, count: number) =>

@@ -37,9 +37,8 @@ export class DecryptSession {
 
   /** The verified limbs of every handle. */
   async run(): Promise<bigint[][]> {
-    // Hanging up comes first, because the time that decoding takes shows how large the values are.
-    const plaintexts = await this.collect()
-    return this.context.engine('decodeLimbs', plaintexts, { signal: this.wait.signal })
+    const job = { priority: this.options.priority, signal: this.wait.signal }
+    return this.context.engine('decodeLimbs', await this.collect(), job)
   }
 
   /** Every handle's verified plaintext, not yet decoded. By then it has hung up on every gateway. */

@@ -2,7 +2,7 @@
 
 import { afterEach, beforeEach, expect, test, vi } from 'vitest'
 import { times } from '../src/cipher/group.ts'
-import { type Engine, inlineEngine, workerEngine } from '../src/engine.ts'
+import { type Engine, workerEngine } from '../src/engine.ts'
 import type { JobOptions } from '../src/job-queue.ts'
 
 const JOB_MS = 10
@@ -77,21 +77,4 @@ test.each([1, 4])('at 1.4 times the capacity of %i threads, most reads open', as
   const opened = (await Promise.all(outcomes)).filter(Boolean).length
   // No order could open more than 1 / 1.4 of them, but for those that outlast the load.
   expect(opened / reads).toBeGreaterThan(0.68)
-})
-
-test("on the caller's thread, decoding lets a hang-up that is under way finish first", async () => {
-  const order: string[] = []
-  setTimeout(() => order.push('hung up'))
-  inlineEngine('decodeLimbs', []).then(() => order.push('decoded'))
-  await vi.runAllTimersAsync()
-  expect(order).toEqual(['hung up', 'decoded'])
-})
-
-test('no job waits for a decoding, even on a machine with one core', async () => {
-  const { ran, engine } = slowEngine(1)
-  for (const label of ['a', 'b', 'c']) engine('decodeLimbs', label as never)
-  engine('openShares', 'verify' as never)
-  await vi.advanceTimersByTimeAsync(JOB_MS / 2)
-  expect(ran).toContain('verify')
-  expect(engine.decodesApart).toBe(true)
 })

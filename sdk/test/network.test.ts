@@ -14,7 +14,6 @@ import {
 } from 'viem'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
 import { afterAll, beforeAll, describe, expect, onTestFinished, test, vi } from 'vitest'
-import { type Engine, inlineEngine } from '../src/engine.ts'
 import {
   AccessDeniedError,
   BadInputError,
@@ -64,14 +63,14 @@ let salary: Handle
 let salaryCents: bigint
 
 /** A client that tries these gateways in order, and the faults that it noticed. */
-function clientOf(key: Hex, urls = net.network.gateways.map(({ url }) => url), engine?: Engine) {
+function clientOf(key: Hex, urls = net.network.gateways.map(({ url }) => url)) {
   const faults: Fault[] = []
   const network = { ...net.network, gateways: urls.map((url) => ({ url, address: calculator })) }
-  const config = { network, engine, firstGateway: 0, onFault: (fault: Fault) => faults.push(fault) }
+  const config = { network, firstGateway: 0, onFault: (fault: Fault) => faults.push(fault) }
   return Object.assign(net.walletOf(key).extend(veilActions(config)), { faults })
 }
 
-const owner = (urls?: string[], engine?: Engine) => clientOf(net.sample.employer.key, urls, engine)
+const owner = (urls?: string[]) => clientOf(net.sample.employer.key, urls)
 const honest = () => net.network.gateways[0]?.url as string
 const bad = (behaviour: Behaviour) => front(honest(), behaviour)
 
@@ -222,8 +221,7 @@ describe('with honest gateways', () => {
       const holdsUpTheRest = await bad(async ({ call }) => {
         if (call.request.handles.includes(rest)) await until(() => opened.length > 0)
       })
-      const engine: Engine = (...job) => inlineEngine(...job)
-      const client = owner([holdsUpTheRest], Object.assign(engine, { decodesApart: true }))
+      const client = owner([holdsUpTheRest])
       const signing = vi.spyOn(client.account, 'signTypedData')
       const values = await client.decrypt({
         handles: [salary, secret],
@@ -234,37 +232,6 @@ describe('with honest gateways', () => {
       expect(opened).toEqual([[urgent], [rest]])
       expect(signing).toHaveBeenCalledOnce()
     }
-  })
-
-  /** The order of the long jobs on one thread, when a gateway serves `secret` once `salary` is verified. */
-  async function jobsOf(read: (client: VeilActions) => Promise<unknown>) {
-    const jobs: string[] = []
-    const engine: Engine = async (name, ...rest) => {
-      if (name === 'decodeLimbs') jobs.push('decode')
-      const result = await inlineEngine(name, ...rest)
-      if (name === 'openShares') jobs.push('verify')
-      return result
-    }
-    const gateway = await bad(async ({ call }) => {
-      if (call.request.handles.includes(secret)) await until(() => jobs.length > 0)
-    })
-    await read(owner([gateway], engine))
-    return jobs
-  }
-
-  test('on one thread, nothing is decoded while a gateway can time another request of the read', async () => {
-    for (const urgent of [[salary], [secret]]) {
-      const jobs = await jobsOf((client) => client.decrypt({ handles: [salary, secret], urgent }))
-      expect(jobs).toEqual(['verify', 'verify', 'decode', 'decode'])
-    }
-  })
-
-  // Known issue: gateway-times-the-pay
-  test.fails('on one thread, nothing is decoded while a gateway can time another read', async () => {
-    const jobs = await jobsOf((client) =>
-      Promise.all([salary, secret].map((handle) => client.decrypt({ handles: [handle] }))),
-    )
-    expect(jobs).toEqual(['verify', 'verify', 'decode', 'decode'])
   })
 
   test("many slow reads leave a browser's six connections room for an urgent read and a short call", async () => {

@@ -39,7 +39,7 @@ const OPEN_JOB: OpenJob = {
 }
 const HANDLE = `0x${'ab'.repeat(25)}010000000000ff`
 
-test('the reader hangs up on every gateway before it decodes, which takes longer for larger values', async () => {
+test('the reader hangs up on every gateway before it decodes', async () => {
   const ciphertexts = [toHex(0, { size: 64 })]
   const shares = answers.map(({ key_node }) => ({
     key_node,

@@ -4,12 +4,12 @@ import { readFileSync } from 'node:fs'
 import { type Address, bytesToHex, type Hex, hexToBytes } from 'viem'
 import { describe, expect, test } from 'vitest'
 import { valueOfLimbs } from '../src/cipher/carries.ts'
-import { inExponent, logarithm } from '../src/cipher/decode.ts'
+import { decodeLimbs } from '../src/cipher/decode.ts'
 import { at, commit, G } from '../src/cipher/group.ts'
 import { encryptInput, verifyInput } from '../src/cipher/input.ts'
 import { proveRange, verifyRange } from '../src/cipher/range-proof.ts'
 import { unsealAnswer } from '../src/cipher/seal.ts'
-import { decodeLimbs, type OpenJob, openShares, type Subject } from '../src/cipher/share.ts'
+import { type OpenJob, openShares, type Subject } from '../src/cipher/share.ts'
 import { Transcript } from '../src/cipher/transcript.ts'
 import { GatewayError } from '../src/gateway/api.ts'
 import { Hedge } from '../src/gateway/hedge.ts'
@@ -112,19 +112,6 @@ describe('decryption', () => {
       const shares = [{ ...first, bytes }, ...rest]
       expect(openShares({ ...honest, shares })).toEqual({ wrongKeyNodes: [first.keyNode] })
     }
-  })
-})
-
-describe('decoding', () => {
-  test('finds values of either sign, at the edges of tables and strides', () => {
-    for (const magnitude of [0n, 1n, 1023n, 1024n, 2047n, 131_008n, 4_194_305n, 987_654_321n])
-      for (const value of [magnitude, -magnitude])
-        expect(logarithm(inExponent(value), 1n << 42n)).toBe(value)
-  })
-
-  test('finds a value at its bound, and refuses one beyond', () => {
-    expect(logarithm(inExponent(-70_000n), 70_000n)).toBe(-70_000n)
-    expect(() => logarithm(inExponent(70_001n), 70_000n)).toThrow('bound')
   })
 })
 

@@ -46,7 +46,7 @@ fn statement(cents: &Ciphertext) -> Vec<Value> {
     amounts.extend(net);
     let summed = amounts.iter().chain([&amounts[5], &(cents.clone(), 255)]).cloned().collect::<Vec<_>>();
     let sums = summed.into_iter().map(|(amount, bound)| (amount.mul(13), 13 * bound));
-    let folded = |bound| if bound * 0x01_01_01 <= 1 << 36 { 3 } else { 2 };
+    let folded = |bound| 1 + u8::from(bound * 0x01_01 <= 1 << 26) + u8::from(bound * 0x01_01_01 <= 1 << 26);
     amounts.into_iter().chain(sums).map(|(value, bound)| (value, bound, folded(bound))).collect()
 }
 

@@ -1,6 +1,7 @@
-//! From `mG` back to `m`: baby steps in a table, giant steps outward from zero.
+//! From `mG` back to `m`: baby steps in a table, and giant steps over all that the bound allows.
 //!
-//! The search costs time in proportion to the value found, not to its bound, which is only a worst case.
+//! The search goes on after it has found the value. Its work thus depends only on the bound, which is public, and
+//! whoever times a reader learns nothing from it.
 
 use std::collections::HashMap;
 use std::fmt;
@@ -43,6 +44,19 @@ impl Plaintext {
     /// Finds each limb, least significant first. For a sum they say more than its value does.
     /// Limbs that were folded come out as one.
     pub fn decode_limbs(&self, bound: u64) -> Result<Vec<i64>> {
+        self.decode_with(logarithm, bound)
+    }
+
+    /// [`decode_limbs`](Self::decode_limbs) for a value that is no secret. It takes less time for a smaller value.
+    pub fn decode_public_limbs(&self, bound: u64) -> Result<Vec<i64>> {
+        self.decode_with(public_logarithm, bound)
+    }
+
+    fn decode_with(
+        &self,
+        logarithm: fn(&RistrettoPoint, i64) -> Option<i64>,
+        bound: u64,
+    ) -> Result<Vec<i64>> {
         let folded_bound =
             (1..self.folded_limbs).fold(bound, |high, _| high.saturating_mul(256).saturating_add(bound));
         let decode = |(index, limb)| {
@@ -70,17 +84,17 @@ pub fn value_of(limbs: &[i64]) -> i128 {
 }
 
 fn logarithm(point: &RistrettoPoint, bound: i64) -> Option<i64> {
-    let largest_built = TABLES.iter().rposition(|table| table.get().is_some()).unwrap_or(0);
-    for tier in largest_built..TABLES.len() {
-        let width = TABLE_WIDTHS[tier];
-        // A table is given up once searching with it has cost a few times more than building it did.
-        let reach = if tier + 1 == TABLES.len() { bound } else { bound.min(width * width) };
-        let found = TABLES[tier].get_or_init(|| Table::new(width)).search(point, reach);
-        if found.is_some() || reach == bound {
-            return found.filter(|value| value.abs() <= bound);
-        }
-    }
-    None
+    // A table is too small if searching a few limbs with it costs more than building it did.
+    let is_enough = |width: i64| 8 * bound <= width * width;
+    let needed = TABLE_WIDTHS.into_iter().position(is_enough).unwrap_or(TABLES.len() - 1);
+    let tier = TABLES.iter().rposition(|table| table.get().is_some()).unwrap_or(0).max(needed);
+    TABLES[tier].get_or_init(|| Table::new(TABLE_WIDTHS[tier])).search(point, bound)
+}
+
+/// Tries ever wider bounds. A contract's check is nearly always zero, though its bound is large.
+fn public_logarithm(point: &RistrettoPoint, bound: i64) -> Option<i64> {
+    std::iter::successors(Some(bound.min(1 << 16)), |&reach| (reach < bound).then(|| bound.min(4 * reach)))
+        .find_map(|reach| logarithm(point, reach))
 }
 
 /// Half of an encoded point. A table's values and those within reach of a search form 2^64 pairs, so the odds are
@@ -107,29 +121,28 @@ impl Table {
         Self { width, stride: in_exponent(width.into()), multiples }
     }
 
-    /// Tries the windows around 0, -width, +width, -2 width, ... until they cover `reach` on both sides.
-    fn search(&self, target: &RistrettoPoint, reach: i64) -> Option<i64> {
-        let (mut above, mut below) = (*target, target + self.stride);
-        let mut step = 0;
-        let mut batch_size = 4;
-        while step * self.width <= reach + self.width {
-            let (mut centres, mut points) = (Vec::with_capacity(batch_size), Vec::with_capacity(batch_size));
-            while points.len() < batch_size {
-                centres.extend([step * self.width, -(step + 1) * self.width]);
-                points.extend([above, below]);
-                above -= self.stride;
-                below += self.stride;
-                step += 1;
+    /// Tries the windows around each multiple of the width, until they cover `bound` on both sides of zero.
+    fn search(&self, target: &RistrettoPoint, bound: i64) -> Option<i64> {
+        let walk = |first: i64, start: RistrettoPoint, step: i64, stride: RistrettoPoint| {
+            std::iter::successors(Some((first, start)), move |(centre, point)| {
+                Some((centre + step, point - stride))
+            })
+            .take_while(|(centre, _)| centre.abs() <= bound + self.width / 2)
+        };
+        let above = walk(0, *target, self.width, self.stride);
+        let mut windows = above.chain(walk(-self.width, target + self.stride, -self.width, -self.stride));
+        let mut found = None;
+        loop {
+            let (centres, points): (Vec<i64>, Vec<_>) = windows.by_ref().take(MAX_BATCH).unzip();
+            if points.is_empty() {
+                return found.filter(|value: &i64| value.abs() <= bound);
             }
-            let found = fingerprints(&points).zip(centres).find_map(|(fingerprint, centre)| {
-                Some(centre + i64::from(*self.multiples.get(&fingerprint)?))
-            });
-            if found.is_some() {
-                return found;
+            for (fingerprint, centre) in fingerprints(&points).zip(centres) {
+                #[cfg(test)]
+                tests::STEPS.set(tests::STEPS.get() + 1);
+                found = self.multiples.get(&fingerprint).map(|&near| centre + i64::from(near)).or(found);
             }
-            batch_size = MAX_BATCH.min(2 * batch_size);
         }
-        None
     }
 }
 
@@ -145,7 +158,37 @@ fn in_exponent(value: i128) -> RistrettoPoint {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use super::*;
+
+    thread_local! {
+        /// The giant steps that this thread has taken.
+        pub static STEPS: Cell<u64> = const { Cell::new(0) };
+    }
+
+    fn steps(search: impl FnOnce() -> Option<i64>, value: i64) -> u64 {
+        STEPS.set(0);
+        assert_eq!(search(), Some(value));
+        STEPS.get()
+    }
+
+    /// Or a gateway could tell the size of a pay from how soon its reader goes on.
+    #[test]
+    fn a_search_takes_the_same_steps_for_every_value_within_its_bound() {
+        let (table, bound) = (Table::new(1 << 10), 1 << 21);
+        for value in [0, 1, -1, 4_000, -400_000, bound, -bound] {
+            assert_eq!(steps(|| table.search(&in_exponent(value.into()), bound), value), 4_097, "{value}");
+        }
+    }
+
+    #[test]
+    fn a_public_value_is_found_without_searching_all_of_its_bound() {
+        let bound = MAX_BOUND as i64;
+        assert!(steps(|| public_logarithm(&in_exponent(0), bound), 0) <= 3);
+        assert_eq!(public_logarithm(&in_exponent(-70_000), 70_000), Some(-70_000));
+        assert_eq!(public_logarithm(&in_exponent(70_001), 70_000), None);
+    }
 
     #[test]
     fn every_value_within_reach_is_found_across_the_edges_of_windows() {

@@ -1,9 +1,9 @@
 use std::collections::BTreeSet;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use alloy_primitives::{Address, Bytes};
 use parking_lot::Mutex;
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use rayon::ThreadPool;
 use veilpay_chain::{Rpc, Tag, verify_network};
 use veilpay_cipher::{Combiner, InputContext, InputKey, PublicKeys};
 use veilpay_protocol::abi::KeyGeneration;
@@ -22,7 +22,6 @@ pub struct Client {
     pub(crate) shared: Arc<Shared>,
     pub(crate) on_lie: Arc<OnLie>,
     pub(crate) verifiers: Option<Arc<ThreadPool>>,
-    decoders: Option<Arc<ThreadPool>>,
 }
 
 pub(crate) struct Shared {
@@ -75,7 +74,7 @@ impl Client {
             network,
             rpc,
         };
-        Ok(Self { shared: Arc::new(shared), on_lie: Arc::new(|_, _, _| {}), verifiers: None, decoders: None })
+        Ok(Self { shared: Arc::new(shared), on_lie: Arc::new(|_, _, _| {}), verifiers: None })
     }
 
     /// A client for another person, who knows nothing of which gateways and key nodes have been slow or have
@@ -99,21 +98,9 @@ impl Client {
         Self { on_lie: Arc::new(keep), ..self }
     }
 
-    /// Verifies answers on these threads, instead of on rayon's global pool.
+    /// Verifies and decodes answers on these threads, instead of on rayon's global pool.
     pub fn verifying_on(self, threads: Arc<ThreadPool>) -> Self {
         Self { verifiers: Some(threads), ..self }
-    }
-
-    /// Decodes values on these threads. If they also verify, a gateway can tell how large a value is from how long
-    /// another read takes to hang up.
-    pub fn decoding_on(self, threads: Arc<ThreadPool>) -> Self {
-        Self { decoders: Some(threads), ..self }
-    }
-
-    pub(crate) fn decoders(&self) -> &ThreadPool {
-        static SHARED: LazyLock<ThreadPool> =
-            LazyLock::new(|| ThreadPoolBuilder::new().build().expect("a process can start threads"));
-        self.decoders.as_deref().unwrap_or_else(|| &SHARED)
     }
 
     pub fn network(&self) -> &Arc<Network> {

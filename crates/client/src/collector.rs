@@ -161,11 +161,12 @@ impl Collector {
 }
 
 impl Verified {
-    /// Takes longer for larger values, so no gateway may be able to time it.
-    pub fn decode(self) -> Result<Vec<Opened>, Error> {
+    /// Unless the values are public, the time that this takes says nothing about them.
+    pub fn decode(self, is_public: bool) -> Result<Vec<Opened>, Error> {
         let mut values = Vec::with_capacity(self.plaintexts.len());
         for (handle, digest, plaintext) in self.plaintexts {
-            let limbs = plaintext.decode_limbs(handle.bound())?;
+            let decode = if is_public { Plaintext::decode_public_limbs } else { Plaintext::decode_limbs };
+            let limbs = decode(&plaintext, handle.bound())?;
             values.push(Opened {
                 handle,
                 value: value_of(&limbs),

@@ -8,7 +8,7 @@ use veilpay_chain::{RpcError, Tag};
 use veilpay_cipher::SealingKey;
 use veilpay_protocol::abi::Decryption;
 use veilpay_protocol::gateway::{AnswerGroup, DecryptCall, DecryptUpdate, Problem, ProblemKind};
-use veilpay_protocol::{RequestId, SignedRequest};
+use veilpay_protocol::{ANYONE, RequestId, SignedRequest};
 
 use crate::client::off_thread;
 use crate::collector::{Collector, Verified};
@@ -61,10 +61,10 @@ impl<'a> DecryptSession<'a> {
 
     pub async fn run(mut self, key: SealingKey) -> Result<Vec<Opened>, Error> {
         let collector = Collector::new(self.query.id, &self.query.signed.request, key);
+        let is_public = self.query.signed.request.reader == ANYONE;
         let opening = timeout_at(self.deadline, async {
-            // Hanging up comes first, because the time that decoding takes shows how large the values are.
             let verified = self.collect(collector).await?;
-            Ok(off_thread(Some(self.client.decoders()), || verified.decode()).await?)
+            Ok(off_thread(self.client.verifiers.as_deref(), move || verified.decode(is_public)).await?)
         })
         .await;
         opening.unwrap_or_else(|_| Err(self.hedge.waiting().into()))

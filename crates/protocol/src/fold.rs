@@ -9,8 +9,8 @@ use crate::Handle;
 
 /// Each limb more can make the reader's search 256 times as wide, to save one limb's work.
 const MAX_FOLDED_LIMBS: u8 = 3;
-/// Wide enough to fold three limbs of a net pay. Real values stay far below their bounds.
-const MAX_FOLDED_BOUND: u64 = 1 << 36;
+/// A reader searches all of a limb's bound. Beyond this, that costs a browser more than folding saves it.
+const MAX_FOLDED_BOUND: u64 = 1 << 26;
 
 /// Whether key nodes decrypt every limb of a value by itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

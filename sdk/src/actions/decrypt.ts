@@ -1,10 +1,9 @@
 import type { Account, Address } from 'viem'
 import { parseAccount } from 'viem/utils'
 import { valueOfLimbs } from '../cipher/carries.ts'
-import { at, ELEMENT_BYTES, times } from '../cipher/group.ts'
-import type { Plaintext } from '../cipher/share.ts'
+import { at, times } from '../cipher/group.ts'
 import type { Context } from '../context.ts'
-import { DECODING_THREADS, MAX_DEFAULT_THREADS } from '../engine.ts'
+import { MAX_DEFAULT_THREADS } from '../engine.ts'
 import { AccessDeniedError, AccountRequiredError, RequestExpiredError } from '../errors.ts'
 import { sleep, Wait, type WaitOptions } from '../gateway/wait.ts'
 import { findGrants, neededGrants } from '../grants.ts'
@@ -21,15 +20,10 @@ import { DecryptSession } from '../session.ts'
 
 /** Before a denied request is sent again as it was, because the search for its lists found nothing new. */
 const RETRY_PAUSE_MS = 250
-/** Decoding it has a thread build its table. */
-const ZERO: Plaintext = [{ point: new Uint8Array(ELEMENT_BYTES), bound: 1n }]
 
 export type DecryptParameters = WaitOptions & {
   handles: readonly Handle[]
-  /**
-   * Those of `handles` that must not wait for the others. They go in a request of their own.
-   * It opens first only with a `workerEngine`.
-   */
+  /** Those of `handles` that must not wait for the others. They go in a request of their own. */
   urgent?: readonly Handle[]
   /** Called with each request's values as soon as they are verified. */
   onValues?: (values: Map<Handle, bigint>) => void
@@ -49,11 +43,7 @@ export async function decrypt(context: Context, parameters: DecryptParameters): 
 
 /** Does ahead of time what a first decryption would do while somebody waits. */
 export async function prepareToDecrypt({ publicKeys, engine }: Context): Promise<void> {
-  await Promise.all([
-    publicKeys(),
-    ...times(MAX_DEFAULT_THREADS, () => engine('warmUp', null)),
-    ...times(DECODING_THREADS, () => engine('decodeLimbs', [ZERO])),
-  ])
+  await Promise.all([publicKeys(), ...times(MAX_DEFAULT_THREADS, () => engine('warmUp', null))])
 }
 
 /** What a reader really sees. The limbs of a sum say more than its value does. */
@@ -102,20 +92,18 @@ export async function decryptLimbs(
       if (open.has(request)) open.set(request, progress)
       show()
     }
-    const priorityOf = ({ signed }: Request) =>
-      urgent.includes(at(signed.request.handles, 0)) ? 'urgent' : undefined
-    const collect = async (request: Request, sent = request): Promise<Plaintext[]> => {
+    const attempt = async (request: Request, sent = request): Promise<bigint[][]> => {
       try {
         return await new DecryptSession(context, wait, sent, {
-          priority: priorityOf(request),
+          priority: urgent.includes(at(request.signed.request.handles, 0)) ? 'urgent' : undefined,
           report: (progress) => report(request, progress),
-        }).collect()
+        }).run()
       } catch (error) {
         const { handles, grants: shown, expiry } = sent.signed.request
         const signAgain = async (lists: typeof shown) => {
           wait.signal.throwIfAborted()
           report(request, { stage: 'signing' })
-          return collect(request, at(await sign([handles], lists), 0))
+          return attempt(request, at(await sign([handles], lists), 0))
         }
         // The ledger's time is ahead of this device's. It may be the one that is wrong, and it never goes back.
         if (error instanceof RequestExpiredError && Date.now() / 1000 <= expiry) {
@@ -129,25 +117,20 @@ export async function decryptLimbs(
         if (!found) throw error
         if (`${found}` === `${shown}`) {
           await sleep(RETRY_PAUSE_MS, wait.signal)
-          return collect(request, sent)
+          return attempt(request, sent)
         }
         return signAgain(found)
       }
     }
-    const collected = requests.map((request) => collect(request))
-    const decode = async (request: Request, index: number) => {
-      const plaintexts = await at(collected, index)
+    const resolve = async (request: Request) => {
+      const limbs = await attempt(request)
       open.delete(request)
       show()
-      // Decoding takes longer for larger values. A request that had to wait for it would hang up later.
-      if (!context.engine.decodesApart) await Promise.all(collected)
-      const job = { priority: priorityOf(request), signal: wait.signal } as const
-      const limbs = await context.engine('decodeLimbs', plaintexts, job)
       const { handles } = request.signed.request
       onValues?.(new Map(handles.map((handle, i) => [handle, valueOfLimbs(at(limbs, i))])))
       return limbs
     }
-    return Promise.all(requests.map(decode))
+    return Promise.all(requests.map(resolve))
   })
   const [asked, limbs] = [batches.flat(), opened.flat()]
   return handles.map((handle) => at(limbs, asked.indexOf(handle)))

@@ -32,10 +32,11 @@ export async function decryptPublic(
   return Wait.run(options, async (wait) => {
     const report = (progress: Progress) => wait.report(progress)
     const session = new DecryptSession(context, wait, request, { report })
-    const limbs = await session.run().catch((error) => {
+    const plaintexts = await session.collect().catch((error) => {
       throw error instanceof AccessDeniedError ? new NotPublicError(handle) : error
     })
-    const value = valueOfLimbs(at(limbs, 0))
+    const job = { signal: wait.signal }
+    const value = valueOfLimbs(await context.engine('decodePublicLimbs', at(plaintexts, 0), job))
 
     const call = async ({ gateway }: Call) => {
       const reply = await gateway.claim({ handles: [handle], values: [`${value}`] })

@@ -1,15 +1,18 @@
 /**
- * From `mG` back to `m`: baby steps in a table, giant steps outward from zero.
+ * From `mG` back to `m`: baby steps in a table, and giant steps over all that the bound allows.
+ *
+ * The search goes on after it has found the value. Its work thus depends only on the bound, which is
+ * public, and whoever times a reader learns nothing from it.
  *
  * Encoding a ristretto point takes a square root, far too slow for a search. But four times its
  * Edwards representative is unique, and many of those are normalized with one inversion. The
- * table holds their y coordinates, which `m` and `-m` share.
+ * table holds their y coordinates, which `m` and `-m` share, and x tells those two apart.
  */
 
 import { normalizeZ } from '@noble/curves/abstract/curve.js'
 import type { EdwardsPoint } from '@noble/curves/abstract/edwards.js'
 import { ed25519 } from '@noble/curves/ed25519.js'
-import { G, type Point, times } from './group.ts'
+import { G, Point, times } from './group.ts'
 
 /**
  * Decryption yields a limb `m` as `SCALE * m * G`. This is 12!, which clears the denominator of every
@@ -17,71 +20,101 @@ import { G, type Point, times } from './group.ts'
  */
 export const SCALE = 479_001_600n
 
-export const inExponent = (value: bigint): Point => {
-  const magnitude = G.multiplyUnsafe(SCALE * (value < 0n ? -value : value))
-  return value < 0n ? magnitude.negate() : magnitude
-}
+/**
+ * A limb in the exponent, and its bound. `G` is added to the point, since big integers are quicker
+ * to encode and decode when they are zero, as the high limbs of a modest amount are.
+ */
+export type HiddenLimb = { point: Uint8Array; bound: bigint }
+
+export const hiddenLimb = (point: Point, bound: bigint): HiddenLimb => ({
+  point: point.add(G).toBytes(),
+  bound,
+})
 
 const FIRST_TABLE_SIZE = 1 << 10
 const LARGEST_TABLE_SIZE = 1 << 20
-const BATCH = 64
+const BATCH = 256
 
 const unique = (point: Point) => ed25519.Point.fromAffine(point.toAffine()).double().double()
+const OFFSET = unique(G)
+const ONE = OFFSET.multiplyUnsafe(SCALE)
 
-/** Fingerprints of the values from 0 up to `size - 1`. It grows on demand, and is kept. */
-const table = { size: 0, multiples: new Map<number, number>(), next: ed25519.Point.ZERO }
+/** Values from 0 up to `size - 1`, each with the sign of its x. It grows on demand, and is kept. */
+const table = {
+  size: 0,
+  multiples: new Map<bigint, number>(),
+  next: ed25519.Point.ZERO,
+  stride: ed25519.Point.ZERO,
+}
 
-/** The fingerprints of `start`, `start + step`, ..., and where that walk would go on. */
-function walk(start: EdwardsPoint, step: EdwardsPoint): [number[], EdwardsPoint] {
+/** Visits `start`, `start + step`, ..., and returns where that walk would go on. */
+function walk(
+  start: EdwardsPoint,
+  step: EdwardsPoint,
+  count: number,
+  visit: (fingerprint: bigint, sign: number, index: number) => void,
+): EdwardsPoint {
   let next = start
-  const points = times(BATCH, () => {
-    const point = next
-    next = next.add(step)
-    return point
-  })
-  return [normalizeZ(ed25519.Point, points).map(({ Y }) => Number(BigInt.asUintN(52, Y))), next]
-}
-
-function growTable(size: number) {
-  const step = unique(inExponent(1n))
-  while (table.size < size) {
-    const [fingerprints, next] = walk(table.next, step)
-    for (const fingerprint of fingerprints) table.multiples.set(fingerprint, table.size++)
-    table.next = next
+  for (let done = 0; done < count; done += BATCH) {
+    const points = times(Math.min(BATCH, count - done), () => {
+      const point = next
+      next = next.add(step)
+      return point
+    })
+    // The odds are 2^-64 that any wrong match of 128 bits exists at all.
+    for (const [i, { X, Y }] of normalizeZ(ed25519.Point, points).entries())
+      visit(BigInt.asUintN(128, Y), X & 1n ? -1 : 1, done + i)
   }
+  return next
 }
 
-function search(target: Point, reach: number): bigint | undefined {
+/** Until searching `reach` in all costs about as much as the table did. */
+export function growTable(reach: bigint) {
+  let size = Math.max(table.size, FIRST_TABLE_SIZE)
+  while (size < LARGEST_TABLE_SIZE && 2 * size * size < reach) size *= 2
+  if (size === table.size) return
+  table.next = walk(table.next, ONE, size - table.size, (fingerprint, sign, i) =>
+    table.multiples.set(fingerprint, sign * (table.size + i)),
+  )
+  table.size = size
+  table.stride = ONE.multiplyUnsafe(BigInt(2 * size - 1))
+}
+
+function search({ point, bound }: HiddenLimb): bigint | undefined {
+  const target = unique(Point.fromBytes(point)).subtract(OFFSET)
   const stride = 2 * table.size - 1
-  const step = unique(inExponent(BigInt(stride)))
-  const walkers = [1, -1].map((direction) => ({ direction, at: unique(target) }))
-  for (let steps = 0; steps * stride <= reach + stride; steps += BATCH) {
-    for (const walker of walkers) {
-      const [fingerprints, next] = walk(walker.at, walker.direction > 0 ? step.negate() : step)
-      walker.at = next
-      for (const [i, fingerprint] of fingerprints.entries()) {
-        const distance = table.multiples.get(fingerprint)
-        if (distance === undefined) continue
-        const centre = walker.direction * (steps + i) * stride
-        // This settles the sign, and rules out a collision of fingerprints.
-        const value = [BigInt(centre + distance), BigInt(centre - distance)].find((candidate) =>
-          inExponent(candidate).equals(target),
-        )
-        if (value !== undefined) return value
-      }
-    }
+  const steps = Math.round(Number(bound) / stride)
+  let found = Number.NaN
+  const look = (first: number, step: number) => (fingerprint: bigint, sign: number, i: number) => {
+    const near = table.multiples.get(fingerprint)
+    if (near !== undefined) found = first + i * step + sign * near
   }
-  return undefined
+  walk(target, table.stride.negate(), steps + 1, look(0, stride))
+  walk(target.add(table.stride), table.stride, steps, look(-stride, -stride))
+  return Math.abs(found) <= bound ? BigInt(found) : undefined
 }
 
-/** Takes time in proportion to the root of the value found. The bound is only a worst case. */
-export function logarithm(point: Point, bound: bigint): bigint {
-  for (let size = Math.max(table.size, FIRST_TABLE_SIZE); ; size *= 4) {
-    growTable(size)
-    // A table is outgrown once searching with it has cost as much as building the next would.
-    const isLast = size >= LARGEST_TABLE_SIZE || 4 * size * size >= bound
-    const value = search(point, isLast ? Number(bound) : 4 * size * size)
-    if (value !== undefined && value <= bound && -value <= bound) return value
-    if (isLast) throw new Error("a limb is beyond its handle's bound")
-  }
+function beyondBound(): never {
+  throw new Error("a limb is beyond its handle's bound")
+}
+
+/** Each value's limbs. The time is in proportion to the root of the sum of their bounds. */
+export function decodeLimbs(plaintexts: HiddenLimb[][]): bigint[][] {
+  growTable(plaintexts.flat().reduce((total, { bound }) => total + bound, 0n))
+  return plaintexts.map((limbs) => limbs.map((limb) => search(limb) ?? beyondBound()))
+}
+
+/**
+ * For a value that is no secret, which tries ever wider bounds. A contract's check is nearly always
+ * zero, though its bound is large.
+ */
+export function decodePublicLimbs(limbs: HiddenLimb[]): bigint[] {
+  return limbs.map(({ point, bound }) => {
+    for (let reach = 1n << 16n; ; reach *= 4n) {
+      const limb = { point, bound: reach < bound ? reach : bound }
+      growTable(limb.bound)
+      const value = search(limb)
+      if (value !== undefined || reach >= bound) return value ?? beyondBound()
+    }
+  })
 }

@@ -3,14 +3,14 @@
 import { sha256 } from '@noble/hashes/sha2.js'
 import { concatBytes } from '@noble/hashes/utils.js'
 import { foldedBound } from '../handle.ts'
-import { logarithm, SCALE } from './decode.ts'
+import { type HiddenLimb, hiddenLimb, SCALE } from './decode.ts'
 import {
   at,
   chunks,
   ELEMENT_BYTES,
   Fn,
   G,
-  Point,
+  type Point,
   pointsFromBytes,
   randomWeight,
   scalarFromBytes,
@@ -41,7 +41,7 @@ export type OpenJob = {
 }
 
 /** A subject's limbs, decrypted but still in the exponent. Those that were folded come out as one. */
-export type Plaintext = { point: Uint8Array; bound: bigint }[]
+export type Plaintext = HiddenLimb[]
 
 export type Opened = { plaintexts: Plaintext[] } | { wrongKeyNodes: number[] }
 
@@ -76,16 +76,10 @@ export function openShares(job: OpenJob): Opened {
       shortTerm(-SCALE * at(coefficients, j), at(partials, position)),
     )
     position++
-    return { point: sum([[SCALE, masked], ...masks]).toBytes(), bound }
+    return hiddenLimb(sum([[SCALE, masked], ...masks]), bound)
   }
   return { plaintexts: subjects.map((limbs) => limbs.map(unmask)) }
 }
-
-/** Takes longer for larger values, so no gateway may be able to time it. */
-export const decodeLimbs = (plaintexts: Plaintext[]): bigint[][] =>
-  plaintexts.map((limbs) =>
-    limbs.map(({ point, bound }) => logarithm(Point.fromBytes(point), bound)),
-  )
 
 type Limb = { hint: Point; masked: Point; bound: bigint }
 

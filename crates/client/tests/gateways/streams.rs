@@ -7,10 +7,9 @@ use axum::body::Body;
 use axum::response::{IntoResponse, Response};
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, advance, pause, resume};
-use veilpay_client::{Client, Waiting};
+use veilpay_client::Waiting;
 use veilpay_protocol::MAX_REQUEST_HANDLES;
 use veilpay_protocol::gateway::{DecryptCall, DecryptLine, Problem, ProblemKind, Stage};
 
@@ -131,33 +130,7 @@ async fn a_refusal_that_says_when_to_come_back_is_obeyed_before_the_first_line_a
     }
 }
 
-fn one_thread() -> Arc<ThreadPool> {
-    Arc::new(ThreadPoolBuilder::new().num_threads(1).build().unwrap())
-}
-
-/// A lie is reported when the shares have been verified. From then on the thread is taken, until it is released.
-fn taking_once_verified(client: Client, thread: Arc<ThreadPool>) -> (Client, std::sync::mpsc::Sender<()>) {
-    let (release, released) = std::sync::mpsc::channel();
-    let released = Mutex::new(Some(released));
-    let take = move |_, _, _: &_| {
-        let released = released.lock().take().unwrap();
-        thread.spawn_fifo(move || _ = released.recv());
-    };
-    (client.on_lie(take), release)
-}
-
-/// Or a gateway could time the decoding by how long another read takes to verify, and hang up.
-#[tokio::test]
-async fn decoding_takes_no_thread_that_verifies() {
-    let (world, thread) = (World::new(), one_thread());
-    let conduct = |node| if node == 0 { Conduct::WrongShare } else { Conduct::Honest };
-    let gateway = world.gateway(move |world, call| Ok(world.reply(&call, conduct)));
-    let client = world.client(Ledger::default(), [gateway]).await.verifying_on(thread.clone());
-    let (client, _release) = taking_once_verified(client, thread);
-    read(&client, &world).await.unwrap();
-}
-
-/// Decoding takes longer for a larger value, so a gateway could time it.
+/// A search can be long, and the gateway has nothing more to do.
 #[tokio::test]
 async fn the_reader_hangs_up_before_it_decodes() {
     let (world, (hang_up, mut hang_ups)) = (World::new(), mpsc::unbounded_channel());
@@ -172,9 +145,15 @@ async fn the_reader_hangs_up_before_it_decodes() {
         });
         streamed(stream::poll_fn(move |context| body.poll_recv(context)))
     });
-    let thread = one_thread();
-    let client = world.client(Ledger::default(), [gateway]).await.decoding_on(thread.clone());
-    let (client, release) = taking_once_verified(client, thread);
+    // The lie is reported when the shares have been verified. From then on the reader's only thread is taken.
+    let threads = Arc::new(rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap());
+    let (release, released) = std::sync::mpsc::channel::<()>();
+    let released = Mutex::new(Some(released));
+    let client = world.client(Ledger::default(), [gateway]).await.verifying_on(threads.clone());
+    let client = client.on_lie(move |_, _, _| {
+        let released = released.lock().take().unwrap();
+        threads.spawn_fifo(move || _ = released.recv());
+    });
 
     let mut reading = std::pin::pin!(read(&client, &world));
     tokio::select! {

@@ -50,9 +50,7 @@ pub struct Means {
 impl Means {
     pub async fn connect(stage: &Stage) -> Result<Self> {
         let watcher = Watcher::start(Rpc::new(&stage.network.ledger)?).await?;
-        let threads = idle_cores()?;
-        let client =
-            Client::connect(stage.network.clone()).await?.verifying_on(threads.clone()).decoding_on(threads);
+        let client = Client::connect(stage.network.clone()).await?.verifying_on(idle_cores()?);
         Ok(Self { watcher, client })
     }
 }

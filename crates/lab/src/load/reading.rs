@@ -42,11 +42,7 @@ impl Stage {
 
     /// The same person, whose answers are verified apart from payslips.
     pub fn in_bulk(&self, person: &Person) -> Person {
-        let client = person
-            .client
-            .clone()
-            .verifying_on(self.bulk_verifiers.clone())
-            .decoding_on(self.bulk_verifiers.clone());
+        let client = person.client.clone().verifying_on(self.bulk_verifiers.clone());
         Person { identity: person.identity.clone(), client, ..*person }
     }
 
