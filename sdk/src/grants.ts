@@ -1,9 +1,9 @@
 /** The lists of permanent grants. The ledger keeps only their hashes, so a request shows them. */
 
-import { isAddressEqual, parseEventLogs } from 'viem'
+import { type Block, type Hash, isAddressEqual, parseEventLogs } from 'viem'
 import { getBlock, getContractEvents, getTransactionReceipt, readContract } from 'viem/actions'
 import { decryptionAbi, executorAbi } from './abi.ts'
-import { getNewestBlock, untilFound } from './blocks.ts'
+import { getAncestorHash, getNewestBlock, MAX_FORK_BLOCKS, untilFound } from './blocks.ts'
 import type { Context } from './context.ts'
 import { Gateway, type SignedRequest } from './gateway/api.ts'
 import type { Handle } from './handle.ts'
@@ -77,22 +77,26 @@ export async function findGrants(
   const note = (list: List) => {
     if (list.filter((handle) => missing.delete(handle)).length > 0) found.push(list)
   }
-  const search = async (fromBlock: bigint, toBlock: bigint) => {
+  const search = async (at: { fromBlock: bigint; toBlock: bigint } | { blockHash: Hash }) => {
     signal.throwIfAborted()
     const logs = await untilFound(() =>
-      getContractEvents(ledger, { ...event, address: executor, fromBlock, toBlock }),
+      getContractEvents(ledger, { ...event, address: executor, ...at }),
     )
     for (const { args } of logs) note(args.handles)
   }
+  // What could not be read may hold a list. That rules out a denial, but ends no search.
+  let failure: unknown
   // A stranger can make a block's logs too large to fetch, but not another's receipt.
-  const searchReceipts = async (blockNumber: bigint, handle: Handle) => {
-    for (const hash of (await getBlock(ledger, { blockNumber })).transactions) {
-      if (!missing.has(handle) || signal.aborted) return
-      const receipt = await getTransactionReceipt(ledger, { hash }).catch(() => undefined)
-      const logs = receipt?.logs.filter(({ address }) => isAddressEqual(address, executor)) ?? []
-      for (const { args } of parseEventLogs({ ...event, logs })) note(args.handles)
-    }
-  }
+  const searchBlock = ({ hash: blockHash, transactions }: Block<bigint, false, 'latest'>) =>
+    search({ blockHash }).catch(async (error) => {
+      failure = error
+      for (const hash of transactions) {
+        if (missing.size === 0 || signal.aborted) return
+        const receipt = await getTransactionReceipt(ledger, { hash }).catch(() => undefined)
+        const logs = receipt?.logs.filter(({ address }) => isAddressEqual(address, executor)) ?? []
+        for (const { args } of parseEventLogs({ ...event, logs })) note(args.handles)
+      }
+    })
   // Every gateway is asked, since a wrong block only wastes a call.
   const blocksOf = async (handle: Handle) => {
     const patience = AbortSignal.any([signal, AbortSignal.timeout(STATUS_TIMEOUT_MS)])
@@ -101,37 +105,44 @@ export async function findGrants(
     return new Set(answers.map((status) => status?.block ?? -1).filter(Number.isSafeInteger))
   }
 
-  // A stranger can fill blocks with grants to this reader, so a shortcut that fails ends nothing.
-  let searchedFrom = max(head.number - RECENT_BLOCKS, 0n)
-  const unsearched: bigint[] = []
-  await search(searchedFrom, head.number).catch(() => {
-    while (searchedFrom <= head.number) unsearched.unshift(searchedFrom++)
-  })
+  // These are shortcuts, and the search below repeats them.
+  const recent = { fromBlock: max(head.number - RECENT_BLOCKS, 0n), toBlock: head.number }
+  await search(recent).catch(() => {})
   for (const handle of missing) {
-    const hints = [...(await blocksOf(handle))].filter(
-      (block) => block >= 0 && block <= head.number,
-    )
-    const refused: bigint[] = []
-    for (const block of new Set([...hints.map(BigInt), ...unsearched]))
-      if (missing.has(handle)) await search(block, block).catch(() => refused.push(block))
-    for (const block of refused)
-      if (missing.has(handle) && !signal.aborted)
-        await searchReceipts(block, handle).catch(() => {})
+    for (const block of await blocksOf(handle))
+      if (missing.has(handle) && block >= 0 && block <= head.number)
+        await getBlock(ledger, { blockNumber: BigInt(block) }).then(searchBlock, () => {})
     if (missing.has(handle)) break
   }
-  for (let span = BLOCKS_PER_SEARCH; missing.size > 0; ) {
-    if (searchedFrom <= network.deployedAt) return undefined
-    const first = max(searchedFrom - span, network.deployedAt)
-    try {
-      await search(first, searchedFrom - 1n)
-      searchedFrom = first
-      if (span < BLOCKS_PER_SEARCH / 2n) span *= 2n
-    } catch (error) {
-      if (span === 1n) throw error
-      span /= 2n
+  failure = undefined
+
+  for (let [last, span] = [head.number, BLOCKS_PER_SEARCH]; missing.size > 0; ) {
+    if (last < network.deployedAt) {
+      if (failure) throw failure
+      return undefined
     }
+    const first = max(last + 1n - span, network.deployedAt)
+    try {
+      // A backend that can answer for the whole range is on no fork as deep as `last`.
+      await search({ fromBlock: first, toBlock: min(last + MAX_FORK_BLOCKS, head.number) })
+      span = min(2n * span, BLOCKS_PER_SEARCH)
+    } catch {
+      signal.throwIfAborted()
+      if (last - first >= RECENT_BLOCKS) {
+        span = (last - first + 1n) / 2n
+        continue
+      }
+      let blockHash = await getAncestorHash(ledger, head, last)
+      for (let number = last; number >= first && missing.size > 0; number--) {
+        const block = await untilFound(() => getBlock(ledger, { blockHash }))
+        await searchBlock(block)
+        blockHash = block.parentHash
+      }
+    }
+    last = first - 1n
   }
   return neededGrants(handles, [...found, ...grants])
 }
 
+const min = (a: bigint, b: bigint) => (a < b ? a : b)
 const max = (a: bigint, b: bigint) => (a > b ? a : b)

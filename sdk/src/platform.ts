@@ -21,6 +21,7 @@ import {
 } from 'viem'
 import { call } from 'viem/actions'
 import { NetworkProbe, platform } from './artifacts.ts'
+import { readLasting } from './blocks.ts'
 import { UnverifiedNetworkError } from './errors.ts'
 import type { Network } from './network.ts'
 
@@ -106,9 +107,16 @@ export async function verifyNetwork(ledger: Client, network: Network): Promise<v
     creations.map(({ address }) => address),
     network.contracts.executor,
   ])
-  const { data = '0x' } = await call(ledger, { data: concat([NetworkProbe, args]) })
-  const findings = parseAbiParameters('uint256, uint64, bytes32[]')
-  const [chainId, deployedAt, codeHashes] = decodeAbiParameters(findings, data)
+  const probe = async (at: object) => {
+    const { data = '0x' } = await call(ledger, { data: concat([NetworkProbe, args]), ...at })
+    return decodeAbiParameters(parseAbiParameters('uint256, uint64, bytes32[]'), data)
+  }
+  const [chainId, deployedAt, codeHashes] = await readLasting(
+    ledger,
+    'latest',
+    probe,
+    ([, , codeHashes]) => !codeHashes.includes(zeroHash),
+  )
 
   if (chainId !== BigInt(network.chainId))
     throw new UnverifiedNetworkError(`it is chain ${network.chainId}, but the ledger is ${chainId}`)

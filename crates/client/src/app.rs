@@ -58,8 +58,8 @@ impl Client {
     pub async fn verify_app(&self, address: Address, code: &AppCode) -> Result<App, Error> {
         let registry = self.network().contracts.app_registry;
         // Any block will do, because the address fixes its record on every fork. A stale backend may not have
-        // the record at its head, and so a refusal is confirmed by a final block.
-        for tag in [Tag::Latest, Tag::Finalized] {
+        // the record at its head, and so a refusal is confirmed by the newest blocks that are known.
+        for tag in [Tag::Latest, Tag::Head, Tag::Finalized] {
             let origin = self.rpc().call(registry, &AppRegistry::originOfCall { app: address }, tag).await?;
             if origin.codeHash == code.hash {
                 return Ok(App { address, creator: origin.creator });

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use alloy_sol_types::SolEvent;
 use futures::future::join_all;
-use serde_json::json;
-use veilpay_chain::{RpcError, Tag, until_found};
+use serde_json::{Value, json};
+use veilpay_chain::{MAX_FORK_BLOCKS, RpcError, Tag, until_found};
 use veilpay_protocol::abi::{Decryption, Executor};
 use veilpay_protocol::{Address, Handle, PermanentGrant, SignedRequest, needed_grants};
 
@@ -50,34 +50,47 @@ impl Client {
         let denied = handles.iter().zip(answers).filter(|(_, access)| !access.isAllowed);
         let mut search = Search { missing: denied.map(|(&handle, _)| handle).collect(), found: Vec::new() };
 
-        // A stranger can fill blocks with grants to this reader, so a shortcut that fails ends nothing.
-        let mut searched_from = head.number.saturating_sub(RECENT_BLOCKS);
-        match self.granted_in(reader, searched_from, head.number).await {
-            Ok(lists) => search.add(lists),
-            Err(_) => searched_from = head.number + 1,
-        }
+        // These are shortcuts, and the search below repeats them.
+        let recent = range(head.number.saturating_sub(RECENT_BLOCKS), head.number);
+        search.add(self.granted_in(reader, recent).await.unwrap_or_default());
         while let Some(&handle) = search.missing.first() {
             for block in self.blocks_of(handle).await.into_iter().filter(|&block| block <= head.number) {
-                search.add(self.granted_in(reader, block, block).await.unwrap_or_default());
+                search.add(self.granted_in(reader, range(block, block)).await.unwrap_or_default());
             }
             if search.missing.contains(&handle) {
                 break;
             }
         }
         let (deployed_at, mut span) = (self.network().deployed_at, BLOCKS_PER_SEARCH);
+        // What could not be read may hold a list. That rules out a denial, but ends no search.
+        let (mut searched_from, mut failure) = (head.number + 1, None);
         while !search.missing.is_empty() {
             if searched_from <= deployed_at {
-                return Ok(None);
+                return failure.map_or(Ok(None), Err);
             }
-            let first = searched_from.saturating_sub(span).max(deployed_at);
-            match self.granted_in(reader, first, searched_from - 1).await {
+            let (first, last) = (searched_from.saturating_sub(span).max(deployed_at), searched_from - 1);
+            // A backend that can answer for the whole range is on no fork as deep as `last`.
+            match self.granted_in(reader, range(first, head.number.min(last + MAX_FORK_BLOCKS))).await {
                 Ok(lists) => {
                     search.add(lists);
-                    (searched_from, span) = (first, BLOCKS_PER_SEARCH.min(2 * span));
+                    span = BLOCKS_PER_SEARCH.min(2 * span);
                 }
-                Err(_) if span > 1 => span /= 2,
-                Err(error) => return Err(error),
+                Err(_) if last - first >= RECENT_BLOCKS => {
+                    span = (searched_from - first) / 2;
+                    continue;
+                }
+                Err(_) => {
+                    let mut hash = self.rpc().ancestor(&head, last).await?.hash;
+                    for _ in first..=last {
+                        match self.granted_in(reader, json!({ "blockHash": hash })).await {
+                            Ok(lists) => search.add(lists),
+                            Err(error) => failure = Some(error),
+                        }
+                        hash = self.rpc().header(Tag::Hash(hash)).await?.parent;
+                    }
+                }
             }
+            searched_from = first;
         }
         // What was found is known to be granted, so it goes first, in case there are too many lists.
         Ok(Some(needed_grants(
@@ -97,15 +110,12 @@ impl Client {
         blocks
     }
 
-    async fn granted_in(&self, reader: Address, first: u64, last: u64) -> Result<Vec<Vec<Handle>>, RpcError> {
-        let filter = json!([{
-            "address": self.network().contracts.executor,
-            "topics": [Executor::GrantedForever::SIGNATURE_HASH, reader.into_word()],
-            "fromBlock": format!("{first:#x}"),
-            "toBlock": format!("{last:#x}"),
-        }]);
+    /// `filter` says which blocks to search.
+    async fn granted_in(&self, reader: Address, mut filter: Value) -> Result<Vec<Vec<Handle>>, RpcError> {
+        filter["address"] = json!(self.network().contracts.executor);
+        filter["topics"] = json!([Executor::GrantedForever::SIGNATURE_HASH, reader.into_word()]);
         let logs: Vec<alloy_primitives::LogData> =
-            until_found(|| self.rpc().request("eth_getLogs", filter.clone())).await?;
+            until_found(|| self.rpc().request("eth_getLogs", json!([filter]))).await?;
         let list = |log| {
             let event = Executor::GrantedForever::decode_log_data(log);
             event
@@ -114,4 +124,8 @@ impl Client {
         };
         logs.iter().map(list).collect()
     }
+}
+
+fn range(first: u64, last: u64) -> Value {
+    json!({ "fromBlock": format!("{first:#x}"), "toBlock": format!("{last:#x}") })
 }

@@ -103,13 +103,13 @@ impl Quotas {
             return Ok(None);
         }
         let sponsor =
-            self.rpc.call(self.executor, &Executor::sponsorOfCall { app: account }, Tag::Latest).await?;
+            self.rpc.call(self.executor, &Executor::sponsorOfCall { app: account }, Tag::Head).await?;
         self.of(sponsor).await.map(Some)
     }
 
     /// The account's own bucket, whoever may be its sponsor.
     pub async fn of(&self, sponsor: Address) -> Result<Quota, RpcError> {
-        let quota = self.rpc.call(self.executor, &Executor::quotaOfCall { sponsor }, Tag::Latest).await?;
+        let quota = self.rpc.call(self.executor, &Executor::quotaOfCall { sponsor }, Tag::Head).await?;
         let bucket = Bucket { capacity_ms: quota.capacityMs, refill_ms_per_s: quota.refillMsPerSecond };
         Ok(Quota { sponsor, bucket, available_ms: quota.availableMs })
     }
@@ -123,7 +123,7 @@ impl Quotas {
     }
 
     pub async fn prices(&self) -> Result<Prices, RpcError> {
-        let prices = self.rpc.call(self.executor, &Executor::pricesCall {}, Tag::Latest).await?;
+        let prices = self.rpc.call(self.executor, &Executor::pricesCall {}, Tag::Head).await?;
         Ok(Prices { add_ms: prices.addMs, mul_ms: prices.mulMs, input_ms: prices.inputMs })
     }
 

@@ -18,7 +18,7 @@ use veilpay_client::{AppCode, Client, Error, HandleStage, HandleStatus, Opened, 
 use veilpay_protocol::checkpoint::{BatchId, InclusionProof};
 use veilpay_protocol::gateway::{CLAIMS_PATH, ClaimReply, DecryptCall, ProblemKind, Stage};
 use veilpay_protocol::{Digest, Handle, Signature, plaintext_hash};
-use world::{Conduct, Ledger, VALUE, World, held, reader, streamed};
+use world::{Conduct, HEAD, Ledger, VALUE, World, held, reader, streamed};
 
 /// For calls that can only time out. Any one reply within it settles the error.
 const BRIEFLY: Duration = Duration::from_secs(4);
@@ -206,25 +206,43 @@ async fn a_denial_is_believed_when_the_ledger_agrees_unless_the_request_got_in_b
     try_join_all([read(&client, &world), read(&client, &world)]).await.unwrap();
 }
 
+/// A ledger that granted a list in this block, and a gateway that wants that list and answers no look-up of a handle.
+async fn granted_in(block: u64, world: &Arc<World>, ledger: Ledger) -> Client {
+    let gateway = world.gateway(|world, call| match call.request.grants.is_empty() {
+        true => Err(ProblemKind::Denied),
+        false => Ok(world.reply(&call, |_| Conduct::Honest)),
+    });
+    let old_list = Some(([world.handle, Handle(B256::repeat_byte(1))], block));
+    world.client(Ledger { denies: true, old_list, ..ledger }, [gateway]).await
+}
+
 #[tokio::test]
 async fn a_list_that_no_gateway_points_to_is_found_on_the_ledger_and_a_search_that_fails_is_a_delay() {
     let world = World::new();
-    // It answers no look-up of a handle.
-    let gateway = || {
-        world.gateway(|world, call| match call.request.grants.is_empty() {
-            true => Err(ProblemKind::Denied),
-            false => Ok(world.reply(&call, |_| Conduct::Honest)),
-        })
-    };
-    let old_list = Some([world.handle, Handle(B256::repeat_byte(1))]);
-    let ledger = Ledger { denies: true, old_list, search_limit: Some(300), ..Ledger::default() };
-    read(&world.client(ledger, [gateway()]).await, &world).await.unwrap();
+    let limited = |blocks| granted_in(1, &world, Ledger { search_limit: Some(blocks), ..Ledger::default() });
+    read(&limited(300).await, &world).await.unwrap();
     // A stranger's logs make even the few newest blocks too many for one search.
-    read(&world.client(Ledger { search_limit: Some(16), ..ledger }, [gateway()]).await, &world)
-        .await
-        .unwrap();
+    read(&limited(16).await, &world).await.unwrap();
 
-    let client = world.client(Ledger { search_limit: Some(0), ..ledger }, [gateway()]).await;
+    let error = limited(0).await.decrypt(&reader(), &[world.handle]).timeout(BRIEFLY).await.unwrap_err();
+    assert!(error.is_delay(), "{error}");
+}
+
+#[tokio::test]
+async fn a_backend_on_an_abandoned_fork_hides_no_list() {
+    let world = World::new();
+    for block in (1..HEAD).step_by(199) {
+        let client = granted_in(block, &world, Ledger { fork_blocks: 200, ..Ledger::default() }).await;
+        read(&client, &world).await.unwrap_or_else(|error| panic!("in block {block}: {error}"));
+    }
+}
+
+#[tokio::test]
+async fn a_block_that_cannot_be_searched_hides_no_older_list_and_allows_no_denial() {
+    let (world, ledger) = (World::new(), Ledger { stuffed: Some(4_000), ..Ledger::default() });
+    read(&granted_in(1, &world, ledger).await, &world).await.unwrap();
+
+    let client = granted_in(4_000, &world, ledger).await;
     let error = client.decrypt(&reader(), &[world.handle]).timeout(BRIEFLY).await.unwrap_err();
     assert!(error.is_delay(), "{error}");
 }
@@ -343,13 +361,17 @@ async fn a_gateway_that_answers_all_requests_but_one_cannot_keep_that_one() {
 }
 
 #[tokio::test]
-async fn a_stale_head_does_not_disown_an_app_that_a_final_block_records() {
+async fn a_stale_backend_disowns_no_app_key_or_quota() {
     let world = World::new();
-    let ledger = Ledger { app_code_hash: keccak256("genuine"), ..Ledger::default() };
-    let client = world.client(ledger, [world.honest_gateway()]).await;
-    let verify = async |code: &'static str| client.verify_app(Address::ZERO, &AppCode::new(code)).await;
-    assert!(verify("genuine").await.is_ok());
-    assert!(matches!(verify("other").await, Err(Error::UnverifiedApp(_))));
+    let stale = Ledger { app_code_hash: keccak256("genuine"), is_latest_stale: true, ..Ledger::default() };
+    for app_created_in in [1, HEAD] {
+        let client = world.client(Ledger { app_created_in, ..stale }, [world.honest_gateway()]).await;
+        let verify = async |code: &'static str| client.verify_app(Address::ZERO, &AppCode::new(code)).await;
+        assert!(verify("genuine").await.is_ok(), "created in block {app_created_in}");
+        assert!(matches!(verify("other").await, Err(Error::UnverifiedApp(_))));
+        client.check_inputs([]).await.unwrap();
+        assert_eq!(client.quotas().of(Address::ZERO).await.unwrap().bucket.capacity_ms, 1);
+    }
 }
 
 #[tokio::test]

@@ -24,6 +24,8 @@ use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{GatewayInfo, Handle, Identity, KeyNodeInfo, Network, Platform};
 
 pub const VALUE: u64 = 123_456;
+pub const HEAD: u64 = 5_000;
+const FINALIZED: u64 = HEAD - 6;
 
 /// How a key node answers.
 #[derive(Clone, Copy, PartialEq)]
@@ -41,15 +43,22 @@ pub enum Conduct {
 #[derive(Clone, Copy, Default)]
 pub struct Ledger {
     pub denies: bool,
-    /// A list that was granted to every reader in block 1, of 5,000.
-    pub old_list: Option<[Handle; 2]>,
+    /// A list that was granted to every reader, and in which block.
+    pub old_list: Option<([Handle; 2], u64)>,
+    /// A search that ends below the head reaches a backend that stopped there, on a fork of this many blocks.
+    pub fork_blocks: u64,
+    /// A block whose logs it never gives.
+    pub stuffed: Option<u64>,
     /// The most blocks that it searches at once.
     pub search_limit: Option<u64>,
     pub requested_at: u64,
     pub timestamp: u64,
     pub root: B256,
-    /// The code of every app, as final blocks record it. The head is a stale backend's, and records none.
+    /// The code of every app, as blocks from `app_created_in` on record it.
     pub app_code_hash: B256,
+    pub app_created_in: u64,
+    /// A call for the block `latest` reaches a backend that stopped in block 0, which records nothing.
+    pub is_latest_stale: bool,
 }
 
 pub struct World {
@@ -152,9 +161,7 @@ impl World {
         let probed = Bytes::from((self.network.chain_id, 0u64, code_hashes).abi_encode_params());
         let rpc = async move |Json(call): Json<Value>| {
             Json(match searched(&call) {
-                Some(blocks)
-                    if ledger.search_limit.is_some_and(|limit| blocks.end - blocks.start > limit) =>
-                {
+                Some(blocks) if ledger.refuses(&blocks) => {
                     json!({ "id": call["id"], "error": { "code": -32005, "message": "too many logs" } })
                 }
                 _ => json!({ "id": call["id"], "result": ledger.answer(&call, &keys, &probed) }),
@@ -170,15 +177,32 @@ impl World {
 }
 
 impl Ledger {
+    fn refuses(&self, blocks: &Range<u64>) -> bool {
+        self.search_limit.is_some_and(|limit| blocks.end - blocks.start > limit)
+            || self.stuffed.is_some_and(|block| blocks.contains(&block))
+    }
+
     fn answer(&self, call: &Value, keys: &Bytes, probed: &Bytes) -> Value {
         let zero = B256::ZERO;
+        let number = |block: &Value| match block.as_str() {
+            Some("latest") => HEAD,
+            Some("finalized") => FINALIZED,
+            _ => height(block).unwrap(),
+        };
         match call["method"].as_str().unwrap() {
-            "eth_getBlockByNumber" => json!({
-                "number": "0x1388", "hash": zero, "parentHash": zero, "timestamp": format!("{:#x}", self.timestamp),
-                "receiptsRoot": zero, "transactions": [],
-            }),
+            "ledger_getFinalizedHash" => json!(hash(number(&call["params"][0]))),
+            "eth_getBlockByNumber" | "eth_getBlockByHash" => {
+                let number = number(&call["params"][0]);
+                json!({
+                    "number": U256::from(number), "hash": hash(number), "parentHash": hash(number.saturating_sub(1)),
+                    "timestamp": U256::from(self.timestamp), "receiptsRoot": zero, "transactions": [],
+                })
+            }
             "eth_getLogs" => {
-                let list = self.old_list.filter(|_| searched(call).is_some_and(|blocks| blocks.contains(&1)));
+                let Range { start, end } = searched(call).unwrap();
+                let is_stale = end <= HEAD && call["params"][0]["blockHash"].is_null();
+                let shown = start..end.saturating_sub(if is_stale { self.fork_blocks } else { 0 });
+                let list = self.old_list.filter(|(_, block)| shown.contains(block)).map(|(list, _)| list);
                 let log = |list: [Handle; 2]| {
                     let handles = list.map(|handle| handle.0).into();
                     let (reader, app, grantor) = Default::default();
@@ -189,12 +213,17 @@ impl Ledger {
             "eth_call" if call["params"][0]["to"].is_null() => json!(probed),
             _ => {
                 let data: Bytes = call["params"][0]["data"].as_str().unwrap().parse().unwrap();
+                let at = &call["params"][1];
+                let is_stale = self.is_latest_stale && at == "latest";
                 json!(Bytes::from(match *data.first_chunk().unwrap() {
                     AppRegistry::originOfCall::SELECTOR => {
-                        let code_hash = if call["params"][1] == "latest" { zero } else { self.app_code_hash };
-                        (Address::ZERO, code_hash).abi_encode()
+                        let exists =
+                            !is_stale && number(at.get("blockHash").unwrap_or(at)) >= self.app_created_in;
+                        (Address::ZERO, if exists { self.app_code_hash } else { zero }).abi_encode()
                     }
+                    KeyGeneration::publicKeysCall::SELECTOR if is_stale => Bytes::new().abi_encode(),
                     KeyGeneration::publicKeysCall::SELECTOR => keys.abi_encode(),
+                    Executor::quotaOfCall::SELECTOR => [U256::from(!is_stale); 4].abi_encode(),
                     Decryption::mayReadCall::SELECTOR =>
                         vec![Executor::Access { isAllowed: !self.denies, ..Default::default() }].abi_encode(),
                     Decryption::requestedAtCall::SELECTOR => U256::from(self.requested_at).abi_encode(),
@@ -206,9 +235,19 @@ impl Ledger {
     }
 }
 
+/// A block's hash is its height.
+fn hash(height: u64) -> B256 {
+    U256::from(height).into()
+}
+
+fn height(block: &Value) -> Option<u64> {
+    u64::from_str_radix(block.as_str()?.strip_prefix("0x")?, 16).ok()
+}
+
 fn searched(call: &Value) -> Option<Range<u64>> {
-    let height = |name| u64::from_str_radix(call["params"][0][name].as_str()?.strip_prefix("0x")?, 16).ok();
-    Some(height("fromBlock")?..height("toBlock")? + 1)
+    let filter = &call["params"][0];
+    let end = |name| height(&filter[name]).or_else(|| height(&filter["blockHash"]));
+    Some(end("fromBlock")?..end("toBlock")? + 1)
 }
 
 pub fn reader() -> Identity {
