@@ -1,8 +1,21 @@
 /** The pages behind a load balancer, one of whose backends stopped on an abandoned fork. */
 
 import { getAncestorHash, getFinalHash, readNewest } from '@veilpay/sdk'
-import { createPublicClient, custom, type Hash, type Hex, numberToHex } from 'viem'
+import {
+  concat,
+  createPublicClient,
+  custom,
+  type Hash,
+  type Hex,
+  numberToHex,
+  pad,
+  toFunctionSelector,
+  zeroAddress,
+  zeroHash,
+} from 'viem'
 import { expect, test } from 'vitest'
+import type { Json } from '../../sdk/test/support/fronts.ts'
+import { takeAdvance } from '../src/payroll/advance.ts'
 import { finalized } from '../src/payroll/contract.ts'
 import { followLogs } from '../src/payroll/logs.ts'
 import type { Session } from '../src/session.ts'
@@ -81,6 +94,34 @@ test('a transaction is not called final on the receipt of an abandoned fork', as
   )
   const sent = { transactionHash: hashAt(healthy, 0n) } as Parameters<typeof finalized>[1]
   await expect(finalized({ ledger } as unknown as Session, sent)).rejects.toThrow('refused')
+})
+
+test.each([
+  { fate: 'becomes final', words: 'You have already taken 1 advance' },
+  { fate: 'is dropped', words: 'Your headroom changed' },
+])('an advance is called taken only once it is final: one that $fate', async ({ fate, words }) => {
+  // It is settled in block 103. The chain moves on only when the page says that it waits.
+  const [backend, settledAt] = [{ finalized: 100n, isForked: false }, 103n]
+  const ledger = ledgerOf((call: Json) => {
+    if (call.method !== 'eth_call') return answer(backend, call, true)
+    const [{ data }, { blockHash }] = call.params
+    const isDropped = fate === 'is dropped' && backend.finalized > 100n
+    const isSettled = BigInt(blockHash) >= settledAt && !isDropped
+    const isCredit = data.startsWith(toFunctionSelector('creditOf(address)'))
+    return concat([pad(isCredit ? numberToHex(isSettled ? 2 : 1) : '0x00'), zeroHash])
+  })
+  const wallet = { signMessage: async () => pad('0x01', { size: 65 }) }
+  const session = { ledger, wallet, address: zeroAddress, firm: zeroAddress, network: {} }
+  const advance = takeAdvance(session as unknown as Session, {
+    credit: { version: 2n, headroom: zeroHash, limit: zeroHash, advances: 1, mayHaveRepaid: false },
+    drawCents: 100n,
+    drawnCents: 100n,
+    remainderCents: 0n,
+    report: ({ detail }) => detail && backend.finalized++,
+    signal: new AbortController().signal,
+  })
+  await expect(advance).rejects.toThrow(words)
+  if (fate === 'becomes final') expect(backend.finalized).toBe(settledAt)
 })
 
 test.each([1996n, 4996n])(

@@ -68,31 +68,42 @@ export class RepeatedAdvanceError extends Error {
 /** Equal advances are numbered '', '2', '3' and so on. The first has the key of `veilpay advance`. */
 async function unusedKey(session: Session, advance: Advance) {
   const { address, firm, ledger, network, wallet } = session
-  const { credit, drawCents, drawnCents } = advance
+  const { credit, drawCents, report, signal } = advance
   const intent = { chainId: network.chainId, firm, action: 'advance', cents: drawCents } as const
   const keyOf = await idempotencyKeys(wallet.signMessage, intent)
-  for (let count = 0; ; count++) {
-    const key = keyOf(count === 0 ? '' : String(count + 1))
-    const { read } = payrollOf(session)
-    if (await readNewest(ledger, 'latest', (at) => read.doneAt([address, key], at))) continue
-    if (advance.confirmedVersion === credit.version) return key
-    if (count > 0)
-      throw new RepeatedAdvanceError(
-        advance,
-        `${plural(count, 'advance')} of ${formatCents(drawCents)}`,
-      )
-    // An unused key proves nothing. The command line may have given a reference, and some wallets
-    // sign differently each time. Only the sum can rule a repeat out, and only until it is repaid.
-    const doubt = (taken: string) =>
-      new RepeatedAdvanceError(
-        advance,
-        `${taken}, and this page cannot tell whether this is a repeat`,
-      )
-    if (credit.advances === 1 ? drawnCents === drawCents : drawnCents >= drawCents)
-      throw doubt(`${plural(credit.advances, 'advance')} since your last pay`)
-    if (credit.mayHaveRepaid) throw doubt('an advance in the past')
-    return key
+  const { read } = payrollOf(session)
+  const stateAt = (tag: NewestTag) =>
+    readNewest(ledger, tag, async (at) => {
+      for (let count = 0; ; count++) {
+        const key = keyOf(count === 0 ? '' : String(count + 1))
+        if (await read.doneAt([address, key], at)) continue
+        const [version] = await read.creditOf([address], at)
+        return { key, count, version }
+      }
+    })
+  for (; ; await nextPoll()) {
+    signal.throwIfAborted()
+    const { key, count, version } = await stateAt('latest')
+    const taken = advance.confirmedVersion !== credit.version && takenBefore(advance, count)
+    if (!taken) return key
+    // A reorganization may yet drop the earlier advance, and the worker would count on that money.
+    if (version < credit.version) throw new Error(REFUSALS.StaleHeadroom)
+    const final = await stateAt('finalized')
+    if (final.count === count && final.version === version)
+      throw new RepeatedAdvanceError(advance, taken)
+    report({ step: 0, detail: describeProgress({ stage: 'not_final' }) })
   }
+}
+
+/** What this advance may repeat, if anything, when `count` of its keys are used. */
+function takenBefore({ credit, drawCents, drawnCents }: Advance, count: number) {
+  if (count > 0) return `${plural(count, 'advance')} of ${formatCents(drawCents)}`
+  // An unused key proves nothing. The command line may have given a reference, and some wallets
+  // sign differently each time. Only the sum can rule a repeat out, and only until it is repaid.
+  const doubt = 'and this page cannot tell whether this is a repeat'
+  if (credit.advances === 1 ? drawnCents === drawCents : drawnCents >= drawCents)
+    return `${plural(credit.advances, 'advance')} since your last pay, ${doubt}`
+  return credit.mayHaveRepaid ? `an advance in the past, ${doubt}` : undefined
 }
 
 /** Returns the handle of the new headroom. */
