@@ -92,9 +92,10 @@ function Journey({ site: { ledger, network }, handle }: { site: Site; handle: Ha
       {dissenters.length > 0 && (
         <Notice tone="warn">Another ciphertext comes from operator {dissenters.join(', ')}.</Notice>
       )}
-      {status.rejected && (
+      {(proof ?? status).rejected && (
         <Notice tone="warn">
-          This input was rejected: its proof failed, so it counts as zero.
+          {proof ? 'This' : 'A gateway says that this'} input was rejected: its proof failed, so it
+          counts as zero.
         </Notice>
       )}
       {proof && (

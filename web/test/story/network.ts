@@ -12,12 +12,19 @@ test('the dashboard shows the committees, and follows a handle to its checkpoint
     functionName: 'workerOf',
     args: [ANN.address],
   })
+  // Every gateway lies about what the checkpoint can settle.
+  await page.route('**/v1/handles/*', async (route) => {
+    const response = await route.fetch()
+    await route.fulfill({ response, json: { ...(await response.json()), rejected: true } })
+  })
   await page.goto('/#/network')
   await see(card(page, 'Operators'), '4 of 4 up, 3 needed')
   await see(card(page, 'Key nodes'), '4 of 4 up, 3 needed')
   await page.getByRole('textbox', { name: 'Handle' }).fill(salary)
   await press(page, 'Look up')
   await see(page, 'This browser checked the ciphertext against the checkpoint')
+  expect(await page.getByText('input was rejected').count()).toBe(0)
+  await page.unrouteAll({ behavior: 'ignoreErrors' })
   expect(await overflow(page)).toBe(0)
 })
 
