@@ -14,6 +14,9 @@ import type { Wait } from './gateway/wait.ts'
 import type { Progress, Stage } from './progress.ts'
 import type { Request } from './request.ts'
 
+/** An honest gateway says where a request stands within a quarter of a second. */
+const SILENCE_MS = 10_000
+
 type Options = { report: (progress: Progress) => void; priority?: Priority }
 
 export class DecryptSession {
@@ -66,8 +69,10 @@ export class DecryptSession {
       if (isOneTooMany) blame('it passes on answers that no key node signed')
       spoiled.add(keyNode)
     }
+    const silence = setTimeout(blame, SILENCE_MS, 'it says nothing')
     try {
       for await (const { stage, answers } of gateway.decrypt({ ...signed, hedge })) {
+        clearTimeout(silence)
         const absorbed = this.#absorbing.then(() => this.#absorb(answers, onSpoiled))
         this.#absorbing = absorbed
         const opened = await absorbed
@@ -77,6 +82,8 @@ export class DecryptSession {
       return undefined
     } catch (error) {
       throw (await confirmRefusal(this.context, id, signed, error).catch(() => undefined)) ?? error
+    } finally {
+      clearTimeout(silence)
     }
   }
 

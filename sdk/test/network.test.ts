@@ -10,6 +10,7 @@ import {
   type Hex,
   parseEventLogs,
   sha256,
+  toFunctionSelector,
   zeroHash,
 } from 'viem'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
@@ -41,6 +42,7 @@ import {
   DEAD,
   eachGroup,
   front,
+  hang,
   type Json,
   refuse,
   serve,
@@ -339,6 +341,7 @@ describe('a bad gateway costs time, never a right answer', () => {
     'denies an allowed reader': refuse('denied'),
     'calls the request expired': refuse('expired', 410),
     'calls the request forged': refuse('forged', 401),
+    hangs: hang,
     'answers nonsense': (exchange) => {
       exchange.reply = { stage: 'ready', answers: [{ shares: 7 }] }
     },
@@ -436,6 +439,28 @@ describe('a bad gateway costs time, never a right answer', () => {
     expect(await owner([await bad(stall), honest()]).decrypt({ handles: [secret] })).toEqual([
       SECRET,
     ])
+  })
+
+  test('it is named for signatures that the ledger refuses, but not when the ledger fails', async () => {
+    const selector = toFunctionSelector('checkSignatures(bytes32,int256,bytes)')
+    let [failures, claims] = [2, 0]
+    const liar = await bad(({ path, reply }) => {
+      if (path.endsWith('/claims') && ++claims === 3) reply.signatures = reply.signatures.map(spoil)
+    })
+    const { request: forward, faults } = owner()
+    const request = (call: Json) => {
+      const isCheck = call.params?.[0]?.data?.startsWith(selector)
+      if (isCheck && failures-- > 0) throw { code: -32603, message: 'the disk is busy' }
+      return forward(call)
+    }
+    const client = createClient({ transport: custom({ request }, { retryCount: 0 }) }).extend(
+      veilActions({
+        network: { ...net.network, gateways: [{ url: liar, address: calculator }] },
+        onFault: (fault) => faults.push(fault),
+      }),
+    )
+    expect(await client.decryptPublic({ handle: total })).toMatchObject({ value: 210_003n })
+    expect(faults).toMatchObject([{ reason: 'the ledger did not accept its signatures' }])
   })
 
   test('its false proof is not believed', async () => {

@@ -103,6 +103,14 @@ test('a gateway is obeyed when it says when to come back, but keeps a reader fro
   }
 })
 
+test('rate limits cannot put a client to sleep while one gateway asks for none', async () => {
+  for (const place of [0, 1, 2]) {
+    const replies = [0, 1, 2].map((i) => (i === place ? curt : refusing('rate_limited', 1e9)))
+    const { calls } = await play(replies, 2000)
+    expect(calls[place]?.map(([ms]) => ms)).toEqual([0, 200, 500, 950, 1625])
+  }
+})
+
 test('a crowd that was sent away together comes back spread out', async () => {
   vi.mocked(Math.random).mockReturnValue(0.5)
   expect((await play([refusing('rate_limited', 4000)], 5000)).calls[0]?.[1]).toEqual([5000, 0])

@@ -149,12 +149,27 @@ mod tests {
     #[test]
     fn a_gateway_is_obeyed_when_it_says_when_to_come_back_but_keeps_a_reader_from_no_other_and_not_for_ever()
     {
-        for (retry_after_ms, due) in [(7_000, 7_000 * MS), (u64::MAX, MAX_PAUSE)] {
+        for (retry_after_ms, due) in [(7_000, 7_000 * MS), (u64::MAX, 30_000 * MS)] {
             let mut hedge = Hedge::new(2);
             hedge.next_call(Duration::ZERO);
             hedge.on_end(0, Some(&limited(retry_after_ms)), Duration::ZERO, 0.0);
             assert_eq!(hedge.next_call(Duration::ZERO), Some((1, 0)));
             assert_eq!((hedge.next_due(), hedge.waiting()), (Some(due), Waiting::RateLimit));
+        }
+    }
+
+    #[test]
+    fn rate_limits_cannot_put_us_to_sleep_while_one_gateway_asks_for_none() {
+        for honest in 0..3 {
+            let (mut hedge, mut calls) = (Hedge::new(3), Vec::new());
+            for now_ms in 0..=2_000 {
+                while let Some((rank, _)) = hedge.next_call(MS * now_ms) {
+                    calls.extend((rank == honest).then_some(now_ms));
+                    let problem = (rank != honest).then(|| limited(u64::MAX));
+                    hedge.on_end(rank, problem.as_ref(), MS * now_ms, 0.0);
+                }
+            }
+            assert_eq!(calls, [0, 200, 500, 950, 1_625]);
         }
     }
 

@@ -1,4 +1,4 @@
-import type { Hex } from 'viem'
+import { BaseError, ContractFunctionRevertedError, type Hex } from 'viem'
 import { readContract } from 'viem/actions'
 import { decryptionAbi } from '../abi.ts'
 import { valueOfLimbs } from '../cipher/carries.ts'
@@ -21,6 +21,11 @@ export type PublicValue = {
   signatures: Hex
 }
 
+/** viem takes a node's internal error for a revert too, but that has no data. */
+const isRevert = (error: unknown) =>
+  error instanceof BaseError &&
+  error.walk((cause) => cause instanceof ContractFunctionRevertedError && Boolean(cause.raw))
+
 export async function decryptPublic(
   context: Context,
   { handle, ...options }: DecryptPublicParameters,
@@ -41,16 +46,20 @@ export async function decryptPublic(
     const call = async ({ gateway }: Call) => {
       const reply = await gateway.claim({ handles: [handle], values: [`${value}`] })
       const [signatures = '0x'] = reply.signatures
-      // The check that the caller's contract will make.
-      await readContract(context.ledger, {
-        address: context.network.contracts.decryption,
-        abi: decryptionAbi,
-        functionName: 'checkSignatures',
-        args: [handle, value, signatures],
-      }).catch(() => {
-        throw new GatewayError('the ledger did not accept its signatures')
-      })
-      return { value, signatures }
+      try {
+        // The check that the caller's contract will make.
+        await readContract(context.ledger, {
+          address: context.network.contracts.decryption,
+          abi: decryptionAbi,
+          functionName: 'checkSignatures',
+          args: [handle, value, signatures],
+        })
+        return { value, signatures }
+      } catch (error) {
+        if (isRevert(error)) throw new GatewayError('the ledger did not accept its signatures')
+        // A ledger that fails says nothing of the gateway, which is asked again later.
+        return undefined
+      }
     }
     report({ stage: 'attesting' })
     return raceGateways(context, {
