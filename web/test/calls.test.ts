@@ -4,22 +4,15 @@ import { veilActions } from '@veilpay/sdk'
 import type { Page } from 'playwright-core'
 import { type Hex, numberToHex, toFunctionSelector } from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
-import { afterAll, beforeAll, expect, test, vi } from 'vitest'
-import {
-  artifact,
-  type Localnet,
-  type Person,
-  startLocalnet,
-} from '../../sdk/test/support/localnet.ts'
-import { type Browser, card, launch, press, see } from './support/browser.ts'
+import { beforeAll, expect, test, vi } from 'vitest'
+import { artifact, type Person } from '../../sdk/test/support/localnet.ts'
+import { card, press, see } from './support/browser.ts'
+import { browser, net, startForFile } from './support/stage.ts'
 
 const LATEST_RUN = 15
 
 type Filter = { data?: Hex; blockHash?: Hex; fromBlock?: Hex; toBlock?: string }
 type Call = { method: string; params?: [Filter] }
-
-let net: Localnet
-let browser: Browser
 
 const worker = () => net.sample.workers[0] as Person
 const employer = () =>
@@ -51,9 +44,9 @@ const searchedFrom = (calls: Call[]) =>
       : [],
   )
 
+startForFile()
+
 beforeAll(async () => {
-  net = await startLocalnet()
-  browser = await launch(net)
   const firm = { address: net.sample.payroll, abi: artifact('Payroll').abi }
   const { input } = await employer().encryptInput({ app: firm.address, value: 0n, limbs: 4 })
   let paidAt = 0n
@@ -63,11 +56,6 @@ beforeAll(async () => {
     paidAt = (await employer().waitForTransactionReceipt({ hash })).blockNumber
   }
   await vi.waitUntil(async () => (await finalHeight()) >= paidAt, 60_000)
-})
-
-afterAll(async () => {
-  await browser?.close()
-  await net?.stop()
 })
 
 test("the worker's page opens the newest payslip with a few small calls, and reads no other", async () => {

@@ -8,30 +8,19 @@ import { join } from 'node:path'
 import type { Page } from 'playwright-core'
 import { type Address, encodeAbiParameters, toFunctionSelector } from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
-import { afterAll, beforeAll, expect, onTestFinished, test } from 'vitest'
+import { beforeAll, expect, onTestFinished, test } from 'vitest'
 import { create, plantedCopy, startStranger } from '../../sdk/test/support/impostors.ts'
-import {
-  inRepository,
-  type Localnet,
-  type Person,
-  startLocalnet,
-} from '../../sdk/test/support/localnet.ts'
+import { inRepository, type Person } from '../../sdk/test/support/localnet.ts'
 import { payrollAbi } from '../src/payroll/abi.ts'
-import { type Browser, installWallet, launch, press, see } from './support/browser.ts'
+import { installWallet, press, see } from './support/browser.ts'
+import { browser, net, startForFile } from './support/stage.ts'
 
-let net: Localnet
-let browser: Browser
 let worker: Person
 
-beforeAll(async () => {
-  net = await startLocalnet()
-  browser = await launch(net)
-  worker = net.sample.workers[0] as Person
-})
+startForFile()
 
-afterAll(async () => {
-  await browser?.close()
-  await net?.stop()
+beforeAll(async () => {
+  worker = net.sample.workers[0] as Person
 })
 
 async function follow(firm: Address, path: string, { key }: Person) {

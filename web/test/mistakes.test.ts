@@ -4,13 +4,11 @@ import { veilActions } from '@veilpay/sdk'
 import type { Page } from 'playwright-core'
 import { type Hex, zeroHash } from 'viem'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
-import { afterAll, beforeAll, expect, test } from 'vitest'
-import { artifact, type Localnet, startLocalnet } from '../../sdk/test/support/localnet.ts'
+import { expect, test } from 'vitest'
+import { artifact } from '../../sdk/test/support/localnet.ts'
 import { formatMicros } from '../src/format.ts'
-import { type Browser, card, launch, press, see, upload } from './support/browser.ts'
-
-let net: Localnet
-let browser: Browser
+import { card, press, see, upload } from './support/browser.ts'
+import { browser, net, startForFile } from './support/stage.ts'
 
 const employer = () =>
   net.walletOf(net.sample.employer.key).extend(veilActions({ network: net.network }))
@@ -33,15 +31,7 @@ async function asEmployer(): Promise<Page> {
   return page
 }
 
-beforeAll(async () => {
-  net = await startLocalnet()
-  browser = await launch(net)
-})
-
-afterAll(async () => {
-  await browser?.close()
-  await net?.stop()
-})
+startForFile()
 
 test("a file that equals last month's has no run chosen for it, and confirming says that nobody was paid", async () => {
   const payRun = card(await asEmployer(), 'Pay run')

@@ -2,27 +2,12 @@
 
 import { veilActions } from '@veilpay/sdk'
 import { privateKeyToAddress } from 'viem/accounts'
-import { afterAll, beforeAll, expect, test } from 'vitest'
-import {
-  artifact,
-  type Localnet,
-  type Person,
-  startLocalnet,
-} from '../../sdk/test/support/localnet.ts'
-import { type Browser, card, launch, press, see } from './support/browser.ts'
+import { expect, test } from 'vitest'
+import { artifact, type Person } from '../../sdk/test/support/localnet.ts'
+import { card, press, see } from './support/browser.ts'
+import { browser, net, startForFile } from './support/stage.ts'
 
-let net: Localnet
-let browser: Browser
-
-beforeAll(async () => {
-  net = await startLocalnet()
-  browser = await launch(net)
-})
-
-afterAll(async () => {
-  await browser?.close()
-  await net?.stop()
-})
+startForFile()
 
 /** As another program would, which checks and proves nothing. */
 async function cutSalary({ key }: Person) {

@@ -4,14 +4,13 @@ import { randomBytes } from 'node:crypto'
 import { veilActions } from '@veilpay/sdk'
 import { type Hex, stringToHex, toHex } from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
-import { afterAll, beforeAll, expect, test } from 'vitest'
-import { artifact, type Localnet, startLocalnet } from '../../sdk/test/support/localnet.ts'
+import { beforeAll, expect, test } from 'vitest'
+import { artifact } from '../../sdk/test/support/localnet.ts'
 import { PAY_LAYOUT, parseCsv } from '../src/payroll/csv.ts'
 import { type FingerprintKey, fingerprintKey, keyRequest } from '../src/payroll/fingerprint.ts'
-import { type Browser, card, launch, press, see, upload } from './support/browser.ts'
+import { card, press, see, upload } from './support/browser.ts'
+import { browser, net, startForFile } from './support/stage.ts'
 
-let net: Localnet
-let browser: Browser
 let key: FingerprintKey
 let noBonus: Hex
 let [ann, bob, cy] = [] as unknown as [Hex, Hex, Hex]
@@ -58,18 +57,13 @@ async function openCard() {
   return { payRun, review }
 }
 
+startForFile()
+
 beforeAll(async () => {
-  net = await startLocalnet()
-  browser = await launch(net)
   ;[ann, bob, cy] = net.sample.workers.map(({ key }) => privateKeyToAddress(key)) as [Hex, Hex, Hex]
   const app = net.sample.payroll
   key = fingerprintKey(await employer().signTypedData(keyRequest(net.network.chainId, app)))
   noBonus = (await employer().encryptInput({ app, value: 0n, limbs: 4 })).input
-})
-
-afterAll(async () => {
-  await browser?.close()
-  await net?.stop()
 })
 
 test('a file is reviewed only once the latest run is final', async () => {

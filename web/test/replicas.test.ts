@@ -2,16 +2,14 @@
 
 import { expect, onTestFinished, test } from 'vitest'
 import { ledgerUrls } from '../../sdk/src/network.ts'
-import { SHAPE, startLocalnet } from '../../sdk/test/support/localnet.ts'
-import { launch, press, see } from './support/browser.ts'
+import { SHAPE } from '../../sdk/test/support/localnet.ts'
+import { press, see } from './support/browser.ts'
+import { browser, net, startForTest } from './support/stage.ts'
 
 test('a worker reads a payslip after the replica that the page chose has frozen', async () => {
-  const net = await startLocalnet(`${SHAPE} --ledger-nodes 3`)
-  onTestFinished(() => net.stop())
+  await startForTest(`${SHAPE} --ledger-nodes 3`)
   let wake = () => {}
   onTestFinished(() => wake())
-  const browser = await launch(net)
-  onTestFinished(() => browser.close())
 
   const page = await browser.newPage()
   const origins = ledgerUrls(net.network)
@@ -34,10 +32,7 @@ test('a worker reads a payslip after the replica that the page chose has frozen'
 })
 
 test('a page that reaches only a stale replica says so, and goes on when the others are back', async () => {
-  const net = await startLocalnet(`${SHAPE} --ledger-nodes 3`)
-  onTestFinished(() => net.stop())
-  const browser = await launch(net)
-  onTestFinished(() => browser.close())
+  await startForTest(`${SHAPE} --ledger-nodes 3`)
   const page = await browser.newPage()
   const [ledger] = ledgerUrls(net.network)
   await page.route('/network.json', async (route) =>

@@ -5,11 +5,12 @@
 
 import { availableParallelism, loadavg } from 'node:os'
 import { type Handle, veilActions } from '@veilpay/sdk'
-import { afterAll, beforeAll, test } from 'vitest'
+import { beforeAll, test } from 'vitest'
 import { BAD_GATEWAYS } from '../../sdk/test/support/fronts.ts'
-import { type Localnet, type Person, startLocalnet } from '../../sdk/test/support/localnet.ts'
+import type { Person } from '../../sdk/test/support/localnet.ts'
 import { payrollAbi } from '../src/payroll/abi.ts'
-import { type Browser, installWallet, launch, press, see } from './support/browser.ts'
+import { installWallet, press, see } from './support/browser.ts'
+import { browser, net, startForFile } from './support/stage.ts'
 
 const ROUNDS = 11
 /** A quick person reads the wallet's question for this long. */
@@ -41,9 +42,6 @@ const SILENCE = `{
   }
 }`
 
-let net: Localnet
-let browser: Browser
-
 const workerOf = (round: number) => net.sample.workers[round % net.sample.workers.length] as Person
 
 function print(what: string, timesMs: number[]) {
@@ -53,19 +51,14 @@ function print(what: string, timesMs: number[]) {
   process.stdout.write(`${what}: ${spread} (${sorted.length} runs, ${load})\n`)
 }
 
+startForFile('--pad-scale 0')
+
 beforeAll(async () => {
-  net = await startLocalnet('--pad-scale 0')
-  browser = await launch(net)
   // A payslip is old once its block is final.
   const ledger = net.walletOf(net.sample.employer.key)
   const paid = await ledger.getBlockNumber()
   while ((await ledger.getBlock({ blockTag: 'finalized' })).number <= paid)
     await new Promise((resolve) => setTimeout(resolve, 500))
-})
-
-afterAll(async () => {
-  await browser?.close()
-  await net?.stop()
 })
 
 test.for([

@@ -3,25 +3,14 @@
 import type { Page } from 'playwright-core'
 import { type Hex, parseEther } from 'viem'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
-import { afterAll, beforeAll } from 'vitest'
+import { beforeAll } from 'vitest'
 import { decryptLimbs } from '../../../sdk/src/actions/decrypt.ts'
 import { createContext } from '../../../sdk/src/context.ts'
-import {
-  artifact,
-  type Localnet,
-  type Person,
-  startLocalnet,
-} from '../../../sdk/test/support/localnet.ts'
+import { artifact, type Person } from '../../../sdk/test/support/localnet.ts'
 import { exactDollars, formatMicros } from '../../src/format.ts'
 import { payrollAbi } from '../../src/payroll/abi.ts'
-import {
-  type Browser,
-  installWallet,
-  launch,
-  PHONE,
-  press,
-  type Quirks,
-} from '../support/browser.ts'
+import { installWallet, PHONE, press, type Quirks } from '../support/browser.ts'
+import { browser, net, startForFile } from '../support/stage.ts'
 
 /** Three batches. Amounts are in cents, and unlike any other number on the wire. */
 export const STAFF = Array.from({ length: 45 }, (_, i) => {
@@ -37,8 +26,8 @@ export const csv = (header: string, line: (worker: typeof ANN) => string) =>
   [header, ...STAFF.map((worker) => `${worker.address},${line(worker)}`)].join('\n')
 export const PAY_FILE = csv('address,bonus', ({ bonus }) => dollars(bonus))
 
-export let net: Localnet
-export let browser: Browser
+export { browser, net }
+
 let rates: number[]
 
 /** Gross, the four withholdings and net, in micro-dollars. */
@@ -110,18 +99,13 @@ export async function runsPaid(worker: Hex) {
 export const overflow = (page: Page) =>
   page.evaluate(() => document.documentElement.scrollWidth - screen.width)
 
+startForFile()
+
 beforeAll(async () => {
-  net = await startLocalnet()
-  browser = await launch(net)
   const firm = { address: net.sample.payroll, abi: artifact('Payroll').abi }
   rates = (await ledger().readContract({ ...firm, functionName: 'rates' })) as number[]
   for (const { address } of [ANN, BEN]) {
     const hash = await ledger().sendTransaction({ to: address, value: parseEther('0.01') })
     await ledger().waitForTransactionReceipt({ hash })
   }
-})
-
-afterAll(async () => {
-  await browser?.close()
-  await net?.stop()
 })
