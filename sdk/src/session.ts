@@ -17,7 +17,7 @@ import type { Request } from './request.ts'
 /** An honest gateway says where a request stands within a quarter of a second. */
 const SILENCE_MS = 10_000
 
-type Options = { report: (progress: Progress) => void; priority?: Priority }
+type Options = { report: (progress: Progress) => void; priority?: Priority; expected?: bigint }
 
 export class DecryptSession {
   readonly collector: Collector
@@ -40,20 +40,16 @@ export class DecryptSession {
 
   /** The verified limbs of every handle. */
   async run(): Promise<bigint[][]> {
-    const job = { priority: this.options.priority, signal: this.wait.signal }
-    return this.context.engine('decodeLimbs', await this.collect(), job)
-  }
-
-  /** Every handle's verified plaintext, not yet decoded. By then it has hung up on every gateway. */
-  collect(): Promise<Plaintext[]> {
-    const [{ report, priority }, { signal }] = [this.options, this.wait]
+    const [{ report, priority, expected }, { signal }] = [this.options, this.wait]
     const onStage = (stage: Stage) => {
       if (!this.#isOpening) report({ stage, shares: this.collector.count() })
     }
     report({ stage: 'queued' })
-    return this.context.reads.run({ priority, signal }, () =>
+    const plaintexts = await this.context.reads.run({ priority, signal }, () =>
       raceGateways(this.context, { call: (call) => this.#call(call), onStage, signal }),
     )
+    const job = plaintexts.map((limbs) => limbs.map((limb) => ({ ...limb, expected })))
+    return this.context.engine('decodeLimbs', job, { priority, signal })
   }
 
   async #call({ gateway, hedge, onStage, blame }: Call): Promise<Plaintext[] | undefined> {

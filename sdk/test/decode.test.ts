@@ -2,49 +2,48 @@
 
 import { normalizeZ } from '@noble/curves/abstract/curve.js'
 import { expect, test, vi } from 'vitest'
-import { decodeLimbs, decodePublicLimbs, hiddenLimb, SCALE } from '../src/cipher/decode.ts'
+import { decodeLimbs, hiddenLimb, SCALE } from '../src/cipher/decode.ts'
 import { Fn, G } from '../src/cipher/group.ts'
 
 vi.mock('@noble/curves/abstract/curve.js', { spy: true })
 
-const hide = (value: bigint, bound: bigint) =>
-  hiddenLimb(G.multiplyUnsafe(Fn.create(SCALE * value)), bound)
-
-const secretly = (value: bigint, bound: bigint) => decodeLimbs([[hide(value, bound)]])[0]?.[0]
-const publicly = (value: bigint, bound: bigint) => decodePublicLimbs([hide(value, bound)])[0]
+function decode(value: bigint, bound: bigint, expected?: bigint) {
+  const limb = hiddenLimb(G.multiplyUnsafe(Fn.create(SCALE * value)), bound)
+  return decodeLimbs([[{ ...limb, expected }]])[0]?.[0]
+}
 
 /** How many points a decoding looks at. */
-function steps(decode: typeof secretly, value: bigint, bound: bigint) {
+function steps(value: bigint, bound: bigint, expected?: bigint) {
   const batches = vi.mocked(normalizeZ).mockClear()
-  expect(decode(value, bound)).toBe(value)
+  expect(decode(value, bound, expected)).toBe(value)
   return batches.mock.calls.flatMap(([, points]) => points).length
 }
 
 test('values of either sign are found, at the edges of tables and strides', () => {
   for (const magnitude of [0n, 1n, 1023n, 1024n, 2047n, 131_008n, 4_194_305n, 987_654_321n])
     for (const value of [magnitude, -magnitude]) {
-      expect(secretly(value, magnitude)).toBe(value)
-      expect(publicly(value, 1n << 42n)).toBe(value)
+      expect(decode(value, magnitude)).toBe(value)
+      expect(decode(value, 1n << 42n, 0n)).toBe(value)
     }
 })
 
 test('a value is found at its bound, and refused beyond it', () => {
-  for (const decode of [secretly, publicly]) {
-    expect(decode(-70_000n, 70_000n)).toBe(-70_000n)
-    expect(() => decode(70_001n, 70_000n)).toThrow('bound')
+  for (const expected of [undefined, 0n]) {
+    expect(decode(-70_000n, 70_000n, expected)).toBe(-70_000n)
+    expect(() => decode(70_001n, 70_000n, expected)).toThrow('bound')
   }
 })
 
 // Or a gateway could tell the size of a pay from how soon its reader goes on.
 test('decoding takes the same steps for every value within a bound', () => {
   const bound = 1n << 26n
-  secretly(0n, bound)
+  decode(0n, bound)
   const values = [0n, 1n, -1n, 4_000n, -4_000_000n, bound, -bound]
-  const counts = new Set(values.map((value) => steps(secretly, value, bound)))
+  const counts = new Set(values.map((value) => steps(value, bound)))
   expect([...counts]).toEqual([expect.toSatisfy((count) => count > 1)])
 })
 
-test('a public value is found without searching all of its bound', () => {
-  publicly(0n, 1n)
-  expect(steps(publicly, 0n, 1n << 42n)).toBeLessThan(100)
+test('a value within what is expected is not searched for beyond that', () => {
+  decode(0n, 1n)
+  expect(steps(255n, 1n << 42n, 255n)).toBe(1)
 })

@@ -44,24 +44,17 @@ impl Plaintext {
     /// Finds each limb, least significant first. For a sum they say more than its value does.
     /// Limbs that were folded come out as one.
     pub fn decode_limbs(&self, bound: u64) -> Result<Vec<i64>> {
-        self.decode_with(logarithm, bound)
+        self.decode_limbs_expecting(MAX_BOUND, bound)
     }
 
-    /// [`decode_limbs`](Self::decode_limbs) for a value that is no secret. It takes less time for a smaller value.
-    pub fn decode_public_limbs(&self, bound: u64) -> Result<Vec<i64>> {
-        self.decode_with(public_logarithm, bound)
-    }
-
-    fn decode_with(
-        &self,
-        logarithm: fn(&RistrettoPoint, i64) -> Option<i64>,
-        bound: u64,
-    ) -> Result<Vec<i64>> {
+    /// The same, but it searches as far as `expected` first. That is quicker, and hides only values within that.
+    pub fn decode_limbs_expecting(&self, expected: u64, bound: u64) -> Result<Vec<i64>> {
         let folded_bound =
             (1..self.folded_limbs).fold(bound, |high, _| high.saturating_mul(256).saturating_add(bound));
         let decode = |(index, limb)| {
             let bound = if index + 1 == self.limbs.len() { folded_bound } else { bound };
-            logarithm(limb, bound.min(MAX_BOUND) as i64).ok_or(Error::OutOfBound)
+            widening(limb, expected.clamp(1, MAX_BOUND) as i64, bound.min(MAX_BOUND) as i64)
+                .ok_or(Error::OutOfBound)
         };
         self.limbs.iter().enumerate().map(decode).collect()
     }
@@ -91,9 +84,9 @@ fn logarithm(point: &RistrettoPoint, bound: i64) -> Option<i64> {
     TABLES[tier].get_or_init(|| Table::new(TABLE_WIDTHS[tier])).search(point, bound)
 }
 
-/// Tries ever wider bounds. A contract's check is nearly always zero, though its bound is large.
-fn public_logarithm(point: &RistrettoPoint, bound: i64) -> Option<i64> {
-    std::iter::successors(Some(bound.min(1 << 16)), |&reach| (reach < bound).then(|| bound.min(4 * reach)))
+/// Tries ever wider bounds, from the one that is expected.
+fn widening(point: &RistrettoPoint, expected: i64, bound: i64) -> Option<i64> {
+    std::iter::successors(Some(bound.min(expected)), |&reach| (reach < bound).then(|| bound.min(4 * reach)))
         .find_map(|reach| logarithm(point, reach))
 }
 
@@ -183,11 +176,10 @@ mod tests {
     }
 
     #[test]
-    fn a_public_value_is_found_without_searching_all_of_its_bound() {
-        let bound = MAX_BOUND as i64;
-        assert!(steps(|| public_logarithm(&in_exponent(0), bound), 0) <= 3);
-        assert_eq!(public_logarithm(&in_exponent(-70_000), 70_000), Some(-70_000));
-        assert_eq!(public_logarithm(&in_exponent(70_001), 70_000), None);
+    fn only_a_value_beyond_what_is_expected_is_searched_for_beyond_that() {
+        assert_eq!(steps(|| widening(&in_exponent(255), 255, MAX_BOUND as i64), 255), 1);
+        assert_eq!(widening(&in_exponent(-70_000), 255, 70_000), Some(-70_000));
+        assert_eq!(widening(&in_exponent(70_001), 255, 70_000), None);
     }
 
     #[test]

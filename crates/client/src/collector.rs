@@ -161,12 +161,11 @@ impl Collector {
 }
 
 impl Verified {
-    /// Unless the values are public, the time that this takes says nothing about them.
-    pub fn decode(self, is_public: bool) -> Result<Vec<Opened>, Error> {
+    /// The time that this takes says nothing about limbs that are within `expected`.
+    pub fn decode(self, expected: u64) -> Result<Vec<Opened>, Error> {
         let mut values = Vec::with_capacity(self.plaintexts.len());
         for (handle, digest, plaintext) in self.plaintexts {
-            let decode = if is_public { Plaintext::decode_public_limbs } else { Plaintext::decode_limbs };
-            let limbs = decode(&plaintext, handle.bound())?;
+            let limbs = plaintext.decode_limbs_expecting(expected, handle.bound())?;
             values.push(Opened {
                 handle,
                 value: value_of(&limbs),

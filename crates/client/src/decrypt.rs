@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 use veilpay_chain::Tag;
-use veilpay_cipher::SealingKey;
+use veilpay_cipher::{MAX_BOUND, SealingKey};
 use veilpay_protocol::{
     Digest, Fold, Handle, Identity, Request, RequestId, SignedRequest, Via, needed_grants,
 };
@@ -55,6 +55,7 @@ pub struct Decrypt {
     query: OnceLock<Query>,
     /// Whether the caller has named the lists, so that none are looked for after a denial.
     knows_grants: bool,
+    expected: u64,
     key: SealingKey,
     on_progress: Option<Progress>,
 }
@@ -74,6 +75,7 @@ impl Client {
             request: Request::new(reader.address(), handles.to_vec(), key.public_key().into(), expiry),
             query: OnceLock::new(),
             knows_grants: false,
+            expected: MAX_BOUND,
             key,
             on_progress: None,
         }
@@ -84,7 +86,8 @@ impl Client {
         let anyone = Identity::anyone();
         let (request, key) =
             (Request::public(handles.to_vec()), SealingKey::from_bytes(&anyone.sealing_secret()));
-        Decrypt { request, key, knows_grants: true, ..self.decrypt(&anyone, handles) }
+        // The value is no secret, and a contract's check is nearly always zero.
+        Decrypt { request, key, knows_grants: true, expected: 1, ..self.decrypt(&anyone, handles) }
     }
 }
 
@@ -128,6 +131,12 @@ impl Decrypt {
         self
     }
 
+    /// Says how large a limb is expected to be, if that is far below its handle's bound, as after `Veil.normalize`.
+    /// Decoding is then quicker. A larger limb still opens, but whoever times the reader learns that it is larger.
+    pub fn expecting(self, magnitude: u64) -> Self {
+        Self { expected: magnitude, ..self }
+    }
+
     /// How long to keep trying; two minutes unless set. The error then says what was still awaited.
     pub fn timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
@@ -160,7 +169,10 @@ impl Decrypt {
             let id = query.id;
             let report =
                 on_progress.clone().map(|report| Box::new(move |waiting| report.lock()(waiting)) as Progress);
-            match DecryptSession::new(&self.client, query, report, deadline).run(self.key.clone()).await {
+            match DecryptSession::new(&self.client, query, report, deadline)
+                .run(self.key.clone(), self.expected)
+                .await
+            {
                 Ok(values) => return Ok(Decrypted { id, values }),
                 Err(Error::Denied) if !self.knows_grants => {
                     timeout_at(deadline, self.look_for_grants())

@@ -8,7 +8,7 @@ use veilpay_chain::{RpcError, Tag};
 use veilpay_cipher::SealingKey;
 use veilpay_protocol::abi::Decryption;
 use veilpay_protocol::gateway::{AnswerGroup, DecryptCall, DecryptUpdate, Problem, ProblemKind};
-use veilpay_protocol::{ANYONE, RequestId, SignedRequest};
+use veilpay_protocol::{RequestId, SignedRequest};
 
 use crate::client::off_thread;
 use crate::collector::{Collector, Verified};
@@ -59,12 +59,11 @@ impl<'a> DecryptSession<'a> {
         }
     }
 
-    pub async fn run(mut self, key: SealingKey) -> Result<Vec<Opened>, Error> {
+    pub async fn run(mut self, key: SealingKey, expected: u64) -> Result<Vec<Opened>, Error> {
         let collector = Collector::new(self.query.id, &self.query.signed.request, key);
-        let is_public = self.query.signed.request.reader == ANYONE;
         let opening = timeout_at(self.deadline, async {
             let verified = self.collect(collector).await?;
-            Ok(off_thread(self.client.verifiers.as_deref(), move || verified.decode(is_public)).await?)
+            Ok(off_thread(self.client.verifiers.as_deref(), move || verified.decode(expected)).await?)
         })
         .await;
         opening.unwrap_or_else(|_| Err(self.hedge.waiting().into()))

@@ -17,6 +17,8 @@ use crate::{
 };
 
 pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(300);
+/// An outsider's copy has a byte in each limb but the last, whatever its bound. This allows for $288 billion in a run.
+const COPY_LIMB: u64 = 1 << 26;
 const REREAD_PAUSE: Duration = Duration::from_millis(250);
 
 /// A genuine payroll contract, with the connections to reach it. Clones share them.
@@ -200,7 +202,12 @@ impl Firm {
         reader: &Identity,
         handles: [Handle; N],
     ) -> Result<[i128; N], Error> {
-        let opened = self.client.decrypt(reader, &handles).grants([]).timeout(self.timeout).await?.values;
+        let mut request = self.client.decrypt(reader, &handles).grants([]).timeout(self.timeout);
+        if reader.address() != self.employer() {
+            // A worker's own figures have smaller bounds than this.
+            request = request.expecting(COPY_LIMB);
+        }
+        let opened = request.await?.values;
         Ok(std::array::from_fn(|index| opened[index].value))
     }
 }

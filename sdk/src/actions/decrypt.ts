@@ -33,6 +33,11 @@ export type DecryptParameters = WaitOptions & {
    * with them. It is then denied only once the whole ledger has been searched, which may take long.
    */
   grants?: readonly (readonly Handle[])[]
+  /**
+   * How large a limb is expected to be, if that is far below its handle's bound, as after `Veil.normalize`.
+   * Decoding is then quicker. A larger limb still opens, but whoever times the reader learns that it is larger.
+   */
+  expected?: bigint
   /** The reader. The client's account by default. */
   account?: Account | Address
 }
@@ -52,7 +57,7 @@ export async function decryptLimbs(
   parameters: DecryptParameters,
   fold: Terms['fold'],
 ): Promise<bigint[][]> {
-  const { handles, urgent = [], onValues, grants, account, ...options } = parameters
+  const { handles, urgent = [], onValues, grants, expected, account, ...options } = parameters
   const reader = account ?? context.client.account
   if (!reader) throw new AccountRequiredError()
   for (const handle of handles) shapeOf(handle)
@@ -97,6 +102,7 @@ export async function decryptLimbs(
         return await new DecryptSession(context, wait, sent, {
           priority: urgent.includes(at(request.signed.request.handles, 0)) ? 'urgent' : undefined,
           report: (progress) => report(request, progress),
+          expected,
         }).run()
       } catch (error) {
         const { handles, grants: shown, expiry } = sent.signed.request

@@ -36,12 +36,12 @@ export async function decryptPublic(
 
   return Wait.run(options, async (wait) => {
     const report = (progress: Progress) => wait.report(progress)
-    const session = new DecryptSession(context, wait, request, { report })
-    const plaintexts = await session.collect().catch((error) => {
+    // The value is no secret, and a contract's check is nearly always zero.
+    const session = new DecryptSession(context, wait, request, { report, expected: 0n })
+    const limbs = await session.run().catch((error) => {
       throw error instanceof AccessDeniedError ? new NotPublicError(handle) : error
     })
-    const job = { signal: wait.signal }
-    const value = valueOfLimbs(await context.engine('decodePublicLimbs', at(plaintexts, 0), job))
+    const value = valueOfLimbs(at(limbs, 0))
 
     const call = async ({ gateway }: Call) => {
       const reply = await gateway.claim({ handles: [handle], values: [`${value}`] })

@@ -24,7 +24,12 @@ export const SCALE = 479_001_600n
  * A limb in the exponent, and its bound. `G` is added to the point, since big integers are quicker
  * to encode and decode when they are zero, as the high limbs of a modest amount are.
  */
-export type HiddenLimb = { point: Uint8Array; bound: bigint }
+export type HiddenLimb = {
+  point: Uint8Array
+  bound: bigint
+  /** How far to search first. That is quicker, and hides only a value within it. */
+  expected?: bigint
+}
 
 export const hiddenLimb = (point: Point, bound: bigint): HiddenLimb => ({
   point: point.add(G).toBytes(),
@@ -80,7 +85,7 @@ export function growTable(reach: bigint) {
   table.stride = ONE.multiplyUnsafe(BigInt(2 * size - 1))
 }
 
-function search({ point, bound }: HiddenLimb): bigint | undefined {
+function search(point: Uint8Array, bound: bigint): bigint | undefined {
   const target = unique(Point.fromBytes(point)).subtract(OFFSET)
   const stride = 2 * table.size - 1
   const steps = Math.round(Number(bound) / stride)
@@ -94,27 +99,20 @@ function search({ point, bound }: HiddenLimb): bigint | undefined {
   return Math.abs(found) <= bound ? BigInt(found) : undefined
 }
 
-function beyondBound(): never {
-  throw new Error("a limb is beyond its handle's bound")
+const min = (a: bigint, b: bigint) => (a < b ? a : b)
+const firstReach = ({ bound, expected = bound }: HiddenLimb) => min(expected, bound)
+
+function logarithm(limb: HiddenLimb): bigint {
+  for (let reach = firstReach(limb); ; reach = min(4n * reach + 1n, limb.bound)) {
+    growTable(reach)
+    const value = search(limb.point, reach)
+    if (value !== undefined) return value
+    if (reach === limb.bound) throw new Error("a limb is beyond its handle's bound")
+  }
 }
 
 /** Each value's limbs. The time is in proportion to the root of the sum of their bounds. */
 export function decodeLimbs(plaintexts: HiddenLimb[][]): bigint[][] {
-  growTable(plaintexts.flat().reduce((total, { bound }) => total + bound, 0n))
-  return plaintexts.map((limbs) => limbs.map((limb) => search(limb) ?? beyondBound()))
-}
-
-/**
- * For a value that is no secret, which tries ever wider bounds. A contract's check is nearly always
- * zero, though its bound is large.
- */
-export function decodePublicLimbs(limbs: HiddenLimb[]): bigint[] {
-  return limbs.map(({ point, bound }) => {
-    for (let reach = 1n << 16n; ; reach *= 4n) {
-      const limb = { point, bound: reach < bound ? reach : bound }
-      growTable(limb.bound)
-      const value = search(limb)
-      if (value !== undefined || reach >= bound) return value ?? beyondBound()
-    }
-  })
+  growTable(plaintexts.flat().reduce((total, limb) => total + firstReach(limb), 0n))
+  return plaintexts.map((limbs) => limbs.map(logarithm))
 }

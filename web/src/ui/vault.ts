@@ -5,6 +5,9 @@ import { useState } from 'preact/hooks'
 import type { Session } from '../session.ts'
 import { useTask } from './hooks.ts'
 
+/** An outsider's copy has a byte in each limb but the last, whatever its bound. This allows for $288 billion in a run. */
+const COPY_LIMB = 1n << 26n
+
 export type Vault = {
   get: (handle: Handle) => bigint | undefined
   hasAll: (handles: Handle[]) => boolean
@@ -33,6 +36,7 @@ export function useOpener({ wallet }: Session, vault: Vault, { isOutsider = fals
         await wallet.decrypt({
           handles,
           grants: [],
+          expected: isOutsider ? COPY_LIMB : undefined,
           ...how,
           onValues: vault.put,
           onProgress,
