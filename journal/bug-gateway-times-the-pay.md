@@ -1,19 +1,32 @@
 # gateway-times-the-pay: a gateway could tell a very large amount from an ordinary one
 
-**State:** partly fixed
+**State:** fixed
 
 **How it showed.** A gateway gave one request of a payslip its answer, gave the other its answer when the reader hung up on the first, and timed the second hang-up. With the SDK on its default engine, it told a pay of $4,000,000 from one of $4,000 in 40 reads of 40.
 
-**Cause.** Decoding takes longer for larger values. Each request hung up before its own decoding, but the other request's verification waited for the thread that was decoding.
+**Cause.** Decoding stopped when it found the value, so it took longer for a larger one. Whatever waited for it could be timed: another request, another read, or the application's next step.
 
-**Fix.** In the Rust client and in `workerEngine`, which the pages use, decoding has threads of its own, so no verification waits for it. The default engine has only the caller's thread, and decodes nothing until every request of the call has hung up.
-Two forms stay open. On the default engine, a gateway can time one call of `decrypt` by another that runs beside it. Holding every decoding until all calls have hung up would let one slow read stop all others; a default engine with a thread would cure it, and was not built.
-And on any engine a gateway can time what an application does once it has a value, or a processor that is short of cores. Only decoding in constant time would end that, and it would make every read as slow as the largest value that its handle could hold.
+**Fix.** Both clients now search all that a limb's bound allows, even after they have found the value. The bound is in the handle, so the steps and the size of the tables follow from public facts alone.
+With the old folding that took the SDK 3.5 s for a payslip, since a folded limb could have a bound of 2^36. Key nodes now fold only up to 2^26.
+The SDK no longer confirms a match by a multiplication whose time follows the value, and never encodes a limb of zero as the zero point, which big integers do faster.
 
-**Cost.** On the default engine an `urgent` value no longer opens before the rest. A page starts two more workers, and the Rust client a second pool of threads.
+Two kinds of value lie far within their bounds, and a reader may say how far it expects to search. A public value is no secret, and is searched for outward from zero, as before.
+An auditor's or a tax authority's copy has a bound of up to 2^41, but a byte in each limb except the last. Payroll searches those to 2^26, which hides any figure below $288 billion.
 
-**Test.** "on one thread, nothing is decoded while a gateway can time another request of the read", "no job waits for a decoding, even on a machine with one core", and `decoding_takes_no_thread_that_verifies`. The form with two calls has a test that is expected to fail: "on one thread, nothing is decoded while a gateway can time another read". The first case, run again: one threshold sorted 11 of 20 reads, which is chance. It was not run for the pages or for Rust. Replaced tests: "under one signature an urgent value opens while the rest is held up" now uses an engine that decodes apart, and `the_reader_hangs_up_before_it_decodes` blocks the thread that decodes. Their assertions are the same.
+A first fix gave decoding threads of its own, and held it back on the SDK's default engine. It left two forms open, and is deleted. So an `urgent` value opens first on every engine again.
+Searching a fixed range in place of the bound was considered. It would have left every amount above that range to be timed.
 
-**Attack.** An independent review only read it, and found no form beyond those that are listed as open. An engine that an application wraps loses `decodesApart`, and so falls back to the safe order. The tests assert an order and not a time, and the two replaced tests keep their assertions.
+What is not claimed: the steps are the same, but not every instruction. Tables are looked up, and JavaScript's big integers take slightly different times, which a program on the reader's own machine might use.
+
+**Cost.** The protocol changes: key nodes and readers must agree on the fold, so all are upgraded together. A first payslip has 58 limbs to decrypt and verify where it had 42, and one after 26 pays 64 where it had 48.
+The SDK takes about 130 ms of processor time to decode a payslip, and 450 ms the first time, unless `prepareToDecrypt` has built its table. It takes 170 ms for the totals of 100 workers, and 8 s for a treasury after a million payments.
+One limb with the largest bound took the Rust client 9 s in a debug build, whatever its value. The benchmark was not run again.
+
+**Test.** `a_search_takes_the_same_steps_for_every_value_within_its_bound` and "decoding takes the same steps for every value within a bound" count the steps. Each fails when its search is made to stop at the value.
+The first case, run again on a loaded machine: one threshold sorted 13 of 20 reads, where equal pays had given 14.
+Removed tests: those of the first fix, which asserted an order of jobs that no longer matters. They are `decoding_takes_no_thread_that_verifies`, "no job waits for a decoding…", "on the caller's thread, decoding lets a hang-up…", and both "on one thread, nothing is decoded…", one of which was expected to fail.
+The two tests that the first fix had ported are as they were before it. The SDK's tests of decoding moved to `decode.test.ts`, and try each value both ways. The edges in `vectors/folds.json` follow the new limit.
+
+**Attack.** Not yet attacked.
 
 **Commits.** 6896445.

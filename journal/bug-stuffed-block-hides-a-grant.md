@@ -12,9 +12,9 @@ A denial still needs the logs of every block. The Rust client reads 512 MiB, and
 
 **Cost.** One call for each transaction of such a block, until the list is found. Unmeasured.
 
-**Test.** Both cases of "a grant in a block with too many logs for viem is found" in `sdk/test/false-denial.test.ts` time out without the fix, and pass with it. They pad the real ledger's replies to 11 MiB. No real stranger filled a block.
+**Test.** The first two cases of "despite a block with too many logs for viem, a grant is found…" in `sdk/test/false-denial.test.ts` time out without the fix, and pass with it. They pad the real ledger's replies to 11 MiB. No real stranger filled a block.
 
 **Attack.** An independent review ran `false-denial.test.ts` again, in which no older test changed, and otherwise only read. It found no false denial: a block whose logs were not read is still searched before any denial, and a receipt counts only for the executor's own logs.
-With viem's plain `http`, a grant that is neither recent nor in a block that a gateway points to is still not found behind such a block. That is a delay, and naming the list avoids it.
+With viem's plain `http`, a grant that is neither recent nor in a block that a gateway points to is still not found behind such a block. That is [stuffed-block-hides-an-old-grant](bug-stuffed-block-hides-an-old-grant.md), which is fixed.
 
 **Commits.** e7f7a77.

@@ -51,10 +51,11 @@ and that shedding still compares flows, so a tenant can hold three shares of mem
 | `checks_for_strangers_bad_gateways_and_heavy_reads…` | A gateway's heavy checks have a looser bound. | Credit is now the only bound on a caller, and a gateway has much. |
 | `grantors_without_a_quota_share…`, `a_reader_whose_requests_without_a_quota…` | 434 wide requests are held where under 150 were, and up to 500 are screened where 200 were. | Best effort has a 64th of the memory in place of a rate, and its readers the same allowance as others. Those numbers follow from the settings. |
 | `it_fetches_an_old_value_at_once…` | A hedge is not held back when key nodes are slow. | By design a long wait ends with all three gateways asked. |
-| `a_rate_limit_is_told_apart_and_cannot_put_us_to_sleep`, and its twin in TypeScript | Their successors let one gateway put off its own next call by 30 s, where it was 2. The other gateways are called at once. | Readers that came back within 2 s, whatever they were told, caused a collapse. |
-| The SDK's `one that hangs…` | A silent gateway is passed over, but no longer named. | A call has no time-out. An honest gateway's first line takes 250 ms and the hedge 300, so naming the one that was overtaken would blame honest ones. The old tests had to ignore such blame. |
+| `a_rate_limit_is_told_apart_and_cannot_put_us_to_sleep`, and its twin in TypeScript | Their successors let one gateway put off its own next call by 30 s, where it was 2. The other gateways are called at once. `rate_limits_cannot_put_us_to_sleep_while_one_gateway_asks_for_none` and its twin now hold that two liars take nothing from the reader's calls to the third in those 2 s. | Readers that came back within 2 s, whatever they were told, caused a collapse. |
 | The prowler | It repeats 16 of its targets in a round with a false block, where it repeated all. Each target's first want stays open, so an early answer is still seen. | All strangers together get credit for 94 wants a second in a class. More repeats would take it from the probe of direct reads, and weaken that. |
 | The audit | It has the two spots that [its page](../docs/audit.md#changes-to-tests) describes. | The protocol no longer shows either. |
+
+The SDK's `one that hangs…` was in this table, since a silent gateway was no longer named. It is named again after 10 s, and `one that hangs is named` holds that.
 
 The tests of reports, of shedding by id and of watching the ledger's pool went with those mechanisms.
 

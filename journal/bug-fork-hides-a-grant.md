@@ -1,0 +1,16 @@
+# fork-hides-a-grant: a backend on an abandoned fork made a client call an allowed reader denied
+
+**State:** fixed
+
+**How it showed.** By reading, and then in tests of both clients. A reader named no lists. One search for them reached a backend that had stopped on an abandoned fork, in which the grant was missing. The client searched the rest of the ledger, and said `Denied`. That breaks C5 and L19.
+
+**Cause.** The search named its blocks by height, and such a backend answers for every height that it has.
+
+**Fix.** Each search now asks for 256 blocks more than it counts as searched, or up to the head. A backend that can answer that is on no fork as deep. If a ledger refuses even that, the blocks are read one at a time by their hashes.
+The newest blocks and the gateways' hints are only shortcuts, and count for nothing in a denial.
+
+**Cost.** A search reads an eighth more blocks. On a ledger that searches fewer than 272 blocks at once, and for 256 blocks below one with too many logs, it takes two calls for each block. Unmeasured.
+
+**Test.** `a_backend_on_an_abandoned_fork_hides_no_list`, and "a backend on an abandoned fork hides no grant…". Both clients said `Denied` without the fix. Ported test: the scripted ledger of the Rust client's tests now gives blocks their own hashes, and the SDK's ledger that refuses searches also refuses them by hash and by receipt.
+
+**Attack.** Not yet attacked.
