@@ -55,7 +55,7 @@ export function CreditCard({ session, worker, vault, onChange }: Props) {
       ? 'You cannot take an advance until your employer lowers your limit to your net salary.'
       : checked.data?.obstacle
   const isOpen = vault.hasAll(needed) && checked.data !== undefined
-  const available = !isOpen ? undefined : obstacle || (headroom ?? 0n) < 0n ? 0n : headroom
+  const available = obstacle || (headroom ?? 0n) < 0n ? 0n : isOpen ? headroom : undefined
   const repeat = advance.error instanceof RepeatedAdvanceError ? advance.error : undefined
   const take = (drawCents: bigint | undefined, confirmedVersion?: bigint) =>
     advance.start(async (report, signal) => {
