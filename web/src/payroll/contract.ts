@@ -139,7 +139,9 @@ export async function finalized(
     // A stale backend may give the receipt of an abandoned fork, at a height that is final.
     if (receipt.blockHash === (await getFinalHash(ledger, receipt.blockNumber).catch(unknown))) {
       if (receipt.status === 'success') return receipt
-      throw new Error('The contract refused the transaction.')
+      throw new Error(
+        'The transaction was refused, or ran out of gas. It changed nothing, so try again.',
+      )
     }
     await nextPoll()
   }
