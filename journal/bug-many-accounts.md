@@ -6,7 +6,7 @@
 **Cause.** Each account had a share of the producer, accounts are free, and fees bought nothing.
 
 **Fix.** A quarter of each block goes to the highest tips, and the rest by turns as before, so neither a crowd nor a high bid is enough alone. After a block that was over three quarters full, the ledger suggests
-twice the lowest winning tip, up to 1 gwei, which is below what senders follow. Above that it suggests nothing, so a stranger cannot make others pay more. By arithmetic, a stall by gas now costs half an ether a block, and one by bytes about 0.07.
+twice the lowest winning tip, up to 1 gwei, which is below what senders follow. It never suggests more, so a stranger cannot make others pay more. By arithmetic, a stall by gas now costs half an ether a block, and one by bytes about 0.07.
 
 **That left two holes, which are now closed.** A transaction that ran out of time was in no block and paid nothing, so seven new accounts a second could outbid a pay run for free. Their blocks looked empty,
 so no tip was suggested either. And a crowd could fill the pool, where a tip bought no place.
@@ -15,18 +15,20 @@ so no tip was suggested either. And a crowd could fill the pool, where a tip bou
   Such a transaction could never get into a block before, so nothing fails now that used to succeed. A sender that was once slow may bid too, so a busy machine cannot leave an honest one behind a crowd.
 - Since a winner may run that long, bidding is only at the start of a block. A transaction that comes later has its turn, or bids for the next block.
 - The producer now suggests the tip, in the header's `nonce`, and also does so when time ran out while senders were in line.
+- A stalled sender asks for the suggestion only every 4 to 64 blocks. By reading, a rival could outbid each answer by a wei for half an hour, or set it back to zero with one dear block. So it now doubles with each block
+  in which bids are left waiting, and stays at 1 gwei when others pay more.
 - The highest 256 bids, up to a quarter of the pool, get into a full pool and stay there. Only a sender's next transaction bids, and a replacement may not lower its tip, since those would hold a place for free.
 
-A stall by time now costs about 0.004 ether a block. That is arithmetic: 250 ms of instructions that take 60 ns for a unit of gas, at 1 gwei.
+A stall by time now costs about 0.004 ether a block. That is arithmetic: 250 ms of instructions that take 60 ns for a unit of gas, at 1 gwei. The first minute or so is cheaper, while tips rise.
 
-**Cost.** While blocks are crowded, honest senders pay tips, and can bid each other up to 1 gwei. One that tips and needs over 500 ms of processor time now pays, where it was dropped; `eth_estimateGas` refuses it beforehand.
+**Cost.** While blocks are crowded, honest senders pay tips, and reach 1 gwei if that lasts for half a minute. One that tips and needs over 500 ms of processor time now pays, where it was dropped; `eth_estimateGas` refuses it beforehand.
 A winner can take half of a block's time. All replicas must be upgraded for the suggestion to be right. Throughput was not measured.
 
 **Test.** In `stuffing.rs`: `one_sender_that_splits_its_money_among_many_accounts_cannot_hold_up_a_pay_run`, which is the first case and passes. Its body became a helper, with the same numbers, for
 `the_tip_that_the_ledger_suggests_gets_a_pay_run_past_a_crowd_that_tips` and `…_that_takes_time_and_no_gas`. That last one and `a_transaction_that_wins_by_its_tip_and_is_stopped_fails_and_pays_for_all_its_gas` failed before the second fix.
 `a_transaction_that_wins_by_its_tip_does_not_fail_because_the_machine_keeps_it_waiting` pauses the node again and again, and fails if time is read from the wall clock.
-In `pool/tests.rs`: `the_highest_tips_go_first_but_get_only_a_quarter_of_each_block`, `a_tip_buys_a_place_in_a_full_pool_and_keeps_it`, `high_bids_take_only_a_quarter_of_a_full_pool_and_only_if_they_must_pay`
-and `a_sender_that_was_once_slow_can_still_bid_and_a_bid_that_comes_late_waits_for_the_next_block`.
+In `pool/tests.rs`: `the_highest_tips_go_first_but_get_only_a_quarter_of_each_block`, `a_tip_buys_a_place_in_a_full_pool_and_keeps_it`, `high_bids_take_only_a_quarter_of_a_full_pool_and_only_if_they_must_pay`,
+`a_crowd_that_outbids_by_a_wei_cannot_keep_the_suggested_tip_low_or_set_it_back` and `a_sender_that_was_once_slow_can_still_bid_and_a_bid_that_comes_late_waits_for_the_next_block`.
 Replaced: `a_crowd_that_outbids_a_pay_run_and_never_pays_cannot_hold_it_up` was expected to fail. Its crowd now pays, and whoever pays more does go first. With the same crowd and numbers,
 `a_crowd_that_outbids_a_pay_run_pays_in_every_block_and_the_suggested_tip_passes_it` asserts that it pays in each of the 30 blocks, and that the pay run gets in with the first suggestion that it follows.
 

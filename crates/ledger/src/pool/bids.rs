@@ -82,15 +82,15 @@ impl Bids {
         fitting.map(|tx| tx.hash).collect()
     }
 
-    /// A tip that wins in the next block, if that is like the open one. It is zero if that one's winners paid so
-    /// much that no tip within reason would have helped.
-    pub fn suggested_tip_wei(&self) -> u128 {
+    /// A tip that wins in the next block, if that is like the open one. Senders ask only now and then, and a rival could
+    /// outbid each answer by a wei. So while bids are left waiting it also doubles what was suggested `before`.
+    pub fn suggested_tip_wei(&self, before: u128) -> u128 {
+        let highest_waiting = self.waiting.values().next().map(|tx| tx.tip_wei());
         let to_beat = match self.offered.filter(|_| self.used >= SHARE) {
-            Some((Reverse(lowest_winner), ..)) if lowest_winner >= MAX_SUGGESTED_TIP_WEI => return 0,
+            Some((Reverse(lowest_winner), ..)) if highest_waiting.is_some() => lowest_winner.max(before),
             Some((Reverse(lowest_winner), ..)) => lowest_winner,
-            None => self.waiting.values().next().map_or(0, |highest| highest.tip_wei()),
+            None => highest_waiting.unwrap_or(0),
         };
-        // Twice as much, so that whoever stays ahead of the suggestion soon pays the most.
         (2 * to_beat.min(MAX_SUGGESTED_TIP_WEI) + 1).min(MAX_SUGGESTED_TIP_WEI)
     }
 }

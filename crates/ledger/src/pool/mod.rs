@@ -304,8 +304,8 @@ impl Pool {
         lasts.any(|entry| !entry.taken)
     }
 
-    pub fn suggested_tip_wei(&self) -> u128 {
-        self.bids.suggested_tip_wei()
+    pub fn suggested_tip_wei(&self, before: u128) -> u128 {
+        self.bids.suggested_tip_wei(before)
     }
 
     fn refuse(&mut self, tx: &Transaction, reason: Rejection) {

@@ -100,7 +100,7 @@ fn a_crowd_that_outbids_a_pay_run_pays_in_every_block_and_the_suggested_tip_pass
     for block in 1..=30 {
         // Seven first tries take the block's second.
         (0..7).for_each(|_| _ = rig.step(false, |sender| if sender == 0 { QUICK } else { Duration::MAX }));
-        let tip_wei = rig.pool.suggested_tip_wei();
+        let tip_wei = rig.pool.suggested_tip_wei(0);
         rig.seal(block);
         assert_eq!(rig.nonces[1..].iter().sum::<u64>(), block, "the crowd did not pay");
         if block == 29 {
@@ -108,6 +108,20 @@ fn a_crowd_that_outbids_a_pay_run_pays_in_every_block_and_the_suggested_tip_pass
         }
     }
     assert_eq!(rig.nonces[0], 1, "the pay run never ran");
+}
+
+#[test]
+fn a_crowd_that_outbids_by_a_wei_cannot_keep_the_suggested_tip_low_or_set_it_back() {
+    const GWEI: u128 = 1_000_000_000;
+    let (mut rig, mut suggested) = (Rig::new(1_000), 0);
+    rig.add(tipping(0, 0, 231_000_000, 1)).unwrap();
+    for block in 1..=30 {
+        rig.add(tipping(block, 0, 30_000_000, if block == 29 { 5 * GWEI } else { 2 })).unwrap();
+        assert_eq!(rig.step(false, |_| Duration::MAX), Some(block));
+        suggested = rig.pool.suggested_tip_wei(suggested);
+        rig.seal(block.into());
+    }
+    assert_eq!(suggested, GWEI);
 }
 
 #[test]

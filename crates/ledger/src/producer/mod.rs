@@ -176,7 +176,8 @@ impl Producer<'_> {
         {
             let pool = &self.inbox.mail.lock().pool;
             if self.room.is_crowded(pool.has_line()) {
-                self.open.suggest_tip(pool.suggested_tip_wei());
+                let before = self.inbox.chain.view().head().suggested_tip_wei();
+                self.open.suggest_tip(pool.suggested_tip_wei(before));
             }
         }
         let block = Arc::new(self.open.seal());
