@@ -27,6 +27,7 @@ A winner can take half of a block's time. All replicas must be upgraded for the 
 **Test.** In `stuffing.rs`: `one_sender_that_splits_its_money_among_many_accounts_cannot_hold_up_a_pay_run`, which is the first case and passes. Its body became a helper, with the same numbers, for
 `the_tip_that_the_ledger_suggests_gets_a_pay_run_past_a_crowd_that_tips` and `…_that_takes_time_and_no_gas`. That last one and `a_transaction_that_wins_by_its_tip_and_is_stopped_fails_and_pays_for_all_its_gas` failed before the second fix.
 `a_transaction_that_wins_by_its_tip_does_not_fail_because_the_machine_keeps_it_waiting` pauses the node again and again, and fails if time is read from the wall clock.
+The real sender is in `sending::a_sender_follows_the_suggested_tip_past_a_crowd_that_outbids_it_and_takes_all_the_time`, in `crates/chain`.
 In `pool/tests.rs`: `the_highest_tips_go_first_but_get_only_a_quarter_of_each_block`, `a_tip_buys_a_place_in_a_full_pool_and_keeps_it`, `high_bids_take_only_a_quarter_of_a_full_pool_and_only_if_they_must_pay`,
 `a_crowd_that_outbids_by_a_wei_cannot_keep_the_suggested_tip_low_or_set_it_back` and `a_sender_that_was_once_slow_can_still_bid_and_a_bid_that_comes_late_waits_for_the_next_block`.
 Replaced: `a_crowd_that_outbids_a_pay_run_and_never_pays_cannot_hold_it_up` was expected to fail. Its crowd now pays, and whoever pays more does go first. With the same crowd and numbers,

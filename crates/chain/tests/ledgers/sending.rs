@@ -1,7 +1,10 @@
 use std::sync::Arc;
 
-use alloy_primitives::{Address, U256};
+use alloy_consensus::{SignableTransaction, TxEip1559};
+use alloy_eips::Encodable2718;
+use alloy_primitives::{Address, B256, Bytes, Signature, TxKind, U256, bytes};
 use futures::future::try_join_all;
+use serde_json::json;
 use veilpay_chain::{Pending, SendError, Sender, Status, Tag, Tx, Watcher};
 use veilpay_ledger::Fate;
 use veilpay_protocol::Identity;
@@ -128,4 +131,38 @@ async fn a_refused_transaction_uses_no_nonce() {
     eventually(funding.included()).await.unwrap();
     assert_eq!(eventually(pauper.send(gift).await.unwrap().included()).await.unwrap().nonce, 0);
     assert_eq!(bench.rpc.balance(Address::repeat_byte(5), Tag::Latest).await.unwrap(), U256::from(1));
+}
+
+/// Each of the crowd takes more than a block's time, and would have its turn before the pay run.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sender_follows_the_suggested_tip_past_a_crowd_that_outbids_it_and_takes_all_the_time() {
+    /// Multiplies a curve point, over and over.
+    const ENDLESS: Bytes = bytes!("60015f5260026020525f196040525b5f5f60605f60075afa50600e56");
+    let (bench, sender, echo) = bench_with_echo().await;
+    let crowd: Vec<_> = (2..=250).map(|n| Identity::from_secret(&B256::repeat_byte(n).0).unwrap()).collect();
+    let mut funded = Vec::new();
+    for account in &crowd {
+        funded.push(sender.send(Tx::transfer(account.address(), U256::from(1u64 << 40))).await.unwrap());
+    }
+    eventually(try_join_all(funded.iter().map(Pending::included))).await.unwrap();
+    for account in &crowd {
+        let tx = TxEip1559 {
+            chain_id: 31_337,
+            gas_limit: 100_000_000,
+            max_fee_per_gas: 2_000,
+            max_priority_fee_per_gas: 500,
+            to: TxKind::Create,
+            input: ENDLESS,
+            ..TxEip1559::default()
+        };
+        let signature = Signature::from_raw(&account.sign(tx.signature_hash()).0[..]).unwrap();
+        let raw = Bytes::from(tx.into_signed(signature).encoded_2718());
+        bench.rpc.request::<B256>("eth_sendRawTransaction", json!([raw])).await.unwrap();
+    }
+
+    let pay_run = sender.send(note(echo, 1).gas(231_000_000)).await.unwrap();
+    let sent_at = bench.head().await;
+    eventually(pay_run.included()).await.unwrap();
+    let waited = bench.head().await - sent_at;
+    assert!(waited < 64, "the pay run waited for {waited} blocks");
 }
