@@ -68,16 +68,14 @@ impl Coordinator {
         let start = choose_start(&operator, &mut engine, own).await?;
         *operator.recording.lock() = Recording::new(network, operator.index, start);
         operator.status.lock().recorded_through = settled;
+        let rules =
+            InputRules { chain_id: network.chain_id, executor: network.contracts.executor, public_keys };
         Ok(Self {
-            rules: InputRules {
-                chain_id: network.chain_id,
-                executor: network.contracts.executor,
-                public_keys,
-            },
             engine,
             catch_up: CatchUp::new(operator.index, network.operators.len()),
             updates: follow(operator.rpc.clone(), network, Scope::All, start),
-            workers: Workers::start(&settings).await?,
+            workers: Workers::start(&settings, operator.ctx.identity.address(), &rules).await?,
+            rules,
             crew: Crew::default(),
             reverted: 0,
             last_block_took: Duration::ZERO,

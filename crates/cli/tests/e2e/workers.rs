@@ -1,5 +1,5 @@
-//! An operator whose workers are processes behind a real NATS server. It is the only operator, so every answer
-//! must come through them.
+//! An operator's workers, mostly processes behind a real NATS server. The quorum needs that operator, so every
+//! answer must come through them.
 
 use std::{net::SocketAddr, process::Command, time::Duration};
 
@@ -13,7 +13,7 @@ use veilpay_protocol::{Handle, Operation};
 use crate::support::{
     calculator::Calculator,
     command::{BINARY, veilpay},
-    network::{PATIENCE, eventually, tool},
+    network::{PATIENCE, TestNet, eventually, tool},
 };
 
 const OPERATOR: NodeId = NodeId::operator(0);
@@ -31,15 +31,26 @@ struct Cluster {
 
 impl Cluster {
     async fn start() -> Self {
+        Self::of(1).await
+    }
+
+    /// All operators are given the same server. Only the first has a pad.
+    async fn of(operators: usize) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let pad = Pad { mode: PadMode::Wait, slots: 8, add_ms: 5.0, mul_ms: 200.0, input_ms: 200.0 };
-        let alone =
-            Options { operators: 1, operator_quorum: 1, pad, binary: BINARY.into(), ..Options::small() };
-        let mut plan = Plan::new(dir.path().join("network"), alone).unwrap();
+        let options =
+            Options { operators, operator_quorum: operators, pad, binary: BINARY.into(), ..Options::small() };
+        let mut plan = Plan::new(dir.path().join("network"), options).unwrap();
         let (nats, token_file) = (plan.free_address().unwrap(), dir.path().join("token"));
         std::fs::write(&token_file, TOKEN).unwrap();
         let table = format!("url = 'nats://{nats}'\ntoken_file = '{}'", token_file.display());
-        plan.node_mut(OPERATOR).settings.insert("nats".into(), table.parse::<toml::Table>().unwrap().into());
+        for index in 0..operators {
+            let settings = &mut plan.node_mut(NodeId::operator(index)).settings;
+            settings.insert("nats".into(), table.parse::<toml::Table>().unwrap().into());
+            if index > 0 {
+                settings.extend(["mul_ms", "input_ms"].map(|cost| (cost.into(), 0.0.into())));
+            }
+        }
         let net = plan.start().await.unwrap();
         Self {
             calculator: Calculator::deploy(&net).await,
@@ -67,9 +78,7 @@ impl Cluster {
     }
 
     async fn status_when(&self, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
-        let operator = Peer::new(self.net.plan().node(OPERATOR).direct_url());
-        let status = async || serde_json::from_slice(&operator.get("/v1/status", PATIENCE).await.ok()?).ok();
-        eventually(what, async || status().await.filter(&holds)).await
+        status_when(&self.net, what, holds).await
     }
 
     /// Has the contract triple each of 0 to `PRODUCTS`.
@@ -87,6 +96,12 @@ impl Cluster {
         let values = [self.calculator.read(first).await, self.calculator.read(second).await].concat();
         assert_eq!(values, (0..PRODUCTS).map(|value| 3 * i128::from(value)).collect::<Vec<_>>());
     }
+}
+
+async fn status_when(net: &Localnet, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
+    let operator = Peer::new(net.plan().node(OPERATOR).direct_url());
+    let status = async || serde_json::from_slice(&operator.get("/v1/status", PATIENCE).await.ok()?).ok();
+    eventually(what, async || status().await.filter(&holds)).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -163,4 +178,29 @@ async fn a_worker_that_starts_before_its_server_waits_for_it() {
         _ = has_joined => {}
         () = has_ended => panic!("the worker gave up"),
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn operators_that_share_a_server_do_not_vote_on_each_others_results() {
+    let cluster = Cluster::of(2).await;
+    let _server = cluster.server().await;
+    let products = cluster.offer_work().await;
+    cluster.status_when("the work waits", |status| status.backlog > 0).await;
+
+    let _workers = [cluster.worker(), cluster.worker()];
+    cluster.assert_right(&products).await;
+    let done = cluster.status_when("all is counted", |status| status.evaluated == 2 * PRODUCTS).await;
+    assert!(done.pad_s >= done.owed_pad_s, "it took results of jobs that were not its own: {done:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn threads_are_given_a_bounded_reserve_of_jobs_before_a_block_is_taken_in() {
+    // No job ends during the test, so each block adds to the reserve until it is full.
+    let pad = Pad { mode: PadMode::Wait, slots: 1, add_ms: 60_000.0, mul_ms: 0.0, input_ms: 0.0 };
+    let net = TestNet::start(Options { operators: 1, operator_quorum: 1, pad, ..Options::small() }).await;
+    let calculator = Calculator::deploy(&net).await;
+    calculator.run(&(0..20).map(Operation::Constant).collect::<Vec<_>>()).await.unwrap();
+    let full = status_when(&net, "the reserve fills", |status| status.running_jobs >= 8).await;
+    let later = status_when(&net, "blocks pass", |status| status.head > full.head + 3).await;
+    assert_eq!(later.running_jobs, 8);
 }

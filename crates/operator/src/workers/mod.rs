@@ -11,11 +11,12 @@ mod threads;
 
 use std::time::Duration;
 
+use alloy_primitives::keccak256;
 use anyhow::{Context as _, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
-use veilpay_protocol::{Address, Operation};
+use veilpay_protocol::{Address, Operation, wire};
 use veilpay_scheduler::{Computed, Job, JobId};
 
 pub use self::{
@@ -96,11 +97,12 @@ pub struct Workers {
 }
 
 impl Workers {
-    pub async fn start(settings: &Settings) -> Result<Self> {
+    pub async fn start(settings: &Settings, operator: Address, rules: &InputRules) -> Result<Self> {
         let (tell, events) = mpsc::unbounded_channel();
         let slots = settings.slots;
         let send: Box<dyn Fn(Task) + Send> = if let Some(server) = &settings.nats {
-            let tasks = nats::dispatch(server, slots, tell).await?;
+            let owner = keccak256(wire::encode(&(operator, rules)));
+            let tasks = nats::dispatch(server, slots, owner, tell).await?;
             Box::new(move |task| _ = tasks.send(task))
         } else {
             _ = tell.send(WorkerEvent::Crew(Crew {

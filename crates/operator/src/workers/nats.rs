@@ -10,7 +10,7 @@ use async_nats::{Client, ConnectError, ConnectErrorKind, ConnectOptions};
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::{self, UnboundedSender};
-use veilpay_protocol::wire;
+use veilpay_protocol::{B256, wire};
 
 use super::{
     Report, Task, WorkerEvent,
@@ -24,8 +24,14 @@ const JOIN_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// Finds a connection that was cut silently.
 const PING_EVERY: Duration = Duration::from_secs(2);
 
-/// Job ids start anew with each coordinator process, which this tells apart.
-pub type Epoch = u64;
+/// Who gave a task. Every coordinator on a server hears every report.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    /// An operator vouches only for results that came from its own operands and its own network's key.
+    owner: B256,
+    /// Job ids start anew with each process.
+    process: u64,
+}
 
 #[derive(Serialize, Deserialize)]
 pub enum FromWorker {
@@ -83,12 +89,13 @@ async fn connect(server: &NatsSettings, patient: bool) -> Result<Client> {
 pub async fn dispatch(
     server: &NatsSettings,
     slots: usize,
+    owner: B256,
     events: UnboundedSender<WorkerEvent>,
 ) -> Result<UnboundedSender<Task>> {
     let client = connect(server, true).await?;
     let mut messages = client.subscribe(TO_COORDINATOR).await?;
     let (sender, mut tasks) = mpsc::unbounded_channel::<Task>();
-    let (epoch, mut roster) = (rand::random::<Epoch>(), Roster::new(slots));
+    let (epoch, mut roster) = (Epoch { owner, process: rand::random() }, Roster::new(slots));
     let mut sweeps = tokio::time::interval(HEARTBEAT_EVERY);
     let tell = move |event| _ = events.send(event);
     tokio::spawn(async move {
@@ -100,6 +107,7 @@ pub async fn dispatch(
                 biased;
                 Some(message) = messages.next() => match wire::decode(&message.payload) {
                     Ok(FromWorker::Heartbeat(heartbeat)) => roster.heard(heartbeat, Instant::now()),
+                    Ok(FromWorker::Report(_, of, _)) if of.owner != owner => {}
                     Ok(FromWorker::Report(worker, of, report)) if of == epoch && roster.delivered(worker, report.job) => {
                         tell(WorkerEvent::Finished(report));
                     }
