@@ -2,13 +2,14 @@
 //!
 //! A handle is asked of one peer after another until it has come, without waiting for the last to reply. A peer has
 //! one call at a time. So a silent peer costs a moment, and is then left alone until its call has timed out.
+//! What covered work uses is asked for first, since anyone can make best-effort work use any number of operands.
 
 use std::collections::BTreeMap;
 
 use alloy_primitives::map::HashSet;
 use bytes::Bytes;
 use veilpay_protocol::{
-    B256, BatchId, Digest, Handle,
+    B256, BatchId, Digest, Handle, Tier,
     checkpoint::InclusionProof,
     wire::{AskOperands, MAX_OPERANDS},
 };
@@ -34,23 +35,32 @@ pub struct OperandFetcher {
     favourite: usize,
     /// By peer.
     is_busy: Vec<bool>,
+    /// For covered work, and for best effort.
+    lines: [Line; 2],
+    last_serial: u64,
+}
+
+#[derive(Default)]
+struct Line {
     /// By when each is due, and then in the order of wanting.
     queue: BTreeMap<(u64, u64), Wanted>,
     queued: HashSet<Handle>,
-    last_serial: u64,
 }
 
 impl OperandFetcher {
     pub fn new(own_index: usize, peers: usize) -> Self {
-        let (queue, queued) = Default::default();
+        let lines = Default::default();
         let favourite = (own_index + 1) % peers;
-        Self { own_index, favourite, is_busy: vec![false; peers], queue, queued, last_serial: 0 }
+        Self { own_index, favourite, is_busy: vec![false; peers], lines, last_serial: 0 }
     }
 
-    pub fn want(&mut self, handles: Vec<Handle>, now_ms: u64) {
-        for handle in handles.into_iter().filter(|&handle| self.queued.insert(handle)) {
-            self.last_serial += 1;
-            self.queue.insert((now_ms, self.last_serial), Wanted { handle, last_peer: None, calls: 0 });
+    pub fn want(&mut self, handles: Vec<(Handle, Tier)>, now_ms: u64) {
+        for (handle, tier) in handles {
+            let Line { queue, queued } = &mut self.lines[usize::from(tier == Tier::BestEffort)];
+            if queued.insert(handle) {
+                self.last_serial += 1;
+                queue.insert((now_ms, self.last_serial), Wanted { handle, last_peer: None, calls: 0 });
+            }
         }
     }
 
@@ -60,21 +70,25 @@ impl OperandFetcher {
         is_lacking: impl Fn(Handle) -> bool,
     ) -> Vec<(usize, AskOperands)> {
         let (peers, mut calls) = (self.is_busy.len(), BTreeMap::<usize, Vec<Handle>>::new());
-        while let Some(first) = self.queue.first_entry().filter(|first| first.key().0 <= now_ms) {
-            if !is_lacking(first.get().handle) {
-                self.queued.remove(&first.remove().handle);
-                continue;
-            }
-            let from = first.get().last_peer.map_or(self.favourite, |peer| peer + 1);
-            let has_room = |peer: &usize| calls.get(peer).is_none_or(|handles| handles.len() < MAX_OPERANDS);
-            let others = (from..from + peers).map(|peer| peer % peers).filter(|&peer| peer != self.own_index);
-            let Some(peer) = others.filter(|&peer| !self.is_busy[peer]).find(has_room) else { break };
+        for Line { queue, queued } in &mut self.lines {
+            while let Some(first) = queue.first_entry().filter(|first| first.key().0 <= now_ms) {
+                if !is_lacking(first.get().handle) {
+                    queued.remove(&first.remove().handle);
+                    continue;
+                }
+                let from = first.get().last_peer.map_or(self.favourite, |peer| peer + 1);
+                let has_room =
+                    |peer: &usize| calls.get(peer).is_none_or(|handles| handles.len() < MAX_OPERANDS);
+                let others =
+                    (from..from + peers).map(|peer| peer % peers).filter(|&peer| peer != self.own_index);
+                let Some(peer) = others.filter(|&peer| !self.is_busy[peer]).find(has_room) else { break };
 
-            let ((_, serial), wanted) = first.remove_entry();
-            calls.entry(peer).or_default().push(wanted.handle);
-            let wait_ms = if wanted.calls < peers { NEXT_PEER_AFTER_MS } else { AGAIN_AFTER_MS };
-            let wanted = Wanted { last_peer: Some(peer), calls: wanted.calls + 1, ..wanted };
-            self.queue.insert((now_ms + wait_ms, serial), wanted);
+                let ((_, serial), wanted) = first.remove_entry();
+                calls.entry(peer).or_default().push(wanted.handle);
+                let wait_ms = if wanted.calls < peers { NEXT_PEER_AFTER_MS } else { AGAIN_AFTER_MS };
+                let wanted = Wanted { last_peer: Some(peer), calls: wanted.calls + 1, ..wanted };
+                queue.insert((now_ms + wait_ms, serial), wanted);
+            }
         }
         calls.keys().for_each(|&peer| self.is_busy[peer] = true);
         calls.into_iter().map(|(peer, handles)| (peer, AskOperands(handles))).collect()
@@ -134,6 +148,10 @@ mod tests {
         Handle(B256::left_padding_from(&serial.to_be_bytes()))
     }
 
+    fn covered(serial: usize) -> (Handle, Tier) {
+        (handle(serial), Tier::Covered)
+    }
+
     fn peers_asked(fetcher: &mut OperandFetcher, now_ms: u64) -> Vec<(usize, usize)> {
         let calls = fetcher.next_calls(now_ms, |_| true);
         calls.into_iter().map(|(peer, AskOperands(handles))| (peer, handles.len())).collect()
@@ -163,9 +181,9 @@ mod tests {
     #[test]
     fn a_silent_peer_delays_one_call_and_is_not_asked_again_meanwhile() {
         let mut fetcher = OperandFetcher::new(0, 4);
-        fetcher.want(vec![handle(0)], 0);
+        fetcher.want(vec![covered(0)], 0);
         assert_eq!(peers_asked(&mut fetcher, 0), [(1, 1)]);
-        fetcher.want(vec![handle(0), handle(1)], 1);
+        fetcher.want(vec![covered(0), covered(1)], 1);
         assert_eq!(peers_asked(&mut fetcher, 1), [(2, 1)]);
         assert_eq!(peers_asked(&mut fetcher, NEXT_PEER_AFTER_MS), [(3, 1)]);
         assert_eq!(peers_asked(&mut fetcher, 10 * NEXT_PEER_AFTER_MS), []);
@@ -174,14 +192,14 @@ mod tests {
     #[test]
     fn many_operands_are_spread_over_the_peers() {
         let mut fetcher = OperandFetcher::new(2, 4);
-        fetcher.want((0..=MAX_OPERANDS).map(handle).collect(), 0);
+        fetcher.want((0..=MAX_OPERANDS).map(covered).collect(), 0);
         assert_eq!(peers_asked(&mut fetcher, 0), [(0, 1), (3, MAX_OPERANDS)]);
     }
 
     #[test]
     fn what_nobody_has_is_asked_of_everyone_and_then_seldom_until_it_is_computed() {
         let (mut fetcher, mut asked) = (OperandFetcher::new(0, 4), Vec::new());
-        fetcher.want(vec![handle(0)], 0);
+        fetcher.want(vec![covered(0)], 0);
         for now_ms in 0..2 * AGAIN_AFTER_MS {
             for (peer, _) in peers_asked(&mut fetcher, now_ms) {
                 fetcher.on_reply(peer, CheckedOperands::default());
@@ -190,6 +208,6 @@ mod tests {
         }
         assert_eq!(asked, [1, 2, 3, 1, 2, 3]);
         assert!(fetcher.next_calls(u64::MAX, |_| false).is_empty());
-        assert!(fetcher.queue.is_empty() && fetcher.queued.is_empty());
+        assert!(fetcher.lines.iter().all(|line| line.queue.is_empty() && line.queued.is_empty()));
     }
 }

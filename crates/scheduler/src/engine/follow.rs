@@ -90,20 +90,21 @@ impl<A: Archive> Engine<A> {
         Origin { home, sponsor, tier }: Origin,
         entry: Option<Entry>,
     ) -> io::Result<Option<Resolved>> {
-        let (handle, mut may_be_ready) = (*handle, true);
+        let (handle, mut may_be_ready, mut is_promoted) = (*handle, true, false);
         if let Some(node) = self.graph.get_mut(handle) {
             node.entries.extend(entry);
+            is_promoted = tier == Tier::Covered && node.priority == Priority::BestEffort;
             may_be_ready = home.number < node.home.number;
             if may_be_ready {
                 // The node now outlives the block that brought it, and so any shortcut made for that block.
                 node.home = home;
-                self.expect_operands(operation, home)?;
+                self.expect_operands(operation, home, tier)?;
                 self.graph.rewrite(handle, operation.clone());
             }
         } else if let Some(resolved) = self.claim_row(computation, home)? {
             return Ok(Some(resolved));
         } else {
-            self.expect_operands(operation, home)?;
+            self.expect_operands(operation, home, tier)?;
             self.next_position += 1;
             let deepest = operation.operands().map(|operand| self.graph.depth(operand)).max();
             let node = Node {
@@ -129,6 +130,10 @@ impl<A: Archive> Engine<A> {
             (node.sponsor, node.covered_in, node.position) = (sponsor, self.head, self.next_position);
             may_be_ready = true;
             self.inherit_urgency(handle);
+        }
+        if is_promoted && self.history.is_some() {
+            let expected = operation.operands().filter(|&operand| self.graph.is_expected(operand));
+            self.lacking.extend(expected.map(|operand| (operand, tier)));
         }
         if may_be_ready {
             self.queue.offer(&self.graph, handle);

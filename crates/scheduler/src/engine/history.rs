@@ -170,7 +170,7 @@ impl<A: Archive> Engine<A> {
     }
 
     /// The operands that have come to be expected since this was last called.
-    pub(crate) fn take_lacking(&mut self) -> Vec<Handle> {
+    pub(crate) fn take_lacking(&mut self) -> Vec<(Handle, Tier)> {
         std::mem::take(&mut self.lacking)
     }
 
@@ -179,7 +179,12 @@ impl<A: Archive> Engine<A> {
     }
 
     /// Call it before `operation` enters the graph from `home`.
-    pub(super) fn expect_operands(&mut self, operation: &Operation, home: Home) -> io::Result<()> {
+    pub(super) fn expect_operands(
+        &mut self,
+        operation: &Operation,
+        home: Home,
+        tier: Tier,
+    ) -> io::Result<()> {
         for operand in operation.operands().filter(|_| self.history.is_some()) {
             let is_lacking = match self.graph.get(operand) {
                 // A newer block repeats an old operation, and would take it away again if it were reverted.
@@ -188,7 +193,7 @@ impl<A: Archive> Engine<A> {
             };
             if is_lacking {
                 self.graph.expect(operand, Home::UNREAD, CostClass::Add);
-                self.lacking.push(operand);
+                self.lacking.push((operand, tier));
             }
         }
         Ok(())

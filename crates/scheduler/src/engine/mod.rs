@@ -56,8 +56,8 @@ pub struct Engine<A> {
     backlog: Backlog,
     /// Until all work of the skipped blocks is done.
     history: Option<History>,
-    /// Operands of skipped blocks that nobody has been asked for yet.
-    lacking: Vec<Handle>,
+    /// Operands of skipped blocks that nobody has been asked for yet, each with the tier of what uses it.
+    lacking: Vec<(Handle, Tier)>,
     /// Best-effort programs that covered work builds on, and whose handles are therefore pending or done. It only
     /// saves reading them again.
     promoted: BTreeSet<ProgramId>,

@@ -6,7 +6,7 @@ use veilpay_protocol::{
     B256, BatchId, Handle,
     Operation::{Constant, Mul, Neg},
     Tier,
-    wire::HandleState,
+    wire::{HandleState, MAX_OPERANDS},
 };
 use veilpay_scheduler::{MemoryArchive, Policy, Round, Stage};
 
@@ -310,4 +310,52 @@ fn it_calls_no_handle_unknown_while_best_effort_work_waits_or_it_lags() {
     rig.drain();
     assert_eq!(state(&mut rig, never_emitted, true), HandleState::Unknown);
     assert_eq!(state(&mut rig, never_emitted, false), HandleState::Undetermined);
+}
+
+#[test]
+fn a_salary_is_fetched_ahead_of_the_operands_of_junk() {
+    for is_used_by_junk_too in [false, true] {
+        let mut rig = Rig::new(1);
+        let mut old = past(&mut rig, 1, 4 * MAX_OPERANDS);
+        let salary = old[old.len() - 1];
+        old.truncate(old.len() - usize::from(!is_used_by_junk_too));
+        wipe(&mut rig);
+        rig.tier = Tier::BestEffort;
+        // The window takes in only so much of one contract, so there are many.
+        old.iter().zip((2..50).cycle()).for_each(|(&operand, app)| _ = rig.emit(app, Neg(operand)));
+        rig.commit();
+        rig.finalize();
+        (0..100).for_each(|_| assert!(rig.next_job().is_none()));
+        rig.tier = Tier::Covered;
+        rig.emit(1, Mul(salary, 2));
+        rig.commit();
+        assert!(rig.ask_for_operands(0).contains(&salary), "every peer is asked for junk's operands first");
+    }
+}
+
+#[test]
+fn under_endless_junk_it_works_at_once_and_becomes_complete_and_then_frees_abandoned_values() {
+    let mut rig = Rig::new(1);
+    rig.tier = Tier::BestEffort;
+    rig.products(2, 100);
+    rig.commit();
+    rig.finalize();
+    wipe(&mut rig);
+    rig.tier = Tier::Covered;
+    let abandoned = rig.fresh(1);
+    rig.commit();
+    rig.work_until(|rig| rig.has(abandoned));
+    rig.revert();
+
+    // Each block brings far more junk than the slot can do, from contracts that take turns with the old one.
+    rig.tier = Tier::BestEffort;
+    let mut play_block = |rig: &mut Rig| {
+        (3..20).for_each(|sponsor| _ = rig.products(sponsor, 1));
+        rig.commit();
+        rig.finalize();
+        rig.next_job().into_iter().for_each(|job| rig.finish(job));
+    };
+    backfill(&mut rig, &mut play_block);
+    play_block(&mut rig);
+    assert!(rig.engine.backlog(Tier::BestEffort) > 1000 && !rig.has(abandoned));
 }
