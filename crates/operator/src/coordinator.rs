@@ -127,11 +127,12 @@ impl Coordinator {
     }
 
     fn serve_subscribers(&mut self) {
-        let votes = self.engine.take_votes();
+        let (votes, promoted) = (self.engine.take_votes(), self.engine.take_promoted());
         for subscriptions in self.operator.subscriptions.iter() {
             let demand = {
                 let mut subscriptions = subscriptions.lock();
                 subscriptions.on_computed(&votes);
+                subscriptions.on_block(promoted.iter().copied());
                 subscriptions.take_demand()
             };
             if !demand.is_empty() {

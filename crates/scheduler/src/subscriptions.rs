@@ -135,7 +135,7 @@ impl Subscriptions {
     }
 
     /// Key nodes may see a block before this operator does, and a reorganization takes handles away for a moment.
-    /// So demand for the handles of a new block counts as new.
+    /// So demand for the handles that a new block covers, or pays for, counts as new.
     pub fn on_block(&mut self, handles: impl Iterator<Item = Handle>) {
         if self.class != Class::BestEffort && !self.wanted.is_empty() {
             let key_nodes = |handle: &Handle| self.wanted.get(handle).map_or(0, |&slots| key_nodes_in(slots));

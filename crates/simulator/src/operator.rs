@@ -224,9 +224,10 @@ impl World {
             self.operators[index].recording.completed(batch);
         }
         let SimOperator { engine, subscriptions, .. } = &mut self.operators[index];
-        let votes = engine.take_votes();
+        let (votes, promoted) = (engine.take_votes(), engine.take_promoted());
         for subscriptions in subscriptions.iter_mut() {
             subscriptions.on_computed(&votes);
+            subscriptions.on_block(promoted.iter().copied());
             let demand = subscriptions.take_demand();
             if !demand.is_empty() {
                 engine.demand(&demand);

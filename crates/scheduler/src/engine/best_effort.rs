@@ -86,7 +86,9 @@ impl<A: Archive> Engine<A> {
             self.counters.promoted += 1;
             for computation in &program.computations {
                 self.admit(computation, Origin { home, sponsor, tier: Tier::Covered }, None)?;
+                self.newly_promoted.push(computation.result);
             }
+            self.take_marks(&program);
         }
         Ok(())
     }

@@ -15,12 +15,12 @@ const MAX_LONG_CHAINS: usize = 256;
 const LEAST_DEPTH_OF_TOTAL: u32 = 16;
 
 impl<A: Archive> Engine<A> {
-    /// Says that people wait for these handles. Those that are covered and not computed yet go ahead. One that is in
-    /// no block yet is passed over, so its demand must be given again with its block.
+    /// Says that people wait for these handles. Those that are covered and not computed yet go ahead. Any other is passed
+    /// over, so its demand must be given again with its block, or when it is [promoted](Self::take_promoted).
     pub fn demand(&mut self, handles: &[Handle]) {
         for &handle in handles {
             let Some(node) = self.graph.get_mut(handle) else { continue };
-            if !std::mem::replace(&mut node.requested, true) {
+            if node.priority > Priority::BestEffort && !std::mem::replace(&mut node.requested, true) {
                 let priority = node.if_requested;
                 // Shortcuts come first, so that the links which they skip are not raised.
                 self.consider_shortcut(handle);

@@ -61,6 +61,7 @@ pub struct Engine<A> {
     /// Best-effort programs that covered work builds on, and whose handles are therefore pending or done. It only
     /// saves reading them again.
     promoted: BTreeSet<ProgramId>,
+    newly_promoted: Vec<Handle>,
     jobs: HashMap<JobId, Vec<Handle>>,
     partial_sums: HashMap<Handle, Bytes>,
     /// Requested handles at the end of long chains, which wait for slots to spare, and their serial time.
@@ -91,6 +92,7 @@ impl<A: Archive> Engine<A> {
             graph: Graph::default(),
             queue: Queue::new(policy, capacity),
             promoted: BTreeSet::new(),
+            newly_promoted: Vec::new(),
             jobs: HashMap::default(),
             partial_sums: HashMap::default(),
             long_chains: Vec::new(),
@@ -123,6 +125,11 @@ impl<A: Archive> Engine<A> {
     /// Votes on all that was computed or adopted since the last call.
     pub fn take_votes(&mut self) -> Vec<Vote> {
         std::mem::take(&mut self.votes)
+    }
+
+    /// The best-effort handles that covered work has paid for since the last call. Their demand must be given again.
+    pub fn take_promoted(&mut self) -> Vec<Handle> {
+        std::mem::take(&mut self.newly_promoted)
     }
 
     /// The covered batches that were completed since the last call, and at most one best-effort batch.

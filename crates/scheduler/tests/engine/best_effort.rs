@@ -240,3 +240,25 @@ fn work_that_is_paid_for_after_its_checkpoint_was_reverted_goes_ahead() {
         assert!(took_s < 0.3, "the payslip took {took_s} s on {links} links");
     }
 }
+
+#[test]
+fn a_payslip_that_was_best_effort_ranks_as_one_once_it_is_paid_for() {
+    for was_in_memory in [false, true] {
+        let mut rig = Rig::new(1);
+        let payslip = junk(&mut rig, 1, 1)[0];
+        rig.mark_in_last_program(payslip);
+        commit_final(&mut rig);
+        if was_in_memory {
+            let lost = rig.next_job().unwrap();
+            rig.engine.finish(lost.id, Vec::new());
+        }
+        rig.engine.demand(&[payslip]);
+        rig.products(2, 1000).into_iter().for_each(|handle| rig.request(handle));
+        rig.emit(1, Neg(payslip));
+        rig.commit();
+        assert!(rig.engine.take_promoted().contains(&payslip));
+        rig.engine.demand(&[payslip]);
+        let took_s = rig.work_until(|rig| rig.has(payslip));
+        assert!(took_s < 0.3, "the payslip took {took_s} s");
+    }
+}

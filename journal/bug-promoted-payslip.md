@@ -1,0 +1,14 @@
+# promoted-payslip: a payslip that was paid for late waited behind all other requests
+**State:** fixed
+
+**How it showed.** In the engine, a marked payment was best effort, and its worker asked for it. A later program paid for it. It then took 30 s, behind 1,000 other requests, although docs/quotas.md ranks a covered value that is marked and asked for first.
+
+**Cause.** `promote` took no marks. And key nodes say only once that they wait: that demand was dropped if the program was on disk, and was noted as dealt with, to no effect, if it was in memory.
+
+**Fix.** A promoted program's marks count, and demand is not noted for best effort. The engine names the handles that it promoted, and the subscriptions give their demand again, as for a new block.
+
+**Cost.** A look-up in each class's subscriptions for each promoted operation; unmeasured.
+
+**Test.** `a_payslip_that_was_best_effort_ranks_as_one_once_it_is_paid_for` failed before the fix, when it could not yet give the demand again, and passes with it. The two lines of the coordinator that pass the handles on have no test of their own.
+
+**Attack.** Not yet attacked.
