@@ -9,7 +9,7 @@ use crate::{
     shortcut::{Chain, MAX_CHAIN_LINKS, is_partial_sum},
 };
 
-/// Beyond this many, further long chains are left serial.
+/// Beyond this many of one sponsor, its further long chains are left serial.
 const MAX_LONG_CHAINS: usize = 256;
 /// A handle with a longer path of unfinished operations than this counts as a sum over many programs.
 const LEAST_DEPTH_OF_TOTAL: u32 = 16;
@@ -74,13 +74,19 @@ impl<A: Archive> Engine<A> {
     }
 
     fn reconsider_shortcuts(&mut self) {
-        self.long_chains.retain(|&(handle, _)| self.graph.get(handle).is_some());
-        for (handle, serial_us) in std::mem::take(&mut self.long_chains) {
+        // Sponsors take turns, since a block has only so much time for walks.
+        let mut turns = Vec::new();
+        for (sponsor, chains) in std::mem::take(&mut self.long_chains) {
+            let unfinished = chains.into_iter().filter(|&(handle, _)| self.graph.get(handle).is_some());
+            turns.extend(unfinished.enumerate().map(|(turn, (handle, us))| (turn, us, sponsor, handle)));
+        }
+        turns.sort_unstable();
+        for (_, serial_us, sponsor, handle) in turns {
             // Chains only get shorter, so the old length says whether another walk can be worth it.
             if self.shortcut_pays(handle, serial_us) {
                 self.consider_shortcut(handle);
             } else {
-                self.long_chains.push((handle, serial_us));
+                self.long_chains.entry(sponsor).or_default().push((handle, serial_us));
             }
         }
     }
@@ -100,11 +106,12 @@ impl<A: Archive> Engine<A> {
         let Some(node) = self.graph.get(handle).filter(is_eligible) else { return };
         let long_us = self.policy.long_chain_ms * 1000;
         let estimate_us = u64::from(node.depth) * node.work_us;
-        if estimate_us < long_us || self.long_chains.len() >= MAX_LONG_CHAINS {
+        let sponsor = node.sponsor;
+        if estimate_us < long_us || self.long_chains.get(&sponsor).map_or(0, Vec::len) >= MAX_LONG_CHAINS {
             return;
         }
         if self.counters.walked_links >= self.walk_limit {
-            return self.long_chains.push((handle, estimate_us));
+            return self.long_chains.entry(sponsor).or_default().push((handle, estimate_us));
         }
         // A skipped block can take over links that were shortened once, and no partial sum may be made twice.
         let chain = Chain::to(&self.graph, handle, self.skipped_through());
@@ -113,7 +120,7 @@ impl<A: Archive> Engine<A> {
             return;
         }
         if !self.shortcut_pays(handle, chain.serial_us) {
-            return self.long_chains.push((handle, chain.serial_us));
+            return self.long_chains.entry(sponsor).or_default().push((handle, chain.serial_us));
         }
         for changed in chain.shorten(&mut self.graph) {
             if let Some(node) = self.graph.get(changed).filter(|_| is_partial_sum(changed)) {

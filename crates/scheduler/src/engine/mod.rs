@@ -8,11 +8,15 @@ mod follow;
 mod history;
 mod work;
 
-use std::{collections::BTreeSet, io, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    time::Duration,
+};
 
 use alloy_primitives::map::HashMap;
 use bytes::Bytes;
-use veilpay_protocol::{B256, BatchId, Digest, Handle, ProgramId, Tier, Vote, wire::HandleState};
+use veilpay_protocol::{Address, B256, BatchId, Digest, Handle, ProgramId, Tier, Vote, wire::HandleState};
 
 use crate::{
     Archive, Capacity, CompleteBatch, Gap, JobId, Policy,
@@ -64,8 +68,8 @@ pub struct Engine<A> {
     newly_promoted: Vec<Handle>,
     jobs: HashMap<JobId, Vec<Handle>>,
     partial_sums: HashMap<Handle, Bytes>,
-    /// Requested handles at the end of long chains, which wait for slots to spare, and their serial time.
-    long_chains: Vec<(Handle, u64)>,
+    /// By sponsor, the requested handles at the end of long chains that wait for slots to spare, and their serial time.
+    long_chains: BTreeMap<Address, Vec<(Handle, u64)>>,
     /// No search for a shortcut starts in this block once `walked_links` has reached this.
     walk_limit: u64,
     is_catching_up: bool,
@@ -95,7 +99,7 @@ impl<A: Archive> Engine<A> {
             newly_promoted: Vec::new(),
             jobs: HashMap::default(),
             partial_sums: HashMap::default(),
-            long_chains: Vec::new(),
+            long_chains: BTreeMap::new(),
             walk_limit: 0,
             is_catching_up: false,
             head: 0,

@@ -82,12 +82,13 @@ impl<A: Archive> Engine<A> {
         Ok(())
     }
 
-    /// Adds `first`, and then what it makes possible and is at least as urgent, in ledger order.
+    /// Adds `first`, and then what it makes possible and is at least as urgent, in ledger order. A shortcut goes
+    /// first, or the links that it skips would hold it up whenever a request had raised them before it was made.
     fn extend(&mut self, draft: &mut Draft, first: Handle, limit_us: u64) {
         let Some(&Node { priority, position, .. }) = self.graph.get(first) else { return };
-        let mut candidates = BinaryHeap::from([Reverse((position, first))]);
+        let mut candidates = BinaryHeap::from([Reverse((false, position, first))]);
         while draft.has_room(limit_us)
-            && let Some(Reverse((_, handle))) = candidates.pop()
+            && let Some(Reverse((.., handle))) = candidates.pop()
         {
             let Some(node) = self.graph.ready_after(handle, |operand| draft.results.contains(&operand))
             else {
@@ -98,7 +99,8 @@ impl<A: Archive> Engine<A> {
             }
             for &dependent in &node.dependents {
                 let urgent = self.graph.get(dependent).filter(|next| next.priority >= priority);
-                candidates.extend(urgent.map(|next| Reverse((next.position, dependent))));
+                let is_serial = |next: &Node| !next.operation.operands().any(is_partial_sum);
+                candidates.extend(urgent.map(|next| Reverse((is_serial(next), next.position, dependent))));
             }
             let pad_us = self.capacity.costs.pad_us(&node.operation);
             draft.steps.push(Step { result: handle, operation: node.operation.clone(), pad_us });

@@ -141,3 +141,18 @@ fn a_shortcut_does_not_rest_on_a_block_that_is_newer_than_its_links() {
     rig.drain();
     assert!(rig.has(tip));
 }
+
+#[test]
+fn a_sponsor_that_requests_every_link_of_its_chain_does_not_keep_anothers_sum_serial() {
+    let mut rig = Rig::new(32);
+    let mut link = rig.fresh(2);
+    for _ in 0..5000 {
+        link = rig.emit(2, Operation::Neg(link));
+        rig.request(link);
+    }
+    let links = awaited_chain(&mut rig);
+    // The first sponsor has used up this block's search.
+    rig.commit();
+    let took_s = rig.work_until(|rig| rig.has(links[5000]));
+    assert!(took_s < 8.0, "the sum took {took_s} s");
+}
