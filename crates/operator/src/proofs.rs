@@ -139,4 +139,21 @@ mod tests {
             assert_eq!(root(), Some((BatchId::new(2, tier), batch.root)), "block 1 has no checkpoint yet");
         }
     }
+
+    #[test]
+    fn a_handle_of_many_batches_is_proved_by_the_only_one_that_is_recorded() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::in_folder(folder.path()).unwrap();
+        let capacity = Capacity { slots: 1, costs: Costs::default() };
+        let mut engine = Engine::new(store.clone(), 0, capacity, Policy::default()).unwrap();
+        (1..=4).for_each(|number| finalize(&mut engine, number, Tier::Covered, 0..1));
+        let job = engine.next_job().unwrap().unwrap();
+        engine.finish(job.id, plain::work(&job));
+        assert_eq!(engine.take_complete().unwrap().len(), 4);
+
+        let recorded = BatchId::new(3, Tier::Covered);
+        engine.on_settled(&[recorded]).unwrap();
+        let proofs = Prover::new(1).prove(&store, &[job.steps[0].result], |batch| batch != recorded).unwrap();
+        assert_eq!(proofs[0].as_ref().unwrap().batch, recorded, "the proof leads to no checkpoint");
+    }
 }

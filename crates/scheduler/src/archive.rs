@@ -25,6 +25,10 @@ pub(crate) const BACKLOG: Table<u64, StoredBatch> = Table::new(5);
 /// The programs of the unfinished ones, and the results of those programs that are done.
 pub(crate) const PROGRAMS: Table<ProgramId, Program> = Table::new(6);
 pub(crate) const RESULTS: Table<ProgramId, Leaves> = Table::new(7);
+/// The batch in `REPEATS` may go unrecorded for long. So each later one keeps its repeats here until its record is
+/// final, and they then point to it. Once a handle does, no batch need keep it.
+pub(crate) const UNRECORDED_REPEATS: Table<BatchId, Vec<Handle>> = Table::new(8);
+pub(crate) const RECORDED_REPEATS: Table<Handle, BatchId> = Table::new(9);
 
 /// The first block that emits a handle. If that block is abandoned, so is the handle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -132,7 +136,7 @@ pub struct MemoryArchive {
 impl MemoryArchive {
     /// Entries that are kept only while a block is undecided or work is undone.
     pub fn temporary_entries(&self) -> usize {
-        self.entries.range(vec![DRAFTS.prefix]..).count()
+        self.entries.range(vec![DRAFTS.prefix]..vec![UNRECORDED_REPEATS.prefix]).count()
     }
 }
 

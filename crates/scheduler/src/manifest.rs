@@ -5,7 +5,10 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use veilpay_protocol::{B256, BatchId, BlockId, Digest, Handle, Tier, Vote, checkpoint::Tree};
 
-use crate::{Archive, Home, MANIFESTS, ROOTS, archive::REPEATS};
+use crate::{
+    Archive, Home, MANIFESTS, ROOTS,
+    archive::{RECORDED_REPEATS, REPEATS, UNRECORDED_REPEATS},
+};
 
 /// What a manifest needs to know of a computed handle.
 #[derive(Clone, Copy)]
@@ -50,10 +53,10 @@ impl PartialManifest {
         self.missing -= 1;
     }
 
-    /// Drops the repeats that some complete batch proves already, so that they are not looked up all at once later.
+    /// Drops the repeats that some recorded batch proves already, so that they are not looked up all at once later.
     pub fn forget_proved_repeats(&mut self, archive: &impl Archive) -> io::Result<()> {
         for handle in std::mem::take(&mut self.leaves.repeats) {
-            self.leaves.repeats.extend(REPEATS.get(archive, handle)?.is_none().then_some(handle));
+            self.leaves.repeats.extend(RECORDED_REPEATS.get(archive, handle)?.is_none().then_some(handle));
         }
         Ok(())
     }
@@ -108,10 +111,16 @@ impl CompleteBatch {
         for (index, page) in (0..).zip(tree.pages(&votes)) {
             MANIFESTS.put(archive, (batch.id(), index), &page);
         }
+        let mut later = Vec::new();
         for handle in repeats {
-            if REPEATS.get(archive, handle)?.is_none() {
-                REPEATS.put(archive, handle, &batch.id());
+            match REPEATS.get(archive, handle)? {
+                None => REPEATS.put(archive, handle, &batch.id()),
+                Some(first) if first == batch.id() => {}
+                Some(_) => later.extend(RECORDED_REPEATS.get(archive, handle)?.is_none().then_some(handle)),
             }
+        }
+        if !later.is_empty() {
+            UNRECORDED_REPEATS.put(archive, batch.id(), &later);
         }
         ROOTS.put(archive, batch.id(), &batch.root);
         Ok(batch)
@@ -120,6 +129,15 @@ impl CompleteBatch {
     pub fn id(&self) -> BatchId {
         BatchId::new(self.block.number, self.tier)
     }
+}
+
+/// Lets a complete batch whose record is final prove the handles that it repeats.
+pub(crate) fn note_recorded(archive: &mut impl Archive, batch: BatchId) -> io::Result<()> {
+    if let Some(repeats) = UNRECORDED_REPEATS.get(archive, batch)? {
+        repeats.into_iter().for_each(|handle| RECORDED_REPEATS.put(archive, handle, &batch));
+        UNRECORDED_REPEATS.remove(archive, batch);
+    }
+    Ok(())
 }
 
 /// All pages of a batch's manifest, if the batch is complete.
@@ -135,10 +153,13 @@ pub fn whole_manifest(archive: &impl Archive, batch: BatchId) -> io::Result<Opti
     Ok(None)
 }
 
-/// The batches whose checkpoints may prove this handle. If any complete batch lists it, one of these does.
+/// The batches whose checkpoints may prove this handle. If any complete batch lists it, one of these does, and if any
+/// such batch has a final record, one of these has.
 pub fn batches_listing(archive: &impl Archive, handle: Handle) -> io::Result<Vec<BatchId>> {
     let Some(row) = archive.row(handle)? else { return Ok(Vec::new()) };
     let tiers =
         [Tier::Covered, Tier::BestEffort].into_iter().filter(|_| row.listed_in != Home::UNREAD.number);
-    Ok(tiers.map(|tier| BatchId::new(row.listed_in, tier)).chain(REPEATS.get(archive, handle)?).collect())
+    let first = REPEATS.get(archive, handle)?;
+    let recorded = if first.is_some() { RECORDED_REPEATS.get(archive, handle)? } else { None };
+    Ok(tiers.map(|tier| BatchId::new(row.listed_in, tier)).chain(first).chain(recorded).collect())
 }

@@ -70,7 +70,8 @@ impl Recording {
         })
     }
 
-    pub fn apply(&mut self, update: &ChainUpdate) {
+    /// Returns the complete batches whose records have turned out to be final.
+    pub fn apply(&mut self, update: &ChainUpdate) -> Vec<BatchId> {
         match update {
             ChainUpdate::Commit(block) => {
                 self.head = block.number;
@@ -96,9 +97,10 @@ impl Recording {
             }
             ChainUpdate::Finalize(block) => {
                 self.finalized.push_back(*block);
-                self.settle(block.number);
+                return self.settle(block.number);
             }
         }
+        Vec::new()
     }
 
     pub fn completed(&mut self, batch: CompleteBatch) {
@@ -170,15 +172,17 @@ impl Recording {
         std::mem::take(&mut self.evidence)
     }
 
-    fn settle(&mut self, finalized: u64) {
-        self.duties.retain(|_, duty| {
-            !duty.record.is_some_and(|record| record.holder <= finalized && duty.root == Some(record.root))
+    fn settle(&mut self, finalized: u64) -> Vec<BatchId> {
+        let done = self.duties.extract_if(.., |_, duty| {
+            duty.record.is_some_and(|record| record.holder <= finalized && duty.root == Some(record.root))
         });
+        let done = done.map(|(batch, _)| batch).collect();
         let first_open =
             self.duties.keys().find(|it| it.tier() == Tier::Covered).map_or(u64::MAX, |it| it.block());
         while let Some(block) = self.finalized.pop_front_if(|block| block.number < first_open) {
             self.settled = Some(block);
         }
+        done
     }
 }
 

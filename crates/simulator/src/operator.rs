@@ -129,7 +129,8 @@ impl World {
 
     pub fn operator_follows(&mut self, index: usize, update: &ChainUpdate) {
         self.operators[index].engine.apply(update).unwrap();
-        self.operators[index].recording.apply(update);
+        let settled = self.operators[index].recording.apply(update);
+        self.operators[index].engine.on_settled(&settled).unwrap();
         if let ChainUpdate::Commit(block) = update {
             for subscriptions in self.operators[index].subscriptions.iter_mut() {
                 subscriptions.on_block(block.batch(Tier::Covered).map(|computation| computation.result));

@@ -24,6 +24,7 @@ use crate::{
     blocks::{Blocks, OpenBatch},
     graph::{Graph, Priority},
     history::History,
+    manifest::note_recorded,
     queue::Queue,
 };
 
@@ -149,6 +150,11 @@ impl<A: Archive> Engine<A> {
             complete.push(batch);
         }
         Ok(complete)
+    }
+
+    /// Call it with what [`Recording::apply`](crate::Recording::apply) returns.
+    pub fn on_settled(&mut self, batches: &[BatchId]) -> io::Result<()> {
+        batches.iter().try_for_each(|&batch| note_recorded(&mut self.archive, batch))
     }
 
     pub fn archive(&self) -> &A {
