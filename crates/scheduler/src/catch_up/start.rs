@@ -9,6 +9,9 @@ use veilpay_protocol::Network;
 /// An operator whose start would be this far behind gains more by asking again than by reading from there.
 const FAR_BEHIND_BLOCKS: u64 = 256;
 const MAX_ROUNDS: u32 = 10;
+/// With too few claims to go by, it starts at most this far behind. Covered work of that age passes all other, so
+/// what is older most likely has a checkpoint. What has none is computed as the skipped blocks are read.
+const MAX_BEHIND_BLOCKS: u64 = 1800;
 
 pub struct StartSurvey {
     may_be_bad: usize,
@@ -52,8 +55,10 @@ impl StartSurvey {
         let settled = claims.get(self.may_be_bad).map_or(0, |&&settled| settled);
         let start = settled.min(self.finalized).max(self.own);
         // Among few claims, a low one may be a liar's.
-        let may_gain = start + FAR_BEHIND_BLOCKS < self.finalized && !self.has_honest_majority();
-        (!may_gain || self.rounds >= MAX_ROUNDS).then_some(start)
+        if self.has_honest_majority() || start + FAR_BEHIND_BLOCKS >= self.finalized {
+            return Some(start);
+        }
+        (self.rounds >= MAX_ROUNDS).then_some(start.max(self.finalized.saturating_sub(MAX_BEHIND_BLOCKS)))
     }
 }
 
@@ -82,6 +87,27 @@ mod tests {
         assert_eq!(survey.end_round(), None);
         survey.on_claim(12, 900);
         assert_eq!(survey.end_round(), Some(900));
+    }
+
+    #[test]
+    fn with_too_few_claims_it_reads_no_more_of_a_long_history_than_of_a_short_one() {
+        for finalized in [10_000, 10_000_000] {
+            let mut survey = StartSurvey { finalized, ..survey(5) };
+            (0..6).for_each(|peer| _ = survey.on_claim(peer, finalized - 10));
+            assert_eq!((0..MAX_ROUNDS).find_map(|_| survey.end_round()), Some(finalized - 1800));
+        }
+    }
+
+    // Known issue: restart-in-a-rush
+    #[test]
+    #[should_panic(expected = "it reads 350 blocks before it votes")]
+    fn what_it_reads_before_it_votes_does_not_grow_with_the_lag_of_checkpoints() {
+        let [calm, rush] = [20, 350].map(|lag| {
+            let mut survey = survey(1000 - lag);
+            (0..13).for_each(|peer| _ = survey.on_claim(peer, 1000 - lag));
+            1000 - survey.end_round().unwrap()
+        });
+        assert!(rush <= 2 * calm, "in a rush it reads {rush} blocks before it votes");
     }
 
     #[test]
