@@ -30,8 +30,9 @@ const ROUND: Duration = Duration::from_millis(500);
 const SAMPLES_OF_EACH_KIND: usize = 8;
 const BLOCKS_PAST_FINALITY: u64 = 4;
 const MAX_TARGETS: usize = 512;
-/// Strangers have little credit, so only this many older targets are wanted again in a round.
-const REPEATS: usize = 16;
+/// Strangers have little credit, so only this many older targets are wanted again in a round. It is as many as a round
+/// can add, so that each has its turn in the very next one.
+const REPEATS: usize = 2 * SAMPLES_OF_EACH_KIND;
 /// No check of a draw, which is what the benchmark makes public, is likely to hold this.
 const FALSE_VALUE: i128 = 77;
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
@@ -41,6 +42,7 @@ pub async fn run(network: Arc<Network>, ledger: Rpc, asks: RigAsks) {
     let key_nodes = Intruders::start(&peers, &asks, |_, _| {});
     let (mut false_claims, mut claiming) = (VecDeque::<Claim>::new(), JoinSet::new());
     let (mut targets, mut sampled_through) = (VecDeque::<(RequestId, u64)>::new(), 0);
+    let mut new_targets = 0;
     // A repeat would replace the first want, which must stay where a reorganization finds it.
     for repeats_class in [Class::Awaited, Class::BestEffort].into_iter().cycle() {
         let round = sleep(ROUND);
@@ -53,9 +55,9 @@ pub async fn run(network: Arc<Network>, ledger: Rpc, asks: RigAsks) {
             Class::ALL.into_iter().for_each(|class| key_nodes.send(class, &cancel));
 
             // A repeat claims that its request is in a block that is final already.
-            let repeats = targets.iter().choose_multiple(&mut rand::thread_rng(), REPEATS).into_iter();
+            let repeats = repeats(&targets, std::mem::take(&mut new_targets)).into_iter();
             let add = repeats
-                .map(|&(id, block)| Want::OnLedger { id, block: block.min(finalized.number) })
+                .map(|(id, block)| Want::OnLedger { id, block: block.min(finalized.number) })
                 .collect();
             key_nodes.send(repeats_class, &WantShares { cancel: Vec::new(), add });
 
@@ -70,12 +72,21 @@ pub async fn run(network: Arc<Network>, ledger: Rpc, asks: RigAsks) {
                 false_claims.extend(claim);
                 let add = ids.iter().map(|&id| Want::OnLedger { id, block: head.number }).collect();
                 key_nodes.send(Class::Covered, &WantShares { cancel: Vec::new(), add });
+                new_targets = ids.len();
                 targets.extend(ids.into_iter().map(|id| (id, head.number)));
                 sampled_through = head.number;
             }
         }
         round.await;
     }
+}
+
+/// The last `new` targets, which have not been repeated yet, and some of the others.
+fn repeats<T: Copy>(targets: &VecDeque<T>, new: usize) -> Vec<T> {
+    let mut newest_first = targets.iter().rev().copied();
+    let mut chosen: Vec<_> = newest_first.by_ref().take(new).collect();
+    chosen.extend(newest_first.choose_multiple(&mut rand::thread_rng(), REPEATS - chosen.len()));
+    chosen
 }
 
 /// Some of a block's requests, and a false claim about one that is public.
@@ -103,4 +114,19 @@ async fn sample(
         shares: Vec::new(),
     });
     Ok(([some_of(Requested::SIGNATURE_HASH), some_of(Denied::SIGNATURE_HASH)].concat(), claim))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_target_is_repeated_in_the_round_after_it_was_found() {
+        let targets: VecDeque<_> = (0..MAX_TARGETS).collect();
+        for new in 0..=REPEATS {
+            let repeated = repeats(&targets, new);
+            assert_eq!(repeated.len(), REPEATS);
+            assert!((MAX_TARGETS - new..MAX_TARGETS).all(|target| repeated.contains(&target)));
+        }
+    }
 }
