@@ -18,6 +18,7 @@ fn payslips(rig: &mut Rig, sponsor: u8, count: usize) -> Vec<Handle> {
 /// How long work may wait for its lane. They are not the policy's own numbers, so that a longer wait fails a test.
 const REQUESTS_WAIT_BLOCKS: usize = 6;
 const PAYSLIPS_WAIT_BLOCKS: usize = 4;
+const TOTALS_WAIT_BLOCKS: usize = 90;
 
 /// Commits what was emitted, and lets it wait so many blocks.
 fn wait_for(rig: &mut Rig, blocks: usize) {
@@ -200,13 +201,45 @@ fn a_modest_sum_does_not_wait_for_a_rush_of_payslips_to_end() {
     (0..30).for_each(|_| sum = rig.emit(1, Operation::Add(sum, term)));
     rig.mark_in_last_program(term);
     rig.request(sum);
-    let blocks = Policy::default().total_lane.after_blocks;
-    for block in 0..blocks + 10 {
+    for block in 0..TOTALS_WAIT_BLOCKS + 10 {
         // Each block brings a little more than the slots can do until the next.
         payslips(&mut rig, 1, 20);
         rig.commit();
         (0..9).for_each(|_| _ = rig.next_job().map(|job| rig.finish(job)));
-        assert!(!rig.has(sum) || block >= blocks, "it passed payslips in block {block}");
+        assert!(!rig.has(sum) || block >= TOTALS_WAIT_BLOCKS, "it passed payslips in block {block}");
     }
     assert!(rig.engine.awaited_backlog().as_millis() > 100 && rig.has(sum));
+}
+
+// Known issue: parked-refill
+#[test]
+#[should_panic(expected = "behind a sponsor whose bucket is worth 1.25 s")]
+fn a_sponsor_cannot_park_its_refill_and_release_it_ahead_of_a_payslip() {
+    let mut rig = Rig::new(8);
+    // A firm that is too large for the payslips' lane.
+    payslips(&mut rig, 1, 2000);
+    rig.commit();
+    rig.drain();
+
+    // The other sponsor has 10 core-seconds, and spends the 3 that it gains in each block. They first make a chain
+    // that keeps one slot busy for a minute, and for the last 40 s of that they go into work on its end.
+    let mut end = rig.fresh(2);
+    for _ in 0..20 {
+        end = (0..120).fold(end, |link, _| rig.emit(2, Operation::Mul(link, 1)));
+        rig.commit();
+    }
+    let mut parked = Vec::new();
+    for block in 0..40 {
+        parked.extend((0..120).map(|factor| rig.emit(2, Operation::Mul(end, 120 * block + factor))));
+        rig.commit();
+    }
+    rig.work_until(|rig| rig.has(end));
+    for handle in parked {
+        rig.mark(handle);
+        rig.request(handle);
+    }
+    let payslip = payslips(&mut rig, 1, 1)[0];
+    wait_for(&mut rig, PAYSLIPS_WAIT_BLOCKS);
+    let took_s = rig.work_until(|rig| rig.has(payslip));
+    assert!(took_s < 2.5, "a payslip waited {took_s} s behind a sponsor whose bucket is worth 1.25 s");
 }
