@@ -25,6 +25,16 @@ fn awaited_chain(rig: &mut Rig) -> Vec<Handle> {
     links
 }
 
+/// Returns the end of a chain that cannot be shortened.
+fn request_every_link(rig: &mut Rig, sponsor: u8, links: usize) -> Handle {
+    let mut link = rig.fresh(sponsor);
+    for _ in 0..links {
+        link = rig.emit(sponsor, Operation::Neg(link));
+        rig.request(link);
+    }
+    link
+}
+
 #[test]
 fn an_awaited_chain_is_summed_in_parallel_and_every_link_still_resolves() {
     let mut rig = Rig::new(32);
@@ -99,11 +109,7 @@ fn reverting_a_shortened_chain_cancels_its_partial_sums() {
 #[test]
 fn requesting_every_link_of_a_chain_does_not_walk_it_once_for_each() {
     let mut rig = Rig::new(32);
-    let mut link = rig.fresh(1);
-    for _ in 0..3000 {
-        link = rig.emit(1, Operation::Neg(link));
-        rig.request(link);
-    }
+    let link = request_every_link(&mut rig, 1, 3000);
     rig.commit();
     assert!(rig.engine.counters().walked_links < 150_000);
     rig.drain();
@@ -145,11 +151,7 @@ fn a_shortcut_does_not_rest_on_a_block_that_is_newer_than_its_links() {
 #[test]
 fn a_sponsor_that_requests_every_link_of_its_chain_does_not_keep_anothers_sum_serial() {
     let mut rig = Rig::new(32);
-    let mut link = rig.fresh(2);
-    for _ in 0..5000 {
-        link = rig.emit(2, Operation::Neg(link));
-        rig.request(link);
-    }
+    request_every_link(&mut rig, 2, 5000);
     let links = awaited_chain(&mut rig);
     // The first sponsor has used up this block's search.
     rig.commit();
