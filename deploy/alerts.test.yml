@@ -163,6 +163,26 @@ tests:
           - { labels: '{alertname="KeyNodeShedding"}', value: 1 }
           - { labels: '{alertname="CheckpointsLagging"}', value: 1 }
 
+  - name: an operator that is idle, runs a job or works off its backlog is not stalled
+    interval: 1m
+    input_series:
+      - *operators
+      - *slots
+      - *key_nodes
+      - *streams
+      - *gateway
+      - *finalized
+      - { series: 'veilpay_operator_backlog{instance="idle"}', values: 0x40 }
+      - { series: 'veilpay_operator_running_jobs{instance="idle"}', values: 0x40 }
+      - { series: 'veilpay_operator_backlog{instance="busy"}', values: 5+1x40 }
+      - { series: 'veilpay_operator_running_jobs{instance="busy"}', values: 1x40 }
+      - { series: 'veilpay_operator_backlog{instance="quick"}', values: 50-1x40 }
+      - { series: 'veilpay_operator_running_jobs{instance="quick"}', values: 0x40 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 35m
+        exp_samples: []
+
   - name: an operator lies once
     interval: 1m
     input_series:
