@@ -10,7 +10,7 @@
 A high tip alone never stops a transaction from being sent. While the base fee is above the cap, a new transaction fails with `TooDear` before it leaves the process, which a payroll command reports with exit code 5.
 One that was already sent waits, and the log says how to raise the cap.
 
-**Cost.** On a ledger whose base fee is above 200 gwei, or that wants a tip above 10, nothing lands until the cap is raised. Below the cap a stranger can still raise the tip to 10 gwei. The pages leave fees to the wallet.
+**Cost.** On a ledger whose base fee is above 200 gwei, nothing lands until the cap is raised. The same went for one that wants a tip above 10, which [was a bug](bug-tip-held-low.md). Below the cap a stranger can still raise the tip to 10 gwei. The pages leave fees to the wallet.
 
 **Test.** The first case, `one_transfer_of_a_stranger_does_not_set_what_a_sender_pays`, failed before and passes. New are `above_its_cap_a_sender_sends_nothing_new_and_what_it_has_sent_waits` and `no_market_and_no_number_of_raises_takes_fees_above_the_cap`.
 Two tests now raise the cap, and assert what they did: `fees_follow_a_base_fee_that_rises_and_an_earlier_process_that_paid_too_little_holds_up_nothing`, whose base fee is 10,000 gwei, and `raised_fees_replace_the_old_ones_and_are_not_raised_again`.

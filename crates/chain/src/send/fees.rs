@@ -9,7 +9,7 @@ const BASE_FEE_HEADROOM: u128 = 2;
 /// The most that a transaction offers for a unit of gas, base fee and tip together, unless another cap is set.
 pub const DEFAULT_MAX_FEE_GWEI: u64 = 200;
 /// An endpoint suggests the tip that recent blocks paid, which one transfer of a stranger can set. So a suggestion
-/// is followed only up to this part of the cap.
+/// is followed only up to this part of the cap, until the transaction is [held up](Market::after).
 const CAP_PER_TIP: u128 = 20;
 const WEI_PER_GWEI: u128 = 1_000_000_000;
 
@@ -30,6 +30,8 @@ pub(super) struct Market {
     pub base_fee_wei: u128,
     pub priority_fee_wei: u128,
     pub max_fee_gwei: u64,
+    /// How many times the limit on the tip has been doubled.
+    pub tip_doublings: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +44,12 @@ impl Market {
     pub fn fees(self) -> Fees {
         let priority_wei = self.tip_wei();
         self.capped(Fees { max_wei: self.base_fee_wei * BASE_FEE_HEADROOM + priority_wei, priority_wei })
+    }
+
+    /// For an account that has stood still for so many bumps. The suggested tip may then be what the ledger really
+    /// wants, so twice as much of it is followed with each.
+    pub fn after(self, bumps: u32) -> Self {
+        Self { tip_doublings: bumps, ..self }
     }
 
     /// Whether these fees may not do for the next block, whose base fee can be an eighth higher.
@@ -74,7 +82,7 @@ impl Market {
     }
 
     fn tip_wei(self) -> u128 {
-        self.priority_fee_wei.min(self.cap_wei() / CAP_PER_TIP)
+        self.priority_fee_wei.min((self.cap_wei() / CAP_PER_TIP) << self.tip_doublings)
     }
 
     fn capped(self, fees: Fees) -> Fees {
@@ -109,7 +117,7 @@ mod tests {
     proptest! {
         #[test]
         fn raised_fees_replace_the_old_ones_and_are_not_raised_again(before: [u64; 2], after: [u64; 2]) {
-            let market = |[base, tip]: [u64; 2]| Market { base_fee_wei: base.into(), priority_fee_wei: tip.into(), max_fee_gwei: u64::MAX };
+            let market = |[base, tip]: [u64; 2]| Market { base_fee_wei: base.into(), priority_fee_wei: tip.into(), max_fee_gwei: u64::MAX, tip_doublings: 0 };
             let (old, now) = (market(before).fees(), market(after));
             let new = now.replacing(old, now.fees()).unwrap();
             prop_assert!(new.max_wei * 10 > old.max_wei * 11 && new.priority_wei * 10 > old.priority_wei * 11);
@@ -123,7 +131,7 @@ mod tests {
         ) {
             let mut offered = None;
             for (base_fee_wei, priority_fee_wei, bumps) in markets {
-                let market = Market { base_fee_wei, priority_fee_wei, max_fee_gwei };
+                let market = Market { base_fee_wei, priority_fee_wei, max_fee_gwei, tip_doublings: bumps };
                 let bid = market.bid(bumps);
                 let fees = offered.map_or(bid, |old| market.replacing(old, bid).unwrap_or(old));
                 prop_assert!(fees.priority_wei <= fees.max_wei && fees.max_wei <= market.cap_wei());

@@ -57,7 +57,7 @@ impl Account {
         if is_alert {
             shared.refresh_priority_fee().await;
         }
-        let market = shared.market();
+        let market = shared.market().after(stall.bumps());
         for nonce in (first..=last).take(MAX_RESENT) {
             let (slot, is_first) = ((account, nonce), nonce == first);
             let may_be_missing = is_alert || nonce >= pending;

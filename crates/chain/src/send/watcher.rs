@@ -67,6 +67,7 @@ impl Watcher {
                 base_fee_wei: head.base_fee_per_gas.into(),
                 priority_fee_wei,
                 max_fee_gwei,
+                tip_doublings: 0,
             }),
         });
         let weak = Arc::downgrade(&shared);

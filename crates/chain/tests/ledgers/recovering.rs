@@ -3,6 +3,8 @@
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
+use alloy_consensus::{Transaction, TxEnvelope};
+use alloy_eips::Decodable2718;
 use alloy_primitives::{B256, Bytes, U64, keccak256};
 use serde_json::{Value, json};
 use veilpay_chain::{Sender, Tag, Watcher};
@@ -89,4 +91,22 @@ async fn a_transaction_that_no_ledger_would_take_is_refused_and_holds_up_nothing
     let refusal = eventually(async { invalid?.finalized().await }).await.unwrap_err();
     assert!(refusal.to_string().contains("intrinsic gas too low"), "{refusal}");
     assert_eq!(final_notes(&bench, echo, &later).await, [2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transactions_land_on_a_ledger_that_really_wants_a_high_tip_below_the_cap() {
+    const TIP_WEI: u64 = 30_000_000_000;
+    let (bench, _, echo) = bench_with_echo().await;
+    let tip_of = |params: &Value| {
+        let raw: Bytes = serde_json::from_value(params[0].clone()).unwrap();
+        TxEnvelope::decode_2718(&mut &raw[..]).unwrap().max_priority_fee_per_gas().unwrap()
+    };
+    let sender = sender_behind(&bench, move |method, params| match method {
+        "eth_maxPriorityFeePerGas" => Handling::Answer(json!(U64::from(TIP_WEI))),
+        SEND if tip_of(params) < TIP_WEI.into() => Handling::Answer(json!(B256::ZERO)),
+        _ => Handling::Forward,
+    })
+    .await;
+    let sent = send_notes(&sender, echo, 1..=3).await;
+    assert_eq!(final_notes(&bench, echo, &sent).await, [1, 2, 3]);
 }
