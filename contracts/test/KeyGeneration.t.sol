@@ -87,10 +87,7 @@ contract KeyGenerationTest is Network {
     }
 
     function makeTheKeyWithoutTheLastNode() external {
-        for (uint256 i; i < 12; ++i) {
-            vm.prank(nodes[i]);
-            ceremony.deal(0, "dealing");
-        }
+        _deal(0, 12);
         _confirm(0, 0, 12, _keys(1));
         require(ceremony.publicKeys().length > 0, "there is no key");
     }
@@ -105,14 +102,15 @@ contract KeyGenerationTest is Network {
 
     /// @dev Any way to replace a seat begins so. Until there is one, each lost seat is lost for good.
     function dealAgainWithoutTheLastNode() external {
-        for (uint256 i; i < 12; ++i) {
-            vm.prank(nodes[i]);
-            ceremony.deal(1, "a dealing of its own share");
-        }
+        _deal(1, 12);
     }
 
     function _dealAll(uint32 attempt) private {
-        for (uint256 i; i < nodes.length; ++i) {
+        _deal(attempt, nodes.length);
+    }
+
+    function _deal(uint32 attempt, uint256 count) private {
+        for (uint256 i; i < count; ++i) {
             vm.prank(nodes[i]);
             ceremony.deal(attempt, "dealing");
         }
