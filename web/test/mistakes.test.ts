@@ -31,6 +31,25 @@ async function asEmployer(): Promise<Page> {
   return page
 }
 
+/** Answers as the ledger does when a range of blocks is too full to search. */
+function refuseSearches(
+  page: Page,
+  isTooFull: (filter: { fromBlock: Hex; topics: unknown[] }) => boolean,
+) {
+  const error = { code: -32005, message: 'too many logs' }
+  return page.route(net.network.ledger, async (route) => {
+    const calls = [route.request().postDataJSON()].flat()
+    const response = await route.fetch()
+    const json = await response.json()
+    for (const [i, reply] of [json].flat().entries()) {
+      const { method, params } = calls[i]
+      if (method === 'eth_getLogs' && params[0].fromBlock && isTooFull(params[0]))
+        Object.assign(reply, { result: undefined, error })
+    }
+    await route.fulfill({ response, json })
+  })
+}
+
 startForFile()
 
 test("a file that equals last month's has no run chosen for it, and confirming says that nobody was paid", async () => {
@@ -53,19 +72,8 @@ test('a run is confirmed although the blocks after its start are too full to sea
   const payRun = card(page, 'Pay run')
   await upload(payRun, 'pay.csv', payFile(staff()))
   await payRun.getByLabel('Confirm run 2').check()
-  const error = { code: -32005, message: 'too many logs' }
-  await page.route(net.network.ledger, async (route) => {
-    const calls = [route.request().postDataJSON()].flat()
-    const response = await route.fetch()
-    const json = await response.json()
-    for (const [i, reply] of [json].flat().entries()) {
-      const { method, params } = calls[i]
-      // Only a search for one run's batches names a second topic.
-      if (method === 'eth_getLogs' && params[0].fromBlock && params[0].topics[1])
-        Object.assign(reply, { result: undefined, error })
-    }
-    await route.fulfill({ response, json })
-  })
+  // Only a search for one run's batches names a second topic.
+  await refuseSearches(page, ({ topics }) => Boolean(topics[1]))
   await payRun.locator('button.primary').click()
   await see(payRun, 'Nobody was paid now')
   await page.unrouteAll({ behavior: 'ignoreErrors' })
@@ -75,18 +83,7 @@ test('an open page follows the firm again after blocks that are too full to sear
   const page = await asEmployer()
   await see(card(page, 'Staff'), `${staff().length} workers`)
   const full = await employer().getBlockNumber({ cacheTime: 0 })
-  const error = { code: -32005, message: 'too many logs' }
-  await page.route(net.network.ledger, async (route) => {
-    const calls = [route.request().postDataJSON()].flat()
-    const response = await route.fetch()
-    const json = await response.json()
-    for (const [i, reply] of [json].flat().entries()) {
-      const { method, params } = calls[i]
-      if (method === 'eth_getLogs' && params[0].fromBlock && BigInt(params[0].fromBlock) <= full)
-        Object.assign(reply, { result: undefined, error })
-    }
-    await route.fulfill({ response, json })
-  })
+  await refuseSearches(page, ({ fromBlock }) => BigInt(fromBlock) <= full)
   const worker = privateKeyToAddress(generatePrivateKey())
   await send('hire', [0, 0n, [{ worker, salary: await encrypt(1n, 4), limit: '0x' }]])
   await see(card(page, 'Staff'), `${staff().length + 1} workers`)
