@@ -28,6 +28,8 @@ Payroll has 24,472 bytes of code, of the 24,576 allowed. Its ABI is the same, bu
 
 **Test.** In `Debts.t.sol`, `test_aDismissalBeforeTheLastBasisPointCostsTheWholeDebt` is the first case, which now costs $612.34. `testFuzz_noInstalmentsMakeADebtCheaperToRead` plays any draw and any shares, and `test_instalmentsThatWereHandedBack…` follows the money through a new hire. All three fail without the fix. `test_theDearestDismissalFits…` holds the gas.
 
-Replaced tests: `test_aDismissalShowsNothingOfWhatPaysHaveRepaid` asked only that the loss differ from one number, which whole percents would have satisfied. `a_debt_that_is_larger_than_the_pay…` in `e2e/employer.rs` asserted the rest, $1,740. It now asserts the whole $2,000, and the balance after a new hire. Four tests in `Debts.t.sol` and `Covers.t.sol` that opened `owed` for the rest now take its unpaid share. The books of `testFuzz_everyAdvanceLeavesTheTreasuryExactlyOnce` and the model of `payroll-under-faults` follow the new rule.
+Replaced tests: `test_aDismissalShowsNothingOfWhatPaysHaveRepaid` asked only that the loss differ from one number, which whole percents would have satisfied. `a_debt_that_is_larger_than_the_pay…` in `e2e/employer.rs` asserted the rest, $1,740. It now asserts the whole $2,000, and the balance after a new hire. The tests in `Debts.t.sol` and `Covers.t.sol` that opened `owed` for the rest now take its unpaid share. The books of `testFuzz_everyAdvanceLeavesTheTreasuryExactlyOnce` and the model of `payroll-under-faults` follow the new rule.
+
+That program seldom dismisses anyone during instalments: seed 4712 kept every promise for 240 s without doing so. In a copy that cut the salary and paid before each dismissal, the new model agreed with every figure, and the old one differed on 80. Neither run had faults on nodes.
 
 **Attack.** Not yet attacked.
