@@ -12,6 +12,8 @@
 
 **Test.** `terms::a_worker_is_not_shown_credit_that_cannot_be_drawn`, which is the first case: it passes. So does the script that showed it on the command line. `terms::a_limit_above_the_net_salary_is_neither_offered_nor_drawn`, and for the page `web/test/no-credit.test.ts`.
 
+The page's test failed now and then. Once it had heard of a new salary, the page hid the figure until that was opened, and the test passed only by seeing the moment before. The page now shows $0.00 whenever there is an obstacle, and the test is unchanged.
+
 **Attack.** An independent review read both clients against `requestAdvance`, and found no condition that they miss. It ran the tests in Rust, which pass, and not the page's. The page may show the old figure for one poll after a change.
 
 **Commits.** 466e86c, 53d089a.
