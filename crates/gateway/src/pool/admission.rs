@@ -10,6 +10,7 @@ use veilpay_protocol::gateway::{DecryptCall, Problem, ProblemKind};
 use veilpay_protocol::{ANYONE, Address, Class, Network, PerClass, RequestId, Requested, SignedRequest, Via};
 use veilpay_reads::{Allowed, Flow, GrantKeys};
 
+use super::seen::Seen;
 use super::{Answers, Asked, Basis, Entry, Phase, RequestPool, Route, Serial, rate_limited};
 use crate::Settings;
 
@@ -22,6 +23,8 @@ const REMEMBERED_ALLOWANCES: NonZeroUsize = NonZeroUsize::new(1 << 16).unwrap();
 const LEAST_RETRY_AFTER_MS: u64 = 1_000;
 /// Anyone can bring all of a firm's old shared requests again, so they stand this far behind its new ones.
 const OLD_SHARED_SETBACK_MS: u64 = 60_000;
+/// A replay stands this far behind new requests. It is short, since it may be a reader who has lost its connection.
+const REPLAY_SETBACK_MS: u64 = 10_000;
 
 /// A well-formed [`DecryptCall`]. Hashing it is slow, so that is done before the pool is entered.
 #[derive(Debug)]
@@ -72,6 +75,8 @@ pub struct Admission {
     readers: TokenBuckets<Address>,
     /// Whoever has seen a request can open it again, so it counts against an allowance once in [`BURST_S`].
     charged: TokenBuckets<RequestId>,
+    /// A covered request does not count again even then, or a bad gateway could keep an allowance empty for an hour.
+    seen: Seen,
 }
 
 impl Admission {
@@ -83,6 +88,7 @@ impl Admission {
             lingering: PerClass::default(),
             readers: TokenBuckets::new(TokenBucket::new(per_s, BURST_S * per_s), REMEMBERED_ALLOWANCES),
             charged: TokenBuckets::new(TokenBucket::new(1, 1), REMEMBERED_ALLOWANCES),
+            seen: Seen::default(),
         }
     }
 
@@ -91,7 +97,15 @@ impl Admission {
         self.lingering[route.class].remove(&serial);
     }
 
+    /// A request that has yet to go on the ledger costs gas each time, and one that has just come may be a hedge.
+    fn is_replay(&mut self, id: RequestId, basis: Basis, now_ms: u64) -> bool {
+        basis != Basis::Ledger(None) && self.seen.contains(id) && self.charged.wait_ms(&id, now_ms) == 0
+    }
+
     fn charge(&mut self, request: &Requested, route: Route, now_ms: u64) {
+        if route.class == Class::Covered {
+            self.seen.insert(request.id, now_ms);
+        }
         // Anyone can sign in that name, and so could use up the allowance of all.
         if route.is_free() || request.reader == ANYONE || self.charged.wait_ms(&request.id, now_ms) > 0 {
             return;
@@ -104,7 +118,7 @@ impl Admission {
 impl Route {
     /// Anyone can replay a request from the ledger, and that must not use up its reader's allowance.
     fn is_free(self) -> bool {
-        self.class == Class::Awaited || matches!(self.basis, Basis::Ledger(Some(_)))
+        self.class == Class::Awaited || self.is_replay || matches!(self.basis, Basis::Ledger(Some(_)))
     }
 }
 
@@ -117,12 +131,10 @@ impl RequestPool {
         }
         let (reader, size) = (call.signed.request.reader, size_of(&call.signed));
         let problem = match self.look_up(call.id, &call.signed, &call.grant_keys, true) {
-            Some((request, basis)) => self.objection(
-                &request,
-                self.route(&call.signed, &request, basis, now_ms, now_ms),
-                size,
-                now_ms,
-            ),
+            Some((request, basis)) => {
+                let route = self.route(&call.signed, &request, basis, now_ms, now_ms);
+                self.objection(&request, route, size, now_ms)
+            }
             None => self.over_allowance(reader, now_ms),
         };
         problem.map_or(Ok(Signature::Unchecked), Err).inspect_err(|problem| self.stats.refused(problem.error))
@@ -192,7 +204,8 @@ impl RequestPool {
 
     pub(super) fn admit(&mut self, serial: Serial, request: &Requested, basis: Basis, now_ms: u64) {
         let Entry { signed, opened_ms, .. } = &self.entries[&serial];
-        let (route, size) = (self.route(signed, request, basis, *opened_ms, now_ms), size_of(signed));
+        let (signed, opened_ms) = (signed.clone(), *opened_ms);
+        let (route, size) = (self.route(&signed, request, basis, opened_ms, now_ms), size_of(&signed));
         if let Some(problem) = self.objection(request, route, size, now_ms) {
             // Otherwise a reader without a quota could have any number of calls screened for nothing.
             if route.class == Class::BestEffort {
@@ -255,7 +268,7 @@ impl RequestPool {
     }
 
     fn route(
-        &self,
+        &mut self,
         signed: &SignedRequest,
         request: &Requested,
         basis: Basis,
@@ -264,9 +277,11 @@ impl RequestPool {
     ) -> Route {
         // Anyone can make up any number of these. The ledger charges nobody for them either, once it has them.
         if request.is_public && !signed.request.is_shared() {
-            return Route { class: Class::BestEffort, flow: Flow::STRANGERS, basis, stands_ms: opened_ms };
+            let (class, flow) = (Class::BestEffort, Flow::STRANGERS);
+            return Route { class, flow, basis, stands_ms: opened_ms, is_replay: false };
         }
         let class = self.index.class_of(request);
+        let is_replay = class == Class::Covered && self.admission.is_replay(request.id, basis, now_ms);
         let marked_at = self.index.marked_at(&request.handles).filter(|_| class == Class::Awaited);
         let age_ms = match (marked_at, basis) {
             (Some(at), _) => self.head_timestamp.saturating_sub(at).saturating_mul(1_000),
@@ -275,10 +290,11 @@ impl RequestPool {
             {
                 OLD_SHARED_SETBACK_MS
             }
+            (None, _) if is_replay => REPLAY_SETBACK_MS,
             (None, _) => 0,
         };
         let stands_ms = opened_ms.saturating_add(age_ms.saturating_sub(now_ms - opened_ms));
-        Route { class, flow: Flow::of(request), basis, stands_ms }
+        Route { class, flow: Flow::of(request), basis, stands_ms, is_replay }
     }
 
     fn objection(&mut self, request: &Requested, route: Route, size: u64, now_ms: u64) -> Option<Problem> {

@@ -14,6 +14,7 @@
 mod admission;
 mod answers;
 mod screening;
+mod seen;
 mod stats;
 mod submission;
 mod subscriptions;
@@ -120,6 +121,8 @@ struct Route {
     /// The time by which it stands in its flow: that of its arrival, or for a payslip as much later as it was old by
     /// then. Whoever has seen a request can bring it again, and that must not hold up a new payslip.
     stands_ms: u64,
+    /// It was admitted before. That is not its reader's doing, for all that the gateway knows.
+    is_replay: bool,
 }
 
 /// What allows a request.
