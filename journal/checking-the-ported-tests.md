@@ -46,16 +46,19 @@ and that shedding still compares flows, so a tenant can hold three shares of mem
 
 | Test | What it no longer holds | Why it is left |
 |---|---|---|
-| `gateways_that_stand_by_do_not_submit…` | It allowed no duplicate in any try. Now it judges only a try during which no block was made. It still fails if a hedged gateway submits at once. | Gateways no longer watch the ledger's pool, so a block that just misses a request makes a duplicate by design. |
-| `it_submits_after_one_block…` | It was within the same block. | The design gives up that block. |
+| `gateways_that_stand_by_do_not_submit…` | It allowed no duplicate in any try. It now judges every try again, and allows one duplicate for each gateway only if a block was made meanwhile that lacks the request. | Gateways no longer watch the ledger's pool, so a block that just misses a request makes a duplicate by design. |
+| `it_submits_after_one_block…` | It was within the same block. It now holds the cause exactly: nothing is sent for a minute without a block, and the request is sent in the first poll after one. | The design gives up that block. |
 | `checks_for_strangers_bad_gateways_and_heavy_reads…` | A gateway's heavy checks have a looser bound. | Credit is now the only bound on a caller, and a gateway has much. |
-| `grantors_without_a_quota_share…`, `a_reader_whose_requests_without_a_quota…` | 434 wide requests are held where under 150 were, and up to 500 are screened where 200 were. | Best effort has a 64th of the memory in place of a rate, and its readers the same allowance as others. Those numbers follow from the settings. |
-| `it_fetches_an_old_value_at_once…` | A hedge is not held back when key nodes are slow. | By design a long wait ends with all three gateways asked. |
+| `grantors_without_a_quota_share…`, `a_reader_whose_requests_without_a_quota…` | 434 wide requests are held where under 150 were, and 400 are screened where 200 were. Both numbers are now exact, where 449 and 500 passed. | Best effort has a 64th of the memory in place of a rate, and its readers the same allowance as others. Those numbers follow from the settings. |
+| `it_fetches_an_old_value_at_once…` | A hedge is held back for 5 s at most. `it_fetches_no_old_value_that_slow_key_nodes_give_the_first_gateway_meanwhile` now holds that much. | By design a long wait ends with all three gateways asked. |
 | `a_rate_limit_is_told_apart_and_cannot_put_us_to_sleep`, and its twin in TypeScript | Their successors let one gateway put off its own next call by 30 s, where it was 2. The other gateways are called at once. `rate_limits_cannot_put_us_to_sleep_while_one_gateway_asks_for_none` and its twin now hold that two liars take nothing from the reader's calls to the third in those 2 s. | Readers that came back within 2 s, whatever they were told, caused a collapse. |
 | The prowler | It repeats 16 of its targets in a round with a false block, where it repeated all. Each target's first want stays open, so an early answer is still seen. | All strangers together get credit for 94 wants a second in a class. More repeats would take it from the probe of direct reads, and weaken that. |
 | The audit | It has the two spots that [its page](../docs/audit.md#changes-to-tests) describes. | The protocol no longer shows either. |
 
 The SDK's `one that hangs…` was in this table, since a silent gateway was no longer named. It is named again after 10 s, and `one that hangs is named` holds that.
+
+The tests of gateways in this table were later made as strict as the design allows, and those of the pool were each seen to catch a planted fault. Their old bounds cannot come back without the mechanisms that went:
+watching the ledger's pool, and a rate for best effort. No promise asks for either.
 
 The tests of reports, of shedding by id and of watching the ledger's pool went with those mechanisms.
 
@@ -158,7 +161,7 @@ An independent review read these changes. It planted no bug, and did not run the
 | Change | As strict as what it replaced? |
 |---|---|
 | `a_small_sponsor_passes…` and `a_crowd_of_small_sponsors…`, `ef86144` | **No.** They had waited a fixed number of blocks, and now read the wait from the policy, so any wait would pass. `6c130c7` fixes it at 6 blocks, and 4 for payslips. It was 3, and the new order chose that on purpose. |
-| `other_requests_pass_payslips…`, `ef86144` | Yes, until the lane opens. After that the old behaviour is gone by design, and the new limit is 3.3 s for 3.1. |
+| `other_requests_pass_payslips…`, `ef86144` | Yes, until the lane opens. After that the old behaviour is gone by design, and the limit became 3.3 s for 3.1. It now counts what passes, none before and eight after, and leaves the payslips themselves 3.01 s. |
 | The other tests of `ef86144` | Yes. They have the same assertions under new names of settings. `a0603b0` and `c6e1c3b` change no test. |
 | The audit's `votesAmiss`, `81e5f91` | **A little weaker.** That the first push holds the whole past is gone by design, and every vote must still come. But it asks for the operator's head only after the first push, so a push that is early by less than that call goes unseen. The simulator checks each vote at the moment that it is sent. |
 | The simulator, `81e5f91` | Stricter. It has the same limits, more crashes and three more invariants, and wants every operator complete. |
