@@ -22,12 +22,13 @@ use axum::{
 use futures::{FutureExt, StreamExt, stream};
 use hyper::rt::Executor;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{MutexGuard, Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use crate::caller_at;
 
 /// Addresses are hashed to these, so that nothing is kept for each.
 const QUEUES: usize = 1 << 14;
+const CALL_QUEUES: usize = 1 << 10;
 
 pub struct AddressTurns {
     queues: Box<[Arc<Semaphore>]>,
@@ -40,6 +41,25 @@ pub struct Spawner(Arc<Mutex<Weak<OwnedSemaphorePermit>>>);
 
 #[derive(Default)]
 struct Woken(Notify);
+
+/// Lets each address have one call at a time in some other queue, so that addresses take turns in it.
+pub struct OnePerAddress {
+    queues: Box<[tokio::sync::Mutex<()>]>,
+    hasher: RandomState,
+}
+
+impl Default for OnePerAddress {
+    fn default() -> Self {
+        Self { queues: (0..CALL_QUEUES).map(|_| Default::default()).collect(), hasher: RandomState::new() }
+    }
+}
+
+impl OnePerAddress {
+    /// The address's next call waits until the result is dropped.
+    pub async fn turn(&self, address: IpAddr) -> MutexGuard<'_, ()> {
+        self.queues[self.hasher.hash_one(caller_at(address)) as usize % CALL_QUEUES].lock().await
+    }
+}
 
 impl AddressTurns {
     pub fn new(turns: usize) -> Self {

@@ -199,7 +199,11 @@ impl Context {
     /// Serves `router` to other nodes, with `/healthz`, `/readyz` and `/metrics`, until shutdown.
     pub async fn serve(&self, router: Router) -> Result<()> {
         let server = Server::bind(self.config().listen).await?.with_limits(self.config().limits);
-        self.serve_on(server, identify_callers(router, self.network.clone(), self.identity.address())).await
+        self.serve_on(
+            server,
+            identify_callers(self.with_health(router), self.network.clone(), self.identity.address()),
+        )
+        .await
     }
 
     /// The same for the public, who come in crowds and have no credentials to read. So they take turns by address.
@@ -207,7 +211,15 @@ impl Context {
         let mut limits = self.config().limits;
         limits.buffered_bytes.get_or_insert(PUBLIC_BUFFERED_BYTES);
         let server = Server::bind(self.config().listen).await?.with_limits(limits);
-        self.serve_on(server.with_address_turns(), router).await
+        self.serve_on(server.with_address_turns(), self.with_health(router)).await
+    }
+
+    fn with_health(&self, router: Router) -> Router {
+        let node = self.clone();
+        router
+            .route("/healthz", get(async || "alive\n"))
+            .route("/readyz", get(async move |uri: Uri| node.answer_readyz(&uri)))
+            .merge(telemetry::metrics_routes())
     }
 
     async fn serve_on(&self, mut server: Server, router: Router) -> Result<()> {
@@ -218,11 +230,6 @@ impl Context {
         }
         tracing::info!(role = self.shared.role, address = %server.address(), "listening");
 
-        let node = self.clone();
-        let router = router
-            .route("/healthz", get(async || "alive\n"))
-            .route("/readyz", get(async move |uri: Uri| node.answer_readyz(&uri)))
-            .merge(telemetry::metrics_routes());
         let publish = async {
             loop {
                 tokio::time::sleep(READINESS_INTERVAL).await;

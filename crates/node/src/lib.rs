@@ -29,6 +29,7 @@ pub mod tls;
 pub mod usage;
 pub mod whole_file;
 
+pub use address_turns::OnePerAddress;
 pub use answer::{Refusal, RouterExt};
 pub use caller::{Caller, identify_callers};
 pub use config::{Limits, NodeConfig, TlsFiles};

@@ -218,6 +218,7 @@ impl Meter {
     fn charge(&self, mut read: &[u8]) -> bool {
         let state = &mut *self.0.lock();
         state.read_bytes = state.read_bytes.saturating_add(read.len());
+        state.place.moved(read.len());
         while let (Protocol::Unknown { matched: 0, .. }, [b'\r' | b'\n', rest @ ..]) = (state.protocol, read)
         {
             read = rest;
@@ -263,8 +264,12 @@ impl<Io: Unpin> Metered<Io> {
         Self { io, cut_off: Box::pin(meter.cut_off()), meter, _file: file }
     }
 
-    fn wrote<T>(&self, outcome: Poll<T>) -> Poll<T> {
-        self.meter.0.lock().is_backed_up = outcome.is_pending();
+    fn wrote(&self, outcome: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        let state = &mut *self.meter.0.lock();
+        state.is_backed_up = outcome.is_pending();
+        if let Poll::Ready(Ok(bytes)) = outcome {
+            state.place.moved(bytes);
+        }
         outcome
     }
 

@@ -3,16 +3,22 @@
 //! A limit alone lets whoever reaches it first keep everyone else out. So when something runs out, an address that
 //! holds far more of it than the asker loses its largest connections. Below the limits, nobody is treated differently.
 //! The network's own nodes have accounts apart from their addresses, and may hold more before they count as hogs.
+//!
+//! Addresses cannot tell apart the callers behind one proxy, nor a crowd from one attacker with many addresses. Among
+//! those, room goes from the connections that have held most for longest while moving least. An ordinary call always
+//! gets in, so to keep it out an attacker must fill the whole room anew faster than the call is answered.
 
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, HashMap},
     net::{IpAddr, Ipv6Addr},
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use veilpay_protocol::Seat;
 
@@ -20,10 +26,24 @@ use veilpay_protocol::Seat;
 const HOG_FACTOR: usize = 2;
 /// A member may hold as much as this many addresses, since it carries whole blocks, and addresses are cheap.
 const MEMBER_WEIGHT: usize = 64;
-/// Enough for a connection or an ordinary call, which are let in however far a hog has overdrawn.
-const SMALL_BYTES: usize = 128 << 10;
+/// Enough for a connection with TLS and an ordinary call, which are let in however far a hog has overdrawn.
+const SMALL_BYTES: usize = 256 << 10;
+/// A connection keeps pace if in this time it reads or writes as many bytes as it holds.
+const TURNOVER_MS: i64 = 30_000;
+/// It can be this far ahead of that pace, and begins so. Only when it is as far behind does it give way to an equal.
+const PATIENCE_MS: i64 = 5_000;
+const SHORTLIST: usize = 256;
+const SHORTLIST_LIFETIME: Duration = Duration::from_millis(100);
 /// What it takes to keep a piece of a reply, besides its bytes.
 const PIECE_BYTES: usize = 256;
+
+// New requests stop at the limit on bytes. These lie beyond it, in eighths of it.
+/// Requests that were let in may grow, or a full server could not send the replies that would empty it.
+const TO_FINISH: usize = 10;
+/// Small connections get in, so that they need not break off large work that is under way.
+const FOR_SMALL: usize = 11;
+/// Whoever had others cut off need not wait until they have let go.
+const ON_CREDIT: usize = 12;
 
 #[derive(Clone, Copy, Debug)]
 enum Resource {
@@ -57,6 +77,8 @@ impl Party {
 type Amounts = [usize; 3];
 /// The address and the length of a buffer.
 type BufferId = (usize, usize);
+/// Connections to close, the worst and then the oldest first, with what each would free.
+type Losers = BinaryHeap<(i64, Reverse<u64>, usize)>;
 
 #[derive(Clone)]
 pub struct Room(Arc<Mutex<Books>>);
@@ -71,12 +93,70 @@ struct Books {
     /// How many replies keep each buffer. It counts against each of their callers, but only once in `used`.
     buffers: HashMap<BufferId, usize>,
     arrivals: u64,
+    /// Of all addresses.
+    shortlist: Shortlist,
 }
 
 #[derive(Default)]
 struct Account {
     held: Amounts,
-    connections: HashMap<u64, (Amounts, CancellationToken)>,
+    connections: HashMap<u64, Connection>,
+    shortlist: Shortlist,
+}
+
+/// The connections that lagged most a moment ago. Looking through them all for each caller would stop a full server.
+#[derive(Default)]
+struct Shortlist {
+    ids: Vec<u64>,
+    made_at: Option<Instant>,
+}
+
+impl Shortlist {
+    fn renew<'a>(&mut self, now: Instant, all: impl Iterator<Item = (&'a u64, &'a Connection)>) {
+        if self.ids.len() > SHORTLIST / 2 && self.made_at.is_some_and(|at| now < at + SHORTLIST_LIFETIME) {
+            return;
+        }
+        let mut all: Vec<_> = all.map(|(&id, it)| (Reverse(it.lag_at(now).max(0)), id)).collect();
+        if all.len() > SHORTLIST {
+            all.select_nth_unstable(SHORTLIST);
+        }
+        (self.ids, self.made_at) = (all.iter().take(SHORTLIST).map(|&(_, id)| id).collect(), Some(now));
+    }
+}
+
+struct Connection {
+    held: Amounts,
+    cut_off: CancellationToken,
+    /// What it has held for how long, less what its traffic made up for, in byte-milliseconds. As of `settled_at`.
+    lag: i64,
+    settled_at: Instant,
+}
+
+impl Connection {
+    fn lag_at(&self, now: Instant) -> i64 {
+        let (bytes, ms) = (self.held[2] as i64, now.duration_since(self.settled_at).as_secs_f64() * 1e3);
+        self.lag.saturating_add((bytes as f64 * ms) as i64).clamp(-bytes * PATIENCE_MS, bytes * TURNOVER_MS)
+    }
+
+    fn settle(&mut self) {
+        let now = Instant::now();
+        (self.lag, self.settled_at) = (self.lag_at(now), now);
+    }
+
+    fn start_afresh(&mut self) {
+        self.lag = -(self.held[2] as i64) * PATIENCE_MS;
+    }
+}
+
+/// Who wants more.
+#[derive(Clone, Copy)]
+struct Asker {
+    party: Party,
+    connection: u64,
+    /// What that connection holds so far.
+    bytes: usize,
+    /// It would rather wait than take the place of a connection that keeps pace.
+    can_wait: bool,
 }
 
 /// Some of what one connection makes the server hold, given back when it is dropped.
@@ -97,100 +177,166 @@ impl Room {
             open: HashMap::new(),
             buffers: HashMap::new(),
             arrivals: 0,
+            shortlist: Shortlist::default(),
         })))
     }
 
     /// A place for one connection, and what is cancelled when the connection must be closed.
-    pub fn enter(&self, address: IpAddr, bytes: usize) -> Option<(Hold, CancellationToken)> {
-        let (caller, books) = (Party::Address(caller_at(address)), &mut *self.0.lock());
-        let fits = books.make_room(caller, Resource::Connections, 1, books.limits[0])
-            && books.make_room(caller, Resource::Bytes, bytes, books.bytes_to_finish());
+    pub fn enter(&self, address: IpAddr, bytes: usize, can_wait: bool) -> Option<(Hold, CancellationToken)> {
+        let (party, books) = (Party::Address(caller_at(address)), &mut *self.0.lock());
+        books.arrivals += 1;
+        let asker = Asker { party, connection: books.arrivals, bytes: 0, can_wait };
+        let fits = books.make_room(Asker { bytes, ..asker }, Resource::Connections, 1, books.limits[0])
+            && books.make_room(asker, Resource::Bytes, bytes, books.eighths(TO_FINISH));
         fits.then(|| {
-            books.arrivals += 1;
-            let (connection, cut_off) = (books.arrivals, CancellationToken::new());
-            books.attach(connection, caller, Amounts::default(), cut_off.clone());
-            let mut hold = Hold { room: self.clone(), connection, held: Amounts::default(), buffer: None };
-            hold.add(books, [1, 0, bytes]);
-            (hold, cut_off)
+            let (held, cut_off) = ([1, 0, bytes], CancellationToken::new());
+            let mut connection =
+                Connection { held, cut_off: cut_off.clone(), lag: 0, settled_at: Instant::now() };
+            connection.start_afresh();
+            books.attach(asker.connection, party, connection);
+            add(&mut books.used, held);
+            (Hold { room: self.clone(), connection: asker.connection, held, buffer: None }, cut_off)
         })
     }
 }
 
 impl Books {
-    /// New requests stop at the limit. Those that were let in may grow by a quarter more, or a full server
-    /// could not send the replies that would empty it.
-    fn bytes_to_finish(&self) -> usize {
-        self.limits[2].saturating_add(self.limits[2] / 4)
+    fn eighths(&self, eighths: usize) -> usize {
+        self.limits[2].saturating_mul(eighths) / 8
     }
 
-    /// Whether `caller` may take `amount`. The last taker may overdraw, so that no reply is too large ever to be sent.
-    fn make_room(&mut self, caller: Party, resource: Resource, amount: usize, limit: usize) -> bool {
-        let kind = resource as usize;
+    /// Whether `asker` may take `amount`. The last taker may overdraw, so that no reply is too large ever to be sent.
+    fn make_room(&mut self, asker: Asker, resource: Resource, amount: usize, limit: usize) -> bool {
+        let (kind, is_bytes) = (resource as usize, matches!(resource, Resource::Bytes));
         if self.used[kind] < limit {
             return true;
         }
-        let own = self.callers.get(&caller).map_or(0, |account| account.held[kind]);
-        let largest = self.callers.iter_mut().max_by_key(|(party, account)| party.rank(account.held[kind]));
-        let bar = caller.rank(HOG_FACTOR * (own + amount));
-        let Some((&hog, account)) = largest.filter(|(party, it)| party.rank(it.held[kind]) > bar) else {
+        let own = self.callers.get(&asker.party).map_or(0, |account| account.held[kind]);
+        let bytes = asker.bytes + if is_bytes { amount } else { 0 };
+        let mut losers = self.largest_of_a_hog(asker.party.rank(HOG_FACTOR * (own + amount)), kind);
+        if losers.is_empty() {
+            if is_bytes && bytes <= SMALL_BYTES && self.used[2] < self.eighths(FOR_SMALL) {
+                return true;
+            }
+            losers = self.laggards(Asker { bytes, ..asker }, asker.party.rank(own), kind);
+        }
+        if losers.is_empty() {
             return false;
-        };
-        let sizes = account.connections.iter().map(|(&id, (held, _))| (held[kind], Reverse(id)));
-        let (mut sizes, mut freed) = (sizes.collect::<BinaryHeap<_>>(), 0);
-        let mut closed = Vec::new();
+        }
+        let mut freed = 0;
         while freed < amount
-            && let Some((size, Reverse(id))) = sizes.pop()
+            && let Some((_, Reverse(id), size)) = losers.pop()
         {
-            closed.push(id);
+            tracing::debug!(caller = ?self.open.get(&id), ?resource, "closing a connection that crowds out others");
+            metrics::counter!("veilpay_http_cut_off_total").increment(1);
+            self.close(id);
             freed += size;
         }
-        tracing::debug!(caller = ?hog, ?resource, "closing connections of a caller that crowds out the others");
-        metrics::counter!("veilpay_http_cut_off_total").increment(closed.len() as u64);
-        closed.into_iter().for_each(|connection| self.close(connection));
         // What they hold is free only in a moment, and until then the asker's bytes come on top.
-        amount <= SMALL_BYTES || self.used[2] < self.limits[2].saturating_add(self.limits[2] / 2)
+        amount <= freed.min(SMALL_BYTES) || self.used[2] < self.eighths(ON_CREDIT)
+    }
+
+    fn largest_of_a_hog(&self, bar: usize, kind: usize) -> Losers {
+        let ranks = self.callers.iter().map(|(party, account)| (party.rank(account.held[kind]), account));
+        let hog = ranks.max_by_key(|&(rank, _)| rank).filter(|&(rank, _)| rank > bar);
+        let connections = hog.into_iter().flat_map(|(_, account)| &account.connections);
+        connections.map(|(&id, it)| (it.held[kind] as i64, Reverse(id), it.held[kind])).collect()
+    }
+
+    /// The connections that give way to `asker`, in its own account and at addresses that hold no less. One that is
+    /// larger than the asker's does so sooner, in proportion. All do if a small asker would otherwise be refused.
+    fn laggards(&mut self, asker: Asker, own_rank: usize, kind: usize) -> Losers {
+        let (now, insists) = (Instant::now(), !asker.can_wait && asker.bytes <= SMALL_BYTES);
+        let is_address = |party: &Party| matches!(party, Party::Address(_));
+        let addresses = self.callers.iter().filter(|(party, _)| is_address(party));
+        self.shortlist.renew(now, addresses.flat_map(|(_, account)| &account.connections));
+        let mut ids = self.shortlist.ids.clone();
+        ids.retain(|id| self.open.get(id) != Some(&asker.party));
+        if let Some(Account { connections, shortlist, .. }) = self.callers.get_mut(&asker.party) {
+            shortlist.renew(now, connections.iter());
+            ids.extend(&shortlist.ids);
+        }
+        let gives_way = |id: u64| {
+            let (&party, account) = self.callers.get_key_value(self.open.get(&id)?)?;
+            let it = account.connections.get(&id).filter(|it| id != asker.connection && it.held[kind] > 0)?;
+            let is_no_smaller = is_address(&party) && party.rank(account.held[kind]) >= own_rank;
+            let lag = it.lag_at(now);
+            let is_behind = lag > it.held[2].min(asker.bytes) as i64 * PATIENCE_MS;
+            let loses = (party == asker.party || is_no_smaller) && (is_behind || insists);
+            loses.then_some((lag.max(0), Reverse(id), it.held[kind]))
+        };
+        ids.into_iter().filter_map(gives_way).collect()
     }
 
     /// The same for a connection that is there already. One that was closed gets nothing.
     fn make_room_for(&mut self, hold: &Hold, resource: Resource, amount: usize, limit: usize) -> bool {
-        let caller = self.open.get(&hold.connection).copied();
-        caller.is_some_and(|caller| self.make_room(caller, resource, amount, limit))
+        let (connection, party) = (hold.connection, self.open.get(&hold.connection).copied());
+        let (Some(party), Some(bytes)) = (party, self.connection(connection).map(|it| it.held[2])) else {
+            return false;
+        };
+        self.make_room(Asker { party, connection, bytes, can_wait: false }, resource, amount, limit)
     }
 
-    fn attach(&mut self, connection: u64, caller: Party, held: Amounts, cut_off: CancellationToken) {
+    /// A small connection gets into a full room, so it must not go on to take what the large ones need to finish.
+    fn make_room_to_grow(&mut self, hold: &Hold, amount: usize) -> bool {
+        let held = self.connection(hold.connection).map_or(0, |it| it.held[2]);
+        let becomes_large = held <= SMALL_BYTES && held + amount > SMALL_BYTES;
+        let limit = if becomes_large { self.limits[2] } else { self.eighths(TO_FINISH) };
+        self.make_room_for(hold, Resource::Bytes, amount, limit)
+    }
+
+    fn connection(&mut self, id: u64) -> Option<&mut Connection> {
+        self.callers.get_mut(self.open.get(&id)?)?.connections.get_mut(&id)
+    }
+
+    fn attach(&mut self, id: u64, caller: Party, connection: Connection) {
         let account = self.callers.entry(caller).or_default();
-        add(&mut account.held, held);
-        account.connections.insert(connection, (held, cut_off));
-        self.open.insert(connection, caller);
+        add(&mut account.held, connection.held);
+        account.connections.insert(id, connection);
+        self.open.insert(id, caller);
     }
 
-    fn detach(&mut self, connection: u64) -> Option<(Amounts, CancellationToken)> {
-        let caller = self.open.remove(&connection)?;
+    fn detach(&mut self, id: u64) -> Option<Connection> {
+        let caller = self.open.remove(&id)?;
         let account = self.callers.get_mut(&caller)?;
-        let (held, cut_off) = account.connections.remove(&connection)?;
-        subtract(&mut account.held, held);
+        let connection = account.connections.remove(&id)?;
+        subtract(&mut account.held, connection.held);
+        for shortlist in [&mut account.shortlist, &mut self.shortlist] {
+            shortlist.ids.retain(|&other| other != id);
+        }
         if account.connections.is_empty() {
             self.callers.remove(&caller);
         }
-        Some((held, cut_off))
+        Some(connection)
     }
 
-    fn close(&mut self, connection: u64) {
-        self.detach(connection).inspect(|(_, cut_off)| cut_off.cancel());
+    fn close(&mut self, id: u64) {
+        self.detach(id).inspect(|connection| connection.cut_off.cancel());
     }
 
     /// Changes what an open connection and its address hold.
     fn post(&mut self, hold: &Hold, amounts: Amounts, change: fn(&mut Amounts, Amounts)) {
         if let Some(account) = self.open.get(&hold.connection).and_then(|it| self.callers.get_mut(it))
-            && let Some((held, _)) = account.connections.get_mut(&hold.connection)
+            && let Some(connection) = account.connections.get_mut(&hold.connection)
         {
-            change(held, amounts);
+            connection.settle();
+            change(&mut connection.held, amounts);
             change(&mut account.held, amounts);
         }
     }
 }
 
 impl Hold {
+    /// Says that the connection has read or written so many bytes.
+    pub(crate) fn moved(&self, bytes: usize) {
+        if bytes > 0
+            && let Some(connection) = self.room.0.lock().connection(self.connection)
+        {
+            connection.settle();
+            connection.lag -= bytes as i64 * TURNOVER_MS;
+        }
+    }
+
     /// An empty hold of the same connection.
     pub fn another(&self) -> Self {
         Self { room: self.room.clone(), held: Amounts::default(), buffer: None, ..*self }
@@ -207,8 +353,8 @@ impl Hold {
     /// Moves the connection and all that it holds to another account.
     fn move_to(&self, party: Party) {
         let books = &mut *self.room.0.lock();
-        if let Some((held, cut_off)) = books.detach(self.connection) {
-            books.attach(self.connection, party, held, cut_off);
+        if let Some(connection) = books.detach(self.connection) {
+            books.attach(self.connection, party, connection);
         }
     }
 
@@ -221,6 +367,13 @@ impl Hold {
             && books.make_room_for(self, Resource::Bytes, bytes, limit);
         if fits {
             hold.add(&mut books, [0, 1, bytes]);
+            // A small connection that is used again is as good as a new one, which its caller could have opened.
+            let is_as_new = |it: &&mut Connection| it.held[1] == 1 && it.held[2] <= SMALL_BYTES;
+            books
+                .connection(self.connection)
+                .filter(is_as_new)
+                .into_iter()
+                .for_each(Connection::start_afresh);
         }
         drop(books);
         fits.then_some(hold)
@@ -233,7 +386,7 @@ impl Hold {
         }
         let room = self.room.clone();
         let books = &mut *room.0.lock();
-        let fits = books.make_room_for(self, Resource::Bytes, bytes, books.bytes_to_finish());
+        let fits = books.make_room_to_grow(self, bytes);
         if fits {
             self.add(books, [0, 0, bytes]);
         }
@@ -251,8 +404,12 @@ impl Hold {
     pub fn keep(&self, bytes: Bytes) -> Option<Bytes> {
         let (id, size) = ((bytes.as_ptr().addr(), bytes.len()), bytes.len() + PIECE_BYTES);
         let mut books = self.room.0.lock();
-        let (is_new, limit) = (!books.buffers.contains_key(&id), books.bytes_to_finish());
-        if !books.make_room_for(self, Resource::Bytes, size, if is_new { limit } else { usize::MAX }) {
+        let is_new = !books.buffers.contains_key(&id);
+        if !(if is_new {
+            books.make_room_to_grow(self, size)
+        } else {
+            books.open.contains_key(&self.connection)
+        }) {
             return None;
         }
         *books.buffers.entry(id).or_default() += 1;
@@ -319,10 +476,14 @@ pub fn caller_at(address: IpAddr) -> IpAddr {
 
 #[cfg(test)]
 mod tests {
+    use tokio::time::advance;
+
     use super::*;
 
+    const MB: usize = 1 << 20;
+
     fn connect(room: &Room, host: u8, bytes: usize) -> Option<(Hold, CancellationToken)> {
-        room.enter([10, 0, 0, host].into(), bytes)
+        room.enter([10, 0, 0, host].into(), bytes, true)
     }
 
     fn assert_is_empty(room: &Room) {
@@ -349,11 +510,11 @@ mod tests {
         assert_is_empty(&room);
     }
 
-    #[test]
-    fn equals_are_refused_and_a_hog_is_cut_off_and_everything_is_given_back() {
-        let room = Room::new(9, 10, 1_000);
+    #[tokio::test(start_paused = true)]
+    async fn equals_are_refused_and_a_hog_is_cut_off_and_everything_is_given_back() {
+        let room = Room::new(9, 10, 1_000 * MB);
         let holding = |host, requests| {
-            let (place, cut_off) = connect(&room, host, 0).unwrap();
+            let (place, cut_off) = connect(&room, host, MB).unwrap();
             let requests: Vec<_> = (0..requests).map(|_| place.request(0).unwrap()).collect();
             (place, cut_off, requests)
         };
@@ -365,7 +526,7 @@ mod tests {
         assert!(larger.0.request(0).is_none());
         drop(larger);
         let returned = holding(1, 2);
-        assert_eq!(room.0.lock().used, [3, 7, 0]);
+        assert_eq!(room.0.lock().used, [3, 7, 3 * MB]);
 
         drop((smaller, newcomer, returned));
         assert_is_empty(&room);
@@ -382,29 +543,83 @@ mod tests {
 
     #[test]
     fn a_full_room_takes_no_new_request_but_lets_an_old_one_finish() {
-        let room = Room::new(9, 9, 1_000);
+        let room = Room::new(9, 9, 1_000 * MB);
         let (place, _) = connect(&room, 1, 0).unwrap();
-        let mut old = place.request(1_000).unwrap();
+        let mut old = place.request(1_000 * MB).unwrap();
         assert!(place.request(1).is_none());
-        assert!(old.take(250) && !old.take(1));
+        assert!(old.take(250 * MB) && !old.take(1));
     }
 
-    #[test]
-    fn what_a_closed_connection_has_not_let_go_of_is_not_lent_without_end() {
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_that_keeps_pace_loses_nothing_to_its_own_and_one_that_only_drips_does() {
+        let room = Room::new(99, 99, 30 * MB);
+        let crowd = [(); 3].map(|()| connect(&room, 1, 10 * MB).unwrap());
+        let mut call = connect(&room, 1, 0).unwrap().0;
+        for second in 0..70 {
+            advance(Duration::from_secs(1)).await;
+            for (index, (place, _)) in crowd.iter().enumerate() {
+                place.moved(if index == 1 && second >= 60 { 1_000 } else { MB / 2 });
+            }
+            let (small, _) = connect(&room, 1, 32 << 10).unwrap();
+            assert!(small.request(6 << 10).is_some());
+            assert!(second >= 60 || !call.take(10 * MB));
+        }
+        assert!(call.take(MB));
+        assert_eq!(crowd.each_ref().map(|(_, cut_off)| cut_off.is_cancelled()), [false, true, false]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_newcomer_outlasts_as_many_later_ones_as_there_are_places_from_its_own_address_or_from_many() {
+        for hosts in [1, 9_999] {
+            let (room, mut attacker) = (Room::new(1_000, 999, 999 * MB), Vec::new());
+            let mut attack = |connections| {
+                for _ in 0..connections {
+                    let [high, low] = ((attacker.len() % hosts) as u16).to_be_bytes();
+                    attacker.push(room.enter([10, 0, high, low].into(), 32 << 10, false).unwrap());
+                    attacker.last().unwrap().0.moved(MB);
+                }
+            };
+            attack(1_000);
+            assert!(
+                room.enter([10, 0, 0, 0].into(), 32 << 10, true).is_none(),
+                "it can wait, and nobody lags"
+            );
+            let host = if hosts == 1 { 0 } else { 255 };
+            let (_place, cut_off) = room.enter([10, host, 0, 0].into(), 32 << 10, false).unwrap();
+            attack(999);
+            assert!(!cut_off.is_cancelled());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_idle_connection_gives_way_before_an_older_one_that_is_in_use_and_a_member_to_no_equal() {
+        let room = Room::new(3, 99, 999 * MB);
+        let [member, used, idle] = [(); 3].map(|()| connect(&room, 1, 32 << 10).unwrap());
+        member.0.pass_to(Member::Replica);
+        advance(Duration::from_secs(50)).await;
+        let _call = used.0.request(6 << 10).unwrap();
+        advance(Duration::from_secs(7)).await;
+        let _newcomer = connect(&room, 1, 32 << 10).unwrap();
+        assert_eq!([&member, &used, &idle].map(|it| it.1.is_cancelled()), [false, false, true]);
+        assert!(connect(&room, 1, 32 << 10).is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn what_a_closed_connection_has_not_let_go_of_is_not_lent_without_end() {
         let room = Room::new(99, 99, 1_000 << 20);
         let halved = |host: u8| connect(&room, host, (1_300 << 20) / usize::from(2 * host - 1));
         let _lingering: Vec<_> = [1, 2, 4, 9, 20].map(halved).into();
         assert_eq!(room.0.lock().used[2], (1_300 << 20) + (1_300 << 20) / 3);
     }
 
-    #[test]
-    fn a_buffer_that_many_replies_share_counts_once_and_until_the_last_is_sent() {
-        let (room, buffer) = (Room::new(9, 9, 1_000), Bytes::from(vec![0; 2_000]));
+    #[tokio::test(start_paused = true)]
+    async fn a_buffer_that_many_replies_share_counts_once_and_until_the_last_is_sent() {
+        let (room, buffer) = (Room::new(9, 9, MB), Bytes::from(vec![0; 2 * MB]));
         let places = [1, 2].map(|host| connect(&room, host, 0).unwrap().0);
         let [first, second] = places.each_ref().map(|place| place.keep(buffer.clone()).unwrap());
-        assert!(places[0].keep(vec![0; 2_000].into()).is_none());
+        assert!(places[0].keep(vec![0; 2 * MB].into()).is_none());
         drop((first, places));
-        assert_eq!(room.0.lock().used, [0, 0, 2_000 + PIECE_BYTES]);
+        assert_eq!(room.0.lock().used, [0, 0, 2 * MB + PIECE_BYTES]);
         drop(second);
         assert_is_empty(&room);
     }

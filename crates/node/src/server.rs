@@ -53,9 +53,10 @@ const TLS_BYTES: usize = 96 << 10;
 /// So that one connection cannot take all of a server's places. A client with more calls opens more connections.
 const DEFAULT_MAX_STREAMS: u32 = 1024;
 const MAX_RESET_STREAMS: usize = 1024;
-/// Connections that may wait for a place, and how often each looks for one. Any more are closed.
+/// Connections that may wait for a place, and how often and how many times each looks for one before it takes another's.
 const LOBBY: usize = 1024;
 const LOBBY_POLL: Duration = Duration::from_millis(500);
+const LOBBY_POLLS: usize = 4;
 
 /// A bound port. Handlers can extract the caller's address as `ConnectInfo<SocketAddr>`, and its [`Meter`].
 pub struct Server {
@@ -195,13 +196,17 @@ impl Service {
     async fn find_place(&self, caller: SocketAddr) -> Option<(Hold, CancellationToken)> {
         let bytes = CONNECTION_BYTES + self.tls.as_ref().map_or(0, |_| TLS_BYTES);
         let mut seat = None;
-        loop {
-            if let Some(place) = self.room.enter(caller.ip(), bytes) {
+        for _ in 0..LOBBY_POLLS {
+            if let Some(place) = self.room.enter(caller.ip(), bytes, true) {
                 return Some(place);
             }
-            seat = Some(seat.or_else(|| self.lobby.try_acquire().ok())?);
+            seat = seat.or_else(|| self.lobby.try_acquire().ok());
+            if seat.is_none() {
+                break;
+            }
             sleep(LOBBY_POLL).await;
         }
+        self.room.enter(caller.ip(), bytes, false)
     }
 
     async fn converse<Io>(&self, io: Io, caller: SocketAddr, meter: Meter)

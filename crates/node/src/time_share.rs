@@ -4,13 +4,7 @@
 //! and is then charged the CPU time that it took. An overdrawn account waits. So a caller waits for its own
 //! debts and for at most one piece of each other caller's work, however many calls those keep open.
 
-use std::{
-    collections::HashMap,
-    hash::{BuildHasher, RandomState},
-    marker::PhantomData,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashMap, marker::PhantomData, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
@@ -24,14 +18,12 @@ use veilpay_protocol::{
     wire::{self, Call},
 };
 
-use crate::{Caller, Refusal, Threads};
+use crate::{Caller, OnePerAddress, Refusal, Threads};
 
 /// An account saves up its allowance for this long, which lets an honest caller's bursts through.
 const SAVINGS_S: u64 = 20;
 /// Moving a call's bytes takes time on other threads, where it cannot be measured.
 const COST_PER_BYTE: Duration = Duration::from_nanos(4);
-/// Strangers' addresses are hashed to these, so that nothing is kept for each.
-const STRANGER_QUEUES: usize = 1024;
 
 /// Threads for one kind of call. Clones share them.
 #[derive(Clone)]
@@ -43,8 +35,7 @@ struct Shared {
     threads: Threads,
     budgets: Mutex<HashMap<Option<Seat>, Arc<Queue<CpuBudget>>>>,
     /// An address has one call in the strangers' queue at a time, so that strangers take turns too.
-    strangers: Box<[Queue<()>]>,
-    hasher: RandomState,
+    strangers: OnePerAddress,
 }
 
 /// One caller's way to a [`TimeShare`].
@@ -77,8 +68,7 @@ impl TimeShare {
             allowance: Box::new(allowance),
             threads: Threads::new(name, threads),
             budgets: Mutex::default(),
-            strangers: (0..STRANGER_QUEUES).map(|_| Queue::new(())).collect(),
-            hasher: RandomState::new(),
+            strangers: OnePerAddress::default(),
         }))
     }
 
@@ -113,9 +103,7 @@ impl Account {
     ) -> Result<T, Refusal> {
         let (share, seat) = (&self.share, self.caller.seat());
         let _place = match self.caller {
-            Caller::Stranger(address) => {
-                Some(share.strangers[share.hasher.hash_one(address) as usize % STRANGER_QUEUES].lock().await)
-            }
+            Caller::Stranger(address) => Some(share.strangers.turn(address).await),
             Caller::Seat(_) => None,
         };
         let new_budget = || Queue::new(CpuBudget::new((share.allowance)(seat))).into();

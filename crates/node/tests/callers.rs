@@ -4,7 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{Router, body::Bytes};
 use serde::{Deserialize, Serialize};
-use tokio::{io::AsyncWriteExt, net::TcpStream};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::timeout,
+};
 use veilpay_node::{
     Account, CancellationToken, Limits, Peer, PeerError, RouterExt, Server, TimeShare, http, identify_callers,
 };
@@ -89,38 +93,49 @@ async fn fill(url: &str, first: &str) -> TcpStream {
     upload
 }
 
+/// Small calls fit in beside the upload, so it is closed only if they count as another party's.
+async fn assert_gives_way(mut upload: TcpStream, seat: impl Fn() -> Peer) {
+    let calls = async {
+        loop {
+            // A new connection counts as the seat's from its second call.
+            let seat = seat();
+            assert!(is_served(&seat).await && is_served(&seat).await, "the seat is refused");
+        }
+    };
+    let mut replies = Vec::new();
+    tokio::select! {
+        closed = timeout(Duration::from_secs(50), upload.read_to_end(&mut replies)) => {
+            assert!(closed.is_ok(), "the stranger keeps its room");
+        }
+        () = calls => {}
+    }
+}
+
 #[tokio::test]
 async fn a_seat_is_served_while_a_stranger_at_its_own_address_fills_the_node() {
     let url = start().await;
-    let (seated, stranger) = (seated(&url), Peer::new(&url));
-    assert!(is_served(&seated).await && is_served(&stranger).await);
-
-    let _upload = fill(&url, "").await;
-    while is_served(&stranger).await {}
+    let seated = seated(&url);
     assert!(is_served(&seated).await);
+    assert_gives_way(fill(&url, "").await, || seated.clone()).await;
+}
+
+fn call_of_the_seat() -> String {
+    let credential = Credential::sign(&network(), &identity(3), identity(1).address(), u64::MAX);
+    format!("POST /who HTTP/1.1\r\nhost: x\r\nauthorization: {credential}\r\n\r\n")
 }
 
 #[tokio::test]
 async fn a_stranger_does_not_pass_for_the_seat_whose_call_a_proxy_carried_on_the_same_connection() {
     let url = start().await;
-    let (seated, stranger) = (seated(&url), Peer::new(&url));
-    assert!(is_served(&seated).await && is_served(&stranger).await);
-
-    let credential = Credential::sign(&network(), &identity(3), identity(1).address(), u64::MAX);
-    let call = format!("POST /who HTTP/1.1\r\nhost: x\r\nauthorization: {credential}\r\n\r\n");
-    let _upload = fill(&url, &call).await;
-    while is_served(&stranger).await {}
+    let seated = seated(&url);
     assert!(is_served(&seated).await);
+    assert_gives_way(fill(&url, &call_of_the_seat()).await, || seated.clone()).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "its new connection is refused")] // Known issue: same-address-lockout
 async fn a_seat_can_connect_while_a_stranger_at_its_own_address_fills_the_node() {
     let url = start().await;
-    let stranger = Peer::new(&url);
-    let _upload = fill(&url, "").await;
-    while is_served(&stranger).await {}
-    assert!(is_served(&seated(&url)).await, "its new connection is refused");
+    assert_gives_way(fill(&url, "").await, || seated(&url)).await;
 }
 
 #[tokio::test]

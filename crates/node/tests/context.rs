@@ -2,11 +2,12 @@
 
 use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf, time::Duration};
 
-use axum::Router;
+use axum::{Extension, Router, routing::get};
+use futures::FutureExt;
 use serde::Deserialize;
 use tempfile::TempDir;
-use veilpay_node::{Context, identity_file, network_file};
-use veilpay_protocol::{Address, KeyNodeInfo, Network, OperatorInfo, Platform};
+use veilpay_node::{Context, Meter, http, identity_file, network_file};
+use veilpay_protocol::{Address, Credential, Identity, KeyNodeInfo, Network, OperatorInfo, Platform};
 
 const CONFIG: &str = r#"
     network = "network.toml"
@@ -140,4 +141,38 @@ async fn the_data_folder_of_another_network_is_refused_but_a_damaged_name_is_not
     use_network(&own).unwrap();
     serve().await;
     assert_eq!(fs::read(folder.path("data/network")).unwrap(), name);
+}
+
+#[tokio::test]
+async fn a_strangers_call_for_health_on_a_connection_that_a_seat_used_is_not_charged_to_the_seat() {
+    const ROOM_BYTES: usize = 4 << 20;
+    let folder = Folder::new();
+    let (seat, mut network) =
+        (Identity::from_secret(&[1; 32]).unwrap(), (*folder.load("").unwrap().network).clone());
+    network.operators[0].address = seat.address();
+    network.contracts = Platform::derive(&network, Address::ZERO).contracts;
+    fs::remove_file(folder.path("network.toml")).unwrap();
+    network_file::write(&folder.path("network.toml"), &network).unwrap();
+    let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let config = CONFIG.replace("127.0.0.1:0", &address.to_string());
+    fs::write(folder.path("node.toml"), format!("{config}[limits]\nbuffered_bytes = {ROOM_BYTES}")).unwrap();
+    let node = Context::load(&folder.path("node.toml"), "operator").unwrap();
+    let credential = Credential::sign(&network, &seat, node.identity.address(), u64::MAX).to_string();
+
+    let (meters, mut seen) = tokio::sync::mpsc::unbounded_channel();
+    let report = async move |Extension(meter): Extension<Meter>| meters.send(meter).unwrap();
+    tokio::spawn(async move { node.serve(Router::new().route("/", get(report))).await });
+    let (own, proxy) = (http::multiplexed_client(), http::multiplexed_client());
+    let seat_calls = |client: &reqwest::Client| {
+        client.get(format!("http://{address}/")).header("authorization", &credential).send()
+    };
+    while seat_calls(&proxy).await.is_err() {}
+    let shared = seen.recv().await.unwrap();
+    seat_calls(&own).await.unwrap();
+    proxy.get(format!("http://{address}/healthz")).send().await.unwrap();
+
+    let mut unread_replies = shared.hold();
+    assert!(unread_replies.take(ROOM_BYTES));
+    assert_eq!(seat_calls(&own).await.unwrap().status(), 200);
+    assert!(shared.cut_off().now_or_never().is_some(), "the stranger's replies count as the seat's");
 }

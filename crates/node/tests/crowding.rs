@@ -80,6 +80,11 @@ fn hog() -> Client {
     client.http2_initial_stream_window_size(1).build().unwrap()
 }
 
+/// An honest caller at the hog's address.
+fn neighbour() -> Client {
+    http::builder().local_address(Some(HOG.into())).build().unwrap()
+}
+
 async fn hog_connection(server: SocketAddr) -> TcpStream {
     let socket = TcpSocket::new_v4().unwrap();
     socket.bind((HOG, 0).into()).unwrap();
@@ -88,6 +93,21 @@ async fn hog_connection(server: SocketAddr) -> TcpStream {
 
 async fn status(client: &Client, server: SocketAddr) -> StatusCode {
     client.get(format!("http://{server}/small")).timeout(PATIENCE).send().await.unwrap().status()
+}
+
+/// That happens only at a full server, so it shows that `link` was charged enough to fill it.
+async fn assert_is_cut_off_for_another(mut link: TcpStream, server: SocketAddr, what: &str) {
+    let calls = async {
+        loop {
+            assert_eq!(status(&http::client(), server).await, 200);
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let mut rest = Vec::new();
+    tokio::select! {
+        closed = timeout(PATIENCE, link.read_to_end(&mut rest)) => assert!(closed.is_ok(), "{what} costs nothing"),
+        () = calls => {}
+    }
 }
 
 #[tokio::test]
@@ -118,14 +138,7 @@ async fn uploads_that_never_end_do_not_pile_up() {
     let mut upload = hog_connection(server).await;
     let head = format!("POST /upload HTTP/1.1\r\nhost: x\r\ncontent-length: {}\r\n\r\n", 2 * MB);
     upload.write_all(&[head.as_bytes(), &vec![0; MB]].concat()).await.unwrap();
-    let (hog, pause) = (hog(), Duration::from_millis(10));
-    let refused = async {
-        while status(&hog, server).await != 503 {
-            sleep(pause).await;
-        }
-    };
-    timeout(PATIENCE, refused).await.expect("the upload counts against its caller");
-    assert_eq!(status(&http::client(), server).await, 200);
+    assert_is_cut_off_for_another(upload, server, "the upload").await;
 }
 
 #[tokio::test]
@@ -136,9 +149,7 @@ async fn a_websocket_pays_for_the_frame_that_it_announces_even_before_the_handsh
     // The last connection begins as HTTP/2 does, and is HTTP/1 all the same.
     for (method, early_bytes) in [(None, 0), (None, 5), (None, 14), (Some("GET"), 14), (Some("PRI"), 14)] {
         let (server, _) = start(Limits { buffered_bytes: Some(6 * MB), ..Limits::default() }).await;
-        let hog = http::builder().local_address(Some(HOG.into())).build().unwrap();
         let mut socket = hog_connection(server).await;
-        assert_eq!(status(&hog, server).await, 200);
         if let Some(method) = method {
             socket.write_all(format!("{method} * HTTP/1.1\r\nhost: x\r\n\r\n").as_bytes()).await.unwrap();
             assert!(socket.read(&mut [0; 512]).await.unwrap() > 0);
@@ -147,13 +158,7 @@ async fn a_websocket_pays_for_the_frame_that_it_announces_even_before_the_handsh
         socket.write_all(early).await.unwrap();
         assert!(socket.read(&mut [0; 512]).await.unwrap() > 0);
         socket.write_all(late).await.unwrap();
-        let refused = async {
-            let call = || hog.get(format!("http://{server}/small")).send();
-            while call().await.is_ok_and(|reply| reply.status() == 200) {
-                sleep(Duration::from_millis(10)).await;
-            }
-        };
-        timeout(PATIENCE, refused).await.expect("the frame counts against its caller");
+        assert_is_cut_off_for_another(socket, server, "the frame").await;
     }
 }
 
@@ -169,7 +174,7 @@ async fn a_connection_pays_as_http2_even_if_empty_lines_come_before_its_preface(
         while !heard.ends_with(b"the end.") {
             heard.push(link.read_u8().await.unwrap());
         }
-        assert_eq!(status(&hog(), server).await, 503, "after {lines:?}");
+        assert_is_cut_off_for_another(link, server, &format!("what follows {lines:?}")).await;
     }
 }
 
@@ -232,15 +237,55 @@ async fn a_call_that_waits_outlives_the_renewal_of_its_connection() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it is refused with its neighbour")] // Known issue: same-address-lockout
 async fn a_caller_is_served_while_another_at_its_address_fills_the_server() {
     let (server, _) = start(Limits { buffered_bytes: Some(8 * MB), ..Limits::default() }).await;
     let (hog, mut unread) = (hog(), Vec::new());
     for _ in 0..20 {
         unread.push(hog.get(format!("http://{server}/large")).send().await.unwrap());
     }
-    let neighbour = http::builder().local_address(Some(HOG.into())).build().unwrap();
-    assert_eq!(status(&neighbour, server).await, 200, "it is refused with its neighbour");
+    assert_eq!(status(&neighbour(), server).await, 200, "it is refused with its neighbour");
+}
+
+#[tokio::test]
+async fn a_caller_is_served_while_another_at_its_address_fills_the_server_with_calls_as_small_as_its_own() {
+    let usual = Limits::default();
+    for limits in [
+        Limits { connections: 36, ..usual },
+        Limits { requests: 36, ..usual },
+        Limits { buffered_bytes: Some(MB - MB / 16), ..usual },
+    ] {
+        let (server, mut arrivals) = start(limits).await;
+        let mut squatters = Vec::new();
+        for _ in 0..36 {
+            squatters.push(hog_connection(server).await);
+            squatters
+                .last_mut()
+                .unwrap()
+                .write_all(b"GET /silent HTTP/1.1\r\nhost: x\r\n\r\n")
+                .await
+                .unwrap();
+            _ = timeout(Duration::from_secs(1), arrivals.recv()).await;
+        }
+        assert_eq!(status(&neighbour(), server).await, 200, "{limits:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_large_call_gets_the_room_of_another_at_its_address_that_reads_no_replies() {
+    let (server, _) = start(Limits { buffered_bytes: Some(8 * MB), ..Limits::default() }).await;
+    let (hog, mut unread) = (hog(), Vec::new());
+    for _ in 0..20 {
+        unread.push(hog.get(format!("http://{server}/large")).send().await.unwrap());
+    }
+    let upload = neighbour().post(format!("http://{server}/upload")).body(vec![0; MB / 2]);
+    let served = async {
+        while !upload.try_clone().unwrap().send().await.is_ok_and(|reply| reply.status() == 200) {
+            // Calls that it does finish are no excuse for those that it does not.
+            _ = hog.get(format!("http://{server}/small")).send().await;
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(PATIENCE, served).await.expect("the hog loses its room");
 }
 
 #[tokio::test]
@@ -271,8 +316,8 @@ async fn a_caller_that_holds_every_connection_is_cut_off_for_another() {
     assert_eq!(squatters[0].read(&mut [0]).await.unwrap(), 0, "the server closed it");
 }
 
-/// How many of a hog's calls are answered before one of another address, if all are sent at once.
-async fn calls_ahead_of_another(opening: &[u8], calls: &[u8], connections: usize) -> usize {
+/// How many of a hog's calls are answered before one from either of `hosts`, if all are sent at once.
+async fn calls_ahead_of_another(opening: &[u8], calls: &[u8], connections: usize, hosts: [u8; 2]) -> usize {
     let answered = Arc::new(AtomicUsize::new(0));
     let (counted, seen) = (answered.clone(), answered.clone());
     let router = Router::new()
@@ -288,7 +333,7 @@ async fn calls_ahead_of_another(opening: &[u8], calls: &[u8], connections: usize
     }
     // Addresses are hashed at random, so one of these may share the hog's turns.
     let mut others = Vec::new();
-    for host in [3, 4] {
+    for host in hosts {
         let client = http::builder().local_address(Some([127, 0, 0, host].into())).http2_prior_knowledge();
         others.push(client.build().unwrap().get(format!("http://{address}/ahead")));
         others.last().unwrap().try_clone().unwrap().send().await.unwrap();
@@ -301,21 +346,30 @@ async fn calls_ahead_of_another(opening: &[u8], calls: &[u8], connections: usize
     join_all(others.into_iter().map(ahead)).await.into_iter().min().unwrap()
 }
 
+const CONNECTIONS: usize = 200;
+const CALLS: usize = 10;
+
+/// How a connection begins, and its calls.
+fn http2_flood() -> (&'static [u8], Vec<u8>) {
+    let get = |call| [&[0, 0, 6, 1, 5, 0, 0, 0, 2 * call as u8 + 1][..], b"\x82\x86\x84\x01\x01x"].concat();
+    (b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0", (0..CALLS).flat_map(get).collect())
+}
+
+async fn assert_few_stand_ahead((opening, calls): (&[u8], Vec<u8>), hosts: [u8; 2]) {
+    let ahead = calls_ahead_of_another(opening, &calls, CONNECTIONS, hosts).await;
+    assert!(ahead <= 20 * CALLS, "it waited for {ahead} of the hog's {} calls", CONNECTIONS * CALLS);
+}
+
 #[tokio::test]
 async fn a_flood_from_one_address_stands_ahead_of_another_by_only_a_few_connections() {
-    const CONNECTIONS: usize = 200;
-    const CALLS: usize = 10;
-    let http2_get =
-        |call| [&[0, 0, 6, 1, 5, 0, 0, 0, 2 * call as u8 + 1][..], b"\x82\x86\x84\x01\x01x"].concat();
-    let http2 = (
-        &b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0"[..],
-        (0..CALLS).flat_map(http2_get).collect(),
-    );
-    let http1 = (&b""[..], b"GET / HTTP/1.1\r\nhost: x\r\n\r\n".repeat(CALLS));
-    for (opening, calls) in [http2, http1] {
-        let ahead = calls_ahead_of_another(opening, &calls, CONNECTIONS).await;
-        assert!(ahead <= 20 * CALLS, "it waited for {ahead} of the hog's {} calls", CONNECTIONS * CALLS);
-    }
+    assert_few_stand_ahead(http2_flood(), [3, 4]).await;
+    assert_few_stand_ahead((b"", b"GET / HTTP/1.1\r\nhost: x\r\n\r\n".repeat(CALLS)), [3, 4]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it waited for")] // Known issue: same-address-flood
+async fn a_flood_does_not_stand_ahead_of_a_caller_at_its_own_address() {
+    assert_few_stand_ahead(http2_flood(), [HOG[3]; 2]).await;
 }
 
 /// Work that keeps its thread until the test lets it go, or else ends at once.

@@ -98,10 +98,11 @@ async fn a_call_that_is_never_answered_times_out() {
 async fn requests_beyond_the_limit_are_shed() {
     let (router, mut arrivals) = silent();
     let url = start(router, Limits { requests: 1, ..Limits::default() }).await;
-    let first = Peer::new(&url);
+    let peer = Peer::new(&url);
+    let first = peer.clone();
     tokio::spawn(async move { first.call(&Zeros(1), PATIENCE).await });
     arrivals.recv().await;
-    let second = Peer::new(&url).call(&Zeros(1), PATIENCE).await;
+    let second = peer.call(&Zeros(1), PATIENCE).await;
     assert!(matches!(second, Err(PeerError::Refused { status: 503, .. })), "{second:?}");
 }
 

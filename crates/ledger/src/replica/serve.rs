@@ -9,7 +9,7 @@ use axum::Router;
 use axum::extract::{Extension, State};
 use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
-use axum::routing::post;
+use axum::routing::any;
 use openraft::raft::VoteResponse;
 use serde::Serialize;
 use tokio::task::JoinError;
@@ -23,7 +23,7 @@ use crate::store::StoreError;
 const MAX_REQUEST_BYTES: usize = 1 << 30;
 
 pub fn routes<S>(replica: Arc<Replica>) -> Router<S> {
-    Router::new().route(PATH, post(call)).with_state(replica)
+    Router::new().route(PATH, any(call)).with_state(replica)
 }
 
 async fn call(

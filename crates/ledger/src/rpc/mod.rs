@@ -50,6 +50,7 @@ pub fn routes() -> Router<Arc<Node>> {
         .route("/readyz", get(readiness))
         .route("/leader", get(leader))
         .route("/metrics", get(metrics))
+        .fallback(StatusCode::NOT_FOUND)
         .layer(CorsLayer::permissive().max_age(PREFLIGHT_LIFETIME))
         .layer(map_request(async |Extension(meter): Extension<Meter>, request: Request| {
             meter.called_by(None);

@@ -142,21 +142,39 @@ async fn a_replica_is_heard_while_a_stranger_at_its_own_address_fills_the_node()
     };
     let ledger = veilpay_ledger::start(args).await.unwrap();
     let (url, secret) = (format!("{}/replica/v1", ledger.url()), keccak256(SECRET));
-    let [replica, stranger, proxy] = [(); 3].map(|()| veilpay_node::http::multiplexed_client());
+    let [replica, proxy, other_proxy] = [(); 3].map(|()| veilpay_node::http::multiplexed_client());
     // The call is empty, and only one that was let in is told so.
-    let replica_calls = async || replica.post(&url).bearer_auth(secret).send().await.unwrap().status();
-    assert_eq!(replica_calls().await, 400);
-    let proxy_calls = async || proxy.post(&url).bearer_auth(secret).send().await.unwrap().status();
-    assert_eq!(proxy_calls().await, 400);
-    proxy.get(format!("{}/healthz", ledger.url())).send().await.unwrap();
+    let calls =
+        async |client: &reqwest::Client| client.post(&url).bearer_auth(secret).send().await.unwrap().status();
+    for (proxy, strangers_path) in [(&proxy, "healthz"), (&other_proxy, "nothing")] {
+        assert_eq!(calls(proxy).await, 400);
+        proxy.get(format!("{}/{strangers_path}", ledger.url())).send().await.unwrap();
+    }
 
     // Until the node has joined the others it reads no stranger's body, so this one fills it with connections.
     let mut connections = Vec::new();
-    while stranger.post(&url).send().await.unwrap().status() != 503 {
+    for _ in 0..(ROOM_MB << 20) / (32 << 10) {
         connections.push(TcpStream::connect(ledger.addr()).await.unwrap());
     }
-    assert_eq!(proxy_calls().await, 503, "a connection that strangers share passes for a replica's");
-    assert_eq!(replica_calls().await, 400);
+    let mut all_are_open = async || {
+        for connection in &mut connections {
+            _ = connection.write_all(b"HEAD /healthz HTTP/1.1\r\nhost: x\r\n\r\n").await;
+            if !connection.read(&mut [0; 512]).await.is_ok_and(|bytes| bytes > 0) {
+                return false;
+            }
+        }
+        true
+    };
+    assert!(all_are_open().await);
+    // The first few that lose their places would be the largest, which are the proxies' own.
+    for proxy in [&proxy, &other_proxy].repeat(4) {
+        assert_eq!(calls(proxy).await, 400);
+    }
+    assert!(all_are_open().await, "a connection that strangers share passes for a replica's");
+    for _ in 0..4 {
+        assert_eq!(calls(&replica).await, 400);
+    }
+    assert!(!all_are_open().await, "a replica takes no room from the stranger");
 }
 
 /// Only Linux answers on every loopback address.
@@ -187,11 +205,22 @@ async fn a_websocket_that_is_cut_off_lets_go_of_its_room_while_its_call_still_wa
     let before = client.metric("rpc_calls_total").await.unwrap();
     // It is charged six times its length, which fills the node but leaves its call the room to begin.
     socket.send(Message::text(loops(1).to_string() + &" ".repeat(2_800_000))).await.unwrap();
-    eventually("a full node", async || client.get("/healthz").await.filter(|it| it.status() == 503)).await;
 
     let other = from_another_address(&client);
-    assert_eq!(other.get("/healthz").await.unwrap().status(), 200);
-    assert!(socket.next().await.is_none_or(|message| message.is_err()));
-    let passed_by = eventually("room", async || other.metric("rpc_calls_total").await).await - before;
+    let small_calls = async {
+        loop {
+            assert_eq!(other.get("/healthz").await.unwrap().status(), 200);
+        }
+    };
+    tokio::select! {
+        message = socket.next() => assert!(message.is_none_or(|message| message.is_err())),
+        () = small_calls => {}
+    }
+    let large_call = json!({"id": 1, "method": "eth_chainId"}).to_string() + &" ".repeat(1 << 20);
+    let large_call = other.http.post(ledger.url()).body(large_call);
+    let is_served =
+        async || large_call.try_clone().unwrap().send().await.ok().filter(|it| it.status() == 200);
+    eventually("room", is_served).await;
+    let passed_by = other.metric("rpc_calls_total").await.unwrap() - before;
     assert!(passed_by < 80, "it kept its room during {passed_by} of the 160 calls that were there before it");
 }

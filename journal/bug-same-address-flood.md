@@ -1,0 +1,17 @@
+# same-address-flood: a flood of calls slows the payslips of readers at its own address
+**State:** open
+
+**How it showed.** It was admitted in the documents, against "nobody can hold up a payslip" and promise R18. In the test, 200 connections send ten calls each, and a caller at the same address is answered after all 2,000. One at another address waits for a few connections.
+A stranger with many addresses gets as many turns, and so slows readers everywhere. By reading, a long `eth_call` at the ledger likewise waits behind all the looping calls from its own address. No answer is wrong.
+
+**Cause.** A gateway cannot know that a call is a payslip's before it has read it, and reading is most of what a flood costs. Before that, the address is all that tells callers apart, so [addresses take turns](bug-ungated-flood.md).
+
+**Fix.** None was built. What comes after the reading was fixed: [the gate](bug-gate-hog.md), [copies of a call](bug-copies-ahead.md), and [a full server](bug-same-address-lockout.md).
+Turns by connection would not help, since a flood can open new ones, and behind a proxy it shares the reader's. A fix needs something that tells callers apart, such as the address that a trusted proxy passes on. That would be a new setting, and no help against many addresses.
+Until then, limit each caller's rate at the proxy.
+
+**Cost.** None.
+
+**Test.** `a_flood_does_not_stand_ahead_of_a_caller_at_its_own_address`, in `crates/node/tests/crowding.rs`, is expected to fail.
+
+**Attack.** There is no fix to attack.
