@@ -3,8 +3,11 @@
 //! A runtime serves its tasks in the order in which they wake. If every call were worked on as it came, a crowd would
 //! make that queue long, and a payslip would wait in it too. So work for a caller needs a turn. There are few turns,
 //! and one begins only when its thread has nothing else to do. Whoever waits for one is asleep, and costs only memory.
+//!
+//! Nobody knows yet whose a call is, so calls go by their time, and an address with a long line lets others pass.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,20 +19,22 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 /// A reader may see its payment's block this much sooner than the gateway does.
 const BLOCK_LAG: Duration = Duration::from_secs(1);
+/// The calls of one address count as having come at least this far apart, unless that would put them in the future.
+const SPACING_MS: u64 = 10;
 
 /// Turns are given in this order. Finishing comes before beginning, so nothing is taken on that cannot be finished.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Work {
     /// Passing news on to a caller.
     Reply,
     /// Checking a new call, which counts as having come at this time.
-    Call { queued_ms: u64 },
+    Call { queued_ms: u64, caller: IpAddr },
 }
 
 /// Too many are waiting.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Full {
-    /// Of the call that is served next.
+    /// Of the call from the same address that is served next.
     pub oldest_ms: u64,
 }
 
@@ -38,8 +43,60 @@ pub struct Gate(Arc<Mutex<Queue>>);
 struct Queue {
     free_turns: usize,
     capacity: usize,
-    waiting: BTreeMap<Place, oneshot::Sender<Turn>>,
+    /// By arrival.
+    replies: BTreeMap<u64, oneshot::Sender<Turn>>,
+    lines: HashMap<IpAddr, Line>,
+    /// Each line, by the time at which its first call counts as having come.
+    order: BTreeSet<(u64, IpAddr)>,
+    calls: usize,
     arrivals: u64,
+    /// When the calls' times began.
+    started: Instant,
+}
+
+/// The calls that wait from one address.
+#[derive(Default)]
+struct Line {
+    /// By time and arrival.
+    calls: BTreeMap<(u64, u64), oneshot::Sender<Turn>>,
+    not_before_ms: u64,
+}
+
+impl Line {
+    fn oldest_ms(&self) -> Option<u64> {
+        self.calls.first_key_value().map(|(&(queued_ms, _), _)| queued_ms)
+    }
+}
+
+impl Queue {
+    fn waiting(&self) -> usize {
+        self.replies.len() + self.calls
+    }
+
+    fn change_line<T>(&mut self, caller: IpAddr, change: impl FnOnce(&mut Line) -> T) -> T {
+        let mut line = self.lines.remove(&caller).unwrap_or_default();
+        let place = |line: &Line| line.oldest_ms().map(|at_ms| (at_ms.max(line.not_before_ms), caller));
+        place(&line).inspect(|old| _ = self.order.remove(old));
+        self.calls -= line.calls.len();
+        let outcome = change(&mut line);
+        self.calls += line.calls.len();
+        if let Some(new) = place(&line) {
+            self.order.insert(new);
+            self.lines.insert(caller, line);
+        }
+        outcome
+    }
+
+    fn pop(&mut self) -> Option<oneshot::Sender<Turn>> {
+        if let Some((_, reply)) = self.replies.pop_first() {
+            return Some(reply);
+        }
+        let (&(at_ms, caller), now_ms) = (self.order.first()?, self.started.elapsed().as_millis() as u64);
+        self.change_line(caller, |line| {
+            line.not_before_ms = now_ms.min(at_ms + SPACING_MS);
+            line.calls.pop_first().map(|(_, call)| call)
+        })
+    }
 }
 
 type Place = (Work, u64);
@@ -56,12 +113,16 @@ enum Entered<'a> {
 struct Waiter<'a>(&'a Gate, Place);
 
 impl Gate {
-    pub fn new(turns: usize, capacity: usize) -> Self {
+    pub fn new(turns: usize, capacity: usize, started: Instant) -> Self {
         Self(Arc::new(Mutex::new(Queue {
             free_turns: turns,
             capacity,
-            waiting: BTreeMap::new(),
+            replies: BTreeMap::new(),
+            lines: HashMap::new(),
+            order: BTreeSet::new(),
+            calls: 0,
             arrivals: 0,
+            started,
         })))
     }
 
@@ -70,13 +131,16 @@ impl Gate {
     pub async fn call_turn(
         &self,
         queued_ms: u64,
+        caller: IpAddr,
         may_be_payslip: impl Fn() -> bool,
     ) -> Result<Option<Turn>, Full> {
         if may_be_payslip() {
             return Ok(None);
         }
-        let (mut turn, lag_ends) =
-            (pin!(maybe_done(self.turn(Work::Call { queued_ms }))), Instant::now() + BLOCK_LAG);
+        let (mut turn, lag_ends) = (
+            pin!(maybe_done(self.turn(Work::Call { queued_ms, caller: veilpay_node::caller_at(caller) }))),
+            Instant::now() + BLOCK_LAG,
+        );
         _ = timeout_at(lag_ends, &mut turn).await;
         if !matches!(turn.as_mut().output_mut(), Some(Ok(_))) {
             sleep_until(lag_ends).await;
@@ -93,7 +157,7 @@ impl Gate {
     }
 
     pub fn waiting(&self) -> usize {
-        self.0.lock().waiting.len()
+        self.0.lock().waiting()
     }
 
     async fn turn(&self, work: Work) -> Result<Turn, Full> {
@@ -108,32 +172,33 @@ impl Gate {
     }
 
     /// It is the newcomer that is refused, wherever it would stand. A reader whose first two gateways are bad would
-    /// otherwise always be the one to go.
+    /// otherwise always be the one to go. But it gets in if its address has far fewer waiting than the others have.
     fn enter(&self, work: Work) -> Result<Entered<'_>, Full> {
         let queue = &mut *self.0.lock();
         if queue.free_turns > 0 {
             queue.free_turns -= 1;
             return Ok(Entered::Served(Turn(self.0.clone())));
         }
-        if let Work::Call { queued_ms } = work
-            && queue.waiting.len() >= queue.capacity
-        {
-            return Err(match queue.waiting.range((Work::Call { queued_ms: 0 }, 0)..).next() {
-                Some((&(Work::Call { queued_ms }, _), _)) => Full { oldest_ms: queued_ms },
-                _ => Full { oldest_ms: queued_ms },
-            });
-        }
         queue.arrivals += 1;
-        let (place, (give, given)) = ((work, queue.arrivals), oneshot::channel());
-        queue.waiting.insert(place, give);
-        Ok(Entered::Queued(Waiter(self, place), given))
+        let (arrival, (give, given)) = (queue.arrivals, oneshot::channel());
+        if let Work::Call { queued_ms, caller } = work {
+            let own = queue.lines.get(&caller);
+            let has_few = 2 * own.map_or(0, |line| line.calls.len()) * queue.lines.len() < queue.calls;
+            if queue.waiting() >= queue.capacity && !has_few {
+                return Err(Full { oldest_ms: own.and_then(Line::oldest_ms).unwrap_or(queued_ms) });
+            }
+            queue.change_line(caller, |line| line.calls.insert((queued_ms, arrival), give));
+        } else {
+            queue.replies.insert(arrival, give);
+        }
+        Ok(Entered::Queued(Waiter(self, (work, arrival)), given))
     }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
         let mut queue = self.0.lock();
-        let Some((_, next)) = queue.waiting.pop_first() else { return queue.free_turns += 1 };
+        let Some(next) = queue.pop() else { return queue.free_turns += 1 };
         drop(queue);
         // If that caller has just hung up, the turn is dropped again.
         _ = next.send(Self(self.0.clone()));
@@ -142,7 +207,13 @@ impl Drop for Turn {
 
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
-        self.0.0.lock().waiting.remove(&self.1);
+        let queue = &mut *self.0.0.lock();
+        match self.1 {
+            (Work::Reply, arrival) => queue.replies.remove(&arrival),
+            (Work::Call { queued_ms, caller }, arrival) => {
+                queue.change_line(caller, |line| line.calls.remove(&(queued_ms, arrival)))
+            }
+        };
     }
 }
 
@@ -153,14 +224,23 @@ mod tests {
 
     use super::*;
 
+    fn gate(capacity: usize) -> Gate {
+        Gate::new(1, capacity, Instant::now())
+    }
+
     fn call(queued_ms: u64) -> Work {
-        Work::Call { queued_ms }
+        call_from(1, queued_ms)
+    }
+
+    fn call_from(host: u8, queued_ms: u64) -> Work {
+        Work::Call { queued_ms, caller: [10, 0, 0, host].into() }
     }
 
     /// What happens to each, in the order in which it happens, if all come while the one turn is taken.
     async fn served(capacity: usize, arrivals: &[Work]) -> Vec<Result<Work, (Work, u64)>> {
-        let (gate, served) = (Gate::new(1, capacity), Mutex::new(Vec::new()));
+        let (gate, served) = (gate(capacity), Mutex::new(Vec::new()));
         let taken = gate.turn(Work::Reply).await;
+        tokio::time::advance(Duration::from_secs(1)).await;
         let all = join_all(arrivals.iter().map(async |&work| {
             let turn = gate.turn(work).await;
             served.lock().push(turn.as_ref().map(|_| work).map_err(|full| (work, full.oldest_ms)));
@@ -170,13 +250,25 @@ mod tests {
         served.into_inner()
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn replies_go_before_calls_and_calls_go_by_their_time() {
         let order = served(9, &[call(7), call(3), Work::Reply, call(5)]).await;
         assert_eq!(order, [Work::Reply, call(3), call(5), call(7)].map(Ok));
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
+    async fn an_address_that_fills_the_gate_neither_keeps_another_out_nor_stands_ahead_of_it() {
+        let mut arrivals = vec![call(0); 1_001];
+        arrivals.extend([call_from(2, 900), call_from(2, 900), call_from(3, 5_900)]);
+        let order = served(1_000, &arrivals).await;
+        assert_eq!(order[0], Err((call(0), 0)));
+        assert!(order[1..].iter().all(Result::is_ok));
+        let last_of_other = order.iter().rposition(|it| *it == Ok(call_from(2, 900))).unwrap();
+        assert!(last_of_other < 100, "it waited for {last_of_other} calls");
+        assert_eq!(order.last(), Some(&Ok(call_from(3, 5_900))), "a hedged call still stands back");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_full_gate_refuses_a_new_call_wherever_it_would_stand_and_never_a_reply() {
         let order = served(2, &[call(9), call(3), call(5)]).await;
         assert_eq!(order, [Err((call(5), 3)), Ok(call(3)), Ok(call(9))]);
@@ -186,7 +278,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_caller_who_hangs_up_leaves_the_queue_and_takes_no_turn_away() {
-        let gate = Gate::new(1, 9);
+        let gate = gate(9);
         let taken = gate.turn(Work::Reply).await;
         let [mut early, mut given, mut last] = [1, 2, 3].map(|at_ms| gate.turn(call(at_ms)).boxed());
         for waiter in [&mut early, &mut given, &mut last] {
@@ -201,9 +293,10 @@ mod tests {
 
     /// With the one turn taken for ever: how a call ends if it shows itself a payslip after this long, and when.
     async fn outcome(capacity: usize, marked_after_ms: u64) -> Option<(Result<bool, Full>, u128)> {
-        let (gate, start) = (Gate::new(1, capacity), Instant::now());
+        let (gate, start) = (gate(capacity), Instant::now());
         let _taken = gate.reply_turn().await;
-        let turn = gate.call_turn(7, || start.elapsed() >= Duration::from_millis(marked_after_ms));
+        let turn = gate
+            .call_turn(7, [10, 0, 0, 1].into(), || start.elapsed() >= Duration::from_millis(marked_after_ms));
         let turn = timeout_at(start + 60 * BLOCK_LAG, turn).await.ok()?;
         assert_eq!(gate.waiting(), 0);
         Some((turn.map(|turn| turn.is_some()), start.elapsed().as_millis()))
@@ -221,7 +314,7 @@ mod tests {
 
     #[tokio::test]
     async fn however_many_wait_for_a_turn_other_tasks_wait_for_at_most_one_of_them() {
-        let (gate, served) = (Arc::new(Gate::new(1, 10_000)), Arc::new(Mutex::new(0)));
+        let (gate, served) = (Arc::new(gate(10_000)), Arc::new(Mutex::new(0)));
         for at_ms in 0..5_000 {
             let (gate, served) = (gate.clone(), served.clone());
             tokio::spawn(async move { gate.turn(call(at_ms)).await.map(|_turn| *served.lock() += 1) });

@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use veilpay_chain::Rpc;
-use veilpay_node::{Context, Outbox, Peer, StreamEvent};
+use veilpay_node::{Context, OnePerAddress, Outbox, Peer, StreamEvent};
 use veilpay_protocol::gateway::{DecryptCall, DecryptUpdate, Problem, ProblemKind};
 use veilpay_protocol::stream::WantShares;
 use veilpay_protocol::{Class, RequestId};
@@ -45,7 +45,9 @@ pub struct Gateway {
     pub operators: Vec<Peer>,
     pub key_nodes: Vec<Peer>,
     state: Mutex<State>,
-    gate: Gate,
+    pub gate: Gate,
+    /// Copies of a call cost their caller next to nothing, and all wake at once. So an address has one at work at a time.
+    copies: OnePerAddress,
     marks: Marks,
     /// Requests that have lost a caller since the last poll.
     hung_up: Mutex<Vec<RequestId>>,
@@ -68,6 +70,8 @@ pub struct Subscription {
     gateway: Arc<Gateway>,
     id: RequestId,
     cursor: Cursor,
+    /// The caller's address, if the request had another caller when it came.
+    copied_by: Option<IpAddr>,
     /// It is only ever taken to be dropped.
     news: Option<watch::Receiver<News>>,
 }
@@ -77,16 +81,18 @@ impl Gateway {
         let (for_ledger, actions) = mpsc::unbounded_channel();
         let pool = RequestPool::new(&ctx.network, settings);
         let turns = runtime::Handle::current().metrics().num_workers().div_ceil(THREADS_PER_TURN);
+        let started = Instant::now();
         let gateway = Self {
             // With one caller for each request of a full pool, this leaves the server room for payslips.
-            gate: Gate::new(turns, ctx.config().limits.requests / 4),
+            gate: Gate::new(turns, ctx.config().limits.requests / 4, started),
+            copies: OnePerAddress::default(),
             marks: pool.marks(),
             hung_up: Mutex::default(),
             operators: ctx.operators().iter().map(brief).collect(),
             key_nodes: ctx.key_nodes().iter().map(brief).collect(),
             state: Mutex::new(State { pool, callers: HashMap::default(), key_nodes: BTreeMap::new() }),
             for_ledger,
-            started: Instant::now(),
+            started,
             ctx,
             rpc,
         };
@@ -123,17 +129,17 @@ impl Gateway {
         if !self.ctx.is_serving() {
             return Err(Problem::new(ProblemKind::Unavailable, "catching up with the ledger"));
         }
-        let turn = self.turn_for(&call).await?;
+        let turn = self.turn_for(&call, caller).await?;
         match self.open(call, caller) {
-            Err(problem) if turn.is_none() => Err(self.refuse(problem).await),
+            Err(problem) if turn.is_none() => Err(self.refuse(problem, caller).await),
             opened => opened,
         }
     }
 
     /// For a call that has had no turn. Anyone can name a payslip, or send nonsense, and one who was refused at once
     /// could come back at once.
-    pub async fn refuse(&self, problem: Problem) -> Problem {
-        _ = self.gate.call_turn(self.now_ms(), || false).await;
+    pub async fn refuse(&self, problem: Problem, caller: IpAddr) -> Problem {
+        _ = self.gate.call_turn(self.now_ms(), caller, || false).await;
         problem
     }
 
@@ -143,26 +149,29 @@ impl Gateway {
             call.verify(&self.ctx.network)?;
         }
         let id = call.id;
-        let news = self.with_state(|State { pool, callers, .. }, now_ms| {
+        let (news, is_copy) = self.with_state(|State { pool, callers, .. }, now_ms| {
             let was_open = callers.contains_key(&id);
+            let is_copy = callers.get(&id).is_some_and(|others| !others.is_closed());
             let mut news = callers.entry(id).or_insert_with(|| watch::Sender::new(Ok(None))).subscribe();
             // A reader who comes back finds the answers that have gathered.
             if was_open {
                 news.mark_changed();
             }
             pool.open(call, veilpay_node::caller_at(caller), now_ms);
-            news
+            (news, is_copy)
         });
-        Ok(Subscription { gateway: self.clone(), id, cursor: Cursor::default(), news: Some(news) })
+        let copied_by = is_copy.then_some(caller);
+        Ok(Subscription { gateway: self.clone(), id, cursor: Cursor::default(), copied_by, news: Some(news) })
     }
 
     pub fn status(&self) -> Status {
         self.pool(|pool, now_ms| pool.status(self.ctx.is_ready(), now_ms))
     }
 
-    async fn turn_for(&self, call: &DecryptCall) -> Result<Option<Turn>, Problem> {
+    async fn turn_for(&self, call: &DecryptCall, caller: IpAddr) -> Result<Option<Turn>, Problem> {
         let queued_ms = queued_ms(self.now_ms(), Call::bounded_hedge(&self.ctx.network, call.hedge));
-        let turn = self.gate.call_turn(queued_ms, || self.marks.await_reads_of(&call.request.handles));
+        let turn =
+            self.gate.call_turn(queued_ms, caller, || self.marks.await_reads_of(&call.request.handles));
         turn.await.map_err(|Full { oldest_ms }| {
             counter!("veilpay_gateway_turned_away_total").increment(1);
             too_many(self.now_ms().saturating_sub(oldest_ms))
@@ -258,6 +267,11 @@ impl Subscription {
         let news = self.news.as_mut().filter(|_| !self.cursor.is_complete())?;
         loop {
             news.changed().await.ok()?;
+            let mut _only_copy = None;
+            if let Some(address) = self.copied_by {
+                _only_copy = Some(self.gateway.copies.turn(address).await);
+                tokio::task::yield_now().await;
+            }
             let is_payslip = *news.borrow() == Ok(Some(Class::Awaited));
             let _turn = if is_payslip { None } else { Some(self.gateway.gate.reply_turn().await) };
             let state = self.gateway.state.lock();

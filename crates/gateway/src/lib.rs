@@ -9,6 +9,8 @@ mod gateway;
 mod ledger;
 pub mod pool;
 mod settings;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

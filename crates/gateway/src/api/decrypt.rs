@@ -30,7 +30,7 @@ pub async fn decrypt(
     drop(body);
     let mut subscription = match call {
         Ok(call) => gateway.subscribe(call, caller).await?,
-        Err(problem) => return Err(gateway.refuse(problem).await),
+        Err(problem) => return Err(gateway.refuse(problem, caller).await),
     };
     let first = subscription.next().await.transpose()?.map(DecryptLine::Update);
     let rest = stream::unfold(subscription, async |mut subscription| {

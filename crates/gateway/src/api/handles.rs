@@ -1,16 +1,17 @@
 //! `GET /v1/handles/{handle}`: what the operators say of a handle, and its proof once there is one.
 
 use std::collections::HashMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::Bytes;
 use futures::stream::{self, FuturesUnordered, StreamExt};
-use parking_lot::Mutex;
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use veilpay_chain::Tag;
 use veilpay_fair::TokenBucket;
-use veilpay_node::Peer;
+use veilpay_node::{OnePerAddress, Peer};
 use veilpay_protocol::abi::Checkpoints;
 use veilpay_protocol::checkpoint::InclusionProof;
 use veilpay_protocol::gateway::{HandleStage, HandleStatus, OperatorView, Problem};
@@ -22,6 +23,8 @@ use crate::pool::rate_limited;
 
 /// Each look-up is a call to every operator.
 const LOOK_UPS_PER_S: u64 = 200;
+/// A look-up waits this long for its turn, and is then refused.
+const TURN_TIMEOUT_MS: u64 = 500;
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the remaining operators are given once a quorum agrees.
 const LINGER: Duration = Duration::from_millis(50);
@@ -29,6 +32,7 @@ const LINGER: Duration = Duration::from_millis(50);
 pub struct Handles {
     gateway: Arc<Gateway>,
     look_ups: Mutex<TokenBucket>,
+    addresses: OnePerAddress,
 }
 
 /// What one operator says that it computed.
@@ -40,16 +44,28 @@ struct Outcome {
 
 impl Handles {
     pub fn new(gateway: Arc<Gateway>) -> Self {
-        Self { gateway, look_ups: Mutex::new(TokenBucket::new(LOOK_UPS_PER_S, 5 * LOOK_UPS_PER_S)) }
+        let look_ups = Mutex::new(TokenBucket::new(LOOK_UPS_PER_S, 5 * LOOK_UPS_PER_S));
+        Self { gateway, look_ups, addresses: OnePerAddress::default() }
     }
 
-    pub async fn status(&self, handle: Handle) -> Result<HandleStatus, Problem> {
-        let taken = self.look_ups.lock().take(1, self.gateway.now_ms());
-        taken.map_err(|wait_ms| rate_limited("too many handles are being looked up", wait_ms))?;
+    /// Addresses take turns at the rate of look-ups, and one that is alone may use all of it.
+    pub async fn turn(&self, caller: IpAddr) -> Result<(), Problem> {
+        let turn = async {
+            let _place = self.addresses.turn(caller).await;
+            let mut look_ups = self.look_ups.lock().await;
+            while let Err(wait_ms) = look_ups.take(1, self.gateway.now_ms()) {
+                sleep(Duration::from_millis(wait_ms)).await;
+            }
+        };
+        let waited = timeout(Duration::from_millis(TURN_TIMEOUT_MS), turn).await;
+        waited.map_err(|_| rate_limited("too many handles are being looked up", TURN_TIMEOUT_MS))
+    }
+
+    pub async fn status(&self, handle: Handle) -> HandleStatus {
         let states = self.survey(handle).await;
         let quorum = self.gateway.ctx.network.operator_quorum;
         let mut status = summarize(handle, &states, quorum, self.gateway.status().finalized);
-        let Some(digest) = status.digest else { return Ok(status) };
+        let Some(digest) = status.digest else { return status };
         let holders: Vec<&Peer> = (self.gateway.operators.iter().zip(&states))
             .filter(|(_, state)| state.and_then(outcome).is_some_and(|outcome| outcome.digest == digest))
             .map(|(peer, _)| peer)
@@ -62,7 +78,7 @@ impl Handles {
         if status.stage >= HandleStage::Agreed {
             status.ciphertext = first(&holders, |peer| ciphertext(peer, handle, digest)).await;
         }
-        Ok(status)
+        status
     }
 
     async fn survey(&self, handle: Handle) -> Vec<Option<HandleState>> {
@@ -184,6 +200,39 @@ mod tests {
         states.extend(vec![Some(state); honest]);
         states.resize(20, None);
         summarize(Handle(Default::default()), &states, 14, finalized)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stranger_who_takes_the_whole_rate_of_look_ups_keeps_no_other_address_from_one() {
+        let (gateway, _folder) = crate::tests::idle_gateway(Default::default());
+        let (handles, served) = (Handles::new(gateway), std::cell::Cell::new(0));
+        let stranger = futures::future::join_all((0..200).map(async |_| {
+            loop {
+                let is_served = handles.turn([10, 0, 0, 1].into()).await.is_ok();
+                served.set(served.get() + u64::from(is_served));
+                sleep(Duration::from_millis(1)).await;
+            }
+        }));
+        // Addresses are hashed at random, so one of these may share the stranger's turns.
+        let others = futures::future::join_all([2, 3].map(async |host| {
+            let mut refused = 0;
+            for _ in 0..10 {
+                sleep(Duration::from_millis(301)).await;
+                let before = served.get();
+                let turn = handles.turn([10, 0, 0, host].into()).await;
+                refused += u32::from(turn.is_err() || served.get() > before + 2);
+            }
+            refused
+        }));
+        tokio::select! {
+            biased;
+            _ = stranger => {}
+            refused = others => assert!(refused.contains(&0), "{refused:?} of ten were refused or passed over"),
+        }
+        assert!(
+            (7 * LOOK_UPS_PER_S..9 * LOOK_UPS_PER_S).contains(&served.get()),
+            "{served:?} in three seconds"
+        );
     }
 
     #[test]

@@ -47,10 +47,14 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
         };
         with_body(body, gather).await
     };
-    let handle = async move |Path(text): Path<String>, Extension(meter)| {
+    let handle = async move |ConnectInfo(caller): ConnectInfo<SocketAddr>,
+                             Path(text): Path<String>,
+                             Extension(meter)| {
         let look_up = async {
+            let handle = text.parse().map_err(malformed)?;
+            handles.turn(caller.ip()).await?;
             let _calls = charge_calls(&meter, operators, 0)?;
-            handles.status(text.parse().map_err(malformed)?).await.map(Json)
+            Ok(Json(handles.status(handle).await))
         };
         respond(look_up.await)
     };

@@ -1,0 +1,128 @@
+//! Who needs a turn, at a gateway whose ledger and peers are played by the test.
+
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tokio::task::yield_now;
+use veilpay_chain::Rpc;
+use veilpay_node::{CancellationToken, Context, Server, http, identity_file, network_file};
+use veilpay_protocol::gateway::{DECRYPT_PATH, DecryptCall};
+use veilpay_protocol::stream::Shares;
+use veilpay_protocol::wire::Answer;
+use veilpay_protocol::{
+    Address, B256, Block, ChainUpdate, Class, Event, Grantor, Handle, Identity, KeyNodeInfo, Network,
+    OperatorInfo, PermanentGrant, Platform, Program, Request, Signature,
+};
+
+use crate::{Gateway, Settings, api};
+
+/// It serves, but follows no ledger and opens no streams. Three of the four key nodes are a threshold.
+pub fn idle_gateway(key_node_urls: [String; 4]) -> (Arc<Gateway>, TempDir) {
+    let (folder, address) = (tempfile::tempdir().unwrap(), Address::with_last_byte);
+    let key_node =
+        |(url, byte)| KeyNodeInfo { address: address(byte), sealing_key: B256::repeat_byte(byte), url };
+    let mut network = Network {
+        chain_id: 1,
+        ledger: "http://127.0.0.1:1".into(),
+        operator_quorum: 1,
+        key_threshold: 3,
+        operators: vec![OperatorInfo { address: address(1), url: String::new() }],
+        key_nodes: key_node_urls.into_iter().zip(2..).map(key_node).collect(),
+        ..Network::default()
+    };
+    network.contracts = Platform::derive(&network, Address::ZERO).contracts;
+    network_file::write(&folder.path().join("network.toml"), &network).unwrap();
+    identity_file::read_or_create(&folder.path().join("identity.key")).unwrap();
+    let config = "network = 'network.toml'\nidentity = 'identity.key'\ndata = 'data'\nlisten = '127.0.0.1:0'";
+    fs::write(folder.path().join("node.toml"), config).unwrap();
+    let ctx = Context::load(&folder.path().join("node.toml"), "gateway").unwrap();
+    ctx.set_serving(true);
+    (Arc::new(Gateway::new(ctx, Rpc::new(&network.ledger).unwrap(), Settings::default()).0), folder)
+}
+
+pub async fn serve(router: axum::Router) -> String {
+    let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap();
+    let url = format!("http://{}", server.address());
+    tokio::spawn(server.run(router, CancellationToken::new()));
+    url
+}
+
+/// Shows the gateway a payment, and gives its worker's call for the net pay.
+fn payslip(gateway: &Gateway) -> DecryptCall {
+    let (worker, mut word) = (Identity::from_secret(&[1; 32]).unwrap(), B256::repeat_byte(1));
+    word[25] = 8;
+    let (net, grantor) = (vec![Handle(word)], Grantor { account: Address::repeat_byte(1), has_quota: true });
+    let events = vec![
+        Event::Program(Program { awaited: net.clone(), ..Program::default() }),
+        Event::GrantedForever(PermanentGrant { reader: worker.address(), grantor, handles: net.clone() }),
+    ];
+    let block = Block { number: 1, hash: B256::ZERO, parent: B256::ZERO, timestamp: 1, events };
+    gateway.pool(|pool, now_ms| pool.on_chain(&ChainUpdate::Commit(Arc::new(block)), now_ms));
+    let request = Request::new(worker.address(), net.clone(), [1; 32].into(), 1000);
+    Request { grants: vec![net], ..request }.sign(&gateway.ctx.network, &worker).into()
+}
+
+#[tokio::test]
+async fn a_call_that_is_malformed_or_only_names_a_payslip_waits_for_a_turn_before_it_is_refused() {
+    let (gateway, _folder) = idle_gateway(Default::default());
+    let (url, honest) = (serve(api::router(gateway.clone())).await + DECRYPT_PATH, payslip(&gateway));
+    let mut forged = honest.clone();
+    forged.request.expiry += 1;
+    for body in ["x".into(), serde_json::to_string(&forged).unwrap()] {
+        // The test has one thread, and so the gate has one turn.
+        let taken = gateway.gate.reply_turn().await;
+        let call = tokio::spawn(http::client().post(&url).body(body.clone()).send());
+        while gateway.gate.waiting() == 0 {
+            assert!(!call.is_finished(), "{body} was refused without a turn");
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        drop(taken);
+        assert!(call.await.unwrap().unwrap().status().is_client_error());
+    }
+    let _taken = gateway.gate.reply_turn().await;
+    assert!(gateway.subscribe(honest, [10, 0, 0, 1].into()).await.is_ok(), "a true payslip needs no turn");
+}
+
+#[tokio::test]
+async fn thousands_of_copies_of_a_payslips_call_do_not_stand_ahead_of_a_caller_at_another_address() {
+    const COPIES: usize = 2_000;
+    let (gateway, _folder) = idle_gateway(Default::default());
+    let (call, served) = (payslip(&gateway), Arc::new(AtomicUsize::new(0)));
+    // Addresses are hashed at random, so one of the last two may share the copier's turns.
+    let mut callers = Vec::new();
+    for host in [1; COPIES].into_iter().chain([2, 3]) {
+        let mut subscription = gateway.subscribe(call.clone(), [10, 0, 0, host].into()).await.unwrap();
+        let served = served.clone();
+        // Each says how many others had the answer before it.
+        callers.push(tokio::spawn(async move {
+            while subscription.next().await.unwrap().unwrap().answers.is_empty() {}
+            served.fetch_add(1, Relaxed)
+        }));
+    }
+    for _ in 0..4 * COPIES {
+        yield_now().await;
+    }
+
+    let (id, signature) = (call.request.id(&gateway.ctx.network), Signature(Default::default()));
+    let answer =
+        Answer { block: 0, ciphertexts: vec![vec![0; 64].into()], sealed: vec![0; 100].into(), signature };
+    gateway.pool(|pool, now_ms| {
+        for key_node in 0..4 {
+            pool.on_stream(key_node, Class::Awaited, true);
+            pool.on_push(key_node, Class::Awaited, Shares { credit: 1_000, ..Shares::default() }, now_ms);
+        }
+        pool.poll(now_ms);
+        for key_node in 0..4 {
+            assert_eq!(pool.next_message(key_node, Class::Awaited).unwrap().add.len(), 1);
+            let answers = vec![(id, answer.clone())];
+            pool.on_push(key_node, Class::Awaited, Shares { answers, ..Shares::default() }, now_ms);
+        }
+        pool.poll(now_ms);
+    });
+    let places = futures::future::try_join_all(callers).await.unwrap();
+    let ahead = places[COPIES].min(places[COPIES + 1]);
+    assert!(ahead < COPIES / 20, "it waited for {ahead} copies");
+}

@@ -1,0 +1,17 @@
+# gate-hog: one address could fill a gateway's gate, and delay or keep out every read but payslips
+**State:** fixed
+
+**How it showed.** It was admitted that the gate knows no tenants. Forged calls cost nothing, so one address could take all 131,072 places. Every other statement then waited behind them, or was refused. This broke promise R19.
+
+**Cause.** The gate had one queue, in the order of arrival, and refused whoever came when it was full.
+
+**Fix.** Each address has a line. Lines go by the time of their first call, but one address's calls count as at least 10 ms apart, and never as later than now. So a flood lets others pass, and a hedged call still stands back.
+A full gate lets in a call whose address has under half as many waiting as the average. An address that is alone is served as before.
+Plain turns by address were rejected, since an office would get one call through for each round of a crowd.
+
+**Cost.** While the gate has a backlog from others, one address is sure of only 100 calls a second. A full gate can hold more than its capacity, within the server's own limits. Speed was not measured.
+An honest crowd from many addresses still delays everyone's reads but payslips, since a tenant is known only after the turn.
+
+**Test.** `an_address_that_fills_the_gate_neither_keeps_another_out_nor_stands_ahead_of_it`, in `gate.rs`. It was not played against a real gateway. The gate's other tests only gained an address and a clock.
+
+**Attack.** Not yet attacked.

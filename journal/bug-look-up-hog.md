@@ -1,0 +1,14 @@
+# look-up-hog: one caller could take all of a gateway's look-ups of handles
+**State:** fixed
+
+**How it showed.** It was admitted that all look-ups share 200 a second. A stranger who asked without a pause got them all, so `prove` and `waitForHandle` timed out for as long as it liked. This broke promise R17.
+
+**Cause.** Whoever came first took the next token, and everyone else was refused.
+
+**Fix.** A look-up waits up to half a second for a token, and each address has one in that queue at a time. An address that is alone still gets the whole rate.
+
+**Cost.** A refusal comes after half a second, and not at once. A caller at the stranger's own address, or among over a hundred busy addresses, still gets only a share in proportion to its calls.
+
+**Test.** `a_stranger_who_takes_the_whole_rate_of_look_ups_keeps_no_other_address_from_one`, in `handles.rs`.
+
+**Attack.** Not yet attacked.
