@@ -20,17 +20,20 @@ use veilpay_protocol::{
 use crate::{Gateway, Settings, api};
 
 /// It serves, but follows no ledger and opens no streams. Three of the four key nodes are a threshold.
-pub fn idle_gateway(key_node_urls: [String; 4]) -> (Arc<Gateway>, TempDir) {
+pub fn idle_gateway() -> (Arc<Gateway>, TempDir) {
     let (folder, address) = (tempfile::tempdir().unwrap(), Address::with_last_byte);
-    let key_node =
-        |(url, byte)| KeyNodeInfo { address: address(byte), sealing_key: B256::repeat_byte(byte), url };
+    let key_node = |byte| KeyNodeInfo {
+        address: address(byte),
+        sealing_key: B256::repeat_byte(byte),
+        url: String::new(),
+    };
     let mut network = Network {
         chain_id: 1,
         ledger: "http://127.0.0.1:1".into(),
         operator_quorum: 1,
         key_threshold: 3,
         operators: vec![OperatorInfo { address: address(1), url: String::new() }],
-        key_nodes: key_node_urls.into_iter().zip(2..).map(key_node).collect(),
+        key_nodes: (2..6).map(key_node).collect(),
         ..Network::default()
     };
     network.contracts = Platform::derive(&network, Address::ZERO).contracts;
@@ -43,7 +46,7 @@ pub fn idle_gateway(key_node_urls: [String; 4]) -> (Arc<Gateway>, TempDir) {
     (Arc::new(Gateway::new(ctx, Rpc::new(&network.ledger).unwrap(), Settings::default()).0), folder)
 }
 
-pub async fn serve(router: axum::Router) -> String {
+async fn serve(router: axum::Router) -> String {
     let server = Server::bind(([127, 0, 0, 1], 0).into()).await.unwrap();
     let url = format!("http://{}", server.address());
     tokio::spawn(server.run(router, CancellationToken::new()));
@@ -67,7 +70,7 @@ fn payslip(gateway: &Gateway) -> DecryptCall {
 
 #[tokio::test]
 async fn a_call_that_is_malformed_or_only_names_a_payslip_waits_for_a_turn_before_it_is_refused() {
-    let (gateway, _folder) = idle_gateway(Default::default());
+    let (gateway, _folder) = idle_gateway();
     let (url, honest) = (serve(api::router(gateway.clone())).await + DECRYPT_PATH, payslip(&gateway));
     let mut forged = honest.clone();
     forged.request.expiry += 1;
@@ -89,7 +92,7 @@ async fn a_call_that_is_malformed_or_only_names_a_payslip_waits_for_a_turn_befor
 #[tokio::test]
 async fn thousands_of_copies_of_a_payslips_call_do_not_stand_ahead_of_a_caller_at_another_address() {
     const COPIES: usize = 2_000;
-    let (gateway, _folder) = idle_gateway(Default::default());
+    let (gateway, _folder) = idle_gateway();
     let (call, served) = (payslip(&gateway), Arc::new(AtomicUsize::new(0)));
     // Addresses are hashed at random, so one of the last two may share the copier's turns.
     let mut callers = Vec::new();

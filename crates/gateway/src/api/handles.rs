@@ -204,7 +204,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_stranger_who_takes_the_whole_rate_of_look_ups_keeps_no_other_address_from_one() {
-        let (gateway, _folder) = crate::tests::idle_gateway(Default::default());
+        let (gateway, _folder) = crate::tests::idle_gateway();
         let (handles, served) = (Handles::new(gateway), std::cell::Cell::new(0));
         let stranger = futures::future::join_all((0..200).map(async |_| {
             loop {
