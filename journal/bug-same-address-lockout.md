@@ -4,7 +4,7 @@
 **How it showed.** An independent review filled a small server from one address. An ordinary caller at that address then got status 503, and so did a seat on a new connection. Nothing took the room from an attacker that stayed.
 Callers at other addresses, and connections that a member already had, were served. Everyone behind one proxy or office router has one address. A replica's new connection, as after a change of leader, takes the same path, which was read and not played.
 This broke promise L16 for those callers. No memory was taken beyond the limits, and no answer was wrong.
-A flood of requests that wait for screening filled a real gateway in the same way.
+A flood of requests that wait for screening can fill a gateway in the same way.
 
 **Cause.** [The account](bug-dripped-body.md) took room only from another address or member. [A member is known](bug-crowded-out-members.md) only once its first call has been let in.
 
@@ -23,6 +23,7 @@ Processor time is another matter: see [same-address-flood](bug-same-address-floo
 
 **Test.** The first cases, `a_caller_is_served_while_another_at_its_address_fills_the_server` and `a_seat_can_connect_while_a_stranger_at_its_own_address_fills_the_node`, now pass. New are `…fills_the_server_with_calls_as_small_as_its_own`,
 `a_large_call_gets_the_room_of_another_at_its_address_that_reads_no_replies`, the end of `requests_that_wait_for_screening…` at a real gateway, and three tests of the rule in `room.rs`.
+The first four were seen to fail with the new rule switched off. The others were run only with it.
 
 Replaced tests: eight took a refusal at the attacker's own address, which was the bug, as the sign that a node is full. They now wait for the attacker's connection to be closed for another party, which happens only at a full node.
 They are three in `node/tests/crowding.rs`, three in `callers.rs` and two in the ledger's `crowding.rs`. `requests_beyond_the_limit_are_shed` makes both calls on one connection. Three tests in `room.rs` use megabytes where they used bytes, so that their connections are not small.
