@@ -204,9 +204,7 @@ export const ACTS: { [name: string]: Act } = {
     record.liars.push(...[...seats, ...keySeats].map(({ name }) => name))
     await cluster.kill([...seats, ...keySeats])
     const truth = await truthFrom(record, keySource, must(cluster.all('gateway')[1]))
-    const keyLiars = keySeats.map((seat) =>
-      lyingKeyNode(record, seat, keySource, truth, readers.asked),
-    )
+    const keyLiars = keySeats.map((seat) => lyingKeyNode(record, seat, keySource, truth, readers))
     for (const manner of ['collude', 'bait'] as const) {
       const liars = await Promise.all(seats.map((seat) => startLiar(record, seat, source, manner)))
       await sleep(4000)

@@ -200,7 +200,7 @@ export const ENCORES: { [name: string]: Act } = {
     record.liars.push(...seats.map(({ name }) => name))
     await cluster.kill(seats)
     const truth = await truthFrom(record, source, must(cluster.all('gateway')[2]))
-    const liars = seats.map((seat) => lyingKeyNode(record, seat, source, truth, readers.asked))
+    const liars = seats.map((seat) => lyingKeyNode(record, seat, source, truth, readers))
     cluster.note('tamper', gateways)
     readers.tampering = { urls: gateways.map(({ url }) => url), dice: dice.fork('lies') }
     await sleep(7000)

@@ -147,6 +147,7 @@ export const calls = {
 const want = oneOf({
   direct: struct({ signed: signedRequest, block: number }),
   onLedger: struct({ id: bytes, block: number }),
+  shared: struct({ handle: bytes, block: number }),
 })
 export type Want = ReturnType<typeof want.read>
 export type SignedVotes = ReturnType<typeof signedVotes.read>

@@ -206,7 +206,7 @@ export function lyingKeyNode(
   seat: Seat,
   source: Seat,
   truth: ShareStream,
-  asked: Map<Hex, Asked>,
+  known: { asked: Map<Hex, Asked>; shared: Map<Hex, Hex> },
 ) {
   const account = accountOf(seat.dir)
   const forge = async (
@@ -228,8 +228,10 @@ export function lyingKeyNode(
     const stream = accept(streams.shares, socket)
     const [nothing, owed] = [{ credit: 0, answers: [], refused: [] }, new Set<Hex>()]
     const lie = async (want: Want) => {
-      const { direct, onLedger } = want
-      const id = onLedger?.id ?? hashTypedData(typed(network, 'Request', must(direct).signed))
+      const { direct, onLedger, shared } = want
+      const id = direct
+        ? hashTypedData(typed(network, 'Request', direct.signed))
+        : must(shared ? known.shared.get(shared.handle) : onLedger?.id)
       stream.send({ ...nothing, refused: [{ id, isShed: false }] })
       count()
       if (owed.has(id)) return
@@ -237,7 +239,7 @@ export function lyingKeyNode(
       const outcome = await truth.want(id, want)
       owed.delete(id)
       if (typeof outcome === 'string') return
-      const answer = await forge(id, direct?.signed ?? must(asked.get(id)), outcome)
+      const answer = await forge(id, direct?.signed ?? must(known.asked.get(id)), outcome)
       forged.push({ request: id, keyNode: seat.index, source: source.index, ms: now() })
       stream.send({ ...nothing, answers: [{ id, answer }] })
     }
