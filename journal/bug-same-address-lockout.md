@@ -14,7 +14,7 @@ A connection that holds up to 256 KiB is never refused. It has an eighth of the 
 An honest crowd is spared in three ways. Work that moves its bytes does not lag. A small newcomer uses the reserve, and waits up to 2 s for a place, before it closes anything that keeps pace. And a connection has 10 s before it gives way to an equal, which is longer than a payslip takes.
 
 Two simpler designs were dropped on paper. Under a time limit alone, an attacker keeps everything young with a few connections a second, since 200 bytes can be made to hold 6 MB. And if any traffic counted as progress, a dripped byte would do.
-The first version looked through all connections for each caller. With 15,000 of them from as many addresses, a real operator then did not answer within 5 s. It now keeps a list of the 256 that lag most, for a tenth of a second.
+The first version looked through all connections for each caller. With 15,000 of them from as many addresses, a real operator then did not answer within 5 s. It now keeps a list of the 256 that lag most, for a tenth of a second. In the same case a ledger node then answered at once, where it had taken 3.4 s (one run each).
 
 **Cost.** Each read and write takes the account's lock. That cost was not measured. A full node holds up to an eighth of its limit more, which is within the documented ceiling.
 At a full node, an honest call that has waited for over 10 s can now be broken off, where the newcomer was refused before. A larger connection, such as a proxy's, can be broken off sooner, with all its calls.
