@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::fmt;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicI64, Ordering};
 
 use curve25519_dalek::{RistrettoPoint, Scalar};
 
@@ -22,8 +23,7 @@ pub(crate) const SCALE: u64 = 479_001_600;
 
 /// Tables are built on first use and shared by the process. The first serves payslips, the second
 /// large firms' totals, and the last, of about 40 MB, anything up to [`MAX_BOUND`].
-const TABLE_WIDTHS: [i64; 3] = [1 << 16, 1 << 18, 1_800_000];
-static TABLES: [OnceLock<Table>; 3] = [const { OnceLock::new() }; 3];
+static TABLES: Tables = Tables::new([1 << 16, 1 << 18, 1_800_000]);
 const MAX_BATCH: usize = 512;
 
 /// A decrypted value, still in the exponent.
@@ -76,12 +76,42 @@ pub fn value_of(limbs: &[i64]) -> i128 {
     limbs.iter().rev().fold(0, |high, &limb| high * 256 + i128::from(limb))
 }
 
+struct Tables {
+    widths: [i64; 3],
+    tiers: [OnceLock<Table>; 3],
+    /// The giant steps taken with each.
+    steps: [AtomicI64; 3],
+}
+
+impl Tables {
+    const fn new(widths: [i64; 3]) -> Self {
+        Self { widths, tiers: [const { OnceLock::new() }; 3], steps: [const { AtomicI64::new(0) }; 3] }
+    }
+
+    fn get(&self, tier: usize) -> &Table {
+        self.tiers[tier].get_or_init(|| Table::new(self.widths[tier]))
+    }
+
+    /// The table to search `bound` with. It follows from this bound and the earlier ones, and from no value.
+    fn choose(&'static self, bound: i64) -> &'static Table {
+        // A table is too small if searching a few limbs with it costs more than building it did.
+        let is_enough = |width: i64| 8 * bound <= width * width;
+        let needed = self.widths.into_iter().position(is_enough).unwrap_or(self.tiers.len() - 1);
+        let tier = self.tiers.iter().rposition(|table| table.get().is_some()).unwrap_or(0).max(needed);
+
+        // A process that reads much gets the next table once its searches have cost as much. No read waits for that.
+        let steps = 2 * bound / self.widths[tier];
+        let before = self.steps[tier].fetch_add(steps, Ordering::Relaxed);
+        if self.widths.get(tier + 1).is_some_and(|next| (before..before + steps).contains(next)) {
+            // Without the thread, searches only stay slower.
+            let _ = std::thread::Builder::new().spawn(move || self.get(tier + 1));
+        }
+        self.get(tier)
+    }
+}
+
 fn logarithm(point: &RistrettoPoint, bound: i64) -> Option<i64> {
-    // A table is too small if searching a few limbs with it costs more than building it did.
-    let is_enough = |width: i64| 8 * bound <= width * width;
-    let needed = TABLE_WIDTHS.into_iter().position(is_enough).unwrap_or(TABLES.len() - 1);
-    let tier = TABLES.iter().rposition(|table| table.get().is_some()).unwrap_or(0).max(needed);
-    TABLES[tier].get_or_init(|| Table::new(TABLE_WIDTHS[tier])).search(point, bound)
+    TABLES.choose(bound).search(point, bound)
 }
 
 /// Tries ever wider bounds, from the one that is expected.
@@ -173,6 +203,17 @@ mod tests {
         for value in [0, 1, -1, 4_000, -400_000, bound, -bound] {
             assert_eq!(steps(|| table.search(&in_exponent(value.into()), bound), value), 4_097, "{value}");
         }
+    }
+
+    #[test]
+    fn a_process_that_searches_much_gets_a_larger_table() {
+        static TABLES: Tables = Tables::new([64, 256, 1024]);
+        // Sixteen steps each, so the seventeenth search is the first after 256.
+        for _ in 0..17 {
+            assert_eq!(TABLES.choose(512).width, 64);
+        }
+        assert_eq!(TABLES.tiers[1].wait().width, 256);
+        assert_eq!(TABLES.choose(512).width, 256);
     }
 
     #[test]
