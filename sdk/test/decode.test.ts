@@ -28,7 +28,7 @@ test('values of either sign are found, at the edges of tables and strides', () =
 })
 
 test('a value is found at its bound, and refused beyond it', () => {
-  for (const expected of [undefined, 0n]) {
+  for (const expected of [undefined, 0n, -5n, 1n << 60n]) {
     expect(decode(-70_000n, 70_000n, expected)).toBe(-70_000n)
     expect(() => decode(70_001n, 70_000n, expected)).toThrow('bound')
   }

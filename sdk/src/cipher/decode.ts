@@ -100,7 +100,8 @@ function search(point: Uint8Array, bound: bigint): bigint | undefined {
 }
 
 const min = (a: bigint, b: bigint) => (a < b ? a : b)
-const firstReach = ({ bound, expected = bound }: HiddenLimb) => min(expected, bound)
+const firstReach = ({ bound, expected = bound }: HiddenLimb) =>
+  min(expected < 0n ? -expected : expected, bound)
 
 function logarithm(limb: HiddenLimb): bigint {
   for (let reach = firstReach(limb); ; reach = min(4n * reach + 1n, limb.bound)) {
