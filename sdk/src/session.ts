@@ -15,7 +15,7 @@ import type { Progress, Stage } from './progress.ts'
 import type { Request } from './request.ts'
 
 /** An honest gateway says where a request stands within a quarter of a second. */
-const SILENCE_MS = 10_000
+const SILENCE_S = 10
 
 type Options = { report: (progress: Progress) => void; priority?: Priority; expected?: bigint }
 
@@ -65,10 +65,12 @@ export class DecryptSession {
       if (isOneTooMany) blame('it passes on answers that no key node signed')
       spoiled.add(keyNode)
     }
-    const silence = setTimeout(blame, SILENCE_MS, 'it says nothing')
+    // Seconds are counted one by one, so that those in which this thread was busy or asleep count as one.
+    let seconds = 0
+    const silence = setInterval(() => ++seconds === SILENCE_S && blame('it says nothing'), 1000)
     try {
       for await (const { stage, answers } of gateway.decrypt({ ...signed, hedge })) {
-        clearTimeout(silence)
+        clearInterval(silence)
         const absorbed = this.#absorbing.then(() => this.#absorb(answers, onSpoiled))
         this.#absorbing = absorbed
         const opened = await absorbed
@@ -79,7 +81,7 @@ export class DecryptSession {
     } catch (error) {
       throw (await confirmRefusal(this.context, id, signed, error).catch(() => undefined)) ?? error
     } finally {
-      clearTimeout(silence)
+      clearInterval(silence)
     }
   }
 

@@ -38,33 +38,18 @@ const OPEN_JOB: OpenJob = {
   shares: answers.map(({ key_node, share }) => ({ keyNode: key_node, bytes: hexToBytes(share) })),
 }
 const HANDLE = `0x${'ab'.repeat(25)}010000000000ff`
+const GROUP = {
+  ciphertexts: [toHex(0, { size: 64 })],
+  shares: answers.map(({ key_node }) => ({ key_node, block: 1, sealed: '0x', signature: '0x' })),
+}
+const READY = `${JSON.stringify({ stage: 'ready', answers: [GROUP] })}\n`
 
-test('the reader hangs up on every gateway before it decodes', async () => {
-  const ciphertexts = [toHex(0, { size: 64 })]
-  const shares = answers.map(({ key_node }) => ({
-    key_node,
-    block: 1,
-    sealed: '0x',
-    signature: '0x',
-  }))
-  let [calls, hangUps] = [0, 0]
-  const url = await serve(async (_, response) => {
-    response.on('close', () => hangUps++)
-    if (++calls < 2) return
-    response.write(`${JSON.stringify({ stage: 'ready', answers: [{ ciphertexts, shares }] })}\n`)
-  })
+const standIn = async (...[name, job]: Parameters<Engine>) =>
+  name === 'openAnswer'
+    ? new Uint8Array(shareLength(1))
+    : inlineEngine(name, (name === 'openShares' ? OPEN_JOB : job) as never)
 
-  // Whichever job finds the vectors' 70,000 does not end until both gateways have seen the reader go.
-  let decodings = 0
-  const engine = async (...[name, job]: Parameters<Engine>) => {
-    if (name === 'openAnswer') return new Uint8Array(shareLength(1))
-    const result = await inlineEngine(name, (name === 'openShares' ? OPEN_JOB : job) as never)
-    if (inspect(result, { depth: null }).includes(' 70000n ')) {
-      decodings++
-      await expect.poll(() => hangUps).toBe(2)
-    }
-    return result
-  }
+function read(urls: string[], parts: object) {
   const context = {
     network: {
       chainId: 1,
@@ -72,19 +57,50 @@ test('the reader hangs up on every gateway before it decodes', async () => {
       keyNodes: Array(13).fill({ address: zeroAddress }),
       keyThreshold: 9,
     },
-    gateways: new GatewayRanking([url, url]),
+    gateways: new GatewayRanking(urls),
     reads: new ReadLimiter(2),
     publicKeys: async () => OPEN_JOB.publicKeys,
-    engine,
+    ...parts,
   } as unknown as Context
   const request = {
     id,
     signed: { request: { handles: [HANDLE], fold: 'high' } },
   } as unknown as Request
-
-  const limbs = await Wait.run({ timeoutMs: 240_000 }, (wait) =>
+  return Wait.run({ timeoutMs: 240_000 }, (wait) =>
     new DecryptSession(context, wait, request, { report: () => {} }).run(),
   )
+}
+
+test('the reader hangs up on every gateway before it decodes', async () => {
+  let [calls, hangUps] = [0, 0]
+  const url = await serve(async (_, response) => {
+    response.on('close', () => hangUps++)
+    if (++calls < 2) return
+    response.write(READY)
+  })
+
+  // Whichever job finds the vectors' 70,000 does not end until both gateways have seen the reader go.
+  let decodings = 0
+  const engine = async (...[name, job]: Parameters<Engine>) => {
+    const result = await standIn(name, job)
+    if (inspect(result, { depth: null }).includes(' 70000n ')) {
+      decodings++
+      await expect.poll(() => hangUps).toBe(2)
+    }
+    return result
+  }
+  const limbs = await read([url, url], { engine })
   expect(limbs.map(valueOfLimbs)).toEqual(handles.map(({ value }) => BigInt(value)))
   expect({ calls, decodings }).toEqual({ calls: 2, decodings: 1 })
+})
+
+test("a gateway is not called silent because the reader's own thread was busy", async () => {
+  const url = await serve(async (_, response) => {
+    response.write(READY)
+    // As another read does, which decodes a large bound on this thread.
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 10_500)
+  })
+  const faults: unknown[] = []
+  await read([url], { engine: standIn, onFault: (fault: unknown) => faults.push(fault) })
+  expect(faults).toEqual([])
 })
