@@ -99,6 +99,7 @@ test('a transaction is not called final on the receipt of an abandoned fork', as
 test.each([
   { fate: 'becomes final', words: 'You have already taken 1 advance' },
   { fate: 'is dropped', words: 'Your headroom changed' },
+  { fate: 'gives way to a pay of the same version', words: 'Your headroom changed' },
 ])('an advance is called taken only once it is final: one that $fate', async ({ fate, words }) => {
   // It is settled in block 103. The chain moves on only when the page says that it waits.
   const [backend, settledAt] = [{ finalized: 100n, isForked: false }, 103n]
@@ -108,7 +109,9 @@ test.each([
     const isDropped = fate === 'is dropped' && backend.finalized > 100n
     const isSettled = BigInt(blockHash) >= settledAt && !isDropped
     const isCredit = data.startsWith(toFunctionSelector('creditOf(address)'))
-    return concat([pad(isCredit ? numberToHex(isSettled ? 2 : 1) : '0x00'), zeroHash])
+    const isReplaced = fate.startsWith('gives way') && backend.finalized > 100n
+    const headroom = isReplaced ? pad('0x07') : zeroHash
+    return concat([pad(isCredit ? numberToHex(isSettled ? 2 : 1) : '0x00'), headroom])
   })
   const wallet = { signMessage: async () => pad('0x01', { size: 65 }) }
   const session = { ledger, wallet, address: zeroAddress, firm: zeroAddress, network: {} }

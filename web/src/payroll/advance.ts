@@ -77,19 +77,21 @@ async function unusedKey(session: Session, advance: Advance) {
       for (let count = 0; ; count++) {
         const key = keyOf(count === 0 ? '' : String(count + 1))
         if (await read.doneAt([address, key], at)) continue
-        const [version] = await read.creditOf([address], at)
-        return { key, count, version }
+        const [version, headroom] = await read.creditOf([address], at)
+        return { key, count, version, headroom }
       }
     })
   for (; ; await nextPoll()) {
     signal.throwIfAborted()
-    const { key, count, version } = await stateAt('latest')
+    const { key, count, version, headroom } = await stateAt('latest')
     const taken = advance.confirmedVersion !== credit.version && takenBefore(advance, count)
     if (!taken) return key
     // A reorganization may yet drop the earlier advance, and the worker would count on that money.
-    if (version < credit.version) throw new Error(REFUSALS.StaleHeadroom)
+    // With no key used, only the credit that the page read speaks of one, so that credit must still stand.
+    const isAsRead = version === credit.version && headroom === credit.headroom
+    if (count === 0 && !isAsRead) throw new Error(REFUSALS.StaleHeadroom)
     const final = await stateAt('finalized')
-    if (final.count === count && final.version === version)
+    if (final.count === count && final.version === version && final.headroom === headroom)
       throw new RepeatedAdvanceError(advance, taken)
     report({ step: 0, detail: describeProgress({ stage: 'not_final' }) })
   }
