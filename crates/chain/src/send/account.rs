@@ -8,7 +8,7 @@ use tokio::sync::{Mutex, watch};
 use tracing::debug;
 use veilpay_protocol::Identity;
 
-use super::fees::Fees;
+use super::fees::{Fees, Market};
 use super::repair::Repair;
 use super::tx::SignedTx;
 use super::watcher::Shared;
@@ -60,7 +60,7 @@ impl Account {
     ) -> Result<(), SendError> {
         let market = shared.market();
         market.check()?;
-        let (rpc, fees) = (&shared.rpc, market.fees());
+        let rpc = &shared.rpc;
         let mut next = self.next.lock().await;
         let known = next.nonce;
         let free = async {
@@ -69,8 +69,7 @@ impl Account {
                 None => Ok(rpc.nonce(self.address(), Tag::Pending).await?),
             }
         };
-        let (free, ()) =
-            tokio::try_join!(free, self.reserve(rpc, &mut next.funds_wei, tx.max_cost_wei(fees)))?;
+        let (free, fees) = tokio::try_join!(free, self.reserve(rpc, &mut next.funds_wei, tx, market))?;
         let nonce = tx.nonce.unwrap_or(free);
         let (slot, signed) = ((self.address(), nonce), self.sign(tx, nonce, fees));
         shared.outbox.lock().insert(slot, tx.clone(), signed.clone(), status.clone())?;
@@ -95,19 +94,25 @@ impl Account {
     }
 
     /// Lack of funds is the common refusal, and only before the broadcast can it be reported for certain.
+    /// A stranger can move the suggested tip, so an account that cannot afford it sends without.
     async fn reserve(
         &self,
         rpc: &Rpc,
         funds_wei: &mut Option<U256>,
-        cost_wei: U256,
-    ) -> Result<(), SendError> {
+        tx: &Tx,
+        market: Market,
+    ) -> Result<Fees, SendError> {
+        let full_cost_wei = tx.max_cost_wei(market.fees());
         let balance_wei = match *funds_wei {
-            Some(funds_wei) if funds_wei >= cost_wei => funds_wei,
+            Some(funds_wei) if funds_wei >= full_cost_wei => funds_wei,
             _ => rpc.balance(self.address(), Tag::Latest).await?,
         };
+        let priority_fee_wei = if balance_wei >= full_cost_wei { market.priority_fee_wei } else { 0 };
+        let fees = Market { priority_fee_wei, ..market }.fees();
+        let cost_wei = tx.max_cost_wei(fees);
         let left_wei = balance_wei.checked_sub(cost_wei);
         *funds_wei = Some(left_wei.ok_or(SendError::InsufficientFunds { balance_wei, cost_wei })?);
-        Ok(())
+        Ok(fees)
     }
 }
 

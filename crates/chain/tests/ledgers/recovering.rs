@@ -5,9 +5,10 @@ use std::sync::{Arc, OnceLock};
 
 use alloy_consensus::{Transaction, TxEnvelope};
 use alloy_eips::Decodable2718;
-use alloy_primitives::{B256, Bytes, U64, keccak256};
+use alloy_primitives::{B256, Bytes, U64, U256, keccak256};
 use serde_json::{Value, json};
-use veilpay_chain::{Sender, Tag, Watcher};
+use veilpay_chain::{Sender, Tag, Tx, Watcher};
+use veilpay_protocol::Identity;
 
 use crate::harness::{Bench, eventually, note};
 use crate::proxy::{self, Handling};
@@ -107,6 +108,22 @@ async fn transactions_land_on_a_ledger_that_really_wants_a_high_tip_below_the_ca
         _ => Handling::Forward,
     })
     .await;
+    let sent = send_notes(&sender, echo, 1..=3).await;
+    assert_eq!(final_notes(&bench, echo, &sent).await, [1, 2, 3]);
+}
+
+/// A stranger can lift the bundled ledger's suggestion this far for next to nothing.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_account_that_cannot_afford_the_suggested_tip_sends_without_it() {
+    let (bench, rich, echo) = bench_with_echo().await;
+    let poor = Arc::new(Identity::generate(&mut rand::thread_rng()));
+    let funding = rich.send(Tx::transfer(poor.address(), U256::from(1u64 << 40))).await.unwrap();
+    eventually(funding.included()).await.unwrap();
+    let rpc = proxy::start(bench.rpc.clone(), |method, _| match method {
+        "eth_maxPriorityFeePerGas" => Handling::Answer(json!(U64::from(1_000_000_000))),
+        _ => Handling::Forward,
+    });
+    let sender = Sender::new(&Watcher::start(rpc.await).await.unwrap(), poor);
     let sent = send_notes(&sender, echo, 1..=3).await;
     assert_eq!(final_notes(&bench, echo, &sent).await, [1, 2, 3]);
 }
