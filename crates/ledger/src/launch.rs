@@ -88,6 +88,7 @@ pub async fn start(args: Args) -> anyhow::Result<Ledger> {
     tasks.spawn(node.inbox.clone().keep_time(&args.data));
     if !alone {
         let (replica, log_writer) = Replica::open(&args, &node)?;
+        tasks.spawn(replica.clone().report_standstills());
         node.replica = Some(replica);
         tasks.spawn(log_writer.run(chain.clone()));
     }

@@ -59,6 +59,8 @@ const ENTRIES_KEPT: u64 = 16;
 const CHECK_LEVEL_EVERY: Duration = Duration::from_millis(200);
 /// A replica that takes longer than this to reach the leader's head is behind again by then.
 const LEVEL_WITHIN: Duration = Duration::from_secs(2);
+/// Far longer than an election takes.
+const CALL_FOR_HELP_AFTER: Duration = Duration::from_secs(10);
 
 pub struct Replica {
     seat: u64,
@@ -173,6 +175,22 @@ impl Replica {
             ended = self.fetch_forgotten_blocks() => ended,
             ended = self.lead(&node, interval) => ended,
             ended = self.keep_level(&node) => ended,
+        }
+    }
+
+    /// Runs from the start, since a replica may wait for the others before its engine does.
+    pub async fn report_standstills(self: Arc<Self>) -> anyhow::Result<()> {
+        let sequence = || self.inbox.chain().view().head().stamp.sequence;
+        loop {
+            let before = sequence();
+            sleep(CALL_FOR_HELP_AFTER).await;
+            if sequence() == before && self.out_of_touch_for() >= CALL_FOR_HELP_AFTER {
+                tracing::error!(
+                    "no block has come from a leader for {} s; start every replica that is down, \
+                     and see that each can call the others and get an answer within a second",
+                    self.out_of_touch_for().as_secs()
+                );
+            }
         }
     }
 

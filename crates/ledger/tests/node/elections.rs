@@ -135,3 +135,19 @@ async fn idle_replicas_leave_the_processor_alone() {
         assert!(busy < A_WHILE / 10, "an idle replica worked for {busy:?} of {A_WHILE:?}");
     }
 }
+
+#[tokio::test]
+async fn a_replica_that_cannot_go_on_without_the_others_logs_an_error_that_says_what_to_do() {
+    let (site, addrs) = (Site::new(), [(); 3].map(|()| free_addr()));
+    let (secret, log) = (site.path("secret"), site.path("log"));
+    std::fs::write(&secret, SECRET).unwrap();
+    let flags = [
+        format!("--replicas={}", addrs.map(|addr| format!("http://{addr}")).join(",")),
+        "--seat=0".into(),
+        format!("--secret-file={}", secret.display()),
+    ];
+    let _process = site.spawn_with(after(&format!("exec 2>'{}'", log.display())), "0", addrs[0], &flags);
+    let is_advice = |line: &str| line.contains("ERROR") && line.contains("start every replica");
+    let has_advised = async || std::fs::read_to_string(&log).ok()?.lines().any(is_advice).then_some(());
+    eventually("an error in its log", has_advised).await;
+}
