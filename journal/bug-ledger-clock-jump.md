@@ -34,6 +34,9 @@ That costs a second signature for each read while the ledger is ahead. The tests
 
 A second independent review read both repairs, ran the tests in `clocks.rs`, and broke neither. It followed a clock that is wrong at the start and then put right, leaps in both directions, and a leap during a doubt.
 A client signs again only after the ledger itself has confirmed the expiry, and only until its time-out, so a gateway cannot make it sign. The changed tests have the same assertions as before.
-One cost remains: a request that was dated by a ledger which lies about the time stays valid for that long. The second attempt has not yet been attacked.
+One cost remains: a request that was dated by a ledger which lies about the time stays valid for that long.
+
+A third independent review read the second attempt, ran the tests in `clocks.rs`, and did not break it. A follower's readings of the others may be old, but a leader has a fresh one before its first block, so it takes two wrong clocks to move the middle.
+The argument that no fix is possible holds for a node that must start unaided. One cost was missing: the note does not say for how long a leap has been doubted, so each restart begins that hour again.
 
 **Commits.** b4c8cdf, f7155ed, 32d3232.

@@ -6,7 +6,7 @@
 **Cause.** Each account had a share of the producer, accounts are free, and fees bought nothing.
 
 **Fix.** A quarter of each block goes to the highest tips, and the rest by turns as before, so neither a crowd nor a high bid is enough alone. After a block that was over three quarters full, the ledger suggests
-twice the lowest winning tip, up to 1 gwei, which is below what senders follow. It never suggests more, so a stranger cannot make others pay more. By arithmetic, a stall by gas now costs half an ether a block, and one by bytes about 0.07.
+twice the lowest winning tip, up to 1 gwei, which is below what senders follow. It never suggests more, so a stranger cannot make others pay more than that. By arithmetic, a stall by gas now costs half an ether a block, and one by bytes about 0.07.
 
 **That left two holes, which are now closed.** A transaction that ran out of time was in no block and paid nothing, so seven new accounts a second could outbid a pay run for free. Their blocks looked empty,
 so no tip was suggested either. And a crowd could fill the pool, where a tip bought no place.
@@ -34,6 +34,23 @@ Replaced: `a_crowd_that_outbids_a_pay_run_and_never_pays_cannot_hold_it_up` was 
 `a_crowd_that_outbids_a_pay_run_pays_in_every_block_and_the_suggested_tip_passes_it` asserts that it pays in each of the 30 blocks, and that the pay run gets in with the first suggestion that it follows.
 
 **Attack.** An independent review read the bids and the suggestion, and found no new way to shut a sender out. It corrected the price of a stall: the quarter can also be filled with logs, for about a seventh of the gas.
-The second fix has not yet been attacked.
+
+Another independent review attacked the second fix, and found three ways in which a high bid or many accounts were still enough alone. Each has a test that failed before its repair.
+
+- **One account with a high bid shut out everyone,** which the second fix had brought about. A winner may run for 500 ms, and the block was sealed as soon as it ended past the tick. With blocks of 300 ms, another sender
+  waited for 20 blocks, until the bids ran out. By arithmetic, blocks of a second allow the same on a machine that is a third slower. The grace for waiting transactions now begins when the last winner has ended, so such a block
+  is up to a tenth of an interval later. Test: `one_sender_whose_bids_run_past_the_tick_leaves_others_their_turns`.
+- **A high bid also left no idle time, so a sender that had been slow once waited until its transaction expired.** Being slow now ends after 64 blocks even while it waits. A transaction that always needs more than its first try
+  still has only its tip. Test: `a_sender_that_was_once_slow_gets_a_turn_again_though_no_block_has_idle_time`.
+- **Many accounts could fill the pool for nothing, with empty blocks and so no suggested tip.** A transaction that was discarded left the later ones behind a gap, where the limit of half the pool did not see them.
+  They now go with it when the pool is over half full, and their sender has to send them again. Test, on the pool alone: `transactions_behind_one_that_was_discarded_cannot_fill_the_pool`.
+
+`eth_feeHistory` gave every reward as zero, so a wallet that goes by it would never tip. It now gives the suggestion: `the_fee_history_gives_that_tip_too`, which was not run on the old code.
+And the suggestion could itself stop an account with little money: [unaffordable-tip](bug-unaffordable-tip.md). Those repairs have not been attacked.
+
+The rest was only read, and held. Only the leader executes, and replicas and restarts take a block's results as they are, so all agree on a transaction that was stopped. A reorganization may run it again with another outcome, but a sender
+reports a failure only from a final block, and `veilpay payroll` then says that it failed without a reason, and not that the contract refused. A transaction that was evicted is refused only once no other replica may hold it.
+The replaced test could not be kept, since its pay run would have to pass a crowd that really pays more. The new one is weaker in that the pay run raises its tip, and its rig assumes that a winner is included.
+The tests on a real node hold both halves, so together they are as strict. A stall now takes both a crowd and the highest bid, and its price is low: about 15 ether an hour.
 
 **Commits.** b4c8cdf.

@@ -280,7 +280,7 @@ impl Pool {
         );
         match outcome {
             Outcome::Included => self.change_queue(sender, |_| {}),
-            Outcome::Invalid => self.remove(sender, nonce),
+            Outcome::Invalid => self.discard(tx),
             Outcome::OutOfTime if was_last_try => self.refuse(tx, Rejection::TooSlow),
             Outcome::OutOfTime => self.change_queue(sender, |queue| {
                 queue.by_nonce.entry(nonce).and_modify(|entry| entry.taken = false);
@@ -310,7 +310,15 @@ impl Pool {
 
     fn refuse(&mut self, tx: &Transaction, reason: Rejection) {
         self.refused.put(tx.hash, reason);
+        self.discard(tx);
+    }
+
+    /// This leaves those after it behind a gap, so they stay only if [`Self::insert`] would take them there.
+    fn discard(&mut self, tx: &Transaction) {
         self.remove(tx.sender, tx.nonce());
+        if let Some(queue) = self.queues.get(&tx.sender).filter(|_| self.bytes > self.capacity_bytes / 2) {
+            self.remove_all(queue.by_nonce.range(tx.nonce()..).map(|(_, entry)| entry.tx.clone()).collect());
+        }
     }
 
     fn remove(&mut self, sender: Address, nonce: u64) {

@@ -215,6 +215,31 @@ fn transactions_behind_gaps_cannot_fill_the_pool_and_expire() {
 }
 
 #[test]
+fn transactions_behind_one_that_was_discarded_cannot_fill_the_pool() {
+    let mut rig = Rig::new(40);
+    for sender in 1..=100 {
+        (0..2).for_each(|nonce| _ = rig.add(tx(sender, nonce, 100)));
+        // As when the one before it has spent the sender's money. That leaves a gap, and costs nothing.
+        if let Some(attempt) = rig.pool.take(true, |_| true, |_| Ok::<_, Infallible>(0)).unwrap() {
+            rig.pool.settle(&attempt, Outcome::Invalid, Cost::default());
+        }
+    }
+    assert!(rig.pool.len() <= 20, "{} of 40 places are held behind gaps", rig.pool.len());
+}
+
+#[test]
+fn a_sender_that_was_once_slow_gets_a_turn_again_though_no_block_has_idle_time() {
+    let mut rig = Rig::new(100);
+    rig.add(tx(1, 0, 100)).unwrap();
+    rig.step(false, |_| Duration::MAX);
+    for block in 1..=64 {
+        assert_eq!(rig.step(false, |_| QUICK), None);
+        rig.seal(block);
+    }
+    assert_eq!(rig.step(false, |_| QUICK), Some(1));
+}
+
+#[test]
 fn one_sender_gets_only_a_share_but_can_always_fill_its_gap() {
     let mut rig = Rig::new(8);
     assert_eq!((1..=8).filter(|nonce| rig.add(tx(1, *nonce, 100)).is_ok()).count(), 2);

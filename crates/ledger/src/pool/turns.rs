@@ -9,7 +9,7 @@ use std::time::Duration;
 use alloy_primitives::Address;
 use alloy_primitives::map::AddressMap;
 
-/// For how many blocks a slow sender is remembered.
+/// For how many blocks a sender is slow. Its wait must end, since one high bid can leave no block any idle time.
 const SLOW_FOR_BLOCKS: u32 = 64;
 const MAX_CREDIT: Duration = Duration::from_millis(250);
 const NEGLIGIBLE_DEBT: Duration = Duration::from_micros(100);
@@ -125,10 +125,10 @@ impl Turns {
         self.usage.retain(|_, usage| {
             let debt = usage.served_until.saturating_sub(clock);
             usage.served_until -= debt / 2;
-            usage.slow_for_blocks -= u32::from(usage.slow_for_blocks > 0 && !usage.has_turn);
+            usage.slow_for_blocks = usage.slow_for_blocks.saturating_sub(1);
             usage.has_turn || usage.slow_for_blocks > 0 || debt > NEGLIGIBLE_DEBT
         });
-        for sender in std::mem::take(&mut self.postponed) {
+        for sender in std::mem::take(&mut self.slow).into_iter().chain(std::mem::take(&mut self.postponed)) {
             self.line_up(sender, Duration::ZERO);
         }
     }

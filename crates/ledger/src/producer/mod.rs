@@ -169,6 +169,9 @@ impl Producer<'_> {
         self.metrics.executed(started.elapsed(), overran);
         self.room.charge(tx.sender, cost);
         self.inbox.mail.lock().pool.settle(attempt, outcome, cost);
+        if attempt.is_for_its_tip {
+            self.ticks.bid_ended(Instant::now());
+        }
         Ok(())
     }
 

@@ -5,12 +5,13 @@ use std::time::{Duration, Instant};
 pub struct Ticks {
     interval: Duration,
     due: Instant,
+    last_bid_ended: Instant,
 }
 
 impl Ticks {
     /// The first tick is due at once.
     pub fn new(interval: Duration, now: Instant) -> Self {
-        Self { interval, due: now }
+        Self { interval, due: now, last_bid_ended: now }
     }
 
     pub fn due(&self) -> Instant {
@@ -20,7 +21,12 @@ impl Ticks {
     /// Until when a tick may be held for transactions that are waiting to run. Missing the block would
     /// cost them a whole interval.
     pub fn grace_ends(&self) -> Instant {
-        self.due + self.interval / 10
+        self.due.max(self.last_bid_ended) + self.interval / 10
+    }
+
+    /// The grace does not begin before now, or one bid that runs past it could leave no turns in any block.
+    pub fn bid_ended(&mut self, now: Instant) {
+        self.last_bid_ended = now;
     }
 
     /// Whether more than six tenths of the interval are left. At one block a second, a transaction that

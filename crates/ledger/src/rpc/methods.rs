@@ -173,12 +173,13 @@ fn fee_history(
         let (_, gas_used) = view.summary_of(number)?.ok_or_else(RpcError::unknown_block)?;
         gas_used_ratio.push(gas_used as f64 / BLOCK_GAS as f64);
     }
-    let blocks = gas_used_ratio.len();
+    // Wallets take their tip from the rewards, and what past blocks paid does not show a crowd that pays nothing.
+    let (blocks, tip_wei) = (gas_used_ratio.len(), view.head().suggested_tip_wei());
     Ok(FeeHistory {
         oldest_block,
         gas_used_ratio,
         base_fee_per_gas: vec![BASE_FEE_WEI.into(); blocks + 1],
-        reward: percentiles.map(|asked| vec![vec![0; asked.len().min(MAX_FEE_PERCENTILES)]; blocks]),
+        reward: percentiles.map(|asked| vec![vec![tip_wei; asked.len().min(MAX_FEE_PERCENTILES)]; blocks]),
         ..FeeHistory::default()
     })
 }
