@@ -74,6 +74,16 @@ test('a file is reviewed only once the latest run is final', async () => {
   expect(final.number).toBeGreaterThanOrEqual(blockNumber)
 })
 
+test('a corrected file is said to pay again whom a run before the latest has paid', async () => {
+  const { run } = await begin([ann])
+  await begin([cy])
+  const { payRun, review } = await openCard()
+  const earlier = new RegExp(`Run ${run}, of [^.]* paid 1 of them`)
+  expect(await review([ann, bob])).toMatch(earlier)
+  await press(payRun, 'Cancel')
+  expect(await review([ann, cy])).toMatch(earlier)
+})
+
 test("another key's run of just these workers is named, although it is not the latest", async () => {
   const { run } = await begin([bob], '', fingerprintKey(toHex(randomBytes(65))))
   await begin([cy])

@@ -229,10 +229,26 @@ async function chooseRun(
     return { note: sentences.join(' '), choices }
   }
   const choices = [begin('start', period)]
-  const again = rows.length - (await unpaidIn(session, latest, rows)).length
-  if (again === 0) return { choices }
-  const note = `${await describeRun(session, latest)} paid ${again} of them from another file. A new run pays them their salary again.`
-  return { note, choices }
+  for (const [record, count] of await lastPayments(session, runs, rows))
+    sentences.push(`${await describeRun(session, record)} paid ${count} of them from another file.`)
+  if (sentences.length === 0) return { choices }
+  return { note: `${sentences.join(' ')} A new run pays them their salary again.`, choices }
+}
+
+/** The runs in which workers of `rows` were last paid, each with their number. */
+async function lastPayments(session: Session, runs: RunRecord[], rows: Row[]) {
+  const counts = new Map<RunRecord, number>()
+  let left = rows
+  for (const record of runs) {
+    if (left.length === 0) break
+    const unpaid = await unpaidIn(session, record, left)
+    if (unpaid.length < left.length) counts.set(record, left.length - unpaid.length)
+    left = unpaid
+    // Or a newcomer would be looked for in every run.
+    if (record === runs[0])
+      left = (await recordsOf(session, left)).flatMap(({ row, paidAt }) => (paidAt ? row : []))
+  }
+  return counts
 }
 
 /** Which of `rows` each run of a period has paid, and the rest. */
