@@ -33,6 +33,12 @@ export function CreditCard({ session, worker, vault, onChange }: Props) {
     return (
       <Card title="Advance">
         <p class="muted">You have no credit limit at this firm.</p>
+        {credit.advances > 0 && (
+          <Notice tone="info">
+            You left before your advances were repaid in full, so you owe all of them. Any
+            instalments on them that your payslips show went back to you.
+          </Notice>
+        )}
       </Card>
     )
   }

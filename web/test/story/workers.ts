@@ -123,6 +123,9 @@ test("the employer reads a dismissed worker's debt, and closes it", async () => 
   await see(debts, formatMicros(owed))
   await press(page, 'Open treasury')
   await see(card(page, 'Treasury'), formatMicros(before - owed))
+  const credit = card((await asAnn()).page, 'Advance')
+  await see(credit, 'You have no credit limit')
+  expect(await credit.innerText()).toContain('so you owe all of them')
 
   page.once('dialog', (dialog) => dialog.accept())
   await press(debts, 'Close debt')
