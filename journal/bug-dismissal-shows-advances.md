@@ -32,4 +32,8 @@ Replaced tests: `test_aDismissalShowsNothingOfWhatPaysHaveRepaid` asked only tha
 
 That program seldom dismisses anyone during instalments: seed 4712 kept every promise for 240 s without doing so. In a copy that cut the salary and paid before each dismissal, the new model agreed with every figure, and the old one differed on 80. Neither run had faults on nodes.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review wrote `Histories.t.sol`, which plays 47 random steps of one worker against plain books: salaries, rates, limits, partial proofs, draws that settle late, pays, new years, dismissals, closings, new hires and grants. After each step it compares the treasury, the balance, the headroom and the debt, and each payslip's net, year to date and balance. It also asks who may read them. In 2,000 histories no money appeared or vanished, no dismissal reverted, and neither the employer nor an outsider could read a balance, a net pay or a debt that was not charged in full. The test fails when the instalments are not handed back, and when the wrong share is.
+
+By reading, no cheaper way to an advance is left. Only the employer's changes of a limit under a debt raise the bound of what is handed back, and it would take 29 million of them to block a dismissal. The price stays one in the books: an employer whose worker hands the debt back has lost nothing. The model of `payroll-under-faults` follows the rule (read), and the replaced tests are as strict as before. Both planted bugs that patch Payroll still fit, with 24,488 and 24,421 bytes.
+
+One thing was untrue. The dismissed worker's last payslip lists an instalment as repaid, and the page said only that there is no credit limit. It now says that all advances are owed and that instalments went back, which `the employer reads a dismissed worker's debt…` in `web/test/story/workers.ts` asserts. It shows no amount. That repair has not been attacked.

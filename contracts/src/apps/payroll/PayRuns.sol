@@ -162,7 +162,7 @@ abstract contract PayRuns is Advances {
 
     /// @notice Replaces the treasury with a fresh statement of it, in cents. Its bound lasts 150
     /// million payments. But only for 19 million is it sure to fit the carries of an auditor's copy,
-    /// and it opens faster when restarted now and then.
+    /// and a run keeps the treasury that it left. It also opens faster when restarted now and then.
     function restartTreasury(bytes32 idempotencyKey, bytes calldata cents) external onlyEmployer {
         _markDone(employer, idempotencyKey);
         Program memory p;
