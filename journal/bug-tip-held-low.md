@@ -14,4 +14,9 @@ By the code, the log said nothing either, since the sender did not think that it
 **Test.** `transactions_land_on_a_ledger_that_really_wants_a_high_tip_below_the_cap`, in `crates/chain/tests/ledgers/recovering.rs`. It is the first case, and fails without the fix.
 `no_market_and_no_number_of_raises_takes_fees_above_the_cap` now doubles the limit too, and asserts what it did.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review tried every whole base fee and tip that fit under the cap together, on the sender's rules for fees, and broke the fix. Each raise must lift the whole offer by an eighth, so the offer reached the cap before the tip was high enough, and could never be replaced.
+With a base fee of 23 gwei, a tip of 114 was never offered. By arithmetic, neither was the first case's 30 once the base fee was 70, which is just when a ledger wants such tips.
+An offer that leaves no room for another now offers the cap and the whole suggested tip. `a_transaction_comes_to_offer_any_tip_that_fits_under_the_cap_beside_the_base_fee` fails without that.
+The price is that, at a base fee of 84 gwei or more, a stranger who sets the suggestion can make a new transaction pay the cap, which is at most 2.4 times that fee. Below it, `uncapped-tip` stays fixed, and another test in `fees.rs` holds both.
+A tip that rises after the last offer still leaves the transaction waiting, and the log then says to raise the cap. That repair has not been attacked.
+By reading, the reference ledger's [suggestion](bug-many-accounts.md) of at most 1 gwei is below the limit, so the two fixes do not meet. The changed test is as strict as before.

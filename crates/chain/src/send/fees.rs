@@ -43,7 +43,7 @@ pub(super) struct Fees {
 impl Market {
     pub fn fees(self) -> Fees {
         let priority_wei = self.tip_wei();
-        self.capped(Fees { max_wei: self.base_fee_wei * BASE_FEE_HEADROOM + priority_wei, priority_wei })
+        self.offer(Fees { max_wei: self.base_fee_wei * BASE_FEE_HEADROOM + priority_wei, priority_wei })
     }
 
     /// For an account that has stood still for so many bumps. The suggested tip may then be what the ledger really
@@ -60,12 +60,12 @@ impl Market {
 
     /// The market's fees after so many bumps, as far as the cap allows.
     pub fn bid(self, bumps: u32) -> Fees {
-        self.capped((0..bumps).fold(self.fees(), |fees, _| fees.bumped()))
+        self.offer((0..bumps).fold(self.fees(), |fees, _| fees.bumped()))
     }
 
     /// Fees of at least `bid` that replace a transaction with the `old` ones, unless the cap leaves no room for that.
     pub fn replacing(self, old: Fees, bid: Fees) -> Option<Fees> {
-        Some(old.bumped().at_least(bid)).filter(|&fees| self.capped(fees) == fees)
+        (old.bumped().max_wei <= self.cap_wei()).then(|| self.offer(old.bumped().at_least(bid)))
     }
 
     /// The error for a transaction that cannot get into a block at the cap.
@@ -85,11 +85,13 @@ impl Market {
         self.priority_fee_wei.min((self.cap_wei() / CAP_PER_TIP) << self.tip_doublings)
     }
 
-    fn capped(self, fees: Fees) -> Fees {
-        Fees {
-            max_wei: fees.max_wei.min(self.cap_wei()),
-            priority_wei: fees.priority_wei.min(self.cap_wei()),
+    /// Fees that leave no room for a replacement under the cap are the last offer, so that one holds nothing back.
+    fn offer(self, fees: Fees) -> Fees {
+        if fees.bumped().max_wei <= self.cap_wei() {
+            return fees;
         }
+        let priority_wei = fees.priority_wei.max(self.priority_fee_wei).min(self.cap_wei());
+        Fees { max_wei: self.cap_wei(), priority_wei }
     }
 }
 
@@ -113,6 +115,34 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    /// A replacement must raise both fees by a tenth, so near the cap there is room for few, or for none.
+    #[test]
+    fn a_transaction_comes_to_offer_any_tip_that_fits_under_the_cap_beside_the_base_fee() {
+        for (base, tip) in (0..200).flat_map(|base| (0..=200 - base).map(move |tip| (base, tip))) {
+            let (base_fee_wei, priority_fee_wei) = (base * WEI_PER_GWEI, tip * WEI_PER_GWEI);
+            let market = Market { base_fee_wei, priority_fee_wei, max_fee_gwei: 200, tip_doublings: 0 };
+            let last = (0..=8).fold(market.fees(), |old, bumps| {
+                let market = market.after(bumps);
+                market.replacing(old, market.bid(bumps)).filter(|_| market.has_outgrown(old)).unwrap_or(old)
+            });
+            let offered_wei = last.priority_wei.min(last.max_wei - base_fee_wei);
+            assert!(offered_wei >= priority_fee_wei, "{last:?} at a base fee of {base} and a tip of {tip}");
+        }
+    }
+
+    #[test]
+    fn a_stranger_who_sets_the_suggestion_gets_a_twentieth_of_the_cap_or_at_most_the_base_fee_and_a_half() {
+        for base_fee_wei in (0..=200).map(|gwei| gwei * WEI_PER_GWEI) {
+            let market =
+                Market { base_fee_wei, priority_fee_wei: u128::MAX, max_fee_gwei: 200, tip_doublings: 0 };
+            let fees = market.fees();
+            let paid_wei = fees.priority_wei.min(fees.max_wei - base_fee_wei);
+            let most_wei =
+                if base_fee_wei < 80 * WEI_PER_GWEI { 10 * WEI_PER_GWEI } else { base_fee_wei * 3 / 2 };
+            assert!(paid_wei <= most_wei, "{fees:?} at {base_fee_wei}");
+        }
+    }
 
     proptest! {
         #[test]
