@@ -12,6 +12,7 @@ rename without replacing, so they overwrite nothing even in a race, and a failed
 
 **Test.** `local::the_network_file_is_never_written_in_place_and_its_loss_deploys_nothing_anew` and `local::a_key_that_cannot_be_written_leaves_no_file`. The script that first showed the bug fails on b897c52, and passes now.
 It aims its fault at the file's own name, though, which is no longer written to. No power was cut.
+`local::a_key_that_keygen_has_made_survives_a_power_cut` came later. It runs `keygen` under the shim of `powercut/`, and finds the key's bytes and its name synced. `deploy` calls the same function.
 
 **Attack.** An independent review ran `up` on a network file that was empty and on one that was cut short, and both exit with 3. It killed a first `up --sample` with SIGKILL at five moments from 0.3 to 4 s, before and after the network file was written, and each next `up` finished. It only read `whole_file`, and cut no power. Nothing broke.
 

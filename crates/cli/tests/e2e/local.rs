@@ -3,6 +3,7 @@
 use std::{
     fs,
     net::TcpListener,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     process::Stdio,
     time::Duration,
@@ -275,6 +276,29 @@ fn a_key_that_cannot_be_written_leaves_no_file() {
         std::process::Command::new("sh").args(["-c", &without_room]).current_dir(&dir).output().unwrap();
     assert!(String::from_utf8_lossy(&ran.stderr).contains("cannot create the key file"), "{ran:?}");
     assert_eq!(fs::read_dir(&dir).unwrap().count(), 0);
+}
+
+/// The shim of `powercut/` notes what a disk is obliged to hold: each file's bytes and each folder's names, as last synced.
+#[test]
+fn a_key_that_keygen_has_made_survives_a_power_cut() {
+    let dir = tempfile::tempdir().unwrap();
+    let root = dir.path().canonicalize().unwrap();
+    for folder in ["disk", "shadow/synced", "shadow/dirs", "shadow/live"] {
+        fs::create_dir_all(root.join(folder)).unwrap();
+    }
+    let (disk, shim) = (root.join("disk"), root.join("shim.so"));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../../powercut/shim.c");
+    let built =
+        std::process::Command::new("cc").args(["-shared", "-fPIC", "-w", source, "-o"]).arg(&shim).status();
+    assert!(built.unwrap().success());
+    let ran =
+        command(&disk, "keygen ann.key").env("LD_PRELOAD", shim).env("POWERCUT", &root).output().unwrap();
+    assert!(ran.status.success(), "{ran:?}");
+
+    let (key, inode) = (disk.join("ann.key"), |path: &Path| fs::metadata(path).unwrap().ino());
+    let synced = |kind, path| fs::read_to_string(root.join(format!("shadow/{kind}/{}", inode(path)))).ok();
+    assert_eq!(synced("synced", &key), Some(fs::read_to_string(&key).unwrap()), "its bytes");
+    assert_eq!(synced("dirs", &disk), Some(format!("f {} ann.key\n", inode(&key))), "its name");
 }
 
 /// A service manager is told to restart a node after any other code, and so would do it for ever.
