@@ -15,4 +15,6 @@ Tenants without a quota still share one limit, since anyone can make more of the
 
 **Test.** `an_insiders_debt_gets_no_other_firms_read_shed` and `an_insiders_debt_does_not_take_all_credit_from_the_stream_of_that_class`, in `crates/keynode/tests/machine/credit.rs`. They are the first cases, and each fails without the fix. Neither has a real gateway.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review broke it with wide reads through the ledger, which take no more credit than narrow ones, and cost far more. In a minute of backlog the covered stream had 2,670 reads taken beside them, and 6,622 beside narrow ones.
+A budget now keeps what other classes' streams owe apart, and pays that and its own streams' debts equally, by cost. So an insider gets half at most, however wide its reads are and however many tenants it has.
+`an_insiders_wide_reads_get_no_more_of_the_covered_budget_than_its_narrow_ones` fails without that. Counting the limit in cost was tried first, but it shed reads that an older test wants served. That repair has not been attacked.

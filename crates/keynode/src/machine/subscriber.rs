@@ -3,7 +3,7 @@
 //! Credit is the only bound on what a caller can make a key node do. A want's credit comes back once the want has been
 //! judged, and its cost paid from the caller's [`Budget`]. A want that turns out to have a less urgent class leaves a debt
 //! in that class, which holds no credit. A budget pays its debts in the order in which they were made, whichever stream
-//! made them, so no stream can take all of it.
+//! made them, so no stream can take all of it. Debts from other classes' streams get half, while its own wait too.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -38,6 +38,9 @@ pub struct Budget {
     limbs: TokenBucket,
     limbs_per_s: u64,
     unpaid: VecDeque<Debt>,
+    /// What streams of other classes owe, and by how much more that has been paid than `unpaid` while both waited.
+    lent: VecDeque<Debt>,
+    lent_ahead: i64,
     /// Final blocks that are read again.
     pub blocks: TokenBucket,
     /// Bytes that have been read, and do not add up to a block yet.
@@ -71,6 +74,8 @@ impl Budget {
             limbs_per_s: limbs_per_s.max(1),
             blocks: TokenBucket::new(blocks_per_s, BURST_OF_BLOCKS_S * blocks_per_s),
             unpaid: VecDeque::new(),
+            lent: VecDeque::new(),
+            lent_ahead: 0,
             odd_bytes: 0,
             loading: BTreeSet::new(),
             max_loads: if caller == Caller::Other { 1 } else { GATEWAY_LOADS },
@@ -87,9 +92,15 @@ impl Budget {
         self.odd_bytes %= BYTES_PER_BLOCK;
     }
 
-    /// Pays the oldest debt, if it can.
+    /// Pays the oldest debt of the kind whose turn it is, if it can.
     pub fn pay(&mut self, is_congested: bool, now_ms: u64) -> Option<Debt> {
-        let debt = self.unpaid.pop_front_if(|_| self.limbs.has_any(now_ms))?;
+        let both_wait = !self.unpaid.is_empty() && !self.lent.is_empty();
+        let is_lent = if both_wait { self.lent_ahead < 0 } else { self.unpaid.is_empty() };
+        let (debts, sign) = if is_lent { (&mut self.lent, 1) } else { (&mut self.unpaid, -1) };
+        let debt = debts.pop_front_if(|_| self.limbs.has_any(now_ms))?;
+        if both_wait {
+            self.lent_ahead += sign * debt.cost as i64;
+        }
         self.limbs.spend(debt.cost * if is_congested { CONGESTION_FACTOR } else { 1 });
         Some(debt)
     }
@@ -182,8 +193,10 @@ impl Subscriber {
             debt.borrower = self.borrower(class, request);
             *self.borrowed[class].entry(debt.borrower).or_default() += want.credit;
             budgets[self.class].unpaid.push_back(own);
+            budgets[class].lent.push_back(debt);
+        } else {
+            budgets[class].unpaid.push_back(debt);
         }
-        budgets[class].unpaid.push_back(debt);
     }
 
     /// The budget of this class has paid one of the stream's debts.
@@ -294,7 +307,8 @@ impl Subscriber {
     pub fn settle(self, budgets: &mut PerClass<Budget>) {
         let own_per_s = budgets[self.class].limbs_per_s;
         for class in Class::ALL {
-            let unpaid = &mut budgets[class].unpaid;
+            let budget = &mut budgets[class];
+            let unpaid = if class == self.class { &mut budget.unpaid } else { &mut budget.lent };
             let debt: u64 = unpaid.iter().filter(|debt| debt.stream == self.id).map(|debt| debt.cost).sum();
             unpaid.retain(|debt| debt.stream != self.id);
             let scaled = debt.saturating_mul(own_per_s) / budgets[class].limbs_per_s;

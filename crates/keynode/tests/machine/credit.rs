@@ -80,16 +80,16 @@ fn a_strangers_older_stream_does_not_take_all_credit() {
     assert!(world.open_another().is_answered_within(99, 1, 2_000));
 }
 
-/// The workers are behind with a backlog of covered reads. All the while an insider brings reads that only
+/// The workers are behind with a backlog of covered reads. All the while an insider brings reads of `insiders` that only
 /// the gateway takes for payslips. `first` is the class of the gateway's older stream.
-fn backlog_and_insider(first: Class) -> World {
+fn backlog_and_insider(first: Class, insiders: &[u64]) -> World {
     let mut world = World::new();
     world.answers_per_tick = Some(1);
     world.compute([10]);
     world.on(GATEWAY, first).reconnect();
     world.on(GATEWAY, if first == Covered { Awaited } else { Covered }).reconnect();
     world.on(GATEWAY, Covered).submit_final((0..20_000).map(|id| request(id, &[10; 4])));
-    world.on(GATEWAY, Awaited).commit_final((50_000..55_000).map(|id| by(grantor(2, true), id, &[10; 4])));
+    world.on(GATEWAY, Awaited).commit_final((50_000..55_000).map(|id| by(grantor(2, true), id, insiders)));
     (0..100).for_each(|_| pester(&mut world));
     world
 }
@@ -105,7 +105,7 @@ fn pester(world: &mut World) {
 #[test]
 fn an_insiders_debt_gets_no_other_firms_read_shed() {
     for first in [Covered, Awaited] {
-        let mut world = backlog_and_insider(first);
+        let mut world = backlog_and_insider(first, &[10; 4]);
         for id in 60_000..60_020 {
             pester(&mut world);
             world.commit_final([by(grantor(3, true), id, &[10])]);
@@ -121,10 +121,26 @@ fn an_insiders_debt_gets_no_other_firms_read_shed() {
 #[test]
 fn an_insiders_debt_does_not_take_all_credit_from_the_stream_of_that_class() {
     for first in [Covered, Awaited] {
-        let mut world = backlog_and_insider(first);
+        let mut world = backlog_and_insider(first, &[10; 4]);
         let before = world.on(GATEWAY, Covered).stream().backlog.len();
         (0..200).for_each(|_| pester(&mut world));
         let sent = before - world.on(GATEWAY, Covered).stream().backlog.len();
         assert!(sent > 1_000, "{sent} covered reads were taken in 20 s, and the older stream is {first:?}");
     }
+}
+
+/// A read through the ledger takes the same credit however wide it is.
+#[test]
+fn an_insiders_wide_reads_get_no_more_of_the_covered_budget_than_its_narrow_ones() {
+    let covered_reads_taken = |insiders: &[u64]| {
+        let mut world = backlog_and_insider(Covered, insiders);
+        let before = world.on(GATEWAY, Covered).stream().backlog.len();
+        (0..600).for_each(|_| pester(&mut world));
+        before - world.on(GATEWAY, Covered).stream().backlog.len()
+    };
+    let (narrow, wide) = (covered_reads_taken(&[10; 4]), covered_reads_taken(&[10; 32]));
+    assert!(
+        narrow > 3_000 && wide > narrow * 3 / 4,
+        "{wide} beside wide reads, and {narrow} beside narrow ones"
+    );
 }
