@@ -13,4 +13,4 @@ Nothing is at stake yet, so the network can be deployed again without that node.
 
 **Test.** `test_theKeyIsMadeWhileOneKeyNodeIsAbsent`, in `contracts/test/KeyGeneration.t.sol`, is expected to fail.
 
-**Attack.** There is no fix to attack.
+**Attack.** There is no fix to attack. An independent review traced the test, which fails for the stated reason, with `DealingsMissing`.

@@ -1,6 +1,6 @@
 # buried-vote: an operator could vote wrongly and leave no evidence
 
-**State:** fixed
+**State:** partly fixed
 
 **How it showed.** docs/key-nodes.md admitted it, against the promise that a wrong vote is kept as evidence (R10). In a test, an operator voted wrongly before anyone else, and then sent 4,096 other votes. The key node counted the wrong vote and had no exhibit.
 A cheaper way was found too: an operator that replaced its wrong vote with the right one before the quorum formed was not even counted. Neither could get a wrong value accepted.
@@ -19,4 +19,10 @@ A vote in doubt takes about 150 bytes, and up to 900 if it was alone among junk 
 `a_wrong_vote_can_be_shown_wherever_it_stands_in_its_batch_and_shows_no_other` holds the paths, and `liars_who_are_more_than_may_be_bad_are_named_too` what the old code already did.
 Three older tests looked at an exhibit's batch: `liars_are_named_with_their_own_signatures…`, `six_colluding_operators_change_nothing…`, and the fixture of those in `disk.rs`. They now check the signature through the path, which shows the voter and the vote at once. The audit's lying operators sign the root too.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review ran the five tests of liars with real processes, which pass. It recovered the signer of batches of 0 to 100 votes with the audit's own code, but did not play the audit. The three changed tests are as strict as before.
+By reading, no vote can be forged and nobody framed: leaves and branches have different prefixes, votes and checkpoints are different signed types, and no path leads to an empty batch's root. The SDK, the pages and the checker check no vote's signature.
+The fix had brought a worse bug. Six liars who voted twice on each waiting handle made a key node hold 2,600 bytes for each, or 7,800 if they spread those votes among junk (measured). A full backlog has over a million handles, so that is 3 to 10 GB at every key node.
+An operator now has at most 32,768 votes kept in doubt in each class, which is under 30 MB (worked out). The earliest stay, and any of them that is wrong names the liar once its handle is decided. `a_liar_has_only_so_many_votes_kept_however_long_the_backlog_and_the_first_still_names_it` holds that. That repair has not been attacked.
+
+**What is still open.** A liar that has filled its room can bury a further vote. To stay unnamed, it must fill it with votes that are right and ahead of all but five other operators, or on handles that the key node gives up before they are decided.
+No wrong value can be accepted in this way. Keeping every vote is what took the memory, and refusing to count a vote would leave no exhibit either. `a_wrong_vote_is_kept_while_its_operator_has_no_room_for_more_in_doubt` is expected to fail.

@@ -14,4 +14,4 @@ Before it, the others could deal new shares of the same key to a new committee. 
 
 **Test.** `test_theOthersCanDealNewSharesWhenASeatIsLost`, in `contracts/test/KeyGeneration.t.sol`, is expected to fail. It shows only that the first step of any replacement is refused. `eight_shares_open_nothing_and_the_ninth_does` shows the rest.
 
-**Attack.** There is no fix to attack.
+**Attack.** There is no fix to attack. An independent review traced the test, which fails for the stated reason, with `AlreadyActive`.

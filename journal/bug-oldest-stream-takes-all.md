@@ -14,4 +14,5 @@ The same held for credit: beside a stream that replayed requests, a later one ne
 **Test.** `a_strangers_older_stream_does_not_take_all_reads_of_old_blocks` and `a_strangers_older_stream_does_not_take_all_credit`, in `crates/keynode/tests/machine`. They are the first cases, and each fails without the fix.
 The tests' world now serves streams oldest first, as a real node does. It used to serve them by caller and class. No assertion changed.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review ran the tests, and read the rest: a stream that leaves with debts or during its read, and one that never reads. Nothing broke, and the change to the tests' world weakens no test.
+A stranger who keeps reconnecting can still overdraw the strangers' budget, and so slow other strangers, as before the fix. Readers who go through a gateway are not affected.

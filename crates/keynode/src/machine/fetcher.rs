@@ -166,7 +166,7 @@ impl CiphertextFetcher {
             let Vote { handle, digest } = signed.vote;
             let accepted = match self.wanted.get_mut(&handle) {
                 Some(Wanted { stage: Stage::Digest { ballot, .. }, due_ms }) => {
-                    if ballot.cast(signed, may_be_bad).len() >= self.quorum {
+                    if ballot.cast(signed, may_be_bad, self.records.room_of(operator)).len() >= self.quorum {
                         self.accept(handle, digest, NodeSet::default(), now_ms);
                     } else if due_ms.is_none() {
                         self.proofs_due.insert((*due_ms.insert(proof_due_ms(0, now_ms)), handle));

@@ -136,6 +136,7 @@ pub struct Stats {
     pub waiting_handles: usize,
     pub held_answers: usize,
     pub held_votes: usize,
+    pub doubtful_votes: usize,
     /// The rest count from the start. This is every request that anyone has sent, repeats included.
     pub asked: u64,
     pub sealed: u64,

@@ -224,6 +224,7 @@ impl KeyNode {
             waiting_handles: sum(&|pool| pool.fetcher.wanted()),
             held_answers: sum(&RequestPool::kept_answers),
             held_votes: sum(&|pool| pool.fetcher.records.held_votes()),
+            doubtful_votes: sum(&|pool| pool.fetcher.records.doubtful_votes()),
             asked: self.asked,
             sealed: self.sealed,
             released: self.released,

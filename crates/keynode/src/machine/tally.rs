@@ -12,6 +12,8 @@ use veilpay_reads::NodeSet;
 /// Each operator's newest votes are kept with their signatures, in case one turns out wrong. A [`Ballot`] keeps those
 /// that are in doubt for longer, but this also catches liars who are too many for that.
 const KEPT_VOTES: usize = MAX_ASK;
+/// So many of one operator's votes are kept in ballots. The earlier ones stay, so a liar cannot push any out.
+const DOUBTFUL_VOTES: usize = 8 * MAX_ASK;
 
 /// A batch whose signature has been checked. Checking is slow, so it is done before the machine is entered.
 #[derive(Clone, Debug)]
@@ -91,7 +93,17 @@ pub struct Backing {
 pub struct Ballot {
     backings: Vec<Backing>,
     /// The votes that may be wrong, even if they have been replaced. Two of one operator are enough: one of them is.
-    doubtful: Vec<SignedVote>,
+    doubtful: Vec<(SignedVote, Room)>,
+}
+
+/// An operator's room for votes in doubt. Each of them holds a clone, so they are counted however their ballots end.
+#[derive(Clone, Default)]
+pub struct Room(Arc<()>);
+
+impl Room {
+    fn taken(&self) -> usize {
+        Arc::strong_count(&self.0) - 1
+    }
 }
 
 impl Ballot {
@@ -114,7 +126,7 @@ impl Ballot {
 
     /// Returns the digest's voters. A new vote replaces an old one, so that a repaired operator counts again.
     /// A digest is beyond doubt once it has more voters than may be bad.
-    pub fn cast(&mut self, signed: SignedVote, may_be_bad: usize) -> NodeSet {
+    pub fn cast(&mut self, signed: SignedVote, may_be_bad: usize, room: &Room) -> NodeSet {
         let (operator, digest) = (signed.operator, signed.vote.digest);
         let voters = self.voters_of(digest).with(operator);
         self.backings.retain_mut(|backing| {
@@ -123,19 +135,26 @@ impl Ballot {
         });
         self.backings.push(Backing { digest, voters });
 
-        let earlier = || self.doubtful.iter().filter(|kept| kept.operator == operator);
+        let earlier = || self.kept().filter(|kept| kept.operator == operator);
         if voters.len() > may_be_bad {
-            self.doubtful.retain(|kept| kept.vote.digest != digest);
+            self.doubtful.retain(|(kept, _)| kept.vote.digest != digest);
             self.doubtful.shrink_to_fit();
-        } else if earlier().count() < 2 && earlier().all(|kept| kept.vote.digest != digest) {
-            self.doubtful.push(signed);
+        } else if room.taken() < DOUBTFUL_VOTES
+            && earlier().count() < 2
+            && earlier().all(|kept| kept.vote.digest != digest)
+        {
+            self.doubtful.push((signed, room.clone()));
         }
         voters
     }
 
+    fn kept(&self) -> impl Iterator<Item = &SignedVote> {
+        self.doubtful.iter().map(|(kept, _)| kept)
+    }
+
     /// Those who have voted against `accepted`, each with its signed vote if that was kept here.
     pub fn dissent(&self, accepted: Digest) -> impl Iterator<Item = (usize, Option<&SignedVote>)> {
-        let wrong = move || self.doubtful.iter().filter(move |kept| kept.vote.digest != accepted);
+        let wrong = move || self.kept().filter(move |kept| kept.vote.digest != accepted);
         let still = self.voters().except(self.voters_of(accepted));
         let all = wrong().fold(still, |all, kept| all.with(kept.operator));
         all.iter().map(move |operator| (operator, wrong().find(|kept| kept.operator == operator)))
@@ -152,6 +171,7 @@ pub struct VoteRecords {
 struct Record {
     batches: VecDeque<CheckedVotes>,
     held_votes: usize,
+    room: Room,
     wrong_votes: u64,
     exhibits: usize,
 }
@@ -159,6 +179,14 @@ struct Record {
 impl VoteRecords {
     pub fn new(operators: usize) -> Self {
         Self { records: (0..operators).map(|_| Record::default()).collect(), evidence: Vec::new() }
+    }
+
+    pub fn room_of(&self, operator: usize) -> &Room {
+        &self.records[operator].room
+    }
+
+    pub fn doubtful_votes(&self) -> usize {
+        self.records.iter().map(|record| record.room.taken()).sum()
     }
 
     pub fn remember(&mut self, batch: &CheckedVotes) {
