@@ -79,7 +79,10 @@ export class DecryptSession {
       }
       return undefined
     } catch (error) {
-      throw (await confirmRefusal(this.context, id, signed, error).catch(() => undefined)) ?? error
+      const refusal = await confirmRefusal(this.context, id, signed, error).catch(() => null)
+      // A ledger that fails says nothing of the gateway, which is asked again later.
+      if (refusal === null) return undefined
+      throw refusal ?? error
     } finally {
       clearInterval(silence)
     }
