@@ -13,4 +13,5 @@ The newest blocks and the gateways' hints are only shortcuts, and count for noth
 
 **Test.** `a_backend_on_an_abandoned_fork_hides_no_list`, and "a backend on an abandoned fork hides no grant…". Both clients said `Denied` without the fix. Ported test: the scripted ledger of the Rust client's tests now gives blocks their own hashes, and the SDK's ledger that refuses searches also refuses them by hash and by receipt.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read both searches and ran the SDK's tests. The fix holds for every block that lies 256 below the head, and for every final block if a ledger never abandons more blocks than its finality takes.
+A backend whose abandoned fork is still as high as the head can hide a grant in the newest blocks. Its own head would pass for the newest block too, so a reader cannot tell it from a reorganization. The ported tests are as strict as before.

@@ -27,6 +27,22 @@ The first case, run again on a loaded machine: one threshold sorted 13 of 20 rea
 Removed tests: those of the first fix, which asserted an order of jobs that no longer matters. They are `decoding_takes_no_thread_that_verifies`, "no job waits for a decoding…", "on the caller's thread, decoding lets a hang-up…", and both "on one thread, nothing is decoded…", one of which was expected to fail.
 The two tests that the first fix had ported are as they were before it. The SDK's tests of decoding moved to `decode.test.ts`, and try each value both ways. The edges in `vectors/folds.json` follow the new limit.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review measured the processor time of decoding before and after the fix, and compared the values. Every value was right, negative limbs and the largest bound among them.
+
+| Value | Before | After |
+|---|---|---|
+| SDK, 300 values drawn as the audit's contract draws them | 14 ms each | 19 ms at first, then 11 to 14 ms |
+| SDK, a treasury after 130,000 payments | 1.3 s | 2.8 s |
+| SDK, a treasury after 150 million payments, which is near the largest bound | 34 s | 251 s |
+| Rust, a value whose folded limb has a bound of 2^25 | 0.02 ms | 0.94 ms, and 0.05 ms after the repair below |
+| Rust, a total of 5,000 payments | 3.3 ms | 24 ms, and 4 ms after the repair |
+
+The 251 s are more than the SDK's default time-out, but that does not end a decoding which has begun (read, not run). In Rust it does, so a caller who reads such a bound must allow some 30 s of processor time (worked out, not run).
+Two things broke. A Rust process that reads thousands of values a second, as the benchmark does, kept its smallest table. It now builds the next one on a thread of its own once its searches have cost as much, which takes up to 40 MB and follows from bounds alone (`a_process_that_searches_much_gets_a_larger_table`).
+A negative `expected`, which is natural for a treasury in debt, made the SDK search for ever. It now counts by its magnitude ("a value is found at its bound, and refused beyond it"). Those repairs have not been attacked.
+
+By reading, the review found no step of verification or of a table's growth that follows a value. Widening beyond `expected` does, as the option says, and payroll passes it only for copies and for values whose bounds are within it.
+Less folding shows a reader nothing new, since it could always ask for an unfolded read. Small differences of time were not measured on a quiet machine.
+The ported tests are as strict as before. Those that were removed held an order of jobs, which matters only while decoding can be timed.
 
 **Commits.** 6896445.

@@ -12,4 +12,7 @@
 
 **Test.** "it is named for signatures that the ledger refuses, but not when the ledger fails" finds three accusations without the fix, and one with it.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review found two more ways to have an honest gateway named, and each has a test that fails without its repair.
+When the ledger failed the calls that confirm a refusal, the SDK named the gateway for a refusal that was true. It now asks again later ("a gateway is not named for a true refusal that the ledger fails to confirm").
+The new accusation of 10 s of silence also fell on a gateway that had answered at once, if the reader's own thread was busy that long, as a large decoding makes it. Such a stretch now counts as one second ("a gateway is not called silent because the reader's own thread was busy").
+The Rust client names no gateway to its caller. Those repairs have not been attacked.

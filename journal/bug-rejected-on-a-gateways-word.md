@@ -12,4 +12,4 @@
 
 **Test.** "the dashboard shows the committees, and follows a handle to its checkpoint" now has gateways that tell this lie, and fails without the fix.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read the page and `proveHandle`, and ran the test. The proof's verdict follows from the ciphertext that was checked against the checkpoint, so a gateway can neither make nor hide a rejection once there is a proof. Nothing broke.

@@ -12,4 +12,5 @@
 
 **Test.** "a stale backend does not make a genuine network seem false", and `a_stale_backend_disowns_no_app_key_or_quota`. Both fail without the fix, the second at its check of the key. It replaces `a_stale_head_does_not_disown_an_app_that_a_final_block_records`, and keeps its assertions.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read the changes, searched both clients and the pages for other uses of `latest`, and found none that gives a no on a stale backend's word. It wrote no test of its own. The replaced test is stricter than the old one.
+A client whose every call reaches a stale backend, and which has never heard a newer block, still cannot tell (W22).

@@ -12,4 +12,5 @@
 
 **Test.** `a_block_that_cannot_be_searched_hides_no_older_list_and_allows_no_denial`, and the cases "by the search" and "if it is before that block" of "despite a block with too many logs for viem, a grant is found…". All time out without the fix. That test has a new name, and now also pads the replies to searches by hash.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read both searches for an unread block that ends in a denial, or in a loop that makes no progress, and found neither. It ran the SDK's tests. The renamed test keeps its two old cases.
+A reader who really has no grant, and names no lists, waits until its time-out for as long as such a block cannot be read.

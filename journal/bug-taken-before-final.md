@@ -12,4 +12,5 @@
 
 **Test.** Both cases of "an advance is called taken only once it is final" in `web/test/stale.test.ts` fail without the fix. They use a scripted ledger.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review broke it. The page compared only the credit's version, and after a reorganization a pay can give the same version as the dropped advance did. The page then said "You have already taken 1 advance" of one that was gone.
+It now also compares the headroom, and goes by the credit that it read only while the ledger still shows that one. The case "gives way to a pay of the same version" fails without that. The pages' story and `referenced-advance.test.ts` were run too. That repair has not been attacked.
