@@ -93,18 +93,18 @@ struct Books {
     /// How many replies keep each buffer. It counts against each of their callers, but only once in `used`.
     buffers: HashMap<BufferId, usize>,
     arrivals: u64,
-    /// Of all addresses.
-    shortlist: Shortlist,
+    /// Of all addresses, by [`Resource`].
+    shortlists: [Shortlist; 3],
 }
 
 #[derive(Default)]
 struct Account {
     held: Amounts,
     connections: HashMap<u64, Connection>,
-    shortlist: Shortlist,
+    shortlists: [Shortlist; 3],
 }
 
-/// The connections that lagged most a moment ago. Looking through them all for each caller would stop a full server.
+/// The holders of one resource that lagged most a moment ago. Looking through all for each caller would stop a server.
 #[derive(Default)]
 struct Shortlist {
     ids: Vec<u64>,
@@ -112,11 +112,12 @@ struct Shortlist {
 }
 
 impl Shortlist {
-    fn renew<'a>(&mut self, now: Instant, all: impl Iterator<Item = (&'a u64, &'a Connection)>) {
+    fn renew<'a>(&mut self, now: Instant, kind: usize, all: impl Iterator<Item = (&'a u64, &'a Connection)>) {
         if self.ids.len() > SHORTLIST / 2 && self.made_at.is_some_and(|at| now < at + SHORTLIST_LIFETIME) {
             return;
         }
-        let mut all: Vec<_> = all.map(|(&id, it)| (Reverse(it.lag_at(now).max(0)), id)).collect();
+        let holders = all.filter(|(_, it)| it.held[kind] > 0);
+        let mut all: Vec<_> = holders.map(|(&id, it)| (Reverse(it.lag_at(now).max(0)), id)).collect();
         if all.len() > SHORTLIST {
             all.select_nth_unstable(SHORTLIST);
         }
@@ -126,6 +127,8 @@ impl Shortlist {
 
 struct Connection {
     held: Amounts,
+    /// Its bytes in buffers that another reply kept first.
+    borrowed: usize,
     cut_off: CancellationToken,
     /// What it has held for how long, less what its traffic made up for, in byte-milliseconds. As of `settled_at`.
     lag: i64,
@@ -133,6 +136,11 @@ struct Connection {
 }
 
 impl Connection {
+    /// What closing it would free.
+    fn frees(&self, kind: usize) -> usize {
+        self.held[kind] - if kind == Resource::Bytes as usize { self.borrowed } else { 0 }
+    }
+
     fn lag_at(&self, now: Instant) -> i64 {
         let (bytes, ms) = (self.held[2] as i64, now.duration_since(self.settled_at).as_secs_f64() * 1e3);
         self.lag.saturating_add((bytes as f64 * ms) as i64).clamp(-bytes * PATIENCE_MS, bytes * TURNOVER_MS)
@@ -166,6 +174,8 @@ pub struct Hold {
     held: Amounts,
     /// The buffer that all of `held` stands for, if it stands for one.
     buffer: Option<BufferId>,
+    /// That buffer was kept already.
+    is_borrowed: bool,
 }
 
 impl Room {
@@ -177,7 +187,7 @@ impl Room {
             open: HashMap::new(),
             buffers: HashMap::new(),
             arrivals: 0,
-            shortlist: Shortlist::default(),
+            shortlists: Default::default(),
         })))
     }
 
@@ -190,12 +200,18 @@ impl Room {
             && books.make_room(asker, Resource::Bytes, bytes, books.eighths(TO_FINISH));
         fits.then(|| {
             let (held, cut_off) = ([1, 0, bytes], CancellationToken::new());
-            let mut connection =
-                Connection { held, cut_off: cut_off.clone(), lag: 0, settled_at: Instant::now() };
+            let mut connection = Connection {
+                held,
+                borrowed: 0,
+                cut_off: cut_off.clone(),
+                lag: 0,
+                settled_at: Instant::now(),
+            };
             connection.start_afresh();
             books.attach(asker.connection, party, connection);
             add(&mut books.used, held);
-            (Hold { room: self.clone(), connection: asker.connection, held, buffer: None }, cut_off)
+            let (room, connection) = (self.clone(), asker.connection);
+            (Hold { room, connection, held, buffer: None, is_borrowed: false }, cut_off)
         })
     }
 }
@@ -215,9 +231,12 @@ impl Books {
         let bytes = asker.bytes + if is_bytes { amount } else { 0 };
         let mut losers = self.largest_of_a_hog(asker.party.rank(HOG_FACTOR * (own + amount)), kind);
         if losers.is_empty() {
-            if is_bytes && bytes <= SMALL_BYTES && self.used[2] < self.eighths(FOR_SMALL) {
+            let is_small = is_bytes && bytes <= SMALL_BYTES;
+            if is_small && self.used[2] < self.eighths(FOR_SMALL) {
                 return true;
             }
+            // Otherwise many addresses could keep out an ordinary call by each holding a little less than it does.
+            let own = if is_small { own - asker.bytes } else { own };
             losers = self.laggards(Asker { bytes, ..asker }, asker.party.rank(own), kind);
         }
         if losers.is_empty() {
@@ -240,30 +259,30 @@ impl Books {
         let ranks = self.callers.iter().map(|(party, account)| (party.rank(account.held[kind]), account));
         let hog = ranks.max_by_key(|&(rank, _)| rank).filter(|&(rank, _)| rank > bar);
         let connections = hog.into_iter().flat_map(|(_, account)| &account.connections);
-        connections.map(|(&id, it)| (it.held[kind] as i64, Reverse(id), it.held[kind])).collect()
+        connections.map(|(&id, it)| (it.held[kind] as i64, Reverse(id), it.frees(kind))).collect()
     }
 
-    /// The connections that give way to `asker`, in its own account and at addresses that hold no less. One that is
+    /// The connections that give way to `asker`, at its own address and at those that hold no less. One that is
     /// larger than the asker's does so sooner, in proportion. All do if a small asker would otherwise be refused.
     fn laggards(&mut self, asker: Asker, own_rank: usize, kind: usize) -> Losers {
         let (now, insists) = (Instant::now(), !asker.can_wait && asker.bytes <= SMALL_BYTES);
         let is_address = |party: &Party| matches!(party, Party::Address(_));
         let addresses = self.callers.iter().filter(|(party, _)| is_address(party));
-        self.shortlist.renew(now, addresses.flat_map(|(_, account)| &account.connections));
-        let mut ids = self.shortlist.ids.clone();
+        self.shortlists[kind].renew(now, kind, addresses.flat_map(|(_, account)| &account.connections));
+        let mut ids = self.shortlists[kind].ids.clone();
         ids.retain(|id| self.open.get(id) != Some(&asker.party));
-        if let Some(Account { connections, shortlist, .. }) = self.callers.get_mut(&asker.party) {
-            shortlist.renew(now, connections.iter());
-            ids.extend(&shortlist.ids);
+        if let Some(Account { connections, shortlists, .. }) = self.callers.get_mut(&asker.party) {
+            shortlists[kind].renew(now, kind, connections.iter());
+            ids.extend(&shortlists[kind].ids);
         }
         let gives_way = |id: u64| {
             let (&party, account) = self.callers.get_key_value(self.open.get(&id)?)?;
             let it = account.connections.get(&id).filter(|it| id != asker.connection && it.held[kind] > 0)?;
-            let is_no_smaller = is_address(&party) && party.rank(account.held[kind]) >= own_rank;
+            let is_no_smaller = party.rank(account.held[kind]) >= own_rank;
             let lag = it.lag_at(now);
             let is_behind = lag > it.held[2].min(asker.bytes) as i64 * PATIENCE_MS;
-            let loses = (party == asker.party || is_no_smaller) && (is_behind || insists);
-            loses.then_some((lag.max(0), Reverse(id), it.held[kind]))
+            let loses = is_address(&party) && is_no_smaller && (is_behind || insists);
+            loses.then_some((lag.max(0), Reverse(id), it.frees(kind)))
         };
         ids.into_iter().filter_map(gives_way).collect()
     }
@@ -301,7 +320,7 @@ impl Books {
         let account = self.callers.get_mut(&caller)?;
         let connection = account.connections.remove(&id)?;
         subtract(&mut account.held, connection.held);
-        for shortlist in [&mut account.shortlist, &mut self.shortlist] {
+        for shortlist in account.shortlists.iter_mut().chain(&mut self.shortlists) {
             shortlist.ids.retain(|&other| other != id);
         }
         if account.connections.is_empty() {
@@ -339,7 +358,7 @@ impl Hold {
 
     /// An empty hold of the same connection.
     pub fn another(&self) -> Self {
-        Self { room: self.room.clone(), held: Amounts::default(), buffer: None, ..*self }
+        Self { room: self.room.clone(), held: Amounts::default(), buffer: None, is_borrowed: false, ..*self }
     }
 
     pub(crate) fn pass_to(&self, member: Member) {
@@ -413,9 +432,19 @@ impl Hold {
             return None;
         }
         *books.buffers.entry(id).or_default() += 1;
-        books.used[2] += if is_new { size } else { 0 };
+        if is_new {
+            books.used[2] += size;
+        } else if let Some(connection) = books.connection(self.connection) {
+            connection.borrowed += size;
+        }
         books.post(self, [0, 0, size], add);
-        let _hold = Self { room: self.room.clone(), held: [0, 0, size], buffer: Some(id), ..*self };
+        let _hold = Self {
+            room: self.room.clone(),
+            held: [0, 0, size],
+            buffer: Some(id),
+            is_borrowed: !is_new,
+            ..*self
+        };
         Some(Bytes::from_owner(Kept { _hold, bytes }))
     }
 
@@ -433,6 +462,11 @@ impl Drop for Hold {
         }
         let books = &mut *self.room.0.lock();
         books.post(self, self.held, subtract);
+        if self.is_borrowed
+            && let Some(connection) = books.connection(self.connection)
+        {
+            connection.borrowed -= self.held[2];
+        }
         if self.held[0] > 0 {
             books.close(self.connection);
         }
@@ -602,6 +636,57 @@ mod tests {
         let _newcomer = connect(&room, 1, 32 << 10).unwrap();
         assert_eq!([&member, &used, &idle].map(|it| it.1.is_cancelled()), [false, false, true]);
         assert!(connect(&room, 1, 32 << 10).is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn strangers_who_fill_the_room_do_not_make_a_members_call_close_its_own_quiet_stream() {
+        let room = Room::new(999, 999, 20 * MB);
+        let [stream, calls] = [(); 2].map(|()| connect(&room, 0, MB).unwrap());
+        [&stream, &calls].iter().for_each(|it| it.0.pass_to(Member::Replica));
+        let _strangers: Vec<_> = (0..1_u16 << 9)
+            .map(|host| room.enter([10, 1, (host >> 8) as u8, host as u8].into(), 40 << 10, true).unwrap())
+            .collect();
+        advance(Duration::from_secs(20)).await;
+        assert!(calls.0.request(6 << 10).is_some());
+        assert!(!stream.1.is_cancelled());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_small_call_gets_room_from_many_addresses_that_each_hold_a_little_less() {
+        const WITH_TLS: usize = 128 << 10;
+        let (room, mut idle) = (Room::new(999, 999, 8 * MB), Vec::new());
+        let (place, _) = connect(&room, 0, WITH_TLS + 1_000).unwrap();
+        while room.0.lock().used[2] < 11 * MB {
+            idle.push(connect(&room, 1 + idle.len() as u8, WITH_TLS).unwrap());
+        }
+        assert!(place.request(6 << 10).is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn idle_connections_that_lag_most_do_not_shield_those_that_hold_every_request_place() {
+        let room = Room::new(999, 9, 999 * MB);
+        let _idle: Vec<_> = (0..SHORTLIST).map(|_| connect(&room, 1, 32 << 10).unwrap()).collect();
+        let (hog, _) = connect(&room, 1, 32 << 10).unwrap();
+        let _requests: Vec<_> = (0..9).map(|_| hog.request(0).unwrap()).collect();
+        assert!(connect(&room, 1, 32 << 10).unwrap().0.request(0).is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn closing_a_connection_makes_no_room_for_a_buffer_that_others_still_share() {
+        let (room, block) = (Room::new(999, 999, 10 * MB), Bytes::from(vec![0; MB]));
+        let reader = |_| {
+            let (place, cut_off) = connect(&room, 1, 32 << 10).unwrap();
+            (place.keep(block.clone()).unwrap(), place, cut_off)
+        };
+        let mut unread: Vec<_> = (0..280).map(reader).collect();
+        let (mut taker, _) = connect(&room, 2, 0).unwrap();
+        while taker.take(SMALL_BYTES) {
+            unread.retain(|(.., cut_off)| !cut_off.is_cancelled());
+            let used = room.0.lock().used[2];
+            assert!(used < 16 * MB, "{used} bytes are held");
+        }
+        drop((unread, taker));
+        assert_is_empty(&room);
     }
 
     #[tokio::test(start_paused = true)]
