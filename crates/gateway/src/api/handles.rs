@@ -224,15 +224,15 @@ mod tests {
             }
             refused
         }));
+        let start = Instant::now();
         tokio::select! {
             biased;
             _ = stranger => {}
             refused = others => assert!(refused.contains(&0), "{refused:?} of ten were refused or passed over"),
         }
-        assert!(
-            (7 * LOOK_UPS_PER_S..9 * LOOK_UPS_PER_S).contains(&served.get()),
-            "{served:?} in three seconds"
-        );
+        // It takes three seconds, or up to eight if an address does share the stranger's turns.
+        let allowed = 5 * LOOK_UPS_PER_S + LOOK_UPS_PER_S * start.elapsed().as_millis() as u64 / 1_000;
+        assert!(served.get().abs_diff(allowed) < LOOK_UPS_PER_S, "{served:?} of {allowed} were served");
     }
 
     #[test]
