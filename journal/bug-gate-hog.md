@@ -14,4 +14,6 @@ An honest crowd from many addresses still delays everyone's reads but payslips, 
 
 **Test.** `an_address_that_fills_the_gate_neither_keeps_another_out_nor_stands_ahead_of_it`, in `gate.rs`. It was not played against a real gateway. The gate's other tests only gained an address and a clock.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read the fix, and found no way for one address to stand ahead of another or to keep it out. The gate's changed tests are as strict as before.
+By calculation, some twenty addresses that come one after another can put four times its capacity in the gate, and then only the server's limits bound it.
+A reader at the flood's own address is still refused with it, while others get in. That is part of [same-address-flood](bug-same-address-flood.md).

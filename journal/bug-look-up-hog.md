@@ -11,4 +11,5 @@
 
 **Test.** `a_stranger_who_takes_the_whole_rate_of_look_ups_keeps_no_other_address_from_one`, in `handles.rs`.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read the fix, and found no way for one address to take another's turns. A look-up at the stranger's own address can still be refused, which is part of [same-address-flood](bug-same-address-flood.md).
+By reading, the test would have failed about once in 500 runs: when two addresses share a queue it lasts longer, and it counted the look-ups of three seconds. It now holds them to the time that has passed, with the same margin.

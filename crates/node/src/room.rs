@@ -672,6 +672,21 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "it was kept out")] // Known issue: same-address-lockout
+    async fn a_large_call_gets_room_from_small_connections_at_its_address_that_call_now_and_then() {
+        let room = Room::new(99, 99, 8 * MB);
+        let attacker: Vec<_> = (0..35).map(|_| connect(&room, 1, 240 << 10).unwrap().0).collect();
+        for _ in 0..12 {
+            advance(Duration::from_secs(5)).await;
+            attacker.iter().for_each(|place| drop(place.request(6 << 10)));
+            if connect(&room, 1, 32 << 10).unwrap().0.take(MB) {
+                return;
+            }
+        }
+        panic!("it was kept out for a minute");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn closing_a_connection_makes_no_room_for_a_buffer_that_others_still_share() {
         let (room, block) = (Room::new(999, 999, 10 * MB), Bytes::from(vec![0; MB]));
         let reader = |_| {
