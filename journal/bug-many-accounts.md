@@ -48,6 +48,8 @@ Another independent review attacked the second fix, and found three ways in whic
 `eth_feeHistory` gave every reward as zero, so a wallet that goes by it would never tip. It now gives the suggestion: `the_fee_history_gives_that_tip_too`, which was not run on the old code.
 And the suggestion could itself stop an account with little money: [unaffordable-tip](bug-unaffordable-tip.md). Those repairs have not been attacked.
 
+An honest pay run is far from being stopped. In one run, in a debug build on a machine with a load of 170 on 32 cores, a batch of 200 workers and eleven other transactions took 153 ms together, and none overran.
+
 The rest was only read, and held. Only the leader executes, and replicas and restarts take a block's results as they are, so all agree on a transaction that was stopped. A reorganization may run it again with another outcome, but a sender
 reports a failure only from a final block, and `veilpay payroll` then says that it failed without a reason, and not that the contract refused. A transaction that was evicted is refused only once no other replica may hold it.
 The replaced test could not be kept, since its pay run would have to pass a crowd that really pays more. The new one is weaker in that the pay run raises its tip, and its rig assumes that a winner is included.
