@@ -9,12 +9,16 @@
 That budget fell from 40M to 1M gas a second, since a stranger with one grant from a contract of its own could spend it too. A small budget for all public requests would have let a stranger starve advances.
 
 **Cost.** Readers without a quota get about ten small requests a second onto the ledger through each gateway, where it was about 400 (worked out, not measured). So do requests for several public handles at once. Direct reads are as before.
-Strangers can still have the 1M a second spent, which `best_effort_gas_per_s` lowers.
 
 **Test.** `public_handles::a_gateway_does_not_pay_to_put_a_strangers_junk_on_the_ledger` is the first case, unchanged. The pool's `strangers_who_ask_for_public_handles_share_a_small_budget_and_hold_up_nobodys_own_request` holds the budget.
 The case on anvil was repeated once, with one gateway that had an ether. In 45 s a stranger brought it 12,600 padded requests. It submitted 27 requests, three of them honest, and paid 33M gas, or 0.033 ether.
-A public value, which is what an advance waits for, was opened and signed in 3.6 s before, 3.3 s during and 3.2 s after. The advance itself was not played. At that rate the small budget still takes an ether in about 23 minutes.
+A public value, which is what an advance waits for, was opened and signed in 3.6 s before, 3.3 s during and 3.2 s after. The advance itself was not played. At that rate the small budget alone would take an ether in about 23 minutes.
 
 **Attack.** An independent review read the ways to the large budget, and ran none on real processes. A stranger reaches it only with the shared request, once for each public handle, and a signature that the contract would refuse is refused before any gas is spent. It found no way to spend more. The same requests could take a firm's room in a gateway, which is told under [public-lockout](bug-public-lockout.md).
+
+A second review broke it: the budget was a rate and no total, so strangers still emptied the account in the end, and every advance then failed. On real processes, 32 anonymous requests spent 54% of an account that held 10M gas.
+Best effort may now cost a tenth of the balance with which the gateway starts, and a tenth of each top-up, counted by gas limits at the ledger's price of the moment. The gateway reads both once a second.
+The cost is that strangers can use up that tenth. Readers without a quota then get `unavailable` on the ledger way until a top-up or a restart, where before everybody did, ten times later. Direct reads go on.
+`public_handles::strangers_cannot_spend_the_gas_that_a_firms_public_value_needs` failed before, and the pool's `best_effort_costs_a_tenth_of_what_the_account_is_given_however_long_it_goes_on` holds the count. That repair has not been attacked.
 
 **Commits.** 968617e.

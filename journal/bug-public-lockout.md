@@ -17,7 +17,7 @@ Also `test_theReaderOfPublicValuesReadsNothingElseWhateverItIsGranted`, and a ve
 
 **Attack.** An independent review broke it twice, in tests of the pool. A stranger's own requests for a firm's public value counted as that firm's once they were on the ledger, so they could fill the flow of the shared request and have it refused. And all old shared requests were one flow, which a stranger's old requests in the same name could fill. Every request for public values but the shared one is now in the strangers' flow wherever it stands, and an old shared one is in its publisher's. `a_strangers_public_requests_on_the_ledger_take_no_room_from_the_shared_one` failed before. A second review read every way into a flow, and found none by which a request for public values alone reaches a firm's. The reviews left four other forms open, which are told below.
 
-**The four other forms.** Their fixes are not yet attacked.
+**The four other forms.**
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
@@ -38,5 +38,14 @@ These tests were replaced:
 - `test_aRequestNamesTheGrantorOfEachHandle` had a public value as its second handle, and so asserted the bug. That handle is now granted by the second contract.
 
 By reading alone: another form of the known signature does no harm, since gateway and contract take the same forms. The ported first case is stricter than it was. The replaced test of the pool bounds gas in place of a count of requests, and allows less.
+
+**The attack on those four fixes.** An independent review broke one. A stranger who kept up true claims for old public values, which anyone knows, stood ahead of an honest claim with all of them, since only tenants took turns.
+On real processes, about 400 of a stranger's 400 open claims ended while one from another address waited, for 1.2 s. The wait grows with their number, and a client gives a gateway up after 16 s. That lockout itself was not played.
+An address now has 64 claims at work at a time, and about 66 stood ahead. A claim that waits for the ledger or for answers holds none of those turns. The cost is that a crowd behind one address shares them, and that each claim copies its answers once more.
+`public_handles::a_claim_does_not_wait_behind_all_that_a_stranger_makes_of_old_values` holds it. Someone with many addresses has as many more turns. That repair has not been attacked.
+
+The review read the new kind of want, and found no way to a wrong release. The key node builds the request itself from the handle, so a gateway chooses no key. It asks at a final block's hash whether the handle is public and the request was taken in the block that was named, so a fork or a block that is not final proves nothing.
+The checker judges such a release like any on the ledger, by its id and its block, but no storm sends a false one. So the planted bug `shared-request-unproven` names the test above, which was seen to catch it.
+By reading, a public value beside a private one is always charged to somebody, and is covered only if both have a quota. A false claim costs a comparison and at most one reading, and its memory is charged to its caller. The replaced and removed tests are as strict as they were.
 
 **Commits.** 968617e, dbebbcc.

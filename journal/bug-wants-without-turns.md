@@ -14,4 +14,4 @@ What is already written to a socket cannot be passed, but that is bounded by the
 
 **Test.** The key node's `fairness::operators_that_come_back_hear_of_a_firms_one_read_without_first_hearing_all_of_anothers_backlog` is the first case. 19,200 handles stood ahead before, and at most 32 do now.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read the fix, and ran no attack. A handle is told once on each stream and cancelled only where it was told, also when a stream opens again. A handle that two flows want waits in the turn of the first, so a public value can stand behind a stranger's flow in the same class.

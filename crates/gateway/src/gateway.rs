@@ -262,6 +262,12 @@ impl Subscription {
         self.id
     }
 
+    /// The next update says again all that has been said.
+    pub fn rewind(&mut self) {
+        self.cursor = Cursor::default();
+        self.news.iter_mut().for_each(watch::Receiver::mark_changed);
+    }
+
     /// Waits for news. `None` once every key node's answer has been given.
     pub async fn next(&mut self) -> Option<Result<DecryptUpdate, Problem>> {
         let news = self.news.as_mut().filter(|_| !self.cursor.is_complete())?;

@@ -4,7 +4,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use alloy_primitives::U128;
 use metrics::counter;
+use serde_json::json;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -17,6 +19,7 @@ use crate::Gateway;
 use crate::pool::{Batch, Screening, Verdict, Verdicts};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+const FUNDS_INTERVAL: Duration = Duration::from_secs(1);
 /// A gateway starts this far before the finalized block, so that a payslip which waited through its restart stays one.
 const RECALLED_BLOCKS: u64 = 128;
 
@@ -43,14 +46,34 @@ pub async fn run(gateway: &Arc<Gateway>, actions: mpsc::UnboundedReceiver<Ledger
     tokio::select! {
         fatal = apply(gateway, updates, &head) => fatal,
         never = carry_out(gateway, actions, sender, &head) => match never {},
+        never = follow_funds(gateway) => match never {},
     }
 }
 
 async fn connect(gateway: &Gateway) -> Result<(Watcher, BlockId), RpcError> {
-    let (watcher, finalized) =
-        tokio::try_join!(Watcher::start(gateway.rpc.clone()), gateway.rpc.header(Tag::Finalized))?;
+    let rpc = &gateway.rpc;
+    let (watcher, finalized, ()) =
+        tokio::try_join!(Watcher::start(rpc.clone()), rpc.header(Tag::Finalized), read_funds(gateway))?;
     let oldest = finalized.number.saturating_sub(RECALLED_BLOCKS).max(gateway.ctx.network.deployed_at);
     Ok((watcher, gateway.rpc.final_header(oldest.min(finalized.number)).await?.id()))
+}
+
+async fn follow_funds(gateway: &Gateway) -> Infallible {
+    loop {
+        sleep(FUNDS_INTERVAL).await;
+        if let Err(error) = read_funds(gateway).await {
+            debug!(%error, "cannot read the account's balance");
+        }
+    }
+}
+
+async fn read_funds(gateway: &Gateway) -> Result<(), RpcError> {
+    let (balance, price) = tokio::try_join!(
+        gateway.rpc.balance(gateway.ctx.identity.address(), Tag::Latest),
+        gateway.rpc.request::<U128>("eth_gasPrice", json!([]))
+    )?;
+    gateway.pool(|pool, _| pool.on_funds(balance.saturating_to(), price.to()));
+    Ok(())
 }
 
 async fn apply(gateway: &Arc<Gateway>, mut updates: Updates, head: &watch::Sender<u64>) -> FollowError {

@@ -18,7 +18,7 @@ use veilpay_chain::Tag;
 use veilpay_cipher::{Combiner, Error, Plaintext, PublicKeys, SealingKey, Share, Subject};
 use veilpay_node::Threads;
 use veilpay_protocol::abi::KeyGeneration;
-use veilpay_protocol::gateway::{AnswerGroup, ClaimCall, ClaimReply, Problem, ProblemKind};
+use veilpay_protocol::gateway::{AnswerGroup, ClaimCall, ClaimReply, Problem, ProblemKind, Stage};
 use veilpay_protocol::wire::{Claim, ClaimRefusal};
 use veilpay_protocol::{
     Address, B256, Handle, Identity, Request, RequestId, Signature, cost_of_reading, plaintext_hash,
@@ -34,7 +34,10 @@ use crate::pool::{MAX_BYTES_PER_LIMB, rate_limited};
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// A flow may have so many pieces of work under way, here or at the key nodes. The rest wait, so tenants take turns.
 const TURNS_PER_FLOW: usize = 8;
-/// Flows are hashed to these, so that nothing is kept for each.
+/// Anyone can claim every value that was ever made public, in the flows of all their publishers. So only this many
+/// claims of one address are ahead of another's.
+const TURNS_PER_ADDRESS: usize = 64;
+/// Flows and addresses are hashed to these, so that nothing is kept for each.
 const QUEUES: usize = 1024;
 const SHARE_BYTES_PER_LIMB: usize = 32;
 
@@ -44,6 +47,7 @@ pub struct Claims {
     combiner: OnceCell<Combiner>,
     thread: Threads,
     queues: Box<[Semaphore]>,
+    addresses: Box<[Semaphore]>,
     hasher: RandomState,
     opening: UnderWay<Arc<Opened>>,
     signing: UnderWay<ClaimReply>,
@@ -66,6 +70,7 @@ impl Claims {
             combiner: OnceCell::new(),
             thread: Threads::new("claims", 1),
             queues: (0..QUEUES).map(|_| Semaphore::new(TURNS_PER_FLOW)).collect(),
+            addresses: (0..QUEUES).map(|_| Semaphore::new(TURNS_PER_ADDRESS)).collect(),
             hasher: RandomState::new(),
             opening: UnderWay::default(),
             signing: UnderWay::default(),
@@ -80,7 +85,13 @@ impl Claims {
             return Err(malformed("a claim has one value for each of its handles"));
         }
         let request = Request::public(handles).sign(&gateway.ctx.network, &self.anyone);
-        let subscription = gateway.subscribe(request.clone().into(), caller).await?;
+        let mut subscription = gateway.subscribe(request.clone().into(), caller).await?;
+        // A claim that waits for the ledger or for answers holds no turn.
+        while subscription.next().await.transpose()?.is_some_and(|update| update.stage != Stage::Ready) {}
+        subscription.rewind();
+        let address = self.hasher.hash_one(veilpay_node::caller_at(caller)) as usize % QUEUES;
+        let _turn = self.addresses[address].acquire().await;
+
         let (id, request) = (subscription.id(), Arc::new(request.request));
         let opened = self.opening.join(id, self.clone().open(request.clone(), subscription).boxed()).await?;
 

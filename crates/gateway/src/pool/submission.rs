@@ -22,6 +22,9 @@ const COMPARISON_GAS: u64 = 100;
 /// With the costliest request on top, a batch is still within any EVM chain's cap on one transaction.
 const FULL_BATCH_GAS: u64 = 8_000_000;
 const MAX_UNLANDED_BATCHES: usize = 256;
+/// Anyone can make best-effort requests, so at any rate they would empty the account in the end. They get one part in
+/// so many of what it is given.
+const BEST_EFFORT_PARTS: u128 = 10;
 
 /// The contents of one transaction.
 #[derive(Debug)]
@@ -37,10 +40,19 @@ struct Budget {
     gas: TokenBucket,
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+struct Funds {
+    balance_wei: u128,
+    gas_price_wei: u128,
+    /// What best effort may still cost.
+    spare_wei: u128,
+}
+
 #[derive(Debug)]
 pub struct Submitter {
     with_quota: Budget,
     best_effort: Budget,
+    funds: Option<Funds>,
     unlanded: usize,
     watching: Vec<Serial>,
 }
@@ -54,6 +66,7 @@ impl Submitter {
         Self {
             with_quota: budget(settings.gas_per_s),
             best_effort: budget(settings.best_effort_gas_per_s),
+            funds: None,
             unlanded: 0,
             watching: Vec::new(),
         }
@@ -69,6 +82,15 @@ impl Submitter {
 }
 
 impl RequestPool {
+    /// What the gateway's account holds, and what a unit of gas costs.
+    pub fn on_funds(&mut self, balance_wei: u128, gas_price_wei: u128) {
+        let before = self.submitter.funds.unwrap_or_default();
+        let given_wei = balance_wei.saturating_sub(before.balance_wei);
+        let spare_wei =
+            (before.spare_wei + given_wei / BEST_EFFORT_PARTS).min(balance_wei / BEST_EFFORT_PARTS);
+        self.submitter.funds = Some(Funds { balance_wei, gas_price_wei, spare_wei });
+    }
+
     /// A batch's block has been applied, or the batch has failed. Its requests that the block did not allow start
     /// over, since a `Denied` event settles nothing: the grant may have come later in the same block.
     pub fn on_landed(&mut self, batch: Batch, now_ms: u64) {
@@ -117,18 +139,34 @@ impl RequestPool {
         }
         let mut batch = Batch { requests: Vec::new(), gas: BATCH_GAS, serials: Vec::new() };
         // Best effort's budget is its small share, so it cannot crowd out the rest by going first.
-        for Budget { queue, gas } in [&mut self.submitter.best_effort, &mut self.submitter.with_quota] {
+        let Submitter { best_effort, with_quota, funds, .. } = &mut self.submitter;
+        let mut unpaid = Vec::new();
+        for (Budget { queue, gas }, mut funds) in [(best_effort, funds.as_mut()), (with_quota, None)] {
             while batch.gas < FULL_BATCH_GAS
                 && gas.has_any(now_ms)
                 && let Some((serial, cost)) = queue.pop_sharing(Flow::siblings)
             {
-                gas.spend(cost + if batch.serials.is_empty() { BATCH_GAS } else { 0 });
+                let whole_cost = cost + if batch.serials.is_empty() { BATCH_GAS } else { 0 };
+                if let Some(Funds { gas_price_wei, spare_wei, .. }) = &mut funds {
+                    let Some(left_wei) =
+                        spare_wei.checked_sub(gas_price_wei.saturating_mul(whole_cost.into()))
+                    else {
+                        unpaid.push(serial);
+                        continue;
+                    };
+                    *spare_wei = left_wei;
+                }
+                gas.spend(whole_cost);
                 let entry = self.entries.get_mut(&serial).expect("a queued entry is open");
                 entry.phase = Phase::Sent;
                 batch.requests.push(entry.signed.clone());
                 batch.serials.push(serial);
                 batch.gas += cost;
             }
+        }
+        for serial in unpaid {
+            let reason = "this gateway has no gas left for requests without a quota";
+            self.refuse(serial, Problem::new(ProblemKind::Unavailable, reason));
         }
         if !batch.serials.is_empty() {
             self.submitter.unlanded += 1;

@@ -2,7 +2,7 @@
 
 use veilpay_gateway::Settings;
 use veilpay_gateway::pool::{Call, Signature, Verdict};
-use veilpay_protocol::gateway::DecryptCall;
+use veilpay_protocol::gateway::{DecryptCall, ProblemKind};
 use veilpay_protocol::stream::Want;
 use veilpay_protocol::{
     Class, Event, Grantor, Handle, Identity, PermanentGrant, Request, RequestId, Requested, Via,
@@ -162,6 +162,30 @@ fn strangers_who_ask_for_public_handles_share_a_small_budget_and_hold_up_nobodys
         world.screen(public);
         world.pass(500);
         assert_eq!(world.submitted().iter().filter(|id| ids.contains(id)).count(), 1);
+    }
+}
+
+#[test]
+fn best_effort_costs_a_tenth_of_what_the_account_is_given_however_long_it_goes_on() {
+    const PRICE_WEI: u128 = 7;
+    let (mut world, mut balance_wei) = (World::new(), 0);
+    // A gift of one wei must not start the count afresh.
+    for (given_gas, crumb_wei) in [(20_000_000, 0), (0, 1), (10_000_000, 0)] {
+        balance_wei += given_gas * PRICE_WEI + crumb_wei;
+        let (mut gas, mut last) = (0, None);
+        for _ in 0..10 {
+            world.pool.on_funds(balance_wei, PRICE_WEI);
+            last = (0..10).map(|_| world.open(revocable(NO_QUOTA)).1).reduce(|_, later| later);
+            world.pass(2_000);
+            let spent = world.batches.drain(..).map(|batch| u128::from(batch.gas)).sum::<u128>();
+            (gas, balance_wei) = (gas + spent, balance_wei - spent * PRICE_WEI);
+        }
+        assert!(gas.abs_diff(given_gas / 10) < 120_000, "{gas} gas of {given_gas}");
+        assert_eq!(world.refusal(last.unwrap()), Some(ProblemKind::Unavailable));
+
+        world.pool.on_funds(balance_wei, PRICE_WEI);
+        let (_, covered) = world.open(revocable(FIRM));
+        assert_eq!(world.submitted(), [covered]);
     }
 }
 
