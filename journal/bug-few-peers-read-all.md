@@ -7,8 +7,10 @@
 
 **Fix.** With fewer than 13 claims it starts at most 1,800 blocks behind the finalized one.
 
-**Cost.** Should a block older than that lack a checkpoint, its work is computed in the ledger's order as the past is read, without its marks and requests.
+**Cost.** Should a block older than that lack a checkpoint, and no claim lead to it, its work is computed in the ledger's order as the past is read, without its marks and requests.
 
 **Test.** `with_too_few_claims_it_reads_no_more_of_a_long_history_than_of_a_short_one` failed before the fix and passes with it. The engine's random histories already start at any final block. Real processes were not run.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review found by reading that liars still decide only what is read first. No value is taken on a claim, and nobody votes before the head. On real processes, four operators that were all wiped skipped 1,100 blocks, and still gave the right sum and its proof.
+**The fix had brought a stall.** When the quorum has been down for over 1,800 blocks, fewer than 13 can answer, and their true claims were passed over. On real processes a wiped operator skipped through block 471, although block 406 waited for its signature. Work without a checkpoint cannot be fetched, so that block, and all that builds on it, waits until the whole older history is copied, against O7.
+Now the ledger is asked about each claim that would be passed over. If the next block has covered work and no checkpoint, the operator starts there. That costs up to 21 blocks read. `when_the_quorum_has_long_been_down_the_ledger_is_asked_about_the_few_claims` holds the choice of claims. The case on real processes was run again and started before that block, but it needs 1,800 fast blocks and is not in the suite, so the look-up itself has no test there. That repair has not been attacked.

@@ -55,11 +55,24 @@ async fn survey(operator: &Operator, mut survey: StartSurvey) -> u64 {
                 break;
             }
         }
-        match survey.end_round() {
-            Some(start) => return start,
-            None => pause.await,
+        let Some(start) = survey.end_round() else {
+            pause.await;
+            continue;
+        };
+        for claim in survey.passed_over(start) {
+            if until_answered(|| lacks_checkpoint(operator, claim + 1)).await {
+                return claim;
+            }
         }
+        return start;
     }
+}
+
+/// Whether this final block has covered work, and no final checkpoint of it.
+async fn lacks_checkpoint(operator: &Operator, number: u64) -> Result<bool, RpcError> {
+    let block = operator.rpc.final_block(number, operator.ctx.network.contracts, Scope::All).await?;
+    let has_work = block.batch(Tier::Covered).next().is_some();
+    Ok(has_work && final_roots(operator, &[BatchId::new(number, Tier::Covered)]).await?.is_empty())
 }
 
 pub async fn fetch_operands(operator: Arc<Operator>, peer: usize, call: AskOperands) {

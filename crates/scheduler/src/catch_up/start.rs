@@ -4,6 +4,8 @@
 //! without being read in full, so peers are asked. Their word decides only what is read first: every block is read in
 //! the end, and no ciphertext is taken on it.
 
+use std::collections::BTreeSet;
+
 use veilpay_protocol::Network;
 
 /// An operator whose start would be this far behind gains more by asking again than by reading from there.
@@ -60,6 +62,14 @@ impl StartSurvey {
         }
         (self.rounds >= MAX_ROUNDS).then_some(start.max(self.finalized.saturating_sub(MAX_BEHIND_BLOCKS)))
     }
+
+    /// The claims that `start` passes over only because they were few. Start at the first whose next block the ledger
+    /// shows to lack a checkpoint, which no liar can fake. That checkpoint may need this operator, and what has none
+    /// cannot be fetched, so new work would otherwise wait until all older history had been copied.
+    pub fn passed_over(&self, start: u64) -> BTreeSet<u64> {
+        let claims = self.claims.iter().flatten().copied().chain([self.own]);
+        claims.filter(|claim| !self.has_honest_majority() && (self.own..start).contains(claim)).collect()
+    }
 }
 
 #[cfg(test)]
@@ -96,6 +106,15 @@ mod tests {
             (0..6).for_each(|peer| _ = survey.on_claim(peer, finalized - 10));
             assert_eq!((0..MAX_ROUNDS).find_map(|_| survey.end_round()), Some(finalized - 1800));
         }
+    }
+
+    #[test]
+    fn when_the_quorum_has_long_been_down_the_ledger_is_asked_about_the_few_claims() {
+        let mut survey = StartSurvey { finalized: 10_000, ..survey(5) };
+        let claims = [0, u64::MAX].into_iter().chain([7000; 10]).enumerate();
+        claims.for_each(|(peer, claim)| _ = survey.on_claim(peer, claim));
+        let start = (0..MAX_ROUNDS).find_map(|_| survey.end_round()).unwrap();
+        assert_eq!(survey.passed_over(start), [5, 7000].into());
     }
 
     // Known issue: restart-in-a-rush
