@@ -136,7 +136,7 @@ pub struct MemoryArchive {
 impl MemoryArchive {
     /// Entries that are kept only while a block is undecided or work is undone.
     pub fn temporary_entries(&self) -> usize {
-        self.entries.range(vec![DRAFTS.prefix]..vec![UNRECORDED_REPEATS.prefix]).count()
+        self.entries.range(vec![DRAFTS.prefix]..vec![RECORDED_REPEATS.prefix]).count()
     }
 }
 

@@ -18,7 +18,7 @@ use std::{
 };
 
 use alloy_primitives::map::HashMap;
-use veilpay_protocol::{Address, B256, Block, Handle, Program, ProgramId, Tier};
+use veilpay_protocol::{Address, B256, BatchId, Block, Handle, Program, ProgramId, Tier};
 
 pub use self::batch::StoredBatch;
 use self::{batch::Batch, rotation::Rotation};
@@ -26,7 +26,7 @@ use crate::{
     Archive, CompleteBatch, Home, Record,
     archive::{BACKLOG, PROGRAMS, RESULTS},
     graph::node_bytes,
-    manifest::{PartialManifest, Resolved},
+    manifest::{PartialManifest, Resolved, note_recorded},
 };
 
 /// After a restart the rotation is rebuilt from disk, this much with each block.
@@ -131,12 +131,16 @@ impl Backlog {
     }
 
     /// The same for a block that was skipped, and whose checkpoint may have come and gone unseen.
-    pub fn defer_old(&mut self, archive: &mut impl Archive, block: &Block, record: Option<Record>) {
+    pub fn defer_old(
+        &mut self,
+        archive: &mut impl Archive,
+        block: &Block,
+        record: Option<Record>,
+    ) -> io::Result<()> {
         self.defer(archive, block);
-        if let Some(record) = record {
-            self.on_record(block.number, record);
-            self.keep_final_record(archive, block.number);
-        }
+        let Some(record) = record else { return Ok(()) };
+        self.on_record(block.number, record);
+        self.keep_final_record(archive, block.number)
     }
 
     /// Older batches than those of this block have all been deferred. `None` if no block is left out.
@@ -152,7 +156,7 @@ impl Backlog {
             self.on_record(block, record);
         }
         for block in self.recorded.clone() {
-            self.keep_final_record(archive, block);
+            self.keep_final_record(archive, block)?;
         }
         let mut read_bytes = 0;
         while read_bytes < RESCAN_BYTES_PER_BLOCK
@@ -279,7 +283,7 @@ impl Backlog {
         let Some(block) = self.complete.pop_first() else { return Ok(None) };
         let batch = self.batches.get_mut(&block).expect("a batch stays until it is handed over");
         let complete = batch.hand_over(archive)?;
-        self.keep_final_record(archive, block);
+        self.keep_final_record(archive, block)?;
         Ok(Some(complete))
     }
 
@@ -329,16 +333,18 @@ impl Backlog {
     }
 
     /// A restart does not see a final record again, so it is written down, until the batch needs nothing more.
-    fn keep_final_record(&mut self, archive: &mut impl Archive, block: u64) {
-        let Some(batch) = self.batches.get_mut(&block) else { return };
-        let Some(record) = batch.record.filter(|record| record.holder <= self.finalized) else { return };
+    fn keep_final_record(&mut self, archive: &mut impl Archive, block: u64) -> io::Result<()> {
+        let Some(batch) = self.batches.get_mut(&block) else { return Ok(()) };
+        let Some(record) = batch.record.filter(|it| it.holder <= self.finalized) else { return Ok(()) };
         if batch.is_complete() && !self.complete.contains(&block) {
+            note_recorded(archive, BatchId::new(block, Tier::BestEffort))?;
             BACKLOG.remove(archive, block);
             self.batches.remove(&block);
             self.recorded.remove(&block);
         } else if batch.stored.recorded_root.replace(record.root).is_none() {
             BACKLOG.put(archive, block, &batch.stored);
         }
+        Ok(())
     }
 
     fn waiting_from(&self, from: ProgramId) -> Option<ProgramId> {

@@ -57,7 +57,7 @@ impl<A: Archive> Engine<A> {
             let seen_later = history.records.remove(&BatchId::new(number, Tier::BestEffort));
             let record = old.best_effort_root.map(Record::long_final).or(seen_later);
             self.blocks.drop_draft(&mut self.archive, home);
-            self.backlog.defer_old(&mut self.archive, block, record);
+            self.backlog.defer_old(&mut self.archive, block, record)?;
         }
         if is_for_page || is_to_complete {
             let mut missing = Vec::new();

@@ -142,6 +142,10 @@ impl<A: Archive> Engine<A> {
         let save = |OpenBatch { block, manifest, .. }| {
             let batch = CompleteBatch::save(&mut self.archive, block, Tier::Covered, manifest.leaves)?;
             let record = self.history.as_mut().and_then(|history| history.records.remove(&batch.id()));
+            // A restart may resume after such a batch before any further block has become final.
+            if record.is_some_and(|record| record.holder <= self.blocks.finalized) {
+                note_recorded(&mut self.archive, batch.id())?;
+            }
             Ok(CompleteBatch { record, ..batch })
         };
         let mut complete = self.closed.drain(..).map(save).collect::<io::Result<Vec<_>>>()?;

@@ -8,7 +8,7 @@ use veilpay_protocol::{
     Tier,
     wire::{HandleState, MAX_OPERANDS},
 };
-use veilpay_scheduler::{MemoryArchive, Policy, Round, Stage};
+use veilpay_scheduler::{MemoryArchive, Policy, Round, Stage, batches_listing};
 
 use crate::rig::{PEERS, Rig};
 
@@ -358,4 +358,43 @@ fn under_endless_junk_it_works_at_once_and_becomes_complete_and_then_frees_aband
     backfill(&mut rig, &mut play_block);
     play_block(&mut rig);
     assert!(rig.engine.backlog(Tier::BestEffort) > 1000 && !rig.has(abandoned));
+}
+
+#[test]
+fn an_operand_of_junk_that_is_paid_for_is_fetched_ahead_of_the_others() {
+    let mut rig = Rig::new(1);
+    let old = past(&mut rig, 1, 4 * MAX_OPERANDS);
+    wipe(&mut rig);
+    rig.tier = Tier::BestEffort;
+    let junk: Vec<_> = old.iter().zip((2..50).cycle()).map(|(&it, app)| rig.emit(app, Neg(it))).collect();
+    rig.commit();
+    rig.finalize();
+    (0..100).for_each(|_| assert!(rig.next_job().is_none()));
+    rig.tier = Tier::Covered;
+    rig.emit(1, Mul(junk[junk.len() - 1], 2));
+    rig.commit();
+    assert!(rig.ask_for_operands(0).contains(&old[old.len() - 1]));
+}
+
+/// A restart does not come back to such a batch, so nothing may be left for the next final block to do.
+#[test]
+fn a_batch_that_is_completed_after_its_checkpoint_proves_its_repeats_at_once() {
+    for tier in [Tier::Covered, Tier::BestEffort] {
+        let mut rig = Rig::new(1);
+        rig.tier = tier;
+        let repeat = |_| (rig.emit(1, Constant(7)), rig.commit()).0;
+        let handle = [(); 4].map(repeat)[0];
+        let recorded = BatchId::new(4, tier);
+        rig.record(recorded, B256::ZERO);
+        rig.commit();
+        rig.finalize();
+        wipe(&mut rig);
+        backfill(&mut rig, |rig| {
+            rig.fail_to_copy();
+            rig.next_job().into_iter().for_each(|job| rig.finish(job));
+        });
+        rig.take_complete();
+        let listing = batches_listing(rig.engine.archive(), handle).unwrap();
+        assert!(listing.contains(&recorded), "{tier:?}: none of {listing:?} has a checkpoint");
+    }
 }
