@@ -4,7 +4,7 @@ use std::{convert::Infallible, time::Duration};
 
 use futures::future::{join, join_all};
 use tokio::time::sleep;
-use veilpay_chain::{MAX_TX_GAS, Sender, Tx, Watcher};
+use veilpay_chain::{MAX_TX_GAS, SendError, Sender, Tx, Watcher};
 use veilpay_node::whole_file;
 use veilpay_protocol::{abi::Checkpoints, checkpoint::Endorsement, wire::AskEndorsements};
 
@@ -57,13 +57,14 @@ async fn submit(operator: &Operator) -> Infallible {
         sleep(POLL).await;
         keep_evidence(operator);
         let checkpoints = operator.recording.lock().take_submissions(network, most);
-        if checkpoints.is_empty() {
-            continue;
-        }
-        let gas = gas_each * checkpoints.len() as u64;
-        let record = Tx::call(network.contracts.checkpoints, &Checkpoints::recordCall { checkpoints });
-        if let Err(error) = sender.send(record.gas(gas)).await {
-            tracing::warn!(%error, "cannot submit checkpoints; will try again");
+        let mut call = Checkpoints::recordCall { checkpoints };
+        while let count @ 1.. = call.checkpoints.len() {
+            let record = Tx::call(network.contracts.checkpoints, &call).gas(gas_each * count as u64);
+            let Err(error) = sender.send(record).await else { break };
+            tracing::warn!(%error, count, "cannot submit checkpoints; will try again");
+            // It may be able to afford the older half. The others come due again.
+            let is_short = matches!(error, SendError::InsufficientFunds { .. });
+            call.checkpoints.truncate(if is_short { count / 2 } else { 0 });
         }
     }
 }
