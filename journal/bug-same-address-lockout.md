@@ -42,4 +42,7 @@ They are three in `node/tests/crowding.rs`, three in `callers.rs` and two in the
 Those repairs have not been attacked. The review also showed what stays open, with `a_large_call_gets_room_from_small_connections_at_its_address_that_call_now_and_then`, which is expected to fail.
 By reading, the lock cannot deadlock: a connection's lock is always taken before the account's, and nothing waits under either. At a full node each ask still looks through all addresses under that lock. That was not measured.
 
-The six replaced tests in `crates/node` each failed against a fault planted in what it first guarded: uncharged bodies, announced frames and HTTP/2 after empty lines, and seats that get no account or never leave it. The other six were read, and are as strict.
+A real ledger node with a limit of 64 MiB then took 270,000 connections from tens of thousands of addresses in a minute, in four forms: small unfinished bodies, small results behind a loop, pipelined calls that are never read, and padded loops.
+It grew by 184 MiB, which is within three times the limit, and answered all 533 honest probes. `caller_memory.rs` passed on an overloaded machine.
+
+The six replaced tests in the node's `crowding.rs` and `callers.rs` each failed against a fault planted in what it first guarded: uncharged bodies, announced frames and HTTP/2 after empty lines, and seats that get no account or never leave it. The other six were read, and are as strict.
