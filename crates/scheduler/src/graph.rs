@@ -56,6 +56,8 @@ pub struct Node {
     pub work_us: u64,
     /// The longest path of unfinished operations that led here when the node was added.
     pub depth: u32,
+    /// The same in time, without the node itself. No number of slots does such a path any faster.
+    pub path_us: u32,
     /// The priority that a request for this very handle gives it.
     pub if_requested: Priority,
     /// A request names this very handle.
@@ -66,6 +68,11 @@ pub struct Node {
 }
 
 impl Node {
+    /// Idle slots cannot do work that waits behind a long chain. So no quota bounds how much of it gets ready at once.
+    pub fn is_parked(&self, long_chain_ms: u64) -> bool {
+        u64::from(self.path_us) >= long_chain_ms * 1000
+    }
+
     pub fn is_listed_in(&self, covered_block: u64) -> bool {
         self.entries
             .iter()

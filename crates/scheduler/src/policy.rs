@@ -80,6 +80,8 @@ pub struct Policy {
     pub total_lane: LanePolicy,
     /// Covered work that has waited this long goes first, so that no checkpoint waits for ever.
     pub ageing_blocks: u64,
+    /// The most of the slots' time that such work may take out of turn if it was parked behind a long chain.
+    pub parked_percent: u64,
     /// A shortcut must promise to be this many times as fast.
     pub least_speedup: u64,
     /// The share of the slots' time that best-effort work gets while covered work is waiting.
@@ -90,7 +92,7 @@ pub struct Policy {
     pub max_backlog_bytes: u64,
     /// The same for an operator that catches up, while it has recorded work to copy.
     pub max_copying_bytes: u64,
-    /// An awaited chain that would take longer than this is worth summing in parallel.
+    /// An awaited chain that would take longer than this is worth summing in parallel, and what waits for it is parked.
     pub long_chain_ms: u64,
 }
 
@@ -101,6 +103,7 @@ impl Default for Policy {
             requested_lane: LanePolicy { after_blocks: 6, percent: 4, lightest_percent: 100 },
             total_lane: LanePolicy { after_blocks: 90, percent: 6, lightest_percent: 100 },
             ageing_blocks: 1800,
+            parked_percent: 6,
             least_speedup: 2,
             best_effort_percent: 2,
             best_effort_window_bytes: 32 << 20,

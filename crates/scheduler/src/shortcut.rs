@@ -99,7 +99,8 @@ impl Link {
 
 fn bypass(graph: &mut Graph, stretch: &[Link], changed: &mut Vec<Handle>) {
     let [first, .., last] = stretch else { return };
-    let Some(&Node { home, sponsor, priority, position, covered_in, work_us, .. }) = graph.get(last.result)
+    let Some(&Node { home, sponsor, priority, position, covered_in, work_us, path_us, .. }) =
+        graph.get(last.result)
     else {
         return;
     };
@@ -120,6 +121,7 @@ fn bypass(graph: &mut Graph, stretch: &[Link], changed: &mut Vec<Handle>) {
             covered_in,
             work_us,
             depth: 0,
+            path_us,
             if_requested: priority,
             requested: false,
             entries,

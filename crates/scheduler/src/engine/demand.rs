@@ -29,7 +29,8 @@ impl<A: Archive> Engine<A> {
         }
     }
 
-    /// A program that marks a result says that its other results are less urgent.
+    /// A program that marks a result says that its other results are less urgent. What is parked behind a long chain
+    /// is no payslip, marked or not, and ranks with other long sums.
     pub(super) fn take_marks(&mut self, program: &Program) {
         if program.awaited.is_empty() {
             return;
@@ -43,9 +44,11 @@ impl<A: Archive> Engine<A> {
         }
         for &handle in &program.awaited {
             let Some(node) = self.graph.get_mut(handle) else { continue };
-            node.if_requested = Priority::Awaited;
+            let is_parked = node.is_parked(self.policy.long_chain_ms);
+            let priority = if is_parked { Priority::Requested } else { Priority::Awaited };
+            node.if_requested = priority;
             if node.requested {
-                self.raise(handle, Priority::Awaited);
+                self.raise(handle, priority);
             }
         }
     }

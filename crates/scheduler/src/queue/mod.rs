@@ -3,6 +3,7 @@
 //! Priorities are strict, and each is served in the ledger's order. That alone gives payslips their best p99, but makes
 //! everyone else wait for a whole rush. So payslips, totals and other requests each have a [`Lane`], through which a bounded share of
 //! the slots' time goes out of turn. Best effort has a small share too, and covered work of great age passes everything.
+//! If such work was parked behind a long chain, there can be any amount of it, so it passes only by a share.
 //!
 //! An entry that no longer holds is skipped when it comes up, or pruned with all others once they have doubled.
 
@@ -33,6 +34,8 @@ const LEAST_ENTRIES_TO_PRUNE: usize = 4096;
 pub enum Turn {
     Line(Priority),
     Lane(Priority),
+    /// The same as `Line`, on the share of old parked work.
+    Parked(Priority),
 }
 
 impl Turn {
@@ -45,10 +48,12 @@ pub struct Queue {
     lanes: [Lane; 3],
     best_effort: Share,
     repeats: Share,
+    parked: Share,
     /// Entries that were made since the last pruning, and those that it left.
     offers: usize,
     kept: usize,
     ageing_blocks: u64,
+    long_chain_ms: u64,
     head: u64,
 }
 
@@ -65,9 +70,11 @@ impl Queue {
             lanes: lanes.map(|(priority, policy)| Lane::new(priority, policy, capacity.slots)),
             best_effort: Share::new(policy.best_effort_percent, BEST_EFFORT_BURST_US),
             repeats: Share::new(policy.best_effort_percent.max(1), BEST_EFFORT_BURST_US),
+            parked: Share::new(policy.parked_percent, BEST_EFFORT_BURST_US),
             offers: 0,
             kept: 0,
             ageing_blocks: policy.ageing_blocks,
+            long_chain_ms: policy.long_chain_ms,
             head: 0,
         }
     }
@@ -119,10 +126,12 @@ impl Queue {
     pub fn covered_turn(&mut self, graph: &Graph) -> Option<Turn> {
         let heads = self.lines[Priority::Covered as usize..].iter_mut().filter_map(|line| line.head(graph));
         let heads: SmallVec<[&Node; 5]> = heads.map(|(_, node)| node).collect();
-        let oldest = heads.iter().min_by_key(|node| node.position)?;
         let most_urgent = heads.iter().max_by_key(|node| (node.priority.rank(), Reverse(node.position)))?;
-        if oldest.covered_in + self.ageing_blocks < self.head {
-            return Some(Turn::Line(oldest.priority));
+        let is_parked = |node: &Node| node.is_parked(self.long_chain_ms);
+        let aged = heads.iter().filter(|node| node.covered_in + self.ageing_blocks < self.head);
+        let passing = aged.filter(|node| !is_parked(node) || self.parked.has_credit());
+        if let Some(oldest) = passing.min_by_key(|node| node.position) {
+            return Some(if is_parked(oldest) { Turn::Parked } else { Turn::Line }(oldest.priority));
         }
         let lane = self.lanes.iter_mut().find_map(|lane| lane.is_open(graph).then_some(lane.priority));
         Some(lane.map_or(Turn::Line(most_urgent.priority), Turn::Lane))
@@ -134,7 +143,7 @@ impl Queue {
 
     pub fn pop(&mut self, graph: &Graph, turn: Turn) -> Option<Handle> {
         match turn {
-            Turn::Line(priority) => self.lines[priority as usize].pop(graph),
+            Turn::Line(priority) | Turn::Parked(priority) => self.lines[priority as usize].pop(graph),
             Turn::Lane(priority) => self.lane(priority)?.line(graph)?.pop(graph),
         }
     }
@@ -142,6 +151,7 @@ impl Queue {
     /// Accounts for a job that was handed out.
     pub fn spend(&mut self, turn: Turn, work_us: u64) {
         self.repeats.account(work_us, false);
+        self.parked.account(work_us, matches!(turn, Turn::Parked(_)));
         // Without credit, best effort has taken a slot that was idle anyway.
         self.best_effort.account(work_us, turn == Turn::BEST_EFFORT && self.best_effort.has_credit());
         for lane in &mut self.lanes {
@@ -193,6 +203,7 @@ mod tests {
             covered_in: position % 2 * 100,
             work_us: 1,
             depth: 1,
+            path_us: 0,
             if_requested: Priority::Requested,
             requested: true,
             entries: SmallVec::new(),

@@ -211,35 +211,78 @@ fn a_modest_sum_does_not_wait_for_a_rush_of_payslips_to_end() {
     assert!(rig.engine.awaited_backlog().as_millis() > 100 && rig.has(sum));
 }
 
-// Known issue: parked-refill
-#[test]
-#[should_panic(expected = "behind a sponsor whose bucket is worth 1.25 s")]
-fn a_sponsor_cannot_park_its_refill_and_release_it_ahead_of_a_payslip() {
+/// A firm that is too large for the payslips' lane.
+fn rig_with_a_large_firm() -> Rig {
     let mut rig = Rig::new(8);
-    // A firm that is too large for the payslips' lane.
     payslips(&mut rig, 1, 2000);
     rig.commit();
     rig.drain();
+    rig
+}
 
-    // The other sponsor has 10 core-seconds, and spends the 3 that it gains in each block. They first make a chain
-    // that keeps one slot busy for a minute, and for the last 40 s of that they go into work on its end.
+/// Another sponsor has 10 core-seconds, and spends the 3 that it gains in each of 40 blocks on products of `operand`.
+fn spend_refill(rig: &mut Rig, operand: Handle) -> Vec<Handle> {
+    let mut saved = Vec::new();
+    for block in 0..40 {
+        saved.extend((0..120).map(|factor| rig.emit(2, Operation::Mul(operand, 120 * block + factor))));
+        rig.commit();
+    }
+    saved
+}
+
+fn release_ahead_of_a_payslip(rig: &mut Rig, saved: &[Handle]) {
+    for &handle in saved {
+        rig.mark(handle);
+        rig.request(handle);
+    }
+    let payslip = payslips(rig, 1, 1)[0];
+    wait_for(rig, PAYSLIPS_WAIT_BLOCKS);
+    let took_s = rig.work_until(|rig| rig.has(payslip));
+    assert!(took_s < 2.5, "a payslip waited {took_s} s behind a sponsor whose bucket is worth 1.25 s");
+}
+
+/// The refill first makes a chain that keeps one slot busy for a minute, and then goes into work on its end.
+fn park_refill(rig: &mut Rig) -> Vec<Handle> {
     let mut end = rig.fresh(2);
     for _ in 0..20 {
         end = (0..120).fold(end, |link, _| rig.emit(2, Operation::Mul(link, 1)));
         rig.commit();
     }
-    let mut parked = Vec::new();
-    for block in 0..40 {
-        parked.extend((0..120).map(|factor| rig.emit(2, Operation::Mul(end, 120 * block + factor))));
-        rig.commit();
-    }
+    let parked = spend_refill(rig, end);
     rig.work_until(|rig| rig.has(end));
-    for handle in parked {
-        rig.mark(handle);
-        rig.request(handle);
-    }
-    let payslip = payslips(&mut rig, 1, 1)[0];
-    wait_for(&mut rig, PAYSLIPS_WAIT_BLOCKS);
-    let took_s = rig.work_until(|rig| rig.has(payslip));
-    assert!(took_s < 2.5, "a payslip waited {took_s} s behind a sponsor whose bucket is worth 1.25 s");
+    parked
+}
+
+#[test]
+fn a_sponsor_cannot_park_its_refill_and_release_it_ahead_of_a_payslip() {
+    let mut rig = rig_with_a_large_firm();
+    let parked = park_refill(&mut rig);
+    release_ahead_of_a_payslip(&mut rig, &parked);
+}
+
+#[test]
+fn parked_work_of_great_age_passes_payslips_only_by_its_share() {
+    let mut rig = rig_with_a_large_firm();
+    let parked = park_refill(&mut rig);
+    let done = |rig: &Rig| parked.iter().filter(|&&handle| rig.has(handle)).count();
+    rig.commit_empty(Policy::default().ageing_blocks as usize + 1);
+    let (before, rush) = (done(&rig), payslips(&mut rig, 1, 1000));
+    rig.commit();
+    rig.work_until(|rig| rig.has(rush[999]));
+    // The payslips take as long as 1,200 of the parked products.
+    let passed = done(&rig) - before;
+    assert!((20..120).contains(&passed), "{passed} passed the payslips");
+}
+
+// Known issue: parked-refill
+#[test]
+#[should_panic(expected = "behind a sponsor whose bucket is worth 1.25 s")]
+fn a_sponsor_cannot_save_its_refill_in_a_rush_and_release_it_ahead_of_a_payslip() {
+    let mut rig = rig_with_a_large_firm();
+    let operand = rig.fresh(2);
+    // Requests keep every slot busy for 40 s, so work that nobody asks for is not done meanwhile.
+    let rush = requested_products(&mut rig, 3, 10_700);
+    let saved = spend_refill(&mut rig, operand);
+    rig.work_until(|rig| rig.has(rush[10_699]));
+    release_ahead_of_a_payslip(&mut rig, &saved);
 }
