@@ -16,7 +16,7 @@ use veilpay_protocol::{
 };
 use veilpay_scheduler::{Archive, MANIFESTS, ROOTS, Stage};
 
-use crate::{Operator, Status, coordinator::Command, proofs::Prover, streams};
+use crate::{Operator, Status, catch_up, coordinator::Command, proofs::Prover, streams};
 
 /// Some seconds of direct reads, for each of which every key node wants a vote.
 pub const KEPT_DIGESTS: usize = 1 << 16;
@@ -73,11 +73,7 @@ pub fn router(operator: Arc<Operator>) -> Router {
             |ask: &AskOperands| ask.0.len(),
             move |operator, call| proved_operands(operator, &for_operands, call),
         ))
-        .merge(api.reading(
-            &checkpoints,
-            |_| 1,
-            |operator, AskSettled| Ok(operator.recording.lock().settled().map_or(0, |block| block.number)),
-        ))
+        .merge(api.reading(&checkpoints, |_| 1, |operator, AskSettled| Ok(catch_up::settled(operator))))
         .answer_metered(&commands, move |account, call| for_handles.clone().locate(account, call))
         .route("/v1/status", get(async move || Json(current_status(&api.operator))))
 }

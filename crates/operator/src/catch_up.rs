@@ -1,7 +1,11 @@
 //! The IO of [`CatchUp`](veilpay_scheduler::CatchUp), apart from the [adopter](crate::adopter): where to start, the
 //! operands that new work lacks, and the blocks that were skipped.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use anyhow::Result;
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
@@ -29,7 +33,10 @@ pub async fn choose_start(
     let Operator { rpc, ctx, .. } = operator;
     let settled = own.map_or(ctx.network.deployed_at.saturating_sub(1), |block| block.number);
     let finalized = until_answered(|| rpc.header(Tag::Finalized)).await.number;
-    let number = survey(operator, StartSurvey::new(&ctx.network, settled, finalized)).await;
+    let mut survey = StartSurvey::new(&ctx.network, settled, finalized);
+    let surveyed = ask_peers(operator, &mut survey).await;
+    operator.surveyed.store(surveyed, Ordering::Relaxed);
+    let number = survey.start(surveyed);
     if number == settled {
         return Ok(own);
     }
@@ -40,11 +47,12 @@ pub async fn choose_start(
     let (start, unrecorded) =
         (until_answered(|| rpc.final_header(number)).await, engine.unrecorded_batches());
     engine.skip(settled + 1..=number, &until_answered(|| final_roots(operator, &unrecorded)).await)?;
+    engine.hurry_after(surveyed);
     tracing::info!(from = settled + 1, through = number, "leaving old blocks for later");
     Ok(Some(start.id()))
 }
 
-async fn survey(operator: &Operator, mut survey: StartSurvey) -> u64 {
+async fn ask_peers(operator: &Operator, survey: &mut StartSurvey) -> u64 {
     loop {
         let pause = sleep(SURVEY_TIMEOUT);
         let peers = operator.peers.iter().enumerate();
@@ -73,6 +81,11 @@ async fn lacks_checkpoint(operator: &Operator, number: u64) -> Result<bool, RpcE
     let block = operator.rpc.final_block(number, operator.ctx.network.contracts, Scope::All).await?;
     let has_work = block.batch(Tier::Covered).next().is_some();
     Ok(has_work && final_roots(operator, &[BatchId::new(number, Tier::Covered)]).await?.is_empty())
+}
+
+/// What it tells a peer that starts. Its own start may lie beyond blocks that have no checkpoint.
+pub fn settled(operator: &Operator) -> u64 {
+    operator.status.lock().recorded_through.max(operator.surveyed.load(Ordering::Relaxed))
 }
 
 pub async fn fetch_operands(operator: Arc<Operator>, peer: usize, call: AskOperands) {

@@ -25,7 +25,11 @@ mod store;
 mod streams;
 mod workers;
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{Arc, atomic::AtomicU64},
+    time::Duration,
+};
 
 use anyhow::{Context as _, Result, bail};
 use bytes::Bytes;
@@ -66,6 +70,8 @@ struct Operator {
     subscriptions: PerClass<Mutex<Subscriptions>>,
     digests: Memo<Handle, Digest>,
     recording: Mutex<Recording>,
+    /// The block that peers had settled when this process started.
+    surveyed: AtomicU64,
     status: Mutex<Status>,
     commands: mpsc::Sender<Command>,
     /// For a read of the store that the operator cannot go on without.
@@ -126,6 +132,7 @@ async fn run_on_store(mut ctx: Context, integrity: &Integrity) -> Result<()> {
         subscriptions: PerClass::new(|class| Mutex::new(Subscriptions::new(&ctx.network, class))),
         digests: Memo::new(api::DIGEST_LIFETIME, api::KEPT_DIGESTS, |_| 1),
         recording: Mutex::new(Recording::new(&ctx.network, index, None)),
+        surveyed: AtomicU64::new(0),
         status: Mutex::new(Status::new(index, &settings)),
         store,
         commands,

@@ -4,10 +4,13 @@
 //!
 //! When they are computed again, no block may stay in the page waiting for best-effort work, which can take any time.
 //! Such a block is **passed**: its other operations are done, and it is forgotten. A second reading completes it.
+//!
+//! The newest may have no checkpoint yet, and people may wait for their work. Those are **hurried**: they are read before
+//! all others, and their covered work is taken in like that of a new block. The page later only steps over them.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
     sync::Arc,
 };
 
@@ -48,6 +51,8 @@ pub struct History {
     pub blocks: RangeInclusive<u64>,
     /// The block to read next in order.
     pub next: u64,
+    /// The hurried blocks that have been read. All skipped blocks after them are still to be hurried.
+    pub hurried: Range<u64>,
     /// A restart need not look at this block, or at any before it.
     pub done: Option<BlockId>,
     /// The blocks that have been read, and whose covered batches are not saved yet.
@@ -79,6 +84,7 @@ impl History {
     pub fn new(blocks: RangeInclusive<u64>) -> Self {
         Self {
             next: *blocks.start(),
+            hurried: blocks.end() + 1..blocks.end() + 1,
             blocks,
             done: None,
             page: VecDeque::new(),
@@ -129,15 +135,25 @@ impl History {
         self.needed.entry(program.block).or_default().insert(program, sponsor);
     }
 
-    /// Those that covered work waits for, or else the next in order if there is room.
-    pub fn wanted(&self, has_room: bool) -> Vec<u64> {
+    /// Whether this is the block to hurry next. If so, it moves on.
+    pub fn hurry(&mut self, block: u64) -> bool {
+        let is_next = block == self.hurried.end && self.blocks.contains(&block);
+        self.hurried.end += u64::from(is_next);
+        is_next
+    }
+
+    /// Those that covered work waits for, or else the next to hurry, or else the next in order if there is room.
+    pub fn wanted(&self, may_hurry: bool, has_room: bool) -> Vec<u64> {
         if !self.needed.is_empty() {
             return self.needed.keys().copied().take(BLOCKS_AT_ONCE).collect();
+        }
+        if may_hurry && self.blocks.contains(&self.hurried.end) {
+            return (self.hurried.end..=*self.blocks.end()).take(BLOCKS_AT_ONCE).collect();
         }
         let has_room = has_room && !self.is_page_full();
         let again = self.passed.clone().filter(|_| self.is_second_reading);
         again
-            .unwrap_or(self.next..=*self.blocks.end())
+            .unwrap_or(self.next..=self.hurried.end - 1)
             .take(if has_room { BLOCKS_AT_ONCE } else { 0 })
             .collect()
     }
@@ -146,7 +162,8 @@ impl History {
     /// the next, since anyone's program can have any block wanted. It is read again in its turn.
     pub fn is_for_page(&self, block: u64) -> bool {
         let is_next = block == self.next && self.blocks.contains(&block);
-        is_next && !(self.is_page_full() && self.needed.contains_key(&block))
+        let is_out_of_turn = self.needed.contains_key(&block) || block >= self.hurried.start;
+        is_next && !(self.is_page_full() && is_out_of_turn)
     }
 
     fn is_page_full(&self) -> bool {

@@ -84,14 +84,19 @@ impl World {
     fn choose_start(&mut self, index: usize) {
         let process = &mut self.operators[index].process;
         let Start::Asking(survey) = &mut process.start else { return };
-        let (own, start) = (process.settled.map_or(0, |block| block.number), survey.end_round());
+        let (own, settled) = (process.settled.map_or(0, |block| block.number), survey.end_round());
+        // No storm is long enough for checkpoints to lag far, so every third operator hurries all that it could.
+        let finalized = self.ledger.finalized as u64;
+        let start =
+            settled.map(|it| if index.is_multiple_of(3) { it.max(finalized) } else { survey.start(it) });
         process.start = if start.is_some() { Start::Chosen } else { Start::Unasked };
-        let Some(start) = start.filter(|&start| start > own) else { return };
+        let Some((start, settled)) = start.filter(|&start| start > own).zip(settled) else { return };
 
         self.counts.add(Counted::BlocksSkipped, start - own);
         let roots = self.final_roots(&self.operators[index].engine.unrecorded_batches());
         let (operator, after) = (&mut self.operators[index], self.ledger.chain[start as usize].id());
         operator.engine.skip(own + 1..=start, &roots).unwrap();
+        operator.engine.hurry_after(settled);
         operator.recording = Recording::new(&self.network, index, Some(after));
         operator.view.follow_after(after);
     }

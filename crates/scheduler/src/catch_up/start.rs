@@ -1,6 +1,6 @@
 //! Chooses the block after which a returning operator starts to read.
 //!
-//! That is the newest block up to which all covered work has a final checkpoint. The ledger cannot say which that is
+//! That is the newest block up to which all covered work has a final checkpoint, or a recent one if checkpoints lag. The ledger cannot say how far checkpoints have come
 //! without being read in full, so peers are asked. Their word decides only what is read first: every block is read in
 //! the end, and no ciphertext is taken on it.
 
@@ -14,6 +14,8 @@ const MAX_ROUNDS: u32 = 10;
 /// With too few claims to go by, it starts at most this far behind. Covered work of that age passes all other, so
 /// what is older most likely has a checkpoint. What has none is computed as the skipped blocks are read.
 const MAX_BEHIND_BLOCKS: u64 = 1800;
+/// However checkpoints lag, it reads no more final blocks than this before it votes.
+const MAX_READ_FIRST_BLOCKS: u64 = 32;
 
 pub struct StartSurvey {
     may_be_bad: usize,
@@ -48,7 +50,12 @@ impl StartSurvey {
         self.claims.iter().flatten().count() > 2 * self.may_be_bad
     }
 
-    /// The block to start after, or `None` if all peers should be asked again in a moment.
+    /// The block to follow the ledger after. Those between `settled` and that are [hurried](crate::Engine::hurry_after).
+    pub fn start(&self, settled: u64) -> u64 {
+        settled.max(self.finalized.saturating_sub(MAX_READ_FIRST_BLOCKS))
+    }
+
+    /// The block that it takes for settled, or `None` if all peers should be asked again in a moment.
     pub fn end_round(&mut self) -> Option<u64> {
         self.rounds += 1;
         let mut claims: Vec<_> = self.claims.iter().flatten().collect();
@@ -117,14 +124,13 @@ mod tests {
         assert_eq!(survey.passed_over(start), [5, 7000].into());
     }
 
-    // Known issue: restart-in-a-rush
     #[test]
-    #[should_panic(expected = "it reads 350 blocks before it votes")]
     fn what_it_reads_before_it_votes_does_not_grow_with_the_lag_of_checkpoints() {
         let [calm, rush] = [20, 350].map(|lag| {
             let mut survey = survey(1000 - lag);
             (0..13).for_each(|peer| _ = survey.on_claim(peer, 1000 - lag));
-            1000 - survey.end_round().unwrap()
+            let settled = survey.end_round().unwrap();
+            1000 - survey.start(settled)
         });
         assert!(rush <= 2 * calm, "in a rush it reads {rush} blocks before it votes");
     }

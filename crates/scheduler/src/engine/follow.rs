@@ -56,6 +56,10 @@ impl<A: Archive> Engine<A> {
                 history.records.extend(skipped.map(|(of, record)| (BatchId::new(of, tier), record)));
             }
         }
+        self.take_covered(block)
+    }
+
+    pub(super) fn take_covered(&mut self, block: &Block) -> io::Result<()> {
         self.open_batch(block, true)?;
         covered(block).for_each(|program| self.take_marks(program));
         self.take_demand(block);

@@ -38,11 +38,21 @@ impl<A: Archive> Engine<A> {
         self.backlog.advance(&mut self.archive, self.blocks.finalized)
     }
 
+    /// Call it after [`Self::skip`]. The skipped blocks after `settled` are then [hurried](crate::history).
+    pub fn hurry_after(&mut self, settled: u64) {
+        if let Some(history) = &mut self.history {
+            let first = (settled + 1).clamp(history.next, history.hurried.start);
+            history.hurried = first..first;
+        }
+    }
+
     /// The block that a restart can resume after. `None` says only that none is newer than this process began with.
     pub fn resumable(&self, recording: &Recording) -> Option<BlockId> {
         let unread = self.history.as_ref().filter(|history| !history.is_read());
         let block = unread.map_or(recording.settled(), |history| history.done);
-        block.filter(|block| recording.is_recorded_through(block.number))
+        block.filter(|block| {
+            self.is_saved_through(block.number) && recording.is_recorded_through(block.number)
+        })
     }
 
     /// Takes in one of the blocks that were wanted. Any other is ignored.
@@ -50,6 +60,7 @@ impl<A: Archive> Engine<A> {
         let (OldBlock { block, .. }, Some(history)) = (&old, &mut self.history) else { return Ok(()) };
         let (number, home) = (block.number, Home::from(block.id()));
         let (is_for_page, mut needed) = (history.is_for_page(number), BTreeMap::new());
+        let is_to_hurry = history.hurry(number);
         let is_to_complete = history.read_again(number)
             && ROOTS.get(&self.archive, BatchId::new(number, Tier::Covered))?.is_none();
         if history.is_unread(number) {
@@ -59,14 +70,22 @@ impl<A: Archive> Engine<A> {
             self.blocks.drop_draft(&mut self.archive, home);
             self.backlog.defer_old(&mut self.archive, block, record)?;
         }
+        let is_hurried = history.hurried.contains(&number);
+        if is_to_hurry || !is_hurried && (is_for_page || is_to_complete) {
+            let batch = BatchId::new(number, Tier::Covered);
+            history.records.extend(old.covered_root.map(|root| (batch, Record::long_final(root))));
+        }
+        if is_to_hurry {
+            self.take_covered(block)?;
+            self.newly_promoted.extend(block.batch(Tier::Covered).map(|computation| computation.result));
+            self.complete_if_done(number);
+        }
         if is_for_page || is_to_complete {
             let mut missing = Vec::new();
-            for program in block.programs().filter(|program| program.tier() == Tier::Covered) {
+            for program in block.programs().filter(|program| !is_hurried && program.tier() == Tier::Covered) {
                 missing.extend(self.expect(home, program)?);
             }
             let history = self.history.as_mut().expect("it has unread blocks");
-            let batch = BatchId::new(number, Tier::Covered);
-            history.records.extend(old.covered_root.map(|root| (batch, Record::long_final(root))));
             history.push(Pending { block: block.clone(), missing });
             self.backlog.set_first_unread(Some(history.next).filter(|next| history.blocks.contains(next)));
         }
@@ -75,9 +94,28 @@ impl<A: Archive> Engine<A> {
 
     pub(crate) fn wanted_blocks(&self, must_recompute: bool) -> Vec<u64> {
         let Some(history) = &self.history else { return Vec::new() };
+        // Newer work may fill the memory while it waits for these blocks, so one can always be in it.
+        let may_hurry = self.graph.bytes() < self.policy.max_backlog_bytes
+            || self.blocks.open.range(history.hurried.clone()).next().is_none();
         history.wanted(
+            may_hurry,
             must_recompute || self.backlog.uncopied(..history.next).nth(MAX_BATCHES_TO_COPY).is_none(),
         )
+    }
+
+    /// The hurried batches that are recorded and not complete, with their roots.
+    pub(super) fn adoptable_hurried(&self) -> impl Iterator<Item = (BatchId, B256)> {
+        self.history.iter().flat_map(|history| {
+            let open = self.blocks.open.range(history.hurried.clone());
+            open.filter_map(|(&block, _)| {
+                Some((BatchId::new(block, Tier::Covered), history.covered_root(block)?))
+            })
+        })
+    }
+
+    fn is_saved_through(&self, block: u64) -> bool {
+        self.blocks.open.range(..=block).next().is_none()
+            && self.closed.iter().all(|it| it.block.number > block)
     }
 
     /// The oldest covered batches of the page that lack something.
@@ -108,19 +146,23 @@ impl<A: Archive> Engine<A> {
             }
             history.started += 1;
             operations += block.batch(Tier::Covered).count();
-            if !(history.may_pass(block.number, is_copied) && self.pass_if_hindered(&block)?) {
+            if !history.hurried.contains(&block.number)
+                && !(history.may_pass(block.number, is_copied) && self.pass_if_hindered(&block)?)
+            {
                 self.open_batch(&block, !is_copied)?;
                 self.complete_if_done(block.number);
             }
         }
+        let is_all_saved = self.is_saved_through(self.skipped_through());
         let Some(history) = &mut self.history else { return Ok(()) };
-        let (open, closed) = (&self.blocks.open, &self.closed);
+        let (open, closed, hurried) = (&self.blocks.open, &self.closed, history.hurried.clone());
         history.pop_while(|pending| {
             let block = pending.block.number;
             let is_saved = !open.contains_key(&block) && closed.iter().all(|it| it.block.number != block);
-            is_saved && pending.has_all(&self.graph)
+            // A hurried block may wait for the second reading, which begins only when the page is empty.
+            hurried.contains(&block) || is_saved && pending.has_all(&self.graph)
         });
-        if history.is_read() && !self.backlog.has_unfinished(history.blocks.clone()) {
+        if history.is_read() && is_all_saved && !self.backlog.has_unfinished(history.blocks.clone()) {
             self.history = None;
         }
         Ok(())

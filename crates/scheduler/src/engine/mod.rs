@@ -132,7 +132,8 @@ impl<A: Archive> Engine<A> {
         std::mem::take(&mut self.votes)
     }
 
-    /// The best-effort handles that covered work has paid for since the last call. Their demand must be given again.
+    /// The best-effort handles that covered work has paid for since the last call, and the covered ones of hurried
+    /// blocks. Their demand must be given again.
     pub fn take_promoted(&mut self) -> Vec<Handle> {
         std::mem::take(&mut self.newly_promoted)
     }
@@ -210,8 +211,9 @@ impl<A: Archive> Engine<A> {
         self.jobs.len()
     }
 
-    /// The oldest of these recorded covered batches that lack something. It is empty only if none of them does.
+    /// The oldest of these recorded covered batches that lack something, then hurried ones. It is empty only if none of them does.
     pub fn gaps(&self, recorded: impl Iterator<Item = (BatchId, B256)>) -> Vec<Gap> {
+        let recorded = recorded.chain(self.adoptable_hurried());
         let gaps = recorded.map(|(batch, root)| Gap { batch, root, missing: self.missing(batch.block()) });
         gaps.filter(|gap| !gap.missing.is_empty()).take(GAPS_AT_ONCE).collect()
     }

@@ -398,3 +398,40 @@ fn a_batch_that_is_completed_after_its_checkpoint_proves_its_repeats_at_once() {
         assert!(listing.contains(&recorded), "{tier:?}: none of {listing:?} has a checkpoint");
     }
 }
+
+#[test]
+fn after_a_restart_in_a_rush_payslips_wait_neither_for_unrecorded_blocks_nor_for_the_past() {
+    let mut rig = Rig::new(1);
+    let old = past(&mut rig, 5, 10);
+    let settled = rig.finalized as u64;
+    let rush: Vec<_> = (0..50).flat_map(|_| (rig.products(1, 20), rig.commit()).0).collect();
+    let (asked_on_ledger, asked_directly) = (rush[998], rush[999]);
+    rig.mark(asked_on_ledger);
+    rig.request(asked_on_ledger);
+    rig.commit();
+    rig.finalize();
+    wipe(&mut rig);
+    rig.engine.hurry_after(settled);
+
+    // No skipped block has been read yet.
+    let [new, on_unrecorded] = [rig.products(1, 1)[0], rig.emit(1, Neg(rush[900]))];
+    for payslip in [new, on_unrecorded] {
+        rig.mark(payslip);
+        rig.request(payslip);
+    }
+    rig.commit();
+    assert!(rig.work_until(|rig| rig.has(new)) < 0.1);
+
+    // No peer gives anything of the past meanwhile.
+    (0..8).for_each(|_| _ = rig.read_history());
+    assert!(rig.engine.take_promoted().contains(&asked_directly));
+    rig.engine.demand(&[asked_directly]);
+    let payslips = [asked_on_ledger, asked_directly, on_unrecorded];
+    assert!(rig.work_until(|rig| payslips.iter().all(|&payslip| rig.has(payslip))) < 0.2);
+    rig.drain();
+    let complete: Vec<_> = rig.take_complete().iter().map(|batch| batch.block.number).collect();
+    assert_eq!(complete, Vec::from_iter(settled + 1..=settled + 50));
+
+    backfill(&mut rig, Rig::copy);
+    assert!(old.iter().all(|&handle| rig.has(handle)));
+}

@@ -19,17 +19,24 @@ const TIERS: [Tier; 2] = [Tier::Covered, Tier::BestEffort];
 
 #[test]
 fn every_final_handle_resolves_with_a_tiny_window_and_no_peer() {
-    play_all(false);
+    play_all(false, false);
 }
 
 #[test]
 fn the_same_when_each_restart_skips_old_blocks_and_peers_come_and_go() {
-    play_all(true);
+    play_all(true, false);
 }
 
-fn play_all(skips: bool) {
+#[test]
+fn the_same_when_the_newest_skipped_blocks_are_hurried() {
+    play_all(true, true);
+}
+
+fn play_all(skips: bool, hurries: bool) {
     let histories = std::env::var("HISTORIES").map_or(1500, |count| count.parse().unwrap());
-    let fails = |&seed: &u64| std::panic::catch_unwind(|| History::new(seed, skips).play()).is_err();
+    let fails = |&seed: &u64| {
+        std::panic::catch_unwind(|| History { hurries, ..History::new(seed, skips) }.play()).is_err()
+    };
     let failed: Vec<_> = (0..histories).filter(fails).collect();
     assert!(failed.is_empty(), "{} of {histories} histories failed: {failed:?}", failed.len());
 }
@@ -39,6 +46,7 @@ struct History {
     rng: ChaCha8Rng,
     jobs: Vec<Job>,
     skips: bool,
+    hurries: bool,
     /// The skipped blocks that the engine has not read in order yet.
     unread: Range<u64>,
     now_ms: u64,
@@ -57,6 +65,7 @@ impl History {
             rng,
             jobs: Vec::new(),
             skips,
+            hurries: false,
             unread: 0..0,
             now_ms: 0,
         }
@@ -168,6 +177,9 @@ impl History {
         let start = if self.skips { self.rng.gen_range(settled..=self.rig.finalized) } else { settled };
         self.unread = settled as u64 + 1..start as u64 + 1;
         self.rig.skip(archive, settled, start);
+        if self.hurries {
+            self.rig.engine.hurry_after(self.rng.gen_range(settled..=start) as u64);
+        }
     }
 
     fn backfill(&mut self) {
