@@ -10,7 +10,7 @@ use veilpay_operator::{Stage, Status};
 use veilpay_protocol::wire::{AskCiphertexts, AskHandle, AskProofs, AskVotes, HandleState};
 use veilpay_scenario::FaultKind::{self, Kill, Lie, Rewind, Wipe};
 
-use crate::scene::{PATIENCE, Scene, Sum, eventually};
+use crate::scene::{PATIENCE, Scene, Sum, eventually, is_recorded};
 
 const ADDITIONS: u32 = 40;
 const VICTIM: NodeId = NodeId::operator(0);
@@ -55,6 +55,24 @@ async fn an_operator_that_the_quorum_needs_is_killed_wiped_and_rewound_at_every_
     scene.user.read_all(&sums, PATIENCE).await.unwrap();
     let verdict = scene.finish(&sums).await;
     assert!(!verdict.dissent.contains_key(&0), "{verdict}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_that_starts_beyond_unrecorded_blocks_computes_and_records_them() {
+    let faults = [(VICTIM, Wipe), (NodeId::operator(1), Kill)];
+    let scene = Scene::start(Options::small(), &faults).await;
+    scene.inflict(&faults).await;
+    let (waiting, app) = scene.user.compute_in_new_app(7, ADDITIONS).await;
+    eventually("checkpoints lag by more than an operator reads before it votes", async || {
+        scene.net().rpc().header(Tag::Finalized).await.unwrap().number > waiting.block + 40
+    })
+    .await;
+    let new = scene.user.double(waiting, app, ADDITIONS).await;
+    assert!(!is_recorded(scene.net(), waiting).await);
+
+    scene.heal(&faults[..1]).await;
+    scene.user.read_all(&[waiting, new], PATIENCE).await.unwrap();
+    scene.finish(&[waiting, new]).await;
 }
 
 fn victim(scene: &Scene) -> Peer {
