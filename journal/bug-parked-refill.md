@@ -1,14 +1,18 @@
 # parked-refill: a sponsor whose bucket refills faster than one slot can release many times its quota ahead of payslips
-**State:** open
+**State:** partly fixed
 
-**How it showed.** In the engine, on 8 slots, a sponsor with 10 core-seconds and a refill of 3 keeps one slot busy with a chain, and hangs 120 core-seconds on its end. When the chain is done it marks and requests them. A large firm's payslip then waits about 15 s, where docs/quotas.md says that a sponsor can delay others by its quota over the slots, here 1.25 s. Small firms have their lane. It needs a registrar that grants a refill above 1.
+**How it showed.** In the engine, on 8 slots, a sponsor with 10 core-seconds and a refill of 3 keeps one slot busy with a chain, and hangs 120 core-seconds on its end. When the chain is done it marks and requests them. A large firm's payslip then waited 15 s, where docs/quotas.md says that a sponsor can delay others by its quota over the slots, here 1.25 s. Small firms have their lane.
 
-**Cause.** The bucket bounds how fast work is paid for, and not how fast it becomes ready and urgent. Payslips are served in the ledger's order, so the parked ones come first.
+**Cause.** The bucket bounds how fast work is paid for, and not how fast it becomes ready and urgent. Idle slots cannot do what waits behind a chain, so any amount of it gathers. Payslips are served in the ledger's order, so the parked ones came first.
 
-**Fix.** None is kept. Opening the payslips' lane to every sponsor, lightest first, cured this case. But it made an honest rush miss its limit: the simulated payslip p99 of `rush`, seed 43742, went from 11.5 to 13.4 s, where 12.5 is allowed. By reading, it would also leave work that is parked for 1,800 blocks, which passes every lane. Counting from when work became ready would not help a payslip that comes just after the release. A cure has to charge a sponsor's bucket again when its work is released, and operators do not know the buckets.
+**Fix.** Each operation knows how long the longest path of unfinished work was that led to it. From 3 s on it is parked. A mark does not make parked work a payslip: it ranks with other long sums, behind all payslips. And after 1,800 blocks, when covered work passes everything, parked work passes for only 6% of the time. The rule needs no clock and no knowledge of the buckets. A payment's own path is well under a second.
 
-**Cost.** None.
+Opening the payslips' lane to every sponsor was tried first. It cured the first case, but the simulated payslip p99 of `rush`, seed 43742, went from 11.5 to 13.4 s, where 12.5 is allowed.
 
-**Test.** `a_sponsor_cannot_park_its_refill_and_release_it_ahead_of_a_payslip` is expected to fail.
+**What is open.** In a rush, work that nobody asks for is not done either. So a sponsor can save any refill for as long as every slot is busy, with no chain, and then ask for it all. To its operators that looks like an honest firm whose workers ask late, or whose key nodes were down. Ranking late requests lower would put those behind a whole rush, so it was not written. Also, parked work that is requested still goes ahead of statements, and so of checkpoints, which was only read.
+
+**Cost.** A marked value at the end of an honest long chain now waits for payslips. The simulated waits of `rush`, `rush-mixed`, `outage`, `overload`, `deep-chains` and `hostile-tenants` on seed 43742 are the same with and without the fix.
+
+**Test.** `a_sponsor_cannot_park_its_refill_and_release_it_ahead_of_a_payslip`, which is the first case, lost its mark. Its steps moved into helpers, and its limit is the same. In `parked_work_of_great_age_passes_payslips_only_by_its_share`, all 4,800 parked products passed without the fix. `a_sponsor_cannot_save_its_refill_in_a_rush_and_release_it_ahead_of_a_payslip` shows what is open, and is expected to fail.
 
 **Attack.** Not yet attacked.

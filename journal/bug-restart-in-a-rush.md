@@ -1,14 +1,16 @@
 # restart-in-a-rush: an operator that restarts in a long rush takes over a minute to vote
-**State:** open
+**State:** fixed
 
-**How it showed.** In `payday-quarter`, checkpoints were 350 blocks behind, and four restarted operators took 65 to 75 s. The documents say that an operator votes again within seconds, and O7 that the time is bounded. That run was not repeated.
+**How it showed.** In `payday-quarter`, checkpoints were 350 blocks behind, and four restarted operators took 65 to 75 s. The documents say that an operator votes again within seconds, and O7 that the time is bounded.
 
-**Cause.** An operator starts after the last block whose covered work is all recorded, and reads everything from there before it votes. So the time grows with the lag of checkpoints.
+**Cause.** An operator started after the last block whose covered work is all recorded, and read everything from there before it voted. Each operation is downloaded, decoded, looked up in the store and put into the graph, so the time grew with the lag of checkpoints. To start later was not enough: skipped blocks were computed behind the whole past, a page at a time, and without their marks and requests.
 
-**Fix.** None was written. Starting near the head is safe, but skipped blocks are computed in the ledger's order, a page at a time, and without their marks and requests. The payslips and statements of the last minutes would then wait at that operator for longer than the restart takes now. A cure has to read unrecorded blocks behind the head with their priorities.
+**Fix.** It reads at most 32 final blocks before it votes. The unrecorded blocks before those are hurried: they are read behind the head and ahead of the rest of the past, and their covered work is taken in by the same code as a new block's. An operand that is missing is waited for, as after any skip, so no vote can be wrong. The disk's mark does not pass a hurried block until its batch is complete and recorded. Since an operator's start may now lie beyond unrecorded blocks, it no longer gives that to peers as settled, but its disk's mark or what its own peers had said.
 
-**Cost.** None.
+**Cost.** Hurried blocks are downloaded twice, and long sums in them stay serial. Their work stands in line behind what was read before it, and ages from when it is read. The operator is `backfilling` until it has computed them all. Work in them that only this operator lacks waits for the reading as it did before, and so does new work that uses it. A peer that is backfilling names an older settled block than it did. None of this was measured.
 
-**Test.** `what_it_reads_before_it_votes_does_not_grow_with_the_lag_of_checkpoints` is expected to fail. It shows the cause, in blocks, and not the seconds.
+**Test.** `what_it_reads_before_it_votes_does_not_grow_with_the_lag_of_checkpoints` lost its mark, and now asks the survey for the start, which is a call of its own. `after_a_restart_in_a_rush_payslips_wait_neither_for_unrecorded_blocks_nor_for_the_past` fails if nothing is hurried. `the_same_when_the_newest_skipped_blocks_are_hurried`, `an_operator_that_starts_beyond_unrecorded_blocks_computes_and_records_them` on real processes, and every third operator of the simulator check that all work is still computed and recorded.
+
+The first case needs 39 machines, and was not run again. A small one was, once each way: on a committee of four without its quorum, 400,000 additions waited in about 150 blocks. The operator that returned was ready to vote after 0.05 s, where it had taken 1.3 s, and a new value was read after 1.5 s, not 2.7. All was recorded after 12 s both times. With over 256 blocks of lag and too few peers, it still first asked them again for 9 s.
 
 **Attack.** Not yet attacked.

@@ -1,8 +1,8 @@
 //! Chooses the block after which a returning operator starts to read.
 //!
-//! That is the newest block up to which all covered work has a final checkpoint, or a recent one if checkpoints lag. The ledger cannot say how far checkpoints have come
-//! without being read in full, so peers are asked. Their word decides only what is read first: every block is read in
-//! the end, and no ciphertext is taken on it.
+//! That is the newest settled block, up to which all covered work has a final checkpoint, or a recent one if checkpoints
+//! lag. The ledger cannot say which block is settled without being read in full, so peers are asked. Their word decides
+//! only what is read first: every block is read in the end, and no ciphertext is taken on it.
 
 use std::collections::BTreeSet;
 
