@@ -146,9 +146,10 @@ impl<A: Archive> Engine<A> {
             }
             history.started += 1;
             operations += block.batch(Tier::Covered).count();
-            if !history.hurried.contains(&block.number)
-                && !(history.may_pass(block.number, is_copied) && self.pass_if_hindered(&block)?)
-            {
+            if history.hurried.contains(&block.number) {
+                continue;
+            }
+            if !(history.may_pass(block.number, is_copied) && self.pass_if_hindered(&block)?) {
                 self.open_batch(&block, !is_copied)?;
                 self.complete_if_done(block.number);
             }
