@@ -163,7 +163,9 @@ impl History {
     pub fn is_for_page(&self, block: u64) -> bool {
         let is_next = block == self.next && self.blocks.contains(&block);
         let is_out_of_turn = self.needed.contains_key(&block) || block >= self.hurried.start;
-        is_next && !(self.is_page_full() && is_out_of_turn)
+        // `done` follows the page, so no block may get ahead of those that are to be read again.
+        let is_too_soon = self.is_second_reading && self.passed.is_some();
+        is_next && !is_too_soon && !(self.is_page_full() && is_out_of_turn)
     }
 
     fn is_page_full(&self) -> bool {
@@ -198,7 +200,8 @@ impl History {
                 self.done = Some(block.id());
             }
         }
-        self.is_second_reading |= self.next > *self.blocks.end() && self.page.is_empty();
+        // It must not wait for blocks that are still to be hurried, since they may wait for the memory that it frees.
+        self.is_second_reading |= self.next >= self.hurried.end && self.page.is_empty();
     }
 
     pub fn covered_root(&self, block: u64) -> Option<B256> {

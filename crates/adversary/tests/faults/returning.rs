@@ -7,7 +7,7 @@ use veilpay_chain::Tag;
 use veilpay_localnet::{NodeId, Options};
 use veilpay_node::{Peer, PeerError};
 use veilpay_operator::{Stage, Status};
-use veilpay_protocol::wire::{AskCiphertexts, AskHandle, AskProofs, AskVotes, HandleState};
+use veilpay_protocol::wire::{AskCiphertexts, AskHandle, AskProofs, AskSettled, AskVotes, HandleState};
 use veilpay_scenario::FaultKind::{self, Kill, Lie, Rewind, Wipe};
 
 use crate::scene::{PATIENCE, Scene, Sum, eventually, is_recorded};
@@ -73,6 +73,32 @@ async fn an_operator_that_starts_beyond_unrecorded_blocks_computes_and_records_t
     scene.heal(&faults[..1]).await;
     scene.user.read_all(&[waiting, new], PATIENCE).await.unwrap();
     scene.finish(&[waiting, new]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hurried_blocks_are_not_called_settled_and_survive_a_restart_of_every_operator() {
+    let down = [(NodeId::operator(1), Wipe), (NodeId::operator(2), Wipe)];
+    let last = [(NodeId::operator(3), Wipe)];
+    let scene = Scene::start(Options::small(), &[&down[..], &last, &[(VICTIM, Kill)]].concat()).await;
+    scene.inflict(&down).await;
+    let waiting = scene.user.compute(7, ADDITIONS).await;
+    eventually("checkpoints lag by more than an operator reads before it votes", async || {
+        scene.net().rpc().header(Tag::Finalized).await.unwrap().number > waiting.block + 40
+    })
+    .await;
+
+    restart(&scene, Kill).await;
+    let victim = victim(&scene);
+    eventually("it is complete", async || status(&victim).await.is_ok_and(|it| it.stage == Stage::Complete))
+        .await;
+    assert!(victim.call(&AskSettled, PATIENCE).await.unwrap() < waiting.block);
+
+    // The quorum needs the victim, whose disk is the only one that is left.
+    scene.inflict(&last).await;
+    restart(&scene, Kill).await;
+    scene.heal(&down).await;
+    scene.user.read(waiting).await;
+    scene.finish(&[waiting]).await;
 }
 
 fn victim(scene: &Scene) -> Peer {

@@ -435,3 +435,36 @@ fn after_a_restart_in_a_rush_payslips_wait_neither_for_unrecorded_blocks_nor_for
     backfill(&mut rig, Rig::copy);
     assert!(old.iter().all(|&handle| rig.has(handle)));
 }
+
+#[test]
+fn hurried_work_that_fills_the_memory_does_not_keep_a_passed_block_from_being_completed() {
+    let mut rig = Rig::with_policy(1, Policy { max_backlog_bytes: 1000, ..Policy::default() });
+    rig.tier = Tier::BestEffort;
+    let junk = past(&mut rig, 1, 1)[0];
+    rig.tier = Tier::Covered;
+    let mut link = rig.emit(1, Neg(junk));
+    past(&mut rig, 1, 0);
+    let settled = rig.finalized as u64;
+    for _ in 0..30 {
+        link = rig.emit(1, Neg(link));
+        rig.commit();
+    }
+    rig.finalize();
+    wipe(&mut rig);
+    rig.engine.hurry_after(settled);
+    rig.fail_to_copy();
+    (0..10).for_each(|_| _ = rig.read_history());
+    assert!(rig.engine.backlog(Tier::Covered) < 20, "it reads on although the memory is full");
+    backfill(&mut rig, |rig| rig.next_job().into_iter().for_each(|job| rig.finish(job)));
+    assert!(rig.has(link));
+}
+
+#[test]
+fn a_hurried_block_that_has_a_checkpoint_is_copied() {
+    let mut rig = Rig::new(1);
+    let old = past(&mut rig, 30, 1);
+    wipe(&mut rig);
+    rig.engine.hurry_after(0);
+    backfill(&mut rig, Rig::copy);
+    assert!(old.iter().all(|&handle| rig.has(handle)));
+}

@@ -10,8 +10,8 @@ use std::{
 
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
-use veilpay_protocol::{B256, BatchId, Event, Handle, Operation, Program, Tier};
-use veilpay_scheduler::{Job, MemoryArchive, Policy, ROOTS, Stage, batches_listing, plain};
+use veilpay_protocol::{B256, BatchId, Event, Handle, Network, Operation, Program, Tier};
+use veilpay_scheduler::{Job, MemoryArchive, Policy, ROOTS, Recording, Stage, batches_listing, plain};
 
 use crate::rig::Rig;
 
@@ -19,23 +19,28 @@ const TIERS: [Tier; 2] = [Tier::Covered, Tier::BestEffort];
 
 #[test]
 fn every_final_handle_resolves_with_a_tiny_window_and_no_peer() {
-    play_all(false, false);
+    play_all(false, false, Policy::default());
 }
 
 #[test]
 fn the_same_when_each_restart_skips_old_blocks_and_peers_come_and_go() {
-    play_all(true, false);
+    play_all(true, false, Policy::default());
 }
 
 #[test]
 fn the_same_when_the_newest_skipped_blocks_are_hurried() {
-    play_all(true, true);
+    play_all(true, true, Policy::default());
 }
 
-fn play_all(skips: bool, hurries: bool) {
+#[test]
+fn the_same_when_hurried_blocks_fill_the_memory() {
+    play_all(true, true, Policy { max_backlog_bytes: 1000, ..Policy::default() });
+}
+
+fn play_all(skips: bool, hurries: bool, policy: Policy) {
     let histories = std::env::var("HISTORIES").map_or(1500, |count| count.parse().unwrap());
     let fails = |&seed: &u64| {
-        std::panic::catch_unwind(|| History { hurries, ..History::new(seed, skips) }.play()).is_err()
+        std::panic::catch_unwind(|| History { hurries, ..History::new(seed, skips, policy) }.play()).is_err()
     };
     let failed: Vec<_> = (0..histories).filter(fails).collect();
     assert!(failed.is_empty(), "{} of {histories} histories failed: {failed:?}", failed.len());
@@ -53,13 +58,10 @@ struct History {
 }
 
 impl History {
-    fn new(seed: u64, skips: bool) -> Self {
+    fn new(seed: u64, skips: bool, policy: Policy) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let policy = Policy {
-            best_effort_window_bytes: rng.gen_range(1000..8000),
-            long_chain_ms: 50,
-            ..Policy::default()
-        };
+        let policy =
+            Policy { best_effort_window_bytes: rng.gen_range(1000..8000), long_chain_ms: 50, ..policy };
         Self {
             rig: Rig::with_policy([1, 4, 64][rng.gen_range(0..3)], policy),
             rng,
@@ -86,6 +88,7 @@ impl History {
                 self.backfill();
             }
             self.take_complete();
+            self.check_resumable();
         }
         self.rig.finalize();
         self.jobs.drain(..).for_each(|job| self.rig.finish(job));
@@ -98,6 +101,7 @@ impl History {
             self.read_history();
             self.rig.next_job().into_iter().for_each(|job| self.rig.finish(job));
             self.rig.take_complete();
+            self.check_resumable();
         }
         self.rig.drain();
         self.take_complete();
@@ -220,6 +224,16 @@ impl History {
         for &(batch, handle) in &listed {
             let proves = |batch| listed.contains(&(batch, handle));
             assert!(batches_listing(archive, handle).unwrap().into_iter().any(proves), "no proof in {batch}");
+        }
+    }
+
+    /// A restart would not come back to these batches.
+    fn check_resumable(&self) {
+        let last = (self.unread.end as usize).checked_sub(2);
+        let recording = Recording::new(&Network::default(), 0, last.map(|it| self.rig.chain[it].id()));
+        let through = self.rig.engine.resumable(&recording).map_or(0, |block| block.number);
+        for batch in self.batches(through as usize).into_iter().filter(|it| it.tier() == Tier::Covered) {
+            assert!(self.is_complete(batch), "a crash would lose {batch}");
         }
     }
 
