@@ -15,4 +15,6 @@ Opening the payslips' lane to every sponsor was tried first. It cured the first 
 
 **Test.** `a_sponsor_cannot_park_its_refill_and_release_it_ahead_of_a_payslip`, which is the first case, lost its mark. Its steps moved into helpers, and its limit is the same. In `parked_work_of_great_age_passes_payslips_only_by_its_share`, all 4,800 parked products passed without the fix. `a_sponsor_cannot_save_its_refill_in_a_rush_and_release_it_ahead_of_a_payslip` shows what is open, and is expected to fail.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review looked for honest values that lose their rank. By reading, no payslip of the payroll can: net pay builds on the salary, the bonus and the debt, and on no sum of earlier months.
+**The fix had parked running balances,** which docs/contracts.md gives as the example of a mark. Each link took over its operand's figure, with all links that had been finished since. So a balance that was always a quarter of a second behind counted as parked after 3 s of links in all, until it had once caught up, and it waited 30 s behind later payslips. The link that would park the next one now adds up the unfinished work beneath it, within the block's allowance for walks. `a_running_balance_that_is_always_a_little_behind_stays_a_payslip` failed before that. A balance that does fall 3 s behind, or comes to that link when the allowance is spent, stays parked until its newest link is finished: otherwise one addition could free any parked work. That repair has not been attacked.
+The simulated waits of `rush`, `deep-chains` and `hostile-tenants` on seed 43742 are the same with and without the repair. The first case's test has the same numbers and limit as before.

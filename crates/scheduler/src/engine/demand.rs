@@ -1,6 +1,7 @@
 //! What people wait for, and the priority that each covered operation has because of it.
 
-use veilpay_protocol::{Block, Handle, Program};
+use alloy_primitives::map::HashSet;
+use veilpay_protocol::{Block, Handle, Operation, Program};
 
 use super::Engine;
 use crate::{
@@ -51,6 +52,29 @@ impl<A: Archive> Engine<A> {
                 self.raise(handle, priority);
             }
         }
+    }
+
+    /// The [`Node::path_us`] of a new operation. Its operands' figures include links that have been finished since, so
+    /// along a running balance they only grow. The link that would park the next one therefore looks at what is left.
+    pub(super) fn path_to(&mut self, operation: &Operation) -> u32 {
+        let unfinished = operation.operands().filter_map(|operand| self.graph.get(operand));
+        let path_us = unfinished.map(|it| it.path_us.saturating_add(it.work_us as u32)).max().unwrap_or(0);
+        let room_us = (self.policy.long_chain_ms * 1000).checked_sub(path_us.into());
+        if !room_us.is_some_and(|room_us| (1..=self.capacity.costs.work_us(operation)).contains(&room_us)) {
+            return path_us;
+        }
+        let (mut left_us, mut seen) = (0, HashSet::<Handle>::default());
+        let mut stack: Vec<_> = operation.operands().collect();
+        while let Some(handle) = stack.pop() {
+            let Some(node) = self.graph.get(handle).filter(|_| seen.insert(handle)) else { continue };
+            left_us += node.work_us;
+            if left_us >= path_us.into() || self.counters.walked_links >= self.walk_limit {
+                return path_us;
+            }
+            self.counters.walked_links += 1;
+            stack.extend(node.operation.operands());
+        }
+        left_us as u32
     }
 
     pub(super) fn take_demand(&mut self, block: &Block) {

@@ -111,8 +111,6 @@ impl<A: Archive> Engine<A> {
             self.expect_operands(operation, home, tier)?;
             self.next_position += 1;
             let deepest = operation.operands().map(|operand| self.graph.depth(operand)).max();
-            let unfinished = operation.operands().filter_map(|operand| self.graph.get(operand));
-            let longest_us = unfinished.map(|it| it.path_us.saturating_add(it.work_us as u32)).max();
             let node = Node {
                 operation: operation.clone(),
                 home,
@@ -122,7 +120,7 @@ impl<A: Archive> Engine<A> {
                 covered_in: 0,
                 work_us: self.capacity.costs.work_us(operation),
                 depth: deepest.unwrap_or(0).saturating_add(1),
-                path_us: longest_us.unwrap_or(0),
+                path_us: self.path_to(operation),
                 if_requested: Priority::Requested,
                 requested: false,
                 entries: entry.into_iter().collect(),

@@ -47,7 +47,7 @@ pub struct Counters {
     pub promoted: u64,
     /// How often a mark or a request raised an operation's priority.
     pub raised: u64,
-    /// Links that were looked at in search of shortcuts.
+    /// Links that were looked at in search of shortcuts, or to see how much of a chain is left.
     pub walked_links: u64,
 }
 
@@ -71,7 +71,7 @@ pub struct Engine<A> {
     partial_sums: HashMap<Handle, Bytes>,
     /// By sponsor, the requested handles at the end of long chains that wait for slots to spare, and their serial time.
     long_chains: BTreeMap<Address, Vec<(Handle, u64)>>,
-    /// No search for a shortcut starts in this block once `walked_links` has reached this.
+    /// No walk starts in this block once `walked_links` has reached this.
     walk_limit: u64,
     is_catching_up: bool,
     head: u64,

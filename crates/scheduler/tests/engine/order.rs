@@ -286,3 +286,25 @@ fn a_sponsor_cannot_save_its_refill_in_a_rush_and_release_it_ahead_of_a_payslip(
     rig.work_until(|rig| rig.has(rush[10_699]));
     release_ahead_of_a_payslip(&mut rig, &saved);
 }
+
+#[test]
+fn a_running_balance_that_is_always_a_little_behind_stays_a_payslip() {
+    let mut rig = Rig::new(1);
+    let mut balance = rig.fresh(2);
+    // Over the blocks its links come to 20 s, and the newest is never finished before the next come.
+    for _ in 0..80 {
+        let previous = balance;
+        balance = (0..10).fold(balance, |link, _| rig.emit(2, Operation::Mul(link, 1)));
+        let job = rig.next_job();
+        rig.commit();
+        job.into_iter().for_each(|job| rig.finish(job));
+        assert!(!rig.has(balance) && (rig.has(previous) || rig.chain.len() == 1));
+    }
+    rig.mark(balance);
+    rig.request(balance);
+    rig.commit();
+    payslips(&mut rig, 1, 1000);
+    rig.commit();
+    let took_s = rig.work_until(|rig| rig.has(balance));
+    assert!(took_s < 1.0, "the balance waited {took_s} s for later payslips");
+}
