@@ -70,7 +70,7 @@ impl StartSurvey {
         (self.rounds >= MAX_ROUNDS).then_some(start.max(self.finalized.saturating_sub(MAX_BEHIND_BLOCKS)))
     }
 
-    /// The claims that `start` passes over only because they were few. Start at the first whose next block the ledger
+    /// The claims that `start` passes over only because they were few. Go by the first whose next block the ledger
     /// shows to lack a checkpoint, which no liar can fake. That checkpoint may need this operator, and what has none
     /// cannot be fetched, so new work would otherwise wait until all older history had been copied.
     pub fn passed_over(&self, start: u64) -> BTreeSet<u64> {
