@@ -42,14 +42,14 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`block-2-53`](bug-block-2-53.md) | One bad key node keeps every SDK reader out. | R9, C15 | Fixed |
 | [`run-stuck`](bug-run-stuck.md) | A stranger's logs make an interrupted run impossible to finish, for good. | Y2 | Fixed |
 | [`gateway-gas`](bug-gateway-gas.md) | A stranger with no account spends all of a gateway's gas. | R22 | Fixed |
-| [`public-lockout`](bug-public-lockout.md) | Two seconds of anonymous calls lock a public handle for minutes. | R17 | Partly fixed |
+| [`public-lockout`](bug-public-lockout.md) | Two seconds of anonymous calls lock a public handle for minutes. | R17 | Fixed |
 | [`uncapped-tip`](bug-uncapped-tip.md) | A stranger's transfer makes a sender pay 500,000 times the usual fee. |  | Fixed |
 | [`employer-reads-advance`](bug-employer-reads-advance.md) | An employer can read any single advance. | B16 | Fixed |
 | [`back-button-shows-payslip`](bug-back-button-shows-payslip.md) | The browser's Back button restores a decrypted payslip. | C16 | Fixed |
 | [`tax-grant-in-part`](bug-tax-grant-in-part.md) | `grant-tax` says "refused", and has disclosed most of the file. | C4, Y20 | Fixed |
 | [`late-settlement`](bug-late-settlement.md) | A stranger can settle a request for an advance a year later. | C1 | Fixed |
 | [`kept-list-hash`](bug-kept-list-hash.md) | A kept list has only 176 bits of hash. | B6 | Fixed |
-| [`gateway-times-the-pay`](bug-gateway-times-the-pay.md) | A gateway can tell a very large amount from an ordinary one. | B16 | Partly fixed |
+| [`gateway-times-the-pay`](bug-gateway-times-the-pay.md) | A gateway can tell a very large amount from an ordinary one. | B16 | Fixed |
 | [`treasury-denied`](bug-treasury-denied.md) | An outage, a reorganization or any stranger makes the employer's own books "denied". | B9, C5, C10, Y11 | Fixed |
 | [`stale-denial`](bug-stale-denial.md) | The SDK confirms a gateway's false "denied" against a stale head. | R11, C5 | Fixed |
 | [`sdk-stale-app`](bug-sdk-stale-app.md) | Behind a stale backend, the SDK calls a genuine application false. | L19 | Fixed |
@@ -74,7 +74,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`slow-replica`](bug-slow-replica.md) | The checker calls an honest share a leak when replicas are slow. |  | Fixed |
 | [`ungated-flood`](bug-ungated-flood.md) | One anonymous address stops new payslips at a gateway. | B19, R18 | Fixed |
 | [`screening-lock-out`](bug-screening-lock-out.md) | A stranger with free accounts keeps out auditors and old payslips. | R17, R19 | Fixed |
-| [`many-accounts`](bug-many-accounts.md) | One sender with many accounts holds up pay runs. | B10, L16 | Partly fixed |
+| [`many-accounts`](bug-many-accounts.md) | One sender with many accounts holds up pay runs. | B10, L16 | Fixed |
 | [`large-blocks-stop-the-pages`](bug-large-blocks-stop-the-pages.md) | A stranger's large transactions make pays on the pages end as "unknown". | L16 | Fixed |
 | [`junk-freezes-reorg`](bug-junk-freezes-reorg.md) | Junk freezes operators for 15 to 29 s in a reorganization. | Q6 | Fixed |
 | [`failover-behind-proxy`](bug-failover-behind-proxy.md) | A dead replica behind a proxy is never left. | C8 | Fixed |
@@ -93,27 +93,66 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`osaka-gas-cap`](bug-osaka-gas-cap.md) | By default, 60 workers cannot be hired under Ethereum's present cap on gas. | D11 | Fixed |
 | [`interrupted-sample`](bug-interrupted-sample.md) | After a badly timed Ctrl-C, `up --sample` fails from then on. | C1 | Fixed |
 | [`up-forgets-its-shape`](bug-up-forgets-its-shape.md) | A plain `up` after `down` fails with replicas, or adds gateways without gas. | D5 | Fixed |
+| [`absent-key-node`](bug-absent-key-node.md) | One key node that stays away at set-up keeps the key from being made. |  | Open |
 | [`asked-again`](bug-asked-again.md) | The checker let one outcome stand for every time that a public value was asked for. |  | Fixed |
+| [`block-size-rounds-down`](bug-block-size-rounds-down.md) | Strangers had three times their budget of old blocks read. |  | Fixed |
+| [`buried-vote`](bug-buried-vote.md) | An operator could vote wrongly and leave no evidence. |  | Partly fixed |
 | [`call-memory`](bug-call-memory.md) | One free `eth_call` of six bytes took 560 MB. |  | Fixed |
+| [`checkpoints-over-cap`](bug-checkpoints-over-cap.md) | With 35 operators or more, a backlog of checkpoints passed Ethereum's cap on gas. |  | Fixed |
+| [`copies-ahead`](bug-copies-ahead.md) | Copies of one payslip's call stood ahead of everyone else's answers. |  | Fixed |
+| [`correction-unannounced`](bug-correction-unannounced.md) | The page offered to pay a corrected file as a new run, and did not say that its workers had been paid. |  | Fixed |
 | [`crowded-out-members`](bug-crowded-out-members.md) | Strangers' idle connections at the followers stopped blocks. |  | Fixed |
 | [`cut-off-lingers`](bug-cut-off-lingers.md) | WebSockets that were cut off kept their room, and one address shut everyone out of a ledger node. |  | Fixed |
 | [`damaged-finalized-mark`](bug-damaged-finalized-mark.md) | One flipped bit on a key node's disk raises a false alarm at every start. |  | Fixed |
 | [`dearest-batch`](bug-dearest-batch.md) | A pay batch could need more gas than the command line gave it. |  | Fixed |
-| [`dismissal-shows-advances`](bug-dismissal-shows-advances.md) | An employer can read a worker's advances for a ten-thousandth of their sum. |  | Open |
+| [`dismissal-shows-advances`](bug-dismissal-shows-advances.md) | An employer could read a worker's advances for a ten-thousandth of their sum. |  | Fixed |
 | [`down-after-done`](bug-down-after-done.md) | `abandon`, `dismiss`, `revoke` and `create` could exit 4 or 6 after taking effect. |  | Fixed |
 | [`excused-unresolved`](bug-excused-unresolved.md) | Too few key nodes or gateways excused handles that were never accepted. |  | Fixed |
+| [`few-peers-read-all`](bug-few-peers-read-all.md) | An operator that few peers answered read the whole ledger before it voted. |  | Fixed |
 | [`foreign-file-paid-again`](bug-foreign-file-paid-again.md) | A file that a wallet with random signatures had paid was paid again unasked. |  | Fixed |
+| [`fork-hides-a-grant`](bug-fork-hides-a-grant.md) | A backend on an abandoned fork made a client call an allowed reader denied. |  | Fixed |
+| [`free-sponsors`](bug-free-sponsors.md) | Where anyone's work is covered, a stranger can hold up payslips. |  | Open |
+| [`gate-hog`](bug-gate-hog.md) | One address could fill a gateway's gate, and delay or keep out every read but payslips. |  | Fixed |
+| [`health-charged-to-seat`](bug-health-charged-to-seat.md) | A stranger's calls on a shared connection counted as a member's. |  | Fixed |
+| [`insiders-debt`](bug-insiders-debt.md) | One tenant's reads kept out other tenants' during a backlog. |  | Fixed |
+| [`junk-operands-first`](bug-junk-operands-first.md) | A returning operator fetched the operands of junk before a salary. |  | Fixed |
+| [`late-address`](bug-late-address.md) | A request that started over waited behind the flood of whoever had brought it first. |  | Fixed |
+| [`ledger-failure-blames-gateway`](bug-ledger-failure-blames-gateway.md) | The SDK named an honest gateway as a liar whenever the ledger failed a call. |  | Fixed |
+| [`long-chain-places`](bug-long-chain-places.md) | One sponsor could keep every other's long sum serial. |  | Fixed |
 | [`long-replies-to-gateways`](bug-long-replies-to-gateways.md) | A bad node could make a gateway hold 32 MB for each look-up or claim. |  | Fixed |
+| [`look-up-hog`](bug-look-up-hog.md) | One caller could take all of a gateway's look-ups of handles. |  | Fixed |
 | [`lost-raft-files`](bug-lost-raft-files.md) | A replica did not start without one of its consensus files, and three without any replaced final blocks. |  | Fixed |
+| [`lost-seats`](bug-lost-seats.md) | A key node's seat cannot be replaced, and after five are lost nothing can be opened. |  | Open |
+| [`old-blocks-push-out-marks`](bug-old-blocks-push-out-marks.md) | A bad gateway made a key node forget new payslips. |  | Fixed |
+| [`oldest-stream-takes-all`](bug-oldest-stream-takes-all.md) | One stranger's stream kept every later one from being served. |  | Fixed |
 | [`other-periods-run`](bug-other-periods-run.md) | A clerk was told "done" by a run that had paid the same file for another period. |  | Fixed |
+| [`page-stuck-behind-logs`](bug-page-stuck-behind-logs.md) | After a stranger's logs, an open employer's page never showed another change. |  | Fixed |
+| [`parked-refill`](bug-parked-refill.md) | A sponsor whose bucket refills faster than one slot can release many times its quota ahead of payslips. |  | Partly fixed |
+| [`promoted-payslip`](bug-promoted-payslip.md) | A payslip that was paid for late waited behind all other requests. |  | Fixed |
 | [`pruned-dealings`](bug-pruned-dealings.md) | A ledger that pruned old receipts took the key with them. |  | Fixed |
+| [`rejected-on-a-gateways-word`](bug-rejected-on-a-gateways-word.md) | The network's page said that a good input counts as zero, because a gateway said so. |  | Fixed |
+| [`restart-in-a-rush`](bug-restart-in-a-rush.md) | An operator that restarts in a long rush takes over a minute to vote. |  | Fixed |
 | [`running-copy`](bug-running-copy.md) | A replica did not start on a copy of its running folder. |  | Fixed |
-| [`same-address-lockout`](bug-same-address-lockout.md) | An attacker who fills a node shuts out the callers at its own address. |  | Open |
+| [`same-address-flood`](bug-same-address-flood.md) | A flood of calls slows the payslips of readers at its own address. |  | Open |
+| [`same-address-lockout`](bug-same-address-lockout.md) | An attacker who fills a node shuts out the callers at its own address. |  | Partly fixed |
+| [`shared-buffer-credit`](bug-shared-buffer-credit.md) | A stranger with two addresses could push a node's account past its ceiling. |  | Fixed |
+| [`shared-nats`](bug-shared-nats.md) | Two operators on one NATS server voted on each other's results. |  | Fixed |
+| [`short-of-gas`](bug-short-of-gas.md) | An operator that could afford some checkpoints recorded none. |  | Fixed |
+| [`silent-standstill`](bug-silent-standstill.md) | Replicas that needed a person logged no error. |  | Fixed |
 | [`slow-ledger-start`](bug-slow-ledger-start.md) | A key node whose ledger answers slowly keeps starting over, and never gets its key. |  | Fixed |
 | [`sponsorship-cancelled`](bug-sponsorship-cancelled.md) | `sponsorApp` returned normally when its transaction was cancelled. |  | Fixed |
+| [`stale-backend-disowns`](bug-stale-backend-disowns.md) | One call to a stale backend made a client say that a network, a key, an app or a quota was not there. |  | Fixed |
+| [`stale-proposal-stall`](bug-stale-proposal-stall.md) | A replica on an old copy applied a block that was never committed, and never became ready again. |  | Fixed |
 | [`stale-views`](bug-stale-views.md) | A busy WebSocket kept old blocks in a ledger node's memory, at no charge. |  | Fixed |
+| [`statement-replay`](bug-statement-replay.md) | A bad gateway's replays kept an employer from reading its statements. |  | Fixed |
 | [`stranger-backlog`](bug-stranger-backlog.md) | Key nodes answered a stranger's old requests too slowly for the audit to pass. |  | Fixed |
 | [`stuffed-block-hides-a-grant`](bug-stuffed-block-hides-a-grant.md) | With viem's plain `http`, a stranger's logs kept a reader from finding its own list. |  | Fixed |
+| [`stuffed-block-hides-an-old-grant`](bug-stuffed-block-hides-an-old-grant.md) | A stranger's logs kept a reader from finding any list that was granted before them. |  | Fixed |
+| [`taken-before-final`](bug-taken-before-final.md) | The page said "You have already taken 1 advance" of one that a reorganization could still drop. |  | Fixed |
+| [`third-batch-proof`](bug-third-batch-proof.md) | A handle that only its third batch had recorded could not be proved. |  | Fixed |
+| [`tip-held-low`](bug-tip-held-low.md) | On a ledger that wanted a tip above 10 gwei, no transaction ever landed. |  | Fixed |
+| [`unaffordable-tip`](bug-unaffordable-tip.md) | A stranger who raised the suggested tip stopped accounts that had little money. |  | Fixed |
+| [`wants-without-turns`](bug-wants-without-turns.md) | Operators heard of one firm's read only after all of another's backlog. |  | Fixed |
 | [`witness-drops-operators`](bug-witness-drops-operators.md) | One slow reply made the witness give up on an operator. |  | Fixed |
 | [`worn-connections`](bug-worn-connections.md) | Honest HTTP/2 callers filled a node by staying connected. |  | Fixed |
 
@@ -191,6 +230,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 |---|---|---|
 | [Faults and the checker](faults.md) | 2027-01-04 | |
 | [Checking direct reads](checking-direct-reads.md) | 2027-01-04 | |
+| [What was admitted or suspected, and had no test](admitted-and-suspected.md) | 2027-01-05 | |
 | [Checking the ported tests](checking-the-ported-tests.md) | 2027-01-05 | |
 | [First use](first-use.md) | 2027-01-04 | |
 | [The second review](second-review.md) | 2027-01-04 | |
