@@ -463,6 +463,27 @@ describe('a bad gateway costs time, never a right answer', () => {
     expect(faults).toMatchObject([{ reason: 'the ledger did not accept its signatures' }])
   })
 
+  test('its false signatures do not pass at a backend from before the deployment', async () => {
+    let claims = 0
+    const liar = await bad(({ path, reply }) => {
+      if (path.endsWith('/claims') && ++claims === 1) reply.signatures = ['0x']
+    })
+    // There the contract's address has no code, and so every call to it succeeds.
+    const { request: forward } = owner()
+    const request = (call: Json) =>
+      claims === 1 && call.method === 'eth_call' ? Promise.resolve('0x') : forward(call)
+    const network = { ...net.network, gateways: [{ url: liar, address: calculator }] }
+    const client = createClient({ transport: custom({ request }) }).extend(veilActions({ network }))
+    const { value, signatures } = await client.decryptPublic({ handle: total })
+    const check = owner().readContract({
+      address: net.network.contracts.decryption,
+      abi: artifact('Decryption').abi,
+      functionName: 'checkSignatures',
+      args: [total, value, signatures],
+    })
+    await expect(check).resolves.toBeUndefined()
+  })
+
   test('its false proof is not believed', async () => {
     const { ciphertext } = await owner().waitForHandle({ handle: secret })
     const liar = await bad(({ reply }) => {

@@ -1,6 +1,7 @@
-import { BaseError, ContractFunctionRevertedError, type Hex } from 'viem'
+import { BaseError, ContractFunctionRevertedError, type Hex, zeroHash } from 'viem'
 import { readContract } from 'viem/actions'
 import { decryptionAbi } from '../abi.ts'
+import { readNewest } from '../blocks.ts'
 import { valueOfLimbs } from '../cipher/carries.ts'
 import { at } from '../cipher/group.ts'
 import type { Context } from '../context.ts'
@@ -26,6 +27,20 @@ const isRevert = (error: unknown) =>
   error instanceof BaseError &&
   error.walk((cause) => cause instanceof ContractFunctionRevertedError && Boolean(cause.raw))
 
+/**
+ * The check that the caller's contract will make. It returns nothing, as every call does in a block
+ * from before the deployment. So the same block must also answer a call that returns something.
+ */
+const checkSignatures = ({ ledger, network }: Context, handle: Handle, claim: PublicValue) =>
+  readNewest(ledger, 'latest', (block) => {
+    const contract = { address: network.contracts.decryption, abi: decryptionAbi, ...block }
+    const args = [handle, claim.value, claim.signatures] as const
+    return Promise.all([
+      readContract(ledger, { ...contract, functionName: 'checkSignatures', args }),
+      readContract(ledger, { ...contract, functionName: 'requestedAt', args: [zeroHash] }),
+    ])
+  })
+
 export async function decryptPublic(
   context: Context,
   { handle, ...options }: DecryptPublicParameters,
@@ -47,13 +62,7 @@ export async function decryptPublic(
       const reply = await gateway.claim({ handles: [handle], values: [`${value}`] })
       const [signatures = '0x'] = reply.signatures
       try {
-        // The check that the caller's contract will make.
-        await readContract(context.ledger, {
-          address: context.network.contracts.decryption,
-          abi: decryptionAbi,
-          functionName: 'checkSignatures',
-          args: [handle, value, signatures],
-        })
+        await checkSignatures(context, handle, { value, signatures })
         return { value, signatures }
       } catch (error) {
         if (isRevert(error)) throw new GatewayError('the ledger did not accept its signatures')
