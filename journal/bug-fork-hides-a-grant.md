@@ -15,3 +15,12 @@ The newest blocks and the gateways' hints are only shortcuts, and count for noth
 
 **Attack.** An independent review read both searches and ran the SDK's tests. The fix holds for every block that lies 256 below the head, and for every final block if a ledger never abandons more blocks than its finality takes.
 A backend whose abandoned fork is still as high as the head can hide a grant in the newest blocks. Its own head would pass for the newest block too, so a reader cannot tell it from a reorganization. The ported tests are as strict as before.
+
+A second review showed that case in both clients, in two forms, and repaired both. Each gave `Denied` to an allowed reader.
+
+- **A search by height reached the fork.** The blocks that are not final, 256 at most, are now read by their hashes before anyone is denied. The tests are `a_fork_as_high_as_the_head_hides_no_list_that_is_not_final` and "a fork as high as the head hides no grant that is not final".
+- **The call for the head reached the fork**, which then confirmed a gateway's denial. A backend that has stopped makes no higher block, so a denial must now hold in a higher block too, and a search for lists starts no lower than that. The tests are `a_head_on_an_abandoned_fork_confirms_no_denial` and "a head on an abandoned fork confirms no denial".
+
+All four fail without the repair. It costs up to one block for each denial, and for each read that must search for its lists. While the ledger makes no blocks, both end as a delay. A search that the shortcuts do not end takes about fifteen more calls.
+It assumes that an abandoned fork which is as high as the head is no higher, and began after the final block. A client that hears two rising heads from stale backends, and has never heard from a live one, cannot know that they are stale.
+Ported tests: the Rust client's scripted ledger now makes a block whenever it is asked who may read, and the SDK's ledger with a lowered head now raises it. "a false refusal is not confirmed by a block older…" gives two stale heads where it gave one, since one alone can no longer confirm anything. That repair has not been attacked.

@@ -15,4 +15,7 @@
 **Attack.** An independent review found two more ways to have an honest gateway named, and each has a test that fails without its repair.
 When the ledger failed the calls that confirm a refusal, the SDK named the gateway for a refusal that was true. It now asks again later ("a gateway is not named for a true refusal that the ledger fails to confirm").
 The new accusation of 10 s of silence also fell on a gateway that had answered at once, if the reader's own thread was busy that long, as a large decoding makes it. Such a stretch now counts as one second ("a gateway is not called silent because the reader's own thread was busy").
-The Rust client names no gateway to its caller. Those repairs have not been attacked.
+The Rust client names no gateway to its caller.
+
+A second review read both repairs, and broke the second. The 10 s went on counting after a gateway had refused, while the ledger was asked about it, so a slow ledger had an honest gateway named for saying nothing. The count now ends with the refusal ("a gateway is not called silent while the ledger is asked about its refusal", which fails without that). That repair has not been attacked.
+The first held. Only a failure of the ledger spares a gateway, and a refusal that the ledger contradicts still names it.

@@ -53,6 +53,7 @@ export async function findGrants(
   { request: { reader, handles, grants } }: SignedRequest,
   signal: AbortSignal,
 ): Promise<Handle[][] | undefined> {
+  const finalized = await getBlock(ledger, { blockTag: 'finalized' })
   const head = await getNewestBlock(ledger, 'latest')
   const answers = await untilFound(() =>
     readContract(ledger, {
@@ -97,6 +98,14 @@ export async function findGrants(
         for (const { args } of parseEventLogs({ ...event, logs })) note(args.handles)
       }
     })
+  const searchByHash = async (first: bigint, last: bigint) => {
+    let blockHash = await getAncestorHash(ledger, head, last)
+    for (let number = last; number >= first && missing.size > 0; number--) {
+      const block = await untilFound(() => getBlock(ledger, { blockHash }))
+      await searchBlock(block)
+      blockHash = block.parentHash
+    }
+  }
   // Every gateway is asked, since a wrong block only wastes a call.
   const blocksOf = async (handle: Handle) => {
     const patience = AbortSignal.any([signal, AbortSignal.timeout(STATUS_TIMEOUT_MS)])
@@ -116,7 +125,10 @@ export async function findGrants(
   }
   failure = undefined
 
-  for (let [last, span] = [head.number, BLOCKS_PER_SEARCH]; missing.size > 0; ) {
+  // A fork that is as high as the head answers for every height, with other blocks where ours are not final.
+  const settled = min(max(finalized.number, head.number - MAX_FORK_BLOCKS), head.number)
+  if (missing.size > 0) await searchByHash(settled + 1n, head.number)
+  for (let [last, span] = [settled, BLOCKS_PER_SEARCH]; missing.size > 0; ) {
     if (last < network.deployedAt) {
       if (failure) throw failure
       return undefined
@@ -132,12 +144,7 @@ export async function findGrants(
         span = (last - first + 1n) / 2n
         continue
       }
-      let blockHash = await getAncestorHash(ledger, head, last)
-      for (let number = last; number >= first && missing.size > 0; number--) {
-        const block = await untilFound(() => getBlock(ledger, { blockHash }))
-        await searchBlock(block)
-        blockHash = block.parentHash
-      }
+      await searchByHash(first, last)
     }
     last = first - 1n
   }

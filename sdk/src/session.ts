@@ -2,20 +2,21 @@
 
 import { getBlock, readContract } from 'viem/actions'
 import { decryptionAbi } from './abi.ts'
-import { getNewestBlock, untilFound } from './blocks.ts'
+import { type BlockId, getNewestBlock, untilFound } from './blocks.ts'
 import type { Plaintext } from './cipher/share.ts'
 import { Collector } from './collector.ts'
 import type { Context } from './context.ts'
 import type { Priority } from './engine.ts'
 import { AccessDeniedError, RequestExpiredError, type VeilError } from './errors.ts'
-import { type DecryptUpdate, GatewayError, type SignedRequest } from './gateway/api.ts'
+import { type DecryptUpdate, GatewayError } from './gateway/api.ts'
 import { type Call, raceGateways } from './gateway/race.ts'
-import type { Wait } from './gateway/wait.ts'
+import { sleep, type Wait } from './gateway/wait.ts'
 import type { Progress, Stage } from './progress.ts'
 import type { Request } from './request.ts'
 
 /** An honest gateway says where a request stands within a quarter of a second. */
 const SILENCE_S = 10
+const HEAD_POLL_MS = 200
 
 type Options = { report: (progress: Progress) => void; priority?: Priority; expected?: bigint }
 
@@ -56,7 +57,7 @@ export class DecryptSession {
     // No gateway is troubled while the shares that are here may turn out to be enough.
     if (await this.#absorbing) return undefined
 
-    const { id, signed } = this.request
+    const { signed } = this.request
     const { keyNodes, keyThreshold } = this.context.network
     const spoiled = new Set<number>()
     const onSpoiled = (keyNode: number) => {
@@ -79,12 +80,31 @@ export class DecryptSession {
       }
       return undefined
     } catch (error) {
-      const refusal = await confirmRefusal(this.context, id, signed, error).catch(() => null)
+      clearInterval(silence)
+      const problem = error instanceof GatewayError && error.problem
+      if (problem !== 'denied' && problem !== 'expired') throw error
+      const refusal = await this.#confirmRefusal().catch(() => null)
       // A ledger that fails says nothing of the gateway, which is asked again later.
       if (refusal === null) return undefined
       throw refusal ?? error
     } finally {
       clearInterval(silence)
+    }
+  }
+
+  /**
+   * A gateway's refusal ends a request only if the ledger bears it out. Gives null if it first does and then does not.
+   * A backend that stopped on an abandoned fork can pass for the head. But it makes no higher block, so
+   * a denial must hold in one of those too.
+   */
+  async #confirmRefusal() {
+    const { context, request, wait } = this
+    const first = await getNewestBlock(context.ledger, 'latest')
+    const refusal = await refusalAt(first, context, request)
+    if (!(refusal instanceof AccessDeniedError)) return refusal
+    for (; ; await sleep(HEAD_POLL_MS, wait.signal)) {
+      const head = await getNewestBlock(context.ledger, 'latest')
+      if (head.number > first.number) return (await refusalAt(head, context, request)) ?? null
     }
   }
 
@@ -100,17 +120,11 @@ export class DecryptSession {
   }
 }
 
-/** A gateway's refusal ends a request only if the ledger bears it out. */
-async function confirmRefusal(
+async function refusalAt(
+  { hash: blockHash }: BlockId,
   { ledger, network }: Context,
-  id: Request['id'],
-  { request }: SignedRequest,
-  error: unknown,
+  { id, signed: { request } }: Request,
 ): Promise<VeilError | undefined> {
-  const problem = error instanceof GatewayError && error.problem
-  if (problem !== 'denied' && problem !== 'expired') return undefined
-
-  const { hash: blockHash } = await getNewestBlock(ledger, 'latest')
   const contract = { address: network.contracts.decryption, abi: decryptionAbi, blockHash }
   const [allowedAt, [access]] = await Promise.all([
     untilFound(() =>

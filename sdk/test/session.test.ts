@@ -3,18 +3,18 @@
 import { readFileSync } from 'node:fs'
 import { inspect } from 'node:util'
 import { type Hex, hexToBytes, toHex, zeroAddress } from 'viem'
-import { expect, test } from 'vitest'
+import { expect, onTestFinished, test, vi } from 'vitest'
 import { valueOfLimbs } from '../src/cipher/carries.ts'
 import { type OpenJob, shareLength } from '../src/cipher/share.ts'
 import type { Context } from '../src/context.ts'
-import { type Engine, inlineEngine } from '../src/engine.ts'
+import { type Engine, inlineEngine, workerEngine } from '../src/engine.ts'
 import { GatewayRanking } from '../src/gateway/ranking.ts'
 import { ReadLimiter } from '../src/gateway/read-limiter.ts'
 import { Wait } from '../src/gateway/wait.ts'
 import { shapeOf } from '../src/handle.ts'
 import type { Request } from '../src/request.ts'
 import { DecryptSession } from '../src/session.ts'
-import { serve } from './support/fronts.ts'
+import { type Json, serve } from './support/fronts.ts'
 
 const vectors: {
   public_keys: Hex
@@ -49,6 +49,8 @@ const standIn = async (...[name, job]: Parameters<Engine>) =>
     ? new Uint8Array(shareLength(1))
     : inlineEngine(name, (name === 'openShares' ? OPEN_JOB : job) as never)
 
+const TIMEOUT_MS = 240_000
+
 function read(urls: string[], parts: object) {
   const context = {
     network: {
@@ -66,7 +68,7 @@ function read(urls: string[], parts: object) {
     id,
     signed: { request: { handles: [HANDLE], fold: 'high' } },
   } as unknown as Request
-  return Wait.run({ timeoutMs: 240_000 }, (wait) =>
+  return Wait.run({ timeoutMs: TIMEOUT_MS }, (wait) =>
     new DecryptSession(context, wait, request, { report: () => {} }).run(),
   )
 }
@@ -103,4 +105,43 @@ test("a gateway is not called silent because the reader's own thread was busy", 
   const faults: unknown[] = []
   await read([url], { engine: standIn, onFault: (fault: unknown) => faults.push(fault) })
   expect(faults).toEqual([])
+})
+
+test('a gateway is not called silent while the ledger is asked about its refusal', async () => {
+  let calls = 0
+  const url = await serve(async (_, response) => {
+    if (++calls > 1) return void response.write(READY)
+    response.writeHead(403).end(JSON.stringify({ error: 'denied', message: '' }))
+  })
+  // The ledger takes a minute to fail.
+  vi.useFakeTimers({ toFake: ['setInterval', 'clearInterval'] })
+  onTestFinished(() => void vi.useRealTimers())
+  const request = vi.fn(async () => {
+    vi.advanceTimersByTime(60_000)
+    throw new Error('the disk is busy')
+  })
+  const onFault = vi.fn()
+  await read([url], { engine: standIn, ledger: { request }, onFault })
+  expect(request).toHaveBeenCalled()
+  expect(onFault).not.toHaveBeenCalled()
+})
+
+test("a decoding that outlasts the time-out on a page's thread still gives its values", async () => {
+  const timers = vi.spyOn(globalThis, 'setTimeout')
+  onTestFinished(() => timers.mockRestore())
+  const spawn = () => {
+    const worker = new EventTarget()
+    const postMessage = async ({ id, name, argument }: Json) => {
+      if (name === 'decodeLimbs') {
+        const [giveUp] = timers.mock.calls.find(([, ms]) => ms === TIMEOUT_MS) as Json
+        giveUp()
+      }
+      const result = await standIn(name, argument)
+      worker.dispatchEvent(new MessageEvent('message', { data: { id, result } }))
+    }
+    return Object.assign(worker, { postMessage: (job: Json) => setImmediate(postMessage, job) })
+  }
+  const url = await serve(async (_, response) => void response.write(READY))
+  const limbs = await read([url], { engine: workerEngine(spawn as never, 1) })
+  expect(limbs.map(valueOfLimbs)).toEqual(handles.map(({ value }) => BigInt(value)))
 })

@@ -1,11 +1,12 @@
 //! Finding the lists of permanent grants that a request was not told of.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use alloy_sol_types::SolEvent;
 use futures::future::join_all;
 use serde_json::{Value, json};
-use veilpay_chain::{MAX_FORK_BLOCKS, RpcError, Tag, until_found};
+use veilpay_chain::{Header, MAX_FORK_BLOCKS, RpcError, Tag, until_found};
 use veilpay_protocol::abi::{Decryption, Executor};
 use veilpay_protocol::{Address, Handle, PermanentGrant, SignedRequest, needed_grants};
 
@@ -21,6 +22,8 @@ struct Search {
     /// The handles for which no list is known yet.
     missing: Vec<Handle>,
     found: Vec<Vec<Handle>>,
+    /// What could not be read may hold a list. That rules out a denial, but ends no search.
+    failure: Option<RpcError>,
 }
 
 impl Search {
@@ -43,12 +46,14 @@ impl Client {
         signed: &SignedRequest,
     ) -> Result<Option<Vec<Vec<Handle>>>, RpcError> {
         let (reader, handles) = (signed.request.reader, &signed.request.handles);
+        let finalized = self.rpc().header(Tag::Finalized).await?.number;
         let head = self.rpc().header(Tag::Latest).await?;
         let alone = |handle: &Handle| Decryption::Read { handles: vec![handle.0], ..signed.to_read() };
         let call = Decryption::mayReadCall { reads: handles.iter().map(alone).collect() };
         let answers = self.rpc().call(self.network().contracts.decryption, &call, head.tag()).await?;
         let denied = handles.iter().zip(answers).filter(|(_, access)| !access.isAllowed);
-        let mut search = Search { missing: denied.map(|(&handle, _)| handle).collect(), found: Vec::new() };
+        let mut search =
+            Search { missing: denied.map(|(&handle, _)| handle).collect(), found: Vec::new(), failure: None };
 
         // These are shortcuts, and the search below repeats them.
         let recent = range(head.number.saturating_sub(RECENT_BLOCKS), head.number);
@@ -62,11 +67,12 @@ impl Client {
             }
         }
         let (deployed_at, mut span) = (self.network().deployed_at, BLOCKS_PER_SEARCH);
-        // What could not be read may hold a list. That rules out a denial, but ends no search.
-        let (mut searched_from, mut failure) = (head.number + 1, None);
+        // A fork that is as high as the head answers for every height, with other blocks where ours are not final.
+        let mut searched_from = finalized.clamp(head.number.saturating_sub(MAX_FORK_BLOCKS), head.number) + 1;
+        self.search_by_hash(&mut search, reader, &head, searched_from..head.number + 1).await?;
         while !search.missing.is_empty() {
             if searched_from <= deployed_at {
-                return failure.map_or(Ok(None), Err);
+                return search.failure.map_or(Ok(None), Err);
             }
             let (first, last) = (searched_from.saturating_sub(span).max(deployed_at), searched_from - 1);
             // A backend that can answer for the whole range is on no fork as deep as `last`.
@@ -79,16 +85,7 @@ impl Client {
                     span = (searched_from - first) / 2;
                     continue;
                 }
-                Err(_) => {
-                    let mut hash = self.rpc().ancestor(&head, last).await?.hash;
-                    for _ in first..=last {
-                        match self.granted_in(reader, json!({ "blockHash": hash })).await {
-                            Ok(lists) => search.add(lists),
-                            Err(error) => failure = Some(error),
-                        }
-                        hash = self.rpc().header(Tag::Hash(hash)).await?.parent;
-                    }
-                }
+                Err(_) => self.search_by_hash(&mut search, reader, &head, first..searched_from).await?,
             }
             searched_from = first;
         }
@@ -97,6 +94,28 @@ impl Client {
             handles,
             search.found.into_iter().chain(signed.request.grants.iter().cloned()),
         )))
+    }
+
+    /// Reads these ancestors of `head` one at a time, from the newest.
+    async fn search_by_hash(
+        &self,
+        search: &mut Search,
+        reader: Address,
+        head: &Header,
+        heights: Range<u64>,
+    ) -> Result<(), RpcError> {
+        if search.missing.is_empty() {
+            return Ok(());
+        }
+        let mut hash = self.rpc().ancestor(head, heights.end - 1).await?.hash;
+        for _ in heights {
+            match self.granted_in(reader, json!({ "blockHash": hash })).await {
+                Ok(lists) => search.add(lists),
+                Err(error) => search.failure = Some(error),
+            }
+            hash = self.rpc().header(Tag::Hash(hash)).await?.parent;
+        }
+        Ok(())
     }
 
     /// The block of a handle, as each gateway tells it. A wrong one only wastes a call.

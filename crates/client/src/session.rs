@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream, SelectAll, StreamExt};
-use tokio::time::{Instant, sleep_until, timeout_at};
-use veilpay_chain::{RpcError, Tag};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use veilpay_chain::{Header, RpcError, Tag};
 use veilpay_cipher::SealingKey;
 use veilpay_protocol::abi::Decryption;
 use veilpay_protocol::gateway::{AnswerGroup, DecryptCall, DecryptUpdate, Problem, ProblemKind};
@@ -15,6 +15,8 @@ use crate::collector::{Collector, Verified};
 use crate::gateways::{Blame, Updates};
 use crate::hedge::Hedge;
 use crate::{Client, Error, Opened, Waiting};
+
+const HEAD_POLL: Duration = Duration::from_millis(200);
 
 pub(crate) type Progress = Box<dyn FnMut(Waiting) + Send + Sync>;
 
@@ -175,14 +177,35 @@ fn blame_for(problem: &Problem) -> Option<Blame> {
     }
 }
 
+/// A backend that stopped on an abandoned fork can pass for the head. But it makes no higher block, so a denial
+/// must hold in one of those too.
 async fn ledger_refusal(
+    client: &Client,
+    id: RequestId,
+    signed: &SignedRequest,
+) -> Result<Option<Error>, RpcError> {
+    let first = client.rpc().header(Tag::Latest).await?;
+    let refusal = refusal_at(&first, client, id, signed).await?;
+    if !matches!(refusal, Some(Error::Denied)) {
+        return Ok(refusal);
+    }
+    loop {
+        let head = client.rpc().header(Tag::Latest).await?;
+        if head.number > first.number {
+            return refusal_at(&head, client, id, signed).await;
+        }
+        sleep(HEAD_POLL).await;
+    }
+}
+
+async fn refusal_at(
+    head: &Header,
     client: &Client,
     id: RequestId,
     signed: &SignedRequest,
 ) -> Result<Option<Error>, RpcError> {
     let (rpc, decryption) = (client.rpc(), client.network().contracts.decryption);
     let call = Decryption::mayReadCall { reads: vec![signed.to_read()] };
-    let head = rpc.header(Tag::Latest).await?;
     let refusal = if !matches!(&rpc.call(decryption, &call, head.tag()).await?[..], [access] if access.isAllowed)
     {
         Error::Denied

@@ -18,7 +18,7 @@ use veilpay_client::{AppCode, Client, Error, HandleStage, HandleStatus, Opened, 
 use veilpay_protocol::checkpoint::{BatchId, InclusionProof};
 use veilpay_protocol::gateway::{CLAIMS_PATH, ClaimReply, DecryptCall, ProblemKind, Stage};
 use veilpay_protocol::{Digest, Handle, Signature, plaintext_hash};
-use world::{Conduct, HEAD, Ledger, VALUE, World, held, reader, streamed};
+use world::{Conduct, FINALIZED, HEAD, Ledger, VALUE, World, held, reader, streamed};
 
 /// For calls that can only time out. Any one reply within it settles the error.
 const BRIEFLY: Duration = Duration::from_secs(4);
@@ -235,6 +235,26 @@ async fn a_backend_on_an_abandoned_fork_hides_no_list() {
         let client = granted_in(block, &world, Ledger { fork_blocks: 200, ..Ledger::default() }).await;
         read(&client, &world).await.unwrap_or_else(|error| panic!("in block {block}: {error}"));
     }
+}
+
+#[tokio::test]
+async fn a_fork_as_high_as_the_head_hides_no_list_that_is_not_final() {
+    let world = World::new();
+    for block in FINALIZED..=HEAD {
+        let client = granted_in(block, &world, Ledger { hides_newest_logs: true, ..Ledger::default() }).await;
+        read(&client, &world).await.unwrap_or_else(|error| panic!("in block {block}: {error}"));
+    }
+}
+
+#[tokio::test]
+async fn a_head_on_an_abandoned_fork_confirms_no_denial() {
+    let (world, calls) = (World::new(), Arc::new(AtomicUsize::new(0)));
+    let gateway = world.gateway(move |world, call| match calls.fetch_add(1, Ordering::SeqCst) {
+        0 => Err(ProblemKind::Denied),
+        _ => Ok(world.reply(&call, |_| Conduct::Honest)),
+    });
+    let client = world.client(Ledger { is_head_abandoned: true, ..Ledger::default() }, [gateway]).await;
+    client.decrypt(&reader(), &[world.handle]).grants([]).await.unwrap();
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_sol_types::{SolCall, SolEvent, SolValue};
@@ -24,8 +25,9 @@ use veilpay_protocol::wire::Answer;
 use veilpay_protocol::{GatewayInfo, Handle, Identity, KeyNodeInfo, Network, Platform};
 
 pub const VALUE: u64 = 123_456;
+/// The ledger starts here, and makes a block whenever it has been asked who may read.
 pub const HEAD: u64 = 5_000;
-const FINALIZED: u64 = HEAD - 6;
+pub const FINALIZED: u64 = HEAD - 6;
 
 /// How a key node answers.
 #[derive(Clone, Copy, PartialEq)]
@@ -47,6 +49,10 @@ pub struct Ledger {
     pub old_list: Option<([Handle; 2], u64)>,
     /// A search that ends below the head reaches a backend that stopped there, on a fork of this many blocks.
     pub fork_blocks: u64,
+    /// Every search by height reaches a backend whose abandoned fork begins after the final block.
+    pub hides_newest_logs: bool,
+    /// The first head is on an abandoned fork, which denies everybody.
+    pub is_head_abandoned: bool,
     /// A block whose logs it never gives.
     pub stuffed: Option<u64>,
     /// The most blocks that it searches at once.
@@ -159,12 +165,13 @@ impl World {
         let creations = Platform::check(&self.network).unwrap().creations;
         let code_hashes: Vec<_> = creations.iter().map(|creation| creation.code_hash()).collect();
         let probed = Bytes::from((self.network.chain_id, 0u64, code_hashes).abi_encode_params());
+        let head = Arc::new(AtomicU64::new(HEAD));
         let rpc = async move |Json(call): Json<Value>| {
             Json(match searched(&call) {
                 Some(blocks) if ledger.refuses(&blocks) => {
                     json!({ "id": call["id"], "error": { "code": -32005, "message": "too many logs" } })
                 }
-                _ => json!({ "id": call["id"], "result": ledger.answer(&call, &keys, &probed) }),
+                _ => json!({ "id": call["id"], "result": ledger.answer(&call, &head, &keys, &probed) }),
             })
         };
         let mut network =
@@ -182,10 +189,10 @@ impl Ledger {
             || self.stuffed.is_some_and(|block| blocks.contains(&block))
     }
 
-    fn answer(&self, call: &Value, keys: &Bytes, probed: &Bytes) -> Value {
+    fn answer(&self, call: &Value, head: &AtomicU64, keys: &Bytes, probed: &Bytes) -> Value {
         let zero = B256::ZERO;
         let number = |block: &Value| match block.as_str() {
-            Some("latest") => HEAD,
+            Some("latest") => head.load(Ordering::SeqCst),
             Some("finalized") => FINALIZED,
             _ => height(block).unwrap(),
         };
@@ -200,7 +207,9 @@ impl Ledger {
             }
             "eth_getLogs" => {
                 let Range { start, end } = searched(call).unwrap();
-                let is_stale = end <= HEAD && call["params"][0]["blockHash"].is_null();
+                let is_by_height = call["params"][0]["blockHash"].is_null();
+                let is_stale = end <= HEAD && is_by_height;
+                let end = if self.hides_newest_logs && is_by_height { end.min(FINALIZED + 1) } else { end };
                 let shown = start..end.saturating_sub(if is_stale { self.fork_blocks } else { 0 });
                 let list = self.old_list.filter(|(_, block)| shown.contains(block)).map(|(list, _)| list);
                 let log = |list: [Handle; 2]| {
@@ -224,8 +233,12 @@ impl Ledger {
                     KeyGeneration::publicKeysCall::SELECTOR if is_stale => Bytes::new().abi_encode(),
                     KeyGeneration::publicKeysCall::SELECTOR => keys.abi_encode(),
                     Executor::quotaOfCall::SELECTOR => [U256::from(!is_stale); 4].abi_encode(),
-                    Decryption::mayReadCall::SELECTOR =>
-                        vec![Executor::Access { isAllowed: !self.denies, ..Default::default() }].abi_encode(),
+                    Decryption::mayReadCall::SELECTOR => {
+                        head.fetch_add(1, Ordering::SeqCst);
+                        let denies =
+                            self.denies || self.is_head_abandoned && number(&at["blockHash"]) == HEAD;
+                        vec![Executor::Access { isAllowed: !denies, ..Default::default() }].abi_encode()
+                    }
                     Decryption::requestedAtCall::SELECTOR => U256::from(self.requested_at).abi_encode(),
                     Checkpoints::rootOfCall::SELECTOR => self.root.abi_encode(),
                     other => panic!("unexpected call {other:?}"),
