@@ -84,6 +84,17 @@ test('a corrected file is said to pay again whom a run before the latest has pai
   expect(await review([ann, cy])).toMatch(earlier)
 })
 
+test('a correction that equals an older file does not hide the run that it corrects', async () => {
+  await begin([ann])
+  const payFile: typeof key.payFile = (rows) =>
+    key.payFile(rows.map((row) => ({ ...row, cents: { bonus: 100n } })))
+  const { run } = await begin([ann], '', { ...key, payFile })
+  const { review } = await openCard()
+  const text = await review([ann])
+  expect(text).toContain('has already paid this very file')
+  expect(text).toMatch(new RegExp(`Run ${run}, of [^.]* was the last to pay 1 worker`))
+})
+
 test("another key's run of just these workers is named, although it is not the latest", async () => {
   const { run } = await begin([bob], '', fingerprintKey(toHex(randomBytes(65))))
   await begin([cy])

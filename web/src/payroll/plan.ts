@@ -225,7 +225,14 @@ async function chooseRun(
       sentences.push('Nobody is paid twice for a period. To pay them once more, name another.')
     else if (lacksName)
       sentences.push('This firm names its periods. To pay for a new one, cancel and name it first.')
-    else if (!(isNamed && isLate)) choices.push(begin('repeat', named))
+    else if (!(isNamed && isLate)) {
+      choices.push(begin('repeat', named))
+      for (const [record, count] of await lastPayments(session, runs, rows)) {
+        if (record === last || doubts.has(record) || paid.has(record)) continue
+        const whom = `${plural(count, 'worker')} of this file`
+        sentences.push(`${await describeRun(session, record)} was the last to pay ${whom}.`)
+      }
+    }
     return { note: sentences.join(' '), choices }
   }
   const choices = [begin('start', period)]
