@@ -19,7 +19,7 @@ Searching a fixed range in place of the bound was considered. It would have left
 What is not claimed: the steps are the same, but not every instruction. Tables are looked up, and JavaScript's big integers take slightly different times, which a program on the reader's own machine might use.
 
 **Cost.** The protocol changes: key nodes and readers must agree on the fold, so all are upgraded together. A first payslip has 58 limbs to decrypt and verify where it had 42, and one after 26 pays 64 where it had 48.
-The SDK takes about 130 ms of processor time to decode a payslip, and 450 ms the first time, unless `prepareToDecrypt` has built its table. It takes 170 ms for the totals of 100 workers, and 8 s for a treasury after a million payments.
+The SDK takes about 130 ms of processor time to decode a payslip, and 450 ms the first time, unless `prepareToDecrypt` has built its table. It takes 170 ms for the totals of 100 workers, 8 s for a treasury after a million payments, and 251 s after 150 million, where it took 34 s. [cipher.md](../docs/cipher.md#the-time-to-decode) records that.
 One limb with the largest bound took the Rust client 9 s in a debug build, whatever its value. The benchmark was not run again.
 
 **Test.** `a_search_takes_the_same_steps_for_every_value_within_its_bound` and "decoding takes the same steps for every value within a bound" count the steps. Each fails when its search is made to stop at the value.
@@ -37,9 +37,13 @@ The two tests that the first fix had ported are as they were before it. The SDK'
 | Rust, a value whose folded limb has a bound of 2^25 | 0.02 ms | 0.94 ms, and 0.05 ms after the repair below |
 | Rust, a total of 5,000 payments | 3.3 ms | 24 ms, and 4 ms after the repair |
 
-The 251 s are more than the SDK's default time-out, but that does not end a decoding which has begun (read, not run). In Rust it does, so a caller who reads such a bound must allow some 30 s of processor time (worked out, not run).
+The 251 s are more than the SDK's default time-out, but that does not end a decoding which has begun. In Rust it does, so a caller who reads such a bound must allow some 30 s of processor time (worked out, not run).
 Two things broke. A Rust process that reads thousands of values a second, as the benchmark does, kept its smallest table. It now builds the next one on a thread of its own once its searches have cost as much, which takes up to 40 MB and follows from bounds alone (`a_process_that_searches_much_gets_a_larger_table`).
-A negative `expected`, which is natural for a treasury in debt, made the SDK search for ever. It now counts by its magnitude ("a value is found at its bound, and refused beyond it"). Those repairs have not been attacked.
+A negative `expected`, which is natural for a treasury in debt, made the SDK search for ever. It now counts by its magnitude ("a value is found at its bound, and refused beyond it").
+
+A second review attacked those two repairs by reading, and both held. Exactly one search passes the count that starts the thread, a read that needs a table waits only as long as it would to build it, and no magnitude of `expected`, zero included, keeps the search from reaching the bound.
+It also followed a decoding of minutes through the employer's page. The page has no time-out of its own, and shows "Decrypt on this device" throughout. A figure is kept under its handle, so a treasury that changes meanwhile is not shown as the present one, and must be opened again (read).
+"a decoding that outlasts the time-out on a page's thread still gives its values" now holds that the SDK does not give up. If such decodings take all of a device's threads, another read waits behind them and can time out (read).
 
 By reading, the review found no step of verification or of a table's growth that follows a value. Widening beyond `expected` does, as the option says, and payroll passes it only for copies and for values whose bounds are within it.
 Less folding shows a reader nothing new, since it could always ask for an unfolded read. Small differences of time were not measured on a quiet machine.

@@ -13,4 +13,6 @@
 **Test.** Both cases of "an advance is called taken only once it is final" in `web/test/stale.test.ts` fail without the fix. They use a scripted ledger.
 
 **Attack.** An independent review broke it. The page compared only the credit's version, and after a reorganization a pay can give the same version as the dropped advance did. The page then said "You have already taken 1 advance" of one that was gone.
-It now also compares the headroom, and goes by the credit that it read only while the ledger still shows that one. The case "gives way to a pay of the same version" fails without that. The pages' story and `referenced-advance.test.ts` were run too. That repair has not been attacked.
+It now also compares the headroom, and goes by the credit that it read only while the ledger still shows that one. The case "gives way to a pay of the same version" fails without that. The pages' story and `referenced-advance.test.ts` were run too.
+
+A second review attacked that repair by reading, and it held. A headroom that an advance left is a handle of that request's own input, so no other history has both it and the version. Once a debt is repaid the headroom is the limit again, but then the page only says that it cannot tell.
