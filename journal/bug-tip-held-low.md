@@ -18,5 +18,7 @@ By the code, the log said nothing either, since the sender did not think that it
 With a base fee of 23 gwei, a tip of 114 was never offered. By arithmetic, neither was the first case's 30 once the base fee was 70, which is just when a ledger wants such tips.
 An offer that leaves no room for another now offers the cap and the whole suggested tip. `a_transaction_comes_to_offer_any_tip_that_fits_under_the_cap_beside_the_base_fee` fails without that.
 The price is that, at a base fee of 84 gwei or more, a stranger who sets the suggestion can make a new transaction pay the cap, which is at most 2.4 times that fee. Below it, `uncapped-tip` stays fixed, and another test in `fees.rs` holds both.
-A tip that rises after the last offer still leaves the transaction waiting, and the log then says to raise the cap. That repair has not been attacked.
+A tip that rises after the last offer still leaves the transaction waiting, and the log then says to raise the cap.
+A second independent review read that repair together with the ledger's bids and [unaffordable-tip](bug-unaffordable-tip.md), and ran the sender's tests. It held: no offer passes the cap, and each replacement raises both fees, as the ledger demands.
+What broke is in that other entry. The SDK has no such sender. It leaves the fees of its two transactions to the caller's wallet, so it has neither the cap nor the raises.
 By reading, the reference ledger's [suggestion](bug-many-accounts.md) of at most 1 gwei is below the limit, so the two fixes do not meet. The changed test is as strict as before.

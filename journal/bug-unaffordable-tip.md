@@ -8,9 +8,17 @@ By reading, one crowded block and one high bid lift the bundled ledger's suggest
 
 **Fix.** If the balance does not cover the suggested tip, the transaction is sent without one. Dearer versions are still offered later, and the ledger takes the dearest that the account can afford.
 
-**Cost.** Such a transaction has only its turn, so a crowd can delay it. An account that can afford the tip on each of several transactions, but not on all, still tips on each. By reading, the later ones are then cancelled and must be sent again.
+**Cost.** Such a transaction has only its turn, so a crowd can delay it.
 Browser wallets choose their own fees.
 
 **Test.** `recovering::an_account_that_cannot_afford_the_suggested_tip_sends_without_it`, in `crates/chain`, which is the first case. It failed without the fix.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review found four other ways in which the tip stopped such an account. Each has a test on a real ledger that failed before its repair.
+
+- **An account that could afford the tip once had its later transactions cancelled,** though it could pay their base fee. By reading, a pay run then said truly that it had stopped, and that some workers may be done. But a stranger had stopped it.
+  When the ledger refuses every version of an account's next transaction, the sender now adds one without a tip. Each such transaction takes a few blocks more. Test: `an_account_that_can_afford_the_tip_only_once_sends_the_rest_without_it`.
+- **A cancellation carried the tip too,** so it was refused, and the account stood still with no outcome. Test: `a_tip_that_the_account_cannot_afford_holds_up_no_cancellation`.
+- **So did the transaction that fills a gap in the nonces.** Both are now sent again without a tip. Test: `a_tip_that_the_account_cannot_afford_leaves_no_gap_unfilled`.
+- **The SDK's `deployApp` and `sponsorApp` failed for lack of funds.** They now try once more without a tip. The test, in `sdk/test/receipts.test.ts`, is of `sponsorApp`.
+
+On a ledger that really wants the tip, a transaction without one waited in silence. The log now says that its higher fees are refused, which has no test. Those repairs have not been attacked.

@@ -1,6 +1,6 @@
 /** Waiting for a transaction to get into a block. */
 
-import type { Client, Hash, Transaction, TransactionReceipt } from 'viem'
+import { BaseError, type Client, type Hash, type Transaction, type TransactionReceipt } from 'viem'
 import { getBlock, getTransaction, getTransactionCount, getTransactionReceipt } from 'viem/actions'
 import { getNewestBlock } from './blocks.ts'
 import { TransactionFailedError, TransactionUnknownError } from './errors.ts'
@@ -41,8 +41,19 @@ export async function waitForReceipt(
   throw new TransactionUnknownError('it is not in a block yet')
 }
 
-/** For an action that has nothing to give but the transaction's success. */
-export async function waitForSuccess(ledger: Client, hash: Hash) {
+/**
+ * For an action that has nothing to give but the transaction's success, and is safe to repeat.
+ *
+ * A stranger can move the suggested tip, so an account that cannot afford it sends without.
+ */
+export async function transact(
+  ledger: Client,
+  send: (fees: { maxPriorityFeePerGas?: bigint }) => Promise<Hash>,
+) {
+  const hash = await send({}).catch((error: unknown) => {
+    if (!(error instanceof BaseError) || !/insufficient funds/i.test(error.details)) throw error
+    return send({ maxPriorityFeePerGas: 0n })
+  })
   if ((await waitForReceipt(ledger, hash)).status !== 'success') throw new TransactionFailedError()
 }
 

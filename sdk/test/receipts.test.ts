@@ -1,6 +1,7 @@
 /** What becomes of a transaction that its wallet replaces, on a real ledger. */
 
 import { createClient, custom, type Hash } from 'viem'
+import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { afterAll, beforeAll, expect, test } from 'vitest'
 import { TransactionUnknownError, veilActions, waitForReceipt } from '../src/index.ts'
 import { type Localnet, startLocalnet } from './support/localnet.ts'
@@ -60,6 +61,18 @@ test('a sponsorship that is sped up counts, and one that is cancelled does not',
 
 test('a transaction that was sped up is found after the ledger has dropped the state of that time', async () => {
   await replacing('speeds up', 24n).sponsorApp({ address: net.sample.payroll })
+})
+
+test('an account that cannot afford the suggested tip sends without it', async () => {
+  const rich = net.walletOf(net.sample.employer.key)
+  const account = privateKeyToAccount(generatePrivateKey())
+  await waitForReceipt(rich, await rich.sendTransaction({ to: account.address, value: 1n << 40n }))
+  const request = async (call: { method: string }) =>
+    call.method === 'eth_maxPriorityFeePerGas' ? '0x3b9aca00' : rich.request(call as never)
+  const transport = custom({ request })
+  await createClient({ account, chain: rich.chain, transport, pollingInterval: 100 })
+    .extend(veilActions({ network: net.network }))
+    .sponsorApp({ address: net.sample.payroll })
 })
 
 test('no block is fetched whole while a transaction is pending', async () => {

@@ -15,7 +15,7 @@ import { readLasting } from '../blocks.ts'
 import type { Context } from '../context.ts'
 import { AccountRequiredError, ForeignHandleError, UnverifiedAppError } from '../errors.ts'
 import type { Handle } from '../handle.ts'
-import { waitForSuccess } from '../receipts.ts'
+import { transact } from '../receipts.ts'
 
 declare const verified: unique symbol
 
@@ -103,7 +103,8 @@ export async function deployApp(context: Context, parameters: DeployAppParameter
     functionName: 'create',
     args: [bytecode, encodeDeployData({ abi, bytecode: '0x', args }), salt],
   })
-  const hash = await writeContract(client, { ...request, chain: client.chain })
-  await waitForSuccess(ledger, hash)
+  await transact(ledger, (fees) =>
+    writeContract(client, { ...request, ...fees, chain: client.chain } as typeof request),
+  )
   return verifyApp(context, { address, bytecode })
 }

@@ -6,7 +6,7 @@ import { executorAbi } from '../abi.ts'
 import { readNewest } from '../blocks.ts'
 import type { Context } from '../context.ts'
 import { AccountRequiredError, QuotaNotGrantedError } from '../errors.ts'
-import { waitForSuccess } from '../receipts.ts'
+import { transact } from '../receipts.ts'
 
 const REQUEST_TIMEOUT_MS = 60_000
 
@@ -73,16 +73,19 @@ export async function sponsorApp(
   { client, ledger, network }: Context,
   { address }: QuotaParameters,
 ) {
-  if (!client.account) throw new AccountRequiredError()
-  const hash = await writeContract(client, {
-    account: client.account,
-    chain: client.chain,
-    address: network.contracts.executor,
-    abi: executorAbi,
-    functionName: 'setSponsorship',
-    args: [address, true],
-  })
-  await waitForSuccess(ledger, hash)
+  const { account } = client
+  if (!account) throw new AccountRequiredError()
+  await transact(ledger, (fees) =>
+    writeContract(client, {
+      ...fees,
+      account,
+      chain: client.chain,
+      address: network.contracts.executor,
+      abi: executorAbi,
+      functionName: 'setSponsorship',
+      args: [address, true],
+    }),
+  )
 }
 
 /** What `quota` would lack if `work` were sent now. Unfinished best-effort work beneath it costs more. */

@@ -94,7 +94,6 @@ impl Account {
     }
 
     /// Lack of funds is the common refusal, and only before the broadcast can it be reported for certain.
-    /// A stranger can move the suggested tip, so an account that cannot afford it sends without.
     async fn reserve(
         &self,
         rpc: &Rpc,
@@ -107,8 +106,7 @@ impl Account {
             Some(funds_wei) if funds_wei >= full_cost_wei => funds_wei,
             _ => rpc.balance(self.address(), Tag::Latest).await?,
         };
-        let priority_fee_wei = if balance_wei >= full_cost_wei { market.priority_fee_wei } else { 0 };
-        let fees = Market { priority_fee_wei, ..market }.fees();
+        let fees = if balance_wei >= full_cost_wei { market.fees() } else { market.fees_without_tip() };
         let cost_wei = tx.max_cost_wei(fees);
         let left_wei = balance_wei.checked_sub(cost_wei);
         *funds_wei = Some(left_wei.ok_or(SendError::InsufficientFunds { balance_wei, cost_wei })?);

@@ -46,6 +46,11 @@ impl Market {
         self.offer(Fees { max_wei: self.base_fee_wei * BASE_FEE_HEADROOM + priority_wei, priority_wei })
     }
 
+    /// A stranger can move the suggested tip, so an account that cannot afford it offers these.
+    pub fn fees_without_tip(self) -> Fees {
+        Self { priority_fee_wei: 0, ..self }.fees()
+    }
+
     /// For an account that has stood still for so many bumps. The suggested tip may then be what the ledger really
     /// wants, so twice as much of it is followed with each.
     pub fn after(self, bumps: u32) -> Self {

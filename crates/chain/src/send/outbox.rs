@@ -17,7 +17,7 @@ pub(super) type Slot = (Address, u64);
 #[derive(Debug)]
 pub(super) struct Entry {
     pub tx: Tx,
-    /// The same call under the same nonce, cheapest first. Any of them may be the one that lands.
+    /// The same call under the same nonce, the lowest tip first. Any of them may be the one that lands.
     pub versions: Vec<SignedTx>,
     pub status: watch::Sender<Status>,
     /// How many times in a row the ledger has answered it with an error.
@@ -97,7 +97,9 @@ impl Outbox {
     pub fn add_version(&mut self, slot: Slot, signed: SignedTx) {
         if let Some(entry) = self.entries.get_mut(&slot) {
             self.slots.insert(signed.hash, slot);
-            entry.versions.push(signed);
+            let dearer =
+                entry.versions.partition_point(|other| other.fees.priority_wei < signed.fees.priority_wei);
+            entry.versions.insert(dearer, signed);
         }
     }
 

@@ -72,24 +72,22 @@ impl Account {
                 .map(|entry| (entry.may_be_sent(), entry.fees(), entry.rejections));
             match found {
                 // An earlier process's, or given up. It would hold up all later ones for ever.
-                None if may_be_missing => {
-                    if let Reply::Lost(error) =
-                        broadcast(rpc, &self.sign(&Tx::filler(account), nonce, bid)).await
-                    {
-                        return Err(error);
-                    }
-                }
+                None if may_be_missing => self.fill(shared, nonce, bid, None).await?,
                 Some((true, fees, rejections)) => {
                     let must_outbid = bumps > 0 && rejections > 0 && fees.max_wei < bid.max_wei;
                     let must_raise = market.has_outgrown(fees) || must_outbid;
                     let raised = market.replacing(fees, bid).filter(|_| must_raise);
                     if let Some(fees) = raised {
-                        self.raise(shared, nonce, fees);
+                        info!(%account, nonce, ?fees, "raising a transaction's fees");
+                        self.add_version(shared, nonce, fees);
                     } else if must_raise && is_first && is_alert {
                         error!(%account, nonce, market.max_fee_gwei, "a transaction waits at the cap on its fees; raise it with --max-fee-gwei");
                     }
                     if raised.is_some() || may_be_missing || rejections > 0 {
-                        self.offer(shared, nonce, is_first).await?;
+                        let passed_over = self.offer(shared, nonce, is_first).await?;
+                        if let Some(error) = passed_over.filter(|_| bumps > 0 && is_alert) {
+                            error!(%account, nonce, %error, "a transaction waits, and its higher fees are refused; see that the account has the money for them");
+                        }
                     }
                 }
                 _ => {}
@@ -98,16 +96,16 @@ impl Account {
         Ok(())
     }
 
-    fn raise(&self, shared: &Shared, nonce: u64, fees: Fees) {
+    fn add_version(&self, shared: &Shared, nonce: u64, fees: Fees) {
         let slot = (self.address(), nonce);
         let Some(tx) = shared.outbox.lock().get(slot).map(|entry| entry.tx.clone()) else { return };
-        info!(account = %self.address(), nonce, ?fees, "raising a transaction's fees");
         let signed = self.sign(&tx, nonce, fees);
         shared.outbox.lock().add_version(slot, signed);
     }
 
     /// Broadcasts the dearest version that the ledger takes, which may be one that the account can still afford.
-    async fn offer(&self, shared: &Shared, nonce: u64, is_first: bool) -> Result<(), RpcError> {
+    /// If that is not the dearest of all, it gives the reason.
+    async fn offer(&self, shared: &Shared, nonce: u64, is_first: bool) -> Result<Option<RpcError>, RpcError> {
         let slot = (self.address(), nonce);
         let versions = shared.outbox.lock().get(slot).map_or_else(Vec::new, |entry| entry.versions.clone());
         let mut rejected = None;
@@ -115,13 +113,13 @@ impl Account {
             match broadcast(&shared.rpc, signed).await {
                 Reply::Accepted => {
                     shared.outbox.lock().update(slot, |entry| entry.rejections = 0);
-                    return Ok(());
+                    return Ok(rejected.map(|(error, _)| error));
                 }
                 Reply::Rejected(error) => _ = rejected.get_or_insert((error, signed.fees)),
                 Reply::Lost(error) => return Err(error),
             }
         }
-        let Some((error, fees)) = rejected else { return Ok(()) };
+        let Some((error, fees)) = rejected else { return Ok(None) };
         debug!(account = %self.address(), nonce, %error, "not taken again");
         let rejections = shared.outbox.lock().update(slot, |entry| {
             entry.rejections = entry.rejections.saturating_add(1);
@@ -129,11 +127,35 @@ impl Account {
         });
         let limit =
             if error.is_transient() { FAILURES_BEFORE_CANCELLING } else { REJECTIONS_BEFORE_CANCELLING };
-        if is_first && rejections >= Some(limit) {
+        if is_first && versions[0].fees.priority_wei > 0 {
+            // Those before it may have spent the money for its tip. The next repair offers this too.
+            self.add_version(shared, nonce, shared.market().fees_without_tip());
+        } else if is_first && rejections >= Some(limit) {
             // At equal fees, a ledger that holds the transaction after all will not replace it.
+            self.fill(shared, nonce, fees, Some(error)).await?;
+        }
+        Ok(None)
+    }
+
+    /// Uses up a nonce, without a tip if the ledger will not take `fees`. With an error, that cancels a transaction.
+    async fn fill(
+        &self,
+        shared: &Shared,
+        nonce: u64,
+        fees: Fees,
+        cancel_for: Option<RpcError>,
+    ) -> Result<(), RpcError> {
+        let without_tip = (fees.priority_wei > 0).then(|| shared.market().fees_without_tip());
+        for fees in [fees].into_iter().chain(without_tip) {
             let filler = self.sign(&Tx::filler(self.address()), nonce, fees);
-            shared.outbox.lock().add_cancellation(slot, filler.hash, error);
-            broadcast(&shared.rpc, &filler).await;
+            if let Some(error) = &cancel_for {
+                shared.outbox.lock().add_cancellation((self.address(), nonce), filler.hash, error.clone());
+            }
+            match broadcast(&shared.rpc, &filler).await {
+                Reply::Accepted => break,
+                Reply::Rejected(_) => {}
+                Reply::Lost(error) => return Err(error),
+            }
         }
         Ok(())
     }

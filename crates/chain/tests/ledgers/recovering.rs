@@ -7,10 +7,10 @@ use alloy_consensus::{Transaction, TxEnvelope};
 use alloy_eips::Decodable2718;
 use alloy_primitives::{B256, Bytes, U64, U256, keccak256};
 use serde_json::{Value, json};
-use veilpay_chain::{Sender, Tag, Tx, Watcher};
+use veilpay_chain::{SendError, Sender, Tag, Tx, Watcher};
 use veilpay_protocol::Identity;
 
-use crate::harness::{Bench, eventually, note};
+use crate::harness::{Bench, GAS, eventually, note};
 use crate::proxy::{self, Handling};
 use crate::sending::{bench_with_echo, final_notes, send_notes};
 
@@ -126,4 +126,42 @@ async fn an_account_that_cannot_afford_the_suggested_tip_sends_without_it() {
     let sender = Sender::new(&Watcher::start(rpc.await).await.unwrap(), poor);
     let sent = send_notes(&sender, echo, 1..=3).await;
     assert_eq!(final_notes(&bench, echo, &sent).await, [1, 2, 3]);
+}
+
+/// It has `has_wei`, and is told that it has enough for any tip, as it is until its earlier transactions have run.
+async fn overdrawn_sender(bench: &Bench, rich: &Sender, has_wei: u64) -> Sender {
+    let poor = Arc::new(Identity::generate(&mut rand::thread_rng()));
+    let funding = rich.send(Tx::transfer(poor.address(), U256::from(has_wei))).await.unwrap();
+    eventually(funding.finalized()).await.unwrap();
+    let rpc = proxy::start(bench.rpc.clone(), |method, _| match method {
+        "eth_maxPriorityFeePerGas" => Handling::Answer(json!(U64::from(1_000_000_000))),
+        "eth_getBalance" => Handling::Answer(json!(U64::MAX)),
+        _ => Handling::Forward,
+    });
+    Sender::new(&Watcher::start(rpc.await).await.unwrap(), poor)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_account_that_can_afford_the_tip_only_once_sends_the_rest_without_it() {
+    let (bench, rich, echo) = bench_with_echo().await;
+    let sender = overdrawn_sender(&bench, &rich, GAS * 1_001_000_000).await;
+    let sent = send_notes(&sender, echo, 1..=3).await;
+    assert_eq!(final_notes(&bench, echo, &sent).await, [1, 2, 3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tip_that_the_account_cannot_afford_holds_up_no_cancellation() {
+    let (bench, rich, echo) = bench_with_echo().await;
+    let sender = overdrawn_sender(&bench, &rich, 1 << 30).await;
+    let sent = sender.send(note(echo, 1).gas(10_000_000)).await.unwrap();
+    let error = eventually(sent.finalized()).await.unwrap_err();
+    assert!(matches!(error, SendError::Refused(_)) && error.to_string().contains("funds"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tip_that_the_account_cannot_afford_leaves_no_gap_unfilled() {
+    let (bench, rich, echo) = bench_with_echo().await;
+    let sender = overdrawn_sender(&bench, &rich, 1 << 40).await;
+    let sent = sender.send(note(echo, 1).nonce(1)).await.unwrap();
+    assert_eq!(final_notes(&bench, echo, &[sent]).await, [1]);
 }
