@@ -40,13 +40,24 @@ Another independent review attacked the second fix, and found three ways in whic
 - **One account with a high bid shut out everyone,** which the second fix had brought about. A winner may run for 500 ms, and the block was sealed as soon as it ended past the tick. With blocks of 300 ms, another sender
   waited for 20 blocks, until the bids ran out. By arithmetic, blocks of a second allow the same on a machine that is a third slower. The grace for waiting transactions now begins when the last winner has ended, so such a block
   is up to a tenth of an interval later. Test: `one_sender_whose_bids_run_past_the_tick_leaves_others_their_turns`.
-- **A high bid also left no idle time, so a sender that had been slow once waited until its transaction expired.** Being slow now ends after 64 blocks even while it waits. A transaction that always needs more than its first try
-  still has only its tip. Test: `a_sender_that_was_once_slow_gets_a_turn_again_though_no_block_has_idle_time`.
+- **A high bid also left no idle time, so a sender that had been slow once waited until its transaction expired.** Being slow now ends after 64 blocks even while it waits.
+  Test: `a_sender_that_was_once_slow_gets_a_turn_again_though_no_block_has_idle_time`.
 - **Many accounts could fill the pool for nothing, with empty blocks and so no suggested tip.** A transaction that was discarded left the later ones behind a gap, where the limit of half the pool did not see them.
   They now go with it when the pool is over half full, and their sender has to send them again. Test, on the pool alone: `transactions_behind_one_that_was_discarded_cannot_fill_the_pool`.
 
 `eth_feeHistory` gave every reward as zero, so a wallet that goes by it would never tip. It now gives the suggestion: `the_fee_history_gives_that_tip_too`, which was not run on the old code.
-And the suggestion could itself stop an account with little money: [unaffordable-tip](bug-unaffordable-tip.md). Those repairs have not been attacked.
+And the suggestion could itself stop an account with little money: [unaffordable-tip](bug-unaffordable-tip.md).
+
+A third independent review attacked those repairs. By reading, the longer grace is bounded by the bids' quarter, and what `discard` leaves behind gaps stays within half of the pool. One hole was left, against promise L16:
+
+- **One account with a high bid could still shut out a transaction that always needs more than its first try.** The bid used up the early part of every block, and only then could a slow sender run.
+  Now, once no slow sender has had a turn for 21 blocks, one may run late in a block, though still only when nobody else waits. One account cannot prevent that, since a sender that has had much time may not run into the tick.
+  So one block in 21 can be up to 500 ms later. Letting the slow sender go first was tried, and an older test showed that it passed a steady sender.
+  Test, on the pool alone: `one_high_bid_in_every_block_cannot_keep_out_a_transaction_that_needs_more_than_its_first_try`, which failed before. `a_crowd_of_slow_senders_gets_a_long_turn_in_few_busy_blocks` bounds the cost.
+  In one run on a real node, such a transaction waited for 22 blocks beside a bidder. That repair has not been attacked.
+
+Replaced: `a_sender_that_was_once_slow_gets_a_turn_again…` asserted that nothing ran in 64 blocks in which nobody else waited, which was this hole. Another sender now waits in each block, and the test asserts
+that the slow one stays behind it for 64 blocks, and then goes first. Nobody else has checked that change.
 
 An honest pay run is far from being stopped. In one run, in a debug build on a machine with a load of 170 on 32 cores, a batch of 200 workers and eleven other transactions took 153 ms together, and none overran.
 

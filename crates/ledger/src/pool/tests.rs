@@ -233,10 +233,39 @@ fn a_sender_that_was_once_slow_gets_a_turn_again_though_no_block_has_idle_time()
     rig.add(tx(1, 0, 100)).unwrap();
     rig.step(false, |_| Duration::MAX);
     for block in 1..=64 {
-        assert_eq!(rig.step(false, |_| QUICK), None);
+        rig.add(tx(2, block - 1, 100)).unwrap();
+        assert_eq!(rig.step(false, |_| QUICK), Some(2));
+        assert!(rig.pool.turns.is_slow(Address::with_last_byte(1)));
         rig.seal(block);
     }
+    rig.add(tx(2, 64, 100)).unwrap();
     assert_eq!(rig.step(false, |_| QUICK), Some(1));
+}
+
+#[test]
+fn one_high_bid_in_every_block_cannot_keep_out_a_transaction_that_needs_more_than_its_first_try() {
+    let mut rig = Rig::new(1_000);
+    (0..200).for_each(|nonce| rig.add(tipping(1, nonce, GAS, 5_000_000_000)).unwrap());
+    rig.add(tipping(0, 0, 231_000_000, 1_000_000_000)).unwrap();
+    let needs = |sender| if sender == 0 { Duration::from_millis(200) } else { MAX_RUN_TIME };
+    for block in 1..=64 {
+        // The bid takes so long that it is no longer early.
+        while rig.step(false, needs).is_some() {}
+        rig.seal(block);
+    }
+    assert_eq!(rig.nonces[0], 1, "it never ran");
+}
+
+#[test]
+fn a_crowd_of_slow_senders_gets_a_long_turn_in_few_busy_blocks() {
+    let mut rig = Rig::new(1_000);
+    (0..=255).for_each(|sender| rig.add(tx(sender, 0, 100)).unwrap());
+    for block in 1..=200 {
+        while rig.step(false, |_| Duration::MAX).is_some() {}
+        rig.seal(block);
+    }
+    let dropped = 256 - rig.pool.len();
+    assert!((1..=10).contains(&dropped), "{dropped} had their last try");
 }
 
 #[test]

@@ -11,6 +11,9 @@ use alloy_primitives::map::AddressMap;
 
 /// For how many blocks a sender is slow. Its wait must end, since one high bid can leave no block any idle time.
 const SLOW_FOR_BLOCKS: u32 = 64;
+/// After so many blocks with no turn for a slow sender, one may run late in a block, which a single sender cannot
+/// prevent. That is at least twice while a sender is slow, so it cannot take those turns either.
+const SLOW_TURN_EVERY_BLOCKS: u32 = SLOW_FOR_BLOCKS / 3;
 const MAX_CREDIT: Duration = Duration::from_millis(250);
 const NEGLIGIBLE_DEBT: Duration = Duration::from_micros(100);
 
@@ -32,6 +35,8 @@ pub struct Turns {
     arrivals: u64,
     /// Senders whose last transaction took too long for its gas. They get only time that nobody else wants.
     slow: VecDeque<Address>,
+    /// For how many blocks they have been in line without a turn.
+    slow_have_waited: u32,
     /// Senders that have to wait for the next block.
     postponed: Vec<Address>,
 }
@@ -84,6 +89,7 @@ impl Turns {
     }
 
     pub fn next(&mut self, slow_may_run: bool) -> Option<Turn> {
+        let slow_may_run = slow_may_run || self.slow_have_waited >= SLOW_TURN_EVERY_BLOCKS;
         match self.waiting.pop_first() {
             Some(((place, _), sender)) => Some(Turn { sender, place: Some(place) }),
             None if slow_may_run => self.slow.pop_front().map(|sender| Turn { sender, place: None }),
@@ -101,6 +107,9 @@ impl Turns {
             return false;
         }
         usage.has_turn = false;
+        if place.is_none() {
+            self.slow_have_waited = 0;
+        }
         true
     }
 
@@ -131,5 +140,7 @@ impl Turns {
         for sender in std::mem::take(&mut self.slow).into_iter().chain(std::mem::take(&mut self.postponed)) {
             self.line_up(sender, Duration::ZERO);
         }
+        self.slow_have_waited =
+            if self.slow.is_empty() { 0 } else { self.slow_have_waited.saturating_add(1) };
     }
 }
