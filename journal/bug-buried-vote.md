@@ -22,7 +22,10 @@ Three older tests looked at an exhibit's batch: `liars_are_named_with_their_own_
 **Attack.** An independent review ran the five tests of liars with real processes, which pass. It recovered the signer of batches of 0 to 100 votes with the audit's own code, but did not play the audit. The three changed tests are as strict as before.
 By reading, no vote can be forged and nobody framed: leaves and branches have different prefixes, votes and checkpoints are different signed types, and no path leads to an empty batch's root. The SDK, the pages and the checker check no vote's signature.
 The fix had brought a worse bug. Six liars who voted twice on each waiting handle made a key node hold 2,600 bytes for each, or 7,800 if they spread those votes among junk (measured). A full backlog has over a million handles, so that is 3 to 10 GB at every key node.
-An operator now has at most 32,768 votes kept in doubt in each class, which is under 30 MB (worked out). The earliest stay, and any of them that is wrong names the liar once its handle is decided. `a_liar_has_only_so_many_votes_kept_however_long_the_backlog_and_the_first_still_names_it` holds that. That repair has not been attacked.
+An operator now has at most 32,768 votes kept in doubt in each class, which is under 30 MB (worked out). The earliest stay, and any of them that is wrong names the liar once its handle is decided. `a_liar_has_only_so_many_votes_kept_however_long_the_backlog_and_the_first_still_names_it` holds that.
+
+A second independent review attacked that bound, and it held. It limits only the signatures that are kept, so it drops no vote and delays no quorum, and only an operator's own votes take its room.
+In `votes_count_at_once_though_their_operators_have_no_room_for_more_in_doubt`, a liar and six honest operators have no room left. The fourteenth honest vote still decides a handle, and only the liar is blamed.
 
 **What is still open.** A liar that has filled its room can bury a further vote. To stay unnamed, it must fill it with votes that are right and ahead of all but five other operators, or on handles that the key node gives up before they are decided.
 No wrong value can be accepted in this way. Keeping every vote is what took the memory, and refusing to count a vote would leave no exhibit either. `a_wrong_vote_is_kept_while_its_operator_has_no_room_for_more_in_doubt` is expected to fail.

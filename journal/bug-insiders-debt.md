@@ -17,4 +17,7 @@ Tenants without a quota still share one limit, since anyone can make more of the
 
 **Attack.** An independent review broke it with wide reads through the ledger, which take no more credit than narrow ones, and cost far more. In a minute of backlog the covered stream had 2,670 reads taken beside them, and 6,622 beside narrow ones.
 A budget now keeps what other classes' streams owe apart, and pays that and its own streams' debts equally, by cost. So an insider gets half at most, however wide its reads are and however many tenants it has.
-`an_insiders_wide_reads_get_no_more_of_the_covered_budget_than_its_narrow_ones` fails without that. Counting the limit in cost was tried first, but it shed reads that an older test wants served. That repair has not been attacked.
+`an_insiders_wide_reads_get_no_more_of_the_covered_budget_than_its_narrow_ones` fails without that. Counting the limit in cost was tried first, but it shed reads that an older test wants served.
+
+A second independent review attacked that repair, and it held. Other firms' misclassed reads now share one queue with the insider's, so it ran `an_insiders_debt_gets_no_other_firms_read_shed` beside reads of 32 handles too. None was shed, and the test keeps that case.
+By reading, neither kind of debt can get ahead by more than one request while both wait, and a stream that closes has both kinds settled. No real gateway was tried.

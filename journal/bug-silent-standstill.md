@@ -13,4 +13,5 @@ The waits themselves are by design, and [ledger.md](../docs/ledger.md#replicas) 
 
 **Test.** `elections::a_replica_that_cannot_go_on_without_the_others_logs_an_error_that_says_what_to_do`, which is the first case. Without the fix the same steps were run by hand, and gave no error.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review ran the test, and read the rest. It found no hole: the check runs from the start and apart from the engine, and its clock is reset only when the replica is level with a leader.
+The first error can take up to 20 s, since the check runs every 10 s. Only a replica that starts alone has a test.

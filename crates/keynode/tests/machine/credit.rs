@@ -104,8 +104,8 @@ fn pester(world: &mut World) {
 
 #[test]
 fn an_insiders_debt_gets_no_other_firms_read_shed() {
-    for first in [Covered, Awaited] {
-        let mut world = backlog_and_insider(first, &[10; 4]);
+    for (first, width) in [(Covered, 4), (Awaited, 4), (Covered, 32)] {
+        let mut world = backlog_and_insider(first, &vec![10; width]);
         for id in 60_000..60_020 {
             pester(&mut world);
             world.commit_final([by(grantor(3, true), id, &[10])]);
