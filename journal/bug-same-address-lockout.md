@@ -39,7 +39,10 @@ They are three in `node/tests/crowding.rs`, three in `callers.rs` and two in the
 - 256 idle connections filled the list of those that lag most, so nobody could be found who held a request's place. There is now a list for each resource (`idle_connections_that_lag_most…`).
 - The account passed its ceiling: see [shared-buffer-credit](bug-shared-buffer-credit.md).
 
-Those repairs have not been attacked. The review also showed what stays open, with `a_large_call_gets_room_from_small_connections_at_its_address_that_call_now_and_then`, which is expected to fail.
+A second review broke the last of those repairs, as its entry tells. It read the other three, ran no attack on them, and found no way to break them.
+It noted two costs. A member that holds over 64 times as much as any address is refused at a full node until it holds less. And while few connections hold a resource that has run out, each ask looks through all connections, which was not measured.
+
+The first review also showed what stays open, with `a_large_call_gets_room_from_small_connections_at_its_address_that_call_now_and_then`, which is expected to fail.
 By reading, the lock cannot deadlock: a connection's lock is always taken before the account's, and nothing waits under either. At a full node each ask still looks through all addresses under that lock. That was not measured.
 
 A real ledger node with a limit of 64 MiB then took 270,000 connections from tens of thousands of addresses in a minute, in four forms: small unfinished bodies, small results behind a loop, pipelined calls that are never read, and padded loops.

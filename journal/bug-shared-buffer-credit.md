@@ -6,10 +6,11 @@ An account with a limit of 10 MiB passed 16 MiB, where the documents allow one a
 
 **Cause.** Whoever has a connection closed may take up to 256 KiB of its room at once, however full the node is. A shared buffer counted as that connection's room, though closing it frees the buffer only if nobody else keeps it.
 
-**Fix.** A buffer that another reply kept first is not counted among what closing a connection frees. That repair has not been attacked.
+**Fix.** A buffer that a second reply has kept is not counted among what closing a connection frees. If its only keeper has just been closed, the next must find room for it.
 
 **Cost.** At a full ledger, more readers of one block may be closed to make the same room.
 
 **Test.** `closing_a_connection_makes_no_room_for_a_buffer_that_others_still_share`, in `crates/node/src/room.rs`. It failed before.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review broke the first fix, which still counted a shared buffer for the connection that kept it first. With 48 buffers that two connections kept each, the account again passed 16 MiB, also where a buffer was shared only once its first keeper had been closed.
+Both were shown on the account alone, by `closing_the_first_keeper_of_a_buffer_makes_no_room_if_another_keeps_it_too`. That repair has not been attacked.

@@ -90,11 +90,17 @@ struct Books {
     callers: HashMap<Party, Account>,
     /// Whose each open connection is.
     open: HashMap<u64, Party>,
-    /// How many replies keep each buffer. It counts against each of their callers, but only once in `used`.
-    buffers: HashMap<BufferId, usize>,
+    /// Each counts against the callers of all replies that keep it, but only once in `used`.
+    buffers: HashMap<BufferId, Buffer>,
     arrivals: u64,
     /// Of all addresses, by [`Resource`].
     shortlists: [Shortlist; 3],
+}
+
+struct Buffer {
+    keepers: usize,
+    /// The connection that keeps it, until a second reply does.
+    owner: Option<u64>,
 }
 
 #[derive(Default)]
@@ -127,8 +133,8 @@ impl Shortlist {
 
 struct Connection {
     held: Amounts,
-    /// Its bytes in buffers that another reply kept first.
-    borrowed: usize,
+    /// Its bytes in buffers that another reply has kept too.
+    shared: usize,
     cut_off: CancellationToken,
     /// What it has held for how long, less what its traffic made up for, in byte-milliseconds. As of `settled_at`.
     lag: i64,
@@ -138,7 +144,7 @@ struct Connection {
 impl Connection {
     /// What closing it would free.
     fn frees(&self, kind: usize) -> usize {
-        self.held[kind] - if kind == Resource::Bytes as usize { self.borrowed } else { 0 }
+        self.held[kind] - if kind == Resource::Bytes as usize { self.shared } else { 0 }
     }
 
     fn lag_at(&self, now: Instant) -> i64 {
@@ -174,8 +180,6 @@ pub struct Hold {
     held: Amounts,
     /// The buffer that all of `held` stands for, if it stands for one.
     buffer: Option<BufferId>,
-    /// That buffer was kept already.
-    is_borrowed: bool,
 }
 
 impl Room {
@@ -200,18 +204,13 @@ impl Room {
             && books.make_room(asker, Resource::Bytes, bytes, books.eighths(TO_FINISH));
         fits.then(|| {
             let (held, cut_off) = ([1, 0, bytes], CancellationToken::new());
-            let mut connection = Connection {
-                held,
-                borrowed: 0,
-                cut_off: cut_off.clone(),
-                lag: 0,
-                settled_at: Instant::now(),
-            };
+            let mut connection =
+                Connection { held, shared: 0, cut_off: cut_off.clone(), lag: 0, settled_at: Instant::now() };
             connection.start_afresh();
             books.attach(asker.connection, party, connection);
             add(&mut books.used, held);
             let (room, connection) = (self.clone(), asker.connection);
-            (Hold { room, connection, held, buffer: None, is_borrowed: false }, cut_off)
+            (Hold { room, connection, held, buffer: None }, cut_off)
         })
     }
 }
@@ -358,7 +357,7 @@ impl Hold {
 
     /// An empty hold of the same connection.
     pub fn another(&self) -> Self {
-        Self { room: self.room.clone(), held: Amounts::default(), buffer: None, is_borrowed: false, ..*self }
+        Self { room: self.room.clone(), held: Amounts::default(), buffer: None, ..*self }
     }
 
     pub(crate) fn pass_to(&self, member: Member) {
@@ -423,28 +422,26 @@ impl Hold {
     pub fn keep(&self, bytes: Bytes) -> Option<Bytes> {
         let (id, size) = ((bytes.as_ptr().addr(), bytes.len()), bytes.len() + PIECE_BYTES);
         let mut books = self.room.0.lock();
-        let is_new = !books.buffers.contains_key(&id);
-        if !(if is_new {
-            books.make_room_to_grow(self, size)
-        } else {
+        // The room of a buffer whose owner was closed has been lent to another.
+        let is_paid_for = |it: &Buffer| it.owner.is_none_or(|owner| books.open.contains_key(&owner));
+        if !(if books.buffers.get(&id).is_some_and(is_paid_for) {
             books.open.contains_key(&self.connection)
+        } else {
+            books.make_room_to_grow(self, size)
         }) {
             return None;
         }
-        *books.buffers.entry(id).or_default() += 1;
-        if is_new {
+        if let Some(buffer) = books.buffers.get_mut(&id) {
+            buffer.keepers += 1;
+            for keeper in buffer.owner.take().into_iter().chain([self.connection]) {
+                books.connection(keeper).into_iter().for_each(|it| it.shared += size);
+            }
+        } else {
+            books.buffers.insert(id, Buffer { keepers: 1, owner: Some(self.connection) });
             books.used[2] += size;
-        } else if let Some(connection) = books.connection(self.connection) {
-            connection.borrowed += size;
         }
         books.post(self, [0, 0, size], add);
-        let _hold = Self {
-            room: self.room.clone(),
-            held: [0, 0, size],
-            buffer: Some(id),
-            is_borrowed: !is_new,
-            ..*self
-        };
+        let _hold = Self { room: self.room.clone(), held: [0, 0, size], buffer: Some(id), ..*self };
         Some(Bytes::from_owner(Kept { _hold, bytes }))
     }
 
@@ -462,18 +459,18 @@ impl Drop for Hold {
         }
         let books = &mut *self.room.0.lock();
         books.post(self, self.held, subtract);
-        if self.is_borrowed
+        if self.buffer.is_some_and(|id| books.buffers[&id].owner.is_none())
             && let Some(connection) = books.connection(self.connection)
         {
-            connection.borrowed -= self.held[2];
+            connection.shared -= self.held[2];
         }
         if self.held[0] > 0 {
             books.close(self.connection);
         }
         if let Some(id) = self.buffer
-            && let Some(keepers @ 2..) = books.buffers.remove(&id)
+            && let Some(Buffer { keepers: keepers @ 2.., owner }) = books.buffers.remove(&id)
         {
-            books.buffers.insert(id, keepers - 1);
+            books.buffers.insert(id, Buffer { keepers: keepers - 1, owner });
         } else {
             subtract(&mut books.used, self.held);
         }
@@ -702,6 +699,35 @@ mod tests {
         }
         drop((unread, taker));
         assert_is_empty(&room);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn closing_the_first_keeper_of_a_buffer_makes_no_room_if_another_keeps_it_too() {
+        const SIZE: usize = 250 << 10;
+        for is_shared_late in [false, true] {
+            let room = Room::new(999, 999, 10 * MB);
+            let [mut others, mut takers] =
+                [2..50, 50..99].map(|hosts| Vec::from_iter(hosts.map(|at| connect(&room, at, 0).unwrap())));
+            let keep = |(place, cut_off): (Hold, CancellationToken), block: &Bytes| {
+                (place.keep(block.clone()), place, cut_off, block.clone())
+            };
+            let own = |_| keep(connect(&room, 1, 0).unwrap(), &Bytes::from(vec![0; SIZE]));
+            let (mut first, mut rest) = (Vec::from_iter((0..48).map(own)), Vec::new());
+            if !is_shared_late {
+                rest.extend(first.iter().map(|(.., block)| keep(others.pop().unwrap(), block)));
+            }
+            while let Some(taker) = takers.pop() {
+                rest.push(keep(taker, &Bytes::from(vec![0; SIZE])));
+                for closed in first.extract_if(.., |(.., cut_off, _)| cut_off.is_cancelled()) {
+                    rest.extend(others.pop().map(|other| keep(other, &closed.3)));
+                }
+                rest.retain(|(.., cut_off, _)| !cut_off.is_cancelled());
+                let used = room.0.lock().used[2];
+                assert!(used < 16 * MB, "{used} bytes are held (shared late: {is_shared_late})");
+            }
+            drop((first, rest, others));
+            assert_is_empty(&room);
+        }
     }
 
     #[tokio::test(start_paused = true)]
