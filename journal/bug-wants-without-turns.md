@@ -14,4 +14,8 @@ What is already written to a socket cannot be passed, but that is bounded by the
 
 **Test.** The key node's `fairness::operators_that_come_back_hear_of_a_firms_one_read_without_first_hearing_all_of_anothers_backlog` is the first case. 19,200 handles stood ahead before, and at most 32 do now.
 
-**Attack.** An independent review read the fix, and ran no attack. A handle is told once on each stream and cancelled only where it was told, also when a stream opens again. A handle that two flows want waits in the turn of the first, so a public value can stand behind a stranger's flow in the same class.
+**Attack.** An independent review read the fix, and ran no attack. A handle is told once on each stream and cancelled only where it was told, also when a stream opens again. A handle that two flows want waits in the turn of the first, so a public value could stand behind a stranger's flow in the same class.
+
+A second review showed that, in a test of the key node. A sponsor asked for a firm's public value beside one of its own, and 19,200 of its handles then stood ahead of that value when a stream opened.
+Now the shared request moves the handle to its publisher's turn, which nobody else can choose, and at most 32 stand ahead. The cost is that operators are asked for that handle once more.
+The test is `fairness::a_sponsor_who_asks_first_for_a_firms_public_value_does_not_put_it_behind_its_own_backlog`. That repair has not been attacked.

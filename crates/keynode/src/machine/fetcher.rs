@@ -103,6 +103,13 @@ impl CiphertextFetcher {
         if let Some((_, ciphertext)) = self.ciphertexts.get(&handle) {
             return Some(ciphertext.clone());
         }
+        // Anyone can ask for a public value first, and must not thereby put it behind a backlog of its own.
+        if flow.is_shared()
+            && let Some(Wanted { stage: Stage::Digest { flow: first, .. }, .. }) = self.wanted.get(&handle)
+            && !first.is_shared()
+        {
+            self.take(handle);
+        }
         self.wanted.entry(handle).or_insert_with(|| {
             self.last_serial += 1;
             let serial = self.last_serial;

@@ -126,3 +126,23 @@ fn operators_that_come_back_hear_of_a_firms_one_read_without_first_hearing_all_o
     let ahead = told.iter().position(|&it| it == handle(10)).unwrap();
     assert!(ahead <= 32, "{ahead} of another firm's handles stood ahead of it");
 }
+
+#[test]
+fn a_sponsor_who_asks_first_for_a_firms_public_value_does_not_put_it_behind_its_own_backlog() {
+    let mut world = World::new();
+    let wide = |id| by(grantor(2, true), id, &Vec::from_iter(1_000 + 32 * id..1_032 + 32 * id));
+    world.submit_final((100..700).map(wide));
+    world.run_ms(5_000);
+    world.submit_final([by(grantor(2, true), 2, &[10, 11])]);
+    world.run_ms(1_000);
+    assert_eq!(world.node.stats().waiting_handles, 600 * 32 + 2);
+    world.submit_final([Requested { is_public: true, ..request(1, &[10]) }]);
+    world.run_ms(1_000);
+
+    world.node.on_stream(0, Covered, true, world.now_ms);
+    let messages = (0..6).filter_map(|at| world.node.next_message(0, Covered, world.now_ms + 50 * at));
+    let told: Vec<_> = messages.flat_map(|message| message.add).collect();
+    assert_eq!(told.len(), 600 * 32 + 2);
+    let ahead = told.iter().position(|&it| it == handle(10)).unwrap();
+    assert!(ahead <= 32, "{ahead} of the sponsor's handles stood ahead of it");
+}
