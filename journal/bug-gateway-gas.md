@@ -19,6 +19,18 @@ A public value, which is what an advance waits for, was opened and signed in 3.6
 A second review broke it: the budget was a rate and no total, so strangers still emptied the account in the end, and every advance then failed. On real processes, 32 anonymous requests spent 54% of an account that held 10M gas.
 Best effort may now cost a tenth of the balance with which the gateway starts, and a tenth of each top-up, counted by gas limits at the ledger's price of the moment. The gateway reads both once a second.
 The cost is that strangers can use up that tenth. Readers without a quota then get `unavailable` on the ledger way until a top-up or a restart, where before everybody did, ten times later. Direct reads go on.
-`public_handles::strangers_cannot_spend_the_gas_that_a_firms_public_value_needs` failed before, and the pool's `best_effort_costs_a_tenth_of_what_the_account_is_given_however_long_it_goes_on` holds the count. That repair has not been attacked.
+`public_handles::strangers_cannot_spend_the_gas_that_a_firms_public_value_needs` failed before, and the pool's `best_effort_costs_a_tenth_of_what_the_account_is_given_however_long_it_goes_on` holds the count.
+
+A third review broke that repair, in a test of the pool. Once the tenth was spent, a reader without a quota was still refused hours later, against promises R17 and Q1, and the gateway logged nothing. Honest use alone would have spent it in the end.
+By reading, that hit the advances and auditors of firms with no quota at all, on a network with a registrar, and requests for several public values at once. A firm that has outrun its quota still counts as having one, and direct reads cost no gas.
+
+No fixed total can both bound strangers and serve those whom a gateway cannot tell from them. So the tenth now comes back over a day, measured by the balance that is left, and requests wait for it in their flows' turns.
+Only a request that alone would cost over a tenth is refused. The gateway warns, at most every ten minutes, that its account should be topped up. A reader whose wait runs out is told that its request is in no block.
+Anyone may also send the request to `Decryption.submit` at their own expense, though neither client has a call for that.
+
+The cost is that a stranger who stays can take a tenth at once and a tenth of the rest each day, so an account that nobody tops up keeps about 4% after a month. Each restart also gives a new tenth.
+Meanwhile an account of 100 ether pays for about one small request a second, at a gwei. Both figures are worked out, not measured. Gas is still counted by its limit, so less is really spent.
+The pool's `a_stranger_who_has_spent_the_tenth_and_stays_only_delays_a_reader_without_a_quota` failed before. Two tests were replaced, since they took the refusal for granted.
+The pool's test of the count now wants the last request to be waiting. The test on real processes waits for the warning, and now counts the firm's own request within the tenth too. That repair has not been attacked.
 
 **Commits.** 968617e.

@@ -42,7 +42,10 @@ By reading alone: another form of the known signature does no harm, since gatewa
 **The attack on those four fixes.** An independent review broke one. A stranger who kept up true claims for old public values, which anyone knows, stood ahead of an honest claim with all of them, since only tenants took turns.
 On real processes, about 400 of a stranger's 400 open claims ended while one from another address waited, for 1.2 s. The wait grows with their number, and a client gives a gateway up after 16 s. That lockout itself was not played.
 An address now has 64 claims at work at a time, and about 66 stood ahead. A claim that waits for the ledger or for answers holds none of those turns. The cost is that a crowd behind one address shares them, and that each claim copies its answers once more.
-`public_handles::a_claim_does_not_wait_behind_all_that_a_stranger_makes_of_old_values` holds it. Someone with many addresses has as many more turns. That repair has not been attacked.
+`public_handles::a_claim_does_not_wait_behind_all_that_a_stranger_makes_of_old_values` holds it. Someone with many addresses has as many more turns.
+
+Another review broke that repair. An address's 64 turns went in order of arrival, so behind one proxy tenants no longer took turns. On real processes, a claim did not pass a third of 600 that were kept open for another tenant's value, in over three minutes of tries.
+Now a tenant has eight of an address's turns (`public_handles::tenants_take_turns_at_claims_also_behind_one_address`). The cost is that a crowd at one address that claims the same value shares the work in eights. That repair has not been attacked.
 
 The review read the new kind of want, and found no way to a wrong release. The key node builds the request itself from the handle, so a gateway chooses no key. It asks at a final block's hash whether the handle is public and the request was taken in the block that was named, so a fork or a block that is not final proves nothing.
 The checker judges such a release like any on the ledger, by its id and its block, but no storm sends a false one. So the planted bug `shared-request-unproven` names the test above, which was seen to catch it.

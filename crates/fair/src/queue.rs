@@ -51,6 +51,11 @@ impl<F: Copy + Ord + Hash, K: Copy + Ord> FairQueue<F, K> {
         is_there
     }
 
+    /// The cost of the item whose turn it is.
+    pub fn next_cost(&self) -> Option<u64> {
+        self.turns.first().map(|(_, key, flow)| self.flows[flow].costs[key])
+    }
+
     /// The item whose turn it is, and its cost.
     pub fn pop(&mut self) -> Option<(K, u64)> {
         self.pop_sharing(|_| [])

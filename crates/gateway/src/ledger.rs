@@ -9,7 +9,7 @@ use metrics::counter;
 use serde_json::json;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tracing::{debug, warn};
 use veilpay_chain::{FollowError, RpcError, Scope, SendError, Sender, Tag, Tx, Updates, Watcher, follow};
 use veilpay_protocol::abi::{Decryption, Executor};
@@ -20,6 +20,7 @@ use crate::pool::{Batch, Screening, Verdict, Verdicts};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const FUNDS_INTERVAL: Duration = Duration::from_secs(1);
+const WARNING_INTERVAL: Duration = Duration::from_secs(600);
 /// A gateway starts this far before the finalized block, so that a payslip which waited through its restart stays one.
 const RECALLED_BLOCKS: u64 = 128;
 
@@ -52,28 +53,35 @@ pub async fn run(gateway: &Arc<Gateway>, actions: mpsc::UnboundedReceiver<Ledger
 
 async fn connect(gateway: &Gateway) -> Result<(Watcher, BlockId), RpcError> {
     let rpc = &gateway.rpc;
-    let (watcher, finalized, ()) =
+    let (watcher, finalized, _) =
         tokio::try_join!(Watcher::start(rpc.clone()), rpc.header(Tag::Finalized), read_funds(gateway))?;
     let oldest = finalized.number.saturating_sub(RECALLED_BLOCKS).max(gateway.ctx.network.deployed_at);
     Ok((watcher, gateway.rpc.final_header(oldest.min(finalized.number)).await?.id()))
 }
 
 async fn follow_funds(gateway: &Gateway) -> Infallible {
+    let mut warned_at: Option<Instant> = None;
     loop {
         sleep(FUNDS_INTERVAL).await;
-        if let Err(error) = read_funds(gateway).await {
-            debug!(%error, "cannot read the account's balance");
+        match read_funds(gateway).await {
+            Ok(true) if warned_at.is_none_or(|at| at.elapsed() > WARNING_INTERVAL) => {
+                let account = gateway.ctx.identity.address();
+                warn!(%account, "requests without a quota have spent their part of the account; top it up");
+                warned_at = Some(Instant::now());
+            }
+            Ok(_) => {}
+            Err(error) => debug!(%error, "cannot read the account's balance"),
         }
     }
 }
 
-async fn read_funds(gateway: &Gateway) -> Result<(), RpcError> {
+/// Returns whether best effort has run short of money.
+async fn read_funds(gateway: &Gateway) -> Result<bool, RpcError> {
     let (balance, price) = tokio::try_join!(
         gateway.rpc.balance(gateway.ctx.identity.address(), Tag::Latest),
         gateway.rpc.request::<U128>("eth_gasPrice", json!([]))
     )?;
-    gateway.pool(|pool, _| pool.on_funds(balance.saturating_to(), price.to()));
-    Ok(())
+    Ok(gateway.pool(|pool, _| pool.on_funds(balance.saturating_to(), price.to())))
 }
 
 async fn apply(gateway: &Arc<Gateway>, mut updates: Updates, head: &watch::Sender<u64>) -> FollowError {

@@ -4,7 +4,7 @@
 //! and key nodes hear only of claims that are true. Claims that come together share that work. So a false one costs
 //! only a comparison, and nobody needs an allowance that a stranger could use up.
 
-use std::hash::{BuildHasher, RandomState};
+use std::hash::{BuildHasher, Hash, RandomState};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,6 +48,7 @@ pub struct Claims {
     thread: Threads,
     queues: Box<[Semaphore]>,
     addresses: Box<[Semaphore]>,
+    flows_at_addresses: Box<[Semaphore]>,
     hasher: RandomState,
     opening: UnderWay<Arc<Opened>>,
     signing: UnderWay<ClaimReply>,
@@ -71,6 +72,7 @@ impl Claims {
             thread: Threads::new("claims", 1),
             queues: (0..QUEUES).map(|_| Semaphore::new(TURNS_PER_FLOW)).collect(),
             addresses: (0..QUEUES).map(|_| Semaphore::new(TURNS_PER_ADDRESS)).collect(),
+            flows_at_addresses: (0..QUEUES).map(|_| Semaphore::new(TURNS_PER_FLOW)).collect(),
             hasher: RandomState::new(),
             opening: UnderWay::default(),
             signing: UnderWay::default(),
@@ -89,10 +91,13 @@ impl Claims {
         // A claim that waits for the ledger or for answers holds no turn.
         while subscription.next().await.transpose()?.is_some_and(|update| update.stage != Stage::Ready) {}
         subscription.rewind();
-        let address = self.hasher.hash_one(veilpay_node::caller_at(caller)) as usize % QUEUES;
-        let _turn = self.addresses[address].acquire().await;
-
         let (id, request) = (subscription.id(), Arc::new(request.request));
+        // An address may be a proxy's, so flows take turns at its turns too.
+        let (address, flow) =
+            (veilpay_node::caller_at(caller), gateway.pool(|pool, _| pool.covered_flow(id)));
+        let _flows_turn = self.flows_at_addresses[self.place((address, flow))].acquire().await;
+        let _turn = self.addresses[self.place(address)].acquire().await;
+
         let opened = self.opening.join(id, self.clone().open(request.clone(), subscription).boxed()).await?;
 
         let (shown, claimed) = (opened.clone(), values.clone());
@@ -155,6 +160,10 @@ impl Claims {
             Combiner::new(&keys, ctx.network.key_threshold).map_err(unavailable)
         };
         self.combiner.get_or_try_init(fetch).await
+    }
+
+    fn place(&self, key: impl Hash) -> usize {
+        self.hasher.hash_one(key) as usize % QUEUES
     }
 
     fn queue(&self, flow: Option<Flow>) -> &Semaphore {

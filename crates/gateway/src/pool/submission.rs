@@ -22,9 +22,10 @@ const COMPARISON_GAS: u64 = 100;
 /// With the costliest request on top, a batch is still within any EVM chain's cap on one transaction.
 const FULL_BATCH_GAS: u64 = 8_000_000;
 const MAX_UNLANDED_BATCHES: usize = 256;
-/// Anyone can make best-effort requests, so at any rate they would empty the account in the end. They get one part in
-/// so many of what it is given.
+/// Anyone can make best-effort requests. At a fixed rate they would empty the account, and a fixed total would let one
+/// stranger shut out the rest for good. So they may cost one part in so many of the balance, which comes back in a day.
 const BEST_EFFORT_PARTS: u128 = 10;
+const DAY_MS: u128 = 86_400_000;
 
 /// The contents of one transaction.
 #[derive(Debug)]
@@ -46,6 +47,9 @@ struct Funds {
     gas_price_wei: u128,
     /// What best effort may still cost.
     spare_wei: u128,
+    read_ms: u64,
+    /// Best effort was held up or refused for want of money since then.
+    ran_short: bool,
 }
 
 #[derive(Debug)]
@@ -82,13 +86,17 @@ impl Submitter {
 }
 
 impl RequestPool {
-    /// What the gateway's account holds, and what a unit of gas costs.
-    pub fn on_funds(&mut self, balance_wei: u128, gas_price_wei: u128) {
-        let before = self.submitter.funds.unwrap_or_default();
-        let given_wei = balance_wei.saturating_sub(before.balance_wei);
-        let spare_wei =
-            (before.spare_wei + given_wei / BEST_EFFORT_PARTS).min(balance_wei / BEST_EFFORT_PARTS);
-        self.submitter.funds = Some(Funds { balance_wei, gas_price_wei, spare_wei });
+    /// What the gateway's account holds, and what a unit of gas costs. Returns whether best effort has run short of
+    /// money since the last time.
+    pub fn on_funds(&mut self, balance_wei: u128, gas_price_wei: u128) -> bool {
+        let (before, read_ms) = (self.submitter.funds.unwrap_or_default(), self.polled_ms);
+        let part_wei = balance_wei / BEST_EFFORT_PARTS;
+        let given_wei = balance_wei.saturating_sub(before.balance_wei) / BEST_EFFORT_PARTS;
+        let earned_wei = part_wei.saturating_mul(read_ms.saturating_sub(before.read_ms).into()) / DAY_MS;
+        let spare_wei = (before.spare_wei + given_wei + earned_wei).min(part_wei);
+        self.submitter.funds =
+            Some(Funds { balance_wei, gas_price_wei, spare_wei, read_ms, ran_short: false });
+        before.ran_short
     }
 
     /// A batch's block has been applied, or the batch has failed. Its requests that the block did not allow start
@@ -144,18 +152,21 @@ impl RequestPool {
         for (Budget { queue, gas }, mut funds) in [(best_effort, funds.as_mut()), (with_quota, None)] {
             while batch.gas < FULL_BATCH_GAS
                 && gas.has_any(now_ms)
-                && let Some((serial, cost)) = queue.pop_sharing(Flow::siblings)
+                && let Some(cost) = queue.next_cost()
             {
                 let whole_cost = cost + if batch.serials.is_empty() { BATCH_GAS } else { 0 };
-                if let Some(Funds { gas_price_wei, spare_wei, .. }) = &mut funds {
-                    let Some(left_wei) =
-                        spare_wei.checked_sub(gas_price_wei.saturating_mul(whole_cost.into()))
-                    else {
-                        unpaid.push(serial);
+                if let Some(funds) = &mut funds {
+                    let cost_wei = funds.gas_price_wei.saturating_mul(whole_cost.into());
+                    funds.ran_short |= cost_wei > funds.spare_wei;
+                    if cost_wei > funds.balance_wei / BEST_EFFORT_PARTS {
+                        // No wait would pay for it, and it must not stand in the way of others.
+                        unpaid.extend(queue.pop().map(|(serial, _)| serial));
                         continue;
-                    };
-                    *spare_wei = left_wei;
+                    }
+                    let Some(left_wei) = funds.spare_wei.checked_sub(cost_wei) else { break };
+                    funds.spare_wei = left_wei;
                 }
+                let (serial, _) = queue.pop_sharing(Flow::siblings).expect("it has just been seen");
                 gas.spend(whole_cost);
                 let entry = self.entries.get_mut(&serial).expect("a queued entry is open");
                 entry.phase = Phase::Sent;
@@ -165,7 +176,7 @@ impl RequestPool {
             }
         }
         for serial in unpaid {
-            let reason = "this gateway has no gas left for requests without a quota";
+            let reason = "this gateway's account holds too little for requests without a quota";
             self.refuse(serial, Problem::new(ProblemKind::Unavailable, reason));
         }
         if !batch.serials.is_empty() {

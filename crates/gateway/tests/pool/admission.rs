@@ -1,8 +1,8 @@
 //! Who is let in, who gives way, and what a refusal costs.
 
 use veilpay_gateway::Settings;
-use veilpay_gateway::pool::{Call, Signature, Verdict};
-use veilpay_protocol::gateway::{DecryptCall, ProblemKind};
+use veilpay_gateway::pool::{Call, POLL_MS, Signature, Verdict};
+use veilpay_protocol::gateway::{DecryptCall, ProblemKind, Stage};
 use veilpay_protocol::stream::Want;
 use veilpay_protocol::{
     Class, Event, Grantor, Handle, Identity, PermanentGrant, Request, RequestId, Requested, Via,
@@ -181,12 +181,42 @@ fn best_effort_costs_a_tenth_of_what_the_account_is_given_however_long_it_goes_o
             (gas, balance_wei) = (gas + spent, balance_wei - spent * PRICE_WEI);
         }
         assert!(gas.abs_diff(given_gas / 10) < 120_000, "{gas} gas of {given_gas}");
-        assert_eq!(world.refusal(last.unwrap()), Some(ProblemKind::Unavailable));
+        assert_eq!(world.stage(last.unwrap()), Stage::Queued);
 
-        world.pool.on_funds(balance_wei, PRICE_WEI);
+        assert!(world.pool.on_funds(balance_wei, PRICE_WEI));
         let (_, covered) = world.open(revocable(FIRM));
         assert_eq!(world.submitted(), [covered]);
     }
+}
+
+#[test]
+fn a_stranger_who_has_spent_the_tenth_and_stays_only_delays_a_reader_without_a_quota() {
+    const BALANCE_WEI: u128 = 20_000_000;
+    const HOUR_MS: u64 = 3_600_000;
+    let mut world = World::new();
+    world.pool.on_funds(BALANCE_WEI, 1);
+    let stranger = Grantor { account: reader().address(), has_quota: false };
+    (0..100).for_each(|_| drop(world.open(revocable(stranger))));
+    world.pass(5_000);
+    world.batches.clear();
+
+    let (_, honest) = world.open(revocable(NO_QUOTA));
+    let mut submitted = Vec::new();
+    for hour in 1..=24 {
+        world.now_ms += HOUR_MS;
+        world.pass(POLL_MS);
+        world.pool.on_funds(BALANCE_WEI, 1);
+        submitted.extend(world.submitted());
+        assert!(hour < 4 || submitted.contains(&honest), "{:?}", world.refusal(honest));
+    }
+    // Each is alone in its batch, and so counts 110,100 gas.
+    assert!((17..=19).contains(&submitted.len()), "{} in a day", submitted.len());
+
+    // One that the account could never pay for would otherwise stand in the way for good.
+    world.pool.on_funds(1_000_000, 1);
+    let (_, too_costly) = world.open(revocable(NO_QUOTA));
+    world.pass(2_000);
+    assert_eq!(world.refusal(too_costly), Some(ProblemKind::Unavailable));
 }
 
 /// A stranger's requests for a firm's public value are on the ledger, and it fills the gateway with them.
