@@ -161,7 +161,7 @@ impl History {
     /// Whether this block goes into the page. One that was wanted out of turn does not enter a full page even if it is
     /// the next, since anyone's program can have any block wanted. It is read again in its turn.
     pub fn is_for_page(&self, block: u64) -> bool {
-        let is_next = block == self.next && self.blocks.contains(&block);
+        let is_next = block == self.next && block < self.hurried.end;
         let is_out_of_turn = self.needed.contains_key(&block) || block >= self.hurried.start;
         // `done` follows the page, so no block may get ahead of those that are to be read again.
         let is_too_soon = self.is_second_reading && self.passed.is_some();

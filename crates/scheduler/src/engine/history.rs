@@ -57,10 +57,12 @@ impl<A: Archive> Engine<A> {
 
     /// Takes in one of the blocks that were wanted. Any other is ignored.
     pub fn take_old_block(&mut self, old: OldBlock) -> io::Result<()> {
+        let may_hurry = self.may_hurry();
         let (OldBlock { block, .. }, Some(history)) = (&old, &mut self.history) else { return Ok(()) };
         let (number, home) = (block.number, Home::from(block.id()));
+        // Anyone's program can have any block wanted, so its coming does not mean that there is room for its work.
+        let is_to_hurry = may_hurry && history.hurry(number);
         let (is_for_page, mut needed) = (history.is_for_page(number), BTreeMap::new());
-        let is_to_hurry = history.hurry(number);
         let is_to_complete = history.read_again(number)
             && ROOTS.get(&self.archive, BatchId::new(number, Tier::Covered))?.is_none();
         if history.is_unread(number) {
@@ -94,13 +96,17 @@ impl<A: Archive> Engine<A> {
 
     pub(crate) fn wanted_blocks(&self, must_recompute: bool) -> Vec<u64> {
         let Some(history) = &self.history else { return Vec::new() };
-        // Newer work may fill the memory while it waits for these blocks, so one can always be in it.
-        let may_hurry = self.graph.bytes() < self.policy.max_backlog_bytes
-            || self.blocks.open.range(history.hurried.clone()).next().is_none();
         history.wanted(
-            may_hurry,
+            self.may_hurry(),
             must_recompute || self.backlog.uncopied(..history.next).nth(MAX_BATCHES_TO_COPY).is_none(),
         )
+    }
+
+    /// Newer work may fill the memory while it waits for the hurried blocks, so one of them can always be in it.
+    fn may_hurry(&self) -> bool {
+        let is_none_open =
+            |history: &History| self.blocks.open.range(history.hurried.clone()).next().is_none();
+        self.graph.bytes() < self.policy.max_backlog_bytes || self.history.as_ref().is_some_and(is_none_open)
     }
 
     /// The hurried batches that are recorded and not complete, with their roots.

@@ -468,3 +468,27 @@ fn a_hurried_block_that_has_a_checkpoint_is_copied() {
     backfill(&mut rig, Rig::copy);
     assert!(old.iter().all(|&handle| rig.has(handle)));
 }
+
+#[test]
+fn a_program_that_builds_on_every_unrecorded_block_does_not_have_them_hurried_into_a_full_memory() {
+    let mut rig = Rig::with_policy(1, Policy { max_backlog_bytes: 1000, ..Policy::default() });
+    let (mut products, mut junk) = (Vec::new(), Vec::new());
+    for constant in 0..40 {
+        products.extend(rig.products(1, 50));
+        rig.tier = Tier::BestEffort;
+        junk.extend(rig.run(2, vec![Constant(u64::MAX - constant)], Default::default()).id);
+        rig.tier = Tier::Covered;
+        rig.commit();
+    }
+    rig.finalize();
+    wipe(&mut rig);
+    rig.engine.hurry_after(0);
+    rig.run(2, vec![Constant(0)], junk.into_iter().collect());
+    rig.commit();
+    (0..10).for_each(|_| _ = rig.read_history());
+    // One block is hurried, and the junk is now paid for.
+    let backlog = rig.engine.backlog(Tier::Covered);
+    assert!(backlog <= 100 + 41, "{backlog} operations are in a memory that is full");
+    backfill(&mut rig, |rig| _ = rig.work_until(|rig| rig.backlog() == 0));
+    assert!(products.iter().all(|&handle| rig.has(handle)));
+}

@@ -287,6 +287,16 @@ fn a_sponsor_cannot_save_its_refill_in_a_rush_and_release_it_ahead_of_a_payslip(
     release_ahead_of_a_payslip(&mut rig, &saved);
 }
 
+/// Returns how long `balance` takes when it is asked for just before 30 s of payslips.
+fn await_ahead_of_payslips(rig: &mut Rig, balance: Handle) -> f64 {
+    rig.mark(balance);
+    rig.request(balance);
+    rig.commit();
+    payslips(rig, 1, 1000);
+    rig.commit();
+    rig.work_until(|rig| rig.has(balance))
+}
+
 #[test]
 fn a_running_balance_that_is_always_a_little_behind_stays_a_payslip() {
     let mut rig = Rig::new(1);
@@ -300,11 +310,28 @@ fn a_running_balance_that_is_always_a_little_behind_stays_a_payslip() {
         job.into_iter().for_each(|job| rig.finish(job));
         assert!(!rig.has(balance) && (rig.has(previous) || rig.chain.len() == 1));
     }
-    rig.mark(balance);
-    rig.request(balance);
-    rig.commit();
-    payslips(&mut rig, 1, 1000);
-    rig.commit();
-    let took_s = rig.work_until(|rig| rig.has(balance));
+    let took_s = await_ahead_of_payslips(&mut rig, balance);
     assert!(took_s < 1.0, "the balance waited {took_s} s for later payslips");
+}
+
+// Known issue: parked-refill
+#[test]
+#[should_panic(expected = "for later payslips")]
+fn a_sponsor_that_spends_the_allowance_for_walks_cannot_park_the_running_balance_of_another() {
+    let mut rig = Rig::new(1);
+    let mut balance = rig.fresh(2);
+    for block in 0..13 {
+        // Each of these products ends a path of just under 3 s, in the block in which the balance's links come to that.
+        if block == 11 {
+            let start = rig.fresh(3);
+            let end = (0..119).fold(start, |link, _| rig.emit(3, Operation::Mul(link, 1)));
+            (0..900).for_each(|factor| _ = rig.emit(3, Operation::Mul(end, factor)));
+        }
+        balance = (0..10).fold(balance, |link, _| rig.emit(2, Operation::Mul(link, 1)));
+        let job = rig.next_job();
+        rig.commit();
+        job.into_iter().for_each(|job| rig.finish(job));
+    }
+    let took_s = await_ahead_of_payslips(&mut rig, balance);
+    assert!(took_s < 2.0, "the balance waited {took_s} s for later payslips");
 }
