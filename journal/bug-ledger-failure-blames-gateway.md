@@ -17,5 +17,5 @@ When the ledger failed the calls that confirm a refusal, the SDK named the gatew
 The new accusation of 10 s of silence also fell on a gateway that had answered at once, if the reader's own thread was busy that long, as a large decoding makes it. Such a stretch now counts as one second ("a gateway is not called silent because the reader's own thread was busy").
 The Rust client names no gateway to its caller.
 
-A second review read both repairs, and broke the second. The 10 s went on counting after a gateway had refused, while the ledger was asked about it, so a slow ledger had an honest gateway named for saying nothing. The count now ends with the refusal ("a gateway is not called silent while the ledger is asked about its refusal", which fails without that). That repair has not been attacked.
+A second review read both repairs, and broke the second. The 10 s went on counting after a gateway had refused, while the ledger was asked about it, so a slow ledger had an honest gateway named for saying nothing. The count now ends with the refusal ("a gateway is not called silent while the ledger is asked about its refusal", which fails without that). A third review saw that test fail without the repair, and held the ledger's head still for 12 s after true refusals. No gateway was named.
 The first held. Only a failure of the ledger spares a gateway, and a refusal that the ledger contradicts still names it.

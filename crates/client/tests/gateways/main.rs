@@ -257,6 +257,15 @@ async fn a_head_on_an_abandoned_fork_confirms_no_denial() {
     client.decrypt(&reader(), &[world.handle]).grants([]).await.unwrap();
 }
 
+// Known issue: idle-ledger-stalls-a-search
+#[tokio::test]
+#[should_panic(expected = "the read waits for a block")]
+async fn a_list_is_found_while_the_ledger_makes_no_block() {
+    let world = World::new();
+    let client = granted_in(HEAD, &world, Ledger { is_idle: true, ..Ledger::default() }).await;
+    client.decrypt(&reader(), &[world.handle]).timeout(BRIEFLY).await.expect("the read waits for a block");
+}
+
 #[tokio::test]
 async fn a_block_that_cannot_be_searched_hides_no_older_list_and_allows_no_denial() {
     let (world, ledger) = (World::new(), Ledger { stuffed: Some(4_000), ..Ledger::default() });

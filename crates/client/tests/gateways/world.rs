@@ -53,6 +53,8 @@ pub struct Ledger {
     pub hides_newest_logs: bool,
     /// The first head is on an abandoned fork, which denies everybody.
     pub is_head_abandoned: bool,
+    /// It makes no block, as some ledgers do while nobody sends a transaction.
+    pub is_idle: bool,
     /// A block whose logs it never gives.
     pub stuffed: Option<u64>,
     /// The most blocks that it searches at once.
@@ -234,7 +236,7 @@ impl Ledger {
                     KeyGeneration::publicKeysCall::SELECTOR => keys.abi_encode(),
                     Executor::quotaOfCall::SELECTOR => [U256::from(!is_stale); 4].abi_encode(),
                     Decryption::mayReadCall::SELECTOR => {
-                        head.fetch_add(1, Ordering::SeqCst);
+                        head.fetch_add(u64::from(!self.is_idle), Ordering::SeqCst);
                         let denies =
                             self.denies || self.is_head_abandoned && number(&at["blockHash"]) == HEAD;
                         vec![Executor::Access { isAllowed: !denies, ..Default::default() }].abi_encode()
