@@ -31,6 +31,10 @@ Anyone may also send the request to `Decryption.submit` at their own expense, th
 The cost is that a stranger who stays can take a tenth at once and a tenth of the rest each day, so an account that nobody tops up keeps about 4% after a month. Each restart also gives a new tenth.
 Meanwhile an account of 100 ether pays for about one small request a second, at a gwei. Both figures are worked out, not measured. Gas is still counted by its limit, so less is really spent.
 The pool's `a_stranger_who_has_spent_the_tenth_and_stays_only_delays_a_reader_without_a_quota` failed before. Two tests were replaced, since they took the refusal for granted.
-The pool's test of the count now wants the last request to be waiting. The test on real processes waits for the warning, and now counts the firm's own request within the tenth too. That repair has not been attacked.
+The pool's test of the count now wants the last request to be waiting. The test on real processes waits for the warning, and now counts the firm's own request within the tenth too.
+
+A fourth review read that repair, ran its test on real processes, and wrote no new attack. It found no way to spend faster than is said above, nor to hold up a request that has a quota. A costly request does not block cheaper ones out of its turn.
+It noted a cost, by reading. A reader who hangs up loses its place, and the Rust client waits two minutes by default. So once the tenth is spent, a poor account serves only those who wait longer: with one ether, at a gwei, a turn comes every 95 s. The cure is the top-up that the log asks for.
+It accepted both replaced tests. The pool's keeps its bounds on gas, and the new test holds the refusal that is left. The other keeps its bound and counts one request more, but reads the balance while strangers still wait, so the pool's test is the one that holds the long run. It asserts no time. No fault was planted for either.
 
 **Commits.** 968617e.

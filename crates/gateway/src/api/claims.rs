@@ -6,14 +6,14 @@
 
 use std::hash::{BuildHasher, Hash, RandomState};
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::future::{BoxFuture, FutureExt, WeakShared};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 use veilpay_chain::Tag;
 use veilpay_cipher::{Combiner, Error, Plaintext, PublicKeys, SealingKey, Share, Subject};
 use veilpay_node::Threads;
@@ -37,7 +37,7 @@ const TURNS_PER_FLOW: usize = 8;
 /// Anyone can claim every value that was ever made public, in the flows of all their publishers. So only this many
 /// claims of one address are ahead of another's.
 const TURNS_PER_ADDRESS: usize = 64;
-/// Flows and addresses are hashed to these, so that nothing is kept for each.
+/// Flows are hashed to these, so that nothing is kept for each.
 const QUEUES: usize = 1024;
 const SHARE_BYTES_PER_LIMB: usize = 32;
 
@@ -47,11 +47,41 @@ pub struct Claims {
     combiner: OnceCell<Combiner>,
     thread: Threads,
     queues: Box<[Semaphore]>,
-    addresses: Box<[Semaphore]>,
-    flows_at_addresses: Box<[Semaphore]>,
+    addresses: Turns<IpAddr>,
+    flows_at_addresses: Turns<(IpAddr, Option<Flow>)>,
     hasher: RandomState,
     opening: UnderWay<Arc<Opened>>,
     signing: UnderWay<ClaimReply>,
+}
+
+/// So many turns for each key. Keys share no queue, or a claim that holds one turn while it waits for its address's
+/// would hold up other addresses.
+struct Turns<K> {
+    each: usize,
+    queues: Mutex<HashMap<K, Weak<Semaphore>>>,
+}
+
+impl<K: Eq + Hash> Turns<K> {
+    fn new(each: usize) -> Self {
+        Self { each, queues: Mutex::default() }
+    }
+
+    async fn take(&self, key: K) -> OwnedSemaphorePermit {
+        self.queue(key).acquire_owned().await.expect("it is never closed")
+    }
+
+    fn queue(&self, key: K) -> Arc<Semaphore> {
+        let mut queues = self.queues.lock();
+        if queues.len() == queues.capacity() {
+            queues.retain(|_, queue| queue.strong_count() > 0);
+            let in_use = queues.len();
+            queues.reserve(in_use);
+        }
+        let known = queues.entry(key).or_default();
+        let queue = known.upgrade().unwrap_or_else(|| Arc::new(Semaphore::new(self.each)));
+        *known = Arc::downgrade(&queue);
+        queue
+    }
 }
 
 /// What a threshold of right answers to a public request came to.
@@ -71,8 +101,8 @@ impl Claims {
             combiner: OnceCell::new(),
             thread: Threads::new("claims", 1),
             queues: (0..QUEUES).map(|_| Semaphore::new(TURNS_PER_FLOW)).collect(),
-            addresses: (0..QUEUES).map(|_| Semaphore::new(TURNS_PER_ADDRESS)).collect(),
-            flows_at_addresses: (0..QUEUES).map(|_| Semaphore::new(TURNS_PER_FLOW)).collect(),
+            addresses: Turns::new(TURNS_PER_ADDRESS),
+            flows_at_addresses: Turns::new(TURNS_PER_FLOW),
             hasher: RandomState::new(),
             opening: UnderWay::default(),
             signing: UnderWay::default(),
@@ -95,8 +125,8 @@ impl Claims {
         // An address may be a proxy's, so flows take turns at its turns too.
         let (address, flow) =
             (veilpay_node::caller_at(caller), gateway.pool(|pool, _| pool.covered_flow(id)));
-        let _flows_turn = self.flows_at_addresses[self.place((address, flow))].acquire().await;
-        let _turn = self.addresses[self.place(address)].acquire().await;
+        let _flows_turn = self.flows_at_addresses.take((address, flow)).await;
+        let _turn = self.addresses.take(address).await;
 
         let opened = self.opening.join(id, self.clone().open(request.clone(), subscription).boxed()).await?;
 
@@ -160,10 +190,6 @@ impl Claims {
             Combiner::new(&keys, ctx.network.key_threshold).map_err(unavailable)
         };
         self.combiner.get_or_try_init(fetch).await
-    }
-
-    fn place(&self, key: impl Hash) -> usize {
-        self.hasher.hash_one(key) as usize % QUEUES
     }
 
     fn queue(&self, flow: Option<Flow>) -> &Semaphore {
@@ -294,5 +320,27 @@ struct Listed<T>(UnderWay<T>, RequestId);
 impl<T> Drop for Listed<T> {
     fn drop(&mut self) {
         self.0.0.lock().remove(&self.1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_stranger_who_holds_the_turns_of_many_flows_holds_none_of_another_address() {
+        let turns = Turns::new(TURNS_PER_FLOW);
+        let take = |address: u8, flow: usize| turns.take((address, flow)).now_or_never();
+        let held: Vec<_> = (0..300 * TURNS_PER_FLOW).map(|at| take(0, at % 300)).collect();
+        let waiting = (1..=100).filter(|&address| take(address, 0).is_none()).count();
+        assert_eq!(waiting, 0, "so many of 100 other addresses wait");
+
+        (300..100_000).for_each(|flow| drop(take(0, flow)));
+        assert!(turns.queues.lock().len() < 2_000, "queues that nobody uses are kept");
+        assert!(take(0, 0).is_none());
+        drop(held);
+        assert!(take(0, 0).is_some());
     }
 }
