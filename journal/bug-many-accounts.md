@@ -54,10 +54,14 @@ A third independent review attacked those repairs. By reading, the longer grace 
   Now, once no slow sender has had a turn for 21 blocks, one may run late in a block, though still only when nobody else waits. One account cannot prevent that, since a sender that has had much time may not run into the tick.
   So one block in 21 can be up to 500 ms later. Letting the slow sender go first was tried, and an older test showed that it passed a steady sender.
   Test, on the pool alone: `one_high_bid_in_every_block_cannot_keep_out_a_transaction_that_needs_more_than_its_first_try`, which failed before. `a_crowd_of_slow_senders_gets_a_long_turn_in_few_busy_blocks` bounds the cost.
-  In one run on a real node, such a transaction waited for 22 blocks beside a bidder. That repair has not been attacked.
+  In one run on a real node, such a transaction waited for 22 blocks beside a bidder.
+
+A fourth independent review read that repair, and found no way around it for one account. One that is slow itself goes to the back of the line after its turn, and one that keeps waiting is put off just before the tick.
+It cannot take the room that the largest pay run needs either. None of this was run on a real node.
 
 Replaced: `a_sender_that_was_once_slow_gets_a_turn_again…` asserted that nothing ran in 64 blocks in which nobody else waited, which was this hole. Another sender now waits in each block, and the test asserts
-that the slow one stays behind it for 64 blocks, and then goes first. Nobody else has checked that change.
+that the slow one stays behind it for 64 blocks, and then goes first. The fourth review found it as strict: it still fails when a waiting sender is made to stay slow, which was run.
+That slow senders seldom run late in a block, which the old test implied, is now held by the test that bounds the cost.
 
 An honest pay run is far from being stopped. In one run, in a debug build on a machine with a load of 170 on 32 cores, a batch of 200 workers and eleven other transactions took 153 ms together, and none overran.
 

@@ -21,4 +21,12 @@ Browser wallets choose their own fees.
 - **So did the transaction that fills a gap in the nonces.** Both are now sent again without a tip. Test: `a_tip_that_the_account_cannot_afford_leaves_no_gap_unfilled`.
 - **The SDK's `deployApp` and `sponsorApp` failed for lack of funds.** They now try once more without a tip. The test, in `sdk/test/receipts.test.ts`, is of `sponsorApp`.
 
-On a ledger that really wants the tip, a transaction without one waited in silence. The log now says that its higher fees are refused, which has no test. Those repairs have not been attacked.
+On a ledger that really wants the tip, a transaction without one waited in silence. The log now says that its higher fees are refused, which has no test.
+
+A second independent review attacked those repairs. By reading, no transaction can land twice or be reported refused and still land: every version and cancellation has the same nonce and is watched for before it is sent,
+and only a final block gives the verdict. A filler without a tip offers no more than the one before it, so it outbids nothing that the first would not have. The SDK repeats only after a refusal for lack of funds, and only calls that are safe to repeat.
+The sender's tests of this bug passed three times side by side on one core of a busy machine. One thing broke:
+
+- **A transaction without a tip did not follow the base fee,** since every raise carried the tip again. Once the base fee had passed its offer, anvil had it cancelled for lack of funds, though the account could pay the new fee.
+  Behind an endpoint that keeps such a transaction waiting, it never landed. The bundled ledger's base fee is fixed, so it was not affected. The sender now also raises the offer that has no tip, which a ledger that holds the old one gets within 64 blocks.
+  Tests, both of which failed before: `an_account_that_cannot_afford_the_tip_still_follows_a_base_fee_that_rises` and `an_account_that_cannot_afford_the_tip_replaces_what_a_ledger_holds_below_the_base_fee`. That repair has not been attacked.

@@ -106,7 +106,7 @@ impl Account {
             Some(funds_wei) if funds_wei >= full_cost_wei => funds_wei,
             _ => rpc.balance(self.address(), Tag::Latest).await?,
         };
-        let fees = if balance_wei >= full_cost_wei { market.fees() } else { market.fees_without_tip() };
+        let fees = if balance_wei >= full_cost_wei { market.fees() } else { market.without_tip().fees() };
         let cost_wei = tx.max_cost_wei(fees);
         let left_wei = balance_wei.checked_sub(cost_wei);
         *funds_wei = Some(left_wei.ok_or(SendError::InsufficientFunds { balance_wei, cost_wei })?);

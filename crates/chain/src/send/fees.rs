@@ -46,9 +46,9 @@ impl Market {
         self.offer(Fees { max_wei: self.base_fee_wei * BASE_FEE_HEADROOM + priority_wei, priority_wei })
     }
 
-    /// A stranger can move the suggested tip, so an account that cannot afford it offers these.
-    pub fn fees_without_tip(self) -> Fees {
-        Self { priority_fee_wei: 0, ..self }.fees()
+    /// A stranger can move the suggested tip, so an account that cannot afford it goes by this market.
+    pub fn without_tip(self) -> Self {
+        Self { priority_fee_wei: 0, ..self }
     }
 
     /// For an account that has stood still for so many bumps. The suggested tip may then be what the ledger really

@@ -108,11 +108,25 @@ impl Account {
     async fn offer(&self, shared: &Shared, nonce: u64, is_first: bool) -> Result<Option<RpcError>, RpcError> {
         let slot = (self.address(), nonce);
         let versions = shared.outbox.lock().get(slot).map_or_else(Vec::new, |entry| entry.versions.clone());
+        let tipless = shared.market().without_tip();
         let mut rejected = None;
         for signed in versions.iter().rev() {
             match broadcast(&shared.rpc, signed).await {
                 Reply::Accepted => {
                     shared.outbox.lock().update(slot, |entry| entry.rejections = 0);
+                    // The base fee may have passed the one that it holds. The next alert offers one that only
+                    // follows that, unless the ledger has refused a replacement that was no dearer.
+                    let held = signed.fees;
+                    if is_first
+                        && tipless.has_outgrown(held)
+                        && rejected.is_some()
+                        && let Some(fees) = tipless.replacing(held, tipless.fees())
+                        && !versions
+                            .iter()
+                            .any(|it| (held.max_wei + 1..=fees.max_wei).contains(&it.fees.max_wei))
+                    {
+                        self.add_version(shared, nonce, fees);
+                    }
                     return Ok(rejected.map(|(error, _)| error));
                 }
                 Reply::Rejected(error) => _ = rejected.get_or_insert((error, signed.fees)),
@@ -127,9 +141,11 @@ impl Account {
         });
         let limit =
             if error.is_transient() { FAILURES_BEFORE_CANCELLING } else { REJECTIONS_BEFORE_CANCELLING };
-        if is_first && versions[0].fees.priority_wei > 0 {
-            // Those before it may have spent the money for its tip. The next repair offers this too.
-            self.add_version(shared, nonce, shared.market().fees_without_tip());
+        let cheapest = versions[0].fees;
+        let is_outgrown = tipless.has_outgrown(cheapest) && cheapest.max_wei < tipless.fees().max_wei;
+        if is_first && (cheapest.priority_wei > 0 || is_outgrown) {
+            // The account may have the money for the present base fee, but not for a tip. The next repair offers this.
+            self.add_version(shared, nonce, tipless.fees());
         } else if is_first && rejections >= Some(limit) {
             // At equal fees, a ledger that holds the transaction after all will not replace it.
             self.fill(shared, nonce, fees, Some(error)).await?;
@@ -145,7 +161,7 @@ impl Account {
         fees: Fees,
         cancel_for: Option<RpcError>,
     ) -> Result<(), RpcError> {
-        let without_tip = (fees.priority_wei > 0).then(|| shared.market().fees_without_tip());
+        let without_tip = (fees.priority_wei > 0).then(|| shared.market().without_tip().fees());
         for fees in [fees].into_iter().chain(without_tip) {
             let filler = self.sign(&Tx::filler(self.address()), nonce, fees);
             if let Some(error) = &cancel_for {
