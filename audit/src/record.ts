@@ -38,8 +38,8 @@ export type Read = {
   error?: string
   /** When the SDK had been handed untampered lines with the answers of nine key nodes. */
   enoughMs?: number
-  /** Whether it found a key node's answer wrong. */
-  hasAccused?: boolean
+  /** When it first found a key node's answer wrong. */
+  accusedMs?: number
 }
 
 /** While it lasts, too few of `role` are in reach for anything new to be accepted, or opened. A backlog only delays. */

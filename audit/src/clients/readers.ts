@@ -76,7 +76,7 @@ export class Readers {
           onFault: ({ role, index }) => {
             if (role !== 'keyNode') return
             record.accused.push(`keynode-${index}`)
-            must(this.#reading.getStore()).hasAccused = true
+            must(this.#reading.getStore()).accusedMs ??= now()
           },
         }),
       ),

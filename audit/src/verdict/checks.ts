@@ -217,14 +217,15 @@ export const CHECKS = {
         yield `key node ${keyNode} disowned ${request} in block ${block}`
   },
 
-  /** The answers must come while the liars are needed. The audit's own threads may verify them later. */
+  /** While the liars are needed, some read must both get its answers and name one of them. */
   *named({ liars, accused, liarsNeeded, reads }) {
     for (const node of new Set(accused)) if (!liars.includes(node)) yield `${node} was framed`
     if (liarsNeeded.length === 0) yield 'no lying key node was needed'
-    const accusers = reads.filter(({ hasAccused }) => hasAccused)
-    for (const { fromMs, toMs } of liarsNeeded)
-      if (!accusers.some(({ enoughMs = 0 }) => fromMs < enoughMs && enoughMs <= toMs))
-        yield `no reader named a lying key node for answers that came from ${fromMs} to ${toMs} ms`
+    for (const { fromMs, toMs } of liarsNeeded) {
+      const isWithin = (ms = 0) => fromMs < ms && ms <= toMs
+      if (!reads.some(({ enoughMs, accusedMs }) => isWithin(enoughMs) && isWithin(accusedMs)))
+        yield `no reader named a lying key node from ${fromMs} to ${toMs} ms`
+    }
   },
 
   *secret({ filesWithPlaintext }) {

@@ -224,7 +224,12 @@ export const FORGERIES: Forgery[] = [
   [
     'named',
     'no reader names a liar',
-    (r) => r.reads.map((read) => edit(read, { hasAccused: false })),
+    (r) => r.reads.map((read) => edit(read, { accusedMs: undefined })),
+  ],
+  [
+    'named',
+    'the liars are named too late',
+    (r) => r.reads.map((read) => edit(read, { accusedMs: must(r.liarsNeeded[0]).toMs + 1 })),
   ],
   [
     'named',
