@@ -217,14 +217,16 @@ export const CHECKS = {
         yield `key node ${keyNode} disowned ${request} in block ${block}`
   },
 
-  /** While the liars are needed, some read must both get its answers and name one of them. */
+  /** The audit's readers share their threads and lag, so the naming that comes in time may be for earlier answers. */
   *named({ liars, accused, liarsNeeded, reads }) {
     for (const node of new Set(accused)) if (!liars.includes(node)) yield `${node} was framed`
     if (liarsNeeded.length === 0) yield 'no lying key node was needed'
     for (const { fromMs, toMs } of liarsNeeded) {
       const isWithin = (ms = 0) => fromMs < ms && ms <= toMs
-      if (!reads.some(({ enoughMs, accusedMs }) => isWithin(enoughMs) && isWithin(accusedMs)))
+      if (!reads.some(({ accusedMs }) => isWithin(accusedMs)))
         yield `no reader named a lying key node from ${fromMs} to ${toMs} ms`
+      if (!reads.some(({ enoughMs, accusedMs }) => accusedMs && isWithin(enoughMs)))
+        yield `no reader named a lying key node for answers that came from ${fromMs} to ${toMs} ms`
     }
   },
 
