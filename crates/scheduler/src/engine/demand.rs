@@ -1,9 +1,9 @@
 //! What people wait for, and the priority that each covered operation has because of it.
 
 use alloy_primitives::map::HashSet;
-use veilpay_protocol::{Block, Handle, Operation, Program};
+use veilpay_protocol::{Address, Block, Handle, Operation, Program};
 
-use super::Engine;
+use super::{Engine, follow::covered};
 use crate::{
     Archive,
     graph::{Node, Priority},
@@ -56,7 +56,7 @@ impl<A: Archive> Engine<A> {
 
     /// The [`Node::path_us`] of a new operation. Its operands' figures include links that have been finished since, so
     /// along a running balance they only grow. The link that would park the next one therefore looks at what is left.
-    pub(super) fn path_to(&mut self, operation: &Operation) -> u32 {
+    pub(super) fn path_to(&mut self, operation: &Operation, sponsor: Address) -> u32 {
         let unfinished = operation.operands().filter_map(|operand| self.graph.get(operand));
         let path_us = unfinished.map(|it| it.path_us.saturating_add(it.work_us as u32)).max().unwrap_or(0);
         let room_us = (self.policy.long_chain_ms * 1000).checked_sub(path_us.into());
@@ -68,13 +68,26 @@ impl<A: Archive> Engine<A> {
         while let Some(handle) = stack.pop() {
             let Some(node) = self.graph.get(handle).filter(|_| seen.insert(handle)) else { continue };
             left_us += node.work_us;
-            if left_us >= path_us.into() || self.counters.walked_links >= self.walk_limit {
+            if left_us >= path_us.into() {
+                return path_us;
+            }
+            if let Some(share) = self.walk_shares.get_mut(&sponsor).filter(|share| **share > 0) {
+                *share -= 1;
+                self.walk_limit += 1;
+            } else if self.counters.walked_links >= self.walk_limit {
                 return path_us;
             }
             self.counters.walked_links += 1;
             stack.extend(node.operation.operands());
         }
         left_us as u32
+    }
+
+    /// A walk of [`Self::path_to`] cannot wait for a later block, so each sponsor has a share that no other can spend.
+    /// Call it just before the block's covered work is admitted, so that no best-effort work spends it either.
+    pub(super) fn share_walks(&mut self, block: &Block) {
+        let sponsors: HashSet<_> = covered(block).map(|program| program.sponsor).collect();
+        self.walk_shares = sponsors.iter().map(|&it| (it, MAX_CHAIN_LINKS / sponsors.len())).collect();
     }
 
     pub(super) fn take_demand(&mut self, block: &Block) {

@@ -60,6 +60,7 @@ impl<A: Archive> Engine<A> {
     }
 
     pub(super) fn take_covered(&mut self, block: &Block) -> io::Result<()> {
+        self.share_walks(block);
         self.open_batch(block, true)?;
         covered(block).for_each(|program| self.take_marks(program));
         self.take_demand(block);
@@ -120,7 +121,7 @@ impl<A: Archive> Engine<A> {
                 covered_in: 0,
                 work_us: self.capacity.costs.work_us(operation),
                 depth: deepest.unwrap_or(0).saturating_add(1),
-                path_us: self.path_to(operation),
+                path_us: self.path_to(operation, sponsor),
                 if_requested: Priority::Requested,
                 requested: false,
                 entries: entry.into_iter().collect(),
@@ -206,7 +207,7 @@ impl<A: Archive> Engine<A> {
     }
 }
 
-fn covered(block: &Block) -> impl Iterator<Item = &Program> {
+pub(super) fn covered(block: &Block) -> impl Iterator<Item = &Program> {
     block.programs().filter(|program| program.tier() == Tier::Covered)
 }
 

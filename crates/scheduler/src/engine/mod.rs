@@ -73,6 +73,8 @@ pub struct Engine<A> {
     long_chains: BTreeMap<Address, Vec<(Handle, u64)>>,
     /// No walk starts in this block once `walked_links` has reached this.
     walk_limit: u64,
+    /// The links that each sponsor of this block may still walk besides, to see how much of its chains is left.
+    walk_shares: HashMap<Address, usize>,
     is_catching_up: bool,
     head: u64,
     next_position: u64,
@@ -102,6 +104,7 @@ impl<A: Archive> Engine<A> {
             partial_sums: HashMap::default(),
             long_chains: BTreeMap::new(),
             walk_limit: 0,
+            walk_shares: HashMap::default(),
             is_catching_up: false,
             head: 0,
             next_position: 0,

@@ -314,9 +314,7 @@ fn a_running_balance_that_is_always_a_little_behind_stays_a_payslip() {
     assert!(took_s < 1.0, "the balance waited {took_s} s for later payslips");
 }
 
-// Known issue: parked-refill
 #[test]
-#[should_panic(expected = "for later payslips")]
 fn a_sponsor_that_spends_the_allowance_for_walks_cannot_park_the_running_balance_of_another() {
     let mut rig = Rig::new(1);
     let mut balance = rig.fresh(2);
@@ -334,4 +332,28 @@ fn a_sponsor_that_spends_the_allowance_for_walks_cannot_park_the_running_balance
     }
     let took_s = await_ahead_of_payslips(&mut rig, balance);
     assert!(took_s < 2.0, "the balance waited {took_s} s for later payslips");
+}
+
+#[test]
+fn many_sponsors_walk_no_more_than_one_and_free_no_work_behind_a_long_chain() {
+    let mut rig = Rig::new(1);
+    rig.commit();
+    let mut last = Vec::new();
+    for sponsor in 2..7 {
+        let start = rig.fresh(sponsor);
+        let end = (0..119).fold(start, |link, _| rig.emit(sponsor, Operation::Mul(link, 1)));
+        let products: Vec<_> =
+            (0..900).map(|factor| rig.emit(sponsor, Operation::Mul(end, factor))).collect();
+        // The first product was walked from in full, and the last had no allowance left.
+        last = [0, 899].map(|it| rig.emit(sponsor, Operation::Mul(products[it], 1))).to_vec();
+    }
+    last.iter().for_each(|&handle| rig.mark(handle));
+    last.iter().for_each(|&handle| rig.request(handle));
+    rig.commit();
+    let walked = rig.engine.counters().walked_links;
+    assert!((100_000..=200_000).contains(&walked), "{walked} links were walked in one block");
+    let rush = payslips(&mut rig, 1, 300);
+    rig.commit();
+    rig.work_until(|rig| rig.has(rush[200]));
+    assert!(!last.iter().any(|&handle| rig.has(handle)), "parked work passed later payslips");
 }
