@@ -1,17 +1,21 @@
-# idle-ledger-stalls-a-search: while a ledger makes no block, a read that must search for its lists waits, and so does a true denial
+# idle-ledger-stalls-a-search: while a ledger makes no block, a read that must search for its lists waited, and a true denial still does
 
-**State:** open
+**State:** partly fixed
 
 **How it showed.** An independent review gave both clients a ledger whose head stands still. In the Rust client an allowed reader who named no lists timed out. In the SDK a stranger timed out where it should have been denied, and was denied once a block came. No verdict is false, but promise D11 covers chains that make a block only for a transaction. The bundled ledger makes empty blocks, and so is not affected. Neither is an allowed read that names its lists or needs none.
 
-**Cause.** Since the second repair of [fork-hides-a-grant](bug-fork-hides-a-grant.md), a denial must hold in a higher block too, and a search for lists begins only after such a denial.
+**Cause.** Since the second repair of [fork-hides-a-grant](bug-fork-hides-a-grant.md), a denial must hold in a higher block too, and a search for lists began only after such a denial.
 
-**Fix.** None was tried, for lack of time to test one. The repair stays, since a false denial is worse than a delay.
-The search could begin after the first denial, with the higher block demanded only if it finds nothing. That would serve every allowed reader. A true denial would still wait, because an idle ledger looks just like a backend that has stopped.
-Until then, name the lists, or send any transaction.
+**Fix.** Both clients now search as soon as one head denies the request, while they wait for the higher block. If that search finds new lists, the request is signed again with them. If it fails it is repeated, and if it finds nothing it counts for nothing.
+The way to `Denied` is unchanged: a denial at two heights, and then a whole search from the higher one.
 
-**Cost.** None.
+**What stays open.** A true denial still waits for the next block, and ends as a delay if none comes. Any transaction ends the wait.
+An idle ledger that never granted a value gives the same answers as a backend that stopped just before the grant. The gateways' word cannot settle it, since they may lie or use that backend too. So any rule that denies the stranger in the first case also denies the allowed reader in the second, and a false denial is worse than a delay. Only a new block tells the two apart, and a reader need not have the means to send a transaction.
+For the same reason, a reader whose early search began at the head of an abandoned fork may have to wait for a higher block.
 
-**Test.** `a_list_is_found_while_the_ledger_makes_no_block` in `crates/client/tests/gateways/main.rs` is expected to fail. Its read succeeds if the wait for a higher block is taken out.
+**Cost.** A stranger who names no lists searches until the higher block comes, and then starts again, so the ledger may be searched twice. An allowed reader no longer waits for a block before the search. Both are unmeasured.
 
-**Attack.** There is no fix to attack.
+**Test.** `a_list_is_found_while_the_ledger_makes_no_block` in `crates/client/tests/gateways/main.rs` is the first case. It was expected to fail, and now passes, for an old grant too. It now has the usual time-out, since it is meant to succeed. In the SDK, "a grant is found while the ledger makes no block, and nobody is denied" fails without the fix.
+`a_search_from_a_head_that_stands_still_denies_nobody` holds the stopped backend, and `a_stranger_is_denied_while_the_ledger_makes_no_block` is expected to fail. The tests of [fork-hides-a-grant](bug-fork-hides-a-grant.md) pass unchanged.
+
+**Attack.** Not yet attacked.

@@ -18,7 +18,13 @@ import type { Request } from './request.ts'
 const SILENCE_S = 10
 const HEAD_POLL_MS = 200
 
-type Options = { report: (progress: Progress) => void; priority?: Priority; expected?: bigint }
+type Options = {
+  report: (progress: Progress) => void
+  /** Told of a denial that has yet to hold in a higher block. */
+  onDenial?: () => void
+  priority?: Priority
+  expected?: bigint
+}
 
 export class DecryptSession {
   readonly collector: Collector
@@ -29,7 +35,7 @@ export class DecryptSession {
 
   constructor(
     private readonly context: Context,
-    private readonly wait: Wait,
+    private readonly wait: Pick<Wait, 'signal'>,
     private readonly request: Request,
     private readonly options: Options,
   ) {
@@ -102,6 +108,7 @@ export class DecryptSession {
     const first = await getNewestBlock(context.ledger, 'latest')
     const refusal = await refusalAt(first, context, request)
     if (!(refusal instanceof AccessDeniedError)) return refusal
+    this.options.onDenial?.()
     for (; ; await sleep(HEAD_POLL_MS, wait.signal)) {
       const head = await getNewestBlock(context.ledger, 'latest')
       if (head.number > first.number) return (await refusalAt(head, context, request)) ?? null

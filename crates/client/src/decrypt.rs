@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 use veilpay_chain::Tag;
 use veilpay_cipher::{MAX_BOUND, SealingKey};
@@ -169,10 +170,17 @@ impl Decrypt {
             let id = query.id;
             let report =
                 on_progress.clone().map(|report| Box::new(move |waiting| report.lock()(waiting)) as Progress);
-            match DecryptSession::new(&self.client, query, report, deadline)
-                .run(self.key.clone(), self.expected)
-                .await
-            {
+            let on_denial = Notify::new();
+            let session = DecryptSession::new(&self.client, query, report, &on_denial, deadline);
+            let outcome = tokio::select! {
+                biased;
+                outcome = session.run(self.key.clone(), self.expected) => outcome,
+                Some(grants) = Box::pin(self.find_grants_early(&on_denial)), if !self.knows_grants => {
+                    self.edit().grants = grants;
+                    continue;
+                }
+            };
+            match outcome {
                 Ok(values) => return Ok(Decrypted { id, values }),
                 Err(Error::Denied) if !self.knows_grants => {
                     timeout_at(deadline, self.look_for_grants())
@@ -194,6 +202,18 @@ impl Decrypt {
                 self.edit().expiry = head.timestamp.saturating_add(VALIDITY.as_secs());
             }
             Ok(_) | Err(_) => sleep(RETRY_PAUSE).await,
+        }
+    }
+
+    /// Searches while a denial waits for a higher block, which an idle ledger does not make. The head may be on an
+    /// abandoned fork, so finding nothing proves nothing.
+    async fn find_grants_early(&self, on_denial: &Notify) -> Option<Vec<Vec<Handle>>> {
+        on_denial.notified().await;
+        loop {
+            match self.client.find_grants(&self.query().signed).await {
+                Ok(found) => return found.filter(|grants| *grants != self.request.grants),
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
         }
     }
 

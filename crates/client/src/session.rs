@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream, SelectAll, StreamExt};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use veilpay_chain::{Header, RpcError, Tag};
 use veilpay_cipher::SealingKey;
@@ -36,6 +37,8 @@ pub(crate) struct DecryptSession<'a> {
     gateways: Vec<usize>,
     on_progress: Option<Progress>,
     reported: Option<Waiting>,
+    /// Told of a denial that has yet to hold in a higher block.
+    on_denial: &'a Notify,
 }
 
 /// What comes of a call.
@@ -48,7 +51,13 @@ enum Event {
 }
 
 impl<'a> DecryptSession<'a> {
-    pub fn new(client: &'a Client, query: Query, on_progress: Option<Progress>, deadline: Instant) -> Self {
+    pub fn new(
+        client: &'a Client,
+        query: Query,
+        on_progress: Option<Progress>,
+        on_denial: &'a Notify,
+        deadline: Instant,
+    ) -> Self {
         let gateways = client.shared.gateways.ranked();
         Self {
             client,
@@ -58,6 +67,7 @@ impl<'a> DecryptSession<'a> {
             gateways,
             on_progress,
             reported: None,
+            on_denial,
         }
     }
 
@@ -107,7 +117,7 @@ impl<'a> DecryptSession<'a> {
 
     /// One call's updates, and then how it ended.
     fn call(&self, rank: usize, hedge: u8) -> BoxStream<'a, Event> {
-        let (client, query) = (self.client, self.query.clone());
+        let (client, query, on_denial) = (self.client, self.query.clone(), self.on_denial);
         let call = DecryptCall { hedge, ..query.signed.clone().into() };
         let next = move |open: Option<(Updates, Query)>| async move {
             let (mut updates, query) = open?;
@@ -115,7 +125,7 @@ impl<'a> DecryptSession<'a> {
                 Ok(Some(update)) => return Some((Event::Update(update), Some((updates, query)))),
                 Ok(None) => Event::Ended(None),
                 Err(problem) if matches!(problem.error, ProblemKind::Denied | ProblemKind::Expired) => {
-                    let refusal = Box::pin(ledger_refusal(client, query.id, &query.signed)).await;
+                    let refusal = Box::pin(ledger_refusal(client, query.id, &query.signed, on_denial)).await;
                     refusal.ok().flatten().map_or(Event::Ended(Some(problem)), Event::Refused)
                 }
                 Err(problem) => Event::Ended(Some(problem)),
@@ -183,12 +193,14 @@ async fn ledger_refusal(
     client: &Client,
     id: RequestId,
     signed: &SignedRequest,
+    on_denial: &Notify,
 ) -> Result<Option<Error>, RpcError> {
     let first = client.rpc().header(Tag::Latest).await?;
     let refusal = refusal_at(&first, client, id, signed).await?;
     if !matches!(refusal, Some(Error::Denied)) {
         return Ok(refusal);
     }
+    on_denial.notify_one();
     loop {
         let head = client.rpc().header(Tag::Latest).await?;
         if head.number > first.number {

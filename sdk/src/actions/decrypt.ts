@@ -98,19 +98,40 @@ export async function decryptLimbs(
       show()
     }
     const attempt = async (request: Request, sent = request): Promise<bigint[][]> => {
+      const { handles, grants: shown, expiry } = sent.signed.request
+      const over = new AbortController()
+      const signal = AbortSignal.any([wait.signal, over.signal])
+      let hasSearched = false
+      let foundEarly: Handle[][] | undefined
+      // This runs while a denial waits for a higher block, which an idle ledger does not make. The
+      // head may be on an abandoned fork, so finding nothing proves nothing.
+      const searchEarly = async (): Promise<void> => {
+        const found = await findGrants(context, sent.signed, signal).catch(() => null)
+        if (found === null) return sleep(RETRY_PAUSE_MS, signal).then(searchEarly, () => {})
+        if (!found || `${found}` === `${shown}`) return
+        foundEarly = found
+        over.abort()
+      }
       try {
-        return await new DecryptSession(context, wait, sent, {
+        const session = new DecryptSession(context, { signal }, sent, {
           priority: urgent.includes(at(request.signed.request.handles, 0)) ? 'urgent' : undefined,
           report: (progress) => report(request, progress),
+          onDenial: () => {
+            if (grants || hasSearched || signal.aborted) return
+            report(request, { stage: 'searching' })
+            hasSearched = true
+            void searchEarly()
+          },
           expected,
-        }).run()
+        })
+        return await session.run().finally(() => over.abort())
       } catch (error) {
-        const { handles, grants: shown, expiry } = sent.signed.request
         const signAgain = async (lists: typeof shown) => {
           wait.signal.throwIfAborted()
           report(request, { stage: 'signing' })
           return attempt(request, at(await sign([handles], lists), 0))
         }
+        if (foundEarly) return signAgain(foundEarly)
         // The ledger's time is ahead of this device's. It may be the one that is wrong, and it never goes back.
         if (error instanceof RequestExpiredError && Date.now() / 1000 <= expiry) {
           ledgerTime = Math.max(ledgerTime, error.ledgerTime)

@@ -257,13 +257,33 @@ async fn a_head_on_an_abandoned_fork_confirms_no_denial() {
     client.decrypt(&reader(), &[world.handle]).grants([]).await.unwrap();
 }
 
-// Known issue: idle-ledger-stalls-a-search
 #[tokio::test]
-#[should_panic(expected = "the read waits for a block")]
 async fn a_list_is_found_while_the_ledger_makes_no_block() {
     let world = World::new();
-    let client = granted_in(HEAD, &world, Ledger { is_idle: true, ..Ledger::default() }).await;
-    client.decrypt(&reader(), &[world.handle]).timeout(BRIEFLY).await.expect("the read waits for a block");
+    for block in [HEAD, 1] {
+        let client = granted_in(block, &world, Ledger { is_idle: true, ..Ledger::default() }).await;
+        read(&client, &world).await.unwrap_or_else(|error| panic!("in block {block}: {error}"));
+    }
+}
+
+#[tokio::test]
+async fn a_search_from_a_head_that_stands_still_denies_nobody() {
+    let world = World::new();
+    // Only a backend that has stopped is reached, and the grant came after its head.
+    let client = granted_in(HEAD + 1, &world, Ledger { is_idle: true, ..Ledger::default() }).await;
+    let error = client.decrypt(&reader(), &[world.handle]).timeout(BRIEFLY).await.unwrap_err();
+    assert!(error.is_delay(), "{error}");
+}
+
+// Known issue: idle-ledger-stalls-a-search. To the client this ledger is the same as the one above.
+#[tokio::test]
+#[should_panic(expected = "the denial waits for a block")]
+async fn a_stranger_is_denied_while_the_ledger_makes_no_block() {
+    let world = World::new();
+    let ledger = Ledger { denies: true, is_idle: true, ..Ledger::default() };
+    let client = world.client(ledger, [world.gateway(|_, _| Err(ProblemKind::Denied))]).await;
+    let error = client.decrypt(&reader(), &[world.handle]).timeout(BRIEFLY).await.unwrap_err();
+    assert!(matches!(error, Error::Denied), "the denial waits for a block");
 }
 
 #[tokio::test]
