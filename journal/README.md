@@ -99,6 +99,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`buried-vote`](bug-buried-vote.md) | An operator could vote wrongly and leave no evidence. |  | Partly fixed |
 | [`call-memory`](bug-call-memory.md) | One free `eth_call` of six bytes took 560 MB. |  | Fixed |
 | [`checkpoints-over-cap`](bug-checkpoints-over-cap.md) | With 35 operators or more, a backlog of checkpoints passed Ethereum's cap on gas. |  | Fixed |
+| [`codeless-check`](bug-codeless-check.md) | The SDK handed on false signatures when it asked a backend from before the deployment. |  | Fixed |
 | [`copies-ahead`](bug-copies-ahead.md) | Copies of one payslip's call stood ahead of everyone else's answers. |  | Fixed |
 | [`correction-unannounced`](bug-correction-unannounced.md) | The page offered to pay a corrected file as a new run, and did not say that its workers had been paid. |  | Fixed |
 | [`crowded-out-members`](bug-crowded-out-members.md) | Strangers' idle connections at the followers stopped blocks. |  | Fixed |
@@ -114,6 +115,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`free-sponsors`](bug-free-sponsors.md) | Where anyone's work is covered, a stranger can hold up payslips. |  | Open |
 | [`gate-hog`](bug-gate-hog.md) | One address could fill a gateway's gate, and delay or keep out every read but payslips. |  | Fixed |
 | [`health-charged-to-seat`](bug-health-charged-to-seat.md) | A stranger's calls on a shared connection counted as a member's. |  | Fixed |
+| [`idle-ledger-stalls-a-search`](bug-idle-ledger-stalls-a-search.md) | While a ledger makes no block, a read that must search for its lists waited, and a true denial still does. |  | Partly fixed |
 | [`insiders-debt`](bug-insiders-debt.md) | One tenant's reads kept out other tenants' during a backlog. |  | Fixed |
 | [`junk-operands-first`](bug-junk-operands-first.md) | A returning operator fetched the operands of junk before a salary. |  | Fixed |
 | [`late-address`](bug-late-address.md) | A request that started over waited behind the flood of whoever had brought it first. |  | Fixed |
