@@ -19,5 +19,6 @@ Opening the payslips' lane to every sponsor was tried first. It cured the first 
 **The fix had parked running balances,** which docs/contracts.md gives as the example of a mark. Each link took over its operand's figure, with all links that had been finished since. So a balance that was always a quarter of a second behind counted as parked after 3 s of links in all, until it had once caught up, and it waited 30 s behind later payslips. The link that would park the next one now adds up the unfinished work beneath it, within the block's allowance for walks. `a_running_balance_that_is_always_a_little_behind_stays_a_payslip` failed before that. A balance that does fall 3 s behind, or comes to that link when its sponsor has no allowance left, stays parked until its newest link is finished: otherwise one addition could free any parked work.
 A second independent review could not unpark saved work with that repair. By reading, the sum is never less than the longest unfinished path, and a walk that is cut short keeps the old figure. In the engine it kept chains of 2.5 to 6 s at their length for 40 blocks, hung work on them, and released it, both bare and under one more operation, and did the same with a chain of a minute. No payslip waited more than 0.12 s.
 **That repair had let one sponsor park another's balance.** A sponsor that spent 25 core-seconds on operations at the end of a path of just under 3 s used up one block's walks. Another's running balance that needed its walk in that block then waited 30 s behind later payslips, and under 2 s when the path was shorter. `a_sponsor_that_spends_the_allowance_for_walks_cannot_park_the_running_balance_of_another` showed it, and lost its mark with the same numbers and limit. The cause was that all sponsors, and best-effort work, drew on one allowance in the order of arrival. Now each sponsor of a block's covered work also has an equal share of another 100,000 links, which it spends first. The shares are given just before that work is admitted, so best-effort work gets only what is left of them. What a walk finds is unchanged, so it frees no saved work. `many_sponsors_walk_no_more_than_one_and_free_no_work_behind_a_long_chain` fails if the shares are not divided, or if a walk that is cut short lowers the figure.
-This costs up to twice as many links walked for these figures in a block, whose time was not measured. By reading, many sponsors together can still shrink a share: with 200 in one block it is 500 links, so a balance that is further behind than that needs the common allowance. That takes their quotas, or [a network where sponsors are free](bug-free-sponsors.md). The shares have not been attacked.
+This costs up to twice as many links walked for these figures in a block, whose time was not measured. By reading, many sponsors together can still shrink a share: with 200 in one block it is 500 links, so a balance that is further behind than that needs the common allowance. That takes their quotas, or [a network where sponsors are free](bug-free-sponsors.md).
+An independent review did not break the shares. By reading, a link taken from a share leaves the common allowance as it was, best-effort work cannot spend a share before the block's covered work, and a walk that is cut short never lowers the figure. It ran the two tests above, which passed, and did not play the many sponsors.
 The simulated waits of `rush`, `deep-chains` and `hostile-tenants` on seed 43742 are the same with and without the first repair, and were not compared for the shares. The first case's test has the same numbers and limit as before.

@@ -29,4 +29,6 @@ The sender's tests of this bug passed three times side by side on one core of a 
 
 - **A transaction without a tip did not follow the base fee,** since every raise carried the tip again. Once the base fee had passed its offer, anvil had it cancelled for lack of funds, though the account could pay the new fee.
   Behind an endpoint that keeps such a transaction waiting, it never landed. The bundled ledger's base fee is fixed, so it was not affected. The sender now also raises the offer that has no tip, which a ledger that holds the old one gets within 64 blocks.
-  Tests, both of which failed before: `an_account_that_cannot_afford_the_tip_still_follows_a_base_fee_that_rises` and `an_account_that_cannot_afford_the_tip_replaces_what_a_ledger_holds_below_the_base_fee`. That repair has not been attacked.
+  Tests, both of which failed before: `an_account_that_cannot_afford_the_tip_still_follows_a_base_fee_that_rises` and `an_account_that_cannot_afford_the_tip_replaces_what_a_ledger_holds_below_the_base_fee`.
+  A third review did not break that repair. It ran both tests, and three variants that were not kept: three waiting transactions on each kind of ledger, and two rises on one that holds them. All landed once and in order.
+  By reading, versions cannot pile up at a steady base fee, and a cancellation is not put off for ever. The account still needs the money for twice the new base fee, as it does to send at all.
