@@ -18,4 +18,8 @@ For the same reason, a reader whose early search began at the head of an abandon
 **Test.** `a_list_is_found_while_the_ledger_makes_no_block` in `crates/client/tests/gateways/main.rs` is the first case. It was expected to fail, and now passes, for an old grant too. It now has the usual time-out, since it is meant to succeed. In the SDK, "a grant is found while the ledger makes no block, and nobody is denied" fails without the fix.
 `a_search_from_a_head_that_stands_still_denies_nobody` holds the stopped backend, and `a_stranger_is_denied_while_the_ledger_makes_no_block` is expected to fail. The tests of [fork-hides-a-grant](bug-fork-hides-a-grant.md) pass unchanged.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review found no false denial, hang or unhandled rejection in either client, and one weak test.
+It read both clients. The early search cannot deny, and it ends with its session. It ran the 33 Rust tests of gateways and the SDK's 13 of false denials, which passed. With the head standing still, it then failed each of the SDK's first twelve ledger calls in turn, and every allowed read succeeded. Aborting at each of them left no rejection unhandled. The Rust client got no such new attack, and the fault tests and the audit were not run.
+`a_list_is_found_while_the_ledger_makes_no_block` is as strict with the usual time-out. Its old form, with 4 s, passes too, in 0.2 s, and the new form fails when the early search is taken out, since that ledger never makes a block.
+`mutants/denial-believed.patch` adds the same line in the same place. Four of the Rust tests fail with it. It was not run under the checker.
+The weak test is the SDK's new one. It pins the head of a ledger that goes on, and that keeps state only from 8 blocks before the final one, which there is two or three seconds. The review's copy of that set-up timed out once the pinned block was older, so the test can fail on a loaded machine, though it was not itself seen to.
