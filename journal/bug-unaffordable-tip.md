@@ -32,3 +32,6 @@ The sender's tests of this bug passed three times side by side on one core of a 
   Tests, both of which failed before: `an_account_that_cannot_afford_the_tip_still_follows_a_base_fee_that_rises` and `an_account_that_cannot_afford_the_tip_replaces_what_a_ledger_holds_below_the_base_fee`.
   A third review did not break that repair. It ran both tests, and three variants that were not kept: three waiting transactions on each kind of ledger, and two rises on one that holds them. All landed once and in order.
   By reading, versions cannot pile up at a steady base fee, and a cancellation is not put off for ever. The account still needs the money for twice the new base fee, as it does to send at all.
+
+That repair also moved the mining loop of the older test `fees_follow_a_base_fee_that_rises_and_an_earlier_process_that_paid_too_little_holds_up_nothing` into the function `final_notes_at`.
+Another independent review read that change, and found the test as strict: its base fee, its 30 ms between blocks, its wait for finality and its assertion are the same. That review did not run it.
