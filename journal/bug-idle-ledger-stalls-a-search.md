@@ -23,3 +23,4 @@ It read both clients. The early search cannot deny, and it ends with its session
 `a_list_is_found_while_the_ledger_makes_no_block` is as strict with the usual time-out. Its old form, with 4 s, passes too, in 0.2 s, and the new form fails when the early search is taken out, since that ledger never makes a block.
 `mutants/denial-believed.patch` adds the same line in the same place. Four of the Rust tests fail with it. It was not run under the checker.
 The weak test is the SDK's new one. It pins the head of a ledger that goes on, and that keeps state only from 8 blocks before the final one, which there is two or three seconds. The review's copy of that set-up timed out once the pinned block was older, so the test can fail on a loaded machine, though it was not itself seen to.
+Its calls now read the newest state, which is the same. With a pause of 8 s after the head is pinned, the old form timed out and the new one passes.
