@@ -13,3 +13,5 @@
 **Test.** `strangers_are_read_four_megabytes_a_second_whatever_the_size_of_the_blocks`, in `crates/keynode/tests/machine/memory.rs`. It is the first case, and fails without the fix.
 
 **Attack.** An independent review ran the test of [stranger-backlog](bug-stranger-backlog.md), which still passes. By arithmetic, 580 blocks of 20 KB cost each class six blocks more, or three seconds, so that bug is not back. It did not play the audit.
+
+**Commits.** 755d7cc.

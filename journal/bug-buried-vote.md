@@ -29,3 +29,5 @@ In `votes_count_at_once_though_their_operators_have_no_room_for_more_in_doubt`, 
 
 **What is still open.** A liar that has filled its room can bury a further vote. To stay unnamed, it must fill it with votes that are right and ahead of all but five other operators, or on handles that the key node gives up before they are decided.
 No wrong value can be accepted in this way. Keeping every vote is what took the memory, and refusing to count a vote would leave no exhibit either. `a_wrong_vote_is_kept_while_its_operator_has_no_room_for_more_in_doubt` is expected to fail.
+
+**Commits.** cfe5090, ee39b77.

@@ -13,3 +13,5 @@
 **Test.** `a_backlog_of_checkpoints_fits_ethereums_cap_with_any_quorum` in the operator's `recorder.rs`. Without the fix it fails at a quorum of 24.
 
 **Attack.** An independent review only read it. A committee has at most 64 members, so the test covers every quorum, and a transaction holds at least 12 checkpoints. Those that are left out keep their turn, and go into the next transaction. The other fixed amounts of gas fit: a dealing declares at most 6.6 million, and a gateway closes a batch at 8 million. Nothing broke. No network of that size was run.
+
+**Commits.** ec4d76e.

@@ -16,3 +16,5 @@ The one is Payroll's `checkCredit`. The page, and the command line before an adv
 **Test.** "its false signatures do not pass at a backend from before the deployment" in `sdk/test/network.test.ts`, which is the first case. It fails without the fix.
 
 **Attack.** An independent review saw the test fail without the second call, and attacked the rest by reading. The fix held. Both calls name one hash, so it does not matter which backends answer them, and viem batches no such call into a multicall. An empty answer is not taken for a revert, so no honest gateway is named for it. The check reads only the committee, so any block that has the contract gives the same verdict.
+
+**Commits.** f8a736a.

@@ -14,3 +14,5 @@
 **Attack.** An independent review read the fix, and found no way through it. It looked hardest for a caller that holds its address's turn, or one of the gate's, by not reading.
 None can: the HTTP library asks for the next line before it asks for room to send it, and an HTTP/1 reply has a task of its own.
 A payslip's call that is itself a copy still waits behind the other copies at its address, which is part of [same-address-flood](bug-same-address-flood.md).
+
+**Commits.** 2141f27.

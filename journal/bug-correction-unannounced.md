@@ -17,3 +17,5 @@ The command line stays as it is. It refuses a corrected file under the old numbe
 **Attack.** An independent review broke it. The page looked for the last payments only if it had nothing else to say. A correction that takes out a month's only bonus makes the file equal to an earlier month's, and the page then named that old run alone, and not the one that had just paid these workers. A run that was abandoned, or begun with another wallet, hid it in the same way (read).
 The page now names those runs whenever it offers to pay everyone. `a correction that equals an older file…` in `web/test/periods.test.ts` fails without that.
 A second review read that repair, ran nothing, and found no hole. Both choices that pay everyone now look for the last payments, a run is left out only if another sentence names it, and a dismissal does not erase when a worker was last paid.
+
+**Commits.** 493e02c, aebac57.

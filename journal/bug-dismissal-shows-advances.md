@@ -37,3 +37,5 @@ That program seldom dismisses anyone during instalments: seed 4712 kept every pr
 By reading, no cheaper way to an advance is left. Only the employer's changes of a limit under a debt raise the bound of what is handed back, and it would take 29 million of them to block a dismissal. The price stays one in the books: an employer whose worker hands the debt back has lost nothing. The model of `payroll-under-faults` follows the rule (read), and the replaced tests are as strict as before. Both planted bugs that patch Payroll still fit, with 24,488 and 24,421 bytes.
 
 One thing was untrue. The dismissed worker's last payslip lists an instalment as repaid, and the page said only that there is no credit limit. It now says that all advances are owed and that instalments went back, which `the employer reads a dismissed worker's debt…` in `web/test/story/workers.ts` asserts. It shows no amount. A second review read that notice against the contract, and it held: only a dismissed worker with a debt can see it, and every such dismissal hands the instalments back. It goes when the employer closes the debt.
+
+**Commits.** 8885beb, 4b39de7.

@@ -28,3 +28,5 @@ Ported tests: the Rust client's scripted ledger now makes a block whenever it is
 A third review attacked that repair. It found no false denial within those assumptions, and one new stall, which has since been fixed for allowed readers: [idle-ledger-stalls-a-search](bug-idle-ledger-stalls-a-search.md).
 In the SDK a stranger was still denied when the final block was the head, when it was the first block, when every other head was stale, and after the head had stood still for 12 s. Payday on anvil passed with its denials, as did the short storm with its strangers, and five of the fault tests, with lying gateways, stale backends and a ledger that stops. The review only read the audit, and did not measure what the waiting strangers of a flood ask of the ledger, which is five heads a second each.
 The three ported tests are as strict as before, and each failed against a planted fault. For the Rust ledger those were a search that ends at its own last block, a failed search that denies, and a denial of a request that is in a block. In the SDK they were a search that reads no receipts, and a client that forgets its highest head.
+
+**Commits.** 7d4fb32, f7a4914.

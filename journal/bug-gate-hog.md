@@ -17,3 +17,5 @@ An honest crowd from many addresses still delays everyone's reads but payslips, 
 **Attack.** An independent review read the fix, and found no way for one address to stand ahead of another or to keep it out. The gate's changed tests are as strict as before.
 By calculation, some twenty addresses that come one after another can put four times its capacity in the gate, and then only the server's limits bound it.
 A reader at the flood's own address is still refused with it, while others get in. That is part of [same-address-flood](bug-same-address-flood.md).
+
+**Commits.** 2141f27.

@@ -37,4 +37,4 @@ A fourth review read that repair, ran its test on real processes, and wrote no n
 It noted a cost, by reading. A reader who hangs up loses its place, and the Rust client waits two minutes by default. So once the tenth is spent, a poor account serves only those who wait longer: with one ether, at a gwei, a turn comes every 95 s. The cure is the top-up that the log asks for.
 It accepted both replaced tests. The pool's keeps its bounds on gas, and the new test holds the refusal that is left. The other keeps its bound and counts one request more, but reads the balance while strangers still wait, so the pool's test is the one that holds the long run. It asserts no time. No fault was planted for either.
 
-**Commits.** 968617e.
+**Commits.** 968617e, 69acdba, 7172067.

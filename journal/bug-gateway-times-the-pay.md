@@ -49,4 +49,4 @@ By reading, the review found no step of verification or of a table's growth that
 Less folding shows a reader nothing new, since it could always ask for an unfolded read. Small differences of time were not measured on a quiet machine.
 The ported tests are as strict as before. Those that were removed held an order of jobs, which matters only while decoding can be timed.
 
-**Commits.** 6896445.
+**Commits.** 6896445, 4837f4e, 7307dd6, fabba2f, ade36c2.

@@ -16,4 +16,4 @@ The page's test failed now and then. Once it had heard of a new salary, the page
 
 **Attack.** An independent review read both clients against `requestAdvance`, and found no condition that they miss. It ran the tests in Rust, which pass, and not the page's. The page may show the old figure for one poll after a change.
 
-**Commits.** 466e86c, 53d089a.
+**Commits.** 466e86c, 53d089a, 6daa67b.

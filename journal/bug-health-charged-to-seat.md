@@ -13,3 +13,5 @@ The ledger did the same for a path that it does not know.
 **Test.** `a_strangers_call_for_health_on_a_connection_that_a_seat_used_is_not_charged_to_the_seat`, and the unknown path in the ledger's `a_replica_is_heard_while_a_stranger_at_its_own_address_fills_the_node`. Both failed before.
 
 **Attack.** An independent review read the routes of the nodes and of the ledger, and found none left outside that layer.
+
+**Commits.** a6df2d6.

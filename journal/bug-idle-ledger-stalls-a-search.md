@@ -25,3 +25,5 @@ It read both clients. The early search cannot deny, and it ends with its session
 The weak test is the SDK's new one. It pins the head of a ledger that goes on, and that keeps state only from 8 blocks before the final one, which there is two or three seconds. The review's copy of that set-up timed out once the pinned block was older, so the test can fail on a loaded machine, though it was not itself seen to.
 Its calls now read the newest state, which is the same. With a pause of 8 s after the head is pinned, the old form timed out and the new one passes.
 A further review found the test as strict as before: its assertions, limits and pinned head are unchanged, it passes, and it still times out (at 25 s) when the SDK's early search is taken out.
+
+**Commits.** 18dd4e4.

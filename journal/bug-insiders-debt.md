@@ -21,3 +21,5 @@ A budget now keeps what other classes' streams owe apart, and pays that and its 
 
 A second independent review attacked that repair, and it held. Other firms' misclassed reads now share one queue with the insider's, so it ran `an_insiders_debt_gets_no_other_firms_read_shed` beside reads of 32 handles too. None was shed, and the test keeps that case.
 By reading, neither kind of debt can get ahead by more than one request while both wait, and a stream that closes has both kinds settled. No real gateway was tried.
+
+**Commits.** 755d7cc, 1f83db6.

@@ -12,3 +12,5 @@
 **Test.** `a_salary_is_fetched_ahead_of_the_operands_of_junk` failed before the fix and passes with it. The unit tests of `operands.rs` now give each handle a tier, with the same assertions. Real processes were not run.
 
 **Attack.** An independent review ran the case that had no test, junk that is in memory when it is paid for: `an_operand_of_junk_that_is_paid_for_is_fetched_ahead_of_the_others` passes. By reading, junk may fill the rest of a salary's call, but a peer proves handles in the order asked, and within a budget. The ported unit tests are as strict as before.
+
+**Commits.** ee01355.

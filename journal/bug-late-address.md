@@ -12,3 +12,5 @@
 **Test.** The pool's `a_request_that_starts_over_waits_at_an_address_that_joined_it_after_its_admission` is the first case. It failed before, and passes now.
 
 **Attack.** An independent review read the fix and ran its test. It found no way past it but the 16 addresses that are told above.
+
+**Commits.** 07e700b.

@@ -39,4 +39,4 @@ One cost remains: a request that was dated by a ledger which lies about the time
 A third independent review read the second attempt, ran the tests in `clocks.rs`, and did not break it. A follower's readings of the others may be old, but a leader has a fresh one before its first block, so it takes two wrong clocks to move the middle.
 The argument that no fix is possible holds for a node that must start unaided. One cost was missing: the note does not say for how long a leap has been doubted, so each restart begins that hour again.
 
-**Commits.** b4c8cdf, f7155ed, 32d3232.
+**Commits.** b4c8cdf, f7155ed, 32d3232, 7132f87.

@@ -19,3 +19,5 @@ The Rust client names no gateway to its caller.
 
 A second review read both repairs, and broke the second. The 10 s went on counting after a gateway had refused, while the ledger was asked about it, so a slow ledger had an honest gateway named for saying nothing. The count now ends with the refusal ("a gateway is not called silent while the ledger is asked about its refusal", which fails without that). A third review saw that test fail without the repair, and held the ledger's head still for 12 s after true refusals. No gateway was named.
 The first held. Only a failure of the ledger spares a gateway, and a refusal that the ledger contradicts still names it.
+
+**Commits.** 74cab81, 37e8f16, 19cf3b3, f7a4914.

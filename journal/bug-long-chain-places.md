@@ -12,3 +12,5 @@
 **Test.** `a_sponsor_that_requests_every_link_of_its_chain_does_not_keep_anothers_sum_serial` failed before the fix, and with only its first half, and passes now.
 
 **Attack.** An independent review read for a way for one sponsor to take another's places or its turn, and found none. Each sponsor's shortest chain is walked before anyone's second. Many sponsors together can still use up a block's walk, which takes their quotas, or [a network where sponsors are free](bug-free-sponsors.md). The helper that the older test now uses changes no assertion. This was only read.
+
+**Commits.** ccb8a20.

@@ -15,3 +15,5 @@
 By reading, the test would have failed about once in 500 runs: when two addresses share a queue it lasts longer, and it counted the look-ups of three seconds. It now holds them to the time that has passed, with the same margin.
 Another independent review checked that change, and found it as strict: the workload and the check of turns are the same, and the count is still held to within 200 on both sides.
 It forced one address into the stranger's queue. The test then lasted 8 s and passed with 2,590 look-ups of 2,602, which the old limit of 1,800 would have failed.
+
+**Commits.** 2141f27.

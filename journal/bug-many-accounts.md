@@ -70,4 +70,4 @@ reports a failure only from a final block, and `veilpay payroll` then says that 
 The replaced test could not be kept, since its pay run would have to pass a crowd that really pays more. The new one is weaker in that the pay run raises its tip, and its rig assumes that a winner is included.
 The tests on a real node hold both halves, so together they are as strict. A stall now takes both a crowd and the highest bid, and its price is low: about 15 ether an hour.
 
-**Commits.** b4c8cdf.
+**Commits.** b4c8cdf, 8d27e5c, 821b3b6, 359b87c, 519c02b, 5bfb70a.

@@ -17,3 +17,5 @@ A bad gateway can still empty the second one. A node that has restarted then rea
 **Attack.** An independent review only read it. The second cache has the same bound as the first, is in [the table of bounds](../docs/key-nodes.md#bounds), and learns only what is final, so a reorganization leaves nothing in it.
 A want is judged in the same step in which its block is learned, so emptying that cache cannot come between. Grants that are split between the two caches are asked of the ledger, which costs time.
 Replays still refresh old entries of the first cache. To push out a new payslip they would have to touch all 262,144 before its block is final, after which the block is read again. Nothing broke.
+
+**Commits.** 755d7cc.

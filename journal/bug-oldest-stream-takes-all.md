@@ -16,3 +16,5 @@ The tests' world now serves streams oldest first, as a real node does. It used t
 
 **Attack.** An independent review ran the tests, and read the rest: a stream that leaves with debts or during its read, and one that never reads. Nothing broke, and the change to the tests' world weakens no test.
 A stranger who keeps reconnecting can still overdraw the strangers' budget, and so slow other strangers, as before the fix. Readers who go through a gateway are not affected.
+
+**Commits.** 755d7cc.

@@ -14,4 +14,4 @@
 
 **Attack.** An independent review looked for other calls whose gas a worker can raise. The pages add only a quarter to the estimate of a pay batch. It ran a batch in which all 15 workers draw after the estimate, without quota: that adds 19%, so it held (`test_advancesThatSettleAfterAnEstimate…`). The command line's fixed limit for a batch did not: see [dearest-batch](bug-dearest-batch.md).
 
-**Commits.** 4da79d8.
+**Commits.** 4da79d8, 4b86f8d.

@@ -13,3 +13,5 @@
 **Test.** `an open page follows the firm again…` in `web/test/mistakes.test.ts`, which is the first case. It fails without the fix.
 
 **Attack.** An independent review ran the test again, and read the rest. A search that fails on a block which is not yet final is cured by a later snapshot. Polls that overlap cost at most one more snapshot, and the snapshot asks for logs only by a block's hash. The only other follower is the list of readers, which shows its error and no false list, and looks back 4,000 blocks when it is loaded again. The test that was moved to a helper refuses the same searches as before. Nothing broke.
+
+**Commits.** 546569a.

@@ -22,3 +22,5 @@ A second independent review could not unpark saved work with that repair. By rea
 This costs up to twice as many links walked for these figures in a block, whose time was not measured. By reading, many sponsors together can still shrink a share: with 200 in one block it is 500 links, so a balance that is further behind than that needs the common allowance. That takes their quotas, or [a network where sponsors are free](bug-free-sponsors.md).
 An independent review did not break the shares. By reading, a link taken from a share leaves the common allowance as it was, best-effort work cannot spend a share before the block's covered work, and a walk that is cut short never lowers the figure. It ran the two tests above, which passed, and did not play the many sponsors.
 The simulated waits of `rush`, `deep-chains` and `hostile-tenants` on seed 43742 are the same with and without the first repair, and were not compared for the shares. The first case's test has the same numbers and limit as before.
+
+**Commits.** b3f144f, d2c039a, 4c7669e.

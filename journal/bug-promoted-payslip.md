@@ -12,3 +12,5 @@
 **Test.** `a_payslip_that_was_best_effort_ranks_as_one_once_it_is_paid_for` failed before the fix, when it could not yet give the demand again, and passes with it.
 
 **Attack.** An independent review added `a_read_that_waits_for_best_effort_work_goes_ahead_once_that_is_paid_for`, on real processes. It passes, and fails without the coordinator's line. By reading, a read that key nodes took in as best effort, because its contract then had no quota at all, is no demand even after the promotion. Its value is then computed as ordinary covered work.
+
+**Commits.** 62c5b3e.

@@ -58,4 +58,4 @@ The review read the new kind of want, and found no way to a wrong release. The k
 The checker judges such a release like any on the ledger, by its id and its block, but no storm sends a false one. So the planted bug `shared-request-unproven` names the test above, which was seen to catch it.
 By reading, a public value beside a private one is always charged to somebody, and is covered only if both have a quota. A false claim costs a comparison and at most one reading, and its memory is charged to its caller. The replaced and removed tests are as strict as they were.
 
-**Commits.** 968617e, dbebbcc.
+**Commits.** 968617e, dbebbcc, 51ec121, 07e700b, 69acdba, 7172067, 6c43051.

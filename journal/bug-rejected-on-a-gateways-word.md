@@ -13,3 +13,5 @@
 **Test.** "the dashboard shows the committees, and follows a handle to its checkpoint" now has gateways that tell this lie, and fails without the fix.
 
 **Attack.** An independent review read the page and `proveHandle`, and ran the test. The proof's verdict follows from the ciphertext that was checked against the checkpoint, so a gateway can neither make nor hide a rejection once there is a proof. Nothing broke.
+
+**Commits.** eaf838b.

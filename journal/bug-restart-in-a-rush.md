@@ -19,3 +19,5 @@ A second independent review found no stall and no lost operation in that repair.
 **But the first fix had let a sponsor pass the memory bound,** against O7. Only the request for the next blocks looked at the memory. A block that was read because covered work built on its best-effort programs was hurried too, if it was the next. So one program that built on junk in each unrecorded block had them all taken in: 4,041 operations in `a_program_that_builds_on_every_unrecorded_block_does_not_have_them_hurried_into_a_full_memory`, where 141 may be. The memory is now looked at when a block arrives, and one that finds no room is read again later. So with its memory full, an operator may download eight blocks for each that it hurries, which was not measured.
 A third independent review read that repair, and found no stall, no lost block and no way past the bound. A block that finds no room stays the next to hurry, and cannot enter the page, so the disk's mark cannot pass it. Its best-effort programs are deferred once, and its checkpoint is taken when it is hurried. It is wanted again once there is room or no hurried batch is open, and an open one needs only older blocks, which the page and the second reading still supply. While it must wait it is not asked for, so the reader does not spin, and a program can have it read out of turn only once. The memory can still pass its limit by one hurried block, and by the best-effort work that a sponsor pays for. This was only read.
 The replaced test has the same limit, and asks for the start as the operator does. The simulator's checks are unchanged. Its operators still claim their start as settled, which misleads peers more than a real operator would. Still without a test: that the operator's process asks for the hurrying at all. Without that call the blocks would be computed later, in the page. Only read: an operator that is backfilling repeats an old claim, so a peer may hurry recorded blocks ahead of the unrecorded ones.
+
+**Commits.** 5b969f3, 94b81c1, b69c0fc, 9211aba.

@@ -49,3 +49,5 @@ A real ledger node with a limit of 64 MiB then took 270,000 connections from ten
 It grew by 184 MiB, which is within three times the limit, and answered all 533 honest probes. `caller_memory.rs` passed on an overloaded machine.
 
 The six replaced tests in the node's `crowding.rs` and `callers.rs` each failed against a fault planted in what it first guarded: uncharged bodies, announced frames and HTTP/2 after empty lines, and seats that get no account or never leave it. The other six were read, and are as strict.
+
+**Commits.** a6df2d6, a922627.

@@ -17,3 +17,5 @@ Both were shown on the account alone, by `closing_the_first_keeper_of_a_buffer_m
 
 Another review read that repair, and wrote no new attack. It followed a connection that keeps one buffer twice, a first keeper that lets go before the second, and a buffer whose keepers were all closed. In each the counts balance, and no room is lent that a close does not free.
 It ran `crates/cli/tests/caller_memory.rs` once on real nodes with the repair, and that passed.
+
+**Commits.** a922627, fe1a735.

@@ -12,3 +12,5 @@
 **Test.** `operators_that_share_a_server_do_not_vote_on_each_others_results` is the first case, on real processes. It failed before the fix and passes with it.
 
 **Attack.** An independent review read for another way to a foreign result, and found none: equal job ids, an earlier process, partial sums, and one identity on two networks. Heartbeats are still shared, so operators overbook a worker, which costs retries. The changes to the tests' cluster alter no assertion. This was only read.
+
+**Commits.** cb2bfd8.

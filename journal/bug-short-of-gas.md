@@ -12,3 +12,5 @@
 **Test.** `an_operator_that_cannot_afford_a_whole_backlog_of_checkpoints_records_what_it_can` is the first case. It failed before the fix and passes with it.
 
 **Attack.** An independent review read the fix, and found no fault. A submission that is short of funds never leaves the process, so halving can send nothing twice, and the checkpoints that are left out come due again after 12 blocks. The oldest go first, whatever their tier.
+
+**Commits.** 6278282.

@@ -15,3 +15,5 @@ The waits themselves are by design, and [ledger.md](../docs/ledger.md#replicas) 
 
 **Attack.** An independent review ran the test, and read the rest. It found no hole: the check runs from the start and apart from the engine, and its clock is reset only when the replica is level with a leader.
 The first error can take up to 20 s, since the check runs every 10 s. Only a replica that starts alone has a test.
+
+**Commits.** fbcb24e.

@@ -14,3 +14,5 @@
 
 **Attack.** An independent review read the changes, searched both clients and the pages for other uses of `latest`, and found none that gives a no on a stale backend's word. It wrote no test of its own. The replaced test is stricter than the old one.
 A client whose every call reaches a stale backend, and which has never heard a newer block, still cannot tell (W22).
+
+**Commits.** 7d4fb32.

@@ -18,3 +18,5 @@ So it needs no other disk when the proposal is sound. If fetched blocks ever do 
 **Attack.** An independent review read the fix, ran its test and the older one on stale proposals, and did not break it. The new test failed against a build from before the fix. Every proposal that was doubted before is still doubted, and a doubt only waits
 for a committed block, so the fix can neither fork the chain nor skip a block. It followed a reorganization that is half applied, two proposals with one parent, entries that arrive late, and a snapshot that arrives during the wait.
 With two proposals on one parent the search follows only the first, which at worst causes a needless fetch.
+
+**Commits.** 54b9978.

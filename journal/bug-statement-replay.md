@@ -17,3 +17,5 @@ A reader can repeat its own old requests without an allowance, behind its firm's
 **Test.** The pool's `replays::replays_of_all_that_an_employer_has_read_do_not_use_up_its_allowance` and `replays::replayed_statements_stand_behind_a_new_one_and_give_way_to_it` are the first cases. Both failed before, and pass now. It was not played on real processes.
 
 **Attack.** An independent review read the fix and ran its tests, and found no way past it but those told above. A replay that would cost gas still counts against the allowance, and a filter that is full only makes requests stand back. The 32 MiB were in no stated ceiling, and now are in docs/operating.md.
+
+**Commits.** 8ceb2e3.

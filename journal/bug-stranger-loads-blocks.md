@@ -18,4 +18,4 @@ Each fails when its part of the fix is taken out. The first case, run again on r
 **Attack.** An independent review only read the fix, and found no hole: the budget outlives a stream, naming another class gets a stranger no second read, and a finished read wakes every stream that waits for it.
 The bound of 300 million gas has no test of its own.
 
-**Commits.** f9bf482, 0d6724e, 05fdad5.
+**Commits.** f9bf482, 0d6724e.

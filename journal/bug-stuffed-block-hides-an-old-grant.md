@@ -14,3 +14,5 @@
 
 **Attack.** An independent review read both searches for an unread block that ends in a denial, or in a loop that makes no progress, and found neither. It ran the SDK's tests. The renamed test keeps its two old cases.
 A reader who really has no grant, and names no lists, waits until its time-out for as long as such a block cannot be read.
+
+**Commits.** 7d4fb32.

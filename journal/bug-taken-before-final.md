@@ -16,3 +16,5 @@
 It now also compares the headroom, and goes by the credit that it read only while the ledger still shows that one. The case "gives way to a pay of the same version" fails without that. The pages' story and `referenced-advance.test.ts` were run too.
 
 A second review attacked that repair by reading, and it held. A headroom that an advance left is a handle of that request's own input, so no other history has both it and the version. Once a debt is repaid the headroom is the limit again, but then the page only says that it cannot tell.
+
+**Commits.** 02e5144, cdfd621.

@@ -14,3 +14,5 @@
 **Attack.** An independent review read that the store's checksum covers both tables, like every other, and that only final blocks write to them, so no reorganization touches them. The simulator now checks that no list is left in the end.
 **A crash could lose the pointer.** A batch that was completed after its checkpoint, as is usual for an operator that catches up, got it only with the next final block, and a restart in between never came back to it. Such a batch now gets it when it is saved, and a best-effort one before it leaves the backlog. `a_batch_that_is_completed_after_its_checkpoint_proves_its_repeats_at_once` failed before that. A second independent review read that repair for hurried blocks too, and found no fault. A record that is final when the batch is saved gets its pointers at once, and any other holds the disk's mark back until it has them.
 `a_handle_is_proved_by_its_third_batch_if_only_that_is_recorded` now runs the first case on real processes, and fails without the coordinator's call.
+
+**Commits.** a16c989, 1431efc.

@@ -22,3 +22,5 @@ A tip that rises after the last offer still leaves the transaction waiting, and 
 A second independent review read that repair together with the ledger's bids and [unaffordable-tip](bug-unaffordable-tip.md), and ran the sender's tests. It held: no offer passes the cap, and each replacement raises both fees, as the ledger demands.
 What broke is in that other entry. The SDK has no such sender. It leaves the fees of its two transactions to the caller's wallet, so it has neither the cap nor the raises.
 By reading, the reference ledger's [suggestion](bug-many-accounts.md) of at most 1 gwei is below the limit, so the two fixes do not meet. The changed test is as strict as before.
+
+**Commits.** 5fa473b, 5e3bbcf.

@@ -35,3 +35,5 @@ The sender's tests of this bug passed three times side by side on one core of a 
 
 That repair also moved the mining loop of the older test `fees_follow_a_base_fee_that_rises_and_an_earlier_process_that_paid_too_little_holds_up_nothing` into the function `final_notes_at`.
 Another independent review read that change, and found the test as strict: its base fee, its 30 ms between blocks, its wait for finality and its assertion are the same. That review did not run it.
+
+**Commits.** f64144f, 5b815d6, 035c7c8.

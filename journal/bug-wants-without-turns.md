@@ -22,3 +22,5 @@ The test is `fairness::a_sponsor_who_asks_first_for_a_firms_public_value_does_no
 
 A third review read that repair, ran no attack, and found no way to break it. A stranger cannot make votes be dropped again and again, since a handle moves at most once while it is wanted. Nor can it enter a publisher's turn: the ledger names nobody for any other request for public values.
 The move cancels the handle before it asks again, and removes its timers. The test runs on a simulated clock, so load cannot fail it.
+
+**Commits.** 82edde3, 03a0400.
