@@ -7,8 +7,8 @@ import type { Readers } from './clients/readers.ts'
 import { now, type Outage, type RunRecord } from './record.ts'
 import type { Cluster, Member } from './rig/cluster.ts'
 import { NATS_OPERATORS } from './rig/deploy.ts'
-import { type Impostor, lyingKeyNode, truthFrom } from './rig/impostors.ts'
-import { startLiar } from './rig/liar-thread.ts'
+import type { Impostor } from './rig/impostors.ts'
+import { startLiar, startLyingKeyNodes } from './rig/liar-thread.ts'
 import { type Dice, must, range, sleep, until } from './util.ts'
 
 export type Stage = {
@@ -203,8 +203,8 @@ export const ACTS: { [name: string]: Act } = {
     const [keySource, ...keySeats] = dice.sample(cluster.all('keynode'), 3) as [Member, ...Member[]]
     record.liars.push(...[...seats, ...keySeats].map(({ name }) => name))
     await cluster.kill([...seats, ...keySeats])
-    const truth = await truthFrom(record, keySource, must(cluster.all('gateway')[1]))
-    const keyLiars = keySeats.map((seat) => lyingKeyNode(record, seat, keySource, truth, readers))
+    const gateway = must(cluster.all('gateway')[1])
+    const keyLiars = await startLyingKeyNodes(record, keySeats, keySource, gateway, readers.asked)
     for (const manner of ['collude', 'bait'] as const) {
       const liars = await Promise.all(seats.map((seat) => startLiar(record, seat, source, manner)))
       await sleep(4000)

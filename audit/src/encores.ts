@@ -6,7 +6,7 @@ import type { Hex } from 'viem'
 import { type Act, outage, reorg, type Stage, unmask } from './acts.ts'
 import { now } from './record.ts'
 import type { Member } from './rig/cluster.ts'
-import { lyingKeyNode, truthFrom } from './rig/impostors.ts'
+import { startLyingKeyNodes } from './rig/liar-thread.ts'
 import { Relay } from './rig/relay.ts'
 import { subscribe } from './stream.ts'
 import { must, range, sleep, until } from './util.ts'
@@ -199,8 +199,8 @@ export const ENCORES: { [name: string]: Act } = {
     const gateways = dice.sample(cluster.all('gateway'), 2)
     record.liars.push(...seats.map(({ name }) => name))
     await cluster.kill(seats)
-    const truth = await truthFrom(record, source, must(cluster.all('gateway')[2]))
-    const liars = seats.map((seat) => lyingKeyNode(record, seat, source, truth, readers))
+    const gateway = must(cluster.all('gateway')[2])
+    const liars = await startLyingKeyNodes(record, seats, source, gateway, readers.asked)
     cluster.note('tamper', gateways)
     readers.tampering = { urls: gateways.map(({ url }) => url), dice: dice.fork('lies') }
     await sleep(7000)

@@ -4,6 +4,7 @@ import {
   type Address,
   encodeAbiParameters,
   type Hex,
+  hashTypedData,
   keccak256,
   parseAbi,
   parseAbiParameters,
@@ -187,3 +188,20 @@ export function typed(
     message,
   }
 }
+
+/** The reader whose keys are public. */
+export const ANYONE: Address = '0xa51250c6177ff3aa689d16ca115cb854ac246709'
+
+/** The id of the request for a public handle that is the same whoever makes it. */
+export const sharedIdOf = (network: Network, handle: Hex) =>
+  hashTypedData(
+    typed(network, 'Request', {
+      reader: ANYONE,
+      handles: [handle],
+      publicKey: '0xbdaabcadf1c96719711f44de87eb34ddcf3a37f39305f8d8f46264137121a632',
+      expiry: BigInt(Number.MAX_SAFE_INTEGER),
+      grants: [],
+      viaLedger: true,
+      isFolded: true,
+    }),
+  )

@@ -53,8 +53,6 @@ async function* linesOf(body: NonNullable<Response['body']>, signal?: AbortSigna
 export class Readers {
   /** What each request says, its one-time key included. All of that is public. */
   readonly asked = new Map<Hex, Asked>()
-  /** By public handle, the request for it that everyone shares. */
-  readonly shared = new Map<Hex, Hex>()
   onSigned: (request: Hex, signed: SignedRequest) => void = () => {}
   onInclusion: (request: Hex, block: number) => void = () => {}
   /** The replies of these gateways are twisted before the SDK sees them. */
@@ -154,7 +152,6 @@ export class Readers {
     read.request = request
     this.record.requests[request] ??= { reader: lower(reader), handles, ms: now(), valid: true }
     this.asked.set(request, message)
-    if (read.reader === 'anyone') this.shared.set(handles[0], request)
     this.onSigned(request, { ...message, signature })
 
     const response = await pending

@@ -11,9 +11,8 @@ import { buffer } from 'node:stream/consumers'
 import { ristretto255 } from '@noble/curves/ed25519.js'
 import { type Hex, hashTypedData } from 'viem'
 import { type WebSocket, WebSocketServer } from 'ws'
-import { ShareStream } from '../clients/share-stream.ts'
-import { foldedLimbsOf, limbsOf, rootOf, typed } from '../formats.ts'
-import { now, type RunRecord, type Vote } from '../record.ts'
+import { foldedLimbsOf, limbsOf, rootOf, sharedIdOf, typed } from '../formats.ts'
+import type { RunRecord, Vote } from '../record.ts'
 import { seal } from '../sealing.ts'
 import { AUDIT_AGENT, accept } from '../stream.ts'
 import { hex, must, range, sha256, sleep, unhex } from '../util.ts'
@@ -32,7 +31,7 @@ import {
   type Want,
 } from '../wire.ts'
 import type { Member } from './cluster.ts'
-import { accountOf, credentialOf } from './identity.ts'
+import { accountOf } from './identity.ts'
 
 type Twist = [path: string, twist: (question: Buffer, truth: Buffer) => Promise<Buffer>]
 /** Stopping it tells how many calls and wants it answered. */
@@ -191,22 +190,19 @@ export function lyingOperator(
   return impersonate(seat, source, twists, pushResults(source, sign, forgeBytes))
 }
 
-/** How lying key nodes learn the truth. They ask as a gateway, so that no stranger's budget slows them. */
-export async function truthFrom(record: RunRecord, { url, index }: Seat, gateway: Seat) {
-  const credential = await credentialOf(accountOf(gateway.dir), record, index)
-  return new ShareStream({ url, class: 'covered', credential })
-}
+/** What a request says, and an honest key node's answer to it. */
+export type Truth = { asked: Asked; answer: Answer }
 
 /**
  * It first says that a request is not allowed, and then answers it. Its shares are well formed, sealed
  * to the reader and signed. Only their proofs are wrong.
  */
 export function lyingKeyNode(
-  { network, forged }: RunRecord,
+  network: RunRecord['network'],
   seat: Seat,
   source: Seat,
-  truth: ShareStream,
-  known: { asked: Map<Hex, Asked>; shared: Map<Hex, Hex> },
+  learn: (id: Hex, want: Want) => Promise<Truth | undefined>,
+  onForged: (id: Hex) => void,
 ) {
   const account = accountOf(seat.dir)
   const forge = async (
@@ -231,16 +227,16 @@ export function lyingKeyNode(
       const { direct, onLedger, shared } = want
       const id = direct
         ? hashTypedData(typed(network, 'Request', direct.signed))
-        : must(shared ? known.shared.get(shared.handle) : onLedger?.id)
+        : must(shared ? sharedIdOf(network, shared.handle) : onLedger?.id)
       stream.send({ ...nothing, refused: [{ id, isShed: false }] })
       count()
       if (owed.has(id)) return
       owed.add(id)
-      const outcome = await truth.want(id, want)
+      const truth = await learn(id, want)
       owed.delete(id)
-      if (typeof outcome === 'string') return
-      const answer = await forge(id, direct?.signed ?? must(known.asked.get(id)), outcome)
-      forged.push({ request: id, keyNode: seat.index, source: source.index, ms: now() })
+      if (!truth) return
+      const answer = await forge(id, truth.asked, truth.answer)
+      onForged(id)
       stream.send({ ...nothing, answers: [{ id, answer }] })
     }
     stream.send({ ...nothing, credit: Number.MAX_SAFE_INTEGER })
