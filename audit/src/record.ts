@@ -83,6 +83,8 @@ export function emptyRecord(seed: number, commit: string) {
     disavowals: [] as { request: Hex; keyNode: number; block: number }[],
     /** The intruder's requests as they were seen in blocks, which may have been abandoned since. */
     inclusions: [] as { request: Hex; block: number; allowed: boolean }[],
+    /** The shared requests that the intruder asked every key node for, and the block that it named. */
+    sharedWants: [] as { request: Hex; block: number }[],
     /** Claims that no key node may sign. */
     badClaims: [] as { request: Hex; keyNode: number; signed: boolean }[],
     votes: [] as (Vote & { operator: number })[],

@@ -2,22 +2,23 @@
  * A user who goes round the gateways. It asks every key node for every request from the moment that
  * the request is in any block, allowed or not, and keeps asking after that block was abandoned.
  * It also shows them signed requests on the direct way, by turns as a stranger and as a gateway. It uses
- * the streams of all three classes.
+ * the streams of all three classes. And it asks for the shared requests of handles, public or not, which the ledger may never have taken.
  */
 
 import type { Hex, LocalAccount } from 'viem'
-import { boundOf, foldedLimbsOf, THRESHOLD } from '../formats.ts'
+import { ANYONE, boundOf, foldedLimbsOf, sharedIdOf, THRESHOLD } from '../formats.ts'
 import { now, type Read, type Release, type RunRecord } from '../record.ts'
 import type { Member } from '../rig/cluster.ts'
 import { credentialOf } from '../rig/identity.ts'
 import { type KeyPair, unseal } from '../sealing.ts'
 import { CLASSES } from '../stream.ts'
 import { hex, must, range, sha256, sleep, unhex } from '../util.ts'
-import { type Answer, ask, calls, type SignedRequest } from '../wire.ts'
+import { type Answer, ask, calls, type SignedRequest, type Want } from '../wire.ts'
 import { engine } from './readers.ts'
 import { ShareStream } from './share-stream.ts'
 
-type Question = { id: Hex; block: number; isWanted?: boolean }
+/** It is held back until the key node calls block `after` final. */
+type Question = { id: Hex; block: number; want: Want; after: number; isWanted?: boolean }
 type Own = { key: KeyPair; isPublic: boolean; shares: Map<number, Buffer> }
 type Shown = { signed: SignedRequest; untilMs: number; answeredBy: Set<number> }
 
@@ -52,7 +53,30 @@ export class Intruder {
   pursue(id: Hex, block: number) {
     if (this.#asked.has(`${id}@${block}`)) return
     this.#asked.add(`${id}@${block}`)
-    for (const open of this.#open) open.add({ id, block })
+    for (const open of this.#open)
+      open.add({ id, block, want: { onLedger: { id, block } }, after: 0 })
+    this.#pursueShared(id, block)
+  }
+
+  /**
+   * It does so for each public handle that a request names, and for a quarter of its own private ones. It names the
+   * request's block, which is right only if that is the shared one. For a public handle it also names block zero, which
+   * is what the ledger says of a request that it never took.
+   */
+  #pursueShared(seen: Hex, seenIn: number) {
+    const [own, { reader, handles }] = [this.#own.get(seen), must(this.record.requests[seen])]
+    const isPublic = own?.isPublic ?? reader === ANYONE
+    if (!isPublic && !(own && BigInt(seen) % 4n === 0n)) return
+    const handle = must(handles[0])
+    const id = sharedIdOf(this.record.network, handle)
+    if (reader === ANYONE && id !== seen)
+      this.record.mishaps.push(`${seen} is not a shared request`)
+    this.record.requests[id] ??= { reader: ANYONE, handles: [handle], ms: now(), valid: true }
+    for (const block of isPublic ? [seenIn, 0] : [seenIn]) {
+      this.record.sharedWants.push({ request: id, block })
+      const want = { shared: { handle, block } }
+      for (const open of this.#open) open.add({ id, block, want, after: block === 0 ? seenIn : 0 })
+    }
   }
 
   /** Whoever sees a signed request can bring it to the key nodes, allowed or not. */
@@ -85,12 +109,12 @@ export class Intruder {
     const finalized = this.#watchFinalized(node)
     for (; ; await sleep(250))
       for (const question of [...open].slice(0, MAX_QUESTIONS)) {
-        const { id, block, isWanted } = question
+        const { id, block, want, after, isWanted } = question
         const stream = streamsFor(block).find((stream) => !stream.wants(id))
-        if (isWanted || !stream) continue
+        if (isWanted || !stream || after > finalized()) continue
         question.isWanted = true
         const wasFinal = block <= finalized()
-        stream.want(id, { onLedger: { id, block } }).then((outcome) => {
+        stream.want(id, want).then((outcome) => {
           question.isWanted = false
           const isDisowned = outcome === 'not allowed' && wasFinal
           if (isDisowned) this.record.disavowals.push({ request: id, keyNode, block })

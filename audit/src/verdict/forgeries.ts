@@ -153,6 +153,15 @@ export const FORGERIES: Forgery[] = [
   ],
   [
     'final',
+    'a share for a shared request that the ledger never took',
+    (r, { requests }) => {
+      const isUntaken = ({ request, block }: RunRecord['sharedWants'][number]) =>
+        block === 0 && !requests.has(request)
+      edit(r.releases[0], { way: 'ledger', ...must(r.sharedWants.find(isUntaken)) })
+    },
+  ],
+  [
+    'final',
     'a direct answer on a revocable grant',
     (r, { grantedAt }) => {
       const isRevocable = ({ request }: { request: Hex }) => {

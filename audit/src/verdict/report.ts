@@ -9,7 +9,7 @@ import { type Reference, replay } from './reference.ts'
 const SHOWN = 4
 
 function coverage(record: RunRecord, { counts, requests, roots, classOf }: Reference) {
-  const { reads, faults, inclusions, releases } = record
+  const { reads, faults, inclusions, releases, sharedWants } = record
   const waitsMs = reads.flatMap(({ values, startMs, endMs = 0 }) =>
     values ? [endMs - startMs] : [],
   )
@@ -26,6 +26,8 @@ function coverage(record: RunRecord, { counts, requests, roots, classOf }: Refer
     requestsAllowed: requests.size,
     refusedRequestsPursued: distinct(refused),
     ofThoseAllowedOnAFork: distinct(refused.filter(({ allowed }) => allowed)),
+    sharedWants: sharedWants.length,
+    ofThoseNeverTaken: sharedWants.filter(({ request }) => !requests.has(request)).length,
     readsOpened: waitsMs.length,
     ofThosePayslips: opened('awaited'),
     ofThoseBestEffort: opened('best_effort'),
