@@ -1,4 +1,4 @@
-"""Damages the disks of nodes that are down, and offers them the folders of another network."""
+"""Fills and damages nodes' disks, restores bad backups, and offers nodes the folders of another network."""
 
 import hashlib
 import os
@@ -39,6 +39,18 @@ def damage(dice, path):
     return f"{way} at byte {at} of {used}"
 
 
+def mix(dice, node):
+    """Makes its folder what a backup is whose files were copied at two different times. Gives the older parts."""
+    names = {path.relative_to(folder) for folder in (node.data, node.copy) for path in files_in(folder)}
+    parts = sorted({name.parts[0] for name in names})
+    older = dice.sample(parts, dice.randint(1, len(parts) - 1)) if len(parts) > 1 else []
+    for part in older:
+        subprocess.run(["rm", "-rf", node.data / part], check=True)
+        if (node.copy / part).exists():
+            subprocess.run(["cp", "-a", node.copy / part, node.data], check=True)
+    return older
+
+
 class DiskFaults(Faults):
     """Adds to the faults that kill or stop nodes. As with lost disks, only one replica's is damaged at a time."""
 
@@ -46,6 +58,7 @@ class DiskFaults(Faults):
         super().__init__(*args)
         self.hazards, self.foreign = hazards, hazards.root / "foreign"
         self.dice = {node.name: hazards.dice(f"disk of {node.name}") for node in self.network.nodes}
+        self.more_dice = {node.name: hazards.dice(f"room and backups of {node.name}") for node in self.network.nodes}
         # The other network's key nodes have seen more blocks than ours had at first, or fewer than they have later.
         shape = ["--operators", 1, "--key-nodes", 1, "--gateways", 1, "--ledger-nodes", 3, "--block-ms", 100]
         try:
@@ -56,6 +69,8 @@ class DiskFaults(Faults):
     def strike(self, kind, nodes, seconds):
         replicas = self.network.of("ledger")
         is_safe = nodes[0] not in replicas or (len(nodes) == 1 and all(node.is_ready() for node in replicas))
+        if kind == "kill" and "full" in self.hazards.names:
+            self.fill_disks(nodes)
         if kind not in ("kill", "stop") or not is_safe:
             return super().strike(kind, nodes, seconds)
         start, began, damaged = self.now(), time.monotonic(), {}
@@ -63,14 +78,16 @@ class DiskFaults(Faults):
             node.check_alive()
             KINDS[kind](node)
         for node in nodes:
-            dice = self.dice[node.name]
-            if dice.random() < 0.3:
+            dice, is_rough = self.dice[node.name], "disks" in self.hazards.names
+            if is_rough and dice.random() < 0.3:
                 self.offer_foreign_folder(node)
-            if dice.random() < 0.7 and (files := files_in(node.data)):
+            if is_rough and dice.random() < 0.7 and (files := files_in(node.data)):
                 # Half of the time by size, since most files are small and say little.
                 [path] = dice.choices(files, [1 + it.stat().st_blocks for it in files] if dice.random() < 0.5 else None)
                 damaged[node] = path.relative_to(node.data)
                 self.hazards.note("damage", [node.name], start, file=str(damaged[node]), way=damage(dice, path))
+            elif "backups" in self.hazards.names and (older := mix(self.more_dice[node.name], node)):
+                self.hazards.note("mixed backup", [node.name], start, older=older)
         self.calm.wait(seconds - (time.monotonic() - began))
         logged = (nodes[0].dir / "node.log").stat().st_size
         for node in nodes:
@@ -78,6 +95,23 @@ class DiskFaults(Faults):
         self.hazards.note(kind, [node.name for node in nodes], start)
         if nodes[0] in replicas and damaged:
             self.follow_advice(nodes[0], damaged[nodes[0]], logged)
+
+    def fill_disks(self, nodes):
+        """Their writes fail for a while before they are killed. A node may end meanwhile, but not with success."""
+        dice, start = self.more_dice[nodes[0].name], self.now()
+        if dice.random() < 0.3:
+            return
+        for node in nodes:
+            node.check_alive()
+            # With the second, a replica's next block is written only in part.
+            log = node.data / "blocks.log"
+            node.fill_disk(dice.choice([0, log.stat().st_size + dice.randint(1, 400) if log.exists() else 1 << 16]))
+        self.calm.wait(dice.uniform(1, 3))
+        for node in nodes:
+            if node.process.poll() == 0:
+                self.record["mishaps"].append(f"{node.name} exited 0 on a full disk at {start} s")
+            node.kill()
+        self.hazards.note("full disk", [node.name for node in nodes], start)
 
     def follow_advice(self, node, file, logged):
         """Only damage to the block log may need a person, and only damage to the index may crash one start."""

@@ -2,6 +2,7 @@
 
 import random
 
+import bidders
 import clerks
 import clocks
 import disks
@@ -10,7 +11,7 @@ import strangers
 from faults import Faults
 from people import Office
 
-USUAL = ["disks", "files", "clerks", "raw", "fronts", "cuts", "clocks", "strangers"]
+USUAL = ["disks", "backups", "full", "files", "clerks", "raw", "fronts", "cuts", "clocks", "strangers", "bidders"]
 # Known issue: ledger-clock-jump.
 OF_OPEN_BUGS = ["ledger-clock"]
 
@@ -18,7 +19,7 @@ OF_OPEN_BUGS = ["ledger-clock"]
 class Hazards:
     def __init__(self, names, network, record, root, now, calm):
         self.names, self.network, self.record, self.root, self.now, self.calm = names, network, record, root, now, calm
-        self.between_replicas, self.clocks = [], []
+        self.between_replicas, self.clocks, self.bidder = [], [], None
 
     def dice(self, name):
         return random.Random(f"{self.record['seed']}/hazards/{name}")
@@ -34,10 +35,12 @@ class Hazards:
         self.clocks = clocks.give_to(wanted, self.root)
 
     def office(self, *args):
-        return clerks.RashOffice(self, *args) if {"files", "clerks"} & set(self.names) else Office(*args)
+        office = clerks.RashOffice(self, *args) if {"files", "clerks"} & set(self.names) else Office(*args)
+        self.bidder = office.person()
+        return office
 
     def faults(self, *args):
-        return disks.DiskFaults(self, *args) if "disks" in self.names else Faults(*args)
+        return disks.DiskFaults(self, *args) if {"disks", "backups", "full"} & set(self.names) else Faults(*args)
 
     def strands(self, office, links):
         strands = {
@@ -46,6 +49,7 @@ class Hazards:
             "fronts": lambda: fronts.mislead(self, links),
             "cuts": lambda: fronts.cut_off_replicas(self, office.witness),
             "strangers": lambda: strangers.let_loose(self),
+            "bidders": lambda: bidders.crowd_blocks(self, office),
         }
         chosen = [strand for name, strand in strands.items() if name in self.names]
         return chosen + [lambda: clocks.set_wrong(self)] * bool(self.clocks)
