@@ -42,6 +42,18 @@ contract ExecutorTest {
         _assertPowerless(STRANGER, kept);
     }
 
+    function test_theRegistrarCanNeitherReadNorUseAHandle() public {
+        address registrar = address(0x4e6);
+        executor = new Executor(registrar, Checkpoints(address(0)));
+        vm.startPrank(registrar);
+        executor.setQuota(registrar, 1_000, 0);
+        executor.setQuota(address(this), 1_000, 0);
+        vm.stopPrank();
+        setUp();
+        vm.assertFalse(executor.canRead(kept, registrar));
+        _assertPowerless(registrar, kept);
+    }
+
     function test_aReaderCanNeitherComputeNorGrant() public {
         executor.allowRead(kept, FRIEND);
         vm.assertTrue(executor.canRead(kept, FRIEND));

@@ -1,11 +1,15 @@
 //! The standard methods.
 
+use std::net::SocketAddr;
+
 use alloy_consensus::proofs::{calculate_receipt_root, calculate_transaction_root};
 use alloy_consensus::{ReceiptEnvelope, TxEip1559, TxEip2930, TxLegacy};
 use alloy_eips::Decodable2718;
 use alloy_primitives::{Bytes, TxKind, U64, U256, bytes};
 use alloy_rpc_types_eth::{Block, Log, TransactionReceipt};
+use clap::Parser;
 use serde_json::{Value, json};
+use veilpay_ledger::Args;
 
 use crate::harness::*;
 
@@ -174,4 +178,22 @@ async fn gas_is_estimated_for_the_next_block_so_a_write_of_its_number_does_not_r
         let sent = client.send(Wallet(0).sign(TxEip1559 { to: to.into(), gas_limit, ..count(nonce) })).await;
         assert!(client.included(sent).await.status(), "call {nonce} ran out of its {gas_limit} gas");
     }
+}
+
+#[tokio::test]
+async fn nobody_can_order_a_reorganization_unless_a_control_port_is_asked_for_on_loopback() {
+    assert_eq!(Args::parse_from(["ledger", "--data", "folder"]).control, None);
+
+    let site = Site::new();
+    let with_control = |addr: SocketAddr| Args { control: Some(addr), ..site.args("ledger", 50) };
+    let on_any_address = veilpay_ledger::start(with_control(([0, 0, 0, 0], 0).into())).await;
+    assert!(on_any_address.is_err_and(|error| error.to_string().contains("loopback")));
+
+    let control = free_addr();
+    let (_ledger, client) = start(with_control(control)).await;
+    client.included(client.send(Wallet(0).sign(count(0))).await).await;
+    let order =
+        async |client: Client| client.try_call::<Value>("ledger_reorg", json!([1, "replay", 0])).await;
+    assert_eq!(order(client).await.unwrap_err()["code"], -32601, "the public port knows the method");
+    order(Client::new(control)).await.unwrap();
 }
