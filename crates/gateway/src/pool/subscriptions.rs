@@ -149,8 +149,10 @@ impl RequestPool {
         if self.backlogs[route.class].remove(route.flow, entry.place_in_backlog(serial)) {
             return;
         }
+        // A key node that has answered a payslip stands by those that have not, until it hears that the reader has gone.
+        let wanting = if route.class == Class::Awaited { entry.asked.sent } else { entry.asked.owing() };
         for (key_node, link) in self.links[route.class].iter_mut().enumerate() {
-            if entry.asked.owing().contains(key_node) {
+            if wanting.contains(key_node) {
                 link.cancel.push(entry.id);
             } else if !entry.asked.sent.contains(key_node) {
                 link.queue.remove(route.flow, serial);

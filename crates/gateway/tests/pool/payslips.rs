@@ -124,3 +124,16 @@ fn a_gateway_takes_nothing_for_a_payslip_that_key_nodes_are_near_to_forgetting()
     world.pass(POLL_MS);
     assert_eq!(ids.map(|id| world.class_of(id)), [Some(Class::Covered), Some(Class::Awaited)]);
 }
+
+#[test]
+fn key_nodes_that_have_answered_a_payslip_hear_when_its_reader_has_gone_and_not_before() {
+    let mut world = World::new();
+    let (_, payslip) = world.pay(handle(1));
+    let id = world.call(&payslip);
+    world.answer(0..9);
+    world.pass(60_000);
+    assert_eq!(world.told, 13);
+    world.pool.close(id);
+    world.pass(POLL_MS);
+    assert_eq!(world.told, 13 + 13);
+}

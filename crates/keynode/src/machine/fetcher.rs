@@ -45,6 +45,8 @@ struct Link {
     untold: HashMap<Flow, u64>,
     /// The same flows, in the order of their turns. A turn is as many handles as one request may have.
     turns: VecDeque<Flow>,
+    /// Handles that are wanted only to count as the operator's demand. Its vote ends such a want.
+    decided: BTreeSet<Handle>,
     cancel: Vec<Handle>,
     fetch: Vec<Handle>,
     next_ms: u64,
@@ -141,6 +143,15 @@ impl CiphertextFetcher {
         self.sources.on_reply(operator, |_| true, now_ms);
     }
 
+    /// Tells a new stream of these handles too, although their digests are known.
+    pub fn remind(&mut self, operator: usize, handles: impl Iterator<Item = Handle>) {
+        let is_undecided = |it: &Wanted| matches!(it.stage, Stage::Digest { .. });
+        if let Some(link) = &mut self.links[operator] {
+            link.decided =
+                handles.filter(|handle| !self.wanted.get(handle).is_some_and(is_undecided)).collect();
+        }
+    }
+
     pub fn next_message(&mut self, operator: usize, now_ms: u64) -> Option<WantResults> {
         let link = self.links[operator].as_mut()?;
         let mut message = WantResults { fetch: std::mem::take(&mut link.fetch), ..WantResults::default() };
@@ -148,6 +159,7 @@ impl CiphertextFetcher {
             message.cancel = link.cancel.drain(..link.cancel.len().min(MAX_ASK)).collect();
             // A handle may be cancelled and then wanted again, so no addition passes a cancellation.
             let room = if link.cancel.is_empty() { MAX_ASK } else { 0 };
+            message.add.extend(std::iter::from_fn(|| link.decided.pop_first()).take(room));
             while message.add.len() < room
                 && let Some(flow) = link.turns.pop_front()
             {

@@ -61,7 +61,7 @@ impl KeyNode {
         match subscriber.take(request) {
             Some(Place::Unproven(_, unproven)) => self.charge(id, &unproven.want, None),
             Some(Place::Pool(class, path)) => self.pools[class].leave((request, path), id),
-            None => {}
+            None => _ = self.open_payslips.get_mut(&subscriber.caller).map(|open| open.pop(&(id, request))),
         }
     }
 

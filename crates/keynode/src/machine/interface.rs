@@ -51,7 +51,7 @@ pub enum Caller {
 }
 
 /// Names one stream of wants. It is never used twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SubscriberId(pub(super) u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -20,8 +20,10 @@ mod tally;
 mod want;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 
 use bytes::Bytes;
+use lru::LruCache;
 use veilpay_protocol::checkpoint::InclusionProof;
 use veilpay_protocol::stream::{Shares, WantResults};
 use veilpay_protocol::wire::{Answer, ClaimRefusal};
@@ -33,6 +35,9 @@ use pool::RequestPool;
 use subscriber::{Budget, Subscriber, Wait};
 pub use tally::{CheckedVotes, Evidence};
 pub use want::{CheckedWant, WantChecker};
+
+/// For each gateway. It also bounds the work that a bad one can put first at an operator that returns.
+const MAX_OPEN_PAYSLIPS: NonZeroUsize = NonZeroUsize::new(4_096).unwrap();
 
 /// Times are milliseconds on any clock that never runs backward.
 pub struct KeyNode {
@@ -53,6 +58,8 @@ pub struct KeyNode {
     claimants: BTreeMap<Caller, SubscriberId>,
     budgets: BTreeMap<Caller, PerClass<Budget>>,
     pools: PerClass<RequestPool>,
+    /// The payslips that were answered, and that their gateway has not cancelled: the reader still lacks shares.
+    open_payslips: BTreeMap<Caller, LruCache<(SubscriberId, RequestId), Handle>>,
     asked: u64,
     sealed: u64,
     released: u64,
@@ -76,6 +83,7 @@ impl KeyNode {
             claimants: BTreeMap::new(),
             budgets: BTreeMap::new(),
             pools: PerClass::new(|class| RequestPool::new(network, index, class, bounds, finalized.number)),
+            open_payslips: BTreeMap::new(),
             asked: 0,
             sealed: 0,
             released: 0,
@@ -114,8 +122,18 @@ impl KeyNode {
     }
 
     /// The stream of this class to an operator has opened or ended.
+    ///
+    /// Other key nodes may lack its vote on a payslip that has its quorum here, and be too few to make a demand. So a new
+    /// stream is told of every payslip for which a reader still waits.
     pub fn on_stream(&mut self, operator: usize, class: Class, is_open: bool, now_ms: u64) {
-        self.pools[class].fetcher.on_stream(operator, is_open, now_ms);
+        let pool = &mut self.pools[class];
+        pool.fetcher.on_stream(operator, is_open, now_ms);
+        if is_open && class == Class::Awaited {
+            let answered = self.open_payslips.values().flatten();
+            let answered = answered.filter(|((stream, _), _)| self.subscribers.contains_key(stream));
+            let handles: Vec<_> = answered.map(|(_, &handle)| handle).chain(pool.handles()).collect();
+            pool.fetcher.remind(operator, handles.into_iter());
+        }
     }
 
     pub fn on_votes(&mut self, class: Class, votes: &CheckedVotes, now_ms: u64) {
@@ -245,7 +263,17 @@ impl KeyNode {
     fn deliver(&mut self, class: Class) {
         for (request, subscribers, outcome) in self.pools[class].take_outcomes() {
             self.released += if outcome.is_ok() { subscribers.len() as u64 } else { 0 };
-            subscribers.into_iter().for_each(|id| self.subscriber(id).conclude(request, outcome.clone()));
+            for id in subscribers {
+                let caller = self.subscriber(id).caller;
+                self.subscriber(id).conclude(request.id, outcome.clone());
+                if let (Class::Awaited, Ok(_), &[handle]) = (class, &outcome, &request.handles[..])
+                    && caller != Caller::Other
+                {
+                    let open =
+                        self.open_payslips.entry(caller).or_insert_with(|| LruCache::new(MAX_OPEN_PAYSLIPS));
+                    open.put((id, request.id), handle);
+                }
+            }
         }
     }
 }

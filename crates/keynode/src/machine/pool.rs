@@ -4,6 +4,7 @@
 //! flow's turn. Every answer leaves through [`RequestPool::release`].
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -11,7 +12,7 @@ use lru::LruCache;
 use veilpay_fair::FairQueue;
 use veilpay_protocol::stream::{MAX_WANTED_HANDLES, Refused};
 use veilpay_protocol::wire::Answer;
-use veilpay_protocol::{Class, Handle, MAX_REQUEST_HANDLES, Network, RequestId, cost_of_reading};
+use veilpay_protocol::{Class, Handle, MAX_REQUEST_HANDLES, Network, RequestId, Requested, cost_of_reading};
 use veilpay_reads::{Allowed, Flow};
 
 use super::fetcher::CiphertextFetcher;
@@ -30,7 +31,7 @@ const MAX_EXPOSED: usize = 512;
 pub type Key = (RequestId, ReadPath);
 
 /// How a request ended, and for whom.
-pub type Outcome = (RequestId, Vec<SubscriberId>, Result<Answer, Refused>);
+pub type Outcome = (Arc<Requested>, Vec<SubscriberId>, Result<Answer, Refused>);
 
 struct Entry {
     key: Key,
@@ -115,7 +116,7 @@ impl RequestPool {
     /// However many want a request, it is sealed once. It must not have expired.
     pub fn admit(&mut self, key: Key, allowed: Allowed, expiry: u64, subscriber: SubscriberId) {
         if let Some(released) = self.released.get(&key) {
-            return self.outcomes.push((key.0, vec![subscriber], Ok(released.answer.clone())));
+            return self.outcomes.push((allowed.request, vec![subscriber], Ok(released.answer.clone())));
         }
         if let Some(entry) = self.serials.get(&key).and_then(|serial| self.entries.get_mut(serial)) {
             return entry.subscribers.push(subscriber);
@@ -211,6 +212,11 @@ impl RequestPool {
         }
     }
 
+    /// What the requests that are held name.
+    pub fn handles(&self) -> impl Iterator<Item = Handle> {
+        self.entries.values().flat_map(|entry| &entry.allowed.request.handles).copied()
+    }
+
     /// Whether the workers are behind.
     pub fn is_congested(&self) -> bool {
         self.to_seal.total() > SEALING_LIMBS
@@ -241,7 +247,7 @@ impl RequestPool {
         let ticket = Ticket { class: self.class, serial, cost: 0 };
         let job = entry.allowed.request.is_public.then(|| entry.job(ticket));
         let Entry { key, allowed, subscribers, .. } = self.remove(serial);
-        self.outcomes.push((key.0, subscribers, Ok(answer.clone())));
+        self.outcomes.push((allowed.request.clone(), subscribers, Ok(answer.clone())));
 
         self.released_handles += allowed.request.handles.len() as u64;
         while self.released_handles > self.max_released_handles
@@ -279,8 +285,8 @@ impl RequestPool {
     }
 
     fn refuse(&mut self, serial: u64, refused: Refused) {
-        let Entry { key, subscribers, .. } = self.remove(serial);
-        self.outcomes.push((key.0, subscribers, Err(refused)));
+        let Entry { allowed, subscribers, .. } = self.remove(serial);
+        self.outcomes.push((allowed.request, subscribers, Err(refused)));
     }
 
     fn remove(&mut self, serial: u64) -> Entry {

@@ -5,6 +5,7 @@ use veilpay_protocol::Class::{self, Awaited, BestEffort, Covered};
 use veilpay_protocol::stream::Want;
 use veilpay_protocol::{Event, MAX_GRANTS, Program, ProgramId, RequestId};
 
+use crate::committee::Conduct;
 use crate::world::{BAD_GATEWAY, FIRM, GATEWAY, World, by, grant, grantor, handles, mark, request, word};
 
 fn sealed_as(world: &World, id: RequestId) -> Vec<Class> {
@@ -173,4 +174,47 @@ fn old_blocks_and_grants_that_a_bad_gateway_has_looked_up_push_out_nothing_of_a_
     let id = world.on(GATEWAY, Awaited).ask_direct(&payslip);
     world.run_ms(200);
     assert_eq!(sealed_as(&world, id), [Awaited], "it is sealed before its block is final");
+}
+
+/// How many handles an operator that restarts is asked to vote on.
+fn told_after_a_restart(world: &mut World) -> usize {
+    let before = world.operators.questions;
+    world.restart_operator(7, Conduct::Honest);
+    world.run_ms(1_000);
+    world.operators.questions - before
+}
+
+/// Four other key nodes may have missed that operator's vote, and they alone are no demand.
+#[test]
+fn an_operator_that_returns_is_told_of_a_payslip_for_as_long_as_its_reader_waits() {
+    let mut world = World::slow(Bounds::default());
+    world.commit_events([mark(&[11]), grant(FIRM, &[11])]);
+    let payslip = world.direct(0, &[11], &[]);
+    let id = world.on(GATEWAY, Awaited).ask_direct(&payslip);
+    world.run_ms(1_000);
+    assert_eq!((world.node.stats().sealed, world.outcome(id)), (1, None));
+    assert_eq!(told_after_a_restart(&mut world), 1, "while the answer waits for finality");
+
+    world.finalize(1);
+    assert!(matches!(world.outcome_within(id, 100), Some(Ok(_))));
+    assert_eq!(told_after_a_restart(&mut world), 1, "once it has been answered");
+    let stream = world.stream().id;
+    world.node.cancel(stream, id);
+    assert_eq!(told_after_a_restart(&mut world), 0, "once it has been cancelled");
+
+    assert!(world.read_within(&payslip, 100).is_some());
+    world.reconnect();
+    assert_eq!(told_after_a_restart(&mut world), 0, "once its gateway has gone");
+    assert!(world.on(Caller::Other, Awaited).read_within(&payslip, 1_000).is_some());
+    assert_eq!(told_after_a_restart(&mut world), 0, "for a stranger");
+}
+
+#[test]
+fn a_gateway_that_cancels_nothing_puts_only_so_many_payslips_first_at_an_operator_that_returns() {
+    let (mut world, nets) = (World::slow(Bounds::default()), (100..5_100).collect::<Vec<_>>());
+    world.commit_events([mark(&nets)]);
+    world.compute(nets.clone());
+    world.on(BAD_GATEWAY, Awaited).submit_final(nets.iter().map(|&net| request(net, &[net])));
+    world.run_ms(20_000);
+    assert_eq!((world.node.stats().released, told_after_a_restart(&mut world)), (5_000, 4_096));
 }
