@@ -33,7 +33,7 @@ The admitted limits have numbers.
 | 19 | An operator that restarts in a long rush needs 70 s. | **Fixed:** [restart-in-a-rush](bug-restart-in-a-rush.md), and a second form, [few-peers-read-all](bug-few-peers-read-all.md). Run in the engine, the simulator and on a committee of four. The rush itself was not run. |
 | 20 | An account that cannot pay for a cancellation waits until it is given gas. | **No bug**, by reading alone. C7 promises a landing only if the account can pay, and an account that is short beforehand is refused before anything is sent. Once a transaction has left, only a cancellation can make a refusal true, so the outcome really is unknown. C4 and C6 then have a command end at its time-out with code 8. |
 | 21 | A handle that is repeated in a third batch has no proof until one of the first two is recorded. | **Fixed:** [third-batch-proof](bug-third-batch-proof.md). Run on real processes. |
-| 22, `outage` | One wait of 70.5 s was never explained. | **Not shown.** The scheduler's simulation of that seed, 43741, gives a longest wait of 22.3 s, and 22.4 s on the next seed, which really took 28.4 s. So the order of work is not the cause. The return of the wiped operator was read, and no wait of that length was found, but the simulation does not model it. That run's report was not kept, and named the benchmark as a bottleneck. Two [earlier runs](lanes.md) on an overloaded machine gave 106 and 77 s, one with operators mostly idle. A shortage of cores is likely, and not proved. |
+| 22, `outage` | One wait of 70.5 s was never explained. | **Fixed:** [too-few-want-a-payslip](bug-too-few-want-a-payslip.md). That seed was played again, and six payslips took up to 58.9 s where the others took 35.4 at most. Its history showed why. The first run's history was not kept, so that it had the same cause is likely, and not proved. |
 | 22, `payday-small` | Totals of 27 s were never explained. | **Not shown,** but lost capacity would do it. The simulation of that seed gives totals of 7.6 s on its 2 slots, and 56.6 s on 1, while the payslip p99 goes only from 7.0 to 12.7 s. In the real run 40 slots with the real pad had 32 cores, and with six bad operators the slowest decides. Its report has one slow total of 60, and no slow payslip. The real run was not repeated. |
 | 22, the quarter's first collapse | It was never explained. | **Not shown.** Only the records were read. Gateways were 78% busy and key nodes 10%, which points away from operators. It needs 39 machines, and was of code from before [the gate](gate.md). The later quarter did not collapse. |
 | 23 | "Any EVM chain" was never shown under Ethereum's cap on a transaction's gas. | **Fixed**: [osaka-gas-cap](bug-osaka-gas-cap.md), and one more form, [checkpoints-over-cap](bug-checkpoints-over-cap.md). A tax grant for workers who are paid daily was measured, and fits. Gateways' batches, dealings and deployment were only read, and fit. Anvil is still the only other chain that was tried. |

@@ -1,0 +1,22 @@
+# too-few-want-a-payslip: after an operator's restart, a payslip could wait for the whole rush
+**State:** fixed
+
+**How it showed.** One run of `outage`, on seed 43741, had a payslip of 70.5 s that nobody could explain. The seed was played again at 9cc0b87, with its history kept.
+Six payslips waited 48 to 53 s after their block was final, and the other 8,994 at most 29 s. The six were answered only when the backlog had drained. No answer was wrong.
+
+**Cause.** Six operators were bad, and a seventh was wiped while it pushed its votes. Its vote on those payslips reached nine key nodes, one of which lied, so the reader had eight right shares.
+The other four key nodes asked the operator again when it returned. But a handle goes first only if five want it, since four may be bad. So it computed them last, as work that nobody had asked for.
+Bad operators can bring about the same while an honest one is away, by voting to some key nodes only.
+
+**Fix.** A key node tells each new stream to an operator of every payslip whose reader still waits, even if it has its own quorum or has answered. It learns that the reader has gone from the gateway, which now cancels a payslip at all the key nodes that it asked.
+The rule of five stands, and waiting still causes no traffic.
+
+Three designs were dropped on paper. Asking the key nodes again every few seconds would break promise R20, and putting the request on the ledger would break R22. Letting fewer than five make a slow demand would let bad key nodes put work first at every operator.
+
+**Cost.** A gateway sends up to 13 cancellations for a payslip, where it sent up to four. A key node remembers up to 4,096 answered payslips for each gateway. A bad gateway can have that many computed first at an operator that returns, which it could do before only by paying to put them on the ledger.
+Other reads are not helped, and can still drop to the rank of work that nobody has asked for. For a statement that is the next rank below its own.
+
+**Test.** `an_operator_that_returns_is_told_of_a_payslip_for_as_long_as_its_reader_waits` and `a_gateway_that_cancels_nothing_puts_only_so_many_payslips_first_at_an_operator_that_returns` at the key node, and `key_nodes_that_have_answered_a_payslip_hear_when_its_reader_has_gone_and_not_before` at the gateway.
+The first case was played once more, on an overloaded machine. It had no stragglers, but all payslips were slower: the p99 was 41.0 s and the longest 42.6. Whether the wipe falls within a push is a matter of chance, so that run proves little.
+
+**Attack.** Not yet attacked.
