@@ -3,10 +3,10 @@
 use std::{fmt, fs, path::PathBuf, sync::Arc, time::Duration};
 
 use alloy_primitives::{U256, utils::parse_ether};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use serde::Serialize;
-use veilpay_chain::{Rpc, Sender, Watcher};
+use veilpay_chain::{Rpc, SendError, Sender, Watcher};
 use veilpay_localnet::deployment::{self, Committee, Deployment};
 use veilpay_node::{identity_file, network_file};
 use veilpay_protocol::{Address, B256, Contracts, Identity};
@@ -59,6 +59,9 @@ pub struct DeployArgs {
     /// The network file to write
     #[arg(long, default_value = "network.toml", value_name = "FILE")]
     out: PathBuf,
+    /// How long to wait for the contracts to be final
+    #[arg(long, default_value_t = 3600, value_name = "SECONDS")]
+    timeout: u64,
 }
 
 #[derive(Serialize)]
@@ -92,7 +95,8 @@ pub async fn deploy(args: DeployArgs, output: Output) -> Result<()> {
     }
     let deployer = connect(&args.ledger, deployer).await?;
     output.progress("Deploying, and waiting for finality");
-    let deployment = deployment::deploy(&deployer, &committee).await?;
+    let advice = "No network file was written. Run the same command again; this try has cost only gas";
+    let deployment = send_within(args.timeout, advice, deployment::deploy(&deployer, &committee)).await?;
     network_file::create(&args.out, &committee.on(&args.ledger, deployment))?;
     output.result(&Deployed { network_file: args.out, contracts: deployment.contracts })
 }
@@ -144,12 +148,25 @@ pub async fn fund(args: FundArgs, output: Output) -> Result<()> {
         accounts.extend(network.registrar);
     }
     let funder = connect(&network.ledger, funder).await?;
-    let top_up = deployment::top_up(&funder, &accounts, args.ether);
-    let unknown = |_| {
-        Exit::Unknown.because("the outcome is unknown. Run the same command again; nobody is funded twice")
-    };
-    tokio::time::timeout(Duration::from_secs(args.timeout), top_up).await.map_err(unknown)??;
+    let advice = "Run the same command again; nobody is funded twice";
+    send_within(args.timeout, advice, deployment::top_up(&funder, &accounts, args.ether)).await?;
     output.result(&Funded { accounts, are_nodes })
+}
+
+/// Runs work that sends several transactions. Only the ledger's own verdict on one of them ends it with another code
+/// than that for an unknown outcome, since a read may fail between any two.
+async fn send_within<T>(timeout_s: u64, advice: &str, work: impl Future<Output = Result<T>>) -> Result<T> {
+    let outcome = tokio::time::timeout(Duration::from_secs(timeout_s), work).await;
+    outcome.unwrap_or_else(|_| Err(anyhow!("it was not final after {timeout_s} s"))).map_err(|error| {
+        match error.downcast_ref() {
+            Some(SendError::InsufficientFunds { .. } | SendError::Reverted(_) | SendError::Refused(_)) => {
+                Exit::Refused.because(error)
+            }
+            Some(SendError::TooDear { .. }) => Exit::Delayed.because(error),
+            Some(SendError::Halted(_)) => Exit::Alarm.because(error),
+            _ => Exit::Unknown.because(format!("the outcome is unknown ({error:#}). {advice}")),
+        }
+    })
 }
 
 pub async fn connect(ledger: &str, account: Identity) -> Result<Sender> {

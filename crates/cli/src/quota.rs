@@ -95,7 +95,7 @@ impl fmt::Display for Standing {
 pub async fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::Show(Subject { account, network }) => {
-            show(&connect(&network.read()?).await?, account, output).await
+            output.result(&standing(&connect(&network.read()?).await?, account).await?)
         }
         Command::Request(Subject { account, network }) => {
             let quotas = connect(&network.read()?).await?;
@@ -105,16 +105,16 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
                     RequestQuotaError::Unanswered(_) => Exit::Down.because(error),
                 })?;
             }
-            show(&quotas, account, output).await
+            output.result(&standing(&quotas, account).await?)
         }
         Command::Sponsor { contract, signer } => {
             let quotas = signer.transact(false, output, |quotas| quotas.sponsor(contract)).await?;
-            show(&quotas, contract, output).await
+            output.result(&standing(&quotas, contract).await.map_err(Error::after_change)?)
         }
         Command::Set { sponsor, capacity, refill, signer } => {
             let bucket = Bucket { capacity_ms: capacity, refill_ms_per_s: refill };
             let quotas = signer.transact(true, output, |quotas| quotas.set_quota(sponsor, bucket)).await?;
-            output.result(&quotas.of(sponsor).await.map_err(Error::from)?)
+            output.result(&quotas.of(sponsor).await.map_err(|error| Error::from(error).after_change())?)
         }
         Command::Prices { add, mul, input, signer } => {
             let prices = Prices { add_ms: add, mul_ms: mul, input_ms: input };
@@ -130,10 +130,9 @@ async fn connect(network: &Network) -> Result<Quotas> {
     Ok(Quotas::new(rpc, network))
 }
 
-async fn show(quotas: &Quotas, account: Address, output: Output) -> Result<()> {
-    let (quota, prices) =
-        tokio::try_join!(quotas.paying_for(account), quotas.prices()).map_err(Error::from)?;
-    output.result(&Standing { quota, prices })
+async fn standing(quotas: &Quotas, account: Address) -> Result<Standing, Error> {
+    let (quota, prices) = tokio::try_join!(quotas.paying_for(account), quotas.prices())?;
+    Ok(Standing { quota, prices })
 }
 
 impl Signer {

@@ -120,16 +120,22 @@ pub async fn top_up(funder: &Sender, accounts: &[Address], wei: U256) -> Result<
         let short =
             std::mem::take(&mut accounts).into_iter().zip(balances).filter(|(_, balance)| *balance < wei);
         let mut sent = Vec::new();
-        for ((account, balance), nonce) in short.zip(first_nonce..) {
-            let pending = funder.send(Tx::transfer(account, wei - balance).nonce(nonce)).await;
-            sent.push((account, pending.with_context(|| format!("cannot fund {account}"))?));
-        }
+        let sending = async {
+            for ((account, balance), nonce) in short.zip(first_nonce..) {
+                let pending = funder.send(Tx::transfer(account, wei - balance).nonce(nonce)).await;
+                sent.push((account, pending.with_context(|| format!("cannot fund {account}"))?));
+            }
+            anyhow::Ok(())
+        };
+        // A failure is reported only once nothing is on its way.
+        let sending = sending.await;
         for (account, pending) in sent {
             match pending.finalized().await {
                 Err(SendError::Displaced) => _ = accounts.insert(account),
                 landed => _ = landed.with_context(|| format!("cannot fund {account}"))?,
             }
         }
+        sending?;
     }
     Ok(())
 }

@@ -5,16 +5,23 @@ use std::{
     fs,
     net::SocketAddr,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    time::Duration,
 };
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
-use veilpay_chain::Rpc;
-use veilpay_localnet::{Ports, Process, ProcessGroup};
-use veilpay_node::http;
+use serde_json::json;
+use veilpay_chain::{Rpc, Tag};
+use veilpay_localnet::{Options, Ports, Process, ProcessGroup, Registrar, deployment::Committee};
+use veilpay_node::{http, network_file};
+use veilpay_protocol::{Address, B256, Network};
 
-use crate::support::{
-    command::{command, veilpay},
-    network::{PATIENCE, eventually},
+use crate::{
+    proxy::{self, Handling},
+    support::{
+        command::{command, veilpay},
+        network::{PATIENCE, TestNet, eventually},
+    },
 };
 
 /// Each role's subcommand, its list in the committee file, and how many parties run it.
@@ -150,4 +157,81 @@ async fn pay_one_worker(root: &Path) {
     run(&format!("payroll pay staff.csv --run 1 {at_firm} --key deployer.key")).await;
     assert_eq!(run(&format!("payslip {at_firm} --key worker.key")).await["amounts"]["net"], "900.00");
     assert_eq!(run(&format!("quota show {payroll}")).await["quota"]["available_ms"], 1000 - 50 - 280);
+}
+
+/// Writes `faulty.toml`, a network file whose ledger fails `method` once a transaction has been sent.
+async fn fail_after_sending(net: &TestNet, method: &'static str) {
+    let has_sent = AtomicBool::new(false);
+    let ledger = proxy::start(net.rpc().clone(), move |called, _| {
+        let has_sent = has_sent.fetch_or(called == "eth_sendRawTransaction", SeqCst);
+        match has_sent && called == method {
+            true => Handling::ForwardThenFail(-32603, "internal error"),
+            false => Handling::Forward,
+        }
+    });
+    let network = Network { ledger: ledger.await.url().to_string(), ..Network::clone(net.network()) };
+    network_file::write(&net.plan().dir().join("faulty.toml"), &network).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deployment_that_never_becomes_final_ends_by_its_time_out() {
+    let net = TestNet::start(Options::small()).await;
+    let dir = net.plan().dir();
+    let Network { operator_quorum, key_threshold, operators, key_nodes, gateways, .. } =
+        Network::clone(net.network());
+    let committee = Committee {
+        operator_quorum,
+        key_threshold,
+        registrar: None,
+        registrar_url: None,
+        operators,
+        key_nodes,
+        gateways,
+    };
+    fs::write(dir.join("committee.toml"), toml::to_string(&committee).unwrap()).unwrap();
+    let swallowing = proxy::start(net.rpc().clone(), |method, _| match method {
+        "eth_sendRawTransaction" => Handling::Answer(json!(B256::ZERO)),
+        _ => Handling::Forward,
+    })
+    .await;
+    let deploy = "deploy --committee committee.toml --out new.toml";
+    let stuck = format!("{deploy} --key funder.key --ledger {} --timeout 2", swallowing.url());
+    let ran = tokio::time::timeout(Duration::from_secs(90), veilpay(dir, &stuck)).await;
+    ran.expect("it is stuck").failed(8, "No network file was written");
+    assert!(!dir.join("new.toml").exists());
+
+    let deploy = format!("{deploy} --ledger {}", net.rpc().url());
+    veilpay(dir, "keygen poor.key").await.succeeded();
+    veilpay(dir, &format!("{deploy} --key poor.key")).await.failed(4, "insufficient funds");
+    veilpay(dir, &format!("{deploy} --key funder.key")).await.succeeded();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn funding_that_stops_half_way_says_whether_it_was_refused_and_leaves_nothing_on_its_way() {
+    let net = TestNet::start(Options::small()).await;
+    let dir = net.plan().dir();
+    let fund = async |arguments: String| veilpay(dir, &format!("fund {arguments}")).await;
+    let poor = veilpay(dir, "keygen poor.key --address").await.succeeded();
+    fund(format!("{poor} --ether 1.5 --key funder.key --network network.toml")).await.succeeded();
+
+    let [ann, bob] = [1, 2].map(Address::repeat_byte);
+    let both = format!("{ann} {bob} --ether 1 --key poor.key");
+    fund(format!("{both} --network network.toml")).await.failed(4, &format!("cannot fund {bob}"));
+    assert_eq!(net.rpc().balance(ann, Tag::Finalized).await.unwrap(), 10u64.pow(18));
+
+    // The money for the second transfer is missing, so the ledger is asked for the balance once more.
+    fail_after_sending(&net, "eth_getBalance").await;
+    let both = format!("{ann} {bob} --ether 1.4 --key poor.key");
+    fund(format!("{both} --network faulty.toml")).await.failed(8, "nobody is funded twice");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_quota_command_that_cannot_read_the_ledger_after_its_change_says_that_it_took_effect() {
+    let net = TestNet::start(Options { registrar: Registrar::OnRequest, ..Options::small() }).await;
+    let ann = Address::repeat_byte(1);
+    for change in [format!("set {ann} --capacity 1 --refill 0"), format!("sponsor {ann}")] {
+        fail_after_sending(&net, "eth_call").await;
+        let line = format!("quota {change} --key registrar/identity.key --network faulty.toml");
+        veilpay(net.plan().dir(), &line).await.failed(8, "has taken effect");
+    }
 }

@@ -1,0 +1,21 @@
+# deploy-never-ends: `veilpay deploy` waited for ever, and `fund` and `quota` gave the wrong exit codes
+**State:** fixed
+
+**How it showed.** Reading docs/chain.md against the code showed that its rules for time-outs and exit codes did not hold for the commands outside payroll.
+
+- With the ledger stopped during `veilpay deploy`, the command was still waiting after 150 s, and had no `--timeout`. That broke promise C6.
+- `quota set` and `quota sponsor` exited 6 if they could not read the ledger after their change was final, as in [down-after-done](bug-down-after-done.md).
+- `fund` exited 1 when the funder ran out of money half way. By reading, it also did when a read failed between two transfers, with the first still on its way. That broke C4.
+
+**Cause.** These commands do not go through the payroll client, which is where the waits are bounded and the errors get their codes.
+
+**Fix.** `deploy` and `fund` share one rule. A refusal is exit 4, gas above the cap is 5, and anything else, such as a failed read or the time-out, is 8. `fund` first waits for the transfers that it has sent.
+The two `quota` commands exit 8 after their change, and say that it has taken effect.
+
+**Cost.** `deploy` gives up after an hour unless `--timeout` says otherwise, and a new try pays for its gas again. `deploy` and `fund` also exit 8 if a read fails before their first transaction, which is more careful than it need be.
+
+**Test.** In `e2e/parties.rs`: `a_deployment_that_never_becomes_final_ends_by_its_time_out`, `funding_that_stops_half_way…` and `a_quota_command_that_cannot_read_the_ledger_after_its_change…`.
+Without the fix, the first fails only for want of the option, so the endless wait was shown by hand. The third got exit 6. The second's first case was played by hand on the old code, and got exit 1.
+The first case, run again with `--timeout 20`: exit 8.
+
+**Attack.** Not yet attacked.
