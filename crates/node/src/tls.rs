@@ -2,10 +2,11 @@
 
 use std::{
     path::Path,
-    sync::{Arc, OnceLock},
+    sync::{Arc, LazyLock, OnceLock},
 };
 
 use anyhow::{Context as _, Result, ensure};
+use parking_lot::Mutex;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     crypto::{CryptoProvider, ring},
@@ -16,21 +17,22 @@ use crate::TlsFiles;
 
 /// Whom to trust is a property of the process, so that no client can be built without it.
 static CLIENT: OnceLock<Arc<ClientConfig>> = OnceLock::new();
+static ROOTS: LazyLock<Mutex<RootCertStore>> = LazyLock::new(|| Mutex::new(system_roots()));
 
-/// Makes every client of this process trust the authorities in a PEM file, beside the system's.
-/// It must be called before the first client is built.
+/// Makes every client of this process trust the authorities in a PEM file, beside the system's and any that
+/// were added before. It must be called before the first client is built.
 pub fn trust(ca_file: &Path) -> Result<()> {
-    let mut roots = system_roots();
+    let mut roots = ROOTS.lock();
+    ensure!(CLIENT.get().is_none(), "the trusted authorities were already chosen");
     for certificate in read_certificates(ca_file)? {
         roots.add(certificate).with_context(|| format!("bad certificate in {}", ca_file.display()))?;
     }
-    ensure!(CLIENT.set(trusting(roots)).is_ok(), "the trusted authorities were already chosen");
     Ok(())
 }
 
 /// The configuration for outgoing connections. It offers no application protocol.
 pub fn client_config() -> Arc<ClientConfig> {
-    CLIENT.get_or_init(|| trusting(system_roots())).clone()
+    CLIENT.get_or_init(|| trusting(ROOTS.lock().clone())).clone()
 }
 
 pub(crate) fn server_config(files: &TlsFiles) -> Result<Arc<ServerConfig>> {

@@ -70,14 +70,20 @@ impl Party {
             ledger.port(),
         );
         fs::write(self.dir.join("node.toml"), config).unwrap();
-        group.spawn(&mut command(&self.dir, self.role), &self.dir.join("node.log")).unwrap()
+        let mut node = command(&self.dir, self.role);
+        // A shell may name an authority for its other commands, which must not displace the node's own.
+        if self.role == "gateway" {
+            fs::write(self.dir.join("other.pem"), authority("Another authority").pem()).unwrap();
+            node.env("VEILPAY_CA", "other.pem");
+        }
+        group.spawn(&mut node, &self.dir.join("node.log")).unwrap()
     }
 }
 
-fn authority() -> CertifiedIssuer<'static, KeyPair> {
+fn authority(name: &str) -> CertifiedIssuer<'static, KeyPair> {
     let mut params = CertificateParams::default();
     params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-    params.distinguished_name.push(DnType::CommonName, "Test authority");
+    params.distinguished_name.push(DnType::CommonName, name);
     CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap()
 }
 
@@ -85,7 +91,7 @@ fn authority() -> CertifiedIssuer<'static, KeyPair> {
 async fn parties_that_share_only_public_halves_run_a_payday_over_tls() {
     let root = tempfile::tempdir().unwrap();
     let (root, mut ports, group) = (root.path(), Ports::new(root.path()), ProcessGroup::new().unwrap());
-    let authority = authority();
+    let authority = authority("Test authority");
     fs::write(root.join("ca.pem"), authority.pem()).unwrap();
 
     let deployer = veilpay(root, "keygen deployer.key --json").await.json();
