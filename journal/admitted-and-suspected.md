@@ -30,7 +30,7 @@ The admitted limits have numbers.
 | 16 | While a round trip between replicas takes over 1 s, no block is committed. | **No bug.** L4 needs a leader that is silent for that long to be replaced, so such replicas count as cut off, and L5 and B13 hold. Run once, with 1.2 s added to every call for 12 s: blocks stopped, the replica that was watched said that it was not ready, blocks resumed 1 s after the links did, and the final block was kept. ledger.md now says so. Any consensus needs some bound on delay, and this one is not adaptive: links that stay that slow stop blocks until a person mends them. No error said so, which was a bug and is **fixed**: [silent-standstill](bug-silent-standstill.md). |
 | 17 | If the leader dies while an empty replica copies, blocks stop until it is done. | **No bug.** These are two faults at once. L3 needs each block on two disks, and L5 and L7 say that a replica without a majority waits and resumes by itself. The needless wait for a frozen source was [second-failure](bug-second-failure.md), which is fixed, and ledger.md says that blocks wait for the copy. L4's 3 s therefore hold only while both other replicas are level. If the leader dies before the empty replica has heard from it, blocks wait for a person to start it (W17), and the log now says so: [silent-standstill](bug-silent-standstill.md). Read. |
 | 18 | A copy of a running replica's folder does not start. | **Fixed**: [running-copy](bug-running-copy.md). Its tests were run. |
-| 19 | An operator that restarts in a long rush needs 70 s. | **Fixed:** [restart-in-a-rush](bug-restart-in-a-rush.md), and a second form, [few-peers-read-all](bug-few-peers-read-all.md). Run in the engine, the simulator and on a committee of four. The rush itself was not run. |
+| 19 | An operator that restarts in a long rush needs 70 s. | **Fixed:** [restart-in-a-rush](bug-restart-in-a-rush.md), and a second form, [few-peers-read-all](bug-few-peers-read-all.md). Run in the engine, the simulator, on a committee of four, and in a rush of 891,000 operations on one machine, where it took 1.3 s. |
 | 20 | An account that cannot pay for a cancellation waits until it is given gas. | **No bug**, by reading alone. C7 promises a landing only if the account can pay, and an account that is short beforehand is refused before anything is sent. Once a transaction has left, only a cancellation can make a refusal true, so the outcome really is unknown. C4 and C6 then have a command end at its time-out with code 8. |
 | 21 | A handle that is repeated in a third batch has no proof until one of the first two is recorded. | **Fixed:** [third-batch-proof](bug-third-batch-proof.md). Run on real processes. |
 | 22, `outage` | One wait of 70.5 s was never explained. | **Fixed:** [too-few-want-a-payslip](bug-too-few-want-a-payslip.md). That seed was played again, and six payslips took up to 58.9 s where the others took 35.4 at most. Its history showed why. The first run's history was not kept, so that it had the same cause is likely, and not proved. |

@@ -12,6 +12,7 @@
 **Test.** `what_it_reads_before_it_votes_does_not_grow_with_the_lag_of_checkpoints` lost its mark, and now asks the survey for the start, which is a call of its own. `after_a_restart_in_a_rush_payslips_wait_neither_for_unrecorded_blocks_nor_for_the_past` fails if nothing is hurried. `the_same_when_the_newest_skipped_blocks_are_hurried`, `an_operator_that_starts_beyond_unrecorded_blocks_computes_and_records_them` on real processes, and every third operator of the simulator check that all work is still computed and recorded.
 
 The first case needs 39 machines, and was not run again. A small one was, once each way: on a committee of four without its quorum, 400,000 additions waited in about 150 blocks. The operator that returned was ready to vote after 0.05 s, where it had taken 1.3 s, and a new value was read after 1.5 s, not 2.7. All was recorded after 12 s both times. With over 256 blocks of lag and too few peers, it still first asked them again for 9 s.
+A rush was later played on one machine, at 520079c: `rush` with 33,000 workers in 300 s, no statements and no flood, and a needed operator killed for a second at 270 s. Checkpoints were over 230 blocks and 348,000 operations behind. The operator was ready to vote 1.3 s after its start, and nothing was violated. Payslips took nearly all the slots, so the lost time was made up slowly: they waited up to 19 s after finality, where they had waited 3 s. The old code was not played.
 
 **Attack.** An independent review found no wrong vote, lost operation or false `complete`. It ran 20,000 random histories with crashes, wipes and reorganizations among hurried blocks, and those now also check at every step that the disk's mark passes no incomplete batch. A fifth of them fail without the fix's check of that. `hurried_blocks_are_not_called_settled_and_survive_a_restart_of_every_operator` restarts one real operator twice without a quorum, and wipes the other three. `a_hurried_block_that_has_a_checkpoint_is_copied` fails if such blocks are not offered for copying.
 **The fix had brought a stall for good,** against B2. With its memory full, an operator hurries no further block. If that memory held work that waited for a passed block, and no peer had the value, nothing moved again: the second reading waited for the last hurried block. It now begins once the page has caught up with the blocks that were hurried so far. `hurried_work_that_fills_the_memory_does_not_keep_a_passed_block_from_being_completed` and `the_same_when_hurried_blocks_fill_the_memory` were stuck before that. No hurried block enters the page during the second reading, lest the mark get ahead of it; no test fails without that guard.
