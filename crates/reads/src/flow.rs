@@ -43,11 +43,6 @@ impl Flow {
         Self { tenant: limbs.into_iter().max().map_or(request.reader, |(_, account)| account), kind }
     }
 
-    /// Whether it is a publisher's, which only the shared requests for its values can enter.
-    pub fn is_shared(self) -> bool {
-        self.kind == Kind::Public && self != Self::STRANGERS
-    }
-
     /// Its tenant's other flows, with which it shares a turn.
     pub fn siblings(self) -> [Self; 2] {
         let kinds = match self.kind {

@@ -34,8 +34,16 @@ struct Wanted {
 }
 
 enum Stage {
-    Digest { flow: Flow, serial: u64, ballot: Ballot, proof_rounds: usize },
+    Digest { serial: u64, places: Vec<Place>, ballot: Ballot, proof_rounds: usize },
     Bytes { accepted: Backing, tried: NodeSet },
+}
+
+/// A handle waits in the turn of every flow that wants it, and an operator is told of it in the earliest. Otherwise
+/// whoever asked first could put it behind a backlog of its own.
+struct Place {
+    flow: Flow,
+    serial: u64,
+    wants: usize,
 }
 
 /// What an open stream to one operator has yet to be told.
@@ -60,8 +68,8 @@ impl Link {
         });
     }
 
-    fn was_told(&self, flow: Flow, serial: u64) -> bool {
-        self.untold.get(&flow).is_none_or(|&next| serial < next)
+    fn was_told<'a>(&self, places: impl IntoIterator<Item = &'a Place>) -> bool {
+        places.into_iter().any(|it| self.untold.get(&it.flow).is_none_or(|&next| it.serial < next))
     }
 }
 
@@ -70,7 +78,8 @@ pub struct CiphertextFetcher {
     wanted: HashMap<Handle, Wanted>,
     /// The handles that lack a digest, in the order in which they were first wanted.
     undecided: BTreeMap<u64, Handle>,
-    by_flow: BTreeSet<(Flow, u64)>,
+    /// Their places.
+    by_flow: BTreeMap<(Flow, u64), Handle>,
     last_serial: u64,
     proofs_due: BTreeSet<(u64, Handle)>,
     fetches_due: BTreeSet<(u64, Handle)>,
@@ -88,7 +97,7 @@ impl CiphertextFetcher {
             quorum: network.operator_quorum,
             wanted: HashMap::default(),
             undecided: BTreeMap::new(),
-            by_flow: BTreeSet::new(),
+            by_flow: BTreeMap::new(),
             last_serial: 0,
             proofs_due: BTreeSet::new(),
             fetches_due: BTreeSet::new(),
@@ -105,23 +114,38 @@ impl CiphertextFetcher {
         if let Some((_, ciphertext)) = self.ciphertexts.get(&handle) {
             return Some(ciphertext.clone());
         }
-        // Anyone can ask for a public value first, and must not thereby put it behind a backlog of its own.
-        if flow.is_shared()
-            && let Some(Wanted { stage: Stage::Digest { flow: first, .. }, .. }) = self.wanted.get(&handle)
-            && !first.is_shared()
-        {
-            self.take(handle);
-        }
-        self.wanted.entry(handle).or_insert_with(|| {
-            self.last_serial += 1;
-            let serial = self.last_serial;
+        self.last_serial += 1;
+        let serial = self.last_serial;
+        let wanted = self.wanted.entry(handle).or_insert_with(|| {
             self.undecided.insert(serial, handle);
-            self.by_flow.insert((flow, serial));
-            self.links.iter_mut().flatten().for_each(|link| link.owe(flow, serial));
-            let stage = Stage::Digest { flow, serial, ballot: Ballot::default(), proof_rounds: 0 };
-            Wanted { stage, due_ms: None }
+            let (places, ballot) = (Vec::with_capacity(1), Ballot::default());
+            Wanted { stage: Stage::Digest { serial, places, ballot, proof_rounds: 0 }, due_ms: None }
         });
+        let Stage::Digest { places, .. } = &mut wanted.stage else { return None };
+        if let Some(place) = places.iter_mut().find(|place| place.flow == flow) {
+            place.wants += 1;
+        } else {
+            places.push(Place { flow, serial, wants: 1 });
+            self.by_flow.insert((flow, serial), handle);
+            self.links.iter_mut().flatten().for_each(|link| link.owe(flow, serial));
+        }
         None
+    }
+
+    /// Takes back one want of a handle that is still wanted otherwise.
+    pub fn leave(&mut self, handle: Handle, flow: Flow) {
+        let Some(Wanted { stage: Stage::Digest { places, .. }, .. }) = self.wanted.get_mut(&handle) else {
+            return;
+        };
+        let Some(at) = places.iter().position(|place| place.flow == flow) else { return };
+        places[at].wants -= 1;
+        if places[at].wants == 0 {
+            let left = places.remove(at);
+            self.by_flow.remove(&(flow, left.serial));
+            let links = self.links.iter_mut().flatten();
+            let told = links.filter(|link| link.was_told([&left]) && !link.was_told(&*places));
+            told.for_each(|link| link.cancel.push(handle));
+        }
     }
 
     pub fn forget(&mut self, handle: Handle) {
@@ -136,9 +160,9 @@ impl CiphertextFetcher {
     pub fn on_stream(&mut self, operator: usize, is_open: bool, now_ms: u64) {
         self.links[operator] = is_open.then(Link::default);
         if let Some(link) = &mut self.links[operator] {
-            let after = |&(flow, _): &(Flow, u64)| self.by_flow.range((flow, u64::MAX)..).next().copied();
-            let firsts = std::iter::successors(self.by_flow.first().copied(), after);
-            firsts.for_each(|(flow, serial)| link.owe(flow, serial));
+            let after = |(key, _): &(&(Flow, u64), _)| self.by_flow.range((key.0, u64::MAX)..).next();
+            let firsts = std::iter::successors(self.by_flow.first_key_value(), after);
+            firsts.for_each(|(&(flow, serial), _)| link.owe(flow, serial));
         }
         self.sources.on_reply(operator, |_| true, now_ms);
     }
@@ -158,17 +182,23 @@ impl CiphertextFetcher {
         if now_ms >= link.next_ms {
             message.cancel = link.cancel.drain(..link.cancel.len().min(MAX_ASK)).collect();
             // A handle may be cancelled and then wanted again, so no addition passes a cancellation.
-            let room = if link.cancel.is_empty() { MAX_ASK } else { 0 };
+            let mut room = if link.cancel.is_empty() { MAX_ASK } else { 0 };
             message.add.extend(std::iter::from_fn(|| link.decided.pop_first()).take(room));
-            while message.add.len() < room
+            room -= message.add.len();
+            while room > 0
                 && let Some(flow) = link.turns.pop_front()
             {
                 let next = link.untold.remove(&flow).expect("a flow has a turn while something is untold");
-                let mut serials =
-                    self.by_flow.range((flow, next)..(flow, u64::MAX)).map(|&(_, serial)| serial);
-                let turn = serials.by_ref().take(MAX_REQUEST_HANDLES.min(room - message.add.len()));
-                message.add.extend(turn.map(|serial| self.undecided[&serial]));
-                serials.next().into_iter().for_each(|next| link.owe(flow, next));
+                let mut untold = self.by_flow.range((flow, next)..(flow, u64::MAX));
+                for (_, handle) in untold.by_ref().take(MAX_REQUEST_HANDLES.min(room)) {
+                    room -= 1;
+                    if let Stage::Digest { places, .. } = &self.wanted[handle].stage
+                        && !link.was_told(places.iter().filter(|place| place.flow != flow))
+                    {
+                        message.add.push(*handle);
+                    }
+                }
+                untold.next().into_iter().for_each(|(&(_, next), _)| link.owe(flow, next));
             }
             if !message.add.is_empty() || !message.cancel.is_empty() {
                 link.next_ms = now_ms + PACE_MS;
@@ -316,15 +346,15 @@ impl CiphertextFetcher {
     fn take(&mut self, handle: Handle) {
         let Some(Wanted { stage, due_ms }) = self.wanted.remove(&handle) else { return };
         let timer = (due_ms.unwrap_or_default(), handle);
-        let Stage::Digest { flow, serial, ballot, .. } = stage else {
+        let Stage::Digest { serial, places, ballot, .. } = stage else {
             self.fetches_due.remove(&timer);
             return;
         };
         self.proofs_due.remove(&timer);
         self.undecided.remove(&serial);
-        self.by_flow.remove(&(flow, serial));
+        places.iter().for_each(|place| _ = self.by_flow.remove(&(place.flow, place.serial)));
         ballot.voters().iter().for_each(|operator| self.provers[operator].remove(serial));
-        let told = self.links.iter_mut().flatten().filter(|link| link.was_told(flow, serial));
+        let told = self.links.iter_mut().flatten().filter(|link| link.was_told(&places));
         told.for_each(|link| link.cancel.push(handle));
     }
 }

@@ -299,6 +299,8 @@ impl RequestPool {
             self.parked.remove(&(handle, serial));
             if self.parked.range((handle, 0)..=(handle, u64::MAX)).next().is_none() {
                 self.fetcher.forget(handle);
+            } else {
+                self.fetcher.leave(handle, entry.flow);
             }
         }
         entry

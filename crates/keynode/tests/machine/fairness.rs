@@ -4,7 +4,7 @@ use veilpay_keynode::Bounds;
 use veilpay_protocol::Class::{Awaited, BestEffort, Covered};
 use veilpay_protocol::{Requested, cost_of_reading};
 
-use crate::world::{FIRM, GATEWAY, World, by, grant, grantor, handle, mark, request};
+use crate::world::{FIRM, GATEWAY, World, by, grant, grantor, handle, mark, request, word};
 
 /// Another firm marks 2,048 handles and reads each four times, on a node that seals 400 answers a second.
 fn flooded_with_marked_reads() -> World {
@@ -109,40 +109,67 @@ fn best_effort_keeps_its_share_under_a_covered_flood_and_one_handle_without_quot
     assert!((100..110).contains(&world.handles_sealed_for(poor)), "ten requests of 24 limbs a second");
 }
 
-#[test]
-fn operators_that_come_back_hear_of_a_firms_one_read_without_first_hearing_all_of_anothers_backlog() {
+/// Another sponsor has 19,200 handles waiting.
+fn with_a_sponsors_backlog() -> World {
     let mut world = World::new();
     let wide = |id| by(grantor(2, true), id, &Vec::from_iter(1_000 + 32 * id..1_032 + 32 * id));
     world.submit_final((100..700).map(wide));
     world.run_ms(5_000);
-    world.submit_final([request(1, &[10])]);
-    world.run_ms(1_000);
-    assert_eq!(world.node.stats().waiting_handles, 600 * 32 + 1);
+    world
+}
 
+/// An operator that comes back is told once of each of so many handles, and of handle 10 in the first turns.
+fn assert_it_is_told_early(world: &mut World, waiting: usize) {
+    world.run_ms(1_000);
+    assert_eq!(world.node.stats().waiting_handles, waiting);
     world.node.on_stream(0, Covered, true, world.now_ms);
     let messages = (0..6).filter_map(|at| world.node.next_message(0, Covered, world.now_ms + 50 * at));
     let told: Vec<_> = messages.flat_map(|message| message.add).collect();
-    assert_eq!(told.len(), 600 * 32 + 1);
+    assert_eq!(told.len(), waiting);
     let ahead = told.iter().position(|&it| it == handle(10)).unwrap();
-    assert!(ahead <= 32, "{ahead} of another firm's handles stood ahead of it");
+    assert!(ahead <= 32, "{ahead} of the sponsor's handles stood ahead of it");
 }
 
 #[test]
-fn a_sponsor_who_asks_first_for_a_firms_public_value_does_not_put_it_behind_its_own_backlog() {
-    let mut world = World::new();
-    let wide = |id| by(grantor(2, true), id, &Vec::from_iter(1_000 + 32 * id..1_032 + 32 * id));
-    world.submit_final((100..700).map(wide));
-    world.run_ms(5_000);
-    world.submit_final([by(grantor(2, true), 2, &[10, 11])]);
-    world.run_ms(1_000);
-    assert_eq!(world.node.stats().waiting_handles, 600 * 32 + 2);
-    world.submit_final([Requested { is_public: true, ..request(1, &[10]) }]);
-    world.run_ms(1_000);
+fn operators_that_come_back_hear_of_a_firms_one_read_without_first_hearing_all_of_anothers_backlog() {
+    let mut world = with_a_sponsors_backlog();
+    world.submit_final([request(1, &[10])]);
+    assert_it_is_told_early(&mut world, 600 * 32 + 1);
+}
 
+#[test]
+fn a_sponsor_who_asks_first_for_a_firms_value_does_not_put_it_behind_its_own_backlog() {
+    for is_public in [true, false] {
+        let mut world = with_a_sponsors_backlog();
+        world.submit_final([by(grantor(2, true), 2, &[10, 11])]);
+        world.run_ms(1_000);
+        assert_eq!(world.node.stats().waiting_handles, 600 * 32 + 2);
+        world.submit_final([Requested { is_public, ..request(1, &[10]) }]);
+        assert_it_is_told_early(&mut world, 600 * 32 + 2);
+    }
+}
+
+#[test]
+fn operators_go_on_owing_a_handle_for_just_as_long_as_any_flow_wants_it() {
+    let mut world = with_a_sponsors_backlog();
+    world.submit_final([by(grantor(2, true), 2, &[10, 11]), request(1, &[10, 10])]);
+    world.run_ms(1_000);
     world.node.on_stream(0, Covered, true, world.now_ms);
-    let messages = (0..6).filter_map(|at| world.node.next_message(0, Covered, world.now_ms + 50 * at));
-    let told: Vec<_> = messages.flat_map(|message| message.add).collect();
-    assert_eq!(told.len(), 600 * 32 + 2);
-    let ahead = told.iter().position(|&it| it == handle(10)).unwrap();
-    assert!(ahead <= 32, "{ahead} of the sponsor's handles stood ahead of it");
+    let mut is_owed = false;
+    let mut hear = |world: &mut World, messages| {
+        for _ in 0..messages {
+            world.now_ms += 50;
+            let message = world.node.next_message(0, Covered, world.now_ms).unwrap_or_default();
+            is_owed &= !message.cancel.contains(&handle(10));
+            is_owed |= message.add.contains(&handle(10));
+        }
+        is_owed
+    };
+    let stream = world.stream().id;
+    assert!(hear(&mut world, 1), "it is told in the firm's turn");
+    world.node.cancel(stream, word(1));
+    assert!(!hear(&mut world, 1), "nothing would cancel it if the sponsor left before its own turn");
+    assert!(hear(&mut world, 6), "it is told in the sponsor's turn");
+    world.node.cancel(stream, word(2));
+    assert!(!hear(&mut world, 1));
 }
