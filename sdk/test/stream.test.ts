@@ -51,6 +51,17 @@ describe('on a clock that the test turns', () => {
     expect(await result).toEqual(['computing', 'ready'])
     expect(fetch).toHaveBeenCalledOnce()
   })
+
+  test('a claim keeps its place however long the queue at the gateway is', async () => {
+    vi.stubGlobal('fetch', async (_: string, { signal }: { signal: AbortSignal }) => {
+      await new Promise((resolve) => setTimeout(resolve, 100_000))
+      signal.throwIfAborted()
+      return Response.json({ signatures: ['0x01'] })
+    })
+    const reply = new Gateway('', never).claim({ handles: [], values: [] }).catch(String)
+    await vi.advanceTimersByTimeAsync(100_001)
+    expect(await reply).toEqual({ signatures: ['0x01'] })
+  })
 })
 
 test('lines are read wherever the chunks end', async () => {

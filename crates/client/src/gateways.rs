@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use reqwest::{RequestBuilder, Response};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 use veilpay_node::{PeerError, http};
 use veilpay_protocol::GatewayInfo;
 use veilpay_protocol::gateway::{
-    DECRYPT_PATH, DecryptCall, DecryptLine, DecryptUpdate, Problem, ProblemKind,
+    CLAIMS_PATH, ClaimCall, ClaimReply, DECRYPT_PATH, DecryptCall, DecryptLine, DecryptUpdate, Problem,
+    ProblemKind,
 };
 
 use crate::connections::{Connection, Connections};
@@ -125,16 +125,11 @@ impl Gateways {
         held.map(|(blame, _)| blame)
     }
 
-    pub async fn post<T: DeserializeOwned>(
-        &self,
-        gateway: usize,
-        path: &str,
-        body: &impl Serialize,
-        timeout: Duration,
-    ) -> Result<T, Problem> {
+    /// It has no time-out, since a claim that is made again goes to the back of the gateway's queue.
+    pub async fn claim(&self, gateway: usize, claim: &ClaimCall) -> Result<ClaimReply, Problem> {
         let gateway = &self.gateways[gateway];
         let connection = gateway.connections.least_busy();
-        exchange(connection.post(format!("{}{path}", gateway.url)).json(body).timeout(timeout)).await
+        exchange(connection.post(format!("{}{CLAIMS_PATH}", gateway.url)).json(claim)).await
     }
 
     /// It has no time-out. A connection that dies in silence is found by its pings.

@@ -6,16 +6,13 @@ use alloy_primitives::{Bytes, FixedBytes, I256};
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep_until, timeout_at};
-use veilpay_protocol::gateway::{CLAIMS_PATH, ClaimCall, ClaimReply, ProblemKind};
+use veilpay_protocol::gateway::{ClaimCall, ClaimReply, ProblemKind};
 use veilpay_protocol::{Handle, Network, RequestId, Signature, plaintext_hash};
 
 use crate::decrypt::deadline_in;
 use crate::gateways::Blame;
 use crate::hedge::Hedge;
 use crate::{Client, Decrypt, Decrypted, Error, Opened, Waiting};
-
-/// Longer than a gateway waits for a very slow key node.
-const CLAIM_TIMEOUT: Duration = Duration::from_secs(16);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Attested {
@@ -93,8 +90,7 @@ async fn gather(
     loop {
         while let Some((rank, _)) = hedge.next_call(started.elapsed()) {
             let gateway = ranked[rank];
-            calls
-                .push(async move { (rank, gateways.post(gateway, CLAIMS_PATH, claim, CLAIM_TIMEOUT).await) });
+            calls.push(async move { (rank, gateways.claim(gateway, claim).await) });
         }
         let due = hedge.next_due();
         let (rank, reply) = tokio::select! {

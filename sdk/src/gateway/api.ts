@@ -19,8 +19,8 @@ import {
   truth,
 } from './shape.ts'
 
-/** For calls that a gateway can answer at once. It is longer than one waits for a very slow key node. */
-const CALL_TIMEOUT_MS = 16_000
+/** For a look-up, which a gateway can answer at once. */
+const LOOK_UP_TIMEOUT_MS = 16_000
 /** Twice the shares of every key node for a full request of the widest handles. */
 const MAX_REPLY_BYTES = 4 << 20
 /** Far more than a request has stages and answers. Each line can cost its reader a verification. */
@@ -131,17 +131,22 @@ export class Gateway {
     }
   }
 
+  /** It has no time-out, since a claim that is made again goes to the back of the gateway's queue. */
   claim(claim: Claim) {
-    return this.#call('/v1/claims', object({ signatures: list(hex) }), claim)
+    return this.#call('/v1/claims', object({ signatures: list(hex) }), { body: claim })
   }
 
   handle(handle: Handle) {
-    return this.#call(`/v1/handles/${handle}`, handleStatus)
+    return this.#call(`/v1/handles/${handle}`, handleStatus, { timeoutMs: LOOK_UP_TIMEOUT_MS })
   }
 
-  async #call<T>(path: string, read: Reader<T>, body?: object) {
+  async #call<T>(
+    path: string,
+    read: Reader<T>,
+    { body, timeoutMs }: { body?: object; timeoutMs?: number },
+  ) {
     const end = new AbortController()
-    const timer = setTimeout(() => end.abort(new Error('it stalled')), CALL_TIMEOUT_MS)
+    const timer = timeoutMs && setTimeout(() => end.abort(new Error('it stalled')), timeoutMs)
     try {
       return read(await jsonOf(await this.#send(path, end.signal, body)))
     } catch (error) {

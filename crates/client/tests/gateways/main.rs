@@ -350,6 +350,27 @@ async fn signatures_that_a_contract_would_refuse_are_not_returned() {
     assert_eq!(mixed.decrypt_public(&[world.handle]).await.unwrap().signatures, right);
 }
 
+/// A claim that is given up loses its place at the gateway. So a time-out would keep it out of any longer queue.
+#[tokio::test]
+async fn a_claim_keeps_its_place_however_long_the_gateways_queue_is() {
+    let world = World::new();
+    let hash = plaintext_hash(&world.network, world.handle, VALUE.into());
+    let signed = world.key_nodes[..9].iter().map(|node| (node.address(), node.sign(hash)));
+    let reply = ClaimReply { signatures: vec![Signature::concatenate(signed)] };
+    let claims = Arc::new(AtomicUsize::new(0));
+    let (counted, queue) = (claims.clone(), Duration::from_secs(17));
+    let claim = async move || {
+        if counted.fetch_add(1, Ordering::Relaxed) == 0 {
+            tokio::time::sleep(queue).await;
+        }
+        Json(reply)
+    };
+    let client =
+        world.client(Ledger::default(), [world.honest_gateway().route(CLAIMS_PATH, post(claim))]).await;
+    client.decrypt_public(&[world.handle]).await.unwrap();
+    assert_eq!(claims.load(Ordering::Relaxed), 1, "it gave up its place, and claimed again");
+}
+
 #[tokio::test]
 async fn a_ciphertext_is_proved_only_by_the_root_on_the_ledger() {
     let world = World::new();
