@@ -2,16 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hash;
+use std::num::NonZeroUsize;
 use std::ops::RangeBounds;
 
 use foldhash::HashMap;
+use lru::LruCache;
 
 /// Items in flows. Flows are served equal cost, and each flow in the order of its keys.
 ///
 /// Nothing is kept of a flow that is empty, so any number of flows may come and go. The owner bounds the queue: it
 /// removes items of the [`largest`](Self::largest) flow until the [`total`](Self::total) is small enough.
 #[derive(Debug)]
-pub struct FairQueue<F, K> {
+pub struct FairQueue<F: Hash + Eq, K> {
     flows: HashMap<F, Flow<K>>,
     /// Each flow's first item, by the virtual time at which it would be finished.
     turns: BTreeSet<(u64, K, F)>,
@@ -20,6 +22,8 @@ pub struct FairQueue<F, K> {
     /// The finish of the item that was served last.
     now: u64,
     total: u64,
+    /// The starts of flows that were emptied before their turn came, if it [keeps their places](Self::keeping_places).
+    places: Option<LruCache<F, u64>>,
 }
 
 #[derive(Debug)]
@@ -30,13 +34,20 @@ struct Flow<K> {
     costs: BTreeMap<K, u64>,
 }
 
-impl<F, K> Default for FairQueue<F, K> {
+impl<F: Hash + Eq, K> Default for FairQueue<F, K> {
     fn default() -> Self {
-        Self { flows: HashMap::default(), turns: BTreeSet::new(), sizes: BTreeSet::new(), now: 0, total: 0 }
+        let (flows, turns, sizes) = Default::default();
+        Self { flows, turns, sizes, now: 0, total: 0, places: None }
     }
 }
 
 impl<F: Copy + Ord + Hash, K: Copy + Ord> FairQueue<F, K> {
+    /// For a queue that can be longer than anyone waits. A flow that leaves unserved and comes back stands as if it
+    /// had stayed, if it is among the last so many to leave.
+    pub fn keeping_places(flows: NonZeroUsize) -> Self {
+        Self { places: Some(LruCache::new(flows)), ..Self::default() }
+    }
+
     /// A key that the flow already has is replaced.
     pub fn push(&mut self, flow: F, key: K, cost: u64) {
         self.change(flow, |flow| flow.held = flow.held + cost - flow.costs.insert(key, cost).unwrap_or(0));
@@ -44,11 +55,14 @@ impl<F: Copy + Ord + Hash, K: Copy + Ord> FairQueue<F, K> {
 
     /// Returns whether the item was there. Its flow is not charged for it.
     pub fn remove(&mut self, flow: F, key: K) -> bool {
-        let is_there = self.flows.get(&flow).is_some_and(|flow| flow.costs.contains_key(&key));
-        if is_there {
-            self.change(flow, |flow| flow.held -= flow.costs.remove(&key).unwrap_or(0));
+        let Some(its) = self.flows.get(&flow).filter(|flow| flow.costs.contains_key(&key)) else {
+            return false;
+        };
+        if let Some(places) = self.places.as_mut().filter(|_| its.costs.len() == 1) {
+            places.put(flow, its.start);
         }
-        is_there
+        self.change(flow, |flow| flow.held -= flow.costs.remove(&key).unwrap_or(0));
+        true
     }
 
     /// The cost of the item whose turn it is.
@@ -110,7 +124,10 @@ impl<F: Copy + Ord + Hash, K: Copy + Ord> FairQueue<F, K> {
     }
 
     fn change(&mut self, id: F, change: impl FnOnce(&mut Flow<K>)) {
-        let flow = self.flows.entry(id).or_insert(Flow { start: self.now, held: 0, costs: BTreeMap::new() });
+        let flow = self.flows.entry(id).or_insert_with(|| {
+            let start = self.places.as_mut().and_then(|places| places.pop(&id)).unwrap_or(self.now);
+            Flow { start, held: 0, costs: BTreeMap::new() }
+        });
         let turn =
             |flow: &Flow<K>| flow.costs.first_key_value().map(|(&key, cost)| (flow.start + cost, key, id));
         let (turn_before, held_before) = (turn(flow), flow.held);
@@ -161,6 +178,20 @@ mod tests {
             queue.push('a', wide, 3);
             assert_eq!(pop(&mut queue, 4), [&before[..], &[wide]].concat());
         }
+    }
+
+    #[test]
+    fn a_place_that_is_kept_is_good_for_one_turn() {
+        let mut queue = FairQueue::keeping_places(NonZeroUsize::MIN);
+        (10..30).for_each(|key| queue.push('b', key, 1));
+        queue.push('a', 100, 3);
+        queue.remove('a', 100);
+        assert_eq!(pop(&mut queue, 5), [10, 11, 12, 13, 14]);
+        [101, 102].into_iter().for_each(|key| queue.push('a', key, 3));
+        queue.remove('a', 102);
+        assert_eq!(pop(&mut queue, 1), [101]);
+        queue.push('a', 103, 3);
+        assert_eq!(pop(&mut queue, 4), [15, 16, 17, 103]);
     }
 
     #[test]

@@ -219,7 +219,7 @@ impl RequestPool {
         }
         let entry = self.entries.get_mut(&serial).expect("only an open entry is admitted");
         entry.route = Some(route);
-        if let Basis::Grant(_) | Basis::OldGrant(_) = basis {
+        if !matches!(basis, Basis::Ledger(Some(_))) {
             self.expiries.insert((entry.signed.request.expiry, serial));
         }
         match basis {

@@ -168,7 +168,7 @@ pub struct RequestPool {
     last_serial: Serial,
     /// The entries that rest on each block that is not final.
     unsettled: BTreeSet<(u64, Serial)>,
-    /// The entries that go the direct way, by the time at which that closes.
+    /// The admitted entries that are in no block, by the time at which they expire.
     expiries: BTreeSet<(u64, Serial)>,
     timers: BTreeSet<(u64, Serial, Timer)>,
     index: LedgerIndex,

@@ -1,11 +1,12 @@
 //! Putting requests on the ledger: in what order, within what gas, and not if another gateway already has.
 
-use std::num::NonZeroU64;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use veilpay_fair::{FairQueue, TokenBucket};
 use veilpay_protocol::gateway::{Problem, ProblemKind};
-use veilpay_protocol::{Block, Class, SignedRequest};
+use veilpay_protocol::{Block, Class, RequestId, SignedRequest};
 use veilpay_reads::Flow;
 
 use super::{Action, Basis, Phase, RequestPool, Route, Serial};
@@ -26,13 +27,15 @@ const MAX_UNLANDED_BATCHES: usize = 256;
 /// stranger shut out the rest for good. So they may cost one part in so many of the balance, which comes back in a day.
 const BEST_EFFORT_PARTS: u128 = 10;
 const DAY_MS: u128 = 86_400_000;
+/// A turn at that money can take longer to come than a request lasts, so flows keep their places between requests.
+const KEPT_PLACES: NonZeroUsize = NonZeroUsize::new(1 << 16).unwrap();
 
 /// The contents of one transaction.
 #[derive(Debug)]
 pub struct Batch {
     pub requests: Vec<Arc<SignedRequest>>,
     pub gas: u64,
-    serials: Vec<Serial>,
+    sent: Vec<(RequestId, Serial)>,
 }
 
 #[derive(Debug)]
@@ -58,20 +61,22 @@ pub struct Submitter {
     best_effort: Budget,
     funds: Option<Funds>,
     unlanded: usize,
+    /// The requests that are on their way to a block, each with the entry that was sent. That may have been closed
+    /// since, and whoever opens the request again must not have it paid for again.
+    sent: HashMap<RequestId, Serial>,
     watching: Vec<Serial>,
 }
 
 impl Submitter {
     pub fn new(settings: Settings) -> Self {
-        let budget = |per_s: NonZeroU64| Budget {
-            queue: FairQueue::default(),
-            gas: TokenBucket::new(per_s.get(), per_s.get()),
-        };
+        let budget =
+            |queue, per_s: NonZeroU64| Budget { queue, gas: TokenBucket::new(per_s.get(), per_s.get()) };
         Self {
-            with_quota: budget(settings.gas_per_s),
-            best_effort: budget(settings.best_effort_gas_per_s),
+            with_quota: budget(FairQueue::default(), settings.gas_per_s),
+            best_effort: budget(FairQueue::keeping_places(KEPT_PLACES), settings.best_effort_gas_per_s),
             funds: None,
             unlanded: 0,
+            sent: HashMap::default(),
             watching: Vec::new(),
         }
     }
@@ -113,10 +118,12 @@ impl RequestPool {
     /// Moves on the requests that a new block holds, whoever sent them, and submits those that it was watched for.
     pub(super) fn on_requests(&mut self, block: &Block, now_ms: u64) {
         for request in block.requests() {
+            self.submitter.sent.remove(&request.id);
             let Some(&serial) = self.serials.get(&request.id) else { continue };
-            let route = self.entries.get_mut(&serial).and_then(|entry| entry.route.as_mut());
-            if let Some(route) = route.filter(|route| route.basis == Basis::Ledger(None)) {
+            let entry = self.entries.get_mut(&serial).expect("a serial names an entry");
+            if let Some(route) = entry.route.as_mut().filter(|route| route.basis == Basis::Ledger(None)) {
                 route.basis = Basis::Ledger(Some(block.number));
+                self.expiries.remove(&(entry.signed.request.expiry, serial));
                 self.submitter.remove(*route, serial);
                 self.review_within(serial, 0, now_ms);
                 self.on_allowed(serial, now_ms);
@@ -137,6 +144,9 @@ impl RequestPool {
     pub(super) fn queue_for_ledger(&mut self, serial: Serial) {
         let entry = self.entries.get_mut(&serial).expect("only an open entry is queued");
         let route = entry.route.expect("only an admitted entry is queued");
+        if self.submitter.sent.contains_key(&entry.id) {
+            return entry.phase = Phase::Sent;
+        }
         entry.phase = Phase::Queued;
         self.submitter.queue(route.class).push(route.flow, serial, gas_of(&entry.signed));
     }
@@ -145,7 +155,7 @@ impl RequestPool {
         if self.submitter.unlanded >= MAX_UNLANDED_BATCHES {
             return;
         }
-        let mut batch = Batch { requests: Vec::new(), gas: BATCH_GAS, serials: Vec::new() };
+        let mut batch = Batch { requests: Vec::new(), gas: BATCH_GAS, sent: Vec::new() };
         // Best effort's budget is its small share, so it cannot crowd out the rest by going first.
         let Submitter { best_effort, with_quota, funds, .. } = &mut self.submitter;
         let mut unpaid = Vec::new();
@@ -154,7 +164,7 @@ impl RequestPool {
                 && gas.has_any(now_ms)
                 && let Some(cost) = queue.next_cost()
             {
-                let whole_cost = cost + if batch.serials.is_empty() { BATCH_GAS } else { 0 };
+                let whole_cost = cost + if batch.sent.is_empty() { BATCH_GAS } else { 0 };
                 if let Some(funds) = &mut funds {
                     let cost_wei = funds.gas_price_wei.saturating_mul(whole_cost.into());
                     funds.ran_short |= cost_wei > funds.spare_wei;
@@ -171,7 +181,7 @@ impl RequestPool {
                 let entry = self.entries.get_mut(&serial).expect("a queued entry is open");
                 entry.phase = Phase::Sent;
                 batch.requests.push(entry.signed.clone());
-                batch.serials.push(serial);
+                batch.sent.push((entry.id, serial));
                 batch.gas += cost;
             }
         }
@@ -179,18 +189,25 @@ impl RequestPool {
             let reason = "this gateway's account holds too little for requests without a quota";
             self.refuse(serial, Problem::new(ProblemKind::Unavailable, reason));
         }
-        if !batch.serials.is_empty() {
+        if !batch.sent.is_empty() {
+            self.submitter.sent.extend(batch.sent.iter().copied());
             self.submitter.unlanded += 1;
             self.actions.push(Action::Submit(batch));
         }
     }
 
-    fn still_sent(&mut self, mut batch: Batch) -> Vec<Serial> {
+    /// The entries that were waiting for this batch, which has ended.
+    fn still_sent(&mut self, batch: Batch) -> Vec<Serial> {
         self.submitter.unlanded -= 1;
-        batch
-            .serials
-            .retain(|serial| self.entries.get(serial).is_some_and(|entry| entry.phase == Phase::Sent));
-        batch.serials
+        let mut waiting = Vec::new();
+        for (id, serial) in batch.sent {
+            // After a reorganization it may be in a later batch too.
+            if self.submitter.sent.get(&id) == Some(&serial) {
+                self.submitter.sent.remove(&id);
+                waiting.extend(self.serials.get(&id).filter(|open| self.entries[open].phase == Phase::Sent));
+            }
+        }
+        waiting
     }
 }
 

@@ -1,10 +1,11 @@
 //! Requests that go by the ledger, and what the ledger is asked about every request that is not known.
 
-use veilpay_gateway::pool::{Verdict, Verdicts};
+use veilpay_gateway::pool::{POLL_MS, Verdict, Verdicts};
 use veilpay_protocol::gateway::{ProblemKind, Stage};
 use veilpay_protocol::stream::{Refused, Want};
+use veilpay_protocol::{Grantor, Identity, Request, RequestId};
 
-use crate::world::{FIRM, World, revocable, stranger};
+use crate::world::{FIRM, NO_QUOTA, World, handle, reader, revocable, stranger};
 
 #[test]
 fn no_key_node_is_asked_before_the_request_is_in_a_block_and_then_all_are() {
@@ -123,4 +124,75 @@ fn a_screening_that_fails_or_reaches_a_backend_from_before_finality_is_repeated(
         world.pool.on_screened(world.screenings.remove(0), given, world.now_ms);
         assert_eq!(world.screen(revocable(FIRM)), 1);
     }
+}
+
+#[test]
+fn a_stranger_who_hangs_up_and_comes_back_has_a_request_paid_for_once() {
+    let (mut world, public) = (World::new(), Verdict { is_public: true, ..revocable(FIRM) });
+    let shared = Request::public(vec![handle(1)]).sign(&world.network, &Identity::anyone()).into();
+    let ask = |world: &mut World| {
+        let id = world.call(&shared);
+        world.screen(public.clone());
+        id
+    };
+    for _ in 0..50 {
+        let id = ask(&mut world);
+        world.pool.close(id);
+    }
+    assert_eq!(world.batches.len(), 1, "so many transactions were sent in one block's time");
+
+    // Whoever is there when that transaction fails does not go on waiting for it.
+    let id = ask(&mut world);
+    world.pool.on_landed(world.batches.remove(0), world.now_ms);
+    world.screen(public.clone());
+    assert_eq!(world.submitted(), [id]);
+}
+
+/// Strangers have spent what best effort may cost, and have so many contracts with requests that wait.
+fn poor_gateway(contracts: u8) -> World {
+    let mut world = World::new();
+    world.pool.on_funds(POOR_WEI, 1);
+    for account in (10..10 + contracts).cycle().take(100) {
+        let call = world.sign(&reader(), &[handle(1)], |it| Request { expiry: u64::MAX, ..it });
+        world.call(&call);
+        world.screen(revocable(Grantor { account: [account; 20].into(), has_quota: false }));
+    }
+    world.pass(5_000);
+    world.batches.clear();
+    world
+}
+
+/// At a wei for each gas, its tenth pays for a small request every 80 minutes.
+const POOR_WEI: u128 = 20_000_000;
+
+/// What is sent to the ledger when so many hours have passed.
+fn submitted_after(world: &mut World, hours: u64) -> Vec<RequestId> {
+    world.now_ms += hours * 3_600_000;
+    world.pass(POLL_MS);
+    world.pool.on_funds(POOR_WEI, 1);
+    world.submitted()
+}
+
+#[test]
+fn a_reader_without_a_quota_who_has_to_ask_again_keeps_its_turn_at_a_poor_gateway() {
+    let (mut world, mut ahead) = (poor_gateway(5), 0);
+    // A client's request expires after an hour.
+    let is_served = (0..48).any(|_| {
+        let (_, id) = world.open(revocable(NO_QUOTA));
+        let submitted = submitted_after(&mut world, 1);
+        world.pool.close(id);
+        ahead += submitted.iter().filter(|&&it| it != id).count();
+        submitted.contains(&id)
+    });
+    assert!(is_served && ahead <= 2 * 5, "{ahead} of the stranger's requests passed it");
+}
+
+#[test]
+fn a_request_that_expires_while_it_waits_for_gas_is_told_so_and_costs_none() {
+    let mut world = poor_gateway(1);
+    let (_, id) = world.open(revocable(NO_QUOTA));
+    world.commit_empty(1001);
+    world.screen(revocable(NO_QUOTA));
+    assert!(!submitted_after(&mut world, 5).contains(&id), "it was paid for");
+    assert_eq!(world.refusal(id), Some(ProblemKind::Expired));
 }
