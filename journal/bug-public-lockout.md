@@ -50,7 +50,7 @@ Now a tenant has eight of an address's turns (`public_handles::tenants_take_turn
 A further review broke that repair too. Pairs of address and tenant were hashed to 1,024 queues, and a claim held its pair's turn while it waited for its address's. So one address that claimed many tenants' values held the turns of other addresses, behind its whole backlog.
 On a copy of those queues alone, eight claims for each of 300 tenants held up 26 of 100 other addresses. It was not played on real processes. A shared queue would also have failed each of the two tests above once in about 1,024 runs.
 Now each address and each pair has a queue of its own while it is in use, which costs some 100 bytes for each open claim. The test is `a_stranger_who_holds_the_turns_of_many_flows_holds_none_of_another_address`, in `crates/gateway/src/api/claims.rs`, and the two tests above passed again.
-A stranger at the reader's own address who claims many tenants' values still stands ahead of it with eight for each.
+A stranger at the reader's own address who claims many tenants' values still stands ahead of it with eight for each. A long enough queue of that kind kept the reader out, which is fixed as [claim-loses-its-place](bug-claim-loses-its-place.md).
 An independent review did not break that repair. By reading, a queue is dropped only when no claim holds or awaits a turn of it, and turns are always taken in one order. The tables' memory is bounded by the most claims that were ever open at once, though they never shrink.
 A copy of the table's code was given three million keys, with up to 20,000 in use at a time. It never had more than about seven places for each key in use, and lost none that was. The test in `claims.rs` passed, and nothing was played on real processes.
 

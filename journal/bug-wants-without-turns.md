@@ -23,4 +23,8 @@ The test is `fairness::a_sponsor_who_asks_first_for_a_firms_public_value_does_no
 A third review read that repair, ran no attack, and found no way to break it. A stranger cannot make votes be dropped again and again, since a handle moves at most once while it is wanted. Nor can it enter a publisher's turn: the ledger names nobody for any other request for public values.
 The move cancels the handle before it asks again, and removes its timers. The test runs on a simulated clock, so load cannot fail it.
 
+A fourth review showed the same for any other handle that two flows want. A sponsor who may read a firm's value asked for it first, and 19,200 of its handles stood ahead of the firm's own read.
+The move is gone. A handle now has a place in every flow that wants it, and each operator is told once, in the earliest. So no votes are dropped, and public values need no rule of their own. It costs about 100 bytes more for each wanted handle, and one more look-up for each handle and operator, neither of them measured.
+`fairness::a_sponsor_who_asks_first_for_a_firms_value_does_not_put_it_behind_its_own_backlog` replaces the test of the second review, with the same numbers, and has a private value too, with which it failed before. `operators_go_on_owing_a_handle_for_just_as_long_as_any_flow_wants_it` holds the cancellations. This repair is not yet attacked.
+
 **Commits.** 82edde3, 03a0400.

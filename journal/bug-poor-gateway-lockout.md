@@ -1,0 +1,17 @@
+# poor-gateway-lockout: once strangers had spent their tenth, a reader without a quota never got its turn
+**State:** fixed
+
+**How it showed.** In a test of the pool, a stranger with five contracts kept requests waiting at a gateway whose [tenth for best effort](bug-gateway-gas.md) was spent. A reader without a quota asked anew every hour, which is as long as a client's request lasts. In two days 37 of the stranger's requests were sent, and none of the reader's.
+That breaks promises R17 and Q1. With one ether, at a gwei, two contracts would outlast a client's default deadline, and 40 its request's hour (worked out). A request that did stay beyond its expiry was paid for, only for the ledger to refuse it.
+
+**Cause.** A flow lost its place in the queue for gas when its last request left. So a reader was served only if a single call outlasted a whole round of the stranger's flows. And nothing took an expired request out of that queue.
+
+**Fix.** In that queue, a flow that leaves unserved and comes back stands as if it had stayed. That gives a stranger nothing that staying would not. A request that expires while it waits is told so, and costs nothing.
+
+What is left costs time. Each flow that waits has a turn, and a reader whose turn has come must still stay until the gas for its own request has come back: 95 s for a small one in that example. Requests for several public values at once share one flow with all strangers, so a reader should ask for one at a time, as the documents say.
+
+**Cost.** The gateway remembers the places of the last 65,536 flows that left, in about 6 MB at most (worked out). A restart forgets them, and also gives a new tenth.
+
+**Test.** The pool's `a_reader_without_a_quota_who_has_to_ask_again_keeps_its_turn_at_a_poor_gateway` is the first case, and `a_request_that_expires_while_it_waits_for_gas_is_told_so_and_costs_none` the second. Both failed before. `a_place_that_is_kept_is_good_for_one_turn` holds the queue. Nothing was played on real processes.
+
+**Attack.** Not yet attacked.
