@@ -11,6 +11,6 @@ The order at the gateway is unchanged. A stranger at the reader's own address st
 
 **Cost.** A gateway that holds a claim for ever is no longer called again, nor blamed for it.
 
-**Test.** The Rust client's `a_claim_keeps_its_place_however_long_the_gateways_queue_is`, which takes 17 s, and the SDK's "a claim keeps its place however long the queue at the gateway is". Both failed before. The first case, run again: @@CASE@@
+**Test.** The Rust client's `a_claim_keeps_its_place_however_long_the_gateways_queue_is`, which takes 17 s, and the SDK's "a claim keeps its place however long the queue at the gateway is". Both failed before. The first case, run again: with 10,000 claims the reader had its signatures after 38 s.
 
 **Attack.** Not yet attacked.
