@@ -3,6 +3,7 @@
 
 **How it showed.** It was admitted in the documents, against "nobody can hold up a payslip" and promise R18. In the test, 200 connections send ten calls each, and a caller at the same address is answered after all 2,000. One at another address waits for a few connections.
 A stranger with many addresses gets as many turns, and so slows readers everywhere. By reading, a long `eth_call` at the ledger likewise waits behind all the looping calls from its own address. No answer is wrong.
+A claim for a public value waits behind that address's other claims too: [38 s behind 10,000](bug-claim-loses-its-place.md).
 When such a flood fills the gate or takes the rate of look-ups, its neighbours are told to come back later, while other addresses are served. That falls short of promise R21.
 
 **Cause.** A gateway cannot know that a call is a payslip's before it has read it, and reading is most of what a flood costs. Before that, the address is all that tells callers apart, so [addresses take turns](bug-ungated-flood.md).

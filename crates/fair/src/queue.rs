@@ -10,7 +10,7 @@ use lru::LruCache;
 
 /// Items in flows. Flows are served equal cost, and each flow in the order of its keys.
 ///
-/// Nothing is kept of a flow that is empty, so any number of flows may come and go. The owner bounds the queue: it
+/// By default nothing is kept of an empty flow, so any number of flows may come and go. The owner bounds the queue: it
 /// removes items of the [`largest`](Self::largest) flow until the [`total`](Self::total) is small enough.
 #[derive(Debug)]
 pub struct FairQueue<F: Hash + Eq, K> {
