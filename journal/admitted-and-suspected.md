@@ -61,7 +61,7 @@ The admitted limits have numbers.
 | Costly screenings | Strangers' requests could make a screening run out of gas, and so fail those that share it. | **Not shown.** The costliest of five kinds of full screening took 34.5 million gas in the contracts' tests, without its calldata. The bundled ledger allows a call 1,000 million. An endpoint that allowed less than that screening would let strangers fail others' reads, so [chain.md](../docs/chain.md#what-a-ledger-must-offer) now asks for 50 million. |
 | Key nodes: pruned receipts | An endpoint that prunes old receipts cannot give the dealings, so a key node never rebuilds its share. | **Fixed:** [pruned-dealings](bug-pruned-dealings.md). `the_key_outlives_a_ledger_that_has_pruned_the_blocks_of_its_dealings` was run again. |
 | Key nodes: a replica that is never left | A replica that answers 429, or a JSON-RPC error for a damaged block, is never left. | **Fixed:** [failover-behind-proxy](bug-failover-behind-proxy.md). `a_replica_that_is_down_behind_its_proxy_is_left` has both cases, and `a_replica_that_has_lost_or_damaged_a_blocks_receipts_is_left` two more. Both were run again. |
-| Key nodes: `keygen` and `deploy` | `keygen` syncs the key but not its folder, and `deploy` syncs nothing. | **Fixed:** [torn-network-file](bug-torn-network-file.md). Under `strace`, `keygen` syncs its draft, renames it and syncs the folder. `deploy` calls the same function (only read). `a_key_that_cannot_be_written_leaves_no_file` holds the draft, and `a_key_that_keygen_has_made_survives_a_power_cut` both syncs. No power was cut. |
+| Key nodes: `keygen` and `deploy` | `keygen` syncs the key but not its folder, and `deploy` syncs nothing. | **Fixed:** [torn-network-file](bug-torn-network-file.md). Under `strace`, `keygen` syncs its draft, renames it and syncs the folder. `deploy` calls the same function, and has a test of its own. `a_key_that_cannot_be_written_leaves_no_file` holds the draft, and `a_key_that_keygen_has_made_survives_a_power_cut` both syncs. No power was cut. |
 | Admitted faults: a stuck key node | A key node that is stuck judges expiry by its own old block, and goes on serving expired requests. | **Fixed:** [status-passes](bug-status-passes.md). After 30 s without a block it goes by its own clock. `a_request_expires_at_a_node_that_gets_no_blocks` was run again. It holds the state machine; the 30 s were only read. |
 | The checker: excused handles | Too few key nodes or gateways at the end also excuse handles that were never accepted. | **Fixed:** [excused-unresolved](bug-excused-unresolved.md). `handles_with_neither_votes_nor_checkpoint_are_unresolved_or_without_a_quorum_delayed` and `a_quorum_is_lost_only_by_faults_that_never_heal` were run again. |
 | The checker: the witness | The witness drops an operator for good after one time-out of 3 s. | **Fixed:** [witness-drops-operators](bug-witness-drops-operators.md). `operators_that_were_too_slow_are_asked_again_but_not_for_ever` was run again. |
@@ -129,4 +129,4 @@ The same reviews listed nine groups of tests that had [become weaker](checking-t
 | The audit timed its own threads when it asked that a liar be named within 6 s | `named` now wants the answers within those 6 s, and a naming for them. It catches two doctored records: no naming, and answers that come too late. |
 | The audit's `final` can fail falsely if two replicas die within 50 ms | Left so, [with the reason](../docs/audit.md#every-run): the record of that case is the same as that of an early answer. |
 | Payroll under faults never offered a key node a foreign folder, sent pings to gateways, which take none, and passed if a hazard reached nobody | The first two are mended. The new check `struck` catches a spoiled record in which no hazard lands. |
-| No test held that `keygen` and `deploy` sync their files. | `a_key_that_keygen_has_made_survives_a_power_cut` holds the key's bytes and its name, under the shim of `powercut/`. It caught a draft that is not synced. `deploy` calls the same function, and has no such test of its own. |
+| No test held that `keygen` and `deploy` sync their files. | `a_key_that_keygen_has_made_survives_a_power_cut` holds the key's bytes and its name, under the shim of `powercut/`. It caught a draft that is not synced. `a_network_file_that_deploy_has_made_survives_a_power_cut` holds the same for `deploy`. It failed when the shim was made to ignore the syncs of files, and when it was made to ignore those of folders. |

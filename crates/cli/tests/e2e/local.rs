@@ -278,9 +278,10 @@ fn a_key_that_cannot_be_written_leaves_no_file() {
     assert_eq!(fs::read_dir(&dir).unwrap().count(), 0);
 }
 
+/// Runs a command in an empty folder, in which it must make the file `name` and nothing else.
+///
 /// The shim of `powercut/` notes what a disk is obliged to hold: each file's bytes and each folder's names, as last synced.
-#[test]
-fn a_key_that_keygen_has_made_survives_a_power_cut() {
+fn assert_file_survives_a_power_cut(arguments: &str, name: &str) {
     let dir = tempfile::tempdir().unwrap();
     let root = dir.path().canonicalize().unwrap();
     for folder in ["disk", "shadow/synced", "shadow/dirs", "shadow/live"] {
@@ -291,14 +292,31 @@ fn a_key_that_keygen_has_made_survives_a_power_cut() {
     let built =
         std::process::Command::new("cc").args(["-shared", "-fPIC", "-w", source, "-o"]).arg(&shim).status();
     assert!(built.unwrap().success());
-    let ran =
-        command(&disk, "keygen ann.key").env("LD_PRELOAD", shim).env("POWERCUT", &root).output().unwrap();
+    let ran = command(&disk, arguments).env("LD_PRELOAD", shim).env("POWERCUT", &root).output().unwrap();
     assert!(ran.status.success(), "{ran:?}");
 
-    let (key, inode) = (disk.join("ann.key"), |path: &Path| fs::metadata(path).unwrap().ino());
+    let (file, inode) = (disk.join(name), |path: &Path| fs::metadata(path).unwrap().ino());
     let synced = |kind, path| fs::read_to_string(root.join(format!("shadow/{kind}/{}", inode(path)))).ok();
-    assert_eq!(synced("synced", &key), Some(fs::read_to_string(&key).unwrap()), "its bytes");
-    assert_eq!(synced("dirs", &disk), Some(format!("f {} ann.key\n", inode(&key))), "its name");
+    assert_eq!(synced("synced", &file), Some(fs::read_to_string(&file).unwrap()), "its bytes");
+    assert_eq!(synced("dirs", &disk), Some(format!("f {} {name}\n", inode(&file))), "its name");
+}
+
+#[test]
+fn a_key_that_keygen_has_made_survives_a_power_cut() {
+    assert_file_survives_a_power_cut("keygen ann.key", "ann.key");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_network_file_that_deploy_has_made_survives_a_power_cut() {
+    let (net, dir) = (TestNet::start(Options::small()).await, tempfile::tempdir().unwrap());
+    let (key, committee) = (dir.path().join("deployer.key"), dir.path().join("committee.toml"));
+    net.fund(&[identity_file::read_or_create(&key).unwrap().address()]).await.unwrap();
+    let mut members = toml::Table::try_from(&**net.network()).unwrap();
+    members.retain(|field, _| !["chain_id", "ledger", "deployed_at", "contracts"].contains(&field));
+    fs::write(&committee, members.to_string()).unwrap();
+    let (committee, ledger, key) = (committee.display(), &net.network().ledger, key.display());
+    let deploy = format!("deploy --committee {committee} --ledger {ledger} --key {key}");
+    assert_file_survives_a_power_cut(&deploy, "network.toml");
 }
 
 /// A service manager is told to restart a node after any other code, and so would do it for ever.
