@@ -102,10 +102,13 @@ impl Account {
         market: Market,
     ) -> Result<Fees, SendError> {
         let full_cost_wei = tx.max_cost_wei(market.fees());
-        let balance_wei = match *funds_wei {
-            Some(funds_wei) if funds_wei >= full_cost_wei => funds_wei,
-            _ => rpc.balance(self.address(), Tag::Latest).await?,
-        };
+        let mut balance_wei = funds_wei.unwrap_or_default();
+        // The latest balance takes one call, but may be a stale backend's.
+        for tag in [Tag::Latest, Tag::Head] {
+            if balance_wei < full_cost_wei {
+                balance_wei = rpc.balance(self.address(), tag).await?;
+            }
+        }
         let fees = if balance_wei >= full_cost_wei { market.fees() } else { market.without_tip().fees() };
         let cost_wei = tx.max_cost_wei(fees);
         let left_wei = balance_wei.checked_sub(cost_wei);

@@ -82,7 +82,9 @@ impl Sender {
         match (unnamed, at_head) {
             (Ok(one), Ok(other)) => Ok(one.max(other).to()),
             (Ok(gas), Err(_)) | (Err(_), Ok(gas)) => Ok(gas.to()),
-            (Err(_), Err(error @ RpcError::Reverted(_))) | (Err(error), Err(_)) => Err(error),
+            // Some ledgers estimate at no named block.
+            (Err(error), Err(refusal @ RpcError::Rejected(_))) if !refusal.is_transient() => Err(error),
+            (Err(_), Err(error)) => Err(error),
         }
     }
 
@@ -90,18 +92,21 @@ impl Sender {
     /// The final state then says what is left to do. Gives the account's next nonce in that state.
     pub async fn wait_for_earlier(&self) -> Result<u64, SendError> {
         let nonce = |tag| self.rpc().nonce(self.address(), tag);
-        // The ledger may not have heard of ours yet.
-        let ours = self.watcher.0.outbox.lock().waiting(self.address()).last().map_or(0, |last| last + 1);
-        let (mut sent, mut stall) = (u64::MAX, Stall::default());
+        // The ledger cannot say that ours are gone, since they are sent again whatever it forgets.
+        let mut ours = self.watcher.0.outbox.lock().statuses(self.address());
+        let (mut at_first, mut stall) = (None, Stall::default());
         loop {
-            let (pending, latest, finalized) =
-                tokio::try_join!(nonce(Tag::Pending), nonce(Tag::Latest), nonce(Tag::Finalized))?;
-            sent = sent.min(pending).max(ours);
-            if finalized >= sent {
+            ours.retain(|status| status.has_changed().is_ok());
+            let (pending, in_blocks, finalized) =
+                tokio::try_join!(nonce(Tag::Pending), nonce(Tag::Head), nonce(Tag::Finalized))?;
+            // A stale backend's `pending` lacks even what is in blocks, and so says nothing of the next answer.
+            let now = pending.max(in_blocks);
+            let sent = now.min(*at_first.get_or_insert(now));
+            if finalized >= sent && ours.is_empty() {
                 return Ok(finalized);
             }
             let head = self.watcher.0.outbox.lock().head();
-            if stall.observe(latest, head) && latest < sent {
+            if stall.observe(in_blocks, head) && in_blocks < sent {
                 // Nobody may be left to see them through. Whatever holds up a transaction of ours gets repaired.
                 self.send(Tx::filler(self.address())).await?.finalized().await?;
             }

@@ -205,6 +205,12 @@ impl Outbox {
         entries.filter(|(_, entry)| entry.is_waiting()).map(|(&(_, nonce), _)| nonce).collect()
     }
 
+    /// Each closes once its transaction has left the outbox for good. One that is signed anew keeps its status.
+    pub fn statuses(&self, account: Address) -> Vec<watch::Receiver<Status>> {
+        let entries = self.entries.range((account, 0)..=(account, u64::MAX));
+        entries.map(|(_, entry)| entry.status.subscribe()).collect()
+    }
+
     /// The entry that this is a version of. A cancellation means nothing until it is final.
     fn entry(&mut self, transaction: B256) -> Option<&mut Entry> {
         let entry = self.entries.get_mut(self.slots.get(&transaction)?)?;

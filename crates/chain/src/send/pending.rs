@@ -1,7 +1,6 @@
 use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, Bytes, Log, U256};
-use serde_json::json;
 use tokio::sync::watch;
 use veilpay_protocol::BlockId;
 
@@ -122,12 +121,11 @@ impl Pending {
         }
     }
 
-    /// Receipts hold no reason, so the call is run again: on its block's state, or on the latest if that is gone.
+    /// Receipts hold no reason, so the call is run again: on its block's state, or on the newest if that is gone.
     async fn reason(&self, block: B256) -> Revert {
-        for tag in [Tag::Hash(block), Tag::Latest] {
-            let params = json!([self.tx.to_json(self.from), tag]);
+        for tag in [Tag::Hash(block), Tag::Head] {
             if let Err(RpcError::Reverted(revert)) =
-                self.watcher.rpc().request::<Bytes>("eth_call", params).await
+                self.watcher.rpc().read_state::<Bytes>("eth_call", self.tx.to_json(self.from), tag).await
             {
                 return revert;
             }

@@ -8,6 +8,7 @@ use alloy_eips::Decodable2718;
 use alloy_primitives::{B256, Bytes, U64, U256, keccak256};
 use serde_json::{Value, json};
 use veilpay_chain::{SendError, Sender, Tag, Tx, Watcher};
+use veilpay_ledger::Fate;
 use veilpay_protocol::Identity;
 
 use crate::harness::{Bench, GAS, eventually, note};
@@ -64,6 +65,73 @@ async fn a_pending_nonce_that_skips_gaps_does_not_hide_lost_transactions() {
     let sender = sender_behind(&bench, skipping_gaps(&bench, 2).await).await;
     let sent = send_notes(&sender, echo, 0..3).await;
     assert_eq!(final_notes(&bench, echo, &sent).await, [0, 1, 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stale_backend_does_not_end_the_wait_for_an_earlier_process() {
+    let (bench, earlier, echo) = bench_with_echo().await;
+    let sent = eventually(send_notes(&earlier, echo, [1]).await[0].included()).await.unwrap().nonce;
+    let sender = sender_behind(&bench, move |method, params| match method {
+        "eth_getTransactionCount" if params[1].is_string() => Handling::Answer(json!(U64::from(sent))),
+        _ => Handling::Forward,
+    })
+    .await;
+    assert_eq!(eventually(sender.wait_for_earlier()).await.unwrap(), sent + 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reorganization_does_not_end_the_wait_for_what_this_process_will_send_again() {
+    let (bench, _, echo) = bench_with_echo().await;
+    let sends = AtomicUsize::new(0);
+    let sender = sender_behind(&bench, move |method, _| match method {
+        SEND if (1..20).contains(&sends.fetch_add(1, SeqCst)) => Handling::Answer(json!(B256::ZERO)),
+        _ => Handling::Forward,
+    })
+    .await;
+    let sent = eventually(send_notes(&sender, echo, [1]).await[0].included()).await.unwrap().nonce;
+    let (next, _) =
+        tokio::join!(eventually(sender.wait_for_earlier()), bench.ledger.reorg(40, Fate::Drop, 1));
+    assert_eq!(next.unwrap(), sent + 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stale_backend_does_not_make_an_account_seem_poor() {
+    let (bench, _, echo) = bench_with_echo().await;
+    let sender = sender_behind(&bench, |method, params| match method {
+        "eth_getBalance" if params[1] == "latest" => Handling::Answer(json!("0x0")),
+        _ => Handling::Forward,
+    })
+    .await;
+    let sent = send_notes(&sender, echo, [1]).await;
+    assert_eq!(final_notes(&bench, echo, &sent).await, [1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stale_backends_revert_is_no_refusal_when_the_head_cannot_be_asked() {
+    let bench = Bench::start().await;
+    let sender = sender_behind(&bench, |method, params| match method {
+        "eth_estimateGas" if params[1].is_null() => Handling::ForwardThenFail(3, "execution reverted"),
+        "eth_estimateGas" => Handling::ForwardThenFail(-32603, "internal error"),
+        _ => Handling::Forward,
+    })
+    .await;
+    let error = sender.send(Tx::transfer(sender.address(), U256::ZERO)).await.err().unwrap();
+    assert!(matches!(error, SendError::NotSent(_)), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stale_backend_does_not_hide_why_a_transaction_reverted() {
+    let (bench, _, echo) = bench_with_echo().await;
+    let calls = AtomicUsize::new(0);
+    let sender = sender_behind(&bench, move |method, params| match method {
+        "eth_call" if params[1] == "latest" => Handling::Answer(json!("0x")),
+        "eth_call" if calls.fetch_add(1, SeqCst) == 0 => Handling::ForwardThenFail(-32001, "unknown block"),
+        _ => Handling::Forward,
+    })
+    .await;
+    let sent = sender.send(Tx::raw(echo, [1, 2, 3, 4]).gas(GAS)).await.unwrap();
+    let error = eventually(sent.finalized()).await.unwrap_err();
+    assert!(matches!(&error, SendError::Reverted(revert) if revert.data[..] == [1, 2, 3, 4]), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
