@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use veilpay_chain::{SendError, Sender};
+use veilpay_chain::{SendError, Sender, Tag};
 
 use crate::{Error, When};
 
@@ -31,8 +31,16 @@ pub(crate) async fn unless_done<T, F: Future<Output = Result<bool, Error>>>(
     match change.await {
         // Another process may have been making the same change.
         Err(refusal @ (Error::Refused(_) | Error::OverLimit { .. })) => {
-            within(timeout, sender.wait_for_earlier()).await?;
-            if is_done().await? { Ok(None) } else { Err(refusal) }
+            let in_blocks = sender.rpc().nonce(sender.address(), Tag::Head).await?;
+            let in_final_blocks = within(timeout, sender.wait_for_earlier()).await?;
+            if is_done().await? {
+                Ok(None)
+            } else if in_final_blocks < in_blocks {
+                // The refusal may rest on what was dropped, which its sender may or may not send again.
+                Err(Error::Unknown("a reorganization dropped another command of this account".into()))
+            } else {
+                Err(refusal)
+            }
         }
         changed => changed.map(Some),
     }

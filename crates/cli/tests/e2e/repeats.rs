@@ -5,8 +5,10 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::SeqCst},
 };
 
-use serde_json::json;
-use veilpay_chain::Tag;
+use serde_json::{Value, json};
+use tokio::{runtime::Handle, task::block_in_place};
+use veilpay_chain::{Rpc, Tag};
+use veilpay_localnet::{Ledger, Options};
 use veilpay_node::network_file;
 use veilpay_protocol::{B256, Network};
 
@@ -15,7 +17,7 @@ use crate::{
     proxy::{self, Handling},
     support::{
         command::{Ran, veilpay},
-        network::eventually,
+        network::{TestNet, eventually},
     },
 };
 
@@ -23,7 +25,7 @@ use crate::{
 pub async fn route(
     office: &Office,
     name: &str,
-    decide: impl Fn(&str, &serde_json::Value) -> Handling + Send + Sync + 'static,
+    decide: impl Fn(&str, &Value) -> Handling + Send + Sync + 'static,
 ) {
     let ledger = proxy::start(office.net.rpc().clone(), decide).await.url().to_string();
     let network = Network { ledger, ..Network::clone(office.net.network()) };
@@ -145,6 +147,75 @@ async fn a_run_is_paid_although_the_pending_nonce_counts_transactions_that_were_
     let pay = run_on(&office, "gaps.toml", "boss", "payroll pay all.csv --run 1 --batch 1");
     let paid = tokio::time::timeout(std::time::Duration::from_secs(90), pay).await.expect("it is stuck");
     assert_eq!(paid.json()["now"], 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deposit_that_is_repeated_before_it_is_final_is_not_refused_on_a_stale_backends_word() {
+    let office = Office::on(TestNet::start(Options { block_ms: 500, ..Options::small() }).await).await;
+    let nonce = async || office.net.rpc().nonce(office.party("boss"), Tag::Latest).await.unwrap();
+    let used = nonce().await;
+    route(&office, "stale.toml", move |method, params| match method {
+        "eth_getTransactionCount" if params[1].is_string() => Handling::Answer(json!(format!("{used:#x}"))),
+        _ => Handling::Forward,
+    })
+    .await;
+    let fund = "payroll fund 100000 --reference march";
+    let (first, repeat) = tokio::join!(office.run("boss", fund), async {
+        eventually("the deposit is in a block", async || (nonce().await > used).then_some(())).await;
+        run_on(&office, "stale.toml", "boss", fund).await
+    });
+    assert_eq!(first.json()["when"], "now");
+    assert_eq!(repeat.json()["when"], "before");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deposit_is_not_refused_as_done_by_a_block_that_is_then_dropped() {
+    let ledger = Ledger::Bundled { nodes: 1, control: true };
+    let office =
+        Office::on(TestNet::start(Options { ledger, block_ms: 500, ..Options::small() }).await).await;
+    let (fund, held) = ("payroll fund 100000 --reference march", Arc::new(OnceLock::new()));
+    let hold = held.clone();
+    route(&office, "holding.toml", move |method, params| match method {
+        "eth_sendRawTransaction" => {
+            hold.get_or_init(|| params.clone());
+            Handling::Answer(json!(B256::ZERO))
+        }
+        _ => Handling::Forward,
+    })
+    .await;
+    while held.get().is_none() {
+        run_on(&office, "holding.toml", "boss", &format!("{fund} --timeout 2")).await.failed(8, "is unknown");
+    }
+
+    // The first try lands just before the repeat would be sent, and is dropped while the repeat waits for it.
+    let (rpc, control) =
+        (office.net.rpc().clone(), Rpc::new(office.net.plan().control_url().unwrap()).unwrap());
+    let has_landed = AtomicBool::new(false);
+    route(&office, "racing.toml", move |method, params| {
+        let interfere = async {
+            if method == "eth_estimateGas" {
+                let hash: B256 = rpc.request("eth_sendRawTransaction", held.wait().clone()).await.unwrap();
+                let receipt =
+                    async || rpc.request::<Value>("eth_getTransactionReceipt", json!([hash])).await.ok();
+                eventually("the first try is in a block", receipt).await;
+                has_landed.store(true, SeqCst);
+            } else if params[1] == "pending" && has_landed.swap(false, SeqCst) {
+                control.request::<Value>("ledger_reorg", json!([6, "drop", 1])).await.unwrap();
+            }
+        };
+        block_in_place(|| Handle::current().block_on(interfere));
+        // An estimate names the head that was read a moment ago, and is to see the first try too.
+        if method == "eth_estimateGas" { Handling::ForwardAs(json!([params[0]])) } else { Handling::Forward }
+    })
+    .await;
+    let repeat = run_on(&office, "racing.toml", "boss", fund).await;
+    // On a busy machine the first try may be final before the reorganization.
+    if repeat.code == 0 {
+        assert_eq!(repeat.json()["when"], "before");
+    } else {
+        repeat.failed(8, "a reorganization dropped");
+        assert_eq!(office.run("boss", fund).await.json()["when"], "now");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
