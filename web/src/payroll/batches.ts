@@ -54,8 +54,9 @@ export function employment(session: Session): Pick<Job, 'areDone'> {
  * The contract refuses a batch once the rates leave less than the limits were checked at, or if it
  * would take back a worker whose dismissal was not reviewed.
  */
-function hiring(session: Session, checkedNetRate: number, rehireUpTo: bigint): Job {
-  const { write } = payrollOf(session)
+function hiring(session: Session, checkedNetRate: number, { dismissed, rehireUpTo }: Roster): Job {
+  const { read, write } = payrollOf(session)
+  const returning = new Set(dismissed.map(({ worker }) => worker))
   const encrypt = async (cents?: bigint) =>
     cents === undefined ? '0x' : (await encryptCents(session, cents)).input
   const terms = async ({ worker, cents }: Row) => ({
@@ -64,7 +65,13 @@ function hiring(session: Session, checkedNetRate: number, rehireUpTo: bigint): J
     limit: await encrypt(cents.limit),
   })
   return {
-    ...employment(session),
+    areDone: async (workers, at) => {
+      const areEmployed = await read.areEmployed([workers], at)
+      // The final block may be from before a dismissal, and then shows the earlier hire.
+      const isNew = async (worker: Address) =>
+        !returning.has(worker) || (await read.workerOf([worker], at)).salarySetAt > rehireUpTo
+      return Promise.all(workers.map((worker, i) => (areEmployed[i] ? isNew(worker) : false)))
+    },
     prepare: async (rows) => {
       const hires = await Promise.all(rows.map(terms))
       const inputs = hires.flatMap(({ salary, limit }) => [salary, limit])
@@ -146,10 +153,11 @@ async function complete(
 /** Returns only if the newcomers that were reviewed are hired for good, on the terms of their rows. */
 export async function completeHire(
   session: Session,
-  { rows, newcomers, rehireUpTo }: Roster & { rows: Row[] },
+  reviewed: Roster & { rows: Row[] },
   report: (tally: Tally) => void,
   signal: AbortSignal,
 ) {
+  const { rows, newcomers } = reviewed
   // The file may have lain open while the rates or the staff changed.
   const now = await sortWorkers(session, rows)
   const [problem] = now.problems
@@ -161,7 +169,7 @@ export async function completeHire(
     throw new Error(`Line ${changed.line}: ${change}. Nothing was sent. Choose the file again.`)
   }
 
-  const job = hiring(session, now.netRate, rehireUpTo)
+  const job = hiring(session, now.netRate, reviewed)
   const accepted = await complete(session, job, newcomers, report, signal)
   // Whoever is employed counts as done, even if another file hired them between two batches.
   const logs = [...accepted.values()].flatMap(({ logs }) => logs)
