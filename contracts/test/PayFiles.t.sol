@@ -159,6 +159,16 @@ contract PayFilesTest is Firm {
         _payOne(2, file, PayRuns.Start(1, 2, "2027-02", false), BOB);
     }
 
+    function test_aRestDoesNotGoOnAsANewPeriod() public {
+        _payFrom(1, "january", ANN);
+        payroll.abandonRun(1);
+        PayRuns.PayFile memory file = PayRuns.PayFile("the rest", 1);
+        _payOne(2, file, PayRuns.Start(1, 1, 0, false), BOB);
+        vm.expectPartialRevert(PayRuns.RunOfAnotherPeriod.selector);
+        _payOne(2, file, PayRuns.Start(1, 2, 0, false), BOB);
+        _payOne(2, file, PayRuns.Start(1, 1, 0, false), BOB);
+    }
+
     function test_noSlipUsesUpTheRunNumbersOrTheYears() public {
         vm.expectPartialRevert(PayRuns.RunTooFarAhead.selector);
         _send(type(uint32).max, _only(ANN), 0);

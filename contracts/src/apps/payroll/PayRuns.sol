@@ -289,7 +289,9 @@ abstract contract PayRuns is Advances {
     function _checkPeriod(uint32 run, Start memory start) private view {
         if (start.periodName == 0 && start.period == 0) return;
         uint32 meant = start.periodName == 0 ? start.period : periodNamed[start.periodName];
-        require(_periodOf(meant) == _periodOf(run), RunOfAnotherPeriod(run));
+        // The run's own number asks for a new period, and not for whichever it has by now.
+        if (meant != run) meant = _periodOf(meant);
+        require(meant == _periodOf(run), RunOfAnotherPeriod(run));
     }
 
     function _periodOf(uint32 run) private view returns (uint32 period) {

@@ -84,7 +84,7 @@ pub enum Command {
         #[arg(long)]
         again: bool,
         /// This is new pay, also for those whose last pay was in this abandoned run. With `--rest`: what the others
-        /// were paid since was not its rest
+        /// were paid since was not its rest, and a corrected file is for a later abandoned run
         #[arg(long, value_name = "RUN")]
         despite_run: Vec<u32>,
         /// Pay for a period that began in an earlier tax year or under other rates. The present ones apply

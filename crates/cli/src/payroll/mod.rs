@@ -92,7 +92,7 @@ pub fn exit_of(error: &Error) -> Exit {
         Error::RestUnpaid { .. } | Error::UnknownFile(_) | Error::OtherTerms(_) | Error::Dismissed(_) => {
             Exit::BadInput
         }
-        Error::RunUnfinished { .. } | Error::RunAbandoned(_) => Exit::BadInput,
+        Error::RunUnfinished { .. } | Error::RunAbandoned(_) | Error::RestOfEither { .. } => Exit::BadInput,
         Error::DoneLongAgo { .. } | Error::LimitAbovePay(_) => Exit::BadInput,
         Error::NotEmployed(_) | Error::StillOwes(_) => Exit::Refused,
         Error::Rejected(_) | Error::LimitNotCovered { .. } => Exit::Refused,

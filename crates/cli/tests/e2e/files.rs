@@ -8,7 +8,7 @@ use veilpay_chain::{Sender, Tx};
 use veilpay_client::Client;
 use veilpay_node::identity_file;
 use veilpay_payroll::{
-    FingerprintKey, Firm, Rejection,
+    Employer, Error, FingerprintKey, Firm, PayOptions, Rejection,
     contract::{self, AMOUNT_LIMBS, Hire, Payroll, Start},
     sheet,
 };
@@ -146,4 +146,27 @@ async fn a_half_paid_run_must_be_finished_or_abandoned_and_is_not_paid_twice_una
     boss("pay most.csv --run 3 --despite-run 1").await.succeeded();
     boss("pay all.csv --run 4").await.failed(3, "run 1 has paid 1 of the 3 workers of this very file");
     boss("pay all.csv --run 4 --again").await.succeeded();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bonus_is_named_that_another_clerk_got_rejected_after_the_run_was_checked() {
+    let office = Office::open().await;
+    office.hire_many(2).await;
+    let payroll = office.payroll.parse().unwrap();
+    let key = Arc::new(identity_file::read(&office.dir.path().join("boss")).unwrap());
+    let client = Client::connect(office.net.network().clone()).await.unwrap();
+    let firm = Firm::open(&client, office.net.watcher(), payroll).await.unwrap();
+    let employer = Employer::new(firm, key.clone()).unwrap();
+    let rows = sheet::bonuses(&std::fs::read(office.dir.path().join("all.csv")).unwrap()).unwrap();
+    let plan = employer.plan_pay(1, &rows, &PayOptions::default()).await.unwrap();
+
+    let worker = rows[0].worker;
+    let bad = client.encrypt(100, AMOUNT_LIMBS, payroll, worker).await.unwrap().bytes;
+    let file = FingerprintKey::new(&key, client.network().chain_id, payroll).pay_file(1, &rows);
+    let batch = contract::pay_from_file(payroll, 1, file, Default::default(), [(worker, bad)]);
+    Sender::new(office.net.watcher(), key).send(batch).await.unwrap().included().await.unwrap();
+
+    let paid = employer.pay_as_planned(&plan, |_| ()).await;
+    let bonus = [Rejection::Bonus { worker, run: 1 }];
+    assert!(matches!(&paid, Err(Error::Rejected(all)) if *all == bonus), "{paid:?}");
 }

@@ -27,7 +27,7 @@ use crate::{
     },
 };
 
-/// Pays the first `count` lines of a file in the run after `latest`, as a program does that then dies.
+/// Pays the first `count` lines of a file for a new period, in the run after `latest`, as a program does that then dies.
 async fn begin_run(office: &Office, latest: u32, name: &str, count: usize) {
     let key = identity_file::read(&office.dir.path().join("boss")).unwrap();
     begin_run_with(&key, office, latest, name, count).await;
@@ -45,7 +45,7 @@ async fn begin_run_with(fingerprints: &Identity, office: &Office, latest: u32, n
     }
     let file =
         FingerprintKey::new(fingerprints, client.network().chain_id, payroll).pay_file(latest + 1, &rows);
-    let start = Start { checkedRun: latest, ..Start::default() };
+    let start = Start { checkedRun: latest, period: latest + 1, ..Start::default() };
     let batch = contract::pay_from_file(payroll, latest + 1, file, start, payments);
     Sender::new(office.net.watcher(), key).send(batch).await.unwrap().finalized().await.unwrap();
 }
@@ -424,6 +424,54 @@ async fn a_run_that_paid_the_same_file_for_another_period_is_not_taken_for_done(
     pay("--run 2 --rest").await.failed(3, "another period");
     pay("--run 3 --rest --despite-run 1").await.succeeded();
     pay("--run 3 --again --despite-run 1").await.failed(3, "pays only the rest");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_pay_is_not_taken_for_done_by_a_rest_that_left_nobody_out() {
+    let office = Office::open().await;
+    office.hire_many(2).await;
+    begin_run(&office, 0, "all.csv", 1).await;
+    office.run("boss", "payroll abandon --run 1").await.succeeded();
+    office.write("one.csv", format!("address,bonus\n{},\n", Address::with_last_byte(2)));
+
+    let (rest, new_pay) = ("payroll pay one.csv --run 2", "payroll pay one.csv --run 2 --despite-run 1");
+    overtaken(&office, new_pay, &[rest]).await.failed(4, "another period");
+    office.run("boss", new_pay).await.failed(3, "pays only the rest");
+    assert_eq!(office.run("boss", rest).await.json(), json!({ "now": 0, "before": 1 }));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_corrected_file_is_not_paid_as_the_rest_of_whichever_run_was_abandoned_last() {
+    let office = Office::open().await;
+    office.hire_many(3).await;
+    let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
+    for (name, bonus) in [("january", 50), ("corrected", 5000), ("february", 7), ("mended", 70)] {
+        let rows = (1..=3).map(|number| format!("{},{bonus}\n", Address::with_last_byte(number)));
+        office.write(&format!("{name}.csv"), format!("address,bonus\n{}", rows.collect::<String>()));
+    }
+    begin_run(&office, 0, "january.csv", 1).await;
+    boss("abandon --run 1").await.succeeded();
+    begin_run(&office, 1, "february.csv", 2).await;
+    boss("abandon --run 2").await.succeeded();
+
+    boss("pay corrected.csv --run 3 --rest").await.failed(3, "the rest of run 2 or of run 1");
+    assert_eq!(boss("pay mended.csv --run 3 --rest --despite-run 1").await.json()["now"], 1);
+    assert_eq!(boss("pay january.csv --run 4 --rest --despite-run 1 --despite-run 2").await.json()["now"], 2);
+    assert_eq!(boss("treasury").await.json()["treasury"], "-6234.00");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_unfinished_run_does_not_make_a_deposit_from_before_the_last_pay_a_repeat() {
+    let office = Office::open().await;
+    office.hire_many(2).await;
+    let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
+    boss("fund 5000").await.succeeded();
+    boss("pay all.csv --run 1").await.succeeded();
+    boss("fund 6000").await.succeeded();
+    begin_run(&office, 1, "all.csv", 1).await;
+    boss("fund 5000").await.failed(3, "--reference");
+    // A script that funds and then pays can still start over.
+    assert_eq!(boss("fund 6000").await.json()["when"], "before");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -26,6 +26,7 @@ pub struct PayOptions {
     /// The file may have been paid before, for another period.
     pub again: bool,
     /// This is new pay for those whom these abandoned runs paid, and what others were paid since was not their rest.
+    /// Nor is this file, if it could as well be the rest of a later run.
     pub despite_runs: Vec<u32>,
     /// The period may have begun in another tax year or under other rates. The present ones apply.
     pub despite_change: bool,
@@ -41,8 +42,6 @@ pub struct PayPlan {
     pub(super) due: Vec<Row<Cents>>,
     /// How many rows another run of the period has paid.
     pub(super) left_out: usize,
-    /// The block of the run's latest batch, or 0.
-    pub(super) paid_at: u32,
 }
 
 /// Every run with its number, from the one that began last.
@@ -73,6 +72,9 @@ impl Employer {
             }
             Some(record) if options.rest && record.period(run) == run => {
                 return Err(Error::RunOfAnotherPeriod(run));
+            }
+            Some(record) if asks_for_new_pay(options, &runs, run, record.period(run)) => {
+                return Err(Error::RunOfRest(run));
             }
             Some(record) => record.period(run),
             None if run <= latest => return Err(Error::RunSuperseded { run, latest }),
@@ -128,7 +130,7 @@ impl Employer {
         }
         let start =
             Start { checkedRun: latest, period, periodName: name, despiteChange: options.despite_change };
-        Ok(PayPlan { run, file, start, due, left_out, paid_at: now.paidAt })
+        Ok(PayPlan { run, file, start, due, left_out })
     }
 
     async fn period_named(&self, options: &PayOptions) -> Result<Option<u32>, Error> {
@@ -158,9 +160,7 @@ impl Employer {
         let runs = self.history().await?;
         let old = self.firm.view_final(Payroll::lastRunOfOldYearCall {}).await?;
         for &(run, ref record) in runs.iter().filter(|(run, it)| it.isAbandoned && *run > old) {
-            let rests =
-                runs.iter().filter(|(other, it)| *other > run && it.period(*other) == record.period(run));
-            let unpaid = record.unpaid().saturating_sub(rests.map(|(_, it)| it.workersPaid).sum());
+            let unpaid = still_unpaid(&runs, run, record);
             if unpaid != 0 && !despite_runs.contains(&run) {
                 return Err(Error::RestUnpaid { run, unpaid });
             }
@@ -182,9 +182,17 @@ impl Employer {
             let of_file =
                 abandoned.clone().find(|(run, it)| it.fingerprint == key.pay_file(*run, rows).fingerprint);
             // A name that no run has had cannot mean the period of an earlier one.
-            let (run, record) =
+            let &(run, ref record) =
                 of_file.or(abandoned.next()).filter(|_| options.period.is_none()).ok_or(Error::NoRest)?;
-            return Ok(record.period(*run));
+            // A corrected file does not show which run it corrects.
+            let rival = abandoned.find(|(other, it)| {
+                let is_open = still_unpaid(runs, *other, it) != 0 && !options.despite_runs.contains(other);
+                of_file.is_none() && is_open && it.period(*other) != record.period(run)
+            });
+            return match rival {
+                Some(&(earlier, _)) => Err(Error::RestOfEither { run, earlier }),
+                None => Ok(record.period(run)),
+            };
         }
         let latest = runs.first().map(|(run, record)| record.period(*run));
         let is_open = options.period.is_none()
@@ -283,11 +291,12 @@ impl Employer {
         record().await.map_err(Error::after_change)
     }
 
-    /// Those of the batches that the run already has. Each names the block of the one before, so that nothing is
-    /// searched, which a stranger's logs could make too dear.
-    pub(super) async fn rejections_so_far(&self, plan: &PayPlan) -> Result<Vec<Rejection>, Error> {
-        let topics = json!([Payroll::BatchPaid::SIGNATURE_HASH, B256::from(U256::from(plan.run))]);
-        let (mut block, mut found) = (plan.paid_at, Vec::new());
+    /// Those of the final batches of a run. Each names the block of the one before, so that nothing is searched,
+    /// which a stranger's logs could make too dear.
+    pub(super) async fn rejections_of_run(&self, run: u32) -> Result<Vec<Rejection>, Error> {
+        let topics = json!([Payroll::BatchPaid::SIGNATURE_HASH, B256::from(U256::from(run))]);
+        let mut block = self.firm.view_final(Payroll::runOfCall { run }).await?.paidAt;
+        let mut found = Vec::new();
         while block != 0 {
             let batches = self.firm.locate_in(block.into(), topics.clone()).await?;
             for batch in &batches {
@@ -301,12 +310,15 @@ impl Employer {
         Ok(found)
     }
 
-    /// The block in which the latest run ended, or 0 if it is unfinished. A script that funds and then pays may be
-    /// starting over, to finish it.
+    /// The block in which a run last ended, or 0. An unfinished one does not count: a script that funds and then
+    /// pays may be starting over, to finish it.
     pub(super) async fn end_of_finished_run(&self) -> Result<u64, Error> {
         let run = self.firm.view_final(Payroll::latestRunCall {}).await?;
-        let record = self.firm.view_final(Payroll::runOfCall { run }).await?;
-        Ok(if record.is_unfinished() { 0 } else { record.paidAt.into() })
+        let mut record = self.firm.view_final(Payroll::runOfCall { run }).await?;
+        if record.is_unfinished() {
+            record = self.firm.view_final(Payroll::runOfCall { run: record.previous }).await?;
+        }
+        Ok(record.paidAt.into())
     }
 
     pub(super) async fn refuse_unfinished_run(&self) -> Result<(), Error> {
@@ -321,6 +333,19 @@ impl Employer {
 
 fn abandoned_in(runs: &History, period: u32) -> impl Iterator<Item = &(u32, Run)> {
     runs.iter().filter(move |(run, it)| it.isAbandoned && it.period(*run) == period)
+}
+
+/// How many of those whom an abandoned run left unpaid are not made up for by the later runs of its period.
+fn still_unpaid(runs: &History, run: u32, record: &Run) -> u32 {
+    let rests = runs.iter().filter(|(other, it)| *other > run && it.period(*other) == record.period(run));
+    record.unpaid().saturating_sub(rests.map(|(_, it)| it.workersPaid).sum())
+}
+
+/// Whether these options would have begun a new period, where `run` went on with one that was left open.
+fn asks_for_new_pay(options: &PayOptions, runs: &History, run: u32, period: u32) -> bool {
+    let mut earlier = abandoned_in(runs, period).filter(|(other, _)| *other < run).peekable();
+    let is_unsaid = options.period.is_none() && !options.rest;
+    is_unsaid && earlier.peek().is_some() && earlier.all(|(other, _)| options.despite_runs.contains(other))
 }
 
 fn refuse_unfinished(run: u32, record: &Run) -> Result<(), Error> {

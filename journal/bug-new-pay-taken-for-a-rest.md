@@ -1,0 +1,15 @@
+# new-pay-taken-for-a-rest: a clerk who asked for new pay was told "done" by a run that paid an old period
+
+**State:** fixed
+
+**How it showed.** After run 1 was abandoned, one clerk paid a file of the unpaid workers as run 2, which stays in run 1's period. Another gave the same file and number with `--despite-run 1`, which asks for new pay. That exited 0, and paid nobody.
+
+**Cause.** It is a form of [other-periods-run](bug-other-periods-run.md) that its fix missed. A batch asks for a new period by naming its own run. The contract looked up the period of the run that was named, so that comparison always held. The command line noticed a rest only if it had left somebody out.
+
+**Fix.** The contract takes a run's own number to mean a new period in later batches too. The command line refuses to go on with a rest if its options would have begun a new period. The page already compared the period afterwards.
+
+**Cost.** Payroll's code grows by 39 bytes, so a firm needs a new deployment. The gas of one comparison was not measured.
+
+**Test.** `test_aRestDoesNotGoOnAsANewPeriod` in `PayFiles.t.sol`, and `new_pay_is_not_taken_for_done_by_a_rest_that_left_nobody_out` in `e2e/runs.rs`, which is the first case. Both failed before the fix. The model of `payroll-under-faults` has the rule. One short run of it, with two clerks and no faults, kept every promise.
+
+**Attack.** Not yet attacked.

@@ -1,0 +1,15 @@
+# skipped-bonus-unchecked: `pay` said "done before, as the file says" of a bonus that counted as zero
+
+**State:** fixed
+
+**How it showed.** A clerk's `pay` had passed its checks. Another program then sent a batch of the same run with a bonus that the network rejects, and did not stay to see it. The clerk's batch skipped that worker, and the pay succeeded. That breaks Y24.
+
+**Cause.** The Rust client judged the run's other batches only before it sent its own. The page does so afterwards.
+
+**Fix.** If the contract skipped anybody, the client judges all the run's batches again once its own are final.
+
+**Cost.** One more call for each `pay`, and a second reading of the run's batches when two clerks pay at once. Not measured.
+
+**Test.** `a_bonus_is_named_that_another_clerk_got_rejected_after_the_run_was_checked` in `e2e/files.rs` is the first case. It failed before the fix.
+
+**Attack.** Not yet attacked.
