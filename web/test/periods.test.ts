@@ -130,6 +130,21 @@ test('a rest is not paid unasked to one who was paid since, or in another year',
   await see(payRun, `Run ${run + 2} is final`)
 })
 
+test("the rest of a file is that of its own run, although another's was abandoned since", async () => {
+  const { run } = await begin([ann, cy, bob])
+  await send('abandonRun', [run])
+  await begin([bob, ann])
+  await send('abandonRun', [run + 1])
+  const { payRun, review } = await openCard()
+  const text = await review([ann, cy, bob])
+  await payRun.getByLabel('Pay the rest').check()
+  await press(payRun, /Encrypt and pay/)
+  await see(payRun, `Run ${run + 2} is final`)
+  const call = { ...firm(), functionName: 'arePaid', args: [run + 2, [ann, cy, bob]] }
+  expect(await employer().readContract(call)).toEqual([false, true, true])
+  expect(text).toContain(`for the period of run ${run}.`)
+})
+
 test('a run that paid the same file for another period is not reported as this one', async () => {
   const { payRun, review } = await openCard()
   expect(await review([cy], '2027-2')).toContain('It is for the period 2027-2.')
@@ -145,4 +160,18 @@ test("a period's name that is forgotten or lacks a zero does not pay it again", 
   expect(await payRun.getByRole('radio').count()).toBe(0)
   await press(payRun, 'Cancel')
   expect(await review([bob, cy], '2027-1')).toContain('Nobody is paid twice for a period')
+})
+
+test("no rest pays again whom the file's own abandoned run has paid", async () => {
+  const { run } = await begin([ann, bob], 'march')
+  await send('abandonRun', [run])
+  await begin([cy, bob], 'extra')
+  await send('abandonRun', [run + 1])
+  const { payRun, review } = await openCard()
+  await review([ann, bob])
+  await payRun.getByLabel('Pay the rest').check()
+  await press(payRun, /Encrypt and pay/)
+  await see(payRun, `Run ${run + 2} is final`)
+  const call = { ...firm(), functionName: 'arePaid', args: [run + 2, [ann, bob]] }
+  expect(await employer().readContract(call)).toEqual([false, true])
 })

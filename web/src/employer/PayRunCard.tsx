@@ -121,13 +121,13 @@ const VERBS = {
   confirm: 'Confirm',
 }
 
-function describe({ kind, rows, unpaid }: Choice): string {
+function describe({ kind, rows, unpaid, start }: Choice): string {
   const total = rows.length
   if (kind === 'start') return `Pays ${plural(total, 'worker')} a salary and a bonus.`
   if (kind === 'confirm') return 'Pays nobody. It checks that the earlier payments are final.'
   if (kind === 'repeat') return 'Pays everyone in the file, even those who were paid before.'
   if (kind === 'rest')
-    return `Pays only the ${plural(total, 'worker')} not yet paid for that period.`
+    return `Pays only the ${plural(total, 'worker')} not yet paid for the period of run ${start.period}.`
   return `${total - unpaid.length} of ${total} are already paid in it, and will be skipped.`
 }
 

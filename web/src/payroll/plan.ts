@@ -181,8 +181,10 @@ async function chooseRun(
   const isOpen = runs.some((run) => run.isAbandoned && periodOf(run) === periodOf(latest))
   const period = isNamed ? named : isOpen ? periodOf(latest) : 0
   const doubts = await doubtfulPayments(session, key, runs, rows)
-  const abandoned = [...doubts.keys()].find(({ isAbandoned }) => isAbandoned)
-  const restOf = period || (abandoned && !isNamed ? periodOf(abandoned) : 0)
+  // The latest period may be that of another file, which was abandoned too.
+  const [last] = ofFile
+  const abandoned = [last, ...doubts.keys()].find((record) => record?.isAbandoned)
+  const restOf = abandoned && !isNamed ? periodOf(abandoned) : period
   const { paid, rest } = await paidFor(session, restOf, runs, rows)
 
   const sentences: string[] = []
@@ -211,7 +213,6 @@ async function chooseRun(
       `${change} since run ${restOf} began its period. Whoever is paid for that period now is paid in the present year, at the present rates.`,
     )
   }
-  const [last] = ofFile
   if (last && !doubts.has(last) && !paid.has(last)) {
     const share = last.isAbandoned ? 'a part of ' : ''
     sentences.push(`${await describeRun(session, last)} has already paid ${share}this very file.`)
