@@ -19,7 +19,7 @@ Browser wallets choose their own fees.
   When the ledger refuses every version of an account's next transaction, the sender now adds one without a tip. Each such transaction takes a few blocks more. Test: `an_account_that_can_afford_the_tip_only_once_sends_the_rest_without_it`.
 - **A cancellation carried the tip too,** so it was refused, and the account stood still with no outcome. Test: `a_tip_that_the_account_cannot_afford_holds_up_no_cancellation`.
 - **So did the transaction that fills a gap in the nonces.** Both are now sent again without a tip. Test: `a_tip_that_the_account_cannot_afford_leaves_no_gap_unfilled`.
-- **The SDK's `deployApp` and `sponsorApp` failed for lack of funds.** They now try once more without a tip. The test, in `sdk/test/receipts.test.ts`, is of `sponsorApp`.
+- **The SDK's `deployApp` and `sponsorApp` failed for lack of funds.** They now try once more without a tip. Each has a test in `sdk/test/receipts.test.ts`. That of `deployApp` failed when it was made to ignore the lower tip.
 
 On a ledger that really wants the tip, a transaction without one waited in silence. The log now says that its higher fees are refused, which has no test.
 

@@ -45,10 +45,21 @@ const furthest = new WeakMap<Client['request'], Partial<Record<NewestTag, BlockI
 
 export type NewestTag = 'latest' | 'finalized'
 
+function furthestOf({ request }: Client) {
+  const seen = furthest.get(request) ?? {}
+  furthest.set(request, seen)
+  return seen
+}
+
+/** For a block that the client has heard of in another way, so that a lower head is known to be stale. */
+export function noteBlock(ledger: Client, block: BlockId) {
+  const seen = furthestOf(ledger)
+  if (!seen.latest || block.number > seen.latest.number) seen.latest = block
+}
+
 /** For one client the finalized block never moves back, and the head only if every answer is lower. */
 export async function getNewestBlock(ledger: Client, blockTag: NewestTag): Promise<BlockId> {
-  const seen = furthest.get(ledger.request) ?? {}
-  furthest.set(ledger.request, seen)
+  const seen = furthestOf(ledger)
   for (let retry = 0; ; retry++) {
     const { number, hash } = await getBlock(ledger, { blockTag })
     const isBehind = (known?: BlockId) => known !== undefined && number < known.number

@@ -2,7 +2,7 @@
 
 import { BaseError, type Client, type Hash, type Transaction, type TransactionReceipt } from 'viem'
 import { getBlock, getTransaction, getTransactionCount, getTransactionReceipt } from 'viem/actions'
-import { getNewestBlock } from './blocks.ts'
+import { getNewestBlock, noteBlock } from './blocks.ts'
 import { TransactionFailedError, TransactionUnknownError } from './errors.ts'
 
 const DEFAULT_TIMEOUT_MS = 180_000
@@ -23,7 +23,12 @@ export async function waitForReceipt(
   const deadlineMs = performance.now() + timeoutMs
   // A call that fails is as good as one that finds nothing.
   const orNothing = <T>(call: Promise<T>) => call.catch(() => undefined)
-  const receiptOf = (hash: Hash) => orNothing(getTransactionReceipt(ledger, { hash }))
+  const receiptOf = async (hash: Hash) => {
+    const receipt = await orNothing(getTransactionReceipt(ledger, { hash }))
+    // Whatever is read next must not come from before the transaction.
+    if (receipt) noteBlock(ledger, { number: receipt.blockNumber, hash: receipt.blockHash })
+    return receipt
+  }
   let sent: Transaction | undefined
   while (performance.now() < deadlineMs) {
     const receipt = await receiptOf(hash)

@@ -1,10 +1,11 @@
 /** What becomes of a transaction that its wallet replaces, on a real ledger. */
 
-import { createClient, custom, type Hash } from 'viem'
+import { type Address, createClient, custom, type Hash, toHex } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { afterAll, beforeAll, expect, test } from 'vitest'
 import { TransactionUnknownError, veilActions, waitForReceipt } from '../src/index.ts'
-import { type Localnet, startLocalnet } from './support/localnet.ts'
+import type { Json } from './support/fronts.ts'
+import { artifact, type Localnet, startLocalnet } from './support/localnet.ts'
 
 let net: Localnet
 
@@ -63,16 +64,55 @@ test('a transaction that was sped up is found after the ledger has dropped the s
   await replacing('speeds up', 24n).sponsorApp({ address: net.sample.payroll })
 })
 
-test('an account that cannot afford the suggested tip sends without it', async () => {
+/** Each member makes another app. */
+const tallyOf = (member: Address) => ({
+  ...artifact('Tally'),
+  args: [
+    net.network.contracts.decryption,
+    [member, net.sample.payroll, net.network.contracts.executor],
+    0n,
+  ],
+})
+
+/** Its balance pays for gas, but not for the tip that the ledger suggests. */
+async function poorClient() {
   const rich = net.walletOf(net.sample.employer.key)
   const account = privateKeyToAccount(generatePrivateKey())
   await waitForReceipt(rich, await rich.sendTransaction({ to: account.address, value: 1n << 40n }))
   const request = async (call: { method: string }) =>
     call.method === 'eth_maxPriorityFeePerGas' ? '0x3b9aca00' : rich.request(call as never)
   const transport = custom({ request })
-  await createClient({ account, chain: rich.chain, transport, pollingInterval: 100 })
-    .extend(veilActions({ network: net.network }))
-    .sponsorApp({ address: net.sample.payroll })
+  return createClient({ account, chain: rich.chain, transport, pollingInterval: 100 }).extend(
+    veilActions({ network: net.network }),
+  )
+}
+
+test('an account that cannot afford the suggested tip sends without it', async () => {
+  await (await poorClient()).sponsorApp({ address: net.sample.payroll })
+})
+
+test('an account that cannot afford the suggested tip deploys an app without it', async () => {
+  const client = await poorClient()
+  const { address } = client.account
+  expect(await client.deployApp(tallyOf(address))).toMatchObject({ creator: address })
+})
+
+test('a backend that is one block behind does not disown an app that was just deployed', async () => {
+  const wallet = net.walletOf(net.sample.employer.key)
+  // It gets the two calls that follow the receipt.
+  let [behind, calls] = ['', 0]
+  const request = async ({ method, params }: Json) => {
+    if (behind && ++calls <= 2) params = params.map((it: Json) => (it === 'latest' ? behind : it))
+    if (method === 'eth_getTransactionByHash') return null
+    const result: Json = await wallet.request({ method, params })
+    if (method === 'eth_getTransactionReceipt' && result) behind = toHex(result.blockNumber - 1)
+    return result
+  }
+  const ledger = createClient({ transport: custom({ request }), pollingInterval: 100 })
+  const client = wallet.extend(veilActions({ network: net.network, ledger }))
+  const { address } = client.account
+  expect(await client.deployApp(tallyOf(address))).toMatchObject({ creator: address })
+  expect(calls).toBeGreaterThan(2)
 })
 
 test('no block is fetched whole while a transaction is pending', async () => {

@@ -1,0 +1,15 @@
+# own-app-disowned: `deployApp` succeeded, and then called its own app not genuine
+
+**State:** fixed
+
+**How it showed.** A backend that was one block behind got the two calls after the receipt. `deployApp` threw `UnverifiedAppError`, though the app was in a block.
+
+**Cause.** A client knows a stale head by the highest block that it has seen. But the block of a receipt did not count as seen, so the newest block could be one from before the client's own transaction.
+
+**Fix.** `waitForReceipt` notes the receipt's block, and a lower head is asked for again. That also serves whatever a page reads of the newest block after its transaction.
+
+**Cost.** After a reorganization to a shorter chain, one look at the head takes 13 calls, as it already did once a higher head had been seen.
+
+**Test.** "a backend that is one block behind does not disown an app that was just deployed" is the first case. It failed without the fix, and passes with it.
+
+**Attack.** Not yet attacked.
