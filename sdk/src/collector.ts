@@ -2,7 +2,7 @@
 
 import { concat, type Hex, hashTypedData, hexToBytes, sha256, size } from 'viem'
 import { at, ELEMENT_BYTES } from './cipher/group.ts'
-import { type Plaintext, shareLength } from './cipher/share.ts'
+import { type OpenJob, type Plaintext, shareLength } from './cipher/share.ts'
 import type { Context } from './context.ts'
 import type { DecryptUpdate } from './gateway/api.ts'
 import { foldedLimbs, type Shape, shapeOf } from './handle.ts'
@@ -35,6 +35,9 @@ export class Collector {
   readonly #answers = new Set<Answer>()
   /** The signed answers that have come, right or wrong, so that a copy costs only its hash. */
   readonly #heard = new Set<string>()
+  /** Those that have been checked alone. */
+  readonly #checked = new WeakSet<Answer>()
+  #hasBatchFailed = false
   readonly #shapes: (Shape & { foldedLimbs: number })[]
 
   constructor(
@@ -82,34 +85,61 @@ export class Collector {
     return spoiled
   }
 
-  /** Each handle's plaintext, not yet decoded, or undefined if dropping wrong shares has left too few. */
+  /**
+   * Each handle's plaintext, not yet decoded, or undefined if dropping wrong shares has left too few.
+   *
+   * One wrong share spoils a whole batch. So a known liar's share is checked alone before it may join
+   * one, and so is every share of a request that has had a batch spoiled.
+   */
   async open(): Promise<Plaintext[] | undefined> {
-    const publicKeys = await this.context.publicKeys()
+    const { engine, liars } = this.context
+    const isInDoubt = (answer: Answer) =>
+      !this.#checked.has(answer) && (this.#hasBatchFailed || liars.has(answer.keyNode))
     while (this.hasEnough()) {
       const chosen = this.#chosen()
-      const subjects = this.#shapes.map(({ bound, foldedLimbs }, i) => ({
-        handle: hexToBytes(at(this.request.signed.request.handles, i)),
-        bound,
-        ciphertext: hexToBytes(at(at(chosen, 0).ciphertexts, i)),
-        foldedLimbs,
-      }))
-      const shares = chosen.map(({ keyNode, share }) => ({ keyNode, bytes: share }))
-      const job = { publicKeys, requestId: hexToBytes(this.request.id), subjects, shares }
-      const outcome = await this.context.engine('openShares', job, this.options)
+      const doubted = chosen.filter(isInDoubt)
+      if (doubted.length > 0) {
+        this.#dropWrong(
+          doubted,
+          await engine('checkShares', await this.#job(doubted), this.options),
+        )
+        continue
+      }
+      const outcome = await engine('openShares', await this.#job(chosen), this.options)
       if ('plaintexts' in outcome) {
         // A threshold vouches for these ciphertexts, so any others are wrong.
         for (const { keyNode, digests } of this.#answers)
           if (digests !== at(chosen, 0).digests) this.#blame(keyNode, 'its ciphertext is wrong')
         return outcome.plaintexts
       }
-      for (const answer of chosen.filter(({ keyNode }) =>
-        outcome.wrongKeyNodes.includes(keyNode),
-      )) {
-        this.#answers.delete(answer)
-        this.#blame(answer.keyNode, 'its share is wrong')
-      }
+      this.#hasBatchFailed = true
+      this.#dropWrong(chosen, outcome.wrongKeyNodes)
     }
     return undefined
+  }
+
+  /** For answers that agree on the ciphertexts. */
+  async #job(answers: Answer[]): Promise<OpenJob> {
+    return {
+      publicKeys: await this.context.publicKeys(),
+      requestId: hexToBytes(this.request.id),
+      subjects: this.#shapes.map(({ bound, foldedLimbs }, i) => ({
+        handle: hexToBytes(at(this.request.signed.request.handles, i)),
+        bound,
+        ciphertext: hexToBytes(at(at(answers, 0).ciphertexts, i)),
+        foldedLimbs,
+      })),
+      shares: answers.map(({ keyNode, share }) => ({ keyNode, bytes: share })),
+    }
+  }
+
+  #dropWrong(checked: Answer[], wrongKeyNodes: number[]) {
+    for (const answer of checked) {
+      this.#checked.add(answer)
+      if (!wrongKeyNodes.includes(answer.keyNode)) continue
+      this.#answers.delete(answer)
+      this.#blame(answer.keyNode, 'its share is wrong')
+    }
   }
 
   #keep(answer: Answer) {
@@ -172,6 +202,7 @@ export class Collector {
   }
 
   #blame(keyNode: number, reason: string) {
+    this.context.liars.add(keyNode)
     this.context.onFault?.({ role: 'keyNode', index: keyNode, reason })
   }
 }

@@ -33,6 +33,8 @@ export type Context = {
   onFault?: (fault: Fault) => void
   gateways: GatewayRanking
   reads: ReadLimiter
+  /** The key nodes that have signed a wrong answer to this client. */
+  liars: Set<number>
   /** Resolves once the ledger is known to hold the network's genuine contracts. */
   verified: () => Promise<void>
   publicKeys: () => Promise<Uint8Array>
@@ -46,7 +48,8 @@ export function createContext(client: Client, config: VeilConfig): Context {
   const verified = untilSuccess(() => verifyNetwork(ledger, network))
   // A key that a reorganization could replace must never be encrypted to.
   const publicKeys = untilSuccess(() => readPublicKeys(ledger, network, 'finalized'))
-  return { client, ledger, network, engine, onFault, gateways, reads, verified, publicKeys }
+  const liars = new Set<number>()
+  return { client, ledger, network, engine, onFault, gateways, reads, liars, verified, publicKeys }
 }
 
 /** By default viem lets any contract that it reads send it to a web server of that contract's choice. */

@@ -3,12 +3,12 @@
 import { openAnswer } from './cipher/answer.ts'
 import { decodeLimbs } from './cipher/decode.ts'
 import { encryptInput, verifyInput } from './cipher/input.ts'
-import { openShares } from './cipher/share.ts'
+import { checkShares, openShares } from './cipher/share.ts'
 import { warmUp } from './cipher/warm-up.ts'
 import { type JobOptions, JobQueue } from './job-queue.ts'
 
 /** Pure functions whose arguments and results can be copied between threads. */
-const JOBS = { encryptInput, verifyInput, openAnswer, openShares, decodeLimbs, warmUp }
+const JOBS = { encryptInput, verifyInput, openAnswer, checkShares, openShares, decodeLimbs, warmUp }
 
 type Jobs = typeof JOBS
 

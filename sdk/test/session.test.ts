@@ -61,6 +61,7 @@ function read(urls: string[], parts: object) {
     },
     gateways: new GatewayRanking(urls),
     reads: new ReadLimiter(2),
+    liars: new Set(),
     publicKeys: async () => OPEN_JOB.publicKeys,
     ...parts,
   } as unknown as Context

@@ -9,7 +9,7 @@ import { at, commit, G } from '../src/cipher/group.ts'
 import { encryptInput, verifyInput } from '../src/cipher/input.ts'
 import { proveRange, verifyRange } from '../src/cipher/range-proof.ts'
 import { unsealAnswer } from '../src/cipher/seal.ts'
-import { type OpenJob, openShares, type Subject } from '../src/cipher/share.ts'
+import { checkShares, type OpenJob, openShares, type Subject } from '../src/cipher/share.ts'
 import { Transcript } from '../src/cipher/transcript.ts'
 import { GatewayError } from '../src/gateway/api.ts'
 import { Hedge } from '../src/gateway/hedge.ts'
@@ -86,6 +86,13 @@ describe('decryption', () => {
     const others = decryption.answers.filter(({ key_node }) => key_node !== wrong.key_node)
     const answers = [...others.slice(0, 8), wrong]
     expect(openShares(job(answers))).toEqual({ wrongKeyNodes: [wrong.key_node] })
+  })
+
+  test('fewer shares than the threshold can be checked, each by itself', () => {
+    const [wrong, right] = [decryption.wrong_answer, decryption.answers]
+    const other = right.filter(({ key_node }) => key_node !== wrong.key_node).slice(0, 1)
+    expect(checkShares(job(other))).toEqual([])
+    expect(checkShares(job([...other, wrong]))).toEqual([wrong.key_node])
   })
 
   test('shares do not verify for another request, handle, ciphertext or order', () => {

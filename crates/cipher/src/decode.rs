@@ -111,6 +111,8 @@ impl Tables {
 }
 
 fn logarithm(point: &RistrettoPoint, bound: i64) -> Option<i64> {
+    #[cfg(feature = "testing")]
+    crate::testing::ReaderWork::count(|work| work.reach += bound);
     TABLES.choose(bound).search(point, bound)
 }
 
@@ -161,8 +163,8 @@ impl Table {
                 return found.filter(|value: &i64| value.abs() <= bound);
             }
             for (fingerprint, centre) in fingerprints(&points).zip(centres) {
-                #[cfg(test)]
-                tests::STEPS.set(tests::STEPS.get() + 1);
+                #[cfg(feature = "testing")]
+                crate::testing::ReaderWork::count(|work| work.steps += 1);
                 found = self.multiples.get(&fingerprint).map(|&near| centre + i64::from(near)).or(found);
             }
         }
@@ -181,19 +183,13 @@ fn in_exponent(value: i128) -> RistrettoPoint {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
-
     use super::*;
+    use crate::testing::ReaderWork;
 
-    thread_local! {
-        /// The giant steps that this thread has taken.
-        pub static STEPS: Cell<u64> = const { Cell::new(0) };
-    }
-
-    fn steps(search: impl FnOnce() -> Option<i64>, value: i64) -> u64 {
-        STEPS.set(0);
+    fn steps(search: impl FnOnce() -> Option<i64>, value: i64) -> usize {
+        ReaderWork::take();
         assert_eq!(search(), Some(value));
-        STEPS.get()
+        ReaderWork::take().steps
     }
 
     /// Or a gateway could tell the size of a pay from how soon its reader goes on.

@@ -23,6 +23,9 @@ pub(crate) struct Collector {
     /// Between replies, only each key node's latest signed answers.
     groups: Vec<Group>,
     replies: u64,
+    /// The key nodes whose shares are checked alone before they may join a batch, since one wrong share spoils it.
+    /// They are the known liars, and all once a batch has failed.
+    doubted: Vec<u8>,
 }
 
 struct Group {
@@ -38,6 +41,8 @@ struct Held {
     share: Option<Share>,
     /// Its signature has been checked. In an outage a request holds too few answers over many replies.
     is_signed: bool,
+    /// Its share has been checked alone.
+    is_checked: bool,
 }
 
 /// What one reply came to.
@@ -59,8 +64,9 @@ pub(crate) struct Verified {
 }
 
 impl Collector {
-    pub fn new(id: RequestId, request: &Request, key: SealingKey) -> Self {
-        Self { id, handles: request.handles.clone(), fold: request.fold, key, groups: Vec::new(), replies: 0 }
+    pub fn new(id: RequestId, request: &Request, key: SealingKey, liars: Vec<u8>) -> Self {
+        let (handles, fold) = (request.handles.clone(), request.fold);
+        Self { id, handles, fold, key, groups: Vec::new(), replies: 0, doubted: liars }
     }
 
     pub fn absorb(&mut self, answers: Vec<AnswerGroup>, network: &Network, combiner: &Combiner) -> Findings {
@@ -85,6 +91,7 @@ impl Collector {
                 reply: self.replies,
                 share: None,
                 is_signed: false,
+                is_checked: false,
             }));
         }
         let mut groups = std::mem::take(&mut self.groups);
@@ -109,7 +116,7 @@ impl Collector {
 
     /// Tries a threshold of the group's answers, and again without the wrong ones, while enough are left.
     fn open(
-        &self,
+        &mut self,
         group: &mut Group,
         combiner: &Combiner,
         judge: &mut Judge<'_>,
@@ -121,16 +128,36 @@ impl Collector {
             return None;
         };
         while group.choose(threshold).is_some() {
-            match self.combine(&mut group.held[..threshold], &subjects, &group.ciphertexts, combiner) {
-                Err(Error::BadShares { key_nodes }) if !key_nodes.is_empty() => {
-                    // Only each key node's first answer was tried.
-                    let mut wrong = key_nodes;
-                    judge.convict(group, |node| wrong.extract_if(.., |it| *it == node).count() > 0);
+            let chosen = &mut group.held[..threshold];
+            let mut wrong = self.check_doubted(chosen, &subjects, combiner);
+            if wrong.is_empty() {
+                match self.combine(chosen, &subjects, &group.ciphertexts, combiner) {
+                    Err(Error::BadShares { key_nodes }) if !key_nodes.is_empty() => wrong = key_nodes,
+                    outcome => return Some(outcome),
                 }
-                outcome => return Some(outcome),
+                chosen.iter_mut().for_each(|held| held.is_checked = true);
+                self.doubted = (0..judge.network.key_nodes.len() as u8).collect();
             }
+            // Only each key node's first answer was tried.
+            judge.convict(group, |node| wrong.extract_if(.., |it| *it == node).count() > 0);
         }
         None
+    }
+
+    /// Unseals the shares. Gives the key nodes of those that do not open, or are in doubt and wrong.
+    fn check_doubted(&self, chosen: &mut [Held], subjects: &[Subject], combiner: &Combiner) -> Vec<u8> {
+        let mut wrong = Vec::new();
+        for Held { answer, share, is_checked, .. } in chosen {
+            let key_node = answer.key_node;
+            *share = share.take().or_else(|| self.key.open_answer(&self.id.0, key_node, &answer.sealed).ok());
+            let is_in_doubt = !*is_checked && self.doubted.contains(&key_node);
+            *is_checked |= is_in_doubt;
+            if share.as_ref().is_none_or(|share| is_in_doubt && !combiner.verify(&self.id.0, subjects, share))
+            {
+                wrong.push(key_node);
+            }
+        }
+        wrong
     }
 
     fn subjects(&self, ciphertexts: &[Bytes]) -> Option<Vec<Subject>> {
@@ -144,14 +171,11 @@ impl Collector {
 
     fn combine(
         &self,
-        chosen: &mut [Held],
+        chosen: &[Held],
         subjects: &[Subject],
         ciphertexts: &[Bytes],
         combiner: &Combiner,
     ) -> Result<Verified, Error> {
-        for Held { answer, share, .. } in chosen.iter_mut().filter(|held| held.share.is_none()) {
-            *share = Some(self.key.open_answer(&self.id.0, answer.key_node, &answer.sealed)?);
-        }
         let shares: Vec<Share> = chosen.iter().filter_map(|held| held.share.clone()).collect();
         let plaintexts = combiner.combine(&self.id.0, subjects, &shares)?;
         let plaintexts = (self.handles.iter().zip(ciphertexts).zip(plaintexts))

@@ -72,7 +72,8 @@ impl<'a> DecryptSession<'a> {
     }
 
     pub async fn run(mut self, key: SealingKey, expected: u64) -> Result<Vec<Opened>, Error> {
-        let collector = Collector::new(self.query.id, &self.query.signed.request, key);
+        let liars = self.client.lying_key_nodes();
+        let collector = Collector::new(self.query.id, &self.query.signed.request, key, liars);
         let opening = timeout_at(self.deadline, async {
             let verified = self.collect(collector).await?;
             Ok(off_thread(self.client.verifiers.as_deref(), move || verified.decode(expected)).await?)

@@ -36,7 +36,7 @@ export type OpenJob = {
   publicKeys: Uint8Array
   requestId: Uint8Array
   subjects: Subject[]
-  /** From as many distinct key nodes as the threshold. */
+  /** From distinct key nodes. To open the request, as many as the threshold. */
   shares: Share[]
 }
 
@@ -51,23 +51,13 @@ export const shareLength = (limbs: number) => (limbs + 3) * ELEMENT_BYTES
 /** A share is right if `terms`, with each hint times its scalar, sum to zero. */
 type Proof = { keyNode: number; partials: Point[]; terms: Term[]; hintScalars: bigint[] }
 
-export function openShares(job: OpenJob): Opened {
-  const everyone = job.shares.map(({ keyNode }) => keyNode)
-  const subjects = attempt(() => job.subjects.map(limbsOf))
-  if (!subjects) return { wrongKeyNodes: everyone }
-  const hints = subjects.flat().map(({ hint }) => hint)
+/** The key nodes whose shares are wrong. There may be any number of shares, and nothing is combined. */
+export const checkShares = (job: OpenJob): number[] => parse(job).findWrong()
 
-  const bindings = job.subjects.map(({ handle, ciphertext, foldedLimbs }) =>
-    concatBytes(handle, sha256(ciphertext), Uint8Array.of(foldedLimbs)),
-  )
-  const parsed = job.shares.map((share) =>
-    attempt(() => parseProof(job, bindings, share, hints.length)),
-  )
-  const proofs = parsed.filter((proof) => proof !== undefined)
-  if (proofs.length < parsed.length || !allHold(hints, proofs)) {
-    const right = proofs.filter((proof) => allHold(hints, [proof])).map(({ keyNode }) => keyNode)
-    return { wrongKeyNodes: everyone.filter((keyNode) => !right.includes(keyNode)) }
-  }
+export function openShares(job: OpenJob): Opened {
+  const { subjects, hints, proofs, findWrong } = parse(job)
+  if (proofs.length < job.shares.length || !allHold(hints, proofs))
+    return { wrongKeyNodes: findWrong() }
 
   const coefficients = lagrangeAtZero(proofs.map(({ keyNode }) => BigInt(keyNode + 1)))
   let position = 0
@@ -79,6 +69,23 @@ export function openShares(job: OpenJob): Opened {
     return hiddenLimb(sum([[SCALE, masked], ...masks]), bound)
   }
   return { plaintexts: subjects.map((limbs) => limbs.map(unmask)) }
+}
+
+/** No share has a proof if the ciphertexts do not decode. */
+function parse(job: OpenJob) {
+  const subjects = attempt(() => job.subjects.map(limbsOf)) ?? []
+  const hints = subjects.flat().map(({ hint }) => hint)
+  const bindings = job.subjects.map(({ handle, ciphertext, foldedLimbs }) =>
+    concatBytes(handle, sha256(ciphertext), Uint8Array.of(foldedLimbs)),
+  )
+  const proofs = (hints.length > 0 ? job.shares : []).flatMap(
+    (share) => attempt(() => parseProof(job, bindings, share, hints.length)) ?? [],
+  )
+  const findWrong = () => {
+    const right = proofs.filter((proof) => allHold(hints, [proof])).map(({ keyNode }) => keyNode)
+    return job.shares.map(({ keyNode }) => keyNode).filter((keyNode) => !right.includes(keyNode))
+  }
+  return { subjects, hints, proofs, findWrong }
 }
 
 type Limb = { hint: Point; masked: Point; bound: bigint }
