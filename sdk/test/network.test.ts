@@ -15,6 +15,8 @@ import {
 } from 'viem'
 import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
 import { afterAll, beforeAll, describe, expect, onTestFinished, test, vi } from 'vitest'
+import { at } from '../src/cipher/group.ts'
+import { type Engine, inlineEngine } from '../src/engine.ts'
 import {
   AccessDeniedError,
   BadInputError,
@@ -198,6 +200,39 @@ describe('with honest gateways', () => {
     ])
     const values = [...factors.map((factor) => BigInt(factor) * SECRET), -SECRET, SECRET, SECRET]
     expect(await owner().decrypt({ handles: [...handles, secret, secret] })).toEqual(values)
+  })
+
+  // Or a gateway could tell the size of a pay from how soon its reader goes on.
+  test('a private read takes the same steps whatever the amount', async () => {
+    const values = [0n, 4_000n, 4_000_000n, 0xffff_ffffn]
+    const steps: number[] = []
+    const engine: Engine = (name, job, options) => {
+      if (name !== 'decodeLimbs') return inlineEngine(name, job, options)
+      // Each point that is looked at is cut to a fingerprint. This engine has done the job when it returns.
+      const fingerprints = vi.spyOn(BigInt, 'asUintN')
+      const result = inlineEngine(name, job, options)
+      steps.push(fingerprints.mock.calls.length)
+      fingerprints.mockRestore()
+      return result
+    }
+    const reader = owner().extend(veilActions({ network: net.network, engine }))
+    const inputs = await Promise.all(
+      values.map((value) => reader.encryptInput({ app: calculator, value, limbs: 4 })),
+    )
+    const handles = await calculate(inputs.map(({ input }) => ({ op: OP.input, number: 4, input })))
+    const read = async (i: number, how?: { expected: bigint }) =>
+      expect(await reader.decrypt({ handles: [at(handles, i)], ...how })).toEqual([values[i]])
+
+    // The first read may build a table, and the second searches all that the bound allows.
+    for (const _ of [0, 1]) await read(0, { expected: 1n << 42n })
+    for (const i of values.keys()) await read(i)
+    expect(steps[1]).toBeGreaterThan(2)
+    expect(steps.slice(2)).toEqual(values.map(() => steps[1]))
+  })
+
+  test('a time-out that is too long for a timer does not end a read at once', async () => {
+    for (const timeoutMs of [2 ** 31, Number.POSITIVE_INFINITY])
+      expect(await owner().decrypt({ handles: [salary], timeoutMs })).toEqual([salaryCents])
   })
 
   test('a read leaves a record on the ledger unless all its grants are permanent', async () => {
@@ -527,6 +562,24 @@ describe('with no way to an answer, the error says what is missing', () => {
 
   test('every gateway is down', async () => {
     expect(await stageAtTimeout(DEAD)).toBe('unreachable')
+  })
+
+  test("a wallet never answers the search for a reader's lists", async () => {
+    const stranger = clientOf(generatePrivateKey())
+    const timers = vi.spyOn(globalThis, 'setTimeout')
+    onTestFinished(() => timers.mockRestore())
+    // The first search runs beside the denial's check, and the second after it.
+    let searches = 0
+    const request = (call: Json) => {
+      if (call.method !== 'eth_getLogs') return stranger.request(call)
+      if (++searches === 2) (timers.mock.calls.find(([, ms]) => ms === 250_000) as Json)[0]()
+      return new Promise(() => {})
+    }
+    const ledger = createClient({ transport: custom({ request }) })
+    const client = stranger.extend(veilActions({ network: net.network, ledger }))
+    await expect(client.decrypt({ handles: [secret], timeoutMs: 250_000 })).rejects.toMatchObject({
+      progress: { stage: 'searching' },
+    })
   })
 
   test('one share too few opens nothing', async () => {

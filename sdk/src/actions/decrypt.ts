@@ -129,7 +129,7 @@ export async function decryptLimbs(
         const signAgain = async (lists: typeof shown) => {
           wait.signal.throwIfAborted()
           report(request, { stage: 'signing' })
-          return attempt(request, at(await sign([handles], lists), 0))
+          return attempt(request, at(await wait.forWallet(sign([handles], lists)), 0))
         }
         if (foundEarly) return signAgain(foundEarly)
         // The ledger's time is ahead of this device's. It may be the one that is wrong, and it never goes back.
@@ -140,7 +140,9 @@ export async function decryptLimbs(
         if (grants || !(error instanceof AccessDeniedError)) throw error
         // A denial ends the request, unless all that it lacked were lists.
         report(request, { stage: 'searching' })
-        const found = await findGrants(context, sent.signed, wait.signal).catch(() => shown)
+        const found = await wait.until(
+          findGrants(context, sent.signed, wait.signal).catch(() => shown),
+        )
         if (!found) throw error
         if (`${found}` === `${shown}`) {
           await sleep(RETRY_PAUSE_MS, wait.signal)

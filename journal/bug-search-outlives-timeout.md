@@ -1,0 +1,15 @@
+# search-outlives-timeout: a read that searched for its lists did not end at its time-out
+
+**State:** fixed
+
+**How it showed.** The SDK read the ledger through a wallet, which never answered a search of logs. The time-out came, and `decrypt` went on waiting, against promise C6. By reading, the caller's `signal` did not end it either.
+
+**Cause.** The search looked at the time-out only between calls to the ledger. A wallet's transport has no time-out of its own. The Rust client puts the whole search under the deadline.
+
+**Fix.** The wait now leaves the search behind when it ends (`Wait.until`).
+
+**Cost.** None.
+
+**Test.** "a wallet never answers the search for a reader's lists" is the first case. It hung without the fix, and passes with it.
+
+**Attack.** Not yet attacked.
