@@ -23,6 +23,15 @@ The SDK takes about 130 ms of processor time to decode a payslip, and 450 ms the
 One limb with the largest bound took the Rust client 9 s in a debug build, whatever its value. The benchmark was not run again.
 
 **Test.** `a_search_takes_the_same_steps_for_every_value_within_its_bound` and "decoding takes the same steps for every value within a bound" count the steps. Each fails when its search is made to stop at the value.
+Four more tests hold that a real read gets that search, since a small default for `expected` would bring the leak back. Each failed against the faults that were planted for it.
+
+| Test | Holds | Planted |
+|---|---|---|
+| `a_private_read_takes_the_same_steps_whatever_the_amount` | Four amounts take equal steps over the whole bound, for a bound of 2^32 and for folded bytes. | A default of 2^26 in the client. A first reach of 2^16 in the decoder's widening. |
+| "a private read takes the same steps whatever the amount" | Four amounts on a real network take the steps of the whole bound, which is 2^24 after folding. | A default of 2^16 in `decrypt`, and one of 2^20 in the session. |
+| `a_payslip_is_searched_for_as_far_as_its_bounds_allow` | `Payslips::open`, which is what `veilpay payslip` calls, searches the whole bounds of all 14 amounts. | `expecting(2^16)` there. |
+| "a payslip's limbs are searched for as far as their bounds allow" | The worker's page gives its threads no limb with less than its bound. | An `expected` of 2^16 for a reader's own figures. |
+
 The first case, run again on a loaded machine: one threshold sorted 13 of 20 reads, where equal pays had given 14.
 Removed tests: those of the first fix, which asserted an order of jobs that no longer matters. They are `decoding_takes_no_thread_that_verifies`, "no job waits for a decoding…", "on the caller's thread, decoding lets a hang-up…", and both "on one thread, nothing is decoded…", one of which was expected to fail.
 The two tests that the first fix had ported are as they were before it. The SDK's tests of decoding moved to `decode.test.ts`, and try each value both ways. The edges in `vectors/folds.json` follow the new limit.

@@ -36,6 +36,23 @@ test('a worker opens a payslip on a phone, with one signature from a wallet', as
   expect(await overflow(page)).toBe(0)
 })
 
+// Or a gateway could tell the size of the pay from how soon the page goes on.
+test("a payslip's limbs are searched for as far as their bounds allow", async () => {
+  const { page } = await asAnn()
+  await page.evaluate(`{
+    const post = Worker.prototype.postMessage
+    window.searches = []
+    Worker.prototype.postMessage = function (job) {
+      if (job.name === 'decodeLimbs')
+        for (const { bound, expected = bound } of job.argument.flat()) searches.push(expected >= bound)
+      post.call(this, job)
+    }
+  }`)
+  await press(page, 'Open payslip')
+  await see(page, 'Verified and decrypted on this device')
+  expect(await page.evaluate('[...new Set(searches)]')).toEqual([true])
+})
+
 test('the net pay shows while the other lines are held up, and does not change when they come', async () => {
   const { page, prompts } = await asAnn()
   const payslip = card(page, 'Payslip')

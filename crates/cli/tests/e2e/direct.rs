@@ -1,14 +1,15 @@
 //! The two ways that a request can go, and what the gateways that were not asked first do on each.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{Router, body::Body, routing::any};
 use futures::{StreamExt, future::join_all, stream};
 use veilpay_chain::Tag;
+use veilpay_cipher::{MAX_BOUND, testing::ReaderWork};
 use veilpay_client::Client;
 use veilpay_localnet::Options;
 use veilpay_node::http;
-use veilpay_payroll::contract::Payroll;
+use veilpay_payroll::{Payslips, contract::Payroll};
 use veilpay_protocol::gateway::{DECRYPT_PATH, DecryptCall};
 use veilpay_protocol::{Handle, Operation, RequestId, abi::Decryption};
 
@@ -65,6 +66,28 @@ async fn a_payslip_costs_no_gas_and_both_ways_get_past_two_bad_gateways() {
             (opened.values[0].value, block_of(&net, opened.id).await != 0)
         };
         assert_eq!(join_all((0..3).map(read)).await, [(cents, is_via_ledger); 3]);
+    }
+}
+
+/// So the time that `veilpay payslip` takes says nothing about the pay.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payslip_is_searched_for_as_far_as_its_bounds_allow() {
+    let net = TestNet::start(Options::small()).await;
+    let mut firm = TestFirm::found(&net).await;
+    firm.pay_and_check(1).await;
+    let thread = Arc::new(rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap());
+    let (client, payroll) =
+        (firm.client.clone().verifying_on(thread.clone()), firm.employer.firm().address());
+    let reach = || thread.install(ReaderWork::take).reach;
+
+    for person in &firm.people {
+        let payslips = Payslips::at(&client, payroll, person.identity.clone()).await.unwrap();
+        let handles = payslips.find(None).await.unwrap().payslip.handles();
+        client.decrypt(&person.identity, &handles).expecting(MAX_BOUND).timeout(PATIENCE).await.unwrap();
+        let whole_bounds = reach();
+        payslips.with_timeout(PATIENCE).open(None, |_, _| ()).await.unwrap();
+        assert!(whole_bounds > 0);
+        assert_eq!(reach(), whole_bounds);
     }
 }
 
