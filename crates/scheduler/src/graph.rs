@@ -53,6 +53,8 @@ pub struct Node {
     pub position: u64,
     /// The block that covered it.
     pub covered_in: u64,
+    /// How much work had been handed out by then. It counts before `position`, and is more for a late payslip.
+    pub due_us: u64,
     pub work_us: u64,
     /// The longest path of unfinished operations that led here when the node was added.
     pub depth: u32,

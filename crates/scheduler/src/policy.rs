@@ -80,7 +80,13 @@ pub struct Policy {
     pub total_lane: LanePolicy,
     /// Covered work that has waited this long goes first, so that no checkpoint waits for ever.
     pub ageing_blocks: u64,
-    /// The most of the slots' time that such work may take out of turn if it was parked behind a long chain.
+    /// The most of the slots' time that such work may take out of turn if it was parked behind a long chain. It is also
+    /// what one sponsor's late payslips may take from other payslips.
+    pub saved_percent: u64,
+    /// A payslip is late if all slots have worked for this long between its payment and its request. That leaves a
+    /// reader time to wait for finality.
+    pub late_after_s: u64,
+    /// The most of the slots' time that parked work may take in its turn, while other covered work is waiting.
     pub parked_percent: u64,
     /// A shortcut must promise to be this many times as fast.
     pub least_speedup: u64,
@@ -103,7 +109,9 @@ impl Default for Policy {
             requested_lane: LanePolicy { after_blocks: 6, percent: 4, lightest_percent: 100 },
             total_lane: LanePolicy { after_blocks: 90, percent: 6, lightest_percent: 100 },
             ageing_blocks: 1800,
-            parked_percent: 6,
+            saved_percent: 6,
+            late_after_s: 8,
+            parked_percent: 50,
             least_speedup: 2,
             best_effort_percent: 2,
             best_effort_window_bytes: 32 << 20,

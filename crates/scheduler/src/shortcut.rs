@@ -99,7 +99,7 @@ impl Link {
 
 fn bypass(graph: &mut Graph, stretch: &[Link], changed: &mut Vec<Handle>) {
     let [first, .., last] = stretch else { return };
-    let Some(&Node { home, sponsor, priority, position, covered_in, work_us, path_us, .. }) =
+    let Some(&Node { home, sponsor, priority, position, covered_in, due_us, work_us, path_us, .. }) =
         graph.get(last.result)
     else {
         return;
@@ -119,6 +119,7 @@ fn bypass(graph: &mut Graph, stretch: &[Link], changed: &mut Vec<Handle>) {
             priority,
             position,
             covered_in,
+            due_us,
             work_us,
             depth: 0,
             path_us,

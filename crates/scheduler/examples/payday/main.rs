@@ -54,6 +54,9 @@ struct Args {
     /// The same
     #[arg(long, value_parser = lane)]
     total_lane: Option<LanePolicy>,
+    /// Everyone asks late, by LEAST to MOST blocks. A wait then counts from so much later.
+    #[arg(long, num_args = 2, default_values_t = [0, 0])]
+    late: Vec<u64>,
 }
 
 fn lane(text: &str) -> Result<LanePolicy> {
@@ -72,11 +75,11 @@ fn main() -> Result<()> {
     policy.awaited_lane = args.awaited_lane.unwrap_or(policy.awaited_lane);
     policy.requested_lane = args.requested_lane.unwrap_or(policy.requested_lane);
     policy.total_lane = args.total_lane.unwrap_or(policy.total_lane);
-    println!("{}", play(&scenario, policy)?);
+    println!("{}", play(&scenario, policy, args.late[0]..args.late[1] + 1)?);
     Ok(())
 }
 
-fn play(scenario: &Scenario, policy: Policy) -> Result<serde_json::Value> {
+fn play(scenario: &Scenario, policy: Policy, late_blocks: Range<u64>) -> Result<serde_json::Value> {
     let (pad, block_us) = (&scenario.pad, scenario.ledger.block_ms * 1000);
     let us = |ms: f64| (ms * 1000.0) as u64;
     let costs = Costs { add_us: us(pad.add_ms), mul_us: us(pad.mul_ms), input_us: us(pad.input_ms) };
@@ -87,8 +90,9 @@ fn play(scenario: &Scenario, policy: Policy) -> Result<serde_json::Value> {
     let (mut unread, mut demand) = (VecDeque::new(), VecDeque::<(u64, Vec<Handle>)>::new());
     let (mut head, mut idle_at_us, mut peak_backlog) = (0, 0, 0);
     let outages_s = outages_s(scenario);
+    let (mut lateness, mut unasked) = (late_blocks.cycle(), BTreeMap::<u64, Vec<Read>>::new());
 
-    while !load.is_spent() || engine.backlog(Tier::Covered) > 0 || !unread.is_empty() {
+    while !load.is_spent() || engine.backlog(Tier::Covered) > 0 || !unread.is_empty() || !unasked.is_empty() {
         let next_us = demand.front().map_or(u64::MAX, |&(at_us, _)| at_us).min((head + 1) * block_us);
         let mut now_us = next_us;
         if running.peek().is_some_and(|Reverse((end_us, ..))| *end_us < next_us)
@@ -105,6 +109,11 @@ fn play(scenario: &Scenario, policy: Policy) -> Result<serde_json::Value> {
         } else {
             head += 1;
             let (block, reads) = load.block(head, now_us);
+            for (read, blocks) in reads.into_iter().zip(&mut lateness) {
+                let due_s = read.due_s + (blocks * block_us) as f64 / 1e6;
+                unasked.entry(head + blocks).or_default().push(Read { due_s, ..read });
+            }
+            let reads = unasked.remove(&head).unwrap_or_default();
             let handles = reads.iter().flat_map(|read| &read.handles).copied().collect();
             demand.push_back((now_us + DEMAND_DELAY_US, handles));
             waits.open(reads, now_us + FINALITY_BLOCKS * block_us, engine.archive());

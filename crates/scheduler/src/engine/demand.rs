@@ -108,7 +108,7 @@ impl<A: Archive> Engine<A> {
     fn raise(&mut self, handle: Handle, priority: Priority) {
         for raised in self.graph.raise_with_operands(handle, priority) {
             self.counters.raised += 1;
-            self.queue.charge(&self.graph, raised);
+            self.queue.charge(&mut self.graph, raised);
             self.queue.offer(&self.graph, raised);
         }
     }

@@ -119,6 +119,7 @@ impl<A: Archive> Engine<A> {
                 priority: Priority::BestEffort,
                 position: self.next_position,
                 covered_in: 0,
+                due_us: 0,
                 work_us: self.capacity.costs.work_us(operation),
                 depth: deepest.unwrap_or(0).saturating_add(1),
                 path_us: self.path_to(operation, sponsor),
@@ -134,6 +135,7 @@ impl<A: Archive> Engine<A> {
         {
             self.next_position += 1;
             (node.sponsor, node.covered_in, node.position) = (sponsor, self.head, self.next_position);
+            node.due_us = self.queue.now_us();
             may_be_ready = true;
             self.inherit_urgency(handle);
         }

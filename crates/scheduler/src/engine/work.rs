@@ -85,7 +85,8 @@ impl<A: Archive> Engine<A> {
     /// Adds `first`, and then what it makes possible and is at least as urgent, in ledger order. A shortcut goes
     /// first, or the links that it skips would hold it up whenever a request had raised them before it was made.
     fn extend(&mut self, draft: &mut Draft, first: Handle, limit_us: u64) {
-        let Some(&Node { priority, position, .. }) = self.graph.get(first) else { return };
+        let Some(&Node { priority, position, due_us, .. }) = self.graph.get(first) else { return };
+        let due_us = due_us.max(self.queue.now_us());
         let mut candidates = BinaryHeap::from([Reverse((false, position, first))]);
         while draft.has_room(limit_us)
             && let Some(Reverse((.., handle))) = candidates.pop()
@@ -98,7 +99,10 @@ impl<A: Archive> Engine<A> {
                 continue;
             }
             for &dependent in &node.dependents {
-                let urgent = self.graph.get(dependent).filter(|next| next.priority >= priority);
+                let urgent = self
+                    .graph
+                    .get(dependent)
+                    .filter(|next| next.priority >= priority && next.due_us <= due_us);
                 let is_serial = |next: &Node| !next.operation.operands().any(is_partial_sum);
                 candidates.extend(urgent.map(|next| Reverse((is_serial(next), next.position, dependent))));
             }

@@ -31,13 +31,14 @@ pub struct Lane {
     /// The largest load that is let through.
     limit_us: u64,
     head: u64,
+    now_us: u64,
 }
 
 impl Lane {
     pub fn new(priority: Priority, policy: LanePolicy, slots: u64) -> Self {
         let (loads, lines, sponsors) = Default::default();
         let (share, early) = (share(policy, slots), Line::new(priority));
-        Self { priority, share, loads, policy, early, lines, sponsors, limit_us: 0, head: 0 }
+        Self { priority, share, loads, policy, early, lines, sponsors, limit_us: 0, head: 0, now_us: 0 }
     }
 
     pub fn resize(&mut self, slots: u64) {
@@ -48,8 +49,8 @@ impl Lane {
         self.lines.values().chain([&self.early]).map(Line::len).sum()
     }
 
-    pub fn advance(&mut self, graph: &Graph, head: u64) {
-        self.head = head;
+    pub fn advance(&mut self, graph: &Graph, head: u64, now_us: u64) {
+        (self.head, self.now_us) = (head, now_us);
         self.loads.advance(head);
         self.limit_us = self.loads.lightest_us(self.policy.lightest_percent);
         self.sponsors = self.lines.keys().map(|&sponsor| (self.loads.load_us(sponsor), sponsor)).collect();
@@ -92,8 +93,9 @@ impl Lane {
         self.sponsors.retain(|(_, sponsor)| self.lines.contains_key(sponsor));
     }
 
+    /// Beside a few very large sponsors, one that has saved up much work can still be among the lightest.
     fn has_waited(&self, node: &Node) -> bool {
-        node.covered_in + self.policy.after_blocks <= self.head
+        node.covered_in + self.policy.after_blocks <= self.head && node.due_us <= self.now_us
     }
 }
 

@@ -1,4 +1,4 @@
-//! Ready operations of one priority, oldest first.
+//! Ready operations of one priority, in the order in which they are due.
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
@@ -8,7 +8,7 @@ use crate::graph::{Graph, Node, Priority};
 
 pub struct Line {
     priority: Priority,
-    entries: BinaryHeap<Reverse<(u64, Handle)>>,
+    entries: BinaryHeap<Reverse<(u64, u64, Handle)>>,
 }
 
 impl Line {
@@ -21,14 +21,14 @@ impl Line {
     }
 
     pub fn push(&mut self, node: &Node, handle: Handle) {
-        self.entries.push(Reverse((node.position, handle)));
+        self.entries.push(Reverse((node.due_us, node.position, handle)));
     }
 
     pub fn head<'a>(&mut self, graph: &'a Graph) -> Option<(Handle, &'a Node)> {
         loop {
             let &Reverse(entry) = self.entries.peek()?;
             if let Some(node) = holder(graph, self.priority, entry) {
-                return Some((entry.1, node));
+                return Some((entry.2, node));
             }
             self.entries.pop();
         }
@@ -44,7 +44,7 @@ impl Line {
 }
 
 /// A node that was raised, or came back after a reorganization, has another entry.
-fn holder(graph: &Graph, priority: Priority, (position, handle): (u64, Handle)) -> Option<&Node> {
+fn holder(graph: &Graph, priority: Priority, (_, position, handle): (u64, u64, Handle)) -> Option<&Node> {
     graph.get(handle).filter(|node| (node.priority, node.position) == (priority, position))?;
     graph.ready(handle)
 }

@@ -3,13 +3,16 @@
 //! Priorities are strict, and each is served in the ledger's order. That alone gives payslips their best p99, but makes
 //! everyone else wait for a whole rush. So payslips, totals and other requests each have a [`Lane`], through which a bounded share of
 //! the slots' time goes out of turn. Best effort has a small share too, and covered work of great age passes everything.
-//! If such work was parked behind a long chain, there can be any amount of it, so it passes only by a share.
+//!
+//! No bucket bounds how much work a sponsor saves up. So what was parked behind a long chain passes other work only by
+//! a share, and payslips that are asked for late join their line at a [`Pace`].
 //!
 //! An entry that no longer holds is skipped when it comes up, or pruned with all others once they have doubled.
 
 mod lane;
 mod line;
 mod loads;
+mod pace;
 mod share;
 
 use std::cmp::Reverse;
@@ -17,7 +20,7 @@ use std::cmp::Reverse;
 use smallvec::SmallVec;
 use veilpay_protocol::Handle;
 
-use self::{lane::Lane, line::Line, share::Share};
+use self::{lane::Lane, line::Line, pace::Pace, share::Share};
 use crate::{
     Capacity, Policy,
     graph::{Graph, Node, Priority},
@@ -34,8 +37,9 @@ const LEAST_ENTRIES_TO_PRUNE: usize = 4096;
 pub enum Turn {
     Line(Priority),
     Lane(Priority),
-    /// The same as `Line`, on the share of old parked work.
     Parked(Priority),
+    /// The same as `Parked`, on the share of work of great age.
+    AgedParked(Priority),
 }
 
 impl Turn {
@@ -45,10 +49,13 @@ impl Turn {
 pub struct Queue {
     /// By priority.
     lines: [Line; Priority::ALL.len()],
+    parked_lines: [Line; Priority::ALL.len()],
     lanes: [Lane; 3],
+    pace: Pace,
     best_effort: Share,
     repeats: Share,
     parked: Share,
+    aged_parked: Share,
     /// Entries that were made since the last pruning, and those that it left.
     offers: usize,
     kept: usize,
@@ -67,10 +74,13 @@ impl Queue {
         ];
         Self {
             lines: Priority::ALL.map(Line::new),
+            parked_lines: Priority::ALL.map(Line::new),
+            pace: Pace::new(policy, capacity.slots),
             lanes: lanes.map(|(priority, policy)| Lane::new(priority, policy, capacity.slots)),
             best_effort: Share::new(policy.best_effort_percent, BEST_EFFORT_BURST_US),
             repeats: Share::new(policy.best_effort_percent.max(1), BEST_EFFORT_BURST_US),
             parked: Share::new(policy.parked_percent, BEST_EFFORT_BURST_US),
+            aged_parked: Share::new(policy.saved_percent, BEST_EFFORT_BURST_US),
             offers: 0,
             kept: 0,
             ageing_blocks: policy.ageing_blocks,
@@ -80,21 +90,30 @@ impl Queue {
     }
 
     pub fn resize(&mut self, capacity: Capacity) {
+        self.pace.slots = capacity.slots;
         self.lanes.iter_mut().for_each(|lane| lane.resize(capacity.slots));
+    }
+
+    /// The [`Node::due_us`] of work that is covered now.
+    pub fn now_us(&self) -> u64 {
+        self.pace.now_us
     }
 
     /// Moves on to a new head, before any of its operations is offered.
     pub fn advance(&mut self, graph: &Graph, head: u64) {
         self.head = head;
-        self.lanes.iter_mut().for_each(|lane| lane.advance(graph, head));
+        self.pace.advance(graph.work_us(Priority::Awaited) > 0);
+        self.lanes.iter_mut().for_each(|lane| lane.advance(graph, head, self.pace.now_us));
     }
 
-    /// Counts a node that has just been given its priority toward its sponsor's load.
-    pub fn charge(&mut self, graph: &Graph, handle: Handle) {
-        if let Some(node) = graph.get(handle)
-            && let Some(lane) = self.lane(node.priority)
-        {
+    /// Counts a node that has just been given its priority toward its sponsor's load, and toward its pace.
+    pub fn charge(&mut self, graph: &mut Graph, handle: Handle) {
+        let Some(node) = graph.get_mut(handle) else { return };
+        if let Some(lane) = self.lane(node.priority) {
             lane.loads.charge(node.sponsor, node.work_us);
+        }
+        if node.priority == Priority::Awaited {
+            self.pace.admit(node);
         }
     }
 
@@ -108,7 +127,9 @@ impl Queue {
     /// Puts the node in line if it is ready.
     pub fn offer(&mut self, graph: &Graph, handle: Handle) {
         let Some(node) = graph.ready(handle) else { return };
-        self.lines[node.priority as usize].push(node, handle);
+        let is_parked = node.priority > Priority::BestEffort && node.is_parked(self.long_chain_ms);
+        let lines = if is_parked { &mut self.parked_lines } else { &mut self.lines };
+        lines[node.priority as usize].push(node, handle);
         if let Some(lane) = self.lane(node.priority) {
             lane.offer(node, handle);
         }
@@ -124,17 +145,20 @@ impl Queue {
 
     /// Where the next covered job should come from.
     pub fn covered_turn(&mut self, graph: &Graph) -> Option<Turn> {
-        let heads = self.lines[Priority::Covered as usize..].iter_mut().filter_map(|line| line.head(graph));
-        let heads: SmallVec<[&Node; 5]> = heads.map(|(_, node)| node).collect();
-        let most_urgent = heads.iter().max_by_key(|node| (node.priority.rank(), Reverse(node.position)))?;
+        let lines = self.lines[Priority::Covered as usize..].iter_mut().chain(&mut self.parked_lines);
+        let heads: SmallVec<[&Node; 10]> = lines.filter_map(|line| Some(line.head(graph)?.1)).collect();
         let is_parked = |node: &Node| node.is_parked(self.long_chain_ms);
+        let most_urgent = heads.iter().max_by_key(|node| {
+            (!is_parked(node) || self.parked.has_credit(), node.priority.rank(), Reverse(node.position))
+        })?;
+        let in_turn = if is_parked(most_urgent) { Turn::Parked } else { Turn::Line }(most_urgent.priority);
         let aged = heads.iter().filter(|node| node.covered_in + self.ageing_blocks < self.head);
-        let passing = aged.filter(|node| !is_parked(node) || self.parked.has_credit());
+        let passing = aged.filter(|node| !is_parked(node) || self.aged_parked.has_credit());
         if let Some(oldest) = passing.min_by_key(|node| node.position) {
-            return Some(if is_parked(oldest) { Turn::Parked } else { Turn::Line }(oldest.priority));
+            return Some(if is_parked(oldest) { Turn::AgedParked } else { Turn::Line }(oldest.priority));
         }
         let lane = self.lanes.iter_mut().find_map(|lane| lane.is_open(graph).then_some(lane.priority));
-        Some(lane.map_or(Turn::Line(most_urgent.priority), Turn::Lane))
+        Some(lane.map_or(in_turn, Turn::Lane))
     }
 
     pub fn has_best_effort(&mut self, graph: &Graph) -> bool {
@@ -143,7 +167,10 @@ impl Queue {
 
     pub fn pop(&mut self, graph: &Graph, turn: Turn) -> Option<Handle> {
         match turn {
-            Turn::Line(priority) | Turn::Parked(priority) => self.lines[priority as usize].pop(graph),
+            Turn::Line(priority) => self.lines[priority as usize].pop(graph),
+            Turn::Parked(priority) | Turn::AgedParked(priority) => {
+                self.parked_lines[priority as usize].pop(graph)
+            }
             Turn::Lane(priority) => self.lane(priority)?.line(graph)?.pop(graph),
         }
     }
@@ -151,8 +178,10 @@ impl Queue {
     /// Accounts for a job that was handed out.
     pub fn spend(&mut self, turn: Turn, work_us: u64) {
         self.repeats.account(work_us, false);
-        self.parked.account(work_us, matches!(turn, Turn::Parked(_)));
-        // Without credit, best effort has taken a slot that was idle anyway.
+        self.pace.now_us += work_us;
+        self.aged_parked.account(work_us, matches!(turn, Turn::AgedParked(_)));
+        // Without credit, these have taken a slot that was idle anyway.
+        self.parked.account(work_us, matches!(turn, Turn::Parked(_)) && self.parked.has_credit());
         self.best_effort.account(work_us, turn == Turn::BEST_EFFORT && self.best_effort.has_credit());
         for lane in &mut self.lanes {
             lane.share.account(work_us, turn == Turn::Lane(lane.priority));
@@ -172,12 +201,17 @@ impl Queue {
     }
 
     fn entries(&self) -> usize {
-        self.lines.iter().map(Line::len).chain(self.lanes.iter().map(Lane::len)).sum()
+        self.lines
+            .iter()
+            .chain(&self.parked_lines)
+            .map(Line::len)
+            .chain(self.lanes.iter().map(Lane::len))
+            .sum()
     }
 
     /// An operator that is catching up, or has no workers, only adopts. Then no entry ever comes up.
     fn prune(&mut self, graph: &Graph) {
-        self.lines.iter_mut().for_each(|line| line.prune(graph));
+        self.lines.iter_mut().chain(&mut self.parked_lines).for_each(|line| line.prune(graph));
         self.lanes.iter_mut().for_each(|lane| lane.prune(graph));
         (self.offers, self.kept) = (0, self.entries());
     }
@@ -201,6 +235,7 @@ mod tests {
             position,
             // Half are old enough for the lane, and half still wait to enter it.
             covered_in: position % 2 * 100,
+            due_us: 0,
             work_us: 1,
             depth: 1,
             path_us: 0,

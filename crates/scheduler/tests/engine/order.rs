@@ -274,9 +274,7 @@ fn parked_work_of_great_age_passes_payslips_only_by_its_share() {
     assert!((20..120).contains(&passed), "{passed} passed the payslips");
 }
 
-// Known issue: parked-refill
 #[test]
-#[should_panic(expected = "behind a sponsor whose bucket is worth 1.25 s")]
 fn a_sponsor_cannot_save_its_refill_in_a_rush_and_release_it_ahead_of_a_payslip() {
     let mut rig = rig_with_a_large_firm();
     let operand = rig.fresh(2);
@@ -285,6 +283,135 @@ fn a_sponsor_cannot_save_its_refill_in_a_rush_and_release_it_ahead_of_a_payslip(
     let saved = spend_refill(&mut rig, operand);
     rig.work_until(|rig| rig.has(rush[10_699]));
     release_ahead_of_a_payslip(&mut rig, &saved);
+}
+
+/// Commits a block, and hands out the work of one second.
+fn play_second(rig: &mut Rig, slots: u64) {
+    rig.commit();
+    let mut left_us = slots * 1_000_000;
+    while left_us > 0
+        && let Some(job) = rig.next_job()
+    {
+        left_us = left_us.saturating_sub(job.pad_us());
+        rig.finish(job);
+    }
+}
+
+/// For 40 s, requests keep 8 slots busy while sponsor 2 spends 3 core-seconds a block on what `save` makes.
+fn save_in_a_rush<T>(rig: &mut Rig, save: impl Fn(&mut Rig) -> T) -> Vec<T> {
+    let second = |_| {
+        requested_products(rig, 3, 280);
+        let saved = save(rig);
+        play_second(rig, 8);
+        saved
+    };
+    (0..40).map(second).collect()
+}
+
+fn ask_as_payslips(rig: &mut Rig, handles: &[Handle]) {
+    for &handle in handles {
+        rig.mark(handle);
+        rig.request(handle);
+    }
+}
+
+/// For 30 s, a large firm pays so many workers a second. Returns the most seconds that any of them waited.
+fn longest_wait_in_a_rush_of_payslips(rig: &mut Rig, each_second: usize) -> usize {
+    let mut asked = Vec::new();
+    let second = |now: usize| {
+        asked.push(payslips(rig, 1, each_second));
+        play_second(rig, 8);
+        let oldest = asked.iter().position(|payslips| payslips.iter().any(|&it| !rig.has(it)));
+        oldest.map_or(0, |then| now + 1 - then)
+    };
+    (0..30).map(second).max().unwrap()
+}
+
+#[test]
+fn saved_work_does_not_hold_up_a_rush_of_payslips() {
+    let mut rig = rig_with_a_large_firm();
+    let saved = save_in_a_rush(&mut rig, |rig| rig.products(2, 100)).concat();
+    ask_as_payslips(&mut rig, &saved);
+    // They take 6 of the 8 slots.
+    let waited_s = longest_wait_in_a_rush_of_payslips(&mut rig, 200);
+    assert!(waited_s <= 5, "payslips waited {waited_s} s behind saved work");
+}
+
+#[test]
+fn a_firm_that_asks_late_has_a_slot_while_other_payslips_could_take_all() {
+    let mut rig = rig_with_a_large_firm();
+    let late = save_in_a_rush(&mut rig, |rig| rig.products(2, 100))[..30].concat();
+    ask_as_payslips(&mut rig, &late);
+    longest_wait_in_a_rush_of_payslips(&mut rig, 270);
+    // One slot does 1,000 of them in that time.
+    let done = late.iter().filter(|&&payslip| rig.has(payslip)).count();
+    assert!((1000..1500).contains(&done), "{done} late payslips were done in the rush");
+}
+
+#[test]
+fn cheap_work_that_is_due_takes_no_saved_work_along_in_its_job() {
+    let mut rig = rig_with_a_large_firm();
+    let tree = |rig: &mut Rig| {
+        let root = rig.fresh(2);
+        (root, Vec::from_iter((0..12).map(|factor| rig.emit(2, Operation::Mul(root, factor)))))
+    };
+    let trees = save_in_a_rush(&mut rig, |rig| [(); 10].map(|()| tree(rig))).concat();
+    trees.iter().for_each(|(root, _)| ask_as_payslips(&mut rig, &[*root]));
+    trees.iter().for_each(|(_, products)| ask_as_payslips(&mut rig, products));
+    let waited_s = longest_wait_in_a_rush_of_payslips(&mut rig, 200);
+    assert!(waited_s <= 5, "payslips waited {waited_s} s behind saved work");
+}
+
+#[test]
+fn a_few_late_payslips_keep_their_place() {
+    let mut rig = rig_with_a_large_firm();
+    let late = rig.products(1, 20);
+    // Payslips come twice as fast as they are done, so that the line ends 15 s behind.
+    longest_wait_in_a_rush_of_payslips(&mut rig, 530);
+    ask_as_payslips(&mut rig, &late);
+    play_second(&mut rig, 8);
+    assert!(late.iter().all(|&payslip| rig.has(payslip)), "a few late payslips went to the back");
+}
+
+#[test]
+fn parked_work_leaves_statements_and_checkpoints_half_of_the_slots() {
+    for is_requested in [true, false] {
+        let mut rig = Rig::new(8);
+        let parked = park_refill(&mut rig);
+        parked.iter().filter(|_| is_requested).for_each(|&handle| rig.request(handle));
+        rig.commit();
+        let statement = |_| {
+            let payslip = rig.fresh(1);
+            let to_date = rig.emit(1, Operation::Mul(payslip, 2));
+            rig.mark_in_last_program(payslip);
+            to_date
+        };
+        let others = Vec::from_iter((0..200).map(statement));
+        others[..100].iter().filter(|_| is_requested).for_each(|&handle| rig.request(handle));
+        rig.commit();
+        rig.work_until(|rig| others.iter().all(|&handle| rig.has(handle)));
+        // The others take as long as 240 of the parked products.
+        let passed = parked.iter().filter(|&&handle| rig.has(handle)).count();
+        assert!((200..300).contains(&passed), "{passed} parked products went first");
+    }
+}
+
+// Known issue: parked-refill
+#[test]
+#[should_panic(expected = "for the chain of a sponsor whose bucket holds 10")]
+fn a_chain_holds_up_the_checkpoint_of_a_payment_for_no_longer_than_its_sponsors_bucket_is_worth() {
+    let mut rig = Rig::new(8);
+    let mut end = rig.fresh(2);
+    // The sponsor gains 3 core-seconds in each block, of which a chain can use one.
+    for _ in 0..40 {
+        end = (0..120).fold(end, |link, _| rig.emit(2, Operation::Mul(link, 1)));
+        payslips(&mut rig, 1, 1);
+        play_second(&mut rig, 1);
+    }
+    rig.finalize();
+    let took_s = rig.work_until(|rig| rig.backlog() == 0);
+    assert_eq!(rig.take_complete().len(), 40);
+    assert!(took_s < 12.0, "a checkpoint waited {took_s} s for the chain of a sponsor whose bucket holds 10");
 }
 
 /// Returns how long `balance` takes when it is asked for just before 30 s of payslips.
