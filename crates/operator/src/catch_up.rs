@@ -48,7 +48,7 @@ pub async fn choose_start(
         (until_answered(|| rpc.final_header(number)).await, engine.unrecorded_batches());
     engine.skip(settled + 1..=number, &until_answered(|| final_roots(operator, &unrecorded)).await)?;
     engine.hurry_after(surveyed);
-    tracing::info!(from = settled + 1, through = number, "leaving old blocks for later");
+    tracing::info!(settled = surveyed, from = settled + 1, through = number, "leaving old blocks for later");
     Ok(Some(start.id()))
 }
 

@@ -23,6 +23,8 @@ mod settings;
 mod status;
 mod store;
 mod streams;
+#[cfg(all(test, target_os = "linux"))]
+mod tests;
 mod workers;
 
 use std::{

@@ -272,6 +272,15 @@ mod tests {
         pub fn in_folder(path: &Path) -> anyhow::Result<Self> {
             Self::open(&Integrity::new(&path.join("store")), "a network")
         }
+
+        /// Saves bytes that are no row. To read them fails, though the store holds what was written to it.
+        pub fn put_unreadable_row(&self, handle: Handle) {
+            let Inner { rows, tables, .. } = &*self.0;
+            let mut checksum = self.decode_checksum(tables.get(CHECKSUM_KEY)).unwrap();
+            checksum.replace(handle.0.as_slice(), None, Some(&[0xff]));
+            rows.insert(handle.0.as_slice(), [0xff]).unwrap();
+            tables.insert(CHECKSUM_KEY, checksum.0.to_le_bytes()).unwrap();
+        }
     }
 
     /// It runs itself again with no room for any file, so that its first write is met with a signal.

@@ -15,7 +15,7 @@ use crate::{
 /// The first of anvil's well-known accounts.
 const RICH_KEY: &str = "0xac0974bec39a17e36ba4a6b4d238ff944bacb478cbed5efcae784d7bf4f2ff80";
 
-async fn on_anvil(options: Options, rules: &[&str], test: impl AsyncFnOnce(TestNet)) {
+pub async fn on_anvil(options: Options, rules: &[&str], test: impl AsyncFnOnce(TestNet)) {
     let (dir, group, mut ports) =
         (tempfile::tempdir().unwrap(), ProcessGroup::new().unwrap(), Ports::new("anvil"));
     let address = ports.take().unwrap();

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use veilpay_protocol::{
-    B256, BatchId, Handle,
+    B256, BatchId, Handle, Network,
     Operation::{Constant, Mul, Neg},
     Tier,
     wire::{HandleState, MAX_OPERANDS},
 };
-use veilpay_scheduler::{MemoryArchive, Policy, Round, Stage, batches_listing};
+use veilpay_scheduler::{MemoryArchive, Policy, Recording, Round, Stage, batches_listing};
 
 use crate::rig::{PEERS, Rig};
 
@@ -457,6 +457,37 @@ fn hurried_work_that_fills_the_memory_does_not_keep_a_passed_block_from_being_co
     assert!(rig.engine.backlog(Tier::Covered) < 20, "it reads on although the memory is full");
     backfill(&mut rig, |rig| rig.next_job().into_iter().for_each(|job| rig.finish(job)));
     assert!(rig.has(link));
+}
+
+#[test]
+fn a_block_that_is_hurried_during_the_second_reading_takes_the_disks_mark_past_no_passed_block() {
+    let mut rig = Rig::new(1);
+    rig.tier = Tier::BestEffort;
+    let junk = past(&mut rig, 1, 1)[0];
+    rig.tier = Tier::Covered;
+    let on_junk = rig.emit(1, Neg(junk));
+    past(&mut rig, 1, 0);
+    let (passed, hurried) = (3, 5);
+    rig.commit();
+    rig.finalize();
+    wipe(&mut rig);
+    rig.engine.hurry_after(hurried - 1);
+    let recording = Recording::new(&Network::default(), 0, Some(rig.chain[hurried as usize - 1].id()));
+    let mark = |rig: &mut Rig| {
+        rig.catch_up.advance(&mut rig.engine, true).unwrap();
+        rig.engine.resumable(&recording).unwrap().number
+    };
+
+    // Blocks come in this order if the memory is full at first.
+    rig.fail_to_copy();
+    (1..hurried).for_each(|number| rig.read_old_block(number));
+    assert_eq!(mark(&mut rig), passed - 1);
+    [hurried, passed].into_iter().for_each(|number| rig.read_old_block(number));
+    // A peer delivers again, so the passed block waits to be copied.
+    rig.catch_up.end_round(Vec::new(), Round { adopted: 1, failed: false, took: Duration::ZERO });
+    assert_eq!(mark(&mut rig), passed - 1, "a restart would never complete the passed block");
+    backfill(&mut rig, Rig::copy);
+    assert!(rig.has(on_junk));
 }
 
 #[test]

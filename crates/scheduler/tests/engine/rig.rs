@@ -215,14 +215,13 @@ impl Rig {
     pub fn read_history(&mut self) -> Vec<u64> {
         self.catch_up.advance(&mut self.engine, true).unwrap();
         let wanted = self.catch_up.wanted_blocks(&self.engine);
-        for &number in &wanted {
-            let roots =
-                self.final_roots(&[Tier::Covered, Tier::BestEffort].map(|it| BatchId::new(number, it)));
-            self.engine
-                .take_old_block(OldBlock::new(self.chain[number as usize - 1].clone(), &roots))
-                .unwrap();
-        }
+        wanted.iter().for_each(|&number| self.read_old_block(number));
         wanted
+    }
+
+    pub fn read_old_block(&mut self, number: u64) {
+        let roots = self.final_roots(&[Tier::Covered, Tier::BestEffort].map(|it| BatchId::new(number, it)));
+        self.engine.take_old_block(OldBlock::new(self.chain[number as usize - 1].clone(), &roots)).unwrap();
     }
 
     /// The operands that the engine would ask peers for, none of which replies.

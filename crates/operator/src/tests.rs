@@ -1,0 +1,59 @@
+//! An operator that reaches no ledger. It takes streams all the same.
+
+use std::{fs, net::TcpListener};
+
+use tokio::time::sleep;
+use veilpay_node::{identity_file, network_file};
+use veilpay_protocol::{
+    Address, B256, Class, KeyNodeInfo, Network, OperatorInfo, Platform, stream::WantResults,
+};
+
+use super::*;
+
+/// Only a bound on a hang.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_streams_read_that_fails_stops_the_operator_with_an_error_and_costs_no_store() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = |name| folder.path().join(name);
+    let address = identity_file::read_or_create(&path("identity.key")).unwrap().address();
+    let key_node =
+        KeyNodeInfo { address: Address::with_last_byte(1), sealing_key: B256::ZERO, url: String::new() };
+    let mut network = Network {
+        chain_id: 1,
+        ledger: "http://127.0.0.1:1".into(),
+        operator_quorum: 1,
+        key_threshold: 1,
+        operators: vec![OperatorInfo { address, url: String::new() }],
+        key_nodes: vec![key_node],
+        ..Network::default()
+    };
+    network.contracts = Platform::derive(&network, Address::ZERO).contracts;
+    network_file::write(&path("network.toml"), &network).unwrap();
+    // While this port is held at one address, no other test is given it.
+    let claim = TcpListener::bind("127.0.0.1:0").unwrap();
+    let listen = format!("127.0.77.1:{}", claim.local_addr().unwrap().port());
+    let files = "network = 'network.toml'\nidentity = 'identity.key'\ndata = 'data'";
+    fs::write(path("node.toml"), format!("{files}\nlisten = '{listen}'")).unwrap();
+    let ctx = Context::load(&path("node.toml"), "operator").unwrap();
+    let (integrity, handle) = (Integrity::new(&ctx.data_dir.join("store")), Handle(B256::repeat_byte(1)));
+    Store::open(&integrity, &network.label()).unwrap().put_unreadable_row(handle);
+
+    let shutdown = ctx.shutdown.clone();
+    tokio::spawn(async move {
+        let operator = Peer::new(format!("http://{listen}"));
+        let (outbox, _inbox) = loop {
+            match operator.subscribe::<WantResults>(Class::Covered).await {
+                Ok(stream) => break stream,
+                Err(_) => sleep(KEY_POLL).await,
+            }
+        };
+        outbox.send(WantResults { add: vec![handle], ..WantResults::default() }).await;
+        sleep(PATIENCE).await;
+        shutdown.cancel();
+    });
+    let error = run_on_store(ctx, &integrity).await.expect_err("it carried on");
+    assert_eq!(error.to_string(), "cannot read the store");
+    assert!(integrity.is_whole() && !integrity.is_marked());
+}
