@@ -28,6 +28,10 @@ A second independent review attacked that bound, and it held. It limits only the
 In `votes_count_at_once_though_their_operators_have_no_room_for_more_in_doubt`, a liar and six honest operators have no room left. The fourteenth honest vote still decides a handle, and only the liar is blamed.
 
 **What is still open.** A liar that has filled its room can bury a further vote. To stay unnamed, it must fill it with votes that are right and ahead of all but five other operators, or on handles that the key node gives up before they are decided.
-No wrong value can be accepted in this way. Keeping every vote is what took the memory, and refusing to count a vote would leave no exhibit either. `a_wrong_vote_is_kept_while_its_operator_has_no_room_for_more_in_doubt` is expected to fail.
+No wrong value can be accepted in this way. `a_wrong_vote_is_kept_while_its_operator_has_no_room_for_more_in_doubt` is expected to fail.
+
+**Not taking a vote that finds no room was tried, and undone.** The wrong vote then left no exhibit either, and was no longer even counted in `wrong_votes`. And fourteen honest votes no longer decided a handle if the first six had found no room, so `votes_count_at_once_though_their_operators_have_no_room_for_more_in_doubt` failed.
+Asking for such votes again was not written. It would cost honest operators a round trip when their backlog is longest, and a liar would simply not repeat its vote.
+There is no small cure. A key node cannot tell which of a liar's early votes is the wrong one, and only the liar can sign it again. So to show any of them it must keep all, which is the 3 to 10 GB above, in memory or on disk.
 
 **Commits.** cfe5090, ee39b77.
