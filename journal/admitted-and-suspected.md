@@ -20,7 +20,7 @@ The admitted limits have numbers.
 | 6 | One account that logs 7 MB a block makes the ledger send 2 Gbit/s. | **Not shown** to break L16. In one run on loopback, an account logged 7 MB in each block while 36 readers fetched the receipts. Each of another sender's six transactions was in the next block, and no reader ended behind. The traffic is real, since every follower must check every receipt (L18), and a thinner link would make nodes late. No such link was tried. The threat model now gives the bandwidth. |
 | 7 | Under junk an operator stays `backfilling` for hours, and frees no abandoned value. | **No bug.** O6 and O7 hold: it votes meanwhile, and only the junk that it skipped counts, of which the oldest always has its share (Q7). Run in the engine: `under_endless_junk_it_works_at_once_and_becomes_complete_and_then_frees_abandoned_values`. Until then it refuses look-ups of handles that it lacks, and keeps the values of reverted blocks on disk. |
 | 8 | With no registrar, or one that grants on request, anyone can delay all work, and operators stop reading blocks at 3.6 GB. | **Open:** [free-sponsors](bug-free-sponsors.md). It breaks "nobody can hold up a payslip", and no order of work can cure it. The delay was run in the engine. The stop at 3.6 GB was only read: blocks wait on the ledger, and are read as the backlog drains (B10). |
-| 9 | A refill above 1 can be parked and released at once. | **Partly fixed:** [parked-refill](bug-parked-refill.md). Run in the engine. Work that is parked behind a chain no longer passes payslips. Work that is saved during a rush still does. |
+| 9 | A refill above 1 can be parked and released at once. | **Partly fixed:** [parked-refill](bug-parked-refill.md). Run in the engine. Neither work that is parked behind a chain nor work that is saved during a rush holds up payslips any more. A chain that grows faster than one slot still holds up checkpoints. |
 | 10 | After all operators are wiped, one covered operation on old junk puts all that junk ahead of salaries. | **Fixed**, as [junk-before-salaries](bug-junk-before-salaries.md). Its two tests were run again. |
 | 11 | One contract can take all 256 places for long chains. | **Fixed:** [long-chain-places](bug-long-chain-places.md). Run in the engine. |
 | 12 | A bad gateway makes key nodes read old blocks, which pushes out their marks. | **Fixed:** [old-blocks-push-out-marks](bug-old-blocks-push-out-marks.md). Run on the key node's state machine. |
@@ -119,7 +119,7 @@ The same reviews listed nine groups of tests that had [become weaker](checking-t
 | No test held that a refusal needs a turn (6af079a). | `a_call_that_is_malformed_or_only_names_a_payslip_waits_for_a_turn_before_it_is_refused`. It was seen to fail when `refuse` took no turn. |
 | `a_callers_queue_stands…` is weaker for strangers. | Not restored. All strangers share one account, which runs one piece of work at a time, so a stranger waits for the piece that a hog has begun. The test holds that it waits for none of the other seven. No promise says more. Read only. |
 | The workers' reserve (594281d) had no test | `threads_are_given_a_bounded_reserve_of_jobs_before_a_block_is_taken_in`, seen to fail with no reserve. Workers over NATS still get none, which costs only speed. |
-| Stopping when the store cannot be read (99bd6b1) had no test | For a damaged store that path was replaced by rebuilding, which `an_operator_that_cannot_read_its_store_does_not_report_success` holds (read, not run again). **Still without a test:** a stream's read that fails for want of memory, open files or permission. |
+| Stopping when the store cannot be read (99bd6b1) had no test | For a damaged store that path was replaced by rebuilding, which `an_operator_that_cannot_read_its_store_does_not_report_success` holds (read, not run again). `a_streams_read_that_fails_stops_the_operator_with_an_error_and_costs_no_store` now holds any other failure of a stream's read, for which a row that cannot be decoded stands in. It fails if the stream only refuses. |
 | The totals' lane: the test read its 90 blocks from the policy | `a_modest_sum_does_not_wait_for_a_rush_of_payslips_to_end` has its own 90, and was seen to fail with a policy of 120. |
 | Weaker test 8: the prowler repeated 16 random targets, where it had repeated all | Every target is now repeated with a false block in the round after it is found, within the same credit. Later rounds still take a sample. `every_target_is_repeated_in_the_round_after_it_was_found` was seen to fail with the random choice. `a_short_storm_breaks_no_promise` passes with it. No faulty key node was planted behind it. |
 | The coordinator's passing on of recorded batches and of promoted handles had no test | `a_handle_is_proved_by_its_third_batch_if_only_that_is_recorded` and `a_read_that_waits_for_best_effort_work_goes_ahead_once_that_is_paid_for`, on real processes. With its line taken out, neither ended in the 110 s that it was given. |

@@ -13,6 +13,6 @@
 
 **Attack.** An independent review found by reading that liars still decide only what is read first. No value is taken on a claim, and nobody votes before the head. On real processes, four operators that were all wiped skipped 1,100 blocks, and still gave the right sum and its proof.
 **The fix had brought a stall.** When the quorum has been down for over 1,800 blocks, fewer than 13 can answer, and their true claims were passed over. On real processes a wiped operator skipped through block 471, although block 406 waited for its signature. Work without a checkpoint cannot be fetched, so that block, and all that builds on it, waits until the whole older history is copied, against O7.
-Now the ledger is asked about each claim that would be passed over. If the next block has covered work and no checkpoint, the operator starts there. That costs up to 21 blocks read. `when_the_quorum_has_long_been_down_the_ledger_is_asked_about_the_few_claims` holds the choice of claims. The case on real processes was run again and started before that block, but it needs 1,800 fast blocks and is not in the suite, so the look-up itself has no test there. A second independent review only read that repair, and found no fault: a liar can lead it only to a block that does lack its checkpoint. Since [restart-in-a-rush](bug-restart-in-a-rush.md), the block that is chosen here is where hurrying begins, and no longer the start. The limit and the look-up are both still needed, since hurried blocks are read oldest first and all others wait for the whole past.
+Now the ledger is asked about each claim that would be passed over. If the next block has covered work and no checkpoint, the operator starts there. That costs up to 21 blocks read. `when_the_quorum_has_long_been_down_the_ledger_is_asked_about_the_few_claims` holds the choice of claims. The case on real processes was run again and started before that block. It is now `an_operator_that_one_peer_answers_hurries_from_the_first_block_that_lacks_its_checkpoint`, which fails if the look-up always says no, or always yes. It does not play a claim whose next block has a checkpoint. A second independent review only read that repair, and found no fault: a liar can lead it only to a block that does lack its checkpoint. Since [restart-in-a-rush](bug-restart-in-a-rush.md), the block that is chosen here is where hurrying begins, and no longer the start. The limit and the look-up are both still needed, since hurried blocks are read oldest first and all others wait for the whole past.
 
 **Commits.** 1ab5acb, 6b7b1f6.

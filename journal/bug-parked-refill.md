@@ -9,11 +9,32 @@
 
 Opening the payslips' lane to every sponsor was tried first. It cured the first case, but the simulated payslip p99 of `rush`, seed 43742, went from 11.5 to 13.4 s, where 12.5 is allowed.
 
-**What is open.** In a rush, work that nobody asks for is not done either. So a sponsor can save any refill for as long as every slot is busy, with no chain, and then ask for it all. To its operators that looks like an honest firm whose workers ask late, or whose key nodes were down. Ranking late requests lower would put those behind a whole rush, so it was not written. Also, parked work that is requested still goes ahead of statements, and so of checkpoints, which was only read.
+**Work that is saved in a rush** needs no chain: while every slot is busy, work that nobody asks for is not done. Marked and requested later, all of it stood at its old place, ahead of every newer payslip. To operators that looks like an honest firm whose workers ask late, so the fix treats both alike.
+A payslip is late if every slot has worked for 8 s since it was paid for. Each sponsor's late work joins the payslips' line at the pace of 6% of the slots, or of one slot. What fits 8 s of that pace keeps its old place, so a few late workers lose nothing. The rest still passes all that is no payslip. Until it is due it enters no lane, and no job takes it along.
+Time is counted in work handed out, so an operator that restarts or has no workers makes nothing late. The rule is in `queue/pace.rs`.
+Two variants were worse for honest firms when everyone in `rush`, seed 43742, asked 7 blocks late, as a reader does who waits for finality. The longest payslip took 12.0 s before. With 4 s in place of 8 it took 23.1 s, and 28.0 s if those 4 s counted from when the line had passed its place.
 
-**Cost.** A marked value at the end of an honest long chain now waits for payslips. The simulated waits of `rush`, `rush-mixed`, `outage`, `overload`, `deep-chains` and `hostile-tenants` on seed 43742 are the same with and without the fix.
+**Parked work** now waits in lines of its own, and takes at most half of the time while other covered work waits. Before, it passed all statements if it was requested, and all newer unrequested work if it was not. A quarter was tried too, and took the slowest sum of `rush-mixed` from 34.5 to 43.7 s. With 6% that was 52.8 s, where 50 is allowed.
 
-**Test.** `a_sponsor_cannot_park_its_refill_and_release_it_ahead_of_a_payslip`, which is the first case, lost its mark. Its steps moved into helpers, and its limit is the same. In `parked_work_of_great_age_passes_payslips_only_by_its_share`, all 4,800 parked products passed without the fix. `a_sponsor_cannot_save_its_refill_in_a_rush_and_release_it_ahead_of_a_payslip` shows what is open, and is expected to fail.
+**What is open.** A chain takes one slot. A sponsor that gains more than one core-second a second can lengthen it faster than that, and the covered checkpoint of every block that holds a link waits for it, with the payments of that block. docs/quotas.md promises at most Q seconds. With a bucket of 10 and a refill of 3, it was 72 s after 40 blocks, and it grows for as long as the sponsor goes on. No payslip waits for it.
+No order of work can cure that, since the links are serial and a checkpoint covers its whole block. The executor would have to refuse such refills, or each sponsor would need checkpoints of its own. Neither was tried.
+
+**Cost.** A marked value at the end of an honest long chain now waits for payslips. The simulated waits of `rush`, `rush-mixed`, `outage`, `overload`, `deep-chains` and `hostile-tenants` on seed 43742 are the same with and without the first fix.
+The later two were simulated on seeds 43741 and 43742 (`--example payday`). `rush`, `outage`, `overload`, `stampede`, `deep-chains` and `hostile-tenants` keep their p99 and their longest wait in every class. In `rush-mixed` payslips do too, and the slowest sum takes 36.7 and 37.8 s, not 34.5 and 36.2.
+Large firms pay when all their workers ask late in a rush that payslips alone fill. Small firms did not, in any run. This is the payslip p99 in seconds, before and after, on the two seeds, counted from the request (`--late LEAST MOST`):
+
+| Everyone asks so many blocks late | `rush` | `rush-mixed` | `overload` |
+|---|---|---|---|
+| 0 to 30 | 7.0 and 7.0, the same | 7.0 and 7.0, the same | 7.0, the same; 38.8 to 31.1 |
+| 7 | 7.0 and 11.6, the same | 7.3 to 7.1; 13.6, the same | 17.9 and 36.3, the same |
+| 10 | 7.0, the same; 10.1 to 19.7 | 7.0 to 14.2; 12.3 to 21.6 | 16.3 to 25.5; 33.8 to 38.7 |
+| 20 | 7.0 and 7.0, the same | 7.0, the same; 7.0 to 11.4 | 8.7 to 10.8; 27.8 to 32.3 |
+
+Each operation in memory takes about 16 bytes more. No run on real processes measured any of this.
+
+**Test.** `a_sponsor_cannot_park_its_refill_and_release_it_ahead_of_a_payslip`, which is the first case, lost its mark. Its steps moved into helpers, and its limit is the same. In `parked_work_of_great_age_passes_payslips_only_by_its_share`, all 4,800 parked products passed without the fix. `a_sponsor_cannot_save_its_refill_in_a_rush_and_release_it_ahead_of_a_payslip` lost its mark, and is otherwise unchanged.
+`saved_work_does_not_hold_up_a_rush_of_payslips` and `parked_work_leaves_statements_and_checkpoints_half_of_the_slots` fail without their fixes. `cheap_work_that_is_due_takes_no_saved_work_along_in_its_job` fails without the rule for jobs, and `a_firm_that_asks_late_has_a_slot_while_other_payslips_could_take_all` without that for lanes, or with a slower pace. `a_few_late_payslips_keep_their_place` fails if all late work goes to the back.
+`a_chain_holds_up_the_checkpoint_of_a_payment_for_no_longer_than_its_sponsors_bucket_is_worth` shows what is open, and is expected to fail.
 
 **Attack.** An independent review looked for honest values that lose their rank. By reading, no payslip of the payroll can: net pay builds on the salary, the bonus and the debt, and on no sum of earlier months.
 **The fix had parked running balances,** which docs/contracts.md gives as the example of a mark. Each link took over its operand's figure, with all links that had been finished since. So a balance that was always a quarter of a second behind counted as parked after 3 s of links in all, until it had once caught up, and it waited 30 s behind later payslips. The link that would park the next one now adds up the unfinished work beneath it, within the block's allowance for walks. `a_running_balance_that_is_always_a_little_behind_stays_a_payslip` failed before that. A balance that does fall 3 s behind, or comes to that link when its sponsor has no allowance left, stays parked until its newest link is finished: otherwise one addition could free any parked work.
@@ -22,5 +43,6 @@ A second independent review could not unpark saved work with that repair. By rea
 This costs up to twice as many links walked for these figures in a block, whose time was not measured. By reading, many sponsors together can still shrink a share: with 200 in one block it is 500 links, so a balance that is further behind than that needs the common allowance. That takes their quotas, or [a network where sponsors are free](bug-free-sponsors.md).
 An independent review did not break the shares. By reading, a link taken from a share leaves the common allowance as it was, best-effort work cannot spend a share before the block's covered work, and a walk that is cut short never lowers the figure. It ran the two tests above, which passed, and did not play the many sponsors.
 The simulated waits of `rush`, `deep-chains` and `hostile-tenants` on seed 43742 are the same with and without the first repair, and were not compared for the shares. The first case's test has the same numbers and limit as before.
+The pace of late payslips and the share of parked work are not yet attacked.
 
 **Commits.** b3f144f, d2c039a, 4c7669e.

@@ -15,10 +15,10 @@ The first case needs 39 machines, and was not run again. A small one was, once e
 A rush was later played on one machine, at 520079c: `rush` with 33,000 workers in 300 s, no statements and no flood, and a needed operator killed for a second at 270 s. Checkpoints were over 230 blocks and 348,000 operations behind. The operator was ready to vote 1.3 s after its start, and nothing was violated. Payslips took nearly all the slots, so the lost time was made up slowly: they waited up to 19 s after finality, where they had waited 3 s. The old code was not played.
 
 **Attack.** An independent review found no wrong vote, lost operation or false `complete`. It ran 20,000 random histories with crashes, wipes and reorganizations among hurried blocks, and those now also check at every step that the disk's mark passes no incomplete batch. A fifth of them fail without the fix's check of that. `hurried_blocks_are_not_called_settled_and_survive_a_restart_of_every_operator` restarts one real operator twice without a quorum, and wipes the other three. `a_hurried_block_that_has_a_checkpoint_is_copied` fails if such blocks are not offered for copying.
-**The fix had brought a stall for good,** against B2. With its memory full, an operator hurries no further block. If that memory held work that waited for a passed block, and no peer had the value, nothing moved again: the second reading waited for the last hurried block. It now begins once the page has caught up with the blocks that were hurried so far. `hurried_work_that_fills_the_memory_does_not_keep_a_passed_block_from_being_completed` and `the_same_when_hurried_blocks_fill_the_memory` were stuck before that. No hurried block enters the page during the second reading, lest the mark get ahead of it; no test fails without that guard.
+**The fix had brought a stall for good,** against B2. With its memory full, an operator hurries no further block. If that memory held work that waited for a passed block, and no peer had the value, nothing moved again: the second reading waited for the last hurried block. It now begins once the page has caught up with the blocks that were hurried so far. `hurried_work_that_fills_the_memory_does_not_keep_a_passed_block_from_being_completed` and `the_same_when_hurried_blocks_fill_the_memory` were stuck before that. No hurried block enters the page during the second reading, lest the mark get ahead of it. `a_block_that_is_hurried_during_the_second_reading_takes_the_disks_mark_past_no_passed_block` fails without that guard.
 A second independent review found no stall and no lost operation in that repair. It ran 20,000 new histories with memory limits from 1 to 12,000 bytes and 20,000 with the usual limit, on the code as it is now, and 1,000 new seeds of the simulator before its own repair and 1,000 after. By reading, the second reading adds no more than a page to the memory.
 **But the first fix had let a sponsor pass the memory bound,** against O7. Only the request for the next blocks looked at the memory. A block that was read because covered work built on its best-effort programs was hurried too, if it was the next. So one program that built on junk in each unrecorded block had them all taken in: 4,041 operations in `a_program_that_builds_on_every_unrecorded_block_does_not_have_them_hurried_into_a_full_memory`, where 141 may be. The memory is now looked at when a block arrives, and one that finds no room is read again later. So with its memory full, an operator may download eight blocks for each that it hurries, which was not measured.
 A third independent review read that repair, and found no stall, no lost block and no way past the bound. A block that finds no room stays the next to hurry, and cannot enter the page, so the disk's mark cannot pass it. Its best-effort programs are deferred once, and its checkpoint is taken when it is hurried. It is wanted again once there is room or no hurried batch is open, and an open one needs only older blocks, which the page and the second reading still supply. While it must wait it is not asked for, so the reader does not spin, and a program can have it read out of turn only once. The memory can still pass its limit by one hurried block, and by the best-effort work that a sponsor pays for. This was only read.
-The replaced test has the same limit, and asks for the start as the operator does. The simulator's checks are unchanged. Its operators still claim their start as settled, which misleads peers more than a real operator would. Still without a test: that the operator's process asks for the hurrying at all. Without that call the blocks would be computed later, in the page. Only read: an operator that is backfilling repeats an old claim, so a peer may hurry recorded blocks ahead of the unrecorded ones.
+The replaced test has the same limit, and asks for the start as the operator does. The simulator's checks are unchanged. Its operators still claim their start as settled, which misleads peers more than a real operator would. `an_operator_that_one_peer_answers_hurries_from_the_first_block_that_lacks_its_checkpoint` fails if the operator's process does not ask for the hurrying. Only read: an operator that is backfilling repeats an old claim, so a peer may hurry recorded blocks ahead of the unrecorded ones.
 
 **Commits.** 5b969f3, 94b81c1, b69c0fc, 9211aba.
