@@ -11,6 +11,7 @@ Opening the payslips' lane to every sponsor was tried first. It cured the first 
 
 **Work that is saved in a rush** needs no chain: while every slot is busy, work that nobody asks for is not done. Marked and requested later, all of it stood at its old place, ahead of every newer payslip. To operators that looks like an honest firm whose workers ask late, so the fix treats both alike.
 A payslip is late if every slot has worked for 8 s since it was paid for. Each sponsor's late work joins the payslips' line at the pace of 6% of the slots, or of one slot. What fits 8 s of that pace keeps its old place, so a few late workers lose nothing. The rest still passes all that is no payslip. Until it is due it enters no lane, and no job takes it along.
+The first version had a gap: work that was asked for in time, but built on late work, gathered behind it and was released at once. Whatever waits for work that is not due yet is now late too. By reading, a value that many sponsors build, such as a shared balance, can thus wait for one sponsor's late link, just as that sponsor could always park it.
 Time is counted in work handed out, so an operator that restarts or has no workers makes nothing late. The rule is in `queue/pace.rs`.
 Two variants were worse for honest firms when everyone in `rush`, seed 43742, asked 7 blocks late, as a reader does who waits for finality. The longest payslip took 12.0 s before. With 4 s in place of 8 it took 23.1 s, and 28.0 s if those 4 s counted from when the line had passed its place.
 
@@ -25,15 +26,15 @@ Large firms pay when all their workers ask late in a rush that payslips alone fi
 
 | Everyone asks so many blocks late | `rush` | `rush-mixed` | `overload` |
 |---|---|---|---|
-| 0 to 30 | 7.0 and 7.0, the same | 7.0 and 7.0, the same | 7.0, the same; 38.8 to 31.1 |
-| 7 | 7.0 and 11.6, the same | 7.3 to 7.1; 13.6, the same | 17.9 and 36.3, the same |
-| 10 | 7.0, the same; 10.1 to 19.7 | 7.0 to 14.2; 12.3 to 21.6 | 16.3 to 25.5; 33.8 to 38.7 |
-| 20 | 7.0 and 7.0, the same | 7.0, the same; 7.0 to 11.4 | 8.7 to 10.8; 27.8 to 32.3 |
+| 0 to 30 | 7.0 and 7.0, the same | 7.0 and 7.0, the same | 7.0, the same; 38.8 to 31.3 |
+| 7 | 7.0 and 11.6, the same | 7.3 to 7.1; 13.6 to 13.7 | 17.9 and 36.3, the same |
+| 10 | 7.0, the same; 10.1 to 19.7 | 7.0 to 14.2; 12.3 to 21.6 | 16.3 to 25.7; 33.8 to 38.9 |
+| 20 | 7.0 and 7.0, the same | 7.0, the same; 7.0 to 11.4 | 8.7 to 11.0; 27.8 to 32.5 |
 
 Each operation in memory takes about 16 bytes more. No run on real processes measured any of this.
 
 **Test.** `a_sponsor_cannot_park_its_refill_and_release_it_ahead_of_a_payslip`, which is the first case, lost its mark. Its steps moved into helpers, and its limit is the same. In `parked_work_of_great_age_passes_payslips_only_by_its_share`, all 4,800 parked products passed without the fix. `a_sponsor_cannot_save_its_refill_in_a_rush_and_release_it_ahead_of_a_payslip` lost its mark, and is otherwise unchanged.
-`saved_work_does_not_hold_up_a_rush_of_payslips` and `parked_work_leaves_statements_and_checkpoints_half_of_the_slots` fail without their fixes. `cheap_work_that_is_due_takes_no_saved_work_along_in_its_job` fails without the rule for jobs, and `a_firm_that_asks_late_has_a_slot_while_other_payslips_could_take_all` without that for lanes, or with a slower pace. `a_few_late_payslips_keep_their_place` fails if all late work goes to the back.
+`saved_work_does_not_hold_up_a_rush_of_payslips` and `parked_work_leaves_statements_and_checkpoints_half_of_the_slots` fail without their fixes. `cheap_work_that_is_due_takes_no_saved_work_along_in_its_job` fails without the rule for jobs, and `a_firm_that_asks_late_has_a_slot_while_other_payslips_could_take_all` without that for lanes, or with a slower pace. `a_few_late_payslips_keep_their_place` fails if all late work goes to the back. `work_that_is_asked_for_in_time_does_not_gather_behind_late_work` failed on the first version.
 `a_chain_holds_up_the_checkpoint_of_a_payment_for_no_longer_than_its_sponsors_bucket_is_worth` shows what is open, and is expected to fail.
 
 **Attack.** An independent review looked for honest values that lose their rank. By reading, no payslip of the payroll can: net pay builds on the salary, the bonus and the debt, and on no sum of earlier months.

@@ -106,7 +106,9 @@ impl<A: Archive> Engine<A> {
 
     /// Raises a handle and all that it needs.
     fn raise(&mut self, handle: Handle, priority: Priority) {
-        for raised in self.graph.raise_with_operands(handle, priority) {
+        let mut all = self.graph.raise_with_operands(handle, priority);
+        all.sort_by_cached_key(|&raised| self.graph.get(raised).map(|node| node.position));
+        for raised in all {
             self.counters.raised += 1;
             self.queue.charge(&mut self.graph, raised);
             self.queue.offer(&self.graph, raised);

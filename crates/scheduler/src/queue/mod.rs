@@ -107,13 +107,16 @@ impl Queue {
     }
 
     /// Counts a node that has just been given its priority toward its sponsor's load, and toward its pace.
+    /// Its operands must have been counted before it.
     pub fn charge(&mut self, graph: &mut Graph, handle: Handle) {
+        let operands = graph.get(handle).into_iter().flat_map(|node| node.operation.operands());
+        let operands_due_us = operands.filter_map(|it| Some(graph.get(it)?.due_us)).max().unwrap_or(0);
         let Some(node) = graph.get_mut(handle) else { return };
         if let Some(lane) = self.lane(node.priority) {
             lane.loads.charge(node.sponsor, node.work_us);
         }
         if node.priority == Priority::Awaited {
-            self.pace.admit(node);
+            self.pace.admit(node, operands_due_us);
         }
     }
 

@@ -27,15 +27,17 @@ impl Pace {
     }
 
     /// Puts off work that has just become a payslip's, if it is late and its sponsor has had enough for now.
-    pub fn admit(&mut self, node: &mut Node) {
+    /// What waits for work that is put off is late too, or it would gather there.
+    pub fn admit(&mut self, node: &mut Node, operands_due_us: u64) {
         let in_time_us = self.in_time_us();
-        if node.due_us >= in_time_us {
+        if node.due_us >= in_time_us && operands_due_us <= self.now_us {
             return;
         }
         // A sponsor has its percentage or one slot, whichever is more.
         let takes_us = node.work_us * (100 / self.policy.saved_percent.max(1)).min(self.slots);
         let until_us = self.busy_until_us.entry(node.sponsor).or_default();
-        *until_us = in_time_us.max(*until_us) + takes_us;
+        let not_before_us = if operands_due_us > self.now_us { operands_due_us } else { in_time_us };
+        *until_us = not_before_us.max(*until_us) + takes_us;
         if *until_us > self.now_us {
             // Work of great age comes at the pace at which it was paid for, so that no checkpoint waits longer.
             let aged_us = node.due_us + self.policy.ageing_blocks * SECOND_US * self.slots;

@@ -363,6 +363,27 @@ fn cheap_work_that_is_due_takes_no_saved_work_along_in_its_job() {
 }
 
 #[test]
+fn work_that_is_asked_for_in_time_does_not_gather_behind_late_work() {
+    let mut rig = rig_with_a_large_firm();
+    let saved = save_in_a_rush(&mut rig, |rig| rig.products(2, 100))[..30].concat();
+    ask_as_payslips(&mut rig, &saved);
+    let (last, mut asked) = (saved[saved.len() - 1], Vec::new());
+    for now in 0..90 {
+        // The sponsor spends 2 core-seconds a block, and the large firm leaves it as many slots.
+        for factor in 0..40 {
+            let between = rig.emit(2, Operation::Mul(last, 40 * now + factor));
+            let product = rig.emit(2, Operation::Mul(between, 1));
+            ask_as_payslips(&mut rig, &[product]);
+        }
+        asked.push(payslips(&mut rig, 1, 200));
+        play_second(&mut rig, 8);
+        let mut overdue = asked.iter().rev().skip(5).take(1).flatten();
+        assert!(overdue.all(|&payslip| rig.has(payslip)), "payslips waited over 5 s in second {now}");
+    }
+    assert!(rig.has(last));
+}
+
+#[test]
 fn a_few_late_payslips_keep_their_place() {
     let mut rig = rig_with_a_large_firm();
     let late = rig.products(1, 20);
