@@ -21,7 +21,7 @@ A stale backend can still hide another process's transaction that is in no block
 
 **Cost.** One more call for each poll of the wait, and two more for a send when the balance falls short. Not measured.
 
-**Test.** `a_deposit_that_is_repeated_before_it_is_final_is_not_refused_on_a_stale_backends_word` in `e2e/repeats.rs` is the first case. In `crates/chain/tests/ledgers/recovering.rs`: the four tests whose names begin with `a_stale_backend`, and
-`a_reorganization_does_not_end_the_wait_for_what_this_process_will_send_again`. All six failed without the fix, and pass with it.
+**Test.** `a_deposit_that_is_repeated_before_it_is_final_is_not_refused_on_a_stale_backends_word` in `e2e/repeats.rs` is the first case. In `crates/chain/tests/ledgers/recovering.rs`: the tests whose names begin with `a_stale_backend`, and
+`a_reorganization_does_not_end_the_wait_for_what_this_process_will_send_again`. All failed without the fix, and pass with it.
 
 **Attack.** Not yet attacked.

@@ -66,7 +66,13 @@ impl Account {
         let free = async {
             match known {
                 Some(nonce) => Ok(nonce),
-                None => Ok(rpc.nonce(self.address(), Tag::Pending).await?),
+                // A stale backend's `pending` may be a nonce under which the same call has landed before. That would
+                // have the same hash, and a watcher that is catching up would take it for this one.
+                None => {
+                    let nonce = |tag| rpc.nonce(self.address(), tag);
+                    let (pending, in_blocks) = tokio::try_join!(nonce(Tag::Pending), nonce(Tag::Head))?;
+                    Ok(pending.max(in_blocks))
+                }
             }
         };
         let (free, fees) = tokio::try_join!(free, self.reserve(rpc, &mut next.funds_wei, tx, market))?;

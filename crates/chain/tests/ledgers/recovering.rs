@@ -1,6 +1,6 @@
 //! A sender believes blocks and nothing else, whatever an endpoint says or leaves unsaid.
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use alloy_consensus::{Transaction, TxEnvelope};
@@ -77,6 +77,29 @@ async fn a_stale_backend_does_not_end_the_wait_for_an_earlier_process() {
     })
     .await;
     assert_eq!(eventually(sender.wait_for_earlier()).await.unwrap(), sent + 1);
+}
+
+/// Signatures are deterministic, so the same call under the same nonce has the same hash.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stale_backend_does_not_make_an_old_transaction_pass_for_an_equal_new_one() {
+    let (bench, earlier, echo) = bench_with_echo().await;
+    let old = eventually(send_notes(&earlier, echo, [1]).await[0].finalized()).await.unwrap();
+    let (has_started, has_sent) = (AtomicBool::new(false), AtomicBool::new(false));
+    // The watcher starts where the stale backend stopped, and is still catching up when the transaction is sent.
+    let sender = sender_behind(&bench, move |method, params| match method {
+        "eth_getBlockByNumber" if params[0] == "finalized" && !has_started.swap(true, SeqCst) => {
+            Handling::ForwardAs(json!([U64::from(old.block.number - 1), false]))
+        }
+        "eth_getTransactionCount" if params[1].is_string() => Handling::Answer(json!(U64::from(old.nonce))),
+        "ledger_getFinalizedHash" if !has_sent.load(SeqCst) => Handling::Answer(Value::Null),
+        _ => {
+            has_sent.fetch_or(method == SEND, SeqCst);
+            Handling::Forward
+        }
+    })
+    .await;
+    let sent = send_notes(&sender, echo, [1]).await;
+    assert_eq!(final_notes(&bench, echo, &sent).await, [1, 1]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
