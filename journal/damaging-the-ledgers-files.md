@@ -34,3 +34,14 @@ The script replaced the play `flip` of `powercut.py`. It makes the same flips an
 the first tables exist, so it seldom meets an index with several journals; `schedules.py index-gap-copy` and `index-gap-cut` do.
 
 The script harms one replica at a time. Harming several found [a fork](bug-lost-raft-files.md).
+
+## Faults at the moment of a sync
+
+A later review preloaded a library that, at random syncs and deletions of files, killed the node, held it for up to 1.5 s, or failed the sync as a full disk does. Transactions and reorganizations went on throughout.
+
+- **Three replicas, 128 rounds.** Any of them could be struck in that way, and links were cut or made one-way. One replica a round also suffered up to four of these in a row: it was wiped, rewound in whole or in part,
+  given another replica's old folder, or lost its index, some of its entries or the end of its block log. Replicas died and were started again 1,054 times.
+- **A lone node, 98 rounds.** It also lost its index, or met a limit on the size of files. It was killed 103 times.
+
+No final block that the witness had seen changed, the state agreed with the logs at the end, and every node became ready again. None exited, but for a replica whose sync had been made to fail.
+These were debug builds on short chains. The script is not in the project.
