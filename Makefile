@@ -11,7 +11,7 @@ export PATH := $(CURDIR)/.tools/bin:$(CURDIR)/bin:$(PATH)
 # bin/veilpay, bin/veilpay-lab, and the pages that `veilpay up` serves.
 build: programs pages
 
-# Starts all 37 processes, runs a small payday on them, and stops them.
+# Starts all 38 processes, runs a small payday on them, and stops them.
 demo: programs
 	bin/veilpay demo
 
