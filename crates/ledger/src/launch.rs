@@ -214,3 +214,33 @@ async fn serve(server: Server, routes: Router<Arc<Node>>, node: Arc<Node>) -> an
     server.run(routes.with_state(node), shutdown).await;
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::SinkExt;
+    use tokio_tungstenite::{connect_async, tungstenite::Message};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_subscriber_that_falls_behind_keeps_no_block_that_was_final_already() {
+        let folder = tempfile::tempdir().unwrap();
+        let args = Args { block_ms: 50, finality_depth: 64, ..Args::local(folder.path()) };
+        let ledger = start(args).await.unwrap();
+        let chain = &ledger.node.chain;
+        let (final_block, head) = {
+            let view = chain.when(|view| view.indexed() > 0).await;
+            (Arc::downgrade(view.recent_block(view.finalized() - 1).unwrap()), view.head().number())
+        };
+
+        // The reply repeats the id. It is never read, so the socket announces no more blocks.
+        let id = "0".repeat(6 << 20);
+        let subscribe = format!(r#"{{"id":"{id}","method":"eth_subscribe","params":["newHeads"]}}"#);
+        let (mut socket, _) = connect_async(format!("ws://{}", ledger.addr)).await.unwrap();
+        socket.send(Message::text(subscribe)).await.unwrap();
+
+        let indexed =
+            chain.when(|view| final_block.strong_count() == 0 || view.indexed() >= head).await.indexed();
+        assert!(indexed < head, "the block stayed in memory for as long as the subscriber did");
+    }
+}

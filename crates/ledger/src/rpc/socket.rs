@@ -1,10 +1,10 @@
 //! JSON-RPC over WebSocket, with `newHeads` and `logs` subscriptions.
 //!
 //! Nothing is queued for a subscriber. Each connection compares the chain with what it last told its
-//! client, and one that has fallen too far behind to be told everything is closed. That happens at once, however
-//! busy the connection is, or each could keep other blocks in memory.
+//! client, a block at a time, and one that has fallen too far behind to be told everything is closed. That happens
+//! at once, however busy the connection is, or each could keep other blocks in memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
@@ -74,6 +74,37 @@ impl Subscriptions {
     }
 }
 
+/// The last block of which a client has heard, and those before it that a reorganization may still replace.
+/// Nobody is charged for them, so this keeps no whole view. It is never empty.
+struct Told(VecDeque<Arc<Block>>);
+
+impl Told {
+    fn all_of(view: &View) -> Self {
+        Self(view.recent().filter(|block| block.number() >= view.finalized()).cloned().collect())
+    }
+
+    fn last(&self) -> &Block {
+        &self.0[self.0.len() - 1]
+    }
+
+    fn is_forgotten_by(&self, view: &View) -> bool {
+        view.indexed() > self.last().number()
+    }
+
+    /// Moves one block towards the head of `view`. It returns that block, and whether it was removed.
+    fn step(&mut self, view: &View) -> Option<(Arc<Block>, bool)> {
+        let number = self.last().number();
+        if !view.is_recent(number, self.last().hash) {
+            let can_go_back = self.0.len() > 1 && !self.is_forgotten_by(view);
+            return self.0.pop_back_if(|_| can_go_back).map(|block| (block, true));
+        }
+        let next = view.recent_block(number + 1)?;
+        self.0.retain(|block| block.number() >= view.finalized());
+        self.0.push_back(next.clone());
+        Some((next.clone(), false))
+    }
+}
+
 pub async fn upgrade(
     State(node): State<Arc<Node>>,
     ConnectInfo(from): ConnectInfo<SocketAddr>,
@@ -108,16 +139,21 @@ struct Connection {
 impl Connection {
     async fn serve(mut self) -> anyhow::Result<()> {
         let chain = self.node.chain.clone();
-        let mut told = chain.view();
+        let mut told = Told::all_of(&chain.view());
         loop {
             tokio::select! {
-                view = chain.when(|view| view.head().hash != told.head().hash) => {
+                view = chain.when(|view| view.head().hash != told.last().hash) => {
+                    if self.subscriptions.lock().topics.is_empty() {
+                        told = Told::all_of(&view);
+                        continue;
+                    }
+                    let (block, removed) = told.step(&view).context(TOO_FAR_BEHIND)?;
+                    drop(view);
                     tokio::select! {
                         biased;
-                        announced = self.announce(&told, &view) => announced?,
-                        _ = chain.when(|now| has_forgotten(now, &view)) => bail!(TOO_FAR_BEHIND),
+                        announced = self.announce(block, removed) => announced?,
+                        _ = chain.when(|now| told.is_forgotten_by(now)) => bail!(TOO_FAR_BEHIND),
                     }
-                    told = view;
                 }
                 message = self.socket.recv() => match message.transpose()? {
                     None | Some(Message::Close(_)) => return Ok(()),
@@ -132,7 +168,7 @@ impl Connection {
         }
     }
 
-    async fn reply(&mut self, request: &[u8], told: &mut Arc<View>) -> anyhow::Result<()> {
+    async fn reply(&mut self, request: &[u8], told: &mut Told) -> anyhow::Result<()> {
         let (node, caller, meter, subscriptions) =
             (&self.node, self.caller, &self.meter, &self.subscriptions);
         let reply = respond(request, meter.hold(), |call| async move {
@@ -142,7 +178,7 @@ impl Connection {
                 _ => methods::handle(node.clone(), caller, call).await,
             }
         });
-        let (mut reply, mut seen) = (Box::pin(reply), told.head().hash);
+        let (mut reply, mut seen) = (Box::pin(reply), told.last().hash);
         let (pieces, paid) = loop {
             let view = tokio::select! {
                 reply = &mut reply => break reply.into_pieces(),
@@ -150,9 +186,9 @@ impl Connection {
             };
             seen = view.head().hash;
             if subscriptions.lock().topics.is_empty() {
-                *told = view;
+                *told = Told::all_of(&view);
             } else {
-                ensure!(!has_forgotten(&view, told), TOO_FAR_BEHIND);
+                ensure!(!told.is_forgotten_by(&view), TOO_FAR_BEHIND);
             }
         };
         drop(reply);
@@ -163,25 +199,13 @@ impl Connection {
         self.send(String::from_utf8(text)?).await
     }
 
-    async fn announce(&mut self, old: &View, new: &View) -> anyhow::Result<()> {
+    async fn announce(&mut self, block: Arc<Block>, removed: bool) -> anyhow::Result<()> {
         let topics = self.subscriptions.lock().topics.clone();
-        if topics.is_empty() {
-            return Ok(());
-        }
-        let common = old.recent().rev().find(|block| new.is_recent(block.number(), block.hash));
-        let ancestor = common.context(TOO_FAR_BEHIND)?.number();
-        let removed =
-            old.recent().rev().take_while(|block| block.number() > ancestor).map(|block| (block, true));
-        let added = new.recent().filter(|block| block.number() > ancestor).map(|block| (block, false));
-        for (block, removed) in removed.chain(added).collect::<Vec<_>>() {
-            for (id, (topic, _)) in &topics {
-                match topic {
-                    Topic::Heads if removed => {}
-                    Topic::Heads => self.notify(*id, render::header(block)).await?,
-                    Topic::Logs(filter) => {
-                        self.notify_logs(*id, block.clone(), filter.clone(), removed).await?
-                    }
-                }
+        for (id, (topic, _)) in topics {
+            match topic {
+                Topic::Heads if removed => {}
+                Topic::Heads => self.notify(id, render::header(&block)).await?,
+                Topic::Logs(filter) => self.notify_logs(id, block.clone(), filter, removed).await?,
             }
         }
         Ok(())
@@ -220,11 +244,6 @@ impl Connection {
         ensure!(self.unsent.grow_to(2 * message_bytes), "no room for a message");
         Ok(())
     }
-}
-
-/// Whether `now` holds none of the blocks of `then` any more.
-fn has_forgotten(now: &View, then: &View) -> bool {
-    now.indexed() > then.head().number()
 }
 
 async fn within_send_timeout(sending: impl Future<Output = Result<(), axum::Error>>) -> anyhow::Result<()> {
