@@ -49,7 +49,7 @@ const MAX_LEDGER_GROWTH_MB: f64 = MAX_GROWTH_MB + 200.0;
 const OPEN_FILES: usize = 1024;
 /// Callers get half of the files, and a node has a few of its own.
 const MAX_FILES: usize = OPEN_FILES / 2 + 128;
-/// The ledger has most: 8 for IO, 42 for calls, and those of its store.
+/// The ledger has most: 8 for IO, 44 for calls, and those of its store.
 const MAX_THREADS: usize = 80;
 /// The stranger gives up on a connection that takes nothing for this long, and soon on one that is merely slow.
 const STANDSTILL: Duration = Duration::from_secs(2);

@@ -36,8 +36,8 @@ impl Lanes {
             reads: Lane::new("reads", cores),
             raw_receipts: Lane::new("raw-receipts", cores),
             short_simulations: Lane::new("short-calls", cores),
-            long_simulations: Lane::new("long-calls", cores / 2),
-            searches: Lane::new("searches", cores / 2),
+            long_simulations: Lane::for_long_work("long-calls", cores / 2),
+            searches: Lane::for_long_work("searches", cores / 2),
             transfers: Lane::new("transfers", 2),
         }
     }
@@ -46,6 +46,7 @@ impl Lanes {
 type Gates = Arc<Mutex<HashMap<IpAddr, Arc<Semaphore>>>>;
 
 pub struct Lane {
+    /// How many threads one caller may have.
     width: usize,
     threads: Threads,
     /// Each lets only as much of one caller's work into the queue for threads as could run at once.
@@ -73,6 +74,11 @@ impl Lane {
         Self { width, threads: Threads::new(name, width), gates: Gates::default() }
     }
 
+    /// Work that has begun is not interrupted, and this can take many seconds. So one caller never has every thread.
+    fn for_long_work(name: &str, width: usize) -> Self {
+        Self { width, ..Self::new(name, width + 1) }
+    }
+
     pub async fn run<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
@@ -97,8 +103,14 @@ impl Lane {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
+    use std::pin::pin;
+    use std::time::Duration;
+
     use futures::future::join_all;
+    use futures::{FutureExt, poll};
+    use tokio::runtime::Handle;
+    use tokio::sync::watch;
+    use tokio::time::timeout;
 
     use super::*;
 
@@ -115,5 +127,21 @@ mod tests {
         tokio::join!(biased; join_all([1, 1, 1, 1, 2, 2].map(call)), async { drop(thread) });
         assert_eq!(served.lock()[..2], [1, 2]);
         assert!(lane.gates.lock().is_empty());
+    }
+
+    #[tokio::test]
+    async fn a_caller_whose_long_work_never_ends_leaves_a_thread_for_others() {
+        let lanes = Lanes::new();
+        for lane in [&lanes.searches, &lanes.long_simulations] {
+            let (_release, held) = watch::channel(());
+            let endless = |_| {
+                let mut held = held.clone();
+                lane.run_for([10, 0, 0, 1].into(), move || _ = Handle::current().block_on(held.changed()))
+            };
+            let mut stranger = pin!(join_all((0..2 * MAX_WIDTH).map(endless)));
+            assert!(poll!(&mut stranger).is_pending());
+            let other = timeout(Duration::from_secs(30), lane.run_for([10, 0, 0, 2].into(), || ()));
+            other.await.expect("the other caller waits for the stranger's work").unwrap();
+        }
     }
 }

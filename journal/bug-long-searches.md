@@ -1,0 +1,16 @@
+# long-searches: one connection's searches kept every other caller's waiting past its time-out
+**State:** fixed
+
+**How it showed.** An independent review put 2.5 GB of empty logs on a real ledger node, and sent one batch of searches through all of them. A search of the first block, from another address, then waited for 17 s on a busy machine.
+The SDK gives up after 10 s, and the Rust client after 15 s. The pages list payslips by such searches. This broke promise L16.
+
+**Cause.** Addresses took turns, but one address could have every thread, and work that has begun is not interrupted. Long calls had the same fault, by reading: an estimate of gas can make a dozen runs of 500 ms.
+
+**Fix.** Searches and long calls each have one thread more than an address may take.
+
+**Cost.** Two more threads, which add 2.3 GiB to [the most that callers can make the ledger hold](../docs/ledger.md#memory).
+Someone with a second address can still take that thread, and a caller at the stranger's own address [still waits behind it](bug-same-address-flood.md).
+
+**Test.** `a_caller_whose_long_work_never_ends_leaves_a_thread_for_others`, in `crates/ledger/src/lanes.rs`, failed before and passes. The first case, run again on a debug build: the search took 25 ms.
+
+**Attack.** Not yet attacked.
