@@ -24,10 +24,16 @@ impl Json {
         serde_json::to_vec(value).map(Self::from_text)
     }
 
-    /// Hex needs no escaping, so this skips the serializer's scan of every byte.
-    pub fn hex_array<'a>(items: impl Iterator<Item = &'a [u8]>) -> Self {
-        let items: Vec<_> = items.map(|item| format!("\"0x{}\"", hex::encode(item))).collect();
-        Self::from_text(format!("[{}]", items.join(",")))
+    /// Hex needs no escaping, so this skips the serializer's scan of every byte. A full block's text is not copied.
+    pub fn hex_array<'a>(items: impl Iterator<Item = &'a [u8]> + Clone) -> Self {
+        let size: usize = items.clone().map(|item| 2 * item.len() + r#","0x""#.len()).sum();
+        let mut text = String::with_capacity(size + "[]".len());
+        text.push('[');
+        for (position, item) in items.enumerate() {
+            text.extend([if position == 0 { "" } else { "," }, "\"0x", &hex::encode(item), "\""]);
+        }
+        text.push(']');
+        Self::from_text(text)
     }
 
     pub fn text(&self) -> &Bytes {
