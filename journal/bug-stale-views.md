@@ -14,5 +14,6 @@ With a new socket every few blocks, a stranger could have kept every block in me
 
 **Attack.** An independent review ran the test again, and read the rest, looking for another holder of old views. Calls that wait in a lane take their view only when they run, and a send ends within 10 s.
 A subscriber is closed only once the node holds none of the blocks that it last heard of, when the next announcement would have closed it anyway. It found nothing, and did not measure memory.
+A later review did, and found [subscriber-keeps-blocks](bug-subscriber-keeps-blocks.md).
 
 **Commits.** 85f3a4b.
