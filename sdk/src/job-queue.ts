@@ -9,6 +9,9 @@ export type JobOptions = {
   signal?: AbortSignal
 }
 
+/** The reason with which an action that has ended aborts what is left of it. Nobody has given up. */
+export const LEFT_OVER = new DOMException('The action has ended.', 'AbortError')
+
 type Entry<Thread> = JobOptions & {
   start: (thread: Thread) => void
   drop: (reason: unknown) => void
@@ -55,7 +58,7 @@ export class JobQueue<Thread> {
   #dropAll(signal: AbortSignal) {
     const abandoned = this.#entries.filter((entry) => entry.signal === signal)
     this.#entries = this.#entries.filter((entry) => entry.signal !== signal)
-    this.#isOverloaded ||= abandoned.length > 0
+    this.#isOverloaded ||= abandoned.length > 0 && signal.reason !== LEFT_OVER
     for (const { drop } of abandoned) drop(signal.reason)
   }
 }

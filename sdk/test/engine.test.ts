@@ -3,6 +3,7 @@
 import { afterEach, beforeEach, expect, test, vi } from 'vitest'
 import { times } from '../src/cipher/group.ts'
 import { type Engine, workerEngine } from '../src/engine.ts'
+import { Wait } from '../src/gateway/wait.ts'
 import type { JobOptions } from '../src/job-queue.ts'
 
 const JOB_MS = 10
@@ -77,4 +78,17 @@ test.each([1, 4])('at 1.4 times the capacity of %i threads, most reads open', as
   const opened = (await Promise.all(outcomes)).filter(Boolean).length
   // No order could open more than 1 / 1.4 of them, but for those that outlast the load.
   expect(opened / reads).toBeGreaterThan(0.68)
+})
+
+test('a read that is denied while one of its jobs waits does not put the oldest last', async () => {
+  const { ran, engine } = slowEngine(1)
+  for (const label of ['a', 'b', 'c']) job(engine, label)
+  // One gateway's line has yet to be checked when the ledger bears out another's denial.
+  const denied = Wait.run({}, async ({ signal }) => {
+    job(engine, 'line', { signal }).catch(() => {})
+    throw new Error('denied')
+  })
+  await expect(denied).rejects.toThrow('denied')
+  await vi.runAllTimersAsync()
+  expect(ran).toEqual(['a', 'b', 'c'])
 })

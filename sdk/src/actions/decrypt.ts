@@ -8,6 +8,7 @@ import { AccessDeniedError, AccountRequiredError, RequestExpiredError } from '..
 import { sleep, Wait, type WaitOptions } from '../gateway/wait.ts'
 import { findGrants, neededGrants } from '../grants.ts'
 import { type Handle, shapeOf } from '../handle.ts'
+import { LEFT_OVER } from '../job-queue.ts'
 import type { Progress } from '../progress.ts'
 import {
   LIFETIME_S,
@@ -110,7 +111,7 @@ export async function decryptLimbs(
         if (found === null) return sleep(RETRY_PAUSE_MS, signal).then(searchEarly, () => {})
         if (!found || `${found}` === `${shown}`) return
         foundEarly = found
-        over.abort()
+        over.abort(LEFT_OVER)
       }
       try {
         const session = new DecryptSession(context, { signal }, sent, {
@@ -124,7 +125,7 @@ export async function decryptLimbs(
           },
           expected,
         })
-        return await session.run().finally(() => over.abort())
+        return await session.run().finally(() => over.abort(LEFT_OVER))
       } catch (error) {
         const signAgain = async (lists: typeof shown) => {
           wait.signal.throwIfAborted()

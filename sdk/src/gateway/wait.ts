@@ -1,6 +1,7 @@
 /** One action's deadline, and what it is waiting for. */
 
 import { WaitTimeoutError } from '../errors.ts'
+import { LEFT_OVER } from '../job-queue.ts'
 import type { Progress } from '../progress.ts'
 
 export type WaitOptions = {
@@ -38,7 +39,7 @@ export class Wait {
       return await work(wait)
     } finally {
       wait.#stopClock()
-      wait.#end.abort()
+      wait.#end.abort(LEFT_OVER)
     }
   }
 
