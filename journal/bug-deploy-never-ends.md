@@ -15,7 +15,7 @@ The two `quota` commands exit 8 after their change, and say that it has taken ef
 **Cost.** `deploy` gives up after an hour unless `--timeout` says otherwise, and a new try pays for its gas again. `deploy` and `fund` also exit 8 if a read fails before their first transaction, which is more careful than it need be.
 
 **Test.** In `e2e/parties.rs`: `a_deployment_that_never_becomes_final_ends_by_its_time_out`, `funding_that_stops_half_way…` and `a_quota_command_that_cannot_read_the_ledger_after_its_change…`.
-Without the fix, the first fails only for want of the option, so the endless wait was shown by hand. The third got exit 6. The second's first case was played by hand on the old code, and got exit 1.
+With the fix taken out and the new option left in, the first was still waiting after 90 s, the second got exit 1, and the third exit 6.
 The first case, run again with `--timeout 20`: exit 8.
 
 **Attack.** Not yet attacked.

@@ -11,6 +11,6 @@ Each ended with code 3 and "the trusted authorities were already chosen", althou
 **Cost.** None. A node now also trusts what its command line or environment names, as one without a `ca` always did.
 
 **Test.** In `parties_that_share_only_public_halves_run_a_payday_over_tls`, the only gateway now also gets another authority by `VEILPAY_CA`, and still has to reach the key nodes by its own. Nothing else in that test changed.
-It was not run on the old code, where the same start was played by hand and ended with code 3.
+It fails without the fix. The first case, with one file named twice, was not played again.
 
 **Attack.** Not yet attacked.
