@@ -36,8 +36,8 @@ export type Context = {
   /** The key nodes that have signed a wrong answer to this client. */
   liars: Set<number>
   /** Resolves once the ledger is known to hold the network's genuine contracts. */
-  verified: () => Promise<void>
-  publicKeys: () => Promise<Uint8Array>
+  verified: (signal?: AbortSignal) => Promise<void>
+  publicKeys: (signal?: AbortSignal) => Promise<Uint8Array>
 }
 
 export function createContext(client: Client, config: VeilConfig): Context {
@@ -64,15 +64,20 @@ const withoutOffchainLookup = ({ chain, pollingInterval, cacheTime, request }: C
   request,
 })
 
-/** Remembers a success, and tries anew after a failure. */
-function untilSuccess<T>(attempt: () => Promise<T>): () => Promise<T> {
-  let outcome: Promise<T> | undefined
-  return () => {
-    outcome ??= attempt().catch((error: unknown) => {
-      outcome = undefined
-      throw error
-    })
-    return outcome
+/** Remembers a success. It tries anew after a failure, and once a caller has given up on an attempt that may never end. */
+function untilSuccess<T>(attempt: () => Promise<T>) {
+  let [latest, succeeded]: (Promise<T> | undefined)[] = []
+  return async (signal?: AbortSignal) => {
+    if (succeeded) return succeeded
+    latest ??= attempt()
+    const ours = latest
+    const forget = () => {
+      if (latest === ours) latest = undefined
+    }
+    signal?.addEventListener('abort', forget)
+    await ours.finally(forget)
+    succeeded = ours
+    return ours
   }
 }
 

@@ -47,6 +47,7 @@ import {
 } from './actions/quotas.ts'
 import { type Context, createContext, type VeilConfig } from './context.ts'
 import type { HandleStatus } from './gateway/api.ts'
+import { Wait, type WaitOptions } from './gateway/wait.ts'
 
 export type VeilActions = {
   /** Checks the network's contracts on the ledger. Every other action first does this, once. */
@@ -101,8 +102,17 @@ export function veilActions(config: VeilConfig) {
         await context.verified()
         return action(context, parameters)
       }
+    const waiting =
+      <P extends WaitOptions, R>(
+        action: (context: Context, parameters: P, wait: Wait) => Promise<R>,
+      ) =>
+      (parameters: P) =>
+        Wait.run(parameters, async (wait) => {
+          await wait.forLedger(context.verified)
+          return action(context, parameters, wait)
+        })
     return {
-      verifyNetwork: context.verified,
+      verifyNetwork: () => context.verified(),
       verifyApp: onceVerified(verifyApp),
       verifyHolding: onceVerified(verifyHolding),
       deployApp: onceVerified(deployApp),
@@ -110,15 +120,15 @@ export function veilActions(config: VeilConfig) {
       requestQuota: onceVerified(requestQuota),
       sponsorApp: onceVerified(sponsorApp),
       encryptInput: onceVerified(encryptInput),
-      encryptCarries: onceVerified(encryptCarries),
+      encryptCarries: waiting(encryptCarries),
       checkInputs: onceVerified(checkInputs),
       judgeInputs: onceVerified(judgeInputs),
-      decrypt: onceVerified(decrypt),
+      decrypt: waiting(decrypt),
       prepareToDecrypt: () => onceVerified(prepareToDecrypt)(undefined),
-      decryptPublic: onceVerified(decryptPublic),
-      waitForHandle: onceVerified(waitForHandle),
-      proveHandle: onceVerified(proveHandle),
-      getHandleStatus: onceVerified(getHandleStatus),
+      decryptPublic: waiting(decryptPublic),
+      waitForHandle: waiting(waitForHandle),
+      proveHandle: waiting(proveHandle),
+      getHandleStatus: waiting(getHandleStatus),
     }
   }
 }

@@ -1,6 +1,7 @@
 /** What an action is waiting for. */
 
 export type Stage =
+  | 'connecting'
   | 'signing'
   | 'searching'
   | 'queued'
@@ -21,6 +22,7 @@ export type Progress = {
 }
 
 const DESCRIPTIONS: Record<Stage, string> = {
+  connecting: 'Waiting for the ledger to answer',
   signing: 'Waiting for your signature',
   searching: "Searching the ledger for this account's grants",
   queued: 'Waiting for a turn at a gateway, or a place in a block',

@@ -3,7 +3,8 @@
 import { BaseError, type Client, type Hash, type Transaction, type TransactionReceipt } from 'viem'
 import { getBlock, getTransaction, getTransactionCount, getTransactionReceipt } from 'viem/actions'
 import { getNewestBlock, noteBlock } from './blocks.ts'
-import { TransactionFailedError, TransactionUnknownError } from './errors.ts'
+import { TransactionFailedError, TransactionUnknownError, WaitTimeoutError } from './errors.ts'
+import { sleep, Wait } from './gateway/wait.ts'
 
 const DEFAULT_TIMEOUT_MS = 180_000
 /** More than are sealed in that time, at one a second. */
@@ -20,9 +21,16 @@ export async function waitForReceipt(
   hash: Hash,
   timeoutMs = DEFAULT_TIMEOUT_MS,
 ): Promise<TransactionReceipt> {
-  const deadlineMs = performance.now() + timeoutMs
+  return Wait.run({ timeoutMs }, (wait) => pollForReceipt(ledger, hash, wait)).catch((error) => {
+    throw error instanceof WaitTimeoutError
+      ? new TransactionUnknownError('it is not in a block yet')
+      : error
+  })
+}
+
+async function pollForReceipt(ledger: Client, hash: Hash, wait: Wait) {
   // A call that fails is as good as one that finds nothing.
-  const orNothing = <T>(call: Promise<T>) => call.catch(() => undefined)
+  const orNothing = <T>(call: Promise<T>) => wait.until(call.catch(() => undefined))
   const receiptOf = async (hash: Hash) => {
     const receipt = await orNothing(getTransactionReceipt(ledger, { hash }))
     // Whatever is read next must not come from before the transaction.
@@ -30,7 +38,7 @@ export async function waitForReceipt(
     return receipt
   }
   let sent: Transaction | undefined
-  while (performance.now() < deadlineMs) {
+  for (; ; await sleep(ledger.pollingInterval, wait.signal)) {
     const receipt = await receiptOf(hash)
     if (receipt) return receipt
     sent ??= await orNothing(getTransaction(ledger, { hash }))
@@ -41,9 +49,7 @@ export async function waitForReceipt(
       const repriced = await receiptOf(taken.hash)
       if (repriced) return repriced
     }
-    await new Promise((resume) => setTimeout(resume, ledger.pollingInterval))
   }
-  throw new TransactionUnknownError('it is not in a block yet')
 }
 
 /**
@@ -59,7 +65,9 @@ export async function transact(
     if (!(error instanceof BaseError) || !/insufficient funds/i.test(error.details)) throw error
     return send({ maxPriorityFeePerGas: 0n })
   })
-  if ((await waitForReceipt(ledger, hash)).status !== 'success') throw new TransactionFailedError()
+  const receipt = await waitForReceipt(ledger, hash)
+  if (receipt.status !== 'success') throw new TransactionFailedError()
+  return receipt
 }
 
 async function replacementOf(ledger: Client, { hash, from, nonce }: Transaction) {

@@ -7,6 +7,7 @@ import {
   concat,
   createClient,
   custom,
+  getAbiItem,
   type Hex,
   parseEventLogs,
   sha256,
@@ -19,7 +20,9 @@ import { at } from '../src/cipher/group.ts'
 import { type Engine, inlineEngine } from '../src/engine.ts'
 import {
   AccessDeniedError,
+  type App,
   BadInputError,
+  checkpointsAbi,
   decryptionAbi,
   type Fault,
   type Handle,
@@ -555,13 +558,53 @@ describe('a bad gateway costs time, never a right answer', () => {
 })
 
 describe('with no way to an answer, the error says what is missing', () => {
-  const stageAtTimeout = (url: string) =>
-    owner([url])
-      .decrypt({ handles: [secret], timeoutMs: 5000 })
-      .catch((error) => error instanceof WaitTimeoutError && error.progress.stage)
+  const stageAtTimeout = (waiting: Promise<unknown>) =>
+    waiting.catch((error) => error instanceof WaitTimeoutError && error.progress.stage)
 
   test('every gateway is down', async () => {
-    expect(await stageAtTimeout(DEAD)).toBe('unreachable')
+    const client = owner([DEAD])
+    await client.prepareToDecrypt()
+    const waiting = client.decrypt({ handles: [secret], timeoutMs: 5000 })
+    expect(await stageAtTimeout(waiting)).toBe('unreachable')
+  })
+
+  /** The owner, whose wallet never answers the calls that `ignores` picks. */
+  function unheard(ignores: (call: Json) => boolean) {
+    const wallet = owner()
+    const request = (call: Json) => (ignores(call) ? new Promise(() => {}) : wallet.request(call))
+    const ledger = createClient({ transport: custom({ request }) })
+    return wallet.extend(veilActions({ network: net.network, ledger }))
+  }
+
+  test('a wallet never answers the checks that come first, and later it does', async () => {
+    let isSilent = true
+    const client = unheard(() => isSilent)
+    const read = { handles: [salary], handle: total, app: { address: calculator } as App }
+    const timesOut = async (...actions: ((parameters: typeof read) => Promise<unknown>)[]) => {
+      isSilent = true
+      for (const action of actions)
+        expect(await stageAtTimeout(action({ ...read, timeoutMs: 50 } as Json))).toBe('connecting')
+      isSilent = false
+    }
+    await timesOut(client.decrypt, client.waitForHandle, client.proveHandle, client.getHandleStatus)
+    await client.verifyNetwork()
+    await timesOut(client.decrypt, client.decryptPublic, client.encryptCarries)
+    expect(await client.decrypt(read)).toEqual([salaryCents])
+  })
+
+  test('a wallet never answers the check of a proof', async () => {
+    await owner().waitForHandle({ handle: secret })
+    const [stop, rootOf] = [
+      new AbortController(),
+      toFunctionSelector(getAbiItem({ abi: checkpointsAbi, name: 'rootOf' })),
+    ]
+    const client = unheard(({ params }) => {
+      if (params?.[0]?.data?.startsWith(rootOf)) stop.abort(new Error('given up'))
+      return stop.signal.aborted
+    })
+    await expect(client.proveHandle({ handle: secret, signal: stop.signal })).rejects.toThrow(
+      'given up',
+    )
   })
 
   test("a wallet never answers the search for a reader's lists", async () => {
@@ -570,14 +613,16 @@ describe('with no way to an answer, the error says what is missing', () => {
     onTestFinished(() => timers.mockRestore())
     // The first search runs beside the denial's check, and the second after it.
     let searches = 0
+    const timeoutMs = 86_400_000
     const request = (call: Json) => {
       if (call.method !== 'eth_getLogs') return stranger.request(call)
-      if (++searches === 2) (timers.mock.calls.find(([, ms]) => ms === 250_000) as Json)[0]()
+      if (++searches === 2)
+        (timers.mock.calls.findLast(([, ms = 0]) => ms > timeoutMs / 2) as Json)[0]()
       return new Promise(() => {})
     }
     const ledger = createClient({ transport: custom({ request }) })
     const client = stranger.extend(veilActions({ network: net.network, ledger }))
-    await expect(client.decrypt({ handles: [secret], timeoutMs: 250_000 })).rejects.toMatchObject({
+    await expect(client.decrypt({ handles: [secret], timeoutMs })).rejects.toMatchObject({
       progress: { stage: 'searching' },
     })
   })

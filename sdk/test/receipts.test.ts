@@ -115,6 +115,27 @@ test('a backend that is one block behind does not disown an app that was just de
   expect(calls).toBeGreaterThan(2)
 })
 
+test('nor does one that stays behind, however often it is asked', async () => {
+  const wallet = net.walletOf(net.sample.employer.key)
+  let behind = ''
+  const request = async ({ method, params }: Json) => {
+    if (behind) params = params.map((it: Json) => (it === 'latest' ? behind : it))
+    const result: Json = await wallet.request({ method, params })
+    if (method === 'eth_getTransactionReceipt' && result) behind = toHex(result.blockNumber - 1)
+    return result
+  }
+  const ledger = createClient({ transport: custom({ request }), pollingInterval: 100 })
+  const client = wallet.extend(veilActions({ network: net.network, ledger }))
+  const app = await client.deployApp(tallyOf(privateKeyToAccount(generatePrivateKey()).address))
+  expect(app.creator).toBe(client.account.address)
+})
+
+test('a wallet that never answers does not outlast the wait for a receipt', async () => {
+  const ledger = createClient({ transport: custom({ request: () => new Promise(() => {}) }) })
+  const waiting = waitForReceipt(ledger, `0x${'44'.repeat(32)}`, 50)
+  await expect(waiting).rejects.toThrow(TransactionUnknownError)
+})
+
 test('no block is fetched whole while a transaction is pending', async () => {
   const wallet = net.walletOf(net.sample.employer.key)
   const hash: Hash = `0x${'33'.repeat(32)}`

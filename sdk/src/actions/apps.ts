@@ -5,13 +5,14 @@ import {
   type Address,
   encodeDeployData,
   getAddress,
+  type Hash,
   type Hex,
   keccak256,
   zeroHash,
 } from 'viem'
 import { readContract, simulateContract, writeContract } from 'viem/actions'
 import { appRegistryAbi, executorAbi } from '../abi.ts'
-import { readLasting } from '../blocks.ts'
+import { readLasting, untilFound } from '../blocks.ts'
 import type { Context } from '../context.ts'
 import { AccountRequiredError, ForeignHandleError, UnverifiedAppError } from '../errors.ts'
 import type { Handle } from '../handle.ts'
@@ -30,23 +31,28 @@ export type App = {
 /** The creation code without the constructor's arguments, or its Keccak-256 hash. */
 export type VerifyAppParameters = { address: Address } & ({ bytecode: Hex } | { codeHash: Hex })
 
-export async function verifyApp(context: Context, parameters: VerifyAppParameters): Promise<App> {
+export async function verifyApp(
+  context: Context,
+  parameters: VerifyAppParameters,
+  createdIn?: Hash,
+): Promise<App> {
   const address = getAddress(parameters.address)
   const expected = 'bytecode' in parameters ? keccak256(parameters.bytecode) : parameters.codeHash
   const registry = { address: context.network.contracts.appRegistry, abi: appRegistryAbi }
+  const originAt = (at: object) =>
+    readContract(context.ledger, { ...registry, functionName: 'originOf', args: [address], ...at })
   // The latest block will do, because the address fixes its record on every fork.
-  const [creator, codeHash] = await readLasting(
+  const newest = await readLasting(
     context.ledger,
     'latest',
-    (at) =>
-      readContract(context.ledger, {
-        ...registry,
-        functionName: 'originOf',
-        args: [address],
-        ...at,
-      }),
+    originAt,
     ([, codeHash]) => codeHash !== zeroHash,
   )
+  // But that block may be a stale backend's, or on a fork that lacks the creation.
+  const [creator, codeHash] =
+    newest[1] === zeroHash && createdIn
+      ? await untilFound(() => originAt({ blockHash: createdIn }))
+      : newest
   if (codeHash === zeroHash || codeHash !== expected) throw new UnverifiedAppError(address)
   return { address, creator } as App
 }
@@ -103,8 +109,8 @@ export async function deployApp(context: Context, parameters: DeployAppParameter
     functionName: 'create',
     args: [bytecode, encodeDeployData({ abi, bytecode: '0x', args }), salt],
   })
-  await transact(ledger, (fees) =>
+  const { blockHash } = await transact(ledger, (fees) =>
     writeContract(client, { ...request, ...fees, chain: client.chain } as typeof request),
   )
-  return verifyApp(context, { address, bytecode })
+  return verifyApp(context, { address, bytecode }, blockHash)
 }

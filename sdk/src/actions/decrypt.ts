@@ -5,7 +5,7 @@ import { at, times } from '../cipher/group.ts'
 import type { Context } from '../context.ts'
 import { MAX_DEFAULT_THREADS } from '../engine.ts'
 import { AccessDeniedError, AccountRequiredError, RequestExpiredError } from '../errors.ts'
-import { sleep, Wait, type WaitOptions } from '../gateway/wait.ts'
+import { sleep, type Wait, type WaitOptions } from '../gateway/wait.ts'
 import { findGrants, neededGrants } from '../grants.ts'
 import { type Handle, shapeOf } from '../handle.ts'
 import { LEFT_OVER } from '../job-queue.ts'
@@ -43,8 +43,12 @@ export type DecryptParameters = WaitOptions & {
   account?: Account | Address
 }
 
-export async function decrypt(context: Context, parameters: DecryptParameters): Promise<bigint[]> {
-  return (await decryptLimbs(context, parameters, 'high')).map(valueOfLimbs)
+export async function decrypt(
+  context: Context,
+  parameters: DecryptParameters,
+  wait: Wait,
+): Promise<bigint[]> {
+  return (await decryptLimbs(context, parameters, wait, 'high')).map(valueOfLimbs)
 }
 
 /** Does ahead of time what a first decryption would do while somebody waits. */
@@ -56,14 +60,15 @@ export async function prepareToDecrypt({ publicKeys, engine }: Context): Promise
 export async function decryptLimbs(
   context: Context,
   parameters: DecryptParameters,
+  wait: Wait,
   fold: Terms['fold'],
 ): Promise<bigint[][]> {
-  const { handles, urgent = [], onValues, grants, expected, account, ...options } = parameters
+  const { handles, urgent = [], onValues, grants, expected, account } = parameters
   const reader = account ?? context.client.account
   if (!reader) throw new AccountRequiredError()
   for (const handle of handles) shapeOf(handle)
 
-  await context.publicKeys()
+  await wait.forLedger(context.publicKeys)
 
   const distinct = [...new Set(handles)]
   const first = distinct.filter((handle) => urgent.includes(handle))
@@ -78,90 +83,87 @@ export async function decryptLimbs(
       fold,
     })
     const expiry = Math.max(Math.floor(Date.now() / 1000), ledgerTime) + LIFETIME_S
-    return signRequests(context, parseAccount(reader), pair.map(terms), { expiry })
+    wait.signal.throwIfAborted()
+    return wait.forWallet(signRequests(context, parseAccount(reader), pair.map(terms), { expiry }))
   }
   const requests: Request[] = []
   for (const pair of inBatches(batches, 2)) {
-    options.signal?.throwIfAborted()
-    options.onProgress?.({ stage: 'signing' })
+    wait.report({ stage: 'signing' })
     requests.push(...(await sign(pair, grants ?? [])))
   }
 
-  const opened = await Wait.run(options, (wait) => {
-    // What is shown is the progress of the first request that is still open.
-    const open = new Map<Request, Progress | undefined>(requests.map((each) => [each, undefined]))
-    const show = () => {
-      const [progress] = open.values()
-      if (progress) wait.report(progress)
+  // What is shown is the progress of the first request that is still open.
+  const open = new Map<Request, Progress | undefined>(requests.map((each) => [each, undefined]))
+  const show = () => {
+    const [progress] = open.values()
+    if (progress) wait.report(progress)
+  }
+  const report = (request: Request, progress: Progress) => {
+    if (open.has(request)) open.set(request, progress)
+    show()
+  }
+  const attempt = async (request: Request, sent = request): Promise<bigint[][]> => {
+    const { handles, grants: shown, expiry } = sent.signed.request
+    const over = new AbortController()
+    const signal = AbortSignal.any([wait.signal, over.signal])
+    let hasSearched = false
+    let foundEarly: Handle[][] | undefined
+    // This runs while a denial waits for a higher block, which an idle ledger does not make. The
+    // head may be on an abandoned fork, so finding nothing proves nothing.
+    const searchEarly = async (): Promise<void> => {
+      const found = await findGrants(context, sent.signed, signal).catch(() => null)
+      if (found === null) return sleep(RETRY_PAUSE_MS, signal).then(searchEarly, () => {})
+      if (!found || `${found}` === `${shown}`) return
+      foundEarly = found
+      over.abort(LEFT_OVER)
     }
-    const report = (request: Request, progress: Progress) => {
-      if (open.has(request)) open.set(request, progress)
-      show()
-    }
-    const attempt = async (request: Request, sent = request): Promise<bigint[][]> => {
-      const { handles, grants: shown, expiry } = sent.signed.request
-      const over = new AbortController()
-      const signal = AbortSignal.any([wait.signal, over.signal])
-      let hasSearched = false
-      let foundEarly: Handle[][] | undefined
-      // This runs while a denial waits for a higher block, which an idle ledger does not make. The
-      // head may be on an abandoned fork, so finding nothing proves nothing.
-      const searchEarly = async (): Promise<void> => {
-        const found = await findGrants(context, sent.signed, signal).catch(() => null)
-        if (found === null) return sleep(RETRY_PAUSE_MS, signal).then(searchEarly, () => {})
-        if (!found || `${found}` === `${shown}`) return
-        foundEarly = found
-        over.abort(LEFT_OVER)
+    try {
+      const session = new DecryptSession(context, { signal }, sent, {
+        priority: urgent.includes(at(request.signed.request.handles, 0)) ? 'urgent' : undefined,
+        report: (progress) => report(request, progress),
+        onDenial: () => {
+          if (grants || hasSearched || signal.aborted) return
+          report(request, { stage: 'searching' })
+          hasSearched = true
+          void searchEarly()
+        },
+        expected,
+      })
+      return await session.run().finally(() => over.abort(LEFT_OVER))
+    } catch (error) {
+      const signAgain = async (lists: typeof shown) => {
+        report(request, { stage: 'signing' })
+        return attempt(request, at(await sign([handles], lists), 0))
       }
-      try {
-        const session = new DecryptSession(context, { signal }, sent, {
-          priority: urgent.includes(at(request.signed.request.handles, 0)) ? 'urgent' : undefined,
-          report: (progress) => report(request, progress),
-          onDenial: () => {
-            if (grants || hasSearched || signal.aborted) return
-            report(request, { stage: 'searching' })
-            hasSearched = true
-            void searchEarly()
-          },
-          expected,
-        })
-        return await session.run().finally(() => over.abort(LEFT_OVER))
-      } catch (error) {
-        const signAgain = async (lists: typeof shown) => {
-          wait.signal.throwIfAborted()
-          report(request, { stage: 'signing' })
-          return attempt(request, at(await wait.forWallet(sign([handles], lists)), 0))
-        }
-        if (foundEarly) return signAgain(foundEarly)
-        // The ledger's time is ahead of this device's. It may be the one that is wrong, and it never goes back.
-        if (error instanceof RequestExpiredError && Date.now() / 1000 <= expiry) {
-          ledgerTime = Math.max(ledgerTime, error.ledgerTime)
-          return signAgain(shown)
-        }
-        if (grants || !(error instanceof AccessDeniedError)) throw error
-        // A denial ends the request, unless all that it lacked were lists.
-        report(request, { stage: 'searching' })
-        const found = await wait.until(
-          findGrants(context, sent.signed, wait.signal).catch(() => shown),
-        )
-        if (!found) throw error
-        if (`${found}` === `${shown}`) {
-          await sleep(RETRY_PAUSE_MS, wait.signal)
-          return attempt(request, sent)
-        }
-        return signAgain(found)
+      if (foundEarly) return signAgain(foundEarly)
+      // The ledger's time is ahead of this device's. It may be the one that is wrong, and it never goes back.
+      if (error instanceof RequestExpiredError && Date.now() / 1000 <= expiry) {
+        ledgerTime = Math.max(ledgerTime, error.ledgerTime)
+        return signAgain(shown)
       }
+      if (grants || !(error instanceof AccessDeniedError)) throw error
+      // A denial ends the request, unless all that it lacked were lists.
+      report(request, { stage: 'searching' })
+      const found = await wait.until(
+        findGrants(context, sent.signed, wait.signal).catch(() => shown),
+      )
+      if (!found) throw error
+      if (`${found}` === `${shown}`) {
+        await sleep(RETRY_PAUSE_MS, wait.signal)
+        return attempt(request, sent)
+      }
+      return signAgain(found)
     }
-    const resolve = async (request: Request) => {
-      const limbs = await attempt(request)
-      open.delete(request)
-      show()
-      const { handles } = request.signed.request
-      onValues?.(new Map(handles.map((handle, i) => [handle, valueOfLimbs(at(limbs, i))])))
-      return limbs
-    }
-    return Promise.all(requests.map(resolve))
-  })
+  }
+  const resolve = async (request: Request) => {
+    const limbs = await attempt(request)
+    open.delete(request)
+    show()
+    const { handles } = request.signed.request
+    onValues?.(new Map(handles.map((handle, i) => [handle, valueOfLimbs(at(limbs, i))])))
+    return limbs
+  }
+  const opened = await Promise.all(requests.map(resolve))
   const [asked, limbs] = [batches.flat(), opened.flat()]
   return handles.map((handle) => at(limbs, asked.indexOf(handle)))
 }

@@ -8,7 +8,7 @@ import type { Context } from '../context.ts'
 import { AccessDeniedError, NotPublicError } from '../errors.ts'
 import { GatewayError } from '../gateway/api.ts'
 import { type Call, raceGateways } from '../gateway/race.ts'
-import { Wait, type WaitOptions } from '../gateway/wait.ts'
+import type { Wait, WaitOptions } from '../gateway/wait.ts'
 import { type Handle, shapeOf } from '../handle.ts'
 import type { Progress } from '../progress.ts'
 import { publicRequest } from '../request.ts'
@@ -43,38 +43,37 @@ const checkSignatures = ({ ledger, network }: Context, handle: Handle, claim: Pu
 
 export async function decryptPublic(
   context: Context,
-  { handle, ...options }: DecryptPublicParameters,
+  { handle }: DecryptPublicParameters,
+  wait: Wait,
 ): Promise<PublicValue> {
   shapeOf(handle)
+  await wait.forLedger(context.publicKeys)
   const request = await publicRequest(context, handle)
-  await context.publicKeys()
 
-  return Wait.run(options, async (wait) => {
-    const report = (progress: Progress) => wait.report(progress)
-    // The value is no secret, and a contract's check is nearly always zero.
-    const session = new DecryptSession(context, wait, request, { report, expected: 0n })
-    const limbs = await session.run().catch((error) => {
-      throw error instanceof AccessDeniedError ? new NotPublicError(handle) : error
-    })
-    const value = valueOfLimbs(at(limbs, 0))
+  const report = (progress: Progress) => wait.report(progress)
+  // The value is no secret, and a contract's check is nearly always zero.
+  const session = new DecryptSession(context, wait, request, { report, expected: 0n })
+  const limbs = await session.run().catch((error) => {
+    throw error instanceof AccessDeniedError ? new NotPublicError(handle) : error
+  })
+  const value = valueOfLimbs(at(limbs, 0))
 
-    const call = async ({ gateway }: Call) => {
-      const reply = await gateway.claim({ handles: [handle], values: [`${value}`] })
-      const [signatures = '0x'] = reply.signatures
-      try {
-        await checkSignatures(context, handle, { value, signatures })
-        return { value, signatures }
-      } catch (error) {
-        if (isRevert(error)) throw new GatewayError('the ledger did not accept its signatures')
-        // A ledger that fails says nothing of the gateway, which is asked again later.
-        return undefined
-      }
+  const call = async ({ gateway }: Call) => {
+    const reply = await gateway.claim({ handles: [handle], values: [`${value}`] })
+    const [signatures = '0x'] = reply.signatures
+    try {
+      await checkSignatures(context, handle, { value, signatures })
+      return { value, signatures }
+    } catch (error) {
+      if (isRevert(error)) throw new GatewayError('the ledger did not accept its signatures')
+      // A ledger that fails says nothing of the gateway, which is asked again later.
+      return undefined
     }
-    report({ stage: 'attesting' })
-    return raceGateways(context, {
-      call,
-      signal: wait.signal,
-      onStage: (stage) => report({ stage: stage === 'rate_limited' ? stage : 'attesting' }),
-    })
+  }
+  report({ stage: 'attesting' })
+  return raceGateways(context, {
+    call,
+    signal: wait.signal,
+    onStage: (stage) => report({ stage: stage === 'rate_limited' ? stage : 'attesting' }),
   })
 }

@@ -4,6 +4,7 @@ import { carryInputs } from '../cipher/carries.ts'
 import { at } from '../cipher/group.ts'
 import type { Context } from '../context.ts'
 import { AccountRequiredError, CarriesTooLargeError } from '../errors.ts'
+import type { Wait } from '../gateway/wait.ts'
 import { type Handle, shapeOf } from '../handle.ts'
 import { type App, hasGranted, verifyHolding } from './apps.ts'
 import { type DecryptParameters, decryptLimbs } from './decrypt.ts'
@@ -20,6 +21,7 @@ export type Carries = { sum: Handle; inputs: Hex[] }
 export async function encryptCarries(
   context: Context,
   { app, account = context.client.account, ...reading }: EncryptCarriesParameters,
+  wait: Wait,
 ): Promise<Carries[]> {
   if (!account) throw new AccountRequiredError()
   const sender = parseAccount(account).address
@@ -30,8 +32,8 @@ export async function encryptCarries(
     if (!list || !(await hasGranted(context, app, sender, list)))
       await verifyHolding(context, { app, handle })
   }
-  await Promise.all(reading.handles.map(verify))
-  const opened = await decryptLimbs(context, { ...reading, account }, 'none')
+  await wait.forLedger(() => Promise.all(reading.handles.map(verify)))
+  const opened = await decryptLimbs(context, { ...reading, account }, wait, 'none')
   const encrypt = async (sum: Handle, i: number) => {
     const { limbs, bound } = shapeOf(sum)
     const values = carryInputs(at(opened, i), bound)

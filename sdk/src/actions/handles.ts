@@ -9,7 +9,7 @@ import { NotRecordedError } from '../errors.ts'
 import { Gateway, GatewayError, type HandleStage, type HandleStatus } from '../gateway/api.ts'
 import { HEAD_START_MS } from '../gateway/hedge.ts'
 import { type Race, raceGateways } from '../gateway/race.ts'
-import { sleep, Wait, type WaitOptions } from '../gateway/wait.ts'
+import { sleep, type Wait, type WaitOptions } from '../gateway/wait.ts'
 import { type Handle, INPUT_BOUND, shapeOf } from '../handle.ts'
 import type { Stage } from '../progress.ts'
 
@@ -45,23 +45,21 @@ const WAITING_FOR: Record<HandleStage, Stage> = {
   recorded: 'checkpointing',
 }
 
-const ask = <T>(context: Context, options: WaitOptions, call: Race<T>['call']) =>
-  Wait.run(options, (wait) =>
-    raceGateways(context, {
-      call,
-      signal: wait.signal,
-      onStage: (stage) => wait.report({ stage }),
-    }),
-  )
+const ask = <T>(context: Context, wait: Wait, call: Race<T>['call']) =>
+  raceGateways(context, {
+    call,
+    signal: wait.signal,
+    onStage: (stage) => wait.report({ stage }),
+  })
 
-export async function getHandleStatus(context: Context, { handle, ...options }: HandleParameters) {
+export async function getHandleStatus(context: Context, { handle }: HandleParameters, wait: Wait) {
   shapeOf(handle)
-  return ask(context, options, ({ gateway }) => gateway.handle(handle))
+  return ask(context, wait, ({ gateway }) => gateway.handle(handle))
 }
 
-export async function waitForHandle(context: Context, { handle, ...options }: HandleParameters) {
+export async function waitForHandle(context: Context, { handle }: HandleParameters, wait: Wait) {
   shapeOf(handle)
-  return ask<HandleProof>(context, options, async ({ gateway, onStage }) => {
+  return ask<HandleProof>(context, wait, async ({ gateway, onStage }) => {
     for (;;) {
       const status = await gateway.handle(handle)
       const proof = await verify(context, handle, status)
@@ -72,19 +70,18 @@ export async function waitForHandle(context: Context, { handle, ...options }: Ha
   })
 }
 
-export async function proveHandle(context: Context, { handle, ...options }: HandleParameters) {
+export async function proveHandle(context: Context, { handle }: HandleParameters, wait: Wait) {
   shapeOf(handle)
   // One gateway's "not yet" may be a lie, so all are asked.
-  return Wait.run(options, async ({ signal }) => {
-    const attempts = context.network.gateways.map(async ({ url }) => {
-      const proof = await verify(context, handle, await new Gateway(url, signal).handle(handle))
-      if (!proof) throw new GatewayError('it has no proof yet')
-      return proof
-    })
-    return Promise.any(attempts).catch(({ errors }: AggregateError) => {
-      throw errors.find((error) => !(error instanceof GatewayError)) ?? new NotRecordedError(handle)
-    })
+  const attempts = context.network.gateways.map(async ({ url }) => {
+    const proof = await verify(context, handle, await new Gateway(url, wait.signal).handle(handle))
+    if (!proof) throw new GatewayError('it has no proof yet')
+    return proof
   })
+  const first = Promise.any(attempts).catch(({ errors }: AggregateError) => {
+    throw errors.find((error) => !(error instanceof GatewayError)) ?? new NotRecordedError(handle)
+  })
+  return wait.until(first)
 }
 
 /** Undefined while there is no proof, or no final checkpoint to hold it against. */

@@ -53,6 +53,15 @@ export class Wait {
     })
   }
 
+  /** For the checks that come first. They are brief as a rule, so only a time-out tells of them. */
+  async forLedger<T>(check: (signal: AbortSignal) => Promise<T>): Promise<T> {
+    const before = this.#progress
+    this.#progress = { stage: 'connecting' }
+    const result = await this.until(check(this.signal))
+    this.#progress = before
+    return result
+  }
+
   /** The clock stands still meanwhile. */
   async forWallet<T>(prompt: Promise<T>): Promise<T> {
     if (this.#prompts++ === 0) this.#stopClock()

@@ -11,6 +11,7 @@ const STEPS = [
 ]
 
 const STEP_OF: Record<Stage, number> = {
+  connecting: 0,
   signing: 0,
   searching: 1,
   queued: 1,

@@ -6,6 +6,7 @@ import { generatePrivateKey, privateKeyToAddress } from 'viem/accounts'
 import { beforeAll } from 'vitest'
 import { decryptLimbs } from '../../../sdk/src/actions/decrypt.ts'
 import { createContext } from '../../../sdk/src/context.ts'
+import { Wait } from '../../../sdk/src/gateway/wait.ts'
 import { artifact, type Person } from '../../../sdk/test/support/localnet.ts'
 import { exactDollars, formatMicros } from '../../src/format.ts'
 import { payrollAbi } from '../../src/payroll/abi.ts'
@@ -70,7 +71,9 @@ export async function limbsShownToAuditor() {
   })
   if (!grant) throw new Error('Run 2 was not granted.')
   const context = createContext(net.walletOf(net.sample.auditor.key), { network: net.network })
-  return decryptLimbs(context, { handles: grant.args.figures }, 'none')
+  return Wait.run({}, (wait) =>
+    decryptLimbs(context, { handles: grant.args.figures }, wait, 'none'),
+  )
 }
 
 export async function withWallet(path: string, key: Hex, quirks: Quirks) {
