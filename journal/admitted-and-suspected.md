@@ -92,7 +92,7 @@ The admitted limits have numbers.
 | Payroll | In a firm that names no period, a corrected file under a new run number is paid as new pay. | **Fixed** on the page, which chooses the number itself and could be silent about earlier pay: [correction-unannounced](bug-correction-unannounced.md). **No bug** on the command line. After an abandoned run it is refused with the workers' names, even with `--again` and after the rest is paid (Y6). After a finished run it is refused under that run's number, and paid under a new one: Y4 covers the same file, and a changed one cannot be told from next month's. The clerk types that number. The help and the threat model now say so. Run: `a_corrected_file_is_new_pay_only…`, and the page. |
 | Clients | Four lying key nodes that come one at a time multiply a reader's work. | **Fixed**: [liars-spoil-batches](bug-liars-spoil-batches.md). |
 | Clients | The two clients may disagree on values at the edges. | **Not shown.** Both read 58 values on one network, folded and limb by limb, and agreed with each other and with plain arithmetic. Among them were zero, 2^64 - 1, negatives, bounds of 0 and of nearly 2^32, and both sides of each limit on folding. |
-| Clients | The SDK checks the network and reads its key before `timeoutMs` starts, so a silent wallet can hold a first read. | **A designed limit**, by reading. Those calls end when the transport does, as in actions that take no time-out, and Rust's `connect` is outside a read's deadline too. `ledgerTransport` ends every call. The search for lists is inside the wait: [search-outlives-timeout](bug-search-outlives-timeout.md). |
+| Clients | The SDK checks the network and reads its key before `timeoutMs` starts, so a silent wallet can hold a first read. | **Fixed**: [checks-outlive-timeout](bug-checks-outlive-timeout.md). It was first called a designed limit, but it broke C6. |
 | Command line | The SDK and `payroll debt` search for lists as in `treasury-denied`. | **Fixed**: [treasury-denied](bug-treasury-denied.md). Both name the list. One test of the command line was run again, and the page was only read. |
 | Command line | `dismiss`, `abandon`, `revoke` and `create` exit 6 if a read fails after their change. | **Fixed**: [down-after-done](bug-down-after-done.md). Only read. |
 | Command line | The worker's page shows credit during instalments. | **Fixed**: [headroom-without-credit](bug-headroom-without-credit.md). The command line's test was run again, and the page was only read. |

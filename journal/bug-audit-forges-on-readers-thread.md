@@ -12,8 +12,14 @@ The replay reached 12 s only with a guessed load for the rest of the audit, and 
 **Fix.** Each lying key node has a thread of its own, as the lying operators already had. They still learn the truth on one stream, and tell the same lies. No limit, load, seed or check has changed.
 An act's waits begin once the liars' threads have started, as for the operators. A liar now derives the id of a shared request by itself.
 
-**Cost.** None to the system. The liars answer sooner, so more reads meet them.
+**Cost.** None to the system. The liars should answer sooner, which was not measured.
 
 **Test.** The audit itself. Seed 55001 is played again with this change, and [listed with the promises](../docs/promises.md#the-latest-check).
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read this change and two additions that came with it, and ran none of them.
+
+- **The liars' threads: as strict.** The same seats are drawn by the same dice, and tell the same lies from the same stream. Their refusals no longer wait for the main thread, and each answer makes one trip to it for the truth. No limit, pause or check has changed, and a forgery keeps the time at which it was made.
+  The test was not the only cause: four liars also made the SDK's reads four times as dear, which is [liars-spoil-batches](bug-liars-spoil-batches.md).
+- **The intruder's shared requests: as strict.** Every earlier want is still made, and comes before the new ones for its request. They share the limit of 2,000 open questions, which can delay a want but drops none.
+- **New hazards in `payroll-under-faults`: no check is weaker, but two of them displace older faults.** With `full`, seven kills in ten come after up to 3 s of failed writes, so only three strike a node in ordinary work, where all did.
+  With `backups`, the three restarts in ten that `disks` left with an untouched folder get a mixed one, if the folder has two parts. So a run with the default hazards does not stand for the earlier one. That needs a run with `--hazards disks files clerks raw fronts cuts clocks strangers` as well. `bidders` only adds.

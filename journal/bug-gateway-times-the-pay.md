@@ -58,4 +58,6 @@ By reading, the review found no step of verification or of a table's growth that
 Less folding shows a reader nothing new, since it could always ask for an unfolded read. Small differences of time were not measured on a quiet machine.
 The ported tests are as strict as before. Those that were removed held an order of jobs, which matters only while decoding can be timed.
 
+A third review read the four tests of a real read, and ran the first two. They count and do not time, and none can pass on a count of zero. They would miss a default for `expected` that is above the bounds that they read, and the command line's calls the library, not the program.
+
 **Commits.** 6896445, 4837f4e, 7307dd6, fabba2f, ade36c2.

@@ -12,4 +12,6 @@
 
 **Test.** "a backend that is one block behind does not disown an app that was just deployed" is the first case. It failed without the fix, and passes with it.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review broke it. A client takes a lower head for the truth after 13 calls, which have no pause between them. So a backend that stayed one block behind still made `deployApp` throw `UnverifiedAppError` (run).
+If the newest block lacks the app, `deployApp` now looks in the block of its own receipt, by hash. A backend that lacks that block gives an error of the ledger, which is no verdict on the app. By reading, that also covers a reorganization between the receipt and the check.
+Test: "nor does one that stays behind, however often it is asked", which failed before. That repair has not been attacked.

@@ -12,4 +12,4 @@
 
 **Test.** "a wallet never answers the search for a reader's lists" is the first case. It hung without the fix, and passes with it.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read the fix, which holds for the search. It then ran three other forms of the root, each of which hung: [checks-outlive-timeout](bug-checks-outlive-timeout.md).

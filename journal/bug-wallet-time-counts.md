@@ -12,4 +12,5 @@
 
 **Test.** "the time that a second signature takes does not count towards the time-out" is the first case. It failed without the fix, and passes with it.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read it, and it held: two prompts at once stop the clock once, time that was spent before a prompt stays spent, and no timer starts after the wait has ended. While one request of a read is being signed, the clock stands for the others too.
+Since [checks-outlive-timeout](bug-checks-outlive-timeout.md), the first signature stops the clock in the same way.
