@@ -93,6 +93,7 @@ The admitted limits have numbers.
 | Clients | Four lying key nodes that come one at a time multiply a reader's work. | **Fixed**: [liars-spoil-batches](bug-liars-spoil-batches.md). |
 | Clients | The two clients may disagree on values at the edges. | **Not shown.** Both read 58 values on one network, folded and limb by limb, and agreed with each other and with plain arithmetic. Among them were zero, 2^64 - 1, negatives, bounds of 0 and of nearly 2^32, and both sides of each limit on folding. |
 | Clients | The SDK checks the network and reads its key before `timeoutMs` starts, so a silent wallet can hold a first read. | **Fixed**: [checks-outlive-timeout](bug-checks-outlive-timeout.md). It was first called a designed limit, but it broke C6. |
+| Clients | The Rust sender may land a call twice, or a gateway's framing may mislead either client. | **Not shown**, by reading alone. A call gets a new nonce only after every final block up to the one that used its old nonce has been seen without it, and each version is noted before its broadcast. Both clients bound a reply's lines in size and number, and ignore a last line that has no end. The SDK repeats a send only for calls that are safe to repeat. |
 | Command line | The SDK and `payroll debt` search for lists as in `treasury-denied`. | **Fixed**: [treasury-denied](bug-treasury-denied.md). Both name the list. One test of the command line was run again, and the page was only read. |
 | Command line | `dismiss`, `abandon`, `revoke` and `create` exit 6 if a read fails after their change. | **Fixed**: [down-after-done](bug-down-after-done.md). Only read. |
 | Command line | The worker's page shows credit during instalments. | **Fixed**: [headroom-without-credit](bug-headroom-without-credit.md). The command line's test was run again, and the page was only read. |
