@@ -12,4 +12,5 @@
 
 **Test.** `a_bonus_is_named_that_another_clerk_got_rejected_after_the_run_was_checked` in `e2e/files.rs` is the first case. It failed before the fix.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review found the race closed, by reading: if nobody was skipped, every other batch was final before the first check. It found [another form](bug-left-out-bonus-unchecked.md).
+The second reading also replaced what the client knew from its own receipts, which a backend that lags would have lost. It now adds to that. No test shows this, and that repair has not been attacked.

@@ -137,12 +137,31 @@ test("the rest of a file is that of its own run, although another's was abandone
   await send('abandonRun', [run + 1])
   const { payRun, review } = await openCard()
   const text = await review([ann, cy, bob])
-  await payRun.getByLabel('Pay the rest').check()
+  await payRun.getByLabel('Pay the rest').first().check()
   await press(payRun, /Encrypt and pay/)
   await see(payRun, `Run ${run + 2} is final`)
   const call = { ...firm(), functionName: 'arePaid', args: [run + 2, [ann, cy, bob]] }
   expect(await employer().readContract(call)).toEqual([false, true, true])
   expect(text).toContain(`for the period of run ${run}.`)
+})
+
+test('of two unpaid rests none is chosen for a cut file, and either can be paid', async () => {
+  const { run } = await begin([ann, cy])
+  await send('abandonRun', [run])
+  await begin([ann, cy])
+  await send('abandonRun', [run + 1])
+  const { payRun, review } = await openCard()
+  await upload(payRun, 'cut.csv', `${fileOf(cy)}7`)
+  await see(payRun, 'cut.csv')
+  expect(await payRun.getByRole('radio', { checked: true }).count()).toBe(0)
+  await payRun.getByLabel(`for the period of run ${run}.`).check()
+  await press(payRun, /Encrypt and pay/)
+  await see(payRun, `Run ${run + 2} is final`)
+  const call = { ...firm(), functionName: 'runOf', args: [run + 2] }
+  expect(await employer().readContract(call)).toMatchObject({ period: run })
+  expect(await review([ann, cy])).toContain(
+    `1 worker not yet paid for the period of run ${run + 1}.`,
+  )
 })
 
 test('a run that paid the same file for another period is not reported as this one', async () => {
@@ -169,9 +188,24 @@ test("no rest pays again whom the file's own abandoned run has paid", async () =
   await send('abandonRun', [run + 1])
   const { payRun, review } = await openCard()
   await review([ann, bob])
-  await payRun.getByLabel('Pay the rest').check()
+  await payRun.getByLabel('Pay the rest').first().check()
   await press(payRun, /Encrypt and pay/)
   await see(payRun, `Run ${run + 2} is final`)
   const call = { ...firm(), functionName: 'arePaid', args: [run + 2, [ann, bob]] }
   expect(await employer().readContract(call)).toEqual([false, true])
+})
+
+test('a rest names the rejected bonus of a worker whom it leaves out', async () => {
+  const run = (await read('latestRun')) + 1
+  const { input } = await employer().encryptInput({ app: ann, value: 0n, limbs: 4 })
+  await send('payFromFile', firstBatch(run, [bob, cy], 'april').with(4, [input]))
+  await send('abandonRun', [run])
+  const { payRun, review } = await openCard()
+  await review([bob, cy])
+  await payRun.getByLabel(`for the period of run ${run}.`).check()
+  await press(payRun, /Encrypt and pay/)
+  await see(payRun, new RegExp(`run ${run + 1} is paid and final|Run ${run + 1} is final`))
+  expect(await payRun.innerText()).toContain(
+    `The bonus of ${bob}: run ${run} paid the salary alone`,
+  )
 })

@@ -180,15 +180,22 @@ impl Employer {
             self.partition(&plan.due, |accounts| Payroll::areEmployedCall { accounts }).await?;
         SheetError::of_all(&strangers, |row| format!("{} does not work for this firm", row.worker))?;
         refuse_any(self.rejected_salaries(&plan.due).await?)?;
-        let earlier = self.rejections_of_run(plan.run).await?;
+        // Whoever sent the earlier batches may not have stayed to see their bonuses rejected.
+        let mut rejections = Vec::new();
+        for &run in plan.other_runs.iter().chain([&plan.run]) {
+            rejections.extend(self.rejections_of_run(run).await?);
+        }
 
         let batches = plan.due.chunks(self.batch_size).map(|rows| (rows.len(), self.pay_tx(plan, rows)));
-        let (now, rejections) = self.send_batches::<Payroll::Paid>(batches.collect(), report).await?;
-        refuse_any(match now == plan.due.len() {
-            true => [earlier, rejections].concat(),
-            // Another process has paid the others meanwhile, and may not have stayed to see its bonuses rejected.
-            false => self.rejections_of_run(plan.run).await.map_err(Error::after_change)?,
-        })?;
+        let (now, own) = self.send_batches::<Payroll::Paid>(batches.collect(), report).await?;
+        rejections.extend(own);
+        if now != plan.due.len() {
+            // Another process has paid the others meanwhile.
+            let mut all = self.rejections_of_run(plan.run).await.map_err(Error::after_change)?;
+            all.retain(|it| !rejections.contains(it));
+            rejections.extend(all);
+        }
+        refuse_any(rejections)?;
         Ok(Outcome { now, before: plan.file.size as usize - now, left_out: plan.left_out })
     }
 

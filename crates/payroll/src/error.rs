@@ -81,10 +81,10 @@ pub enum Error {
     #[error("nothing was sent: `--rest` needs an abandoned run, or a `--period` that an earlier run named")]
     NoRest,
     #[error(
-        "nothing was sent: this file began no abandoned run, and could be the rest of run {run} or of run {earlier}. \
-         Name its `--period`, or give the file that began the run, or `--despite-run {earlier}` if it is for run {run}"
+        "nothing was sent: this file could be the rest of run {run} or of run {other}. Say which with `--rest-of`. \
+         New pay needs a `--period` of its own, or `--despite-run {run}` without `--rest`"
     )]
-    RestOfEither { run: u32, earlier: u32 },
+    RestOfEither { run: u32, other: u32 },
     #[error(
         "{0}\nHiring changes nobody's terms: use `payroll salary` or `payroll limit`, or remove these lines"
     )]

@@ -121,9 +121,10 @@ const VERBS = {
   confirm: 'Confirm',
 }
 
-function describe({ kind, rows, unpaid, start }: Choice): string {
+function describe({ kind, run, rows, unpaid, start }: Choice): string {
   const total = rows.length
-  if (kind === 'start') return `Pays ${plural(total, 'worker')} a salary and a bonus.`
+  const period = start.period === run ? '' : `, for the period of run ${start.period}`
+  if (kind === 'start') return `Pays ${plural(total, 'worker')} a salary and a bonus${period}.`
   if (kind === 'confirm') return 'Pays nobody. It checks that the earlier payments are final.'
   if (kind === 'repeat') return 'Pays everyone in the file, even those who were paid before.'
   if (kind === 'rest')
@@ -154,7 +155,7 @@ function Review({ plan, quota, onPay, onCancel }: ReviewProps) {
       </p>
       {note && <Notice tone={isInDoubt ? 'warn' : 'info'}>{note}</Notice>}
       {choices.map((choice) => (
-        <label key={choice.kind} class="choice">
+        <label key={`${choice.kind} ${choice.start.period}`} class="choice">
           <input
             type="radio"
             name="run"

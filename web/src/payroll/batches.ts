@@ -37,6 +37,8 @@ export type PlannedRun = {
   file: PayFile
   start: { checkedRun: number; period: number; periodName: Hex; despiteChange: boolean }
   rows: Row[]
+  /** The runs that paid the rows of its file which it leaves out. */
+  otherRuns: { run: number; paidAt: number }[]
 }
 
 export type Tally = {
@@ -191,7 +193,7 @@ export async function completeRun(
   report: (tally: Tally) => void,
   signal: AbortSignal,
 ) {
-  const { run, file, start, rows } = planned
+  const { run, file, start, rows, otherRuns } = planned
   const accepted = await complete(session, paying(session, planned), rows, report, signal)
   const { ledger, firm } = session
   const tip = await getNewestBlock(ledger, 'finalized')
@@ -210,19 +212,21 @@ export async function completeRun(
   // names the block of the one before, so nothing is searched, which a stranger could make too dear.
   const query = { address: firm, abi: payrollAbi, eventName: 'BatchPaid', strict: true } as const
   const rejections: string[] = []
-  for (let block = record.paidAt; block !== 0; ) {
-    signal.throwIfAborted()
-    const batches = await logsIn(session, tip, [BigInt(block)], (at) =>
-      ledger.getContractEvents({ ...query, args: { run }, ...at }),
-    )
-    if (!batches[0]) throw new Error(`The ledger did not show a batch of run ${run}. Try again.`)
-    for (const { transactionHash: hash } of batches) {
-      if (accepted.has(hash)) continue
-      rejections.push(
-        ...(await rejectionsOf(session, await ledger.getTransactionReceipt({ hash }))),
+  for (const { run, paidAt } of [...otherRuns, { ...record, run: planned.run }]) {
+    for (let block = paidAt; block !== 0; ) {
+      signal.throwIfAborted()
+      const batches = await logsIn(session, tip, [BigInt(block)], (at) =>
+        ledger.getContractEvents({ ...query, args: { run }, ...at }),
       )
+      if (!batches[0]) throw new Error(`The ledger did not show a batch of run ${run}. Try again.`)
+      for (const { transactionHash: hash } of batches) {
+        if (accepted.has(hash)) continue
+        rejections.push(
+          ...(await rejectionsOf(session, await ledger.getTransactionReceipt({ hash }))),
+        )
+      }
+      block = batches[0].args.previousPaidAt
     }
-    block = batches[0].args.previousPaidAt
   }
   refuseAny(rejections, `All else in run ${run} is paid and final.`)
 }

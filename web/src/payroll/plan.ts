@@ -80,6 +80,12 @@ async function settledRuns(session: Session) {
 /** A period goes by the number of its first run. */
 const periodOf = ({ run, period }: RunRecord) => period || run
 
+/** Whether the later runs of an abandoned run's period have paid fewer workers than it left unpaid. */
+function hasUnpaidRest(runs: RunRecord[], record: RunRecord) {
+  const since = runs.filter((it) => it.run >= record.run && periodOf(it) === periodOf(record))
+  return record.isAbandoned && since.reduce((sum, it) => sum + it.workersPaid, 0) < record.size
+}
+
 /** As the command line writes it. Capitals do not count, and `2027-1` is `2027-01`. */
 function encodePeriod(text: string): Hex {
   const name = text.replace(/\b\d\b/g, '0$&')
@@ -138,6 +144,7 @@ async function chooseRun(
   const fileOf = key.payFile(rows)
   const begin = (kind: Choice['kind'], period: number, own = rows): Choice => ({
     kind,
+    otherRuns: [],
     run: checkedRun + 1,
     file: { ...fileOf(checkedRun + 1), size: own.length },
     start: {
@@ -152,7 +159,7 @@ async function chooseRun(
   const goOn = async (kind: Choice['kind'], record: RunRecord): Promise<Choice> => {
     const { run, fingerprint, size, previous } = record
     const others = runs.filter((other) => other !== record)
-    const own = (await paidFor(session, periodOf(record), others, rows)).rest
+    const { paid, rest: own } = await paidFor(session, periodOf(record), others, rows)
     // A reorganization may drop the batches so far, and then the next one begins the run.
     const start = {
       checkedRun: previous,
@@ -161,7 +168,15 @@ async function chooseRun(
       despiteChange: false,
     }
     const unpaid = await unpaidIn(session, record, own)
-    return { kind, run, file: { fingerprint, size }, start, rows: own, unpaid }
+    return {
+      kind,
+      run,
+      file: { fingerprint, size },
+      start,
+      rows: own,
+      unpaid,
+      otherRuns: [...paid.keys()],
+    }
   }
   if (!latest) return { choices: [begin('start', 0)] }
 
@@ -181,11 +196,41 @@ async function chooseRun(
   const isOpen = runs.some((run) => run.isAbandoned && periodOf(run) === periodOf(latest))
   const period = isNamed ? named : isOpen ? periodOf(latest) : 0
   const doubts = await doubtfulPayments(session, key, runs, rows)
-  // The latest period may be that of another file, which was abandoned too.
   const [last] = ofFile
   const abandoned = [last, ...doubts.keys()].find((record) => record?.isAbandoned)
   const restOf = abandoned && !isNamed ? periodOf(abandoned) : period
-  const { paid, rest } = await paidFor(session, restOf, runs, rows)
+  // A file may be cut, or corrected, or the same every month, so it does not show which rest is meant.
+  const rivals = runs.filter(
+    (record) => !isNamed && restOf && periodOf(record) !== restOf && hasUnpaidRest(runs, record),
+  )
+  const lacksName = namesPeriods && !isNamed
+  const paid = new Map<RunRecord, Row[]>()
+  const rests: Choice[] = []
+  const cautions: string[] = []
+  for (const period of new Set([restOf, ...rivals.map(periodOf)])) {
+    const { paid: inPeriod, rest } = await paidFor(session, period, runs, rows)
+    for (const [record, among] of inPeriod) paid.set(record, among)
+    if (rest.length === 0 || period === 0) continue
+    const left = runs.find((run) => run.isAbandoned && periodOf(run) === period)
+    if (left) {
+      if (period !== restOf)
+        cautions.push(`${await describeRun(session, left)} was abandoned too, for another period.`)
+      const since = (await recordsOf(session, rest)).filter(({ paidAt }) => paidAt > left.paidAt)
+      const lines = listLines(since.map(({ row }) => row))
+      if (since.length > 0)
+        cautions.push(
+          `Some whom run ${left.run} left unpaid were paid since, for another period (${lines}). If that was its rest, remove them.`,
+        )
+    }
+    if (isBeforeChange(period)) {
+      const change = period <= oldYear ? 'A new tax year was started' : 'The rates were set anew'
+      cautions.push(
+        `${change} since run ${period} began its period. Whoever is paid for that period now is paid in the present year, at the present rates.`,
+      )
+    }
+    if (inPeriod.size > 0 || isBeforeChange(period) || lacksName || rivals.length > 0)
+      rests.push({ ...begin('rest', period, rest), otherRuns: [...inPeriod.keys()] })
+  }
 
   const sentences: string[] = []
   for (const [record, among] of new Map([...doubts, ...paid])) {
@@ -193,40 +238,22 @@ async function chooseRun(
     const doubt = record.isAbandoned
       ? 'It was abandoned.'
       : paid.has(record)
-        ? 'That was for the same period.'
+        ? `That was for the ${rivals.length > 0 ? `period of run ${periodOf(record)}` : 'same period'}.`
         : 'This wallet cannot tell from which file.'
     sentences.push(`${await describeRun(session, record)} paid ${whom}. ${doubt}`)
   }
-  const left = runs.find((run) => run.isAbandoned && periodOf(run) === restOf)
-  if (left) {
-    const since = (await recordsOf(session, rest)).filter(({ paidAt }) => paidAt > left.paidAt)
-    const lines = listLines(since.map(({ row }) => row))
-    if (since.length > 0)
-      sentences.push(
-        `Some whom run ${left.run} left unpaid were paid since, for another period (${lines}). If that was its rest, remove them.`,
-      )
-  }
-  const isLate = isBeforeChange(restOf) && rest.length > 0
-  if (isLate) {
-    const change = restOf <= oldYear ? 'A new tax year was started' : 'The rates were set anew'
-    sentences.push(
-      `${change} since run ${restOf} began its period. Whoever is paid for that period now is paid in the present year, at the present rates.`,
-    )
-  }
+  sentences.push(...cautions)
   if (last && !doubts.has(last) && !paid.has(last)) {
     const share = last.isAbandoned ? 'a part of ' : ''
     sentences.push(`${await describeRun(session, last)} has already paid ${share}this very file.`)
   }
-  const lacksName = namesPeriods && !isNamed
   if (sentences.length > 0 || lacksName) {
-    const choices = own ? [await goOn('confirm', own)] : []
-    if (rest.length > 0 && (paid.size > 0 || (restOf !== 0 && (isLate || lacksName))))
-      choices.push(begin('rest', restOf, rest))
+    const choices = own ? [await goOn('confirm', own), ...rests] : rests
     if (isNamed && paid.size > 0)
       sentences.push('Nobody is paid twice for a period. To pay them once more, name another.')
     else if (lacksName)
       sentences.push('This firm names its periods. To pay for a new one, cancel and name it first.')
-    else if (!(isNamed && isLate)) {
+    else if (!(isNamed && isBeforeChange(named))) {
       choices.push(begin('repeat', named))
       for (const [record, count] of await lastPayments(session, runs, rows)) {
         if (record === last || doubts.has(record) || paid.has(record)) continue

@@ -80,11 +80,14 @@ pub enum Command {
         /// Pay only those who were not yet paid for the period of an abandoned run, or for the one that is named
         #[arg(long)]
         rest: bool,
+        /// Like `--rest`, for the period of this abandoned run. Needed while another period's rest is unpaid too
+        #[arg(long, value_name = "RUN", conflicts_with = "period")]
+        rest_of: Option<u32>,
         /// Pay this file although an earlier run may have paid it for another period. All other checks stay
         #[arg(long)]
         again: bool,
         /// This is new pay, also for those whose last pay was in this abandoned run. With `--rest`: what the others
-        /// were paid since was not its rest, and a corrected file is for a later abandoned run
+        /// were paid since was not its rest
         #[arg(long, value_name = "RUN")]
         despite_run: Vec<u32>,
         /// Pay for a period that began in an earlier tax year or under other rates. The present ones apply

@@ -85,10 +85,24 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             };
             output.result(&Counted { verb: "Hired", outcome })
         }
-        Command::Pay { file, run, period, rest, again, despite_run, despite_change, quota, batch, at } => {
+        Command::Pay {
+            file,
+            run,
+            period,
+            rest,
+            rest_of,
+            again,
+            despite_run,
+            despite_change,
+            quota,
+            batch,
+            at,
+        } => {
             let rows = read(&file, sheet::bonuses)?;
             let employer = at.employer().await?.with_batch_size(batch.batch.into());
-            let options = PayOptions { period, rest, again, despite_runs: despite_run, despite_change };
+            let rest = rest || rest_of.is_some();
+            let options =
+                PayOptions { period, rest, rest_of, again, despite_runs: despite_run, despite_change };
             let plan = employer.plan_pay(run, &rows, &options).await?;
             let shortfall = employer.shortfall_of_paying(&plan).await?;
             if quota.check_quota {

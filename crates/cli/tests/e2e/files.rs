@@ -170,3 +170,23 @@ async fn a_bonus_is_named_that_another_clerk_got_rejected_after_the_run_was_chec
     let bonus = [Rejection::Bonus { worker, run: 1 }];
     assert!(matches!(&paid, Err(Error::Rejected(all)) if *all == bonus), "{paid:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rest_names_the_rejected_bonus_of_a_worker_whom_it_leaves_out() {
+    let office = Office::open().await;
+    office.hire_many(2).await;
+    let payroll = office.payroll.parse().unwrap();
+    let key = Arc::new(identity_file::read(&office.dir.path().join("boss")).unwrap());
+    let client = Client::connect(office.net.network().clone()).await.unwrap();
+    let rows = sheet::bonuses(&std::fs::read(office.dir.path().join("all.csv")).unwrap()).unwrap();
+    let worker = rows[0].worker;
+    let bad = client.encrypt(100, AMOUNT_LIMBS, payroll, worker).await.unwrap().bytes;
+    let file = FingerprintKey::new(&key, client.network().chain_id, payroll).pay_file(1, &rows);
+    let batch = contract::pay_from_file(payroll, 1, file, Default::default(), [(worker, bad)]);
+    Sender::new(office.net.watcher(), key).send(batch).await.unwrap().finalized().await.unwrap();
+    office.run("boss", "payroll abandon --run 1").await.succeeded();
+
+    let rest = office.run("boss", "payroll pay all.csv --run 2 --rest").await;
+    rest.failed(4, &format!("the bonus of {worker}: run 1 paid the salary alone"));
+    assert_eq!(office.run("boss", "payroll treasury").await.json()["treasury"], "-2001.00");
+}

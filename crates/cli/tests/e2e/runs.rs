@@ -455,9 +455,50 @@ async fn a_corrected_file_is_not_paid_as_the_rest_of_whichever_run_was_abandoned
     boss("abandon --run 2").await.succeeded();
 
     boss("pay corrected.csv --run 3 --rest").await.failed(3, "the rest of run 2 or of run 1");
-    assert_eq!(boss("pay mended.csv --run 3 --rest --despite-run 1").await.json()["now"], 1);
+    // Nor is one that comes with the number of its own run, or one that is cut to the unpaid lines.
+    office.write("cut.csv", format!("address,bonus\n{},50\n", Address::with_last_byte(3)));
+    for arguments in ["corrected.csv --rest --despite-run 1", "cut.csv"] {
+        boss(&format!("pay {arguments} --run 3")).await.failed(3, "the rest of run 2 or of run 1");
+    }
+    assert_eq!(boss("pay mended.csv --run 3 --rest-of 2").await.json()["now"], 1);
     assert_eq!(boss("pay january.csv --run 4 --rest --despite-run 1 --despite-run 2").await.json()["now"], 2);
     assert_eq!(boss("treasury").await.json()["treasury"], "-6234.00");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_monthly_file_that_was_abandoned_twice_pays_the_rest_that_is_named() {
+    let office = Office::open().await;
+    office.hire_many(3).await;
+    let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
+    for (run, paid) in [(1, 1), (2, 2)] {
+        begin_run(&office, run - 1, "all.csv", paid).await;
+        boss(&format!("abandon --run {run}")).await.succeeded();
+    }
+    boss("pay all.csv --run 3 --rest").await.failed(3, "the rest of run 2 or of run 1");
+    boss("pay all.csv --run 3 --rest-of 7").await.failed(3, "needs an abandoned run");
+    let january = "pay all.csv --run 3 --rest-of 1 --despite-run 1 --despite-run 2";
+    assert_eq!(boss(january).await.json(), json!({ "now": 2, "before": 0, "left_out": 1 }));
+    boss("pay all.csv --run 3 --rest-of 2").await.failed(3, "another period");
+    assert_eq!(boss("pay all.csv --run 4 --rest --despite-run 2").await.json()["now"], 1);
+    assert_eq!(boss("treasury").await.json()["treasury"], "-6006.00");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_pay_is_not_taken_for_done_by_the_rest_of_a_period_before_the_latest() {
+    let office = Office::open().await;
+    office.hire_many(2).await;
+    let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
+    for number in [1, 2] {
+        let text = format!("address,bonus\n{},\n", Address::with_last_byte(number));
+        office.write(&format!("{number}.csv"), text);
+    }
+    begin_run(&office, 0, "all.csv", 1).await;
+    boss("abandon --run 1").await.succeeded();
+    begin_run(&office, 1, "1.csv", 1).await;
+    boss("pay 2.csv --run 3 --rest").await.succeeded();
+    // Had this come first, it would have begun a new period.
+    boss("pay 2.csv --run 3 --again").await.failed(3, "pays only the rest");
+    assert_eq!(boss("pay 2.csv --run 3 --rest").await.json(), json!({ "now": 0, "before": 1 }));
 }
 
 #[tokio::test(flavor = "multi_thread")]

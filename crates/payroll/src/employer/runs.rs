@@ -23,10 +23,11 @@ pub struct PayOptions {
     pub period: Option<PeriodName>,
     /// Leaves out whoever was paid for the period, which is that of an abandoned run unless it is named.
     pub rest: bool,
+    /// With `rest` and no `period`: the abandoned run whose period is meant.
+    pub rest_of: Option<u32>,
     /// The file may have been paid before, for another period.
     pub again: bool,
     /// This is new pay for those whom these abandoned runs paid, and what others were paid since was not their rest.
-    /// Nor is this file, if it could as well be the rest of a later run.
     pub despite_runs: Vec<u32>,
     /// The period may have begun in another tax year or under other rates. The present ones apply.
     pub despite_change: bool,
@@ -42,6 +43,8 @@ pub struct PayPlan {
     pub(super) due: Vec<Row<Cents>>,
     /// How many rows another run of the period has paid.
     pub(super) left_out: usize,
+    /// The runs that paid those.
+    pub(super) other_runs: Vec<u32>,
 }
 
 /// Every run with its number, from the one that began last.
@@ -67,13 +70,15 @@ impl Employer {
                 return Err(Error::RunOfAnotherFile(run));
             }
             Some(record) if record.isAbandoned => return Err(Error::RunAbandoned(run)),
-            Some(record) if options.period.is_some() && named != Some(record.period(run)) => {
+            Some(record)
+                if (options.period.is_some() || named.is_some()) && named != Some(record.period(run)) =>
+            {
                 return Err(Error::RunOfAnotherPeriod(run));
             }
             Some(record) if options.rest && record.period(run) == run => {
                 return Err(Error::RunOfAnotherPeriod(run));
             }
-            Some(record) if asks_for_new_pay(options, &runs, run, record.period(run)) => {
+            Some(record) if is_unasked_rest(&runs, run, record, options) => {
                 return Err(Error::RunOfRest(run));
             }
             Some(record) => record.period(run),
@@ -87,13 +92,14 @@ impl Employer {
             }
         };
 
-        let (mut own, mut paid_for_period) = (rows.to_vec(), Vec::new());
+        let (mut own, mut paid_for_period, mut other_runs) = (rows.to_vec(), Vec::new(), Vec::new());
         for &(other, ref record) in
             runs.iter().filter(|(other, it)| *other != run && it.period(*other) == period)
         {
             let (paid, others) =
                 self.partition(&own, |workers| Payroll::arePaidCall { run: other, workers }).await?;
             paid_for_period.extend(paid.iter().map(|row| paid_in(other, record, row)));
+            other_runs.extend(paid.first().map(|_| other));
             own = others;
         }
         let left_out = paid_for_period.len();
@@ -104,6 +110,9 @@ impl Employer {
                     let abandoned = abandoned_in(&runs, period).map(|(run, _)| *run);
                     Error::PaidForPeriod { lines, abandoned: abandoned.filter(|_| named.is_none()).collect() }
                 })?;
+            }
+            if named.is_none() {
+                self.refuse_either_rest(rows, &runs, period)?;
             }
             self.refuse_doubtful_pay(&own, &runs, options).await?;
             let abandoned = abandoned_in(&runs, period).next();
@@ -130,10 +139,14 @@ impl Employer {
         }
         let start =
             Start { checkedRun: latest, period, periodName: name, despiteChange: options.despite_change };
-        Ok(PayPlan { run, file, start, due, left_out })
+        Ok(PayPlan { run, file, start, due, left_out, other_runs })
     }
 
     async fn period_named(&self, options: &PayOptions) -> Result<Option<u32>, Error> {
+        if let Some(run) = options.rest_of {
+            let record = self.firm.view_final(Payroll::runOfCall { run }).await?;
+            return if record.isAbandoned { Ok(Some(record.period(run))) } else { Err(Error::NoRest) };
+        }
         let Some(PeriodName(name)) = options.period else { return Ok(None) };
         Ok(Some(self.firm.view_final(Payroll::periodNamedCall { name }).await?).filter(|&run| run != 0))
     }
@@ -176,29 +189,32 @@ impl Employer {
         runs: &History,
         options: &PayOptions,
     ) -> Result<u32, Error> {
-        let mut abandoned = runs.iter().filter(|(_, record)| record.isAbandoned);
-        if options.rest {
-            let key = self.fingerprint_key();
-            let of_file =
-                abandoned.clone().find(|(run, it)| it.fingerprint == key.pay_file(*run, rows).fingerprint);
-            // A name that no run has had cannot mean the period of an earlier one.
-            let &(run, ref record) =
-                of_file.or(abandoned.next()).filter(|_| options.period.is_none()).ok_or(Error::NoRest)?;
-            // A corrected file does not show which run it corrects.
-            let rival = abandoned.find(|(other, it)| {
-                let is_open = still_unpaid(runs, *other, it) != 0 && !options.despite_runs.contains(other);
-                of_file.is_none() && is_open && it.period(*other) != record.period(run)
-            });
-            return match rival {
-                Some(&(earlier, _)) => Err(Error::RestOfEither { run, earlier }),
-                None => Ok(record.period(run)),
-            };
+        if !options.rest {
+            return Ok(open_period(runs, run, options).unwrap_or(run));
         }
-        let latest = runs.first().map(|(run, record)| record.period(*run));
-        let is_open = options.period.is_none()
-            && abandoned
-                .any(|(run, it)| Some(it.period(*run)) == latest && !options.despite_runs.contains(run));
-        Ok(latest.filter(|_| is_open).unwrap_or(run))
+        let mut abandoned = runs.iter().filter(|(_, record)| record.isAbandoned);
+        let key = self.fingerprint_key();
+        let of_file =
+            abandoned.clone().find(|(run, it)| it.fingerprint == key.pay_file(*run, rows).fingerprint);
+        // A name that no run has had cannot mean the period of an earlier one.
+        let (run, record) =
+            of_file.or(abandoned.next()).filter(|_| options.period.is_none()).ok_or(Error::NoRest)?;
+        Ok(record.period(*run))
+    }
+
+    /// A file may be cut, or corrected, or the same every month, and then does not show which of two rests is meant.
+    fn refuse_either_rest(&self, rows: &[Row<Cents>], runs: &History, period: u32) -> Result<(), Error> {
+        let Some(&(run, _)) = abandoned_in(runs, period).next() else { return Ok(()) };
+        let key = self.fingerprint_key();
+        let is_of_file = |(run, it): &(u32, Run)| it.fingerprint == key.pay_file(*run, rows).fingerprint;
+        let is_own = abandoned_in(runs, period).any(is_of_file);
+        for rival @ &(other, ref record) in runs.iter().filter(|(other, it)| it.period(*other) != period) {
+            let is_open = record.isAbandoned && still_unpaid(runs, other, record) != 0;
+            if is_open && (!is_own || other > period || is_of_file(rival)) {
+                return Err(Error::RestOfEither { run, other });
+            }
+        }
+        Ok(())
     }
 
     /// A firm without bonuses has the same file every month, so whether that is meant is for a person to say.
@@ -341,11 +357,19 @@ fn still_unpaid(runs: &History, run: u32, record: &Run) -> u32 {
     record.unpaid().saturating_sub(rests.map(|(_, it)| it.workersPaid).sum())
 }
 
-/// Whether these options would have begun a new period, where `run` went on with one that was left open.
-fn asks_for_new_pay(options: &PayOptions, runs: &History, run: u32, period: u32) -> bool {
-    let mut earlier = abandoned_in(runs, period).filter(|(other, _)| *other < run).peekable();
-    let is_unsaid = options.period.is_none() && !options.rest;
-    is_unsaid && earlier.peek().is_some() && earlier.all(|(other, _)| options.despite_runs.contains(other))
+/// The period that `run` stays in if it names none: that of the run before, if an abandoned run has left it open.
+fn open_period(runs: &History, run: u32, options: &PayOptions) -> Option<u32> {
+    let (before, record) = runs.iter().find(|(other, _)| *other < run)?;
+    let period = record.period(*before);
+    let mut abandoned = abandoned_in(runs, period);
+    let is_open = abandoned.any(|(other, _)| *other < run && !options.despite_runs.contains(other));
+    (is_open && options.period.is_none()).then_some(period)
+}
+
+/// Whether `run` pays for an earlier period, which these options would not have chosen had they begun it.
+fn is_unasked_rest(runs: &History, run: u32, record: &Run, options: &PayOptions) -> bool {
+    let (period, is_said) = (record.period(run), options.period.is_some() || options.rest);
+    !is_said && period != run && open_period(runs, run, options) != Some(period)
 }
 
 fn refuse_unfinished(run: u32, record: &Run) -> Result<(), Error> {
