@@ -20,7 +20,7 @@ The admitted limits have numbers.
 | 6 | One account that logs 7 MB a block makes the ledger send 2 Gbit/s. | **Not shown** to break L16. In one run on loopback, an account logged 7 MB in each block while 36 readers fetched the receipts. Each of another sender's six transactions was in the next block, and no reader ended behind. The traffic is real, since every follower must check every receipt (L18), and a thinner link would make nodes late. No such link was tried. The threat model now gives the bandwidth. |
 | 7 | Under junk an operator stays `backfilling` for hours, and frees no abandoned value. | **No bug.** O6 and O7 hold: it votes meanwhile, and only the junk that it skipped counts, of which the oldest always has its share (Q7). Run in the engine: `under_endless_junk_it_works_at_once_and_becomes_complete_and_then_frees_abandoned_values`. Until then it refuses look-ups of handles that it lacks, and keeps the values of reverted blocks on disk. |
 | 8 | With no registrar, or one that grants on request, anyone can delay all work, and operators stop reading blocks at 3.6 GB. | **Open:** [free-sponsors](bug-free-sponsors.md). It breaks "nobody can hold up a payslip", and no order of work can cure it. The delay was run in the engine. The stop at 3.6 GB was only read: blocks wait on the ledger, and are read as the backlog drains (B10). |
-| 9 | A refill above 1 can be parked and released at once. | **Partly fixed:** [parked-refill](bug-parked-refill.md). Run in the engine. Neither work that is parked behind a chain nor work that is saved during a rush holds up payslips any more. A chain that grows faster than one slot still holds up checkpoints. |
+| 9 | A refill above 1 can be parked and released at once. | **Partly fixed:** [parked-refill](bug-parked-refill.md). Run in the engine. Neither work that is parked behind a chain nor work that is saved during a rush holds up payslips any more, unless they build on it. A chain that grows faster than one slot still holds up checkpoints. |
 | 10 | After all operators are wiped, one covered operation on old junk puts all that junk ahead of salaries. | **Fixed**, as [junk-before-salaries](bug-junk-before-salaries.md). Its two tests were run again. |
 | 11 | One contract can take all 256 places for long chains. | **Fixed:** [long-chain-places](bug-long-chain-places.md). Run in the engine. |
 | 12 | A bad gateway makes key nodes read old blocks, which pushes out their marks. | **Fixed:** [old-blocks-push-out-marks](bug-old-blocks-push-out-marks.md). Run on the key node's state machine. |

@@ -17,8 +17,9 @@ Two variants were worse for honest firms when everyone in `rush`, seed 43742, as
 
 **Parked work** now waits in lines of its own, and takes at most half of the time while other covered work waits. Before, it passed all statements if it was requested, and all newer unrequested work if it was not. A quarter was tried too, and took the slowest sum of `rush-mixed` from 34.5 to 43.7 s. With 6% that was 52.8 s, where 50 is allowed.
 
-**What is open.** A chain takes one slot. A sponsor that gains more than one core-second a second can lengthen it faster than that, and the covered checkpoint of every block that holds a link waits for it, with the payments of that block. docs/quotas.md promises at most Q seconds. With a bucket of 10 and a refill of 3, it was 72 s after 40 blocks, and it grows for as long as the sponsor goes on. No payslip waits for it.
+**What is open.** A chain takes one slot. A sponsor that gains more than one core-second a second can lengthen it faster than that, and the covered checkpoint of every block that holds a link waits for it, with the payments of that block. docs/quotas.md promises at most Q seconds. With a bucket of 10 and a refill of 3, it was 72 s after 40 blocks in the engine, whose jobs ran a little past each second, and it grows for as long as the sponsor goes on. No payslip waits for it.
 No order of work can cure that, since the links are serial and a checkpoint covers its whole block. The executor would have to refuse such refills, or each sponsor would need checkpoints of its own. Neither was tried.
+A payslip can also wait for another sponsor's late work, while payslips alone fill the slots, and for up to 1,800 blocks. It must build on a value that the other made, or be asked for late itself and use an uncomputed constant that the other emitted first. Its own sponsor's late payslips then wait behind it. By reading, the payroll has no such value: its only constant is zero, which every firm has used since it was created.
 
 **Cost.** A marked value at the end of an honest long chain now waits for payslips. The simulated waits of `rush`, `rush-mixed`, `outage`, `overload`, `deep-chains` and `hostile-tenants` on seed 43742 are the same with and without the first fix.
 The later two were simulated on seeds 43741 and 43742 (`--example payday`). `rush`, `outage`, `overload`, `stampede`, `deep-chains` and `hostile-tenants` keep their p99 and their longest wait in every class. In `rush-mixed` payslips do too, and the slowest sum takes 36.7 and 37.8 s, not 34.5 and 36.2.
@@ -31,11 +32,11 @@ Large firms pay when all their workers ask late in a rush that payslips alone fi
 | 10 | 7.0, the same; 10.1 to 19.7 | 7.0 to 14.2; 12.3 to 21.6 | 16.3 to 25.7; 33.8 to 38.9 |
 | 20 | 7.0 and 7.0, the same | 7.0, the same; 7.0 to 11.4 | 8.7 to 11.0; 27.8 to 32.5 |
 
-Each operation in memory takes about 16 bytes more. No run on real processes measured any of this.
+Each operation in memory takes about 24 bytes more. No run on real processes measured any of this.
 
 **Test.** `a_sponsor_cannot_park_its_refill_and_release_it_ahead_of_a_payslip`, which is the first case, lost its mark. Its steps moved into helpers, and its limit is the same. In `parked_work_of_great_age_passes_payslips_only_by_its_share`, all 4,800 parked products passed without the fix. `a_sponsor_cannot_save_its_refill_in_a_rush_and_release_it_ahead_of_a_payslip` lost its mark, and is otherwise unchanged.
 `saved_work_does_not_hold_up_a_rush_of_payslips` and `parked_work_leaves_statements_and_checkpoints_half_of_the_slots` fail without their fixes. `cheap_work_that_is_due_takes_no_saved_work_along_in_its_job` fails without the rule for jobs, and `a_firm_that_asks_late_has_a_slot_while_other_payslips_could_take_all` without that for lanes, or with a slower pace. `a_few_late_payslips_keep_their_place` fails if all late work goes to the back. `work_that_is_asked_for_in_time_does_not_gather_behind_late_work` failed on the first version.
-`a_chain_holds_up_the_checkpoint_of_a_payment_for_no_longer_than_its_sponsors_bucket_is_worth` shows what is open, and is expected to fail.
+`a_chain_holds_up_the_checkpoint_of_a_payment_for_no_longer_than_its_sponsors_bucket_is_worth` and `nor_if_that_payslip_is_asked_for_late` show what is open, and are expected to fail.
 
 **Attack.** An independent review looked for honest values that lose their rank. By reading, no payslip of the payroll can: net pay builds on the salary, the bonus and the debt, and on no sum of earlier months.
 **The fix had parked running balances,** which docs/contracts.md gives as the example of a mark. Each link took over its operand's figure, with all links that had been finished since. So a balance that was always a quarter of a second behind counted as parked after 3 s of links in all, until it had once caught up, and it waited 30 s behind later payslips. The link that would park the next one now adds up the unfinished work beneath it, within the block's allowance for walks. `a_running_balance_that_is_always_a_little_behind_stays_a_payslip` failed before that. A balance that does fall 3 s behind, or comes to that link when its sponsor has no allowance left, stays parked until its newest link is finished: otherwise one addition could free any parked work.
@@ -44,6 +45,22 @@ A second independent review could not unpark saved work with that repair. By rea
 This costs up to twice as many links walked for these figures in a block, whose time was not measured. By reading, many sponsors together can still shrink a share: with 200 in one block it is 500 links, so a balance that is further behind than that needs the common allowance. That takes their quotas, or [a network where sponsors are free](bug-free-sponsors.md).
 An independent review did not break the shares. By reading, a link taken from a share leaves the common allowance as it was, best-effort work cannot spend a share before the block's covered work, and a walk that is cut short never lowers the figure. It ran the two tests above, which passed, and did not play the many sponsors.
 The simulated waits of `rush`, `deep-chains` and `hostile-tenants` on seed 43742 are the same with and without the first repair, and were not compared for the shares. The first case's test has the same numbers and limit as before.
-The pace of late payslips and the share of parked work are not yet attacked.
+Another independent review looked for honest payslips that the pace slows, and compared each case with the pace turned off. It simulated `rush`, `overload`, `outage` and `stampede` on both seeds, and ran the rest in the engine. The pace cost something only where payslips alone filled the slots, and small firms never paid. These are the longest waits:
+
+| Case | Without the pace | With it |
+|---|---|---|
+| No request reaches operators for 75 s | 7.0 to 28.9 s | The same |
+| The same for 20 s | 19.5 s in `overload`, 20.6 s in `rush` | 36.8 and 27.4 s; the other six runs were the same |
+| The largest firm alone asks 10 or 20 blocks late | For that firm, 7.0 s in `rush`, and 7.0 to 29.9 s in `overload` | Up to 22.6 s, and 10.4 to 38.5 s; `outage` and `stampede` were the same |
+| Five reorganizations of six blocks, on 8 full slots | 2 s | The same |
+| A restart after 20 s on 8 full slots, with requests at once or 5 s later | 24 s | The same |
+| The same with requests 12 s later, though key nodes reconnect every 0.3 s | 24 s | 61 s |
+| On 8 nearly full slots, 500 salaries are set in a rush and paid 30 s later, 25 or 100 a second | 1 or 9 s | 8 or 70 s |
+
+The last row is a cost to payslips that are asked for in time: nobody had asked for their salaries, so those are late. By arithmetic, 96 slots take in 120 such salaries a second from each firm. The review kept the pace, since the delay that a hostile sponsor could cause without it had no bound, and fell on everyone.
+It found no stall. The random histories passed with marks added, everything late and work ageing after five blocks. By reading, it found no way round the pace but more sponsors, and no fault in the share of parked work. It agrees that no order can cure the open chain: 120 s of serial links cannot be done in 40.
+**The pace had let one sponsor put off another's payslip.** A constant has one handle for all, and stayed the work of whoever emitted it first. So a sponsor could emit it in a rush, at the end of its own late work, and a payslip that used it waited over 30 s, though it was asked for in time. Now an operation that is paid for again is not late. `a_sponsor_cannot_put_off_the_payslip_of_another_by_emitting_its_constant_first` failed before that.
+**Late work had also lost its right to pass everything after 1,800 blocks,** against Q7. It then only joined the back of the payslips' line. It now ages in a line of its own, in the ledger's order. `late_payslips_of_great_age_pass_everything_like_other_work` failed before that.
+The simulated waits of `rush`, `rush-mixed`, `outage`, `overload`, `deep-chains` and `hostile-tenants` on seed 43742 are the same with and without these two repairs, whether everyone asks at once or 10 blocks late. Those repairs have not been attacked.
 
 **Commits.** b3f144f, d2c039a, 4c7669e.

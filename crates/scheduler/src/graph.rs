@@ -55,6 +55,8 @@ pub struct Node {
     pub covered_in: u64,
     /// How much work had been handed out by then. It counts before `position`, and is more for a late payslip.
     pub due_us: u64,
+    /// The same figure when it was last paid for, before it became a payslip's.
+    pub paid_us: u64,
     pub work_us: u64,
     /// The longest path of unfinished operations that led here when the node was added.
     pub depth: u32,
@@ -73,6 +75,10 @@ impl Node {
     /// Idle slots cannot do work that waits behind a long chain. So no quota bounds how much of it gets ready at once.
     pub fn is_parked(&self, long_chain_ms: u64) -> bool {
         u64::from(self.path_us) >= long_chain_ms * 1000
+    }
+
+    pub fn is_put_off(&self) -> bool {
+        self.due_us > self.paid_us
     }
 
     pub fn is_listed_in(&self, covered_block: u64) -> bool {

@@ -99,8 +99,9 @@ impl Link {
 
 fn bypass(graph: &mut Graph, stretch: &[Link], changed: &mut Vec<Handle>) {
     let [first, .., last] = stretch else { return };
-    let Some(&Node { home, sponsor, priority, position, covered_in, due_us, work_us, path_us, .. }) =
-        graph.get(last.result)
+    let Some(&Node {
+        home, sponsor, priority, position, covered_in, due_us, paid_us, work_us, path_us, ..
+    }) = graph.get(last.result)
     else {
         return;
     };
@@ -120,6 +121,7 @@ fn bypass(graph: &mut Graph, stretch: &[Link], changed: &mut Vec<Handle>) {
             position,
             covered_in,
             due_us,
+            paid_us,
             work_us,
             depth: 0,
             path_us,

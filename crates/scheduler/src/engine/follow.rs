@@ -120,6 +120,7 @@ impl<A: Archive> Engine<A> {
                 position: self.next_position,
                 covered_in: 0,
                 due_us: 0,
+                paid_us: 0,
                 work_us: self.capacity.costs.work_us(operation),
                 depth: deepest.unwrap_or(0).saturating_add(1),
                 path_us: self.path_to(operation, sponsor),
@@ -135,9 +136,11 @@ impl<A: Archive> Engine<A> {
         {
             self.next_position += 1;
             (node.sponsor, node.covered_in, node.position) = (sponsor, self.head, self.next_position);
-            node.due_us = self.queue.now_us();
+            (node.due_us, node.paid_us) = (self.queue.now_us(), self.queue.now_us());
             may_be_ready = true;
             self.inherit_urgency(handle);
+        } else if tier == Tier::Covered {
+            self.queue.pay_again(&mut self.graph, handle);
         }
         if is_promoted && self.history.is_some() {
             let expected = operation.operands().filter(|&operand| self.graph.is_expected(operand));

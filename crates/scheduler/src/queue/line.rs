@@ -24,6 +24,11 @@ impl Line {
         self.entries.push(Reverse((node.due_us, node.position, handle)));
     }
 
+    /// For a line in the ledger's order alone.
+    pub fn push_by_age(&mut self, node: &Node, handle: Handle) {
+        self.entries.push(Reverse((0, node.position, handle)));
+    }
+
     pub fn head<'a>(&mut self, graph: &'a Graph) -> Option<(Handle, &'a Node)> {
         loop {
             let &Reverse(entry) = self.entries.peek()?;

@@ -40,6 +40,8 @@ pub enum Turn {
     Parked(Priority),
     /// The same as `Parked`, on the share of work of great age.
     AgedParked(Priority),
+    /// Late payslips of great age.
+    AgedPutOff,
 }
 
 impl Turn {
@@ -50,6 +52,8 @@ pub struct Queue {
     /// By priority.
     lines: [Line; Priority::ALL.len()],
     parked_lines: [Line; Priority::ALL.len()],
+    /// Payslips that the pace has moved back in their line. They age from when they were covered, like all work.
+    put_off: Line,
     lanes: [Lane; 3],
     pace: Pace,
     best_effort: Share,
@@ -75,6 +79,7 @@ impl Queue {
         Self {
             lines: Priority::ALL.map(Line::new),
             parked_lines: Priority::ALL.map(Line::new),
+            put_off: Line::new(Priority::Awaited),
             pace: Pace::new(policy, capacity.slots),
             lanes: lanes.map(|(priority, policy)| Lane::new(priority, policy, capacity.slots)),
             best_effort: Share::new(policy.best_effort_percent, BEST_EFFORT_BURST_US),
@@ -109,14 +114,26 @@ impl Queue {
     /// Counts a node that has just been given its priority toward its sponsor's load, and toward its pace.
     /// Its operands must have been counted before it.
     pub fn charge(&mut self, graph: &mut Graph, handle: Handle) {
-        let operands = graph.get(handle).into_iter().flat_map(|node| node.operation.operands());
-        let operands_due_us = operands.filter_map(|it| Some(graph.get(it)?.due_us)).max().unwrap_or(0);
+        let operands_due_us = operands_due_us(graph, handle);
         let Some(node) = graph.get_mut(handle) else { return };
         if let Some(lane) = self.lane(node.priority) {
             lane.loads.charge(node.sponsor, node.work_us);
         }
         if node.priority == Priority::Awaited {
             self.pace.admit(node, operands_due_us);
+        }
+    }
+
+    /// An operation that is paid for again is not late. Otherwise a sponsor could emit another's constant first, and so
+    /// put off the payslips that use it.
+    pub fn pay_again(&mut self, graph: &mut Graph, handle: Handle) {
+        let (now_us, operands_due_us) = (self.pace.now_us, operands_due_us(graph, handle));
+        let Some(node) = graph.get_mut(handle) else { return };
+        if node.priority < Priority::Awaited {
+            node.paid_us = now_us;
+        } else if node.due_us > now_us && operands_due_us <= now_us {
+            node.due_us = now_us;
+            self.offer(graph, handle);
         }
     }
 
@@ -133,6 +150,9 @@ impl Queue {
         let is_parked = node.priority > Priority::BestEffort && node.is_parked(self.long_chain_ms);
         let lines = if is_parked { &mut self.parked_lines } else { &mut self.lines };
         lines[node.priority as usize].push(node, handle);
+        if node.is_put_off() && !is_parked {
+            self.put_off.push_by_age(node, handle);
+        }
         if let Some(lane) = self.lane(node.priority) {
             lane.offer(node, handle);
         }
@@ -155,10 +175,16 @@ impl Queue {
             (!is_parked(node) || self.parked.has_credit(), node.priority.rank(), Reverse(node.position))
         })?;
         let in_turn = if is_parked(most_urgent) { Turn::Parked } else { Turn::Line }(most_urgent.priority);
-        let aged = heads.iter().filter(|node| node.covered_in + self.ageing_blocks < self.head);
+        let put_off = self.put_off.head(graph).map(|(_, node)| node);
+        let aged =
+            heads.iter().chain(&put_off).filter(|node| node.covered_in + self.ageing_blocks < self.head);
         let passing = aged.filter(|node| !is_parked(node) || self.aged_parked.has_credit());
         if let Some(oldest) = passing.min_by_key(|node| node.position) {
-            return Some(if is_parked(oldest) { Turn::AgedParked } else { Turn::Line }(oldest.priority));
+            return Some(match oldest {
+                _ if is_parked(oldest) => Turn::AgedParked(oldest.priority),
+                _ if put_off.is_some_and(|it| it.position == oldest.position) => Turn::AgedPutOff,
+                _ => Turn::Line(oldest.priority),
+            });
         }
         let lane = self.lanes.iter_mut().find_map(|lane| lane.is_open(graph).then_some(lane.priority));
         Some(lane.map_or(in_turn, Turn::Lane))
@@ -174,6 +200,7 @@ impl Queue {
             Turn::Parked(priority) | Turn::AgedParked(priority) => {
                 self.parked_lines[priority as usize].pop(graph)
             }
+            Turn::AgedPutOff => self.put_off.pop(graph),
             Turn::Lane(priority) => self.lane(priority)?.line(graph)?.pop(graph),
         }
     }
@@ -207,6 +234,7 @@ impl Queue {
         self.lines
             .iter()
             .chain(&self.parked_lines)
+            .chain([&self.put_off])
             .map(Line::len)
             .chain(self.lanes.iter().map(Lane::len))
             .sum()
@@ -215,9 +243,15 @@ impl Queue {
     /// An operator that is catching up, or has no workers, only adopts. Then no entry ever comes up.
     fn prune(&mut self, graph: &Graph) {
         self.lines.iter_mut().chain(&mut self.parked_lines).for_each(|line| line.prune(graph));
+        self.put_off.prune(graph);
         self.lanes.iter_mut().for_each(|lane| lane.prune(graph));
         (self.offers, self.kept) = (0, self.entries());
     }
+}
+
+fn operands_due_us(graph: &Graph, handle: Handle) -> u64 {
+    let operands = graph.get(handle).into_iter().flat_map(|node| node.operation.operands());
+    operands.filter_map(|it| Some(graph.get(it)?.due_us)).max().unwrap_or(0)
 }
 
 #[cfg(test)]
@@ -239,6 +273,7 @@ mod tests {
             // Half are old enough for the lane, and half still wait to enter it.
             covered_in: position % 2 * 100,
             due_us: 0,
+            paid_us: 0,
             work_us: 1,
             depth: 1,
             path_us: 0,

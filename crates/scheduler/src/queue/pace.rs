@@ -30,7 +30,7 @@ impl Pace {
     /// What waits for work that is put off is late too, or it would gather there.
     pub fn admit(&mut self, node: &mut Node, operands_due_us: u64) {
         let in_time_us = self.in_time_us();
-        if node.due_us >= in_time_us && operands_due_us <= self.now_us {
+        if node.paid_us >= in_time_us && operands_due_us <= self.now_us {
             return;
         }
         // A sponsor has its percentage or one slot, whichever is more.
@@ -39,9 +39,7 @@ impl Pace {
         let not_before_us = if operands_due_us > self.now_us { operands_due_us } else { in_time_us };
         *until_us = not_before_us.max(*until_us) + takes_us;
         if *until_us > self.now_us {
-            // Work of great age comes at the pace at which it was paid for, so that no checkpoint waits longer.
-            let aged_us = node.due_us + self.policy.ageing_blocks * SECOND_US * self.slots;
-            node.due_us = aged_us.min(*until_us);
+            node.due_us = *until_us;
         }
     }
 
@@ -51,7 +49,7 @@ impl Pace {
         self.busy_until_us.retain(|_, until_us| has_payslips && *until_us > in_time_us);
     }
 
-    /// Work that was covered before this is late.
+    /// Work that was paid for before this is late.
     fn in_time_us(&self) -> u64 {
         self.now_us.saturating_sub(self.policy.late_after_s * SECOND_US * self.slots)
     }

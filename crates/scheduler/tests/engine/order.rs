@@ -394,6 +394,50 @@ fn a_few_late_payslips_keep_their_place() {
     assert!(late.iter().all(|&payslip| rig.has(payslip)), "a few late payslips went to the back");
 }
 
+/// Anyone can emit a constant, and it has one handle for all. Sponsor 2 does, and then asks for all its saved work.
+fn pay_with_a_constant_that_another_emitted_first(asks_for_constant: bool, is_asked_late: bool) {
+    let mut rig = rig_with_a_large_firm();
+    let mut saved = save_in_a_rush(&mut rig, |rig| rig.products(2, 100)).concat();
+    let constant = rig.emit(2, Operation::Constant(u64::MAX));
+    longest_wait_in_a_rush_of_payslips(&mut rig, 280);
+    saved.extend(asks_for_constant.then_some(constant));
+    ask_as_payslips(&mut rig, &saved);
+    rig.commit();
+
+    rig.emit(4, Operation::Constant(u64::MAX));
+    let payslip = rig.emit(4, Operation::Mul(constant, 2));
+    if is_asked_late {
+        longest_wait_in_a_rush_of_payslips(&mut rig, 280);
+    }
+    ask_as_payslips(&mut rig, &[payslip]);
+    longest_wait_in_a_rush_of_payslips(&mut rig, 280);
+    assert!(rig.has(payslip), "a payslip waited 30 s for the late work of another sponsor");
+}
+
+#[test]
+fn a_sponsor_cannot_put_off_the_payslip_of_another_by_emitting_its_constant_first() {
+    pay_with_a_constant_that_another_emitted_first(true, false);
+    pay_with_a_constant_that_another_emitted_first(false, false);
+}
+
+// Known issue: parked-refill
+#[test]
+#[should_panic(expected = "for the late work of another sponsor")]
+fn nor_if_that_payslip_is_asked_for_late() {
+    pay_with_a_constant_that_another_emitted_first(false, true);
+}
+
+#[test]
+fn late_payslips_of_great_age_pass_everything_like_other_work() {
+    let mut rig = Rig::with_policy(8, Policy { ageing_blocks: 60, ..Policy::default() });
+    let late = rig.products(1, 2000);
+    // Payslips come twice as fast as they are done, so that the back of their line is far from its front.
+    longest_wait_in_a_rush_of_payslips(&mut rig, 530);
+    ask_as_payslips(&mut rig, &late);
+    (0..2).for_each(|_| _ = longest_wait_in_a_rush_of_payslips(&mut rig, 530));
+    assert!(late.iter().all(|&payslip| rig.has(payslip)), "work of great age waited for newer payslips");
+}
+
 #[test]
 fn parked_work_leaves_statements_and_checkpoints_half_of_the_slots() {
     for is_requested in [true, false] {
