@@ -13,5 +13,6 @@
 **Test.** `web/test/back-button.test.ts`, which is the first case, and passes.
 
 **Attack.** An independent review only read it. Both pages keep what they decrypt below the one component that signs out, and a sign-in that is under way is ended too. It found no hole.
+A second independent review attacked it in Chromium, and it held. No amount and no session was in the page when the browser froze it, at the moment of its return, or six seconds later. It left with a payslip and the headroom open and an advance typed in, with the employer's totals open, and during a decryption that paused key nodes finished afterwards. Nothing came back after a second sign-in on the restored page, with the browser's cache of pages off, or by Back from the site's own links, and no field or storage held an amount. Other browsers, a wallet's sign-in and the process's memory were not tried.
 
 **Commits.** f1f10dd.

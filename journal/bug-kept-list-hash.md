@@ -22,5 +22,6 @@ The client's limit for a payment rose from 600,000 gas to 625,000, and then [to 
 **Test.** `test_aKeptListIsNoEasierToForgeThanAHandle`, which is the first case, now in `KeptLists.t.sol`: it passes. The budgets in `Gas.t.sol` rose by what was measured: a first payment from 420,000 to 443,000, a later one from 250,000 to 253,000, and January's excess from 25,000 to 27,500.
 
 **Attack.** An independent review read the fix, and it held: `recall` compares all 256 bits, and no list hashes to the zero of an empty slot. The budgets rose by no more than the measured cost. The client's new limit was too low for the dearest batch, which it ran: see [dearest-batch](bug-dearest-batch.md).
+A second independent review ran two attacks, and it held. No collision can be computed, so `test_aListWhoseHashDiffersInAnyOneBitIsNotRecalled` writes each of the 256 nearest misses into the slot and tries to recall another's handle. It fails if only 176 bits are compared. `test_noEncodingOfTheCallLendsAHandleThatWasNotHashed` puts that handle after a kept list in raw calls, some with lengths that overflow.
 
 **Commits.** c49d2f3.

@@ -5,6 +5,7 @@ import {Committees} from "../src/Committees.sol";
 import {eint} from "../src/Veil.sol";
 import {Advances} from "../src/apps/payroll/Advances.sol";
 import {PayRuns} from "../src/apps/payroll/PayRuns.sol";
+import {Staff} from "../src/apps/payroll/Staff.sol";
 import {Firm} from "./support/Firm.sol";
 import {vm} from "./support/Test.sol";
 
@@ -107,6 +108,33 @@ contract AdvancesTest is Firm {
         check = _requestAdvance(LIMIT, 0);
         vm.warp(360 days + 1 hours);
         payroll.settleAdvance(check, _attest(check));
+    }
+
+    function test_neitherACopyNorAnotherRequestNorANewHireRenewsAnExpiredRequest() public {
+        // Carl has the very same salary and limit, and so the same headroom.
+        address carl = address(0xc);
+        Staff.Hire[] memory hires = new Staff.Hire[](2);
+        hires[0] = Staff.Hire(ANN, _encrypt(SALARY), _encrypt(LIMIT));
+        hires[1] = Staff.Hire(carl, hires[0].salary, hires[0].limit);
+        payroll.dismiss(ANN);
+        payroll.hire(0, type(uint64).max, hires);
+        _coverLimit();
+        (bytes memory draw, bytes memory remainder) = (_encrypt(LIMIT), _encrypt(0));
+        (uint64 version, eint headroom) = payroll.creditOf(ANN);
+        vm.prank(ANN);
+        eint check = payroll.requestAdvance(_newKey(), version, headroom, draw, remainder);
+
+        vm.warp(1 days);
+        (version,) = payroll.creditOf(carl);
+        vm.prank(carl);
+        eint copy = payroll.requestAdvance(_newKey(), version, headroom, draw, remainder);
+        vm.assertTrue(eint.unwrap(copy) != eint.unwrap(check));
+        _requestAdvance(LIMIT, 0);
+        _assertUnsettled(check, Advances.AdvanceExpired.selector);
+
+        payroll.dismiss(ANN);
+        _hire(ANN, SALARY, hires[0].limit);
+        _assertUnsettled(check, Advances.AdvanceExpired.selector);
     }
 
     function test_aWorkerWithoutALimitHasNoCredit() public {

@@ -97,6 +97,35 @@ contract KeptListsTest is Network {
         vm.assertLe(200, bits);
     }
 
+    /// @dev No such pair of lists can be found, so the test writes the other list's hash itself.
+    function test_aListWhoseHashDiffersInAnyOneBitIsNotRecalled() public {
+        bytes32[] memory loot = _listOf(foreign);
+        vm.record();
+        _assertNotKept("sums", loot);
+        (bytes32[] memory slots,) = vm.accesses(address(executor));
+        bytes32 hash = keccak256(abi.encodePacked(loot));
+        for (uint256 bit; bit < 256; ++bit) {
+            vm.store(address(executor), slots[0], hash ^ bytes32(1 << bit));
+            _assertNotKept("sums", loot);
+        }
+        vm.assertFalse(executor.canUse(foreign, address(this)));
+
+        vm.store(address(executor), slots[0], hash);
+        executor.recall("sums", loot);
+        vm.assertTrue(executor.canUse(foreign, address(this)));
+    }
+
+    function test_noEncodingOfTheCallLendsAHandleThatWasNotHashed() public {
+        uint256[5] memory lengths = [2, 3, 2 + (1 << 251), 2 + (1 << 255), type(uint256).max];
+        for (uint256 i; i < lengths.length; ++i) {
+            bytes memory arguments = abi.encode(bytes32("sums"), 64, lengths[i], list[0], list[1]);
+            (bool isRecalled,) = address(executor)
+                .call(abi.encodePacked(executor.recall.selector, arguments, foreign));
+            vm.assertEq(isRecalled, i == 0);
+            vm.assertFalse(executor.canUse(foreign, address(this)));
+        }
+    }
+
     function _assertNotKept(bytes32 name, bytes32[] memory handles) private {
         vm.expectPartialRevert(AccessList.NotKept.selector);
         executor.recall(name, handles);

@@ -46,6 +46,7 @@ interface Vm {
     function record() external;
     function accesses(address target) external returns (bytes32[] memory, bytes32[] memory);
     function load(address target, bytes32 slot) external view returns (bytes32);
+    function store(address target, bytes32 slot, bytes32 value) external;
     function lastCallGas() external view returns (Gas memory);
     function snapshotState() external returns (uint256 id);
     function revertToState(uint256 id) external returns (bool);
