@@ -43,7 +43,7 @@ impl Subscription for WantResults {
 }
 
 /// From a gateway, or anyone else, to a key node. `cancel` is applied first. A gateway cancels a payslip even if it has
-/// been answered, since until then it counts as demand at an operator that returns.
+/// been answered, since until then it counts as demand at operators that have not voted.
 ///
 /// Each want takes its [`credit`](Want::credit). A subscriber starts with none, and may add a want whenever it has
 /// some left. One that adds a want when it has none loses its stream.

@@ -53,7 +53,7 @@ pub struct Ledger {
     by_hash: HashMap<B256, Arc<Block>>,
     /// After each block of any fork, by its hash.
     access: HashMap<B256, Rc<AccessList>>,
-    quotas: Quotas,
+    pub quotas: Quotas,
 }
 
 impl Ledger {

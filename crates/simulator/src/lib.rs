@@ -23,9 +23,11 @@ mod operator;
 mod quotas;
 mod readers;
 mod session;
+mod straggler;
 mod stream;
 mod view;
 mod votes;
 mod world;
 
+pub use straggler::{Mishap, work_ahead_of_a_straggler};
 pub use world::{Counted, Counts, run};

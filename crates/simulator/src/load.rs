@@ -77,7 +77,7 @@ impl World {
     }
 }
 
-fn request(id: [u8; 32], handles: Vec<Handle>) -> Transaction {
+pub fn request(id: [u8; 32], handles: Vec<Handle>) -> Transaction {
     let (reader, public_key) = (Address::ZERO, B256::ZERO);
     let grantors = vec![Default::default(); handles.len()];
     Transaction::Emit(vec![Event::Requested(Requested {

@@ -39,13 +39,21 @@ pub struct SimOperator {
     pub subscriptions: PerClass<Subscriptions>,
     pub streams: Vec<VoteStream>,
     slots: u64,
+    ageing_blocks: u64,
     /// States that a crash can fall back to, from the empty disk on.
     disks: Vec<Disk>,
 }
 
 impl SimOperator {
-    pub fn new(network: &Network, index: usize, identity: Identity, conduct: Conduct, slots: u64) -> Self {
-        let (engine, recording) = boot(network, index, slots, Disk::default());
+    pub fn new(
+        network: &Network,
+        index: usize,
+        identity: Identity,
+        conduct: Conduct,
+        slots: u64,
+        ageing_blocks: u64,
+    ) -> Self {
+        let (engine, recording) = boot(network, index, slots, ageing_blocks, Disk::default());
         Self {
             identity,
             conduct,
@@ -56,17 +64,24 @@ impl SimOperator {
             subscriptions: PerClass::new(|class| Subscriptions::new(network, class)),
             streams: Vec::new(),
             slots,
+            ageing_blocks,
             disks: vec![Disk::default()],
         }
     }
 }
 
-fn boot(network: &Network, index: usize, slots: u64, disk: Disk) -> (Engine<MemoryArchive>, Recording) {
+fn boot(
+    network: &Network,
+    index: usize,
+    slots: u64,
+    ageing_blocks: u64,
+    disk: Disk,
+) -> (Engine<MemoryArchive>, Recording) {
     // Half of the operators have room for only a few best-effort programs.
     let best_effort_window_bytes = if slots.is_multiple_of(2) { 4000 } else { 1 << 20 };
     let policy = Policy {
         long_chain_ms: 500,
-        ageing_blocks: 10,
+        ageing_blocks,
         total_lane: LanePolicy { after_blocks: 5, ..Policy::default().total_lane },
         best_effort_window_bytes,
         ..Policy::default()
@@ -171,7 +186,7 @@ impl World {
     }
 
     /// Comes back on its newest synced state, on an older one, or on an empty disk.
-    fn crash_operator(&mut self, index: usize) {
+    pub fn crash_operator(&mut self, index: usize) {
         self.counts.add(Counted::Crashes, 1);
         self.count_work(index);
         let operator = &mut self.operators[index];
@@ -189,7 +204,8 @@ impl World {
         operator.process = Process::new(&self.network, index, disk.settled, Start::Unasked);
         operator.subscriptions = PerClass::new(|class| Subscriptions::new(&self.network, class));
         operator.streams.clear();
-        (operator.engine, operator.recording) = boot(&self.network, index, operator.slots, disk);
+        (operator.engine, operator.recording) =
+            boot(&self.network, index, operator.slots, operator.ageing_blocks, disk);
     }
 
     fn dispatch(&mut self, index: usize) {

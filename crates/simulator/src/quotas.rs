@@ -8,7 +8,7 @@ use veilpay_protocol::{Block, Event, Handle, Program, ProgramId};
 
 pub struct Quotas {
     rng: ChaCha8Rng,
-    best_effort_share: f64,
+    pub best_effort_share: f64,
 }
 
 /// For each handle, every program that made it. A contract may hold its right from any of them.

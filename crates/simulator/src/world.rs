@@ -23,6 +23,8 @@ const GATEWAY_TICK_MS: u64 = 50;
 pub const STORM_MS: u64 = 40_000;
 const CALM_MS: u64 = 200_000;
 const CALL_TIMEOUT_MS: u64 = 3000;
+/// Far fewer than in production, so that work ages within a storm.
+const AGEING_BLOCKS: u64 = 10;
 /// Key nodes never hear from each other, so two of two, or of three, show as much as nine of thirteen.
 const KEY_THRESHOLD: usize = 2;
 /// Readers ask the first first, and hedge with the second.
@@ -124,19 +126,7 @@ pub struct World {
 
 pub fn run(seed: u64) -> Counts {
     let mut world = World::new(seed);
-    world.every(BLOCK_MS, Rc::new(World::ledger_tick));
-    for index in 0..world.operators.len() {
-        world.every(TICK_MS, Rc::new(move |world| world.operator_tick(index)));
-    }
-    for index in 0..world.key_nodes.len() {
-        world.every(TICK_MS, Rc::new(move |world| world.key_node_tick(index)));
-        world.every(TICK_MS, Rc::new(move |world| world.ask_for_everything(index)));
-    }
-    for index in 0..GATEWAYS {
-        world.every(TICK_MS, Rc::new(move |world| world.gateway_follows_ledger(index)));
-        world.every(GATEWAY_TICK_MS, Rc::new(move |world| world.gateway_tick(index)));
-    }
-    world.every(2 * GATEWAY_TICK_MS, Rc::new(World::readers_tick));
+    world.start();
     if world.rng.gen_bool(0.3) {
         // The first gateway never answers, so the second has to do it all.
         world.gateways[0].view.away_until_ms = u64::MAX;
@@ -153,7 +143,7 @@ pub fn run(seed: u64) -> Counts {
 }
 
 impl World {
-    fn new(seed: u64) -> Self {
+    pub fn new(seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let (size, quorum) =
             [(4, 3), (4, 3), (4, 3), (7, 5), (7, 5), (7, 5), (7, 5), (20, 14)][rng.gen_range(0..8)];
@@ -198,7 +188,7 @@ impl World {
         Self {
             operators: operators
                 .map(|(index, (identity, conduct))| {
-                    SimOperator::new(&network, index, identity, conduct, rng.gen_range(1..12))
+                    SimOperator::new(&network, index, identity, conduct, rng.gen_range(1..12), AGEING_BLOCKS)
                 })
                 .collect(),
             key_nodes: (0..key_nodes)
@@ -221,6 +211,22 @@ impl World {
             ledger,
             rng,
         }
+    }
+
+    pub fn start(&mut self) {
+        self.every(BLOCK_MS, Rc::new(Self::ledger_tick));
+        for index in 0..self.operators.len() {
+            self.every(TICK_MS, Rc::new(move |world| world.operator_tick(index)));
+        }
+        for index in 0..self.key_nodes.len() {
+            self.every(TICK_MS, Rc::new(move |world| world.key_node_tick(index)));
+            self.every(TICK_MS, Rc::new(move |world| world.ask_for_everything(index)));
+        }
+        for index in 0..GATEWAYS {
+            self.every(TICK_MS, Rc::new(move |world| world.gateway_follows_ledger(index)));
+            self.every(GATEWAY_TICK_MS, Rc::new(move |world| world.gateway_tick(index)));
+        }
+        self.every(2 * GATEWAY_TICK_MS, Rc::new(Self::readers_tick));
     }
 
     pub fn ledger_calls(&self) -> Calls<'_> {

@@ -1,5 +1,5 @@
 use rayon::prelude::*;
-use veilpay_simulator::{Counted, Counts, run};
+use veilpay_simulator::{Counted, Counts, Mishap, run, work_ahead_of_a_straggler};
 
 #[test]
 fn three_hundred_seeds_keep_every_invariant_and_reach_every_hazard() {
@@ -45,4 +45,11 @@ fn a_seed_replays_exactly() {
     for seed in 0..8 {
         assert_eq!(run(seed), run(seed));
     }
+}
+
+#[test]
+fn a_payslip_that_too_few_key_nodes_lack_does_not_wait_for_the_rush() {
+    let ahead = [Mishap::Wiped, Mishap::WipedBetweenCalls, Mishap::Paused]
+        .map(|mishap| (mishap, [0, 1, 2, 3].map(|seed| work_ahead_of_a_straggler(seed, mishap))));
+    assert!(ahead.iter().flat_map(|it| it.1).all(|percent| percent < 25), "of the backlog: {ahead:?}");
 }

@@ -46,6 +46,14 @@ struct Place {
     wants: usize,
 }
 
+/// A want that stands at operators whatever is known here. Other key nodes may lack their votes, and be too few to make
+/// a demand.
+#[derive(Default)]
+struct Standing {
+    reasons: usize,
+    told: NodeSet,
+}
+
 /// What an open stream to one operator has yet to be told.
 #[derive(Default)]
 struct Link {
@@ -53,7 +61,7 @@ struct Link {
     untold: HashMap<Flow, u64>,
     /// The same flows, in the order of their turns. A turn is as many handles as one request may have.
     turns: VecDeque<Flow>,
-    /// Handles that are wanted only to count as the operator's demand. Its vote ends such a want.
+    /// Standing wants that have no place in a flow.
     decided: BTreeSet<Handle>,
     cancel: Vec<Handle>,
     fetch: Vec<Handle>,
@@ -81,6 +89,9 @@ pub struct CiphertextFetcher {
     /// Their places.
     by_flow: BTreeMap<(Flow, u64), Handle>,
     last_serial: u64,
+    standing: HashMap<Handle, Standing>,
+    /// Those that have lost their last reason since the last poll. An answer gives one back at once.
+    lapsed: Vec<Handle>,
     proofs_due: BTreeSet<(u64, Handle)>,
     fetches_due: BTreeSet<(u64, Handle)>,
     links: Vec<Option<Link>>,
@@ -99,6 +110,8 @@ impl CiphertextFetcher {
             undecided: BTreeMap::new(),
             by_flow: BTreeMap::new(),
             last_serial: 0,
+            standing: HashMap::default(),
+            lapsed: Vec::new(),
             proofs_due: BTreeSet::new(),
             fetches_due: BTreeSet::new(),
             links: (0..operators).map(|_| None).collect(),
@@ -142,7 +155,7 @@ impl CiphertextFetcher {
         if places[at].wants == 0 {
             let left = places.remove(at);
             self.by_flow.remove(&(flow, left.serial));
-            let links = self.links.iter_mut().flatten();
+            let links = self.links.iter_mut().flatten().filter(|_| !self.standing.contains_key(&handle));
             let told = links.filter(|link| link.was_told([&left]) && !link.was_told(&*places));
             told.for_each(|link| link.cancel.push(handle));
         }
@@ -152,28 +165,37 @@ impl CiphertextFetcher {
         self.take(handle);
     }
 
+    /// Keeps the handle wanted at every operator that has not voted, until as many calls of [`Self::stand_down`].
+    pub fn stand_by(&mut self, handle: Handle) {
+        if !self.standing.contains_key(&handle) && !is_undecided(&self.wanted, handle) {
+            self.links.iter_mut().flatten().for_each(|link| _ = link.decided.insert(handle));
+        }
+        self.standing.entry(handle).or_default().reasons += 1;
+    }
+
+    pub fn stand_down(&mut self, handle: Handle) {
+        let standing = self.standing.get_mut(&handle).expect("it was stood by");
+        standing.reasons -= 1;
+        self.lapsed.extend((standing.reasons == 0).then_some(handle));
+    }
+
     pub fn wanted(&self) -> usize {
         self.wanted.len()
     }
 
-    /// A new stream is told of all that is undecided, so an operator that has been repaired votes again.
+    /// A new stream is told of all that is undecided or stands, so an operator that has been repaired votes again.
     pub fn on_stream(&mut self, operator: usize, is_open: bool, now_ms: u64) {
         self.links[operator] = is_open.then(Link::default);
         if let Some(link) = &mut self.links[operator] {
             let after = |(key, _): &(&(Flow, u64), _)| self.by_flow.range((key.0, u64::MAX)..).next();
             let firsts = std::iter::successors(self.by_flow.first_key_value(), after);
             firsts.for_each(|(&(flow, serial), _)| link.owe(flow, serial));
+            for (&handle, standing) in &mut self.standing {
+                standing.told = standing.told.without(operator);
+                link.decided.extend((!is_undecided(&self.wanted, handle)).then_some(handle));
+            }
         }
         self.sources.on_reply(operator, |_| true, now_ms);
-    }
-
-    /// Tells a new stream of these handles too, although their digests are known.
-    pub fn remind(&mut self, operator: usize, handles: impl Iterator<Item = Handle>) {
-        let is_undecided = |it: &Wanted| matches!(it.stage, Stage::Digest { .. });
-        if let Some(link) = &mut self.links[operator] {
-            link.decided =
-                handles.filter(|handle| !self.wanted.get(handle).is_some_and(is_undecided)).collect();
-        }
     }
 
     pub fn next_message(&mut self, operator: usize, now_ms: u64) -> Option<WantResults> {
@@ -199,6 +221,9 @@ impl CiphertextFetcher {
                     }
                 }
                 untold.next().into_iter().for_each(|(&(_, next), _)| link.owe(flow, next));
+            }
+            for handle in &message.add {
+                self.standing.entry(*handle).and_modify(|it| it.told = it.told.with(operator));
             }
             if !message.add.is_empty() || !message.cancel.is_empty() {
                 link.next_ms = now_ms + PACE_MS;
@@ -271,6 +296,7 @@ impl CiphertextFetcher {
 
     /// Hands out the fetches that are due, and returns the proofs to ask of each operator.
     pub fn poll(&mut self, now_ms: u64) -> Vec<(usize, Vec<Handle>)> {
+        self.cancel_lapsed();
         self.assign_fetches(now_ms);
         while let Some(handle) = pop_due(&mut self.proofs_due, now_ms) {
             let Some(Wanted { stage: Stage::Digest { serial, ballot, proof_rounds, .. }, due_ms }) =
@@ -288,6 +314,17 @@ impl CiphertextFetcher {
         let handles = |serials: Vec<u64>| serials.iter().map(|serial| self.undecided[serial]).collect();
         let provers = self.provers.iter_mut().enumerate();
         provers.filter_map(|(operator, prover)| Some((operator, handles(prover.next_call()?)))).collect()
+    }
+
+    fn cancel_lapsed(&mut self) {
+        for handle in self.lapsed.drain(..) {
+            let Some(&Standing { reasons: 0, told }) = self.standing.get(&handle) else { continue };
+            self.standing.remove(&handle);
+            for (operator, link) in open(&mut self.links) {
+                link.decided.remove(&handle);
+                link.cancel.extend(told.contains(operator).then_some(handle));
+            }
+        }
     }
 
     /// Voters are tried first; then anyone, since the voters may have gone since; then all over again. Each round asks
@@ -341,8 +378,8 @@ impl CiphertextFetcher {
         self.fetches_due.insert((now_ms, handle));
     }
 
-    /// Ends a handle's present stage, and tells the operators. Those that have voted are told too: the vote may have
-    /// answered an earlier want, or come on an earlier stream.
+    /// Ends a handle's present stage, and tells the operators unless its want stands. Those that have voted are told
+    /// too: the vote may have answered an earlier want, or come on an earlier stream.
     fn take(&mut self, handle: Handle) {
         let Some(Wanted { stage, due_ms }) = self.wanted.remove(&handle) else { return };
         let timer = (due_ms.unwrap_or_default(), handle);
@@ -354,9 +391,22 @@ impl CiphertextFetcher {
         self.undecided.remove(&serial);
         places.iter().for_each(|place| _ = self.by_flow.remove(&(place.flow, place.serial)));
         ballot.voters().iter().for_each(|operator| self.provers[operator].remove(serial));
-        let told = self.links.iter_mut().flatten().filter(|link| link.was_told(&places));
-        told.for_each(|link| link.cancel.push(handle));
+        let standing = self.standing.get(&handle);
+        for (operator, link) in open(&mut self.links) {
+            match standing {
+                Some(it) => link.decided.extend((!it.told.contains(operator)).then_some(handle)),
+                None => link.cancel.extend(link.was_told(&places).then_some(handle)),
+            }
+        }
     }
+}
+
+fn is_undecided(wanted: &HashMap<Handle, Wanted>, handle: Handle) -> bool {
+    wanted.get(&handle).is_some_and(|it| matches!(it.stage, Stage::Digest { .. }))
+}
+
+fn open(links: &mut [Option<Link>]) -> impl Iterator<Item = (usize, &mut Link)> {
+    links.iter_mut().enumerate().filter_map(|(operator, link)| Some((operator, link.as_mut()?)))
 }
 
 fn proof_due_ms(rounds: usize, now_ms: u64) -> u64 {

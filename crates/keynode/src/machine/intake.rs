@@ -38,7 +38,10 @@ impl KeyNode {
     }
 
     pub fn unsubscribe(&mut self, id: SubscriberId) {
-        let wanted = self.subscribers.get(&id).map(Subscriber::wanted).unwrap_or_default();
+        let Some(subscriber) = self.subscribers.get(&id) else { return };
+        let mut wanted = subscriber.wanted();
+        let answered = self.open_payslips.get(&subscriber.caller).into_iter().flatten();
+        wanted.extend(answered.filter_map(|(&(stream, request), _)| (stream == id).then_some(request)));
         wanted.into_iter().for_each(|request| self.cancel(id, request));
         self.load_order.retain(|&other| other != id);
         if let Some(subscriber) = self.subscribers.remove(&id) {
@@ -61,7 +64,12 @@ impl KeyNode {
         match subscriber.take(request) {
             Some(Place::Unproven(_, unproven)) => self.charge(id, &unproven.want, None),
             Some(Place::Pool(class, path)) => self.pools[class].leave((request, path), id),
-            None => _ = self.open_payslips.get_mut(&subscriber.caller).map(|open| open.pop(&(id, request))),
+            None => {
+                let open = self.open_payslips.get_mut(&subscriber.caller);
+                if let Some(handle) = open.and_then(|open| open.pop(&(id, request))) {
+                    self.pools[Class::Awaited].fetcher.stand_down(handle);
+                }
+            }
         }
     }
 

@@ -36,7 +36,7 @@ use subscriber::{Budget, Subscriber, Wait};
 pub use tally::{CheckedVotes, Evidence};
 pub use want::{CheckedWant, WantChecker};
 
-/// For each gateway. It also bounds the work that a bad one can put first at an operator that returns.
+/// For each gateway, since a bad one may cancel nothing.
 const MAX_OPEN_PAYSLIPS: NonZeroUsize = NonZeroUsize::new(4_096).unwrap();
 
 /// Times are milliseconds on any clock that never runs backward.
@@ -122,18 +122,8 @@ impl KeyNode {
     }
 
     /// The stream of this class to an operator has opened or ended.
-    ///
-    /// Other key nodes may lack its vote on a payslip that has its quorum here, and be too few to make a demand. So a new
-    /// stream is told of every payslip for which a reader still waits.
     pub fn on_stream(&mut self, operator: usize, class: Class, is_open: bool, now_ms: u64) {
-        let pool = &mut self.pools[class];
-        pool.fetcher.on_stream(operator, is_open, now_ms);
-        if is_open && class == Class::Awaited {
-            let answered = self.open_payslips.values().flatten();
-            let answered = answered.filter(|((stream, _), _)| self.subscribers.contains_key(stream));
-            let handles: Vec<_> = answered.map(|(_, &handle)| handle).chain(pool.handles()).collect();
-            pool.fetcher.remind(operator, handles.into_iter());
-        }
+        self.pools[class].fetcher.on_stream(operator, is_open, now_ms);
     }
 
     pub fn on_votes(&mut self, class: Class, votes: &CheckedVotes, now_ms: u64) {
@@ -271,7 +261,11 @@ impl KeyNode {
                 {
                     let open =
                         self.open_payslips.entry(caller).or_insert_with(|| LruCache::new(MAX_OPEN_PAYSLIPS));
-                    open.put((id, request.id), handle);
+                    let fetcher = &mut self.pools[class].fetcher;
+                    fetcher.stand_by(handle);
+                    open.push((id, request.id), handle)
+                        .into_iter()
+                        .for_each(|(_, old)| fetcher.stand_down(old));
                 }
             }
         }

@@ -125,6 +125,9 @@ impl RequestPool {
         let (serial, flow, handles) =
             (self.last_serial, Flow::of(&allowed.request), &allowed.request.handles);
         let ciphertexts = handles.iter().map(|&handle| self.fetcher.want(handle, flow)).collect();
+        if self.class == Class::Awaited {
+            handles.iter().for_each(|&handle| self.fetcher.stand_by(handle));
+        }
         if allowed.block > self.finalized {
             self.unsettled.insert((allowed.block, serial));
         }
@@ -212,11 +215,6 @@ impl RequestPool {
         }
     }
 
-    /// What the requests that are held name.
-    pub fn handles(&self) -> impl Iterator<Item = Handle> {
-        self.entries.values().flat_map(|entry| &entry.allowed.request.handles).copied()
-    }
-
     /// Whether the workers are behind.
     pub fn is_congested(&self) -> bool {
         self.to_seal.total() > SEALING_LIMBS
@@ -302,6 +300,9 @@ impl RequestPool {
             } else {
                 self.fetcher.leave(handle, entry.flow);
             }
+        }
+        if self.class == Class::Awaited {
+            entry.allowed.request.handles.iter().for_each(|&handle| self.fetcher.stand_down(handle));
         }
         entry
     }
