@@ -29,6 +29,8 @@ const BEST_EFFORT_PARTS: u128 = 10;
 const DAY_MS: u128 = 86_400_000;
 /// A turn at that money can take longer to come than a request lasts, so flows keep their places between requests.
 const KEPT_PLACES: NonZeroUsize = NonZeroUsize::new(1 << 16).unwrap();
+/// So can the money for one request. What was saved up for it is kept this long, so that its reader can ask again.
+const KEPT_SAVINGS_MS: u64 = 60_000;
 
 /// The contents of one transaction.
 #[derive(Debug)]
@@ -50,6 +52,8 @@ struct Funds {
     gas_price_wei: u128,
     /// What best effort may still cost.
     spare_wei: u128,
+    /// The cost of the last request that had to wait for money, and until when that is saved up even if it has gone.
+    saving: (u128, u64),
     read_ms: u64,
     /// Best effort was held up or refused for want of money since then.
     ran_short: bool,
@@ -100,7 +104,7 @@ impl RequestPool {
         let earned_wei = part_wei.saturating_mul(read_ms.saturating_sub(before.read_ms).into()) / DAY_MS;
         let spare_wei = (before.spare_wei + given_wei + earned_wei).min(part_wei);
         self.submitter.funds =
-            Some(Funds { balance_wei, gas_price_wei, spare_wei, read_ms, ran_short: false });
+            Some(Funds { balance_wei, gas_price_wei, spare_wei, read_ms, ran_short: false, ..before });
         before.ran_short
     }
 
@@ -173,8 +177,14 @@ impl RequestPool {
                         unpaid.extend(queue.pop().map(|(serial, _)| serial));
                         continue;
                     }
-                    let Some(left_wei) = funds.spare_wei.checked_sub(cost_wei) else { break };
-                    funds.spare_wei = left_wei;
+                    if cost_wei > funds.spare_wei {
+                        funds.saving = (cost_wei, now_ms + KEPT_SAVINGS_MS);
+                    }
+                    let (saving_wei, until_ms) = funds.saving;
+                    if now_ms < until_ms && funds.spare_wei < saving_wei {
+                        break;
+                    }
+                    (funds.spare_wei, funds.saving) = (funds.spare_wei - cost_wei, (0, 0));
                 }
                 let (serial, _) = queue.pop_sharing(Flow::siblings).expect("it has just been seen");
                 gas.spend(whole_cost);

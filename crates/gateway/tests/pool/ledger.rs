@@ -188,6 +188,37 @@ fn a_reader_without_a_quota_who_has_to_ask_again_keeps_its_turn_at_a_poor_gatewa
 }
 
 #[test]
+fn gas_that_was_saved_up_for_a_wide_request_is_kept_while_its_reader_asks_again() {
+    let mut world = poor_gateway(5);
+    let is_served = (0..48).any(|_| {
+        let call = world.sign(&reader(), &[handle(1); 8], |it| it);
+        let id = world.call(&call);
+        world.screen(revocable(NO_QUOTA));
+        let submitted = submitted_after(&mut world, 1);
+        assert_eq!(world.refusal(id), None);
+        world.pool.close(id);
+        submitted.contains(&id)
+    });
+    assert!(is_served, "it was never served");
+}
+
+#[test]
+fn gas_that_was_saved_up_for_a_reader_who_stays_away_goes_to_the_next() {
+    let mut world = poor_gateway(1);
+    let call = world.sign(&reader(), &[handle(1); 8], |it| it);
+    let id = world.call(&call);
+    world.screen(revocable(NO_QUOTA));
+    // The stranger's small requests go first, until they have had as much.
+    let is_saving = (0..10)
+        .any(|_| submitted_after(&mut world, 1).is_empty() && submitted_after(&mut world, 1).is_empty());
+    assert!(is_saving);
+    world.pool.close(id);
+    assert!(world.submitted().is_empty());
+    world.pass(60_000);
+    assert!(!world.submitted().is_empty());
+}
+
+#[test]
 fn a_request_that_expires_while_it_waits_for_gas_is_told_so_and_costs_none() {
     let mut world = poor_gateway(1);
     let (_, id) = world.open(revocable(NO_QUOTA));
