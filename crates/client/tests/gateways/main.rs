@@ -373,6 +373,24 @@ async fn a_claim_keeps_its_place_however_long_the_gateways_queue_is() {
 }
 
 #[tokio::test]
+async fn a_gateway_that_holds_a_claim_for_ever_does_not_hold_its_reader() {
+    let world = World::new();
+    let hash = plaintext_hash(&world.network, world.handle, VALUE.into());
+    let signed = world.key_nodes[..9].iter().map(|node| (node.address(), node.sign(hash)));
+    let reply = ClaimReply { signatures: vec![Signature::concatenate(signed)] };
+    let claims = Arc::new(AtomicUsize::new(0));
+    // The two that are called first hold it.
+    let claim = async move || {
+        if claims.fetch_add(1, Ordering::Relaxed) < 2 {
+            std::future::pending::<()>().await;
+        }
+        Json(reply)
+    };
+    let gateways = [(); 3].map(|()| world.honest_gateway().route(CLAIMS_PATH, post(claim.clone())));
+    world.client(Ledger::default(), gateways).await.decrypt_public(&[world.handle]).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_ciphertext_is_proved_only_by_the_root_on_the_ledger() {
     let world = World::new();
     let proof = InclusionProof {
