@@ -6,12 +6,15 @@ That breaks promises R17 and Q1. With one ether, at a gwei, two contracts would 
 
 **Cause.** A flow lost its place in the queue for gas when its last request left. So a reader was served only if a single call outlasted a whole round of the stranger's flows. And nothing took an expired request out of that queue.
 
-**Fix.** In that queue, a flow that leaves unserved and comes back stands as if it had stayed. That gives a stranger nothing that staying would not. A request that expires while it waits is told so, and costs nothing.
+**Fix.** In that queue, a flow that leaves unserved and comes back stands as if it had stayed. That gives a stranger's flow no turn that staying would not. A request that expires while it waits is told so, and costs nothing.
 
-What is left costs time. Each flow that waits has a turn, and a reader whose turn has come must still stay until the gas for its own request has come back: 95 s for a small one in that example. Requests for several public values at once share one flow with all strangers, so a reader should ask for one at a time, as the documents say.
+What is left costs time. Each flow that waits has a turn, and a reader whose turn has come must still stay, or ask again within a minute, until the gas for its own request has come back: 95 s for a small one in that example. Requests for several public values at once share one flow with all strangers, so a reader should ask for one at a time, as the documents say.
 
 **Cost.** The gateway remembers the places of the last 65,536 flows that left, in about 6 MB at most (worked out). A restart forgets them, and also gives a new tenth.
 
 **Test.** The pool's `a_reader_without_a_quota_who_has_to_ask_again_keeps_its_turn_at_a_poor_gateway` is the first case, and `a_request_that_expires_while_it_waits_for_gas_is_told_so_and_costs_none` the second. Both failed before. `a_place_that_is_kept_is_good_for_one_turn` holds the queue. Nothing was played on real processes.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review saw both tests fail without the fix, and broke it in the pool. A reader whose request cost more than an hour's refill was not served in two days: each time that it asked anew, the stranger's small requests took what had been saved up for it.
+Now those savings are kept for a minute. The money goes on accruing meanwhile, so the others lose only that minute. The tests are `gas_that_was_saved_up_for_a_wide_request_is_kept_while_its_reader_asks_again`, which failed before, and `gas_that_was_saved_up_for_a_reader_who_stays_away_goes_to_the_next`.
+By reading, kept places do give a stranger something: it can hold a turn for each of its contracts, up to 65,536, where the pool has room for about 3,000 that stay. Each is good once, so that costs a reader time only.
+That repair has not been attacked.

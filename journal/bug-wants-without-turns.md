@@ -25,6 +25,9 @@ The move cancels the handle before it asks again, and removes its timers. The te
 
 A fourth review showed the same for any other handle that two flows want. A sponsor who may read a firm's value asked for it first, and 19,200 of its handles stood ahead of the firm's own read.
 The move is gone. A handle now has a place in every flow that wants it, and each operator is told once, in the earliest. So no votes are dropped, and public values need no rule of their own. It costs about 100 bytes more for each wanted handle, and one more look-up for each handle and operator, neither of them measured.
-`fairness::a_sponsor_who_asks_first_for_a_firms_value_does_not_put_it_behind_its_own_backlog` replaces the test of the second review, with the same numbers, and has a private value too, with which it failed before. `operators_go_on_owing_a_handle_for_just_as_long_as_any_flow_wants_it` holds the cancellations. This repair is not yet attacked.
+`fairness::a_sponsor_who_asks_first_for_a_firms_value_does_not_put_it_behind_its_own_backlog` replaces the test of the second review, with the same numbers, and has a private value too, with which it failed before. `operators_go_on_owing_a_handle_for_just_as_long_as_any_flow_wants_it` holds the cancellations.
+
+A fifth review read that repair and found no handle that is left untold or uncancelled. The replaced test, and the one whose body moved into helpers, have the same numbers and assertions as before. With a place for the first flow alone, the replacement and the test of cancellations both failed.
+The simulator, which checks that operators are left with no want, passed the seeds named in [too-few-want-a-payslip](bug-too-few-want-a-payslip.md). A handle's places are searched in a list, so the time grows with the square of the number of tenants that want that one handle. That was not measured.
 
 **Commits.** 82edde3, 03a0400.
