@@ -351,13 +351,17 @@ async fn signatures_that_a_contract_would_refuse_are_not_returned() {
     assert_eq!(mixed.decrypt_public(&[world.handle]).await.unwrap().signatures, right);
 }
 
+fn right_reply(world: &World) -> ClaimReply {
+    let hash = plaintext_hash(&world.network, world.handle, VALUE.into());
+    let signed = world.key_nodes[..9].iter().map(|node| (node.address(), node.sign(hash)));
+    ClaimReply { signatures: vec![Signature::concatenate(signed)] }
+}
+
 /// A claim that is given up loses its place at the gateway. So a time-out would keep it out of any longer queue.
 #[tokio::test]
 async fn a_claim_keeps_its_place_however_long_the_gateways_queue_is() {
     let world = World::new();
-    let hash = plaintext_hash(&world.network, world.handle, VALUE.into());
-    let signed = world.key_nodes[..9].iter().map(|node| (node.address(), node.sign(hash)));
-    let reply = ClaimReply { signatures: vec![Signature::concatenate(signed)] };
+    let reply = right_reply(&world);
     let claims = Arc::new(AtomicUsize::new(0));
     let (counted, queue) = (claims.clone(), Duration::from_secs(17));
     let claim = async move || {
@@ -375,9 +379,7 @@ async fn a_claim_keeps_its_place_however_long_the_gateways_queue_is() {
 #[tokio::test]
 async fn a_gateway_that_holds_a_claim_for_ever_does_not_hold_its_reader() {
     let world = World::new();
-    let hash = plaintext_hash(&world.network, world.handle, VALUE.into());
-    let signed = world.key_nodes[..9].iter().map(|node| (node.address(), node.sign(hash)));
-    let reply = ClaimReply { signatures: vec![Signature::concatenate(signed)] };
+    let reply = right_reply(&world);
     let claims = Arc::new(AtomicUsize::new(0));
     // The two that are called first hold it.
     let claim = async move || {
