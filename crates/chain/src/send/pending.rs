@@ -121,9 +121,9 @@ impl Pending {
         }
     }
 
-    /// Receipts hold no reason, so the call is run again: on its block's state, or on the newest if that is gone.
+    /// Receipts hold no reason, so the call is run again: on its block's state, or on the final one if that is gone.
     async fn reason(&self, block: B256) -> Revert {
-        for tag in [Tag::Hash(block), Tag::Head] {
+        for tag in [Tag::Hash(block), Tag::Finalized] {
             if let Err(RpcError::Reverted(revert)) =
                 self.watcher.rpc().read_state::<Bytes>("eth_call", self.tx.to_json(self.from), tag).await
             {

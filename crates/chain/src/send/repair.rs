@@ -51,8 +51,9 @@ impl Account {
     async fn resend(&self, shared: &Shared, stall: &mut Stall) -> Result<(), RpcError> {
         let (rpc, account) = (&shared.rpc, self.address());
         let Some(&last) = shared.outbox.lock().waiting(account).last() else { return Ok(()) };
+        // A stale backend's nonce among fresh ones would look like movement, and no alert would ever come.
         let (first, pending) =
-            tokio::try_join!(rpc.nonce(account, Tag::Latest), rpc.nonce(account, Tag::Pending))?;
+            tokio::try_join!(rpc.nonce(account, Tag::Head), rpc.nonce(account, Tag::Pending))?;
         let is_alert = stall.observe(first, shared.outbox.lock().head());
         if is_alert {
             shared.refresh_priority_fee().await;

@@ -68,6 +68,21 @@ async fn a_pending_nonce_that_skips_gaps_does_not_hide_lost_transactions() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_stale_backend_does_not_make_an_account_that_stands_still_seem_to_move() {
+    let (bench, _, echo) = bench_with_echo().await;
+    let (losing, asked) = (skipping_gaps(&bench, 1).await, AtomicUsize::new(0));
+    let sender = sender_behind(&bench, move |method, params| match method {
+        "eth_getTransactionCount" if params[1] == "latest" && asked.fetch_add(1, SeqCst) % 2 == 0 => {
+            Handling::Answer(json!("0x0"))
+        }
+        _ => losing(method, params),
+    })
+    .await;
+    let sent = send_notes(&sender, echo, [1]).await;
+    assert_eq!(final_notes(&bench, echo, &sent).await, [1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_stale_backend_does_not_end_the_wait_for_an_earlier_process() {
     let (bench, earlier, echo) = bench_with_echo().await;
     let sent = eventually(send_notes(&earlier, echo, [1]).await[0].included()).await.unwrap().nonce;
@@ -155,6 +170,26 @@ async fn a_stale_backend_does_not_hide_why_a_transaction_reverted() {
     let sent = sender.send(Tx::raw(echo, [1, 2, 3, 4]).gas(GAS)).await.unwrap();
     let error = eventually(sent.finalized()).await.unwrap_err();
     assert!(matches!(&error, SendError::Reverted(revert) if revert.data[..] == [1, 2, 3, 4]), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reverts_reason_is_read_from_a_final_block_when_the_state_of_its_own_is_gone() {
+    let (bench, _, echo) = bench_with_echo().await;
+    let (is_gone, asked) = (AtomicBool::new(true), Arc::new(OnceLock::new()));
+    let ask = asked.clone();
+    let sender = sender_behind(&bench, move |method, params| match method {
+        "eth_call" if is_gone.swap(false, SeqCst) => Handling::ForwardThenFail(-32000, "missing trie node"),
+        "eth_call" => {
+            ask.get_or_init(|| params[1]["blockHash"].as_str().unwrap().parse::<B256>().unwrap());
+            Handling::Forward
+        }
+        _ => Handling::Forward,
+    })
+    .await;
+    let sent = sender.send(Tx::raw(echo, [1, 2, 3, 4]).gas(GAS)).await.unwrap();
+    eventually(sent.finalized()).await.unwrap_err();
+    let height = async |tag| sender.rpc().header(tag).await.unwrap().number;
+    assert!(height(Tag::Hash(*asked.wait())).await <= height(Tag::Finalized).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
