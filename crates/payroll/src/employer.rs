@@ -16,7 +16,7 @@ use std::sync::{
 
 use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_sol_types::{SolCall, SolEvent};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::Serialize;
 use veilpay_chain::{Pending, Receipt, SendError, Sender, Tag, Tx, Watcher};
 use veilpay_client::Client;
@@ -28,7 +28,7 @@ use crate::{
     contract::{self, AMOUNT_LIMBS, DEFAULT_BATCH, FUNDING_LIMBS, Hire, MAX_BATCH, Payroll, Rates},
     firm::DEFAULT_TIMEOUT,
     idempotency::Intent,
-    outcome::{unless_done, within},
+    outcome::{refusing_for_good, unless_done, within},
     rejection::refuse_any,
     sheet::{Row, SheetError, Terms},
 };
@@ -371,8 +371,14 @@ impl Employer {
         }
     }
 
+    async fn send(&self, tx: Tx) -> Result<Pending, Error> {
+        let send = || self.sender.send(tx.clone()).err_into();
+        refusing_for_good(self.firm.timeout, send, || self.sender.simulate(&tx, Tag::Finalized).err_into())
+            .await
+    }
+
     pub(crate) async fn include(&self, tx: Tx) -> Result<Pending, Error> {
-        let pending = self.sender.send(tx).await?;
+        let pending = self.send(tx).await?;
         within(self.firm.timeout, pending.included()).await?;
         Ok(pending)
     }
@@ -380,7 +386,7 @@ impl Employer {
     /// The gas is estimated, so a refusal comes before anything is sent.
     pub(crate) async fn transact(&self, call: impl SolCall) -> Result<(), Error> {
         let tx = Tx::call(self.firm.address(), &call).spare_gas(contract::SPARE_GAS);
-        let receipt = self.finalized(&self.sender.send(tx).await?).await?;
+        let receipt = self.finalized(&self.send(tx).await?).await?;
         refuse_any(self.firm.rejections(&receipt.logs).await)
     }
 

@@ -152,6 +152,14 @@ impl Error {
         matches!(self, Self::Ledger(_) | Self::Client(_))
     }
 
+    /// Whether this is a refusal that another state of the contract might not give.
+    pub(crate) fn rests_on_state(&self) -> bool {
+        match self {
+            Self::Refused(revert) => !revert.data.is_empty(),
+            _ => matches!(self, Self::NoCredit(_) | Self::LimitNotCovered { .. } | Self::OverLimit { .. }),
+        }
+    }
+
     pub(crate) fn is_already_employed(&self) -> bool {
         match self {
             Self::Refused(revert) => matches!(revert.decode(), Some(PayrollErrors::AlreadyEmployed(_))),

@@ -143,11 +143,15 @@ impl Firm {
     }
 
     pub(crate) async fn view<C: SolCall>(&self, call: C) -> Result<C::Return, Error> {
-        Ok(self.rpc().call(self.address(), &call, Tag::Head).await?)
+        self.view_at(call, Tag::Head).await
     }
 
     pub(crate) async fn view_final<C: SolCall>(&self, call: C) -> Result<C::Return, Error> {
-        Ok(self.rpc().call(self.address(), &call, Tag::Finalized).await?)
+        self.view_at(call, Tag::Finalized).await
+    }
+
+    pub(crate) async fn view_at<C: SolCall>(&self, call: C, tag: Tag) -> Result<C::Return, Error> {
+        Ok(self.rpc().call(self.address(), &call, tag).await?)
     }
 
     pub(crate) fn idempotency_key(&self, identity: &Identity, intent: Intent) -> B256 {

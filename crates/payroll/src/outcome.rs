@@ -2,9 +2,13 @@
 
 use std::time::Duration;
 
-use veilpay_chain::{SendError, Sender, Tag};
+use tokio::time::{Instant, sleep};
+use veilpay_chain::{SendError, Sender};
+use veilpay_client::Error as ClientError;
 
 use crate::{Error, When};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// Waits for transactions. One that is neither final nor refused in time may still land.
 pub(crate) async fn within<T>(
@@ -13,6 +17,32 @@ pub(crate) async fn within<T>(
 ) -> Result<T, Error> {
     let late = |_| Error::Unknown(format!("the ledger confirmed nothing in {} s", timeout.as_secs()));
     Ok(tokio::time::timeout(timeout, wait).await.map_err(late)??)
+}
+
+/// Gives what `attempt` gives, but a refusal only once the final state gives the same. Until then it tries again, since
+/// the newest block, which `attempt` reads, may be dropped with whatever the refusal rests on.
+pub(crate) async fn refusing_for_good<T, U, F, G>(
+    timeout: Duration,
+    attempt: impl Fn() -> F,
+    in_final_state: impl Fn() -> G,
+) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+    G: Future<Output = Result<U, Error>>,
+{
+    let started = Instant::now();
+    loop {
+        let refusal = match attempt().await {
+            Err(error) if error.rests_on_state() => error.to_string(),
+            outcome => return outcome,
+        };
+        match in_final_state().await {
+            Err(error) if !error.rests_on_state() || error.to_string() == refusal => return Err(error),
+            _ if started.elapsed() >= timeout => return Err(ClientError::NotFinal.into()),
+            _ => {}
+        }
+        sleep(RETRY_PAUSE).await;
+    }
 }
 
 /// Makes a change, unless the final state shows it as done. That gives `None`.
@@ -31,16 +61,8 @@ pub(crate) async fn unless_done<T, F: Future<Output = Result<bool, Error>>>(
     match change.await {
         // Another process may have been making the same change.
         Err(refusal @ (Error::Refused(_) | Error::OverLimit { .. })) => {
-            let in_blocks = sender.rpc().nonce(sender.address(), Tag::Head).await?;
-            let in_final_blocks = within(timeout, sender.wait_for_earlier()).await?;
-            if is_done().await? {
-                Ok(None)
-            } else if in_final_blocks < in_blocks {
-                // The refusal may rest on what was dropped, which its sender may or may not send again.
-                Err(Error::Unknown("a reorganization dropped another command of this account".into()))
-            } else {
-                Err(refusal)
-            }
+            within(timeout, sender.wait_for_earlier()).await?;
+            if is_done().await? { Ok(None) } else { Err(refusal) }
         }
         changed => changed.map(Some),
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use alloy_primitives::{Address, B256, Bytes};
 use serde::Serialize;
-use veilpay_chain::{SendError, Sender};
+use veilpay_chain::{SendError, Sender, Tag};
 use veilpay_protocol::{Handle, Identity};
 
 use crate::{
@@ -13,7 +13,7 @@ use crate::{
     cover::{Claim, Term},
     firm::open_own,
     idempotency::Intent,
-    outcome::{unless_done, within},
+    outcome::{refusing_for_good, unless_done, within},
     rejection::refuse_any,
 };
 
@@ -59,7 +59,7 @@ impl Worker {
     /// What can still be drawn. It is negative if the limit was lowered below what is drawn already. Fails with the
     /// reason if nothing can be drawn whatever the limit, as after a dismissal or during instalments.
     pub async fn headroom(&self) -> Result<Micros, Error> {
-        Ok(Micros::from_cents(self.open_credit().await?.1))
+        Ok(Micros::from_cents(self.open_credit(Tag::Head).await?.1))
     }
 
     /// Draws an advance, to be repaid from the next pay. An amount is drawn once for each `reference`. With an
@@ -101,10 +101,15 @@ impl Worker {
         report: impl Fn(AdvanceStep),
     ) -> Result<Cents, Error> {
         report(AdvanceStep::OpeningHeadroom);
-        let (credit, headroom_cents, unproved) = self.open_credit().await?;
-        let remainder = u64::try_from(headroom_cents - i128::from(draw.0))
-            .map(Cents)
-            .map_err(|_| Error::OverLimit { asked: draw, headroom: Micros::from_cents(headroom_cents) })?;
+        let split = |tag| async move {
+            let (credit, headroom_cents, unproved) = self.open_credit(tag).await?;
+            let remainder = u64::try_from(headroom_cents - i128::from(draw.0)).map_err(|_| {
+                Error::OverLimit { asked: draw, headroom: Micros::from_cents(headroom_cents) }
+            })?;
+            Ok((credit, Cents(remainder), unproved))
+        };
+        let (credit, remainder, unproved) =
+            refusing_for_good(self.firm.timeout, || split(Tag::Head), || split(Tag::Finalized)).await?;
 
         if let Some(claim) = unproved {
             report(AdvanceStep::ProvingCover);
@@ -158,34 +163,37 @@ impl Worker {
     }
 
     /// The headroom, its cents, and what must be proved before it can be drawn.
-    async fn open_credit(&self) -> Result<(Payroll::creditOfReturn, i128, Option<Claim>), Error> {
-        open_own(self.firm.timeout, || self.open_credit_once()).await
+    async fn open_credit(&self, tag: Tag) -> Result<(Payroll::creditOfReturn, i128, Option<Claim>), Error> {
+        open_own(self.firm.timeout, || self.open_credit_once(tag)).await
     }
 
-    async fn open_credit_once(&self) -> Result<(Payroll::creditOfReturn, i128, Option<Claim>), Error> {
+    async fn open_credit_once(
+        &self,
+        tag: Tag,
+    ) -> Result<(Payroll::creditOfReturn, i128, Option<Claim>), Error> {
         let account = self.address();
-        let is_proved = match self.firm.view(Payroll::checkCreditCall { account }).await {
+        let is_proved = match self.firm.view_at(Payroll::checkCreditCall { account }, tag).await {
             Err(Error::Refused(revert)) if revert.is::<Payroll::LimitNotCovered>() => false,
             checked => checked.map(|_| true)?,
         };
-        let credit = self.firm.view(Payroll::creditOfCall { account }).await?;
+        let credit = self.firm.view_at(Payroll::creditOfCall { account }, tag).await?;
         if credit.headroom.is_zero() {
             return Err(Error::NoCredit(account));
         }
         // An advance hands this value back to the firm, in two parts.
         self.firm.client.verify_holding(&self.firm.app, Handle(credit.headroom)).await?;
-        let claim = async { if is_proved { Ok(None) } else { self.whole_cover().await.map(Some) } };
+        let claim = async { if is_proved { Ok(None) } else { self.whole_cover(tag).await.map(Some) } };
         let ([cents], claim) =
             tokio::try_join!(self.firm.decrypt(&self.identity, [Handle(credit.headroom)]), claim)?;
         Ok((credit, cents, claim))
     }
 
     /// The claim that the net salary covers all of the limit, if that is true.
-    async fn whole_cover(&self) -> Result<Claim, Error> {
+    async fn whole_cover(&self, tag: Tag) -> Result<Claim, Error> {
         let worker = self.address();
-        let record = self.firm.view(Payroll::workerOfCall { account: worker }).await?;
+        let record = self.firm.view_at(Payroll::workerOfCall { account: worker }, tag).await?;
         let Payroll::ratesReturn { federal, state, social, retirement } =
-            self.firm.view(Payroll::ratesCall {}).await?;
+            self.firm.view_at(Payroll::ratesCall {}, tag).await?;
         let rates = Rates { federal, state, social, retirement };
         let handles = [record.salary, record.limit];
         let cents = self.firm.decrypt(&self.identity, handles.map(Handle)).await?;

@@ -88,6 +88,11 @@ impl Sender {
         }
     }
 
+    /// Runs `tx` on the state at `tag`, and sends nothing.
+    pub async fn simulate(&self, tx: &Tx, tag: Tag) -> Result<Bytes, RpcError> {
+        self.rpc().read_state("eth_call", tx.to_json(self.address()), tag).await
+    }
+
     /// Waits until each transaction that the account has on its way, from whichever process, is final or gone.
     /// The final state then says what is left to do. Gives the account's next nonce in that state.
     pub async fn wait_for_earlier(&self) -> Result<u64, SendError> {

@@ -5,11 +5,15 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::SeqCst},
 };
 
+use alloy_primitives::hex;
+use alloy_sol_types::SolCall;
+use futures::future::OptionFuture;
 use serde_json::{Value, json};
-use tokio::{runtime::Handle, task::block_in_place};
+use tokio::{runtime::Handle, sync::OnceCell, task::block_in_place};
 use veilpay_chain::{Rpc, Tag};
 use veilpay_localnet::{Ledger, Options};
 use veilpay_node::network_file;
+use veilpay_payroll::contract::Payroll;
 use veilpay_protocol::{B256, Network};
 
 use crate::{
@@ -168,54 +172,132 @@ async fn a_deposit_that_is_repeated_before_it_is_final_is_not_refused_on_a_stale
     assert_eq!(repeat.json()["when"], "before");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_deposit_is_not_refused_as_done_by_a_block_that_is_then_dropped() {
-    let ledger = Ledger::Bundled { nodes: 1, control: true };
-    let office =
-        Office::on(TestNet::start(Options { ledger, block_ms: 500, ..Options::small() }).await).await;
-    let (fund, held) = ("payroll fund 100000 --reference march", Arc::new(OnceLock::new()));
+fn calls<C: SolCall>(params: &Value) -> bool {
+    params.to_string().contains(&hex::encode(C::SELECTOR))
+}
+
+/// The transaction with which a command would have called `C`, had it not been held up.
+async fn held_up<C: SolCall>(office: &Office, party: &str, command: &str) -> Value {
+    let held = Arc::new(OnceLock::new());
     let hold = held.clone();
-    route(&office, "holding.toml", move |method, params| match method {
-        "eth_sendRawTransaction" => {
+    route(office, "holding.toml", move |method, params| match method {
+        "eth_sendRawTransaction" if calls::<C>(params) => {
             hold.get_or_init(|| params.clone());
             Handling::Answer(json!(B256::ZERO))
         }
         _ => Handling::Forward,
     })
     .await;
-    while held.get().is_none() {
-        run_on(&office, "holding.toml", "boss", &format!("{fund} --timeout 2")).await.failed(8, "is unknown");
+    tokio::select! {
+        ran = run_on(office, "holding.toml", party, command) => panic!("{ran:?}"),
+        sent = eventually("it is sent", async || held.get().cloned()) => sent,
     }
+}
 
-    // The first try lands just before the repeat would be sent, and is dropped while the repeat waits for it.
+async fn land(rpc: &Rpc, held: &Value) {
+    let hash: B256 = rpc.request("eth_sendRawTransaction", held.clone()).await.unwrap();
+    let receipt = async || rpc.request::<Value>("eth_getTransactionReceipt", json!([hash])).await.ok();
+    eventually("it is in a block", receipt).await;
+}
+
+/// Picks a call by its method and parameters.
+type Moment = fn(&str, &Value) -> bool;
+
+/// Writes `racing.toml`, where `rival` lands at one call, and is dropped at a later one. `refill` then takes its nonce.
+/// On a busy machine it may be final by then, and stay.
+async fn race(office: &Office, rival: Value, lands_at: Moment, drops_at: Moment, refill: Option<Value>) {
     let (rpc, control) =
         (office.net.rpc().clone(), Rpc::new(office.net.plan().control_url().unwrap()).unwrap());
-    let has_landed = AtomicBool::new(false);
-    route(&office, "racing.toml", move |method, params| {
+    let (landed, dropped) = (OnceCell::new(), OnceCell::new());
+    route(office, "racing.toml", move |method, params| {
+        let reorganize = || async {
+            control.request::<Value>("ledger_reorg", json!([6, "drop", 1])).await.unwrap();
+            if let Some(refill) = &refill {
+                drop(rpc.request::<B256>("eth_sendRawTransaction", refill.clone()).await);
+            }
+        };
         let interfere = async {
-            if method == "eth_estimateGas" {
-                let hash: B256 = rpc.request("eth_sendRawTransaction", held.wait().clone()).await.unwrap();
-                let receipt =
-                    async || rpc.request::<Value>("eth_getTransactionReceipt", json!([hash])).await.ok();
-                eventually("the first try is in a block", receipt).await;
-                has_landed.store(true, SeqCst);
-            } else if params[1] == "pending" && has_landed.swap(false, SeqCst) {
-                control.request::<Value>("ledger_reorg", json!([6, "drop", 1])).await.unwrap();
+            if landed.initialized() && drops_at(method, params) {
+                dropped.get_or_init(reorganize).await;
+            } else if lands_at(method, params) {
+                landed.get_or_init(|| land(&rpc, &rival)).await;
             }
         };
         block_in_place(|| Handle::current().block_on(interfere));
-        // An estimate names the head that was read a moment ago, and is to see the first try too.
+        // An estimate names the head that was read a moment ago, and is to see the rival too.
         if method == "eth_estimateGas" { Handling::ForwardAs(json!([params[0]])) } else { Handling::Forward }
     })
     .await;
-    let repeat = run_on(&office, "racing.toml", "boss", fund).await;
-    // On a busy machine the first try may be final before the reorganization.
-    if repeat.code == 0 {
-        assert_eq!(repeat.json()["when"], "before");
-    } else {
-        repeat.failed(8, "a reorganization dropped");
-        assert_eq!(office.run("boss", fund).await.json()["when"], "now");
-    }
+}
+
+async fn office_with_reorganizations() -> Office {
+    let ledger = Ledger::Bundled { nodes: 1, control: true };
+    Office::on(TestNet::start(Options { ledger, block_ms: 500, ..Options::small() }).await).await
+}
+
+async fn deposits_once_after_a_dropped_try(drops_at: Moment, refill: Option<&str>) {
+    let (office, fund) = (office_with_reorganizations().await, "payroll fund 100000 --reference march");
+    let first = held_up::<Payroll::fundCall>(&office, "boss", fund).await;
+    let refill = refill.map(|year| held_up::<Payroll::startYearCall>(&office, "boss", year));
+    race(&office, first, estimates, drops_at, OptionFuture::from(refill).await).await;
+    run_on(&office, "racing.toml", "boss", fund).await.succeeded();
+    assert_eq!(office.run("boss", "payroll treasury").await.json()["treasury"], "100000.00");
+}
+
+fn estimates(method: &str, _: &Value) -> bool {
+    method == "eth_estimateGas"
+}
+
+fn reads_state(method: &str, _: &Value) -> bool {
+    matches!(method, "eth_call" | "eth_getTransactionCount")
+}
+
+fn waits(method: &str, params: &Value) -> bool {
+    method == "eth_call" || params[1] == "pending"
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deposit_is_not_refused_as_done_by_a_block_that_is_then_dropped() {
+    deposits_once_after_a_dropped_try(waits, None).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deposit_is_not_refused_as_done_by_a_block_that_is_dropped_at_once() {
+    deposits_once_after_a_dropped_try(reads_state, None).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deposit_is_not_refused_as_done_by_a_dropped_block_whose_nonce_is_used_again() {
+    deposits_once_after_a_dropped_try(waits, Some("payroll year 2028")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_terms_are_not_refused_for_a_dismissal_that_is_not_final() {
+    let office = office_with_reorganizations().await;
+    let ann = office.party("ann");
+    office.write("staff.csv", format!("address,salary\n{ann},2000\n"));
+    office.run("boss", "payroll hire staff.csv").await.succeeded();
+    let dismissal = held_up::<Payroll::dismissCall>(&office, "boss", &format!("payroll dismiss {ann}")).await;
+    race(&office, dismissal, estimates, reads_state, None).await;
+    let ran = run_on(&office, "racing.toml", "boss", &format!("payroll limit {ann} 100")).await;
+    let question = Payroll::workerOfCall { account: ann };
+    let record = office.net.rpc().call(office.payroll.parse().unwrap(), &question, Tag::Finalized).await;
+    assert_eq!(ran.code, if record.unwrap().employed { 0 } else { 4 }, "{ran:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_advance_is_not_refused_for_what_its_own_dropped_settlement_drew() {
+    let office = office_with_reorganizations().await;
+    let ann = office.party("ann");
+    office.net.fund(&[ann]).await.unwrap();
+    office.write("staff.csv", format!("address,salary,limit\n{ann},2000,800\n"));
+    office.run("boss", "payroll hire staff.csv").await.succeeded();
+    let settlement = held_up::<Payroll::settleAdvanceCall>(&office, "ann", "advance 500").await;
+    let checks: Moment = |_, params| calls::<Payroll::checkCreditCall>(params);
+    let looks_again: Moment =
+        |method, params| method == "eth_getTransactionCount" || calls::<Payroll::checkCreditCall>(params);
+    race(&office, settlement, checks, looks_again, None).await;
+    assert_eq!(run_on(&office, "racing.toml", "ann", "advance 500").await.json()["headroom"], "300.00");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -268,24 +350,10 @@ async fn a_grant_that_is_held_up_does_not_outlive_a_revocation() {
     office.hire_many(1).await;
     office.run("boss", "payroll pay all.csv --run 1").await.succeeded();
     let auditor = office.party("auditor");
-    let held = Arc::new(OnceLock::new());
-    let holder = held.clone();
-    route(&office, "holding.toml", move |method, params| match method {
-        "eth_sendRawTransaction" => {
-            holder.get_or_init(|| params.clone());
-            Handling::Answer(json!(B256::ZERO))
-        }
-        _ => Handling::Forward,
-    })
-    .await;
-
     let grant = format!("payroll grant-auditor {auditor} --run 1");
-    tokio::select! {
-        ran = run_on(&office, "holding.toml", "boss", &grant) => panic!("{ran:?}"),
-        _ = eventually("the grant is sent", async || held.get().cloned()) => {}
-    }
+    let held = held_up::<Payroll::grantAuditorCall>(&office, "boss", &grant).await;
     office.run("boss", &format!("payroll revoke {auditor}")).await.succeeded();
-    let release = office.net.rpc().request::<B256>("eth_sendRawTransaction", held.get().unwrap().clone());
+    let release = office.net.rpc().request::<B256>("eth_sendRawTransaction", held);
     drop(release.await);
     // Whatever the employer sends next comes after the grant, if that can still land.
     office.run("boss", "payroll year 2028").await.succeeded();
