@@ -4,7 +4,9 @@ import { getAncestorHash, getFinalHash, readNewest } from '@veilpay/sdk'
 import {
   concat,
   createPublicClient,
+  createWalletClient,
   custom,
+  encodeErrorResult,
   type Hash,
   type Hex,
   numberToHex,
@@ -13,10 +15,12 @@ import {
   zeroAddress,
   zeroHash,
 } from 'viem'
+import { mainnet } from 'viem/chains'
 import { expect, test } from 'vitest'
 import type { Json } from '../../sdk/test/support/fronts.ts'
+import { payrollAbi } from '../src/payroll/abi.ts'
 import { takeAdvance } from '../src/payroll/advance.ts'
-import { finalized } from '../src/payroll/contract.ts'
+import { finalized, included, payrollOf } from '../src/payroll/contract.ts'
 import { followLogs } from '../src/payroll/logs.ts'
 import type { Session } from '../src/session.ts'
 
@@ -94,6 +98,50 @@ test('a transaction is not called final on the receipt of an abandoned fork', as
   )
   const sent = { transactionHash: hashAt(healthy, 0n) } as Parameters<typeof finalized>[1]
   await expect(finalized({ ledger } as unknown as Session, sent)).rejects.toThrow('refused')
+})
+
+/** Closes a debt through a wallet that answers the sending with `send`. */
+function closeDebt(ledger: ReturnType<typeof ledgerOf>, send: () => Hash) {
+  const request = async ({ method }: Call) => (method === 'eth_chainId' ? '0x1' : send())
+  const wallet = createWalletClient({
+    account: zeroAddress,
+    chain: mainnet,
+    transport: custom({ request }),
+  })
+  const session = { ledger, wallet, firm: zeroAddress } as unknown as Session
+  return included(session, () => payrollOf(session).write.closeDebt([zeroAddress]))
+}
+
+test.each([
+  { fate: 'becomes final', words: 'This debt is closed already' },
+  { fate: 'is dropped', words: 'Nothing was sent, so try again' },
+  { fate: 'is on a stale fork', words: 'Nothing was sent, so try again' },
+])('a change is refused as done only by a final block: one that $fate', async ({ fate, words }) => {
+  const [backend, closedAt] = [{ finalized: 100n, isForked: false }, 102n]
+  const refuse = () => {
+    const data = encodeErrorResult({ abi: payrollAbi, errorName: 'NoDebt', args: [zeroAddress] })
+    throw { code: 3, message: 'execution reverted', data }
+  }
+  const ledger = ledgerOf((call: Json) => {
+    if (call.method !== 'eth_call') return answer(backend, call, true)
+    const block = BigInt(call.params[1].blockHash)
+    const isThere =
+      fate === 'becomes final' || (fate === 'is dropped' && backend.finalized === 100n)
+    // The chain moves on only when the page has seen that the final state lacks the change.
+    if (block < closedAt) backend.finalized++
+    return isThere && block >= closedAt ? refuse() : '0x'
+  })
+  await expect(closeDebt(ledger, refuse)).rejects.toThrow(words)
+  if (fate === 'becomes final') expect(backend.finalized).toBe(closedAt)
+})
+
+test('a change is not called done on the receipt of an equal, older one', async () => {
+  // A stale backend gave the wallet a used nonce, so the transaction has the hash of the old one.
+  const old = { blockNumber: numberToHex(103n), blockHash: hashAt(healthy, 103n), status: '0x1' }
+  const ledger = ledgerOf((call) =>
+    call.method === 'eth_getTransactionReceipt' ? old : answer(healthy, call, true),
+  )
+  await expect(closeDebt(ledger, () => zeroHash)).rejects.toThrow(/not known.*an old transaction/)
 })
 
 test.each([

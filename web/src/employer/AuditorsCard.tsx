@@ -23,7 +23,7 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
 
   // One transaction revokes only so many grants. A stale backend could say that there are none.
   const revokeAll = async (auditor: Address): Promise<void> => {
-    const receipt = await included(session, write.revokeAccess([auditor]))
+    const receipt = await included(session, () => write.revokeAccess([auditor]))
     onChange()
     const { logs } = await finalized(session, receipt)
     const [revoked] = parseEventLogs({ abi: payrollAbi, eventName: 'AccessRevoked', logs })
@@ -54,8 +54,7 @@ export function AuditorsCard({ session, firm: { auditors, runs }, onChange }: Pr
           inputs,
         })
       onProgress(undefined)
-      const receipt = await included(
-        session,
+      const receipt = await included(session, () =>
         write.grantAuditor([address, revocations, chosen.run, carries]),
       )
       onChange()

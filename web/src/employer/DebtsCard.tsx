@@ -20,7 +20,10 @@ export function DebtsCard({ session, firm: { debts }, vault }: Props) {
     const question = `Close the debt of ${session.nameOf(worker)}? This cannot be undone.`
     if (!confirm(question)) return
     closing.start(async () =>
-      finalized(session, await included(session, payrollOf(session).write.closeDebt([worker]))),
+      finalized(
+        session,
+        await included(session, () => payrollOf(session).write.closeDebt([worker])),
+      ),
     )
   }
   const open = !vault.hasAll(handles) && (

@@ -47,7 +47,7 @@ export function PayRunCard({ session, firm, quota }: Props) {
     if (!confirm(question)) return
     payment.reset()
     abandoning.start(async () =>
-      finalized(session, await included(session, payrollOf(session).write.abandonRun([run]))),
+      finalized(session, await included(session, () => payrollOf(session).write.abandonRun([run]))),
     )
   }
   const downloadTemplate = () =>

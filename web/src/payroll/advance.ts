@@ -126,8 +126,7 @@ export async function takeAdvance(session: Session, advance: Advance): Promise<H
   report({ step: 1 })
   await checkAmounts(session, [draw.input, remainder.input])
   const { write } = payrollOf(session)
-  const receipt = await included(
-    session,
+  const receipt = await included(session, () =>
     write.requestAdvance([key, credit.version, credit.headroom, draw.input, remainder.input]),
   )
   // A rejected amount counts as zero, which spoils the split unless the remainder is zero anyway.
@@ -155,8 +154,7 @@ async function settle(session: Session, advance: Advance, request: Request): Pro
   report({ step: 3 })
   let failure: unknown = new Error('the ledger does not show it yet')
   try {
-    const sent = await included(
-      session,
+    const sent = await included(session, () =>
       payrollOf(session).write.settleAdvance([check, signatures]),
     )
     report({ step: 3, detail: describeProgress({ stage: 'not_final' }) })

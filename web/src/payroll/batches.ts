@@ -139,7 +139,7 @@ async function complete(
       const send = await job.prepare(unsent.slice(0, BATCH_SIZE))
       signal.throwIfAborted()
       report({ doing: 'sending', ...counts })
-      const receipt = await included(session, send())
+      const receipt = await included(session, send)
       // Whatever spoiled this batch would spoil the next.
       refuseAny(await rejectionsOf(session, receipt), 'Nothing more was sent.')
       accepted.set(receipt.transactionHash, receipt)

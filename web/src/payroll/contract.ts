@@ -1,8 +1,16 @@
 /** Calling a firm's Payroll contract. */
 
-import { getFinalHash, type Handle, waitForReceipt } from '@veilpay/sdk'
+import {
+  getFinalHash,
+  getNewestBlock,
+  type Handle,
+  type NewestTag,
+  readNewest,
+  waitForReceipt,
+} from '@veilpay/sdk'
 import {
   BaseError,
+  ContractFunctionExecutionError,
   ContractFunctionRevertedError,
   EstimateGasExecutionError,
   getContract,
@@ -108,11 +116,32 @@ export function refusalOf(error: unknown): string | undefined {
   return revert instanceof ContractFunctionRevertedError ? revert.data?.errorName : undefined
 }
 
+/**
+ * Returns once the final state refuses the call for the same reason. The wallet's estimate may come
+ * from a stale backend, or rest on a block that a reorganization then drops.
+ */
+async function confirmRefusal({ ledger, firm }: Session, refused: ContractFunctionExecutionError) {
+  const { abi, functionName, args, sender: account } = refused
+  const isRefusedAt = (tag: NewestTag) =>
+    readNewest(ledger, tag, (at) =>
+      ledger.readContract({ address: firm, abi, functionName, args, account, ...at }),
+    ).then(
+      () => false,
+      (error) =>
+        refusalOf(error) ? refusalOf(error) === refusalOf(refused) : Promise.reject(error),
+    )
+  for (; await isRefusedAt('latest'); await nextPoll()) if (await isRefusedAt('finalized')) return
+  throw new Error('The ledger changed in the meantime. Nothing was sent, so try again.')
+}
+
 /** Only what stops a transaction before it is sent is a refusal. Any other error may hide a success. */
-function explainUnsent(error: unknown): never {
+async function explainUnsent(session: Session, error: unknown): Promise<never> {
   if (!(error instanceof BaseError)) return unknown(error)
   const name = refusalOf(error)
-  if (name) throw REFUSALS[name] ? new Error(REFUSALS[name], { cause: error }) : error
+  if (name && error instanceof ContractFunctionExecutionError) {
+    await confirmRefusal(session, error)
+    throw REFUSALS[name] ? new Error(REFUSALS[name], { cause: error }) : error
+  }
   const isEarly = (e: unknown) =>
     e instanceof UserRejectedRequestError || e instanceof EstimateGasExecutionError
   if (error.walk(isEarly)) throw error
@@ -120,9 +149,16 @@ function explainUnsent(error: unknown): never {
 }
 
 /** Waits until a transaction is in a block, and puts a refusal by the contract into words. */
-export async function included(session: Session, sent: Promise<Hash>): Promise<TransactionReceipt> {
-  const hash = await sent.catch(explainUnsent)
+export async function included(
+  session: Session,
+  send: () => Promise<Hash>,
+): Promise<TransactionReceipt> {
+  const before = await getNewestBlock(session.ledger, 'finalized')
+  const hash = await send().catch((error) => explainUnsent(session, error))
   const receipt = await waitForReceipt(session.ledger, hash, INCLUSION_TIMEOUT_MS).catch(unknown)
+  // A stale backend may give the wallet a used nonce, and the same call then has an old one's hash.
+  if (receipt.blockNumber <= before.number)
+    unknown(new Error('the wallet repeated an old transaction'))
   // A reorganization may yet turn a revert into a success.
   return receipt.status === 'success' ? receipt : finalized(session, receipt)
 }

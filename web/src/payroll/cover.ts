@@ -53,8 +53,7 @@ export async function proveCover(session: Session, cover: Cover, options: WaitOp
   ])
   const { salary, limit, netRate } = cover
   const claim = { salary, limit, cover: { share: WHOLE, netRate } }
-  const sent = await included(
-    session,
+  const sent = await included(session, () =>
     write.claimCover([address, claim, '0x', slack, carries]),
   ).catch((error: Error) => {
     throw refusalOf(error.cause) === 'StaleTerms' ? new Error(REFUSALS.LimitNotCovered) : error
@@ -70,5 +69,5 @@ export async function proveCover(session: Session, cover: Cover, options: WaitOp
 
   const { check } = claimed.args
   const { signatures } = await wallet.decryptPublic({ handle: check, ...options })
-  await included(session, write.confirmCover([check, signatures]))
+  await included(session, () => write.confirmCover([check, signatures]))
 }
