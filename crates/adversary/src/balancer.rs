@@ -30,9 +30,9 @@ impl Endpoint for Balancer {
 
     async fn route(&self, call: &Value) -> Result<Bytes> {
         let is_stales_turn = rand::random::<bool>();
-        if !needs_pool(call)
+        if call["method"] != "eth_sendRawTransaction"
             && (is_stales_turn || names_a_height(call))
-            && let Ok(reply) = self.stale.call(call).await
+            && let Ok(reply) = self.stale.call(&without_pool(call)).await
             && (is_stales_turn || !serde_json::from_slice::<Value>(&reply)?["result"].is_null())
         {
             return Ok(reply);
@@ -41,9 +41,13 @@ impl Endpoint for Balancer {
     }
 }
 
-/// A replica that is cut off has no answer to these, stale or otherwise.
-fn needs_pool(call: &Value) -> bool {
-    call["method"] == "eth_sendRawTransaction" || call["params"][1] == "pending"
+/// A replica that is cut off has no pool to ask. Another ledger's backend would answer from its own, which is empty.
+fn without_pool(call: &Value) -> Value {
+    let mut call = call.clone();
+    if call["params"][1] == "pending" {
+        call["params"][1] = "latest".into();
+    }
+    call
 }
 
 fn names_a_height(call: &Value) -> bool {
