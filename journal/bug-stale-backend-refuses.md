@@ -11,7 +11,7 @@ The repeat exited 4, "refused", though the deposit was made. That breaks C5 and 
 - With no stale backend at all, a reorganization ended its wait for a transaction that it was about to send again. So a batch could land after `pay` had said that it had stopped.
 
 **Cause.** The sender believed what any one backend said of `pending` and `latest`. `wait_for_earlier` kept the lowest pending nonce that it had ever heard, so one stale answer among its polls ended the wait.
-[stale-backend-disowns](bug-stale-backend-disowns.md) had mended the clients' reads and not the sender's. The load balancer of the fault tests never sends a call for `pending` to its stale backend.
+[stale-backend-disowns](bug-stale-backend-disowns.md) had mended the clients' reads and not the sender's. The load balancer of the fault tests never sent a call for `pending` to its stale backend.
 
 **Fix.** The wait lasts at least until all that the newest known block holds is final, and no answer counts beyond its own poll. For this process's own transactions it asks the outbox, and not the ledger.
 A balance that falls short is read again at the newest block, by its hash. A revert's reason is read at blocks that are named by hash, and is asked for again if a backend lacks the block.
@@ -24,4 +24,6 @@ A stale backend can still hide another process's transaction that is in no block
 **Test.** `a_deposit_that_is_repeated_before_it_is_final_is_not_refused_on_a_stale_backends_word` in `e2e/repeats.rs` is the first case. In `crates/chain/tests/ledgers/recovering.rs`: the tests whose names begin with `a_stale_backend`, and
 `a_reorganization_does_not_end_the_wait_for_what_this_process_will_send_again`. All failed without the fix, and pass with it.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read the wait, the balance and the estimate, and found no hole in them. The reason for a revert could still come from a block that is then dropped: see [done-in-a-dropped-block](bug-done-in-a-dropped-block.md).
+The sender's repair still believed `latest`, which is [stale-backend-hides-a-stall](bug-stale-backend-hides-a-stall.md). The pages showed a stale backend's refusal, which the first of those entries has too.
+The load balancer of the fault tests now has its stale backend answer for `pending`, and the three tests that use it still pass. No older test was changed by the fix.
