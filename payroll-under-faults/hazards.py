@@ -11,7 +11,9 @@ import strangers
 from faults import Faults
 from people import Office
 
-USUAL = ["disks", "backups", "full", "files", "clerks", "raw", "fronts", "cuts", "clocks", "strangers", "bidders"]
+USUAL = ["disks", "backups", "full", "files", "clerks", "raw", "fronts", "cuts", "clocks", "strangers"]
+# Searches for its logs may cost a ledger more than `strangers` allows any node, so play it in their place.
+APART = ["bidders"]
 # Known issue: ledger-clock-jump.
 OF_OPEN_BUGS = ["ledger-clock"]
 
