@@ -117,10 +117,11 @@ impl Rpc {
             return Receipts::checked(Vec::new(), header.receipts_root);
         }
         let (root, params) = (header.receipts_root, json!([header.hash]));
+        let mut is_refused_for_good = false;
         if self.endpoint.has_raw_receipts.load(Ordering::Relaxed) {
             match until_found(|| self.request::<Vec<Bytes>>("debug_getRawReceipts", params.clone())).await {
                 Ok(raw) => return off_thread(move || Receipts::checked(raw, root)).await,
-                Err(RpcError::Rejected(_)) => {}
+                Err(error @ RpcError::Rejected(_)) => is_refused_for_good = !error.is_transient(),
                 Err(error) => return Err(error),
             }
         }
@@ -130,7 +131,9 @@ impl Rpc {
         let receipts =
             off_thread(move || Receipts::checked(receipts.iter().map(encode).collect(), root)).await?;
         // Only now is it clear that the refusal was of the method, and not of a block that has gone.
-        self.endpoint.has_raw_receipts.store(false, Ordering::Relaxed);
+        if is_refused_for_good {
+            self.endpoint.has_raw_receipts.store(false, Ordering::Relaxed);
+        }
         Ok(receipts)
     }
 }
