@@ -1,12 +1,18 @@
 //! Key nodes, asked directly with no gateway between, against the real contracts.
 
-use alloy_primitives::Log;
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use alloy_primitives::{B256, Log};
 use alloy_sol_types::SolEvent;
 use futures::future::join_all;
-use serde_json::json;
-use veilpay_chain::Tag;
+use serde_json::{Value, json};
+use veilpay_chain::{Tag, Tx};
 use veilpay_cipher::{Combiner, SealingKey, Subject};
-use veilpay_localnet::{Localnet, NodeId, Options};
+use veilpay_localnet::{Localnet, NodeId, Options, Role};
 use veilpay_node::Peer;
 use veilpay_protocol::{
     Class, Fold, Handle, PermanentGrant, Request, SignedRequest,
@@ -15,11 +21,15 @@ use veilpay_protocol::{
     wire::Answer,
 };
 
-use crate::support::{
-    calculator::Calculator,
-    firm::{TestFirm, split},
-    network::{TestNet, eventually},
-    shares::outcome,
+use crate::{
+    proxy::Handling,
+    status::put_behind_a_proxy,
+    support::{
+        calculator::Calculator,
+        firm::{TestFirm, split},
+        network::{TestNet, eventually},
+        shares::outcome,
+    },
 };
 
 /// More than a key node reads again at its start.
@@ -90,6 +100,60 @@ async fn answers_to_the_first_alone(net: &Localnet, requests: &[SignedRequest]) 
         outcomes.swap_remove(0).unwrap()
     };
     join_all(net.network().key_nodes.iter().map(|node| answer(&node.url))).await
+}
+
+/// A gateway may have eight blocks read at once, but two of these are more than 300 million gas.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_node_reads_heavy_old_blocks_one_at_a_time_even_for_a_gateway() {
+    #[derive(Default)]
+    struct Reads {
+        watched: Vec<Value>,
+        under_way: BTreeSet<usize>,
+        most_at_once: usize,
+    }
+    let reads = Arc::new(Mutex::new(Reads::default()));
+    let seen = reads.clone();
+    let read_slowly = move |method: &str, params: &Value| {
+        let mut reads = seen.lock().unwrap();
+        let watched = reads.watched.iter().position(|hash| *hash == params[0]);
+        if let Some(block) = watched.filter(|_| method.ends_with("Receipts")) {
+            reads.under_way.insert(block);
+            reads.most_at_once = reads.most_at_once.max(reads.under_way.len());
+            drop(reads);
+            tokio::task::block_in_place(|| std::thread::sleep(Duration::from_millis(500)));
+            seen.lock().unwrap().under_way.remove(&block);
+        }
+        Handling::Forward
+    };
+    let sizes = Options { key_nodes: 1, key_threshold: 1, gateways: 1, ..Options::small() };
+    let net =
+        TestNet::start_with(sizes, |plan| _ = put_behind_a_proxy(plan, &[Role::Key], read_slowly)).await;
+    let mut heavy = Vec::new();
+    for _ in 0..3 {
+        // An invalid instruction uses up all the gas.
+        let burn = Tx::create([0xfe]).gas(160_000_000);
+        let before = net.rpc().header(Tag::Latest).await.unwrap().number;
+        net.funder().send(burn).await.unwrap();
+        for number in before + 1.. {
+            let header = eventually("a block", async || net.rpc().final_header(number).await.ok()).await;
+            if header.gas_used >= 160_000_000 {
+                heavy.push(header);
+                break;
+            }
+        }
+    }
+
+    let (network, gateway) = (net.network(), net.identity(NodeId::gateway(0)).clone());
+    let key_node = &network.key_nodes[0];
+    let peer = Peer::new(&key_node.url).calling_as(network.clone(), gateway.into(), key_node.address);
+    let ask = |block| outcome(&peer, Class::Covered, Want::OnLedger { id: B256::ZERO, block });
+    // Once this is refused, the key node's follower has passed the heavy blocks.
+    ask(heavy[2].number + 1).await.unwrap_err();
+    reads.lock().unwrap().watched = heavy.iter().map(|header| json!(header.hash)).collect();
+    let outcomes = join_all(heavy.iter().map(|header| ask(header.number))).await;
+    assert!(outcomes.iter().all(|outcome| *outcome == Err(Refused::NotAllowed)), "{outcomes:?}");
+    let most_at_once = reads.lock().unwrap().most_at_once;
+    assert_eq!(most_at_once, 1);
 }
 
 /// The kernel weighs two threads that are five steps of niceness apart as three to one, and starves neither.
