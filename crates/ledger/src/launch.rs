@@ -217,7 +217,14 @@ async fn serve(server: Server, routes: Router<Arc<Node>>, node: Arc<Node>) -> an
 
 #[cfg(test)]
 mod tests {
-    use futures::SinkExt;
+    use alloy_consensus::crypto::secp256k1::sign_message;
+    use alloy_consensus::transaction::SignerRecoverable;
+    use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
+    use alloy_eips::Encodable2718;
+    use alloy_primitives::B256;
+    use alloy_rpc_types_eth::Filter;
+    use futures::executor::block_on;
+    use futures::{SinkExt, StreamExt};
     use tokio_tungstenite::{connect_async, tungstenite::Message};
 
     use super::*;
@@ -239,8 +246,47 @@ mod tests {
         let (mut socket, _) = connect_async(format!("ws://{}", ledger.addr)).await.unwrap();
         socket.send(Message::text(subscribe)).await.unwrap();
 
-        let indexed =
-            chain.when(|view| final_block.strong_count() == 0 || view.indexed() >= head).await.indexed();
-        assert!(indexed < head, "the block stayed in memory for as long as the subscriber did");
+        // Either shows that the subscriber outlived the block. A stall of this test can spoil the first, and a slow
+        // disk the second.
+        let indexed = chain.when(|_| final_block.strong_count() == 0).await.indexed();
+        let outlived = indexed < head || socket.next().await.is_some_and(|reply| reply.is_ok());
+        assert!(outlived, "the block stayed in memory for as long as the subscriber did");
+    }
+
+    #[tokio::test]
+    async fn a_slow_search_keeps_none_of_the_blocks_that_were_newest_when_it_began() {
+        // Each creates a contract whose constructor writes one log.
+        let [first, second] = [0, 1].map(|nonce| {
+            let (chain_id, input) = (Args::local("").chain_id, [0x5f, 0x5f, 0xa0].into());
+            let fees = TxEip1559 { gas_limit: 90_000, max_fee_per_gas: 2_000, ..TxEip1559::default() };
+            let tx = TxEip1559 { chain_id, nonce, input, ..fees };
+            let signature = sign_message(B256::repeat_byte(1), tx.signature_hash()).unwrap();
+            tx.into_signed(signature)
+        });
+        let (folder, fund) = (tempfile::tempdir().unwrap(), vec![first.recover_signer().unwrap()]);
+        let ledger = start(Args { block_ms: 20, fund, ..Args::local(folder.path()) }).await.unwrap();
+        let chain = ledger.node.chain.clone();
+        for tx in [first, second].map(TxEnvelope::from) {
+            ledger.node.inbox.submit(tx.encoded_2718().into()).unwrap().unwrap();
+            chain.when(|view| view.index().transaction_block(*tx.hash()).unwrap().is_some()).await;
+        }
+
+        let search = move || {
+            let (mut watched, mut logs) = (None, 0);
+            let read_slowly = |_| {
+                let (block, head) = watched.get_or_insert_with(|| {
+                    let view = chain.view();
+                    (Arc::downgrade(view.recent_block(view.indexed()).unwrap()), view.head().number())
+                });
+                logs += 1;
+                let (is_gone, patience) = (|| block.strong_count() == 0, if logs == 1 { 0 } else { 200 });
+                block_on(chain.when(|view| view.indexed() > *head + if is_gone() { 0 } else { patience }));
+                assert!(logs == 1 || is_gone(), "the search still keeps a block that the node has let go");
+                Ok(())
+            };
+            rpc::logs::search(&chain, &Filter::new().from_block(0), read_slowly).unwrap();
+            logs
+        };
+        assert_eq!(spawn_blocking(search).await.unwrap(), 2);
     }
 }

@@ -23,11 +23,44 @@ const CALL_BYTES: usize = 2 << 10;
 const CONCURRENT_CALLS: usize = 8;
 /// Smaller results are copied into the reply, and not worth compressing.
 const LARGE_RESULT_BYTES: usize = 2 << 10;
+/// A list is charged in steps of this size while it grows.
+const LIST_STEP_BYTES: usize = 1 << 20;
 
 pub type Answer = Result<Arc<Json>, RpcError>;
 
 pub fn answer(value: impl Serialize) -> Answer {
     Json::of(&value).map(Arc::new).map_err(RpcError::internal)
+}
+
+/// The call may have been carried out, so this must not read like a refusal.
+fn full() -> RpcError {
+    RpcError::internal("the node has no room for the reply; try again")
+}
+
+/// A result that can be many times the size of a block, so its caller is charged for it while it is being made.
+pub struct List {
+    text: Vec<u8>,
+    hold: Hold,
+}
+
+impl List {
+    pub fn new(hold: Hold) -> Self {
+        Self { text: vec![b'['], hold }
+    }
+
+    pub fn push(&mut self, item: impl Serialize) -> Result<(), RpcError> {
+        if self.text.len() > 1 {
+            self.text.push(b',');
+        }
+        serde_json::to_writer(&mut self.text, &item).map_err(RpcError::internal)?;
+        let whole_steps = self.text.len() / LIST_STEP_BYTES;
+        self.hold.grow_to(whole_steps * LIST_STEP_BYTES).then_some(()).ok_or_else(full)
+    }
+
+    pub fn finish(mut self) -> Arc<Json> {
+        self.text.push(b']');
+        Arc::new(Json::from_text(self.text))
+    }
 }
 
 #[derive(Deserialize)]
@@ -137,8 +170,6 @@ pub async fn respond<F: Future<Output = Answer>>(
     mut hold: Hold,
     handle: impl Fn(Call) -> F,
 ) -> Reply {
-    // The call may have been carried out, so this must not read like a refusal.
-    let full = || RpcError::internal("the node has no room for the reply; try again");
     let values = count_values(request);
     if values > MAX_VALUES {
         return Reply::failure(RpcError::invalid_request(format!("a request may have {MAX_VALUES} values")));

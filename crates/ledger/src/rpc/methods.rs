@@ -7,8 +7,9 @@ use std::sync::Arc;
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::{Address, B256, Bytes, U64, U256};
 use alloy_rpc_types_eth::FeeHistory;
+use veilpay_node::Hold;
 
-use super::envelope::{Answer, Call, answer};
+use super::envelope::{Answer, Call, List, answer};
 use super::error::RpcError;
 use super::simulate::simulate;
 use super::{logs, render, tags};
@@ -23,7 +24,7 @@ use crate::view::View;
 const MAX_FEE_HISTORY_BLOCKS: u64 = 1_024;
 const MAX_FEE_PERCENTILES: usize = 100;
 
-pub async fn handle(node: Arc<Node>, caller: IpAddr, call: Call) -> Answer {
+pub async fn handle(node: Arc<Node>, caller: IpAddr, call: Call, hold: Hold) -> Answer {
     node.metrics.called();
     let lanes = &node.lanes;
     let outcome = match (&node.replica, needs_pool(&call)) {
@@ -40,7 +41,7 @@ pub async fn handle(node: Arc<Node>, caller: IpAddr, call: Call) -> Answer {
                 _ => &lanes.reads,
             };
             let node = node.clone();
-            lane.run_for(caller, move || read(&node, &call)).await
+            lane.run_for(caller, move || read(&node, &call, hold)).await
         }
     };
     outcome.map_err(RpcError::internal)?
@@ -72,7 +73,13 @@ async fn use_leaders_pool(replica: &Replica, call: &Call) -> Answer {
     }
 }
 
-fn read(node: &Node, call: &Call) -> Answer {
+fn read(node: &Node, call: &Call, hold: Hold) -> Answer {
+    // It can take long, so it does not keep one view.
+    if call.method == "eth_getLogs" {
+        let mut found = List::new(hold);
+        logs::search(&node.chain, &call.param(0)?, |log| found.push(log))?;
+        return Ok(found.finish());
+    }
     let view = &*node.chain.view();
     let account = || Ok::<_, RpcError>(tags::state(view, call.param(1)?)?.1.account(call.param(0)?)?);
     let named_block = || tags::block(view, call.param(0)?);
@@ -118,12 +125,12 @@ fn read(node: &Node, call: &Call) -> Answer {
             answer(named_block()?.map(|block| U64::from(block.body.len())))
         }
         "eth_getBlockReceipts" => {
-            let all =
-                |block: Arc<Block>| (0..block.body.len()).map(|at| render::receipt(&block, at)).collect();
-            answer(named_block()?.map::<Result<Vec<_>, _>, _>(all).transpose()?)
+            let Some(block) = named_block()? else { return answer(()) };
+            let mut receipts = List::new(hold);
+            (0..block.body.len()).try_for_each(|at| receipts.push(render::receipt(&block, at)?))?;
+            Ok(receipts.finish())
         }
         "debug_getRawReceipts" => Ok(named_block()?.ok_or_else(RpcError::unknown_block)?.raw_receipts()),
-        "eth_getLogs" => answer(logs::search(view, &call.param(0)?)?),
 
         "txpool_contentFrom" => {
             let [pending, queued] = node.inbox.sent_by(call.param(0)?)?.map(|txs| {

@@ -2,7 +2,7 @@
 
 mod envelope;
 mod error;
-mod logs;
+pub mod logs;
 mod methods;
 mod render;
 mod simulate;
@@ -79,7 +79,8 @@ async fn call(
     let body = upload.map_err(|_| StatusCode::REQUEST_TIMEOUT)?.map_err(|_| StatusCode::PAYLOAD_TOO_LARGE)?;
 
     let caller = caller_at(from.ip());
-    let reply = respond(&body, meter.hold(), |call| methods::handle(node.clone(), caller, call)).await;
+    let handle = |call| methods::handle(node.clone(), caller, call, meter.hold());
+    let reply = respond(&body, meter.hold(), handle).await;
     send(&node, &meter, reply, accepts_zstd(&head.headers)).await
 }
 

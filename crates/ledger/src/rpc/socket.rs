@@ -142,6 +142,8 @@ impl Connection {
         let mut told = Told::all_of(&chain.view());
         loop {
             tokio::select! {
+                // Blocks come first, or a subscriber that always has a request waiting would fall behind.
+                biased;
                 view = chain.when(|view| view.head().hash != told.last().hash) => {
                     if self.subscriptions.lock().topics.is_empty() {
                         told = Told::all_of(&view);
@@ -175,7 +177,7 @@ impl Connection {
             match call.method.as_str() {
                 "eth_subscribe" => subscriptions.lock().subscribe(&call, meter.hold()),
                 "eth_unsubscribe" => subscriptions.lock().unsubscribe(&call),
-                _ => methods::handle(node.clone(), caller, call).await,
+                _ => methods::handle(node.clone(), caller, call, meter.hold()).await,
             }
         });
         let (mut reply, mut seen) = (Box::pin(reply), told.last().hash);
@@ -218,12 +220,19 @@ impl Connection {
         filter: Arc<Filter>,
         removed: bool,
     ) -> anyhow::Result<()> {
-        let search = move || logs::in_block(&block, &filter);
-        let found = self.node.lanes.searches.run_for(self.caller, search).await??;
-        let size_bytes = found.iter().map(|log| LOG_BYTES + log.data().data.len()).sum();
         let mut hold = self.meter.hold();
-        ensure!(hold.take(size_bytes), "no room for a block's logs");
-        for mut log in found {
+        let search = move || {
+            let mut found = Vec::new();
+            for logs in logs::in_block(&block, &filter) {
+                let logs = logs?;
+                let size_bytes = logs.iter().map(|log| LOG_BYTES + log.data().data.len()).sum();
+                ensure!(hold.take(size_bytes), "no room for a block's logs");
+                found.push(logs);
+            }
+            Ok((found, hold))
+        };
+        let (found, _paid) = self.node.lanes.searches.run_for(self.caller, search).await??;
+        for mut log in found.into_iter().flatten() {
             log.removed = removed;
             self.notify(id, log).await?;
         }

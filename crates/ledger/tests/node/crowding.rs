@@ -2,7 +2,8 @@
 
 use std::net::IpAddr;
 
-use alloy_primitives::keccak256;
+use alloy_consensus::TxEip1559;
+use alloy_primitives::{TxKind, U64, keccak256};
 use futures::{SinkExt, StreamExt};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -76,6 +77,50 @@ async fn a_call_is_stopped_before_it_takes_all_the_memory_that_its_gas_would_buy
     // It writes at the end of 1 MiB of memory, and then creates a contract with its own code.
     let error = client.error("eth_call", json!([{"data": "0x5f6210000052385f5f39385f5ff0"}])).await;
     assert!(format!("{error:?}").contains("exceeds the memory limit"), "{error:?}");
+}
+
+#[tokio::test]
+async fn a_search_is_charged_as_its_result_grows_and_stops_where_the_room_ends() {
+    let site = Site::new();
+    let (_ledger, client) = start(Args { buffered_mb: 4, ..site.args("ledger", 20) }).await;
+    // 48 logs of 128 KiB, which are twice as long as text.
+    let input = format!("0x{}", "620200005fa0".repeat(48)).parse().unwrap();
+    let junk = TxEip1559 { to: TxKind::Create, input, gas_limit: 60_000_000, ..count(0) };
+    client.send(Wallet(0).sign(junk)).await;
+    client.included(client.send(Wallet(0).count(1)).await).await;
+
+    // A result that was made in full would overdraw the room, and its reply would then get status 503.
+    let error = client.error("eth_getLogs", json!([{"fromBlock": "earliest"}])).await;
+    assert!(error["message"].to_string().contains("no room"), "{error}");
+    let narrow = json!([{"fromBlock": "earliest", "address": COUNTER}]);
+    assert_eq!(client.call::<Vec<Value>>("eth_getLogs", narrow).await.len(), 1);
+}
+
+/// One that heard of a block only now and then between its calls would fall behind, and be closed.
+#[tokio::test]
+async fn a_subscriber_that_always_has_calls_waiting_hears_of_every_block_before_the_next_is_served() {
+    let site = Site::new();
+    let (ledger, _client) = start(Args { finality_depth: 64, ..site.args("ledger", 200) }).await;
+    let (mut socket, _) = connect_async(format!("ws://{}", ledger.addr())).await.unwrap();
+    let subscribe = json!({"id": 0, "method": "eth_subscribe", "params": ["newHeads"]});
+    let ask = Message::text(json!({"id": 1, "method": "eth_blockNumber"}).to_string());
+    for message in [Message::text(subscribe.to_string())].into_iter().chain(vec![ask.clone(); 200]) {
+        socket.send(message).await.unwrap();
+    }
+    let number = |value: &Value| serde_json::from_value::<U64>(value.clone()).unwrap().to::<u64>();
+    let (mut heard, mut last_reply) = (Vec::new(), 0);
+    while heard.len() < 40 {
+        let message: Value =
+            serde_json::from_slice(&socket.next().await.unwrap().unwrap().into_data()).unwrap();
+        if message["id"] == 1 {
+            assert!(heard.last().is_none_or(|&told| told >= last_reply), "{last_reply} is not in {heard:?}");
+            last_reply = number(&message["result"]);
+            socket.send(ask.clone()).await.unwrap();
+        } else if message["id"].is_null() {
+            heard.push(number(&message["params"]["result"]["number"]));
+        }
+    }
+    assert!(heard.is_sorted_by(|earlier, later| earlier + 1 == *later), "{heard:?}");
 }
 
 fn loops(count: usize) -> Value {
