@@ -16,4 +16,7 @@ The block in a handle's status, which can come from one operator, is read in the
 **Attack.** An independent review read every field that a key node chooses, from its answer to the SDK. The gateway bounds the number and size of the ciphertexts and the share, and the rest have fixed types, so none can spoil a line. Nothing new was run.
 It judged the new test as strict as the removed one: the cause was in the SDK alone, the same bytes reach it, exactly a threshold of good answers is left, and it also demands that nobody is blamed.
 
+A second independent review put a false key node behind real gateways, beside exactly a threshold of honest ones, and read through the SDK while it sent 14 kinds of junk. They named blocks 0, 2^53 - 1, 2^53, 2^63 and 2^64 - 1, or had too few or too many ciphertexts,
+bad points, odd lengths, a ciphertext or a share of 60 KB, or one of three bad signatures. The liar answered during each read, and each gave the right value within 1.6 s.
+
 **Commits.** 26afe7e.

@@ -17,4 +17,8 @@ The simulator and the machine's tests now tell the key node when a call for proo
 **Attack.** An independent review only read the fix, and found no hole: every call for proofs comes back, whether the operator or the ledger fails, and the longest valid proof fits in 1,200 bytes.
 The changes to the simulator and to the machine's tests report a failed call as the real shell does, and loosen no check.
 
+A second independent review ran six new bad operators at once, among 20, against a real key node with 39 reads waiting. They sent an endless error, a declared length of 4 GB, an endless reply in single bytes, a list that claims billions of proofs,
+a header of 8 MB, and a reply that stalls while its operator keeps dropping its stream. The key node's peak rose from 29 MB to 49 MB, and all 39 reads were answered.
+Four of them never had more than one call open. The two whose replies stall saw two at most, probably because the next call overtook the end of the one that had timed out.
+
 **Commits.** f9bf482.

@@ -16,6 +16,9 @@ A first try had all callers share one read of a block. An older test showed that
 Each fails when its part of the fix is taken out. The first case, run again on real nodes with 24 MB of logs: neither the key node nor its endpoint grew by more than 4 MB.
 
 **Attack.** An independent review only read the fix, and found no hole: the budget outlives a stream, naming another class gets a stranger no second read, and a finished read wakes every stream that waits for it.
-The bound of 300 million gas has no test of its own.
+
+A second independent review attacked a real key node, with twelve blocks of 6 to 12 MB of junk. For 30 s it opened 48 streams at a time from new addresses, in all classes, wanted a random one of those blocks on each, and hung up within 0.3 s.
+2,304 wants made the key node read 16 blocks. Its peak rose from 66 MB to 67 MB, and its endpoint's from 228 MB to 353 MB.
+The review also wrote the missing test of the bound of 300 million gas, `a_key_node_reads_heavy_old_blocks_one_at_a_time_even_for_a_gateway`, which fails when the bound is made ten times as large.
 
 **Commits.** f9bf482, 0d6724e.

@@ -6,11 +6,16 @@ The node grew from 2.3 GiB to 4.6 GiB. The blocks that it kept were in no accoun
 
 **Cause.** A subscriber kept two whole views of the chain, each of 15 blocks: the one that it had been told of, and the one that it was being told of. [It was closed](bug-stale-views.md) only once the node had forgotten all of the second.
 
-**Fix.** A subscriber is told one block at a time. It keeps only the last, and those before it that a reorganization may still replace. So together they keep at most seven blocks of the chain that the node has let go.
+**Fix.** A subscriber is told one block at a time. It keeps only the last, and those before it that a reorganization may still replace. So together they keep at most seven blocks of the chain that the node has let go, or 17 if a reply then stalls for its 10 s.
 
 **Cost.** A subscriber is closed as soon as it is 15 blocks behind. Before, one that was that far behind in the middle of an announcement could still catch up.
 
 **Test.** `a_subscriber_that_falls_behind_keeps_no_block_that_was_final_already`, in `crates/ledger/src/launch.rs`, failed before and passes.
 The first case, run again on a debug build: the node grew from 1.8 GiB to 3.0 GiB, which includes the logs that the subscribers are charged for.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review broke the fix for honest subscribers. A connection chose at random between telling one block and serving one request. So one that always had requests waiting, each slower than a block, would fall further behind until it was closed.
+Blocks now come first. `a_subscriber_that_always_has_calls_waiting_hears_of_every_block_before_the_next_is_served` failed before and passes, and also demands that no block is missed. That repair has not been attacked.
+By reading, no reorganization loses a block or closes a subscriber that keeps up, and the project's followers poll as well and subscribe again after a second. The review corrected the bound of seven blocks.
+
+The test had been rewritten after its first form failed under load. The review found it right in what it asserts, but a stall of about three seconds could still have failed it.
+It now waits until the block is freed, and passes if the chain or the still open socket shows that the subscriber outlived the block. In that form it fails with the older code, and passed 40 of 40 runs, eight at a time on two busy cores.

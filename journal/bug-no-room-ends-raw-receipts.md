@@ -1,0 +1,15 @@
+# no-room-ends-raw-receipts: after one overload of the ledger, a node never asked for raw receipts again
+**State:** fixed
+
+**How it showed.** An independent review read what a client does when the ledger has no room for a reply, which a stranger can bring about. A test then showed that one such error made the client use `eth_getBlockReceipts` until it restarted.
+That form of a block that is full of empty logs has up to 0.6 GiB, and a client takes at most 512 MiB. So, by reading, such a block would then have stopped the node's follower until a restart.
+
+**Cause.** Any error from `debug_getRawReceipts` was taken to mean that the ledger lacks the method, once the other method had worked.
+
+**Fix.** After an error that may pass, the other method is used for that one read. Only a lasting refusal is remembered.
+
+**Cost.** A ledger that lacks the method, and says so with the code for an internal error or a limit, gets one more call for each block.
+
+**Test.** `a_ledger_that_once_had_no_room_for_raw_receipts_is_asked_for_them_again`, in `crates/chain/tests/ledgers/failing_over.rs`, failed before and passes. The stall itself was not run.
+
+**Attack.** This repair has not been attacked.
