@@ -9,9 +9,13 @@ while newer ones were opened. When the load stopped, two minutes later, they end
 such as a true denial while a job for another gateway's line still waits. No read of that run had timed out before the order turned. The record does not show which read turned it.
 
 **Fix.** An action that has ended aborts what is left of it with a reason of its own, which the queue does not count. So only a time-out, or an abort by the application, is giving up.
+That too turns the order only if the caller was at the front or had begun, and only for 32 actions. A true overload keeps renewing those turns.
 
-**Cost.** None.
+**Cost.** In an overload, an old action is now tried at least once in 33 turns, and may time out halfway. On a simulated clock, at 1.05, 1.4 and 3 times the capacity of four threads, reads opened at 94% of that capacity or more.
 
 **Test.** `a read that is denied while one of its jobs waits does not put the oldest last` in `sdk/test/engine.test.ts` fails without the fix. The first case is [replayed in the record](../docs/promises.md#the-latest-check).
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review broke the first fix, which had only the reason of its own. With a backlog of half a time-out, and reads that came exactly as fast as they were opened, one abort by the application still made the oldest reads time out.
+In order of arrival none does. The review added the two bounds on the reversal, and two tests in `engine.test.ts` that fail without them: `one caller who gives up at the front of a backlog…` and `callers who keep giving up at the back…`.
+The older test of an overload passes unchanged. An application that aborts the read at the front at least once in every 32 still looks like an overload, and keeps the order turned.
+`a read that has ended does not look to the engine like one that gave up` in `network.test.ts` now holds the abort that ends every attempt in `decrypt.ts`. The one after a grant is found early was only read. That repair has not been attacked.

@@ -17,14 +17,18 @@ type Entry<Thread> = JobOptions & {
   drop: (reason: unknown) => void
 }
 
+/** Few, in case the caller had a reason of its own. Enough that an overload wastes little work. */
+const TURNS_FOR_THE_NEWEST = 32
+
 /**
- * Jobs go in order of arrival until a caller gives up while it waits. From then until the queue is
- * empty the newest goes first, since the oldest would time out halfway. Either way, an action that
- * has begun goes ahead of those that have not, so that the work already spent on it is not lost.
+ * Jobs go in order of arrival until a caller gives up whose turn has come. Those behind it would time
+ * out halfway too, so the next few turns go to the newest, and a true overload keeps renewing them.
+ * Either way, an action that has begun goes ahead of those that have not, so that the work already
+ * spent on it is not lost.
  */
 export class JobQueue<Thread> {
   #entries: Entry<Thread>[] = []
-  #isOverloaded = false
+  #turnsForTheNewest = 0
   readonly #watched = new WeakSet<AbortSignal>()
   readonly #begun = new WeakSet<AbortSignal>()
 
@@ -42,13 +46,13 @@ export class JobQueue<Thread> {
   offer(thread: Thread): boolean {
     const urgent = this.#entries.filter(({ priority }) => priority)
     const eligible = urgent.length > 0 ? urgent : this.#entries
-    const next =
-      eligible.find(({ signal }) => signal && this.#begun.has(signal)) ??
-      eligible.at(this.#isOverloaded ? -1 : 0)
+    const begun = eligible.find(({ signal }) => signal && this.#begun.has(signal))
+    const next = begun ?? eligible.at(this.#turnsForTheNewest > 0 ? -1 : 0)
     if (!next) {
-      this.#isOverloaded = false
+      this.#turnsForTheNewest = 0
       return false
     }
+    if (!begun && this.#turnsForTheNewest > 0) this.#turnsForTheNewest--
     this.#entries.splice(this.#entries.indexOf(next), 1)
     if (next.signal) this.#begun.add(next.signal)
     next.start(thread)
@@ -57,8 +61,12 @@ export class JobQueue<Thread> {
 
   #dropAll(signal: AbortSignal) {
     const abandoned = this.#entries.filter((entry) => entry.signal === signal)
+    const wasDue = (entry: Entry<Thread>) =>
+      this.#begun.has(signal) ||
+      entry === this.#entries.find(({ priority }) => priority === entry.priority)
+    if (signal.reason !== LEFT_OVER && abandoned.some(wasDue))
+      this.#turnsForTheNewest = TURNS_FOR_THE_NEWEST
     this.#entries = this.#entries.filter((entry) => entry.signal !== signal)
-    this.#isOverloaded ||= abandoned.length > 0 && signal.reason !== LEFT_OVER
     for (const { drop } of abandoned) drop(signal.reason)
   }
 }

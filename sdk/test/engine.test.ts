@@ -92,3 +92,29 @@ test('a read that is denied while one of its jobs waits does not put the oldest 
   await vi.runAllTimersAsync()
   expect(ran).toEqual(['a', 'b', 'c'])
 })
+
+/** Reads of one job each, as fast as one thread opens them, behind a backlog of half a time-out. */
+async function timeOutsAtFullLoad(abortsAt: (read: number) => number | undefined) {
+  const { engine } = slowEngine(1)
+  const [backlog, timeoutMs] = [100, 200 * JOB_MS]
+  const timedOut: number[] = []
+  const read = (i: number) => {
+    const caller = new AbortController()
+    const abortMs = abortsAt(i)
+    if (abortMs !== undefined) setTimeout(() => caller.abort(), abortMs)
+    Wait.run({ timeoutMs, signal: caller.signal }, ({ signal }) =>
+      job(engine, 'read', { signal }),
+    ).catch(() => caller.signal.aborted || timedOut.push(i))
+  }
+  for (let i = 0; i < 600; i++) setTimeout(read, Math.max(i - backlog, 0) * JOB_MS, i)
+  await vi.runAllTimersAsync()
+  return timedOut
+}
+
+test('one caller who gives up at the front of a backlog costs no other read its turn', async () => {
+  expect(await timeOutsAtFullLoad((i) => (i === 2 ? 1.5 * JOB_MS : undefined))).toEqual([])
+})
+
+test('callers who keep giving up at the back of a backlog cost no other read its turn', async () => {
+  expect(await timeOutsAtFullLoad((i) => (i >= 100 && i % 20 === 0 ? 1 : undefined))).toEqual([])
+})

@@ -40,6 +40,7 @@ import {
   WaitTimeoutError,
   WrongChainError,
 } from '../src/index.ts'
+import { LEFT_OVER } from '../src/job-queue.ts'
 import { decryptionDomain } from '../src/network.ts'
 import {
   BAD_GATEWAYS,
@@ -203,6 +204,18 @@ describe('with honest gateways', () => {
     ])
     const values = [...factors.map((factor) => BigInt(factor) * SECRET), -SECRET, SECRET, SECRET]
     expect(await owner().decrypt({ handles: [...handles, secret, secret] })).toEqual(values)
+  })
+
+  test('a read that has ended does not look to the engine like one that gave up', async () => {
+    const signals = new Set<AbortSignal | undefined>()
+    const engine: Engine = (name, job, options) => {
+      signals.add(options?.signal)
+      return inlineEngine(name, job, options)
+    }
+    await owner()
+      .extend(veilActions({ network: net.network, engine }))
+      .decrypt({ handles: [secret] })
+    expect([...signals].map((signal) => signal?.reason === LEFT_OVER)).toEqual([true])
   })
 
   // Or a gateway could tell the size of a pay from how soon its reader goes on.
