@@ -18,4 +18,6 @@ The two `quota` commands exit 8 after their change, and say that it has taken ef
 With the fix taken out and the new option left in, the first was still waiting after 90 s, the second got exit 1, and the third exit 6.
 The first case, run again with `--timeout 20`: exit 8.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review ran the three tests, and read every way out of `deploy`, `fund` and `quota`. The time-out and the codes held. It found a false "Deployed", which is [deployed-nothing](bug-deployed-nothing.md), and the same endless wait in `veilpay up` and `demo`, which fund and deploy too.
+They now give the ledger the five minutes that they give a node to become ready, so they cannot start on a chain that finalizes more slowly. `a_local_network_gives_up_on_a_ledger_that_takes_no_transaction` fails without that. That repair has not been attacked.
+By reading, a refused `deploy` exits 4 while earlier creations may be on their way. They cost gas, and belong to no network.

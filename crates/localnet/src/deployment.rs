@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use alloy_primitives::{Address, U256, hex};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use veilpay_chain::{SendError, Sender, Tag, Tx};
@@ -79,7 +79,8 @@ pub async fn deploy(deployer: &Sender, committee: &Committee) -> Result<Deployme
 
     let factory = hex::decode(include_str!("../../../contracts/artifacts/Create2Factory.bin"))?;
     let factory = send(Tx::create(factory)).await?;
-    let address = deployer.address().create(factory.included().await?.nonce);
+    let nonce = factory.included().await?.nonce;
+    let address = deployer.address().create(nonce);
     let Platform { contracts, creations } = Platform::derive(&blank, address);
 
     let mut sent = Vec::new();
@@ -93,7 +94,10 @@ pub async fn deploy(deployer: &Sender, committee: &Committee) -> Result<Deployme
     for (name, pending) in sent {
         pending.finalized().await.with_context(|| format!("cannot create the `{name}` contract"))?;
     }
-    let deployed_at = factory.finalized().await?.block.number;
+    let factory = factory.finalized().await?;
+    // The calls above then went to an address without code, where they succeed and create nothing.
+    ensure!(factory.nonce == nonce, "a reorganization gave the factory's nonce to another transaction");
+    let deployed_at = factory.block.number;
     Ok(Deployment { chain_id: deployer.rpc().chain_id().await?, deployed_at, contracts })
 }
 

@@ -15,7 +15,7 @@ use crate::{
     NodeId, NodePlan, Pad, Plan, Role,
     deployment::{self, Deployment},
     launch,
-    nodes::Nodes,
+    nodes::{Nodes, PATIENCE},
     plan::on_another_ledger,
 };
 
@@ -45,14 +45,17 @@ impl Localnet {
         let members = || plan.nodes().filter(|node| node.id.role != Role::Ledger);
         let committee = plan.committee(&BTreeMap::new());
         let earlier = earlier_deployment(plan, &rpc).await?;
-        deployment::fund(&funder, &new_accounts(plan), GAS_MONEY_WEI).await?;
-        let deployment = match earlier {
-            Some(deployment) => deployment,
-            None => {
-                tracing::info!("deploying the contracts");
-                deployment::deploy(&funder, &committee).await?
+        let set_up = async {
+            deployment::fund(&funder, &new_accounts(plan), GAS_MONEY_WEI).await?;
+            if let Some(deployment) = earlier {
+                return Ok(deployment);
             }
+            tracing::info!("deploying the contracts");
+            deployment::deploy(&funder, &committee).await
         };
+        let deployment = tokio::time::timeout(PATIENCE, set_up).await.with_context(|| {
+            format!("the ledger has not made the network's transactions final after {PATIENCE:?}")
+        })??;
         let network = committee.on(&plan.ledger_url(), deployment);
         network_file::write(&plan.network_file(), &network)?;
 

@@ -5,15 +5,22 @@ use std::{
     fs,
     net::SocketAddr,
     path::{Path, PathBuf},
-    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
+use alloy_primitives::U256;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
-use serde_json::json;
-use veilpay_chain::{Rpc, Tag};
-use veilpay_localnet::{Options, Ports, Process, ProcessGroup, Registrar, deployment::Committee};
-use veilpay_node::{http, network_file};
+use serde_json::{Value, json};
+use tokio::sync::Notify;
+use veilpay_chain::{Rpc, Sender, Tag, Tx};
+use veilpay_localnet::{
+    Ledger, Options, Plan, Ports, Process, ProcessGroup, Registrar, deployment::Committee,
+};
+use veilpay_node::{http, identity_file, network_file};
 use veilpay_protocol::{Address, B256, Network};
 
 use crate::{
@@ -179,10 +186,7 @@ async fn fail_after_sending(net: &TestNet, method: &'static str) {
     network_file::write(&net.plan().dir().join("faulty.toml"), &network).unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_deployment_that_never_becomes_final_ends_by_its_time_out() {
-    let net = TestNet::start(Options::small()).await;
-    let dir = net.plan().dir();
+fn write_committee(net: &TestNet) {
     let Network { operator_quorum, key_threshold, operators, key_nodes, gateways, .. } =
         Network::clone(net.network());
     let committee = Committee {
@@ -194,7 +198,14 @@ async fn a_deployment_that_never_becomes_final_ends_by_its_time_out() {
         key_nodes,
         gateways,
     };
-    fs::write(dir.join("committee.toml"), toml::to_string(&committee).unwrap()).unwrap();
+    fs::write(net.plan().dir().join("committee.toml"), toml::to_string(&committee).unwrap()).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deployment_that_never_becomes_final_ends_by_its_time_out() {
+    let net = TestNet::start(Options::small()).await;
+    let dir = net.plan().dir();
+    write_committee(&net);
     let swallowing = proxy::start(net.rpc().clone(), |method, _| match method {
         "eth_sendRawTransaction" => Handling::Answer(json!(B256::ZERO)),
         _ => Handling::Forward,
@@ -210,6 +221,94 @@ async fn a_deployment_that_never_becomes_final_ends_by_its_time_out() {
     veilpay(dir, "keygen poor.key").await.succeeded();
     veilpay(dir, &format!("{deploy} --key poor.key")).await.failed(4, "insufficient funds");
     veilpay(dir, &format!("{deploy} --key funder.key")).await.succeeded();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deployment_whose_factory_loses_its_nonce_does_not_pass_for_done() {
+    let ledger = Ledger::Bundled { nodes: 1, control: true };
+    let net = TestNet::start(Options { ledger, ..Options::small() }).await;
+    let (dir, control) = (net.plan().dir(), Rpc::new(net.plan().control_url().unwrap()).unwrap());
+    write_committee(&net);
+    // On a slow machine the factory may be final before it can be dropped. The scene is then set anew.
+    for attempt in 0..20 {
+        let key = format!("deployer-{attempt}.key");
+        let deployer = Arc::new(identity_file::read_or_create(&dir.join(&key)).unwrap());
+        let fund = format!("fund {} --key funder.key --network network.toml", deployer.address());
+        veilpay(dir, &fund).await.succeeded();
+
+        // Only the factory gets through, until its nonce is taken.
+        let (has_factory, is_open) = (Arc::new(Notify::new()), Arc::new(AtomicBool::new(false)));
+        let gate = proxy::start(net.rpc().clone(), {
+            let (first, has_factory, is_open) = (OnceLock::new(), has_factory.clone(), is_open.clone());
+            let is_shut = AtomicBool::new(false);
+            move |method, params| {
+                if method != "eth_sendRawTransaction" || is_open.load(SeqCst) {
+                    return Handling::Forward;
+                }
+                if first.get_or_init(|| params.clone()) == params && !is_shut.load(SeqCst) {
+                    return Handling::Forward;
+                }
+                is_shut.store(true, SeqCst);
+                has_factory.notify_one();
+                Handling::Answer(json!(B256::ZERO))
+            }
+        })
+        .await;
+        let out = format!("new-{attempt}.toml");
+        let deploy =
+            format!("deploy --committee committee.toml --out {out} --key {key} --ledger {}", gate.url());
+        let displace = async {
+            has_factory.notified().await;
+            control.request::<Value>("ledger_reorg", json!([6, "drop", 1])).await.unwrap();
+            let is_dropped = net.rpc().nonce(deployer.address(), Tag::Latest).await.unwrap() == 0;
+            if is_dropped {
+                let other = Sender::new(net.watcher(), deployer.clone());
+                let transfer = Tx::transfer(Address::repeat_byte(1), U256::ONE);
+                other.send(transfer).await.unwrap().finalized().await.unwrap();
+            }
+            is_open.store(true, SeqCst);
+            is_dropped
+        };
+        let both = async { tokio::join!(veilpay(dir, &deploy), displace) };
+        let (ran, is_dropped) = tokio::time::timeout(PATIENCE, both).await.unwrap();
+        if is_dropped {
+            ran.failed(8, "the factory's nonce");
+            return assert!(!dir.join(out).exists());
+        }
+    }
+    panic!("the factory was always final too soon");
+}
+
+#[tokio::test]
+async fn a_local_network_gives_up_on_a_ledger_that_takes_no_transaction() {
+    let net = TestNet::start(Options::small()).await;
+    let has_sent = Arc::new(Notify::new());
+    let swallowing = proxy::start(net.rpc().clone(), {
+        let has_sent = has_sent.clone();
+        move |method, _| match method {
+            "eth_sendRawTransaction" => {
+                has_sent.notify_one();
+                Handling::Answer(json!(B256::ZERO))
+            }
+            _ => Handling::Forward,
+        }
+    })
+    .await;
+    let ledger = Ledger::External { url: swallowing.url().to_string(), funder: net.plan().funder().clone() };
+    let dir = tempfile::tempdir().unwrap();
+    let plan = Plan::new(dir.path(), Options { ledger, ..Options::small() }).unwrap();
+    let an_hour_passes = async {
+        has_sent.notified().await;
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(3600)).await;
+        tokio::time::resume();
+        tokio::time::sleep(Duration::from_secs(30)).await;
+    };
+    tokio::select! {
+        biased;
+        started = plan.start() => assert!(started.is_err()),
+        () = an_hour_passes => panic!("it is stuck"),
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
