@@ -13,4 +13,7 @@ Each ended with code 3 and "the trusted authorities were already chosen", althou
 **Test.** In `parties_that_share_only_public_halves_run_a_payday_over_tls`, the only gateway now also gets another authority by `VEILPAY_CA`, and still has to reach the key nodes by its own. Nothing else in that test changed.
 It fails without the fix. The first case, with one file named twice, was not played again.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read both callers of `trust` and the order of its locks, and ran the test. The fix held. The extended test is as strict as before: it lost no assertion, and the second authority signs nothing, so the gateway still depends on its own.
+No test holds that a node also trusts the authority from its environment when it has a `ca`.
+A `--ca` or `VEILPAY_CA` that named no usable file ended a node with code 1, after which a service manager restarts it for ever. It is now code 3, for every command.
+`a_mistake_in_a_nodes_configuration_ends_it_with_code_3` has that case added, and fails without the change. That repair has not been attacked.

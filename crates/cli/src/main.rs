@@ -100,7 +100,10 @@ fn main() -> ExitCode {
     let run = || {
         veilpay_node::process::raise_open_file_limit();
         veilpay_chain::set_max_fee_gwei(max_fee_gwei);
-        ca.as_deref().map(veilpay_node::tls::trust).transpose()?;
+        ca.as_deref()
+            .map(veilpay_node::tls::trust)
+            .transpose()
+            .map_err(|error| exit::Exit::BadInput.because(error))?;
         match command {
             Command::Node(node) => node.run(),
             Command::Task(task) => {

@@ -59,6 +59,7 @@ pub use crate::{
 };
 
 const QUEUED_COMMANDS: usize = 64;
+const RESTART_PAUSE: Duration = Duration::from_secs(5);
 const KEY_POLL: Duration = Duration::from_millis(200);
 
 /// What the operator's tasks share.
@@ -91,15 +92,34 @@ impl Operator {
 
 /// Runs an operator until `ctx` is shut down. If it finds its store damaged, it replaces the process with a new one,
 /// which discards the store and catches up as after the loss of a disk.
+///
+/// A disk that is full or unreadable may recover, so after such an error it waits, and starts again in the same way.
 pub async fn run(ctx: Context) -> Result<()> {
+    let Err(error) = run_once(ctx.clone()).await else { return Ok(()) };
+    // Whoever starts it on a port that is taken needs to hear so at once.
+    let may_pass = |error: &io::Error| error.kind() != io::ErrorKind::AddrInUse;
+    let is_of_the_machine =
+        error.chain().any(|cause| cause.downcast_ref().is_some_and(may_pass) || cause.is::<fjall::Error>());
+    if !is_of_the_machine || error.is::<BadConfig>() || is_stopping(&ctx) {
+        return Err(error);
+    }
+    tracing::error!("starting again in {RESTART_PAUSE:?}: {error:#}");
+    let paused = ctx.shutdown.run_until_cancelled(tokio::time::sleep(RESTART_PAUSE)).await;
+    paused.map_or(Ok(()), |()| Err(start_again()).context("cannot restart"))
+}
+
+fn is_stopping(ctx: &Context) -> bool {
+    ctx.shutdown.is_cancelled() || ctx.alarm().is_some()
+}
+
+async fn run_once(ctx: Context) -> Result<()> {
     let integrity = Integrity::new(&ctx.data_dir.join("store"));
     let is_rebuilt = integrity.discard_if_marked().context("cannot delete the damaged store")?;
     let restart = {
         let (ctx, integrity) = (ctx.clone(), integrity.clone());
         move || {
-            let is_stopping = ctx.shutdown.is_cancelled() || ctx.alarm().is_some();
-            // A disk that damages a new store too would have it restart for ever.
-            if integrity.is_worth_restarting() && !is_rebuilt && !is_stopping {
+            // A disk that damages a new store too would have it restart without a pause.
+            if integrity.is_worth_restarting() && !is_rebuilt && !is_stopping(&ctx) {
                 tracing::error!(error = %start_again(), "cannot restart");
             }
         }
@@ -108,7 +128,7 @@ pub async fn run(ctx: Context) -> Result<()> {
     let outcome = run_on_store(ctx, &integrity).await;
     if integrity.is_damaged() {
         restart();
-        bail!("the store is damaged; check the disk, and start on an empty data folder");
+        bail!(io::Error::other("the store is damaged; check the disk"));
     }
     outcome
 }

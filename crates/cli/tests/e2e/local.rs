@@ -347,5 +347,18 @@ async fn a_mistake_in_a_nodes_configuration_ends_it_with_code_3() {
             let line = format!("{role} --config .veilpay/{node}/wrong.toml");
             timeout(PATIENCE, veilpay(dir, &line)).await.unwrap().failed(3, reason);
         }
+        let line = format!("{role} --config .veilpay/{node}/node.toml --ca absent.pem");
+        timeout(PATIENCE, veilpay(dir, &line)).await.unwrap().failed(3, "absent.pem");
     }
+}
+
+// Known issue: ends-with-code-1
+#[tokio::test]
+#[should_panic(expected = "it ended with code 1")]
+async fn a_node_whose_port_is_taken_ends_only_with_code_3() {
+    let dir = tempfile::tempdir().unwrap();
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    let line = format!("ledger --data data --listen {}", taken.local_addr().unwrap());
+    let ran = timeout(PATIENCE, veilpay(dir.path(), &line)).await.unwrap();
+    assert!(ran.code == 3, "it ended with code {}: {}", ran.code, ran.stderr);
 }
