@@ -245,7 +245,9 @@ async fn a_deployment_whose_factory_loses_its_nonce_does_not_pass_for_done() {
                 if method != "eth_sendRawTransaction" || is_open.load(SeqCst) {
                     return Handling::Forward;
                 }
-                if first.get_or_init(|| params.clone()) == params && !is_shut.load(SeqCst) {
+                // The factory may be signed anew. The first creation is far longer.
+                let size = params.to_string().len();
+                if size < 2 * first.get_or_init(|| size) && !is_shut.load(SeqCst) {
                     return Handling::Forward;
                 }
                 is_shut.store(true, SeqCst);
