@@ -95,10 +95,13 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`up-forgets-its-shape`](bug-up-forgets-its-shape.md) | A plain `up` after `down` fails with replicas, or adds gateways without gas. | D5 | Fixed |
 | [`absent-key-node`](bug-absent-key-node.md) | One key node that stays away at set-up keeps the key from being made. |  | Open |
 | [`asked-again`](bug-asked-again.md) | The checker let one outcome stand for every time that a public value was asked for. |  | Fixed |
+| [`audit-forges-on-readers-thread`](bug-audit-forges-on-readers-thread.md) | The audit's lying key nodes held up the readers who were to name them. |  | Fixed |
 | [`block-size-rounds-down`](bug-block-size-rounds-down.md) | Strangers had three times their budget of old blocks read. |  | Fixed |
 | [`buried-vote`](bug-buried-vote.md) | An operator could vote wrongly and leave no evidence. |  | Partly fixed |
 | [`call-memory`](bug-call-memory.md) | One free `eth_call` of six bytes took 560 MB. |  | Fixed |
 | [`checkpoints-over-cap`](bug-checkpoints-over-cap.md) | With 35 operators or more, a backlog of checkpoints passed Ethereum's cap on gas. |  | Fixed |
+| [`checks-outlive-timeout`](bug-checks-outlive-timeout.md) | A silent wallet held a read for ever, whatever its time-out. |  | Fixed |
+| [`claim-loses-its-place`](bug-claim-loses-its-place.md) | A stranger at a worker's address kept its advance from being signed. |  | Fixed |
 | [`codeless-check`](bug-codeless-check.md) | The SDK handed on false signatures when it asked a backend from before the deployment. |  | Fixed |
 | [`copies-ahead`](bug-copies-ahead.md) | Copies of one payslip's call stood ahead of everyone else's answers. |  | Fixed |
 | [`correction-unannounced`](bug-correction-unannounced.md) | The page offered to pay a corrected file as a new run, and did not say that its workers had been paid. |  | Fixed |
@@ -106,8 +109,14 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`cut-off-lingers`](bug-cut-off-lingers.md) | WebSockets that were cut off kept their room, and one address shut everyone out of a ledger node. |  | Fixed |
 | [`damaged-finalized-mark`](bug-damaged-finalized-mark.md) | One flipped bit on a key node's disk raises a false alarm at every start. |  | Fixed |
 | [`dearest-batch`](bug-dearest-batch.md) | A pay batch could need more gas than the command line gave it. |  | Fixed |
+| [`denial-reverses-the-queue`](bug-denial-reverses-the-queue.md) | In a backlog, one denied read made the SDK open the oldest reads last, and they timed out. |  | Fixed |
+| [`deploy-never-ends`](bug-deploy-never-ends.md) | `veilpay deploy` waited for ever, and `fund` and `quota` gave the wrong exit codes. |  | Fixed |
+| [`deployed-nothing`](bug-deployed-nothing.md) | After a reorganization, `veilpay deploy` said "Deployed" and had created no contract. |  | Fixed |
+| [`deposit-during-a-run`](bug-deposit-during-a-run.md) | While a run was unfinished, a new deposit was taken for the repeat of an old one. |  | Fixed |
 | [`dismissal-shows-advances`](bug-dismissal-shows-advances.md) | An employer could read a worker's advances for a ten-thousandth of their sum. |  | Fixed |
+| [`done-in-a-dropped-block`](bug-done-in-a-dropped-block.md) | A command said "that was done" of a block that a reorganization had dropped. |  | Fixed |
 | [`down-after-done`](bug-down-after-done.md) | `abandon`, `dismiss`, `revoke` and `create` could exit 4 or 6 after taking effect. |  | Fixed |
+| [`ends-with-code-1`](bug-ends-with-code-1.md) | A node could end by itself with code 1, where D1 allows only 3 and 7. |  | Partly fixed |
 | [`excused-unresolved`](bug-excused-unresolved.md) | Too few key nodes or gateways excused handles that were never accepted. |  | Fixed |
 | [`few-peers-read-all`](bug-few-peers-read-all.md) | An operator that few peers answered read the whole ledger before it voted. |  | Fixed |
 | [`foreign-file-paid-again`](bug-foreign-file-paid-again.md) | A file that a wallet with random signatures had paid was paid again unasked. |  | Fixed |
@@ -120,40 +129,61 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`junk-operands-first`](bug-junk-operands-first.md) | A returning operator fetched the operands of junk before a salary. |  | Fixed |
 | [`late-address`](bug-late-address.md) | A request that started over waited behind the flood of whoever had brought it first. |  | Fixed |
 | [`ledger-failure-blames-gateway`](bug-ledger-failure-blames-gateway.md) | The SDK named an honest gateway as a liar whenever the ledger failed a call. |  | Fixed |
+| [`left-out-bonus-unchecked`](bug-left-out-bonus-unchecked.md) | The rest of a run was "done", and nobody heard of a bonus that had counted as zero. |  | Fixed |
+| [`liars-spoil-batches`](bug-liars-spoil-batches.md) | Four lying key nodes made every read cost four times the work. |  | Fixed |
 | [`long-chain-places`](bug-long-chain-places.md) | One sponsor could keep every other's long sum serial. |  | Fixed |
 | [`long-replies-to-gateways`](bug-long-replies-to-gateways.md) | A bad node could make a gateway hold 32 MB for each look-up or claim. |  | Fixed |
+| [`long-searches`](bug-long-searches.md) | One connection's searches kept every other caller's waiting past its time-out. |  | Fixed |
+| [`long-timeout-fires`](bug-long-timeout-fires.md) | A very long time-out ended a read at once. |  | Fixed |
 | [`look-up-hog`](bug-look-up-hog.md) | One caller could take all of a gateway's look-ups of handles. |  | Fixed |
 | [`lost-raft-files`](bug-lost-raft-files.md) | A replica did not start without one of its consensus files, and three without any replaced final blocks. |  | Fixed |
 | [`lost-seats`](bug-lost-seats.md) | A key node's seat cannot be replaced, and after five are lost nothing can be opened. |  | Open |
+| [`new-pay-taken-for-a-rest`](bug-new-pay-taken-for-a-rest.md) | A clerk who asked for new pay was told "done" by a run that paid an old period. |  | Fixed |
+| [`no-room-ends-raw-receipts`](bug-no-room-ends-raw-receipts.md) | After one overload of the ledger, a node never asked for raw receipts again. |  | Fixed |
 | [`old-blocks-push-out-marks`](bug-old-blocks-push-out-marks.md) | A bad gateway made a key node forget new payslips. |  | Fixed |
+| [`old-twin-taken-for-done`](bug-old-twin-taken-for-done.md) | Behind a stale backend, a sender called a transaction final that it had never landed. |  | Fixed |
 | [`oldest-stream-takes-all`](bug-oldest-stream-takes-all.md) | One stranger's stream kept every later one from being served. |  | Fixed |
 | [`other-periods-run`](bug-other-periods-run.md) | A clerk was told "done" by a run that had paid the same file for another period. |  | Fixed |
+| [`own-app-disowned`](bug-own-app-disowned.md) | `deployApp` succeeded, and then called its own app not genuine. |  | Fixed |
 | [`page-stuck-behind-logs`](bug-page-stuck-behind-logs.md) | After a stranger's logs, an open employer's page never showed another change. |  | Fixed |
+| [`paid-on-each-call`](bug-paid-on-each-call.md) | A stranger who hung up and called again had one request paid for again and again. |  | Fixed |
 | [`parked-refill`](bug-parked-refill.md) | A sponsor whose bucket refills faster than one slot can release many times its quota ahead of payslips. |  | Partly fixed |
+| [`poor-gateway-lockout`](bug-poor-gateway-lockout.md) | Once strangers had spent their tenth, a reader without a quota never got its turn. |  | Fixed |
 | [`promoted-payslip`](bug-promoted-payslip.md) | A payslip that was paid for late waited behind all other requests. |  | Fixed |
 | [`pruned-dealings`](bug-pruned-dealings.md) | A ledger that pruned old receipts took the key with them. |  | Fixed |
+| [`rehired-before-final`](bug-rehired-before-final.md) | The page said "Hired" of a returning worker before that was final. |  | Fixed |
 | [`rejected-on-a-gateways-word`](bug-rejected-on-a-gateways-word.md) | The network's page said that a good input counts as zero, because a gateway said so. |  | Fixed |
+| [`rest-of-another-run`](bug-rest-of-another-run.md) | With two abandoned runs, "the rest" was paid for the wrong one. |  | Fixed |
 | [`restart-in-a-rush`](bug-restart-in-a-rush.md) | An operator that restarts in a long rush takes over a minute to vote. |  | Fixed |
 | [`running-copy`](bug-running-copy.md) | A replica did not start on a copy of its running folder. |  | Fixed |
 | [`same-address-flood`](bug-same-address-flood.md) | A flood of calls slows the payslips of readers at its own address. |  | Open |
 | [`same-address-lockout`](bug-same-address-lockout.md) | An attacker who fills a node shuts out the callers at its own address. |  | Partly fixed |
+| [`search-outlives-timeout`](bug-search-outlives-timeout.md) | A read that searched for its lists did not end at its time-out. |  | Fixed |
 | [`shared-buffer-credit`](bug-shared-buffer-credit.md) | A stranger with two addresses could push a node's account past its ceiling. |  | Fixed |
 | [`shared-nats`](bug-shared-nats.md) | Two operators on one NATS server voted on each other's results. |  | Fixed |
 | [`short-of-gas`](bug-short-of-gas.md) | An operator that could afford some checkpoints recorded none. |  | Fixed |
 | [`silent-standstill`](bug-silent-standstill.md) | Replicas that needed a person logged no error. |  | Fixed |
+| [`skipped-bonus-unchecked`](bug-skipped-bonus-unchecked.md) | `pay` said "done before, as the file says" of a bonus that counted as zero. |  | Fixed |
 | [`slow-ledger-start`](bug-slow-ledger-start.md) | A key node whose ledger answers slowly keeps starting over, and never gets its key. |  | Fixed |
 | [`sponsorship-cancelled`](bug-sponsorship-cancelled.md) | `sponsorApp` returned normally when its transaction was cancelled. |  | Fixed |
 | [`stale-backend-disowns`](bug-stale-backend-disowns.md) | One call to a stale backend made a client say that a network, a key, an app or a quota was not there. |  | Fixed |
+| [`stale-backend-hides-a-stall`](bug-stale-backend-hides-a-stall.md) | Behind a stale backend, a lost transaction was never sent again. |  | Fixed |
+| [`stale-backend-refuses`](bug-stale-backend-refuses.md) | Behind a stale backend, a deposit that was done exited 4, and a funded account had no gas. |  | Fixed |
 | [`stale-proposal-stall`](bug-stale-proposal-stall.md) | A replica on an old copy applied a block that was never committed, and never became ready again. |  | Fixed |
 | [`stale-views`](bug-stale-views.md) | A busy WebSocket kept old blocks in a ledger node's memory, at no charge. |  | Fixed |
 | [`statement-replay`](bug-statement-replay.md) | A bad gateway's replays kept an employer from reading its statements. |  | Fixed |
 | [`stranger-backlog`](bug-stranger-backlog.md) | Key nodes answered a stranger's old requests too slowly for the audit to pass. |  | Fixed |
 | [`stuffed-block-hides-a-grant`](bug-stuffed-block-hides-a-grant.md) | With viem's plain `http`, a stranger's logs kept a reader from finding its own list. |  | Fixed |
 | [`stuffed-block-hides-an-old-grant`](bug-stuffed-block-hides-an-old-grant.md) | A stranger's logs kept a reader from finding any list that was granted before them. |  | Fixed |
+| [`subscriber-keeps-blocks`](bug-subscriber-keeps-blocks.md) | Subscribers that read slowly kept gigabytes of old blocks, at no charge. |  | Fixed |
 | [`taken-before-final`](bug-taken-before-final.md) | The page said "You have already taken 1 advance" of one that a reorganization could still drop. |  | Fixed |
 | [`third-batch-proof`](bug-third-batch-proof.md) | A handle that only its third batch had recorded could not be proved. |  | Fixed |
 | [`tip-held-low`](bug-tip-held-low.md) | On a ledger that wanted a tip above 10 gwei, no transaction ever landed. |  | Fixed |
+| [`too-few-want-a-payslip`](bug-too-few-want-a-payslip.md) | After an operator's restart, a payslip could wait for the whole rush. |  | Fixed |
+| [`two-authorities`](bug-two-authorities.md) | A node with a `ca` in its file did not start if `--ca` or `VEILPAY_CA` was set too. |  | Fixed |
 | [`unaffordable-tip`](bug-unaffordable-tip.md) | A stranger who raised the suggested tip stopped accounts that had little money. |  | Fixed |
+| [`uncharged-searches`](bug-uncharged-searches.md) | Each running search held up to 1.7 GiB that no account counted. |  | Fixed |
+| [`wallet-time-counts`](bug-wallet-time-counts.md) | A reader who was slow to sign a second time was told that the read had timed out. |  | Fixed |
 | [`wants-without-turns`](bug-wants-without-turns.md) | Operators heard of one firm's read only after all of another's backlog. |  | Fixed |
 | [`witness-drops-operators`](bug-witness-drops-operators.md) | One slow reply made the witness give up on an operator. |  | Fixed |
 | [`worn-connections`](bug-worn-connections.md) | Honest HTTP/2 callers filled a node by staying connected. |  | Fixed |
