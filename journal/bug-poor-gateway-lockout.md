@@ -17,4 +17,7 @@ What is left costs time. Each flow that waits has a turn, and a reader whose tur
 **Attack.** An independent review saw both tests fail without the fix, and broke it in the pool. A reader whose request cost more than an hour's refill was not served in two days: each time that it asked anew, the stranger's small requests took what had been saved up for it.
 Now those savings are kept for a minute. The money goes on accruing meanwhile, so the others lose only that minute. The tests are `gas_that_was_saved_up_for_a_wide_request_is_kept_while_its_reader_asks_again`, which failed before, and `gas_that_was_saved_up_for_a_reader_who_stays_away_goes_to_the_next`.
 By reading, kept places do give a stranger something: it can hold a turn for each of its contracts, up to 65,536, where the pool has room for about 3,000 that stay. Each is good once, so that costs a reader time only.
-That repair has not been attacked.
+A second review attacked the savings in the pool. In 19 random runs of 400 calls, hang-ups and pauses, best effort never spent more than its tenth and what had come back of it.
+But the savings also held up requests whose turn came *before* the one that they were for. While a stranger's wide request waited, each small one waited 59 s, though the money was there. Now they hold up only later turns.
+`gas_that_is_saved_up_for_a_wide_request_holds_up_none_whose_turn_comes_before_it` failed before. A stranger whose turn has come can still hold up later ones by looking in once a minute, for as long as it could by staying: until the gas for its one request has come back.
+That last repair has not been attacked.

@@ -65,9 +65,9 @@ impl<F: Copy + Ord + Hash, K: Copy + Ord> FairQueue<F, K> {
         true
     }
 
-    /// The cost of the item whose turn it is.
-    pub fn next_cost(&self) -> Option<u64> {
-        self.turns.first().map(|(_, key, flow)| self.flows[flow].costs[key])
+    /// The virtual time at which the item whose turn it is would be finished, and its cost.
+    pub fn next_turn(&self) -> Option<(u64, u64)> {
+        self.turns.first().map(|(finish, key, flow)| (*finish, self.flows[flow].costs[key]))
     }
 
     /// The item whose turn it is, and its cost.

@@ -46,14 +46,21 @@ struct Budget {
     gas: TokenBucket,
 }
 
+/// The last request that had to wait for money. Even if it has gone, it holds up those whose turns come after its own.
+#[derive(Clone, Copy, Debug, Default)]
+struct Saving {
+    cost_wei: u128,
+    turn: u64,
+    until_ms: u64,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 struct Funds {
     balance_wei: u128,
     gas_price_wei: u128,
     /// What best effort may still cost.
     spare_wei: u128,
-    /// The cost of the last request that had to wait for money, and until when that is saved up even if it has gone.
-    saving: (u128, u64),
+    saving: Saving,
     read_ms: u64,
     /// Best effort was held up or refused for want of money since then.
     ran_short: bool,
@@ -166,7 +173,7 @@ impl RequestPool {
         for (Budget { queue, gas }, mut funds) in [(best_effort, funds.as_mut()), (with_quota, None)] {
             while batch.gas < FULL_BATCH_GAS
                 && gas.has_any(now_ms)
-                && let Some(cost) = queue.next_cost()
+                && let Some((turn, cost)) = queue.next_turn()
             {
                 let whole_cost = cost + if batch.sent.is_empty() { BATCH_GAS } else { 0 };
                 if let Some(funds) = &mut funds {
@@ -178,13 +185,15 @@ impl RequestPool {
                         continue;
                     }
                     if cost_wei > funds.spare_wei {
-                        funds.saving = (cost_wei, now_ms + KEPT_SAVINGS_MS);
+                        funds.saving = Saving { cost_wei, turn, until_ms: now_ms + KEPT_SAVINGS_MS };
                     }
-                    let (saving_wei, until_ms) = funds.saving;
-                    if now_ms < until_ms && funds.spare_wei < saving_wei {
-                        break;
+                    if turn >= funds.saving.turn {
+                        if now_ms < funds.saving.until_ms && funds.spare_wei < funds.saving.cost_wei {
+                            break;
+                        }
+                        funds.saving = Saving::default();
                     }
-                    (funds.spare_wei, funds.saving) = (funds.spare_wei - cost_wei, (0, 0));
+                    funds.spare_wei -= cost_wei;
                 }
                 let (serial, _) = queue.pop_sharing(Flow::siblings).expect("it has just been seen");
                 gas.spend(whole_cost);

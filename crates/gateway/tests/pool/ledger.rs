@@ -227,3 +227,26 @@ fn a_request_that_expires_while_it_waits_for_gas_is_told_so_and_costs_none() {
     assert!(!submitted_after(&mut world, 5).contains(&id), "it was paid for");
     assert_eq!(world.refusal(id), Some(ProblemKind::Expired));
 }
+
+#[test]
+fn gas_that_is_saved_up_for_a_wide_request_holds_up_none_whose_turn_comes_before_it() {
+    for hangs_up in [false, true] {
+        let mut world = World::new();
+        world.pool.on_funds(POOR_WEI / 2, 1);
+        let ask = |world: &mut World, account, handles| {
+            let call = world.sign(&reader(), &vec![handle(1); handles], |it| it);
+            let id = world.call(&call);
+            world.screen(revocable(Grantor { account: [account; 20].into(), has_quota: false }));
+            world.pass(2_000);
+            id
+        };
+        // The first leaves enough for a small request, but not for the second.
+        let (first, wide) = (ask(&mut world, 10, 20), ask(&mut world, 11, 32));
+        assert_eq!(world.submitted(), [first]);
+        if hangs_up {
+            world.pool.close(wide);
+        }
+        let small = ask(&mut world, 12, 1);
+        assert_eq!(world.submitted(), [small]);
+    }
+}
