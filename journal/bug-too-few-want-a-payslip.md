@@ -13,7 +13,7 @@ The rule of five stands, and waiting still causes no traffic.
 
 Three designs were dropped on paper. Asking the key nodes again every few seconds would break promise R20, and putting the request on the ledger would break R22. Letting fewer than five make a slow demand would let bad key nodes put work first at every operator.
 
-**Cost.** A gateway sends up to 13 cancellations for a payslip, where it sent up to four. A key node remembers up to 4,096 answered payslips for each gateway. A bad gateway can bring served payslips again, among the last 65,536, and have them computed first at an operator that lacks them. Before, it could do that only by paying to put them on the ledger.
+**Cost.** A gateway sends up to 13 cancellations for a payslip, where it sent up to four. A key node remembers up to 4,096 answered payslips for each gateway. A bad gateway has one more way to [have served payslips computed first](bug-replays-at-an-operator.md) at an operator that lacks them.
 All 20 operators now vote on a payslip, where the slowest were often cancelled first, and they vote again if it is read again. That was not measured.
 A read of several marked values is helped only until it is answered. Other reads are not helped, and can still drop to the rank of work that nobody has asked for. For a statement that is the next rank below its own.
 
@@ -24,4 +24,9 @@ The first case was played once more, on an overloaded machine. It had no straggl
 The first fix told only a *new* stream, and two other forms still waited for the whole backlog. In one the operator is only paused, and bad operators vote to some key nodes meanwhile: those cancel the want before the operator has seen its block. In the other the reader hangs up, and asks again after the restart: it is answered from memory by key nodes that tell nobody.
 Nor was a reminder ever cancelled (only read).
 So the reminder is gone. A payslip's want now stands from its admission until its reader has gone, and is cancelled then. `a_payslip_that_too_few_key_nodes_lack_does_not_wait_for_the_rush` plays all three forms on four seeds each, in two seconds.
-With the repair, the simulator also passed seeds 7,400,000 to 7,400,499, which had not been used. It was not played on real processes. That repair has not been attacked.
+With the repair, the simulator also passed seeds 7,400,000 to 7,400,499, which had not been used. It was not played on real processes.
+
+A second review attacked that repair, and it stays. In the simulator a bad gateway's replays did hold up a new payslip, but they did so just as much without it, on the covered stream. That is [a bug of its own](bug-replays-at-an-operator.md), and is open.
+With standing wants switched off, all twelve scripted cases failed. With them, seeds 7,410,000 to 7,410,999 passed. The changes to the simulator keep its values and its draws.
+The rest was only read. Every reason for a standing want is taken back exactly once, so no panic or leak was found. An answered payslip takes no room in the pool, and so sheds nothing. A reader who never hangs up holds only its own values.
+With three gateways, standing wants fit an operator's stream: at most 259,008 of 262,144. With more they might not, but only while a sponsor fills the pool with marked values that nobody has computed, and the operator lacks them all. The stream would then be closed and opened again until there are fewer.

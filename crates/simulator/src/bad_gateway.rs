@@ -31,6 +31,8 @@ pub struct BadGateway {
     pub signed: BTreeMap<RequestId, (SignedRequest, bool)>,
     /// It cancels all that it wants, and keeps its streams.
     pub has_given_up: bool,
+    /// The classes of which it opens streams.
+    pub classes: Vec<Class>,
     /// The ids of those, by their one-time keys.
     ids: HashMap<B256, RequestId>,
     /// Every request on any fork, and where it was seen last.
@@ -52,7 +54,7 @@ impl BadGateway {
     pub fn new(key_nodes: usize) -> Self {
         let (signed, ids, placed, answered) = Default::default();
         let streams = (0..key_nodes).map(|_| BTreeMap::new()).collect();
-        Self { signed, has_given_up: false, ids, placed, streams, answered }
+        Self { signed, has_given_up: false, classes: Class::ALL.into(), ids, placed, streams, answered }
     }
 
     pub fn id_if_genuine(&self, signed: &SignedRequest) -> Option<RequestId> {
@@ -98,8 +100,8 @@ impl World {
     }
 
     fn open_bad_stream(&mut self, index: usize) -> Option<Stream> {
-        let (caller, class) =
-            (if self.strikes(0.3) { Caller::Other } else { SEAT }, *Class::ALL.choose(&mut self.rng)?);
+        let caller = if self.strikes(0.3) { Caller::Other } else { SEAT };
+        let class = *self.bad_gateway.classes.choose(&mut self.rng)?;
         let end = self.subscribe(index, caller, class)?;
         Some(Stream { end, credit: 0, next_ms: BTreeMap::new(), is_from_storm: self.is_stormy() })
     }

@@ -29,5 +29,5 @@ mod view;
 mod votes;
 mod world;
 
-pub use straggler::{Mishap, work_ahead_of_a_straggler};
+pub use straggler::{Mishap, served_payslips_ahead_of_a_new_one, work_ahead_of_a_straggler};
 pub use world::{Counted, Counts, run};

@@ -1,8 +1,8 @@
-//! A scripted rush, in which one payslip has its quorum at one key node, and another must still get it from an operator
-//! that has not computed it. That key node alone is no demand.
+//! Scripted rushes, in which a payslip needs the vote of an operator that has not computed it.
 
 use veilpay_protocol::{
-    Address, B256, Computation, Event, Grantor, Handle, Identity, Operation, PermanentGrant, Program, Request,
+    Address, B256, Class, Computation, Event, Grantor, Handle, Identity, Operation, PermanentGrant, Program,
+    Request, SignedRequest,
 };
 use veilpay_scheduler::{Policy, plain};
 
@@ -30,28 +30,14 @@ pub enum Mishap {
     Paused,
 }
 
+/// A payslip has its quorum at one key node, and another, which alone is no demand, must still get it from that operator.
+///
 /// How many percent of its backlog that operator has computed when the reader is served. The seed decides the committee
 /// and the delays, and there is no storm.
 pub fn work_ahead_of_a_straggler(seed: u64, mishap: Mishap) -> usize {
-    let mut world = (seed << 32..).map(World::new).find(|it| it.key_nodes.len() == 3).expect("some have");
-    for (index, operator) in world.operators.iter_mut().enumerate() {
-        let identity = Identity::clone(&operator.identity);
-        *operator = SimOperator::new(
-            &world.network,
-            index,
-            identity,
-            Conduct::Honest,
-            1,
-            Policy::default().ageing_blocks,
-        );
-    }
-    (world.now_ms, world.ledger.quotas.best_effort_share) = (STORM_MS, 0.0);
-    world.start();
+    let mut world = calm_world(seed);
     world.key_nodes[1].withholds = true;
-    let base = world.emit(Operation::Constant(1), false);
-    let backlog: Vec<_> = (0..BACKLOG).map(|by| world.emit(Operation::Mul(base, by as _), false)).collect();
-    world.ledger.mempool.push(request([0; 32], backlog.clone()));
-    world.run_until(world.now_ms + STEP_MS / 2);
+    let (base, backlog) = world.start_rush();
 
     world.key_nodes[2].view.away_until_ms = u64::MAX;
     if mishap == Mishap::Paused {
@@ -59,18 +45,8 @@ pub fn work_ahead_of_a_straggler(seed: u64, mishap: Mishap) -> usize {
     } else {
         world.silence_spare_operators();
     }
-    let (net, reader) = (world.emit(Operation::Neg(base), true), world.readers.people[0].address());
-    // The rest of its block waits for the rush, so no checkpoint takes the place of the vote.
-    (0..BACKLOG / 10).for_each(|by| _ = world.emit(Operation::Mul(net, by as _), false));
-    let grantor = Grantor { account: Address::ZERO, has_quota: true };
-    let grant = PermanentGrant { reader, grantor, handles: vec![net] };
-    world.ledger.mempool.push(Transaction::Emit(vec![Event::GrantedForever(grant)]));
-    let payslip =
-        Request { grants: vec![vec![net]], ..Request::new(reader, vec![net], B256::ZERO, u64::MAX) };
-    let payslip = payslip.sign(&world.network, &world.readers.people[0]);
-    world.overhear(payslip.clone(), true);
+    let payslip = world.pay(Operation::Neg(base), BACKLOG / 10);
     world.bad_gateway.has_given_up = true;
-    world.start_read(payslip.clone());
     world.run_until(world.now_ms + STEP_MS);
     assert_eq!(world.key_nodes[0].machine.stats().sealed, 1, "the first key node has no quorum");
 
@@ -90,10 +66,83 @@ pub fn work_ahead_of_a_straggler(seed: u64, mishap: Mishap) -> usize {
     }
     world.key_nodes[2].view.away_until_ms = 0;
     world.settle("the rush", 30 * STEP_MS, World::still_waiting);
-    100 * backlog.iter().filter(|&&it| world.stored(OPERATOR, it).is_some()).count() / backlog.len()
+    world.percent_computed(&backlog)
+}
+
+/// An operator that the quorum needs is wiped after a hundred payslips have been served, and then a new one is paid. How
+/// many of those has it computed again when the new one is served, if a bad gateway replays them on a stream of this class?
+pub fn served_payslips_ahead_of_a_new_one(seed: u64, replays: Option<Class>) -> usize {
+    let has_room = |world: &World| {
+        world.gateways.iter().all(|it| !it.is_tiny) && world.key_nodes.iter().all(|it| it.bounds.grants > 100)
+    };
+    let mut world = (seed << 16..).map(calm_world).find(has_room).expect("some have");
+    world.bad_gateway.classes.clear();
+    let (base, _) = world.start_rush();
+    let served: Vec<_> = (1..=100)
+        .map(|by| world.pay(Operation::Mul(base, (BACKLOG + by) as _), 1).request.handles[0])
+        .collect();
+    world.run_until(world.now_ms + STEP_MS);
+    world.settle("the first payslips", 3 * STEP_MS, World::still_waiting);
+    world.run_until(world.now_ms + STEP_MS / 2);
+
+    world.silence_spare_operators();
+    world.crash_operator(OPERATOR);
+    world.bad_gateway.classes.extend(replays);
+    world.run_until(world.now_ms + STEP_MS / 5);
+    world.pay(Operation::Neg(base), 1);
+    world.settle("the new payslip", 30 * STEP_MS, World::still_waiting);
+    world.percent_computed(&served)
+}
+
+fn calm_world(seed: u64) -> World {
+    let mut world = (seed << 32..).map(World::new).find(|it| it.key_nodes.len() == 3).expect("some have");
+    for (index, operator) in world.operators.iter_mut().enumerate() {
+        let identity = Identity::clone(&operator.identity);
+        *operator = SimOperator::new(
+            &world.network,
+            index,
+            identity,
+            Conduct::Honest,
+            1,
+            Policy::default().ageing_blocks,
+        );
+    }
+    (world.now_ms, world.ledger.quotas.best_effort_share) = (STORM_MS, 0.0);
+    world.start();
+    world
 }
 
 impl World {
+    /// Returns the value that all of the backlog uses, and the backlog.
+    fn start_rush(&mut self) -> (Handle, Vec<Handle>) {
+        let base = self.emit(Operation::Constant(1), false);
+        let backlog: Vec<_> =
+            (0..BACKLOG).map(|by| self.emit(Operation::Mul(base, by as _), false)).collect();
+        self.ledger.mempool.push(request([0; 32], backlog.clone()));
+        self.run_until(self.now_ms + STEP_MS / 2);
+        (base, backlog)
+    }
+
+    /// Pays a reader, who begins to read. The `rest` of the block waits for the rush, so no checkpoint takes the place of a
+    /// vote.
+    fn pay(&mut self, operation: Operation, rest: i32) -> SignedRequest {
+        let (net, reader) = (self.emit(operation, true), self.readers.people[0].address());
+        (0..rest).for_each(|by| _ = self.emit(Operation::Mul(net, by as _), false));
+        let grantor = Grantor { account: Address::ZERO, has_quota: true };
+        let grant = PermanentGrant { reader, grantor, handles: vec![net] };
+        self.ledger.mempool.push(Transaction::Emit(vec![Event::GrantedForever(grant)]));
+        let key = B256::left_padding_from(&self.bad_gateway.signed.len().to_be_bytes());
+        let payslip = Request { grants: vec![vec![net]], ..Request::new(reader, vec![net], key, u64::MAX) };
+        let payslip = payslip.sign(&self.network, &self.readers.people[0]);
+        self.overhear(payslip.clone(), true);
+        self.start_read(payslip.clone());
+        payslip
+    }
+
+    fn percent_computed(&self, handles: &[Handle]) -> usize {
+        100 * handles.iter().filter(|&&it| self.stored(OPERATOR, it).is_some()).count() / handles.len()
+    }
+
     fn silence_spare_operators(&mut self) {
         self.operators[self.network.operator_quorum..]
             .iter_mut()

@@ -1,5 +1,8 @@
 use rayon::prelude::*;
-use veilpay_simulator::{Counted, Counts, Mishap, run, work_ahead_of_a_straggler};
+use veilpay_protocol::Class;
+use veilpay_simulator::{
+    Counted, Counts, Mishap, run, served_payslips_ahead_of_a_new_one, work_ahead_of_a_straggler,
+};
 
 #[test]
 fn three_hundred_seeds_keep_every_invariant_and_reach_every_hazard() {
@@ -52,4 +55,17 @@ fn a_payslip_that_too_few_key_nodes_lack_does_not_wait_for_the_rush() {
     let ahead = [Mishap::Wiped, Mishap::WipedBetweenCalls, Mishap::Paused]
         .map(|mishap| (mishap, [0, 1, 2, 3].map(|seed| work_ahead_of_a_straggler(seed, mishap))));
     assert!(ahead.iter().flat_map(|it| it.1).all(|percent| percent < 25), "of the backlog: {ahead:?}");
+}
+
+#[test]
+fn served_payslips_do_not_stand_ahead_of_a_new_one_at_an_operator_that_returns() {
+    assert_eq!(served_payslips_ahead_of_a_new_one(0, None), 0);
+}
+
+/// Known issue: replays-at-an-operator
+#[test]
+#[should_panic(expected = "replays stood ahead")]
+fn replayed_payslips_do_not_stand_ahead_of_a_new_one_at_an_operator_that_returns() {
+    let ahead = [Class::Awaited, Class::Covered].map(|it| served_payslips_ahead_of_a_new_one(0, Some(it)));
+    assert!(ahead.iter().all(|&percent| percent < 50), "replays stood ahead: {ahead:?}");
 }
