@@ -32,7 +32,7 @@ Large firms pay when all their workers ask late in a rush that payslips alone fi
 | 10 | 7.0, the same; 10.1 to 19.7 | 7.0 to 14.2; 12.3 to 21.6 | 16.3 to 25.7; 33.8 to 38.9 |
 | 20 | 7.0 and 7.0, the same | 7.0, the same; 7.0 to 11.4 | 8.7 to 11.0; 27.8 to 32.5 |
 
-Each operation in memory takes about 24 bytes more. No run on real processes measured any of this.
+Each operation in memory takes about 24 bytes more, and still counts as 450. With 240,000 to 480,000 operations in the engine, on the system's allocator, each took 404 to 473 bytes if it was only covered, up to 538 as a payslip, and up to 570 as a late one. So the backlog is still bounded at 8 million operations, but by arithmetic those take up to 4.6 GB, not 3.6. No promise names that figure. No run on real processes measured any of this.
 
 **Test.** `a_sponsor_cannot_park_its_refill_and_release_it_ahead_of_a_payslip`, which is the first case, lost its mark. Its steps moved into helpers, and its limit is the same. In `parked_work_of_great_age_passes_payslips_only_by_its_share`, all 4,800 parked products passed without the fix. `a_sponsor_cannot_save_its_refill_in_a_rush_and_release_it_ahead_of_a_payslip` lost its mark, and is otherwise unchanged.
 `saved_work_does_not_hold_up_a_rush_of_payslips` and `parked_work_leaves_statements_and_checkpoints_half_of_the_slots` fail without their fixes. `cheap_work_that_is_due_takes_no_saved_work_along_in_its_job` fails without the rule for jobs, and `a_firm_that_asks_late_has_a_slot_while_other_payslips_could_take_all` without that for lanes, or with a slower pace. `a_few_late_payslips_keep_their_place` fails if all late work goes to the back. `work_that_is_asked_for_in_time_does_not_gather_behind_late_work` failed on the first version.
@@ -61,6 +61,9 @@ The last row is a cost to payslips that are asked for in time: nobody had asked 
 It found no stall. The random histories passed with marks added, everything late and work ageing after five blocks. By reading, it found no way round the pace but more sponsors, and no fault in the share of parked work. It agrees that no order can cure the open chain: 120 s of serial links cannot be done in 40.
 **The pace had let one sponsor put off another's payslip.** A constant has one handle for all, and stayed the work of whoever emitted it first. So a sponsor could emit it in a rush, at the end of its own late work, and a payslip that used it waited over 30 s, though it was asked for in time. Now an operation that is paid for again is not late. `a_sponsor_cannot_put_off_the_payslip_of_another_by_emitting_its_constant_first` failed before that.
 **Late work had also lost its right to pass everything after 1,800 blocks,** against Q7. It then only joined the back of the payslips' line. It now ages in a line of its own, in the ledger's order. `late_payslips_of_great_age_pass_everything_like_other_work` failed before that.
-The simulated waits of `rush`, `rush-mixed`, `outage`, `overload`, `deep-chains` and `hostile-tenants` on seed 43742 are the same with and without these two repairs, whether everyone asks at once or 10 blocks late. Those repairs have not been attacked.
+The simulated waits of `rush`, `rush-mixed`, `outage`, `overload`, `deep-chains` and `hostile-tenants` on seed 43742 are the same with and without these two repairs, whether everyone asks at once or 10 blocks late.
+A further independent review attacked those two repairs with random histories that mix marks, late requests, repeats, failed jobs, reorganizations, restarts and ageing. `the_same_when_payslips_are_asked_for_late_paid_for_again_and_grow_old` keeps them. All random histories now also check that nothing is handed out twice and, unless blocks are skipped, that no ready work is left out of every line. Its 1,500 histories put work in the line for ageing 12,000 times and bring it forward again 1,900 times, and 27 of 100 fail if late work is left out of the payslips' line. Nothing was lost, doubled or panicked in 20,000. In 14,000 jobs, a search of the whole graph found no unparked work of great age that was passed over.
+**The first repair had opened a way round the pace.** The ledger charges for a best-effort program once, but after any reorganization an operator reads it again for whatever builds on it, and took that for a payment. One cheap program could thus make all of a sponsor's saved work timely, and a rush of payslips waited 16 s. Such a program now counts as paid for again only if it covers something new. `nor_if_it_was_best_effort_and_is_built_on_again_after_a_reorganization` failed before that. `a_constant_is_also_paid_for_again_with_the_best_effort_program_that_emits_it` fails if such programs never count.
+By reading, a best-effort program that holds nothing but another sponsor's late operations now leaves them late, which widens the open case by that much. A payment in a reverted block still counts, which gives a sponsor one more bucket for each reorganization. That repair has not been attacked.
 
 **Commits.** b3f144f, d2c039a, 4c7669e.

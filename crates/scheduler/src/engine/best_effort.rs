@@ -84,9 +84,14 @@ impl<A: Archive> Engine<A> {
         // In ledger order, so that each operation comes after its operands.
         for (home, program) in paid_for.into_values() {
             self.counters.promoted += 1;
+            let first_position = self.next_position;
             for computation in &program.computations {
                 self.admit(computation, Origin { home, sponsor, tier: Tier::Covered }, None)?;
                 self.newly_promoted.push(computation.result);
+            }
+            // After a reorganization, a program that was paid for long ago is read again for free. It covers nothing new.
+            if self.next_position > first_position {
+                program.computations.iter().for_each(|it| self.queue.pay_again(&mut self.graph, it.result));
             }
             self.take_marks(&program);
         }

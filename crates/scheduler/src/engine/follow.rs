@@ -78,6 +78,7 @@ impl<A: Archive> Engine<A> {
             for computation in program.computations.iter().filter(|it| listed.insert(it.result)) {
                 let entry = Entry::Covered { block: block.number, index: manifest.next_index() };
                 manifest.push(computation.result, self.admit(computation, origin, Some(entry))?);
+                self.queue.pay_again(&mut self.graph, computation.result);
             }
         }
         if !listed.is_empty() {
@@ -139,8 +140,6 @@ impl<A: Archive> Engine<A> {
             (node.due_us, node.paid_us) = (self.queue.now_us(), self.queue.now_us());
             may_be_ready = true;
             self.inherit_urgency(handle);
-        } else if tier == Tier::Covered {
-            self.queue.pay_again(&mut self.graph, handle);
         }
         if is_promoted && self.history.is_some() {
             let expected = operation.operands().filter(|&operand| self.graph.is_expected(operand));

@@ -1,4 +1,4 @@
-use veilpay_protocol::{Handle, Operation};
+use veilpay_protocol::{Handle, Operation, Tier};
 use veilpay_scheduler::Policy;
 
 use crate::rig::Rig;
@@ -337,6 +337,30 @@ fn saved_work_does_not_hold_up_a_rush_of_payslips() {
     assert!(waited_s <= 5, "payslips waited {waited_s} s behind saved work");
 }
 
+/// The ledger charges for a best-effort program once, however many programs go on to build on it.
+#[test]
+fn nor_if_it_was_best_effort_and_is_built_on_again_after_a_reorganization() {
+    let mut rig = rig_with_a_large_firm();
+    let operand = rig.fresh(2);
+    let pay_for_products = |rig: &mut Rig| {
+        let factors = (0..120).map(|i| 120 * rig.chain.len() as u16 + i);
+        let products = factors.map(|factor| Operation::Mul(operand, factor)).collect();
+        rig.tier = Tier::BestEffort;
+        let program = rig.run(2, products, Default::default());
+        rig.tier = Tier::Covered;
+        rig.emit(2, Operation::Neg(program.computations[0].result));
+        program
+    };
+    let programs = save_in_a_rush(&mut rig, pay_for_products);
+    rig.commit();
+    rig.revert();
+    rig.run(2, vec![Operation::Neg(operand)], programs.iter().filter_map(|it| it.id).collect());
+    let saved = Vec::from_iter(programs.iter().flat_map(|it| &it.computations).map(|it| it.result));
+    ask_as_payslips(&mut rig, &saved);
+    let waited_s = longest_wait_in_a_rush_of_payslips(&mut rig, 200);
+    assert!(waited_s <= 5, "payslips waited {waited_s} s behind saved work");
+}
+
 #[test]
 fn a_firm_that_asks_late_has_a_slot_while_other_payslips_could_take_all() {
     let mut rig = rig_with_a_large_firm();
@@ -425,6 +449,25 @@ fn a_sponsor_cannot_put_off_the_payslip_of_another_by_emitting_its_constant_firs
 #[should_panic(expected = "for the late work of another sponsor")]
 fn nor_if_that_payslip_is_asked_for_late() {
     pay_with_a_constant_that_another_emitted_first(false, true);
+}
+
+#[test]
+fn a_constant_is_also_paid_for_again_with_the_best_effort_program_that_emits_it() {
+    let mut rig = rig_with_a_large_firm();
+    let constant = rig.emit(2, Operation::Constant(u64::MAX));
+    let saved = save_in_a_rush(&mut rig, |rig| rig.products(2, 100)).concat();
+    ask_as_payslips(&mut rig, &saved);
+    rig.commit();
+    assert!(!rig.has(constant));
+
+    rig.tier = Tier::BestEffort;
+    let operations = vec![Operation::Constant(u64::MAX), Operation::Mul(constant, 2)];
+    let payslip = rig.run(4, operations, Default::default()).computations[1].result;
+    rig.tier = Tier::Covered;
+    rig.emit(4, Operation::Neg(payslip));
+    ask_as_payslips(&mut rig, &[payslip]);
+    longest_wait_in_a_rush_of_payslips(&mut rig, 280);
+    assert!(rig.has(payslip), "a payslip waited 30 s for the late work of another sponsor");
 }
 
 #[test]

@@ -6,11 +6,12 @@
 use std::{
     collections::{BTreeSet, HashSet},
     ops::Range,
+    panic::RefUnwindSafe,
 };
 
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
-use veilpay_protocol::{B256, BatchId, Event, Handle, Network, Operation, Program, Tier};
+use veilpay_protocol::{B256, BatchId, Event, Handle, Network, Operation, Program, Tier, wire::HandleState};
 use veilpay_scheduler::{Job, MemoryArchive, Policy, ROOTS, Recording, Stage, batches_listing, plain};
 
 use crate::rig::Rig;
@@ -37,11 +38,22 @@ fn the_same_when_hurried_blocks_fill_the_memory() {
     play_all(true, true, Policy { max_backlog_bytes: 1000, ..Policy::default() });
 }
 
+/// Any payslip is late once a job has been handed out since it was paid for, and work soon ages.
+#[test]
+fn the_same_when_payslips_are_asked_for_late_paid_for_again_and_grow_old() {
+    play_each(|seed| {
+        let policy = Policy { late_after_s: 0, ageing_blocks: seed % 5, ..Policy::default() };
+        History { marks: true, hurries: seed % 3 == 2, ..History::new(seed, seed % 3 > 0, policy) }
+    });
+}
+
 fn play_all(skips: bool, hurries: bool, policy: Policy) {
+    play_each(|seed| History { hurries, ..History::new(seed, skips, policy) });
+}
+
+fn play_each(history: impl Fn(u64) -> History + RefUnwindSafe) {
     let histories = std::env::var("HISTORIES").map_or(1500, |count| count.parse().unwrap());
-    let fails = |&seed: &u64| {
-        std::panic::catch_unwind(|| History { hurries, ..History::new(seed, skips, policy) }.play()).is_err()
-    };
+    let fails = |&seed: &u64| std::panic::catch_unwind(|| history(seed).play()).is_err();
     let failed: Vec<_> = (0..histories).filter(fails).collect();
     assert!(failed.is_empty(), "{} of {histories} histories failed: {failed:?}", failed.len());
 }
@@ -52,6 +64,8 @@ struct History {
     jobs: Vec<Job>,
     skips: bool,
     hurries: bool,
+    /// Programs mark results, readers ask for them between blocks too, and jobs fail.
+    marks: bool,
     /// The skipped blocks that the engine has not read in order yet.
     unread: Range<u64>,
     now_ms: u64,
@@ -68,6 +82,7 @@ impl History {
             jobs: Vec::new(),
             skips,
             hurries: false,
+            marks: false,
             unread: 0..0,
             now_ms: 0,
         }
@@ -83,6 +98,9 @@ impl History {
                 13 => self.restart(),
                 14 => _ = self.rig.engine.best_effort_gaps().unwrap(),
                 _ => self.work(),
+            }
+            if self.marks {
+                self.ask_late();
             }
             if self.skips {
                 self.backfill();
@@ -123,6 +141,12 @@ impl History {
         let mut earlier: Vec<_> = self.rig.chain.iter().flat_map(|block| block.programs()).cloned().collect();
         for _ in 0..self.rng.gen_range(0..6) {
             let program = self.program(&earlier);
+            if self.marks {
+                let marked = [&program, earlier.choose(&mut self.rng).unwrap_or(&program)];
+                for computation in marked.map(|it| it.computations.choose(&mut self.rng).unwrap()) {
+                    self.rig.mark_in_last_program(computation.result);
+                }
+            }
             if self.rng.gen_bool(0.3) {
                 self.rig.request(last_result(earlier.choose(&mut self.rng).unwrap_or(&program)));
             }
@@ -149,17 +173,46 @@ impl History {
             }
             _ => (vec![Operation::Constant(rng.gen_range(0..30))], BTreeSet::new()),
         };
-        self.rig.tier = TIERS[usize::from(rng.gen_bool(0.6))];
+        self.rig.tier = TIERS[usize::from(rng.gen_bool(if self.marks { 0.2 } else { 0.6 }))];
         self.rig.run(rng.gen_range(0..8), operations, builds_on)
     }
 
     fn work(&mut self) {
         if self.jobs.len() < 3 {
-            self.jobs.extend(self.rig.next_job());
+            self.start_job();
         }
         self.jobs.shuffle(&mut self.rng);
         if let Some(job) = self.jobs.pop_if(|_| self.rng.gen_bool(0.6)) {
             self.rig.finish(job);
+        }
+    }
+
+    /// No operation runs twice at once or after it is done, and none that is ready is left out of every line.
+    fn start_job(&mut self) {
+        let Some(job) = self.rig.next_job() else {
+            let mut covered = self.rig.chain.iter().flat_map(|block| block.batch(Tier::Covered));
+            let is_queued = |handle| matches!(self.rig.engine.state(handle), Ok(HandleState::Queued { .. }));
+            // An operator that catches up leaves recorded work to be copied.
+            return assert!(
+                self.skips || !covered.any(|it| is_queued(it.result)),
+                "ready work is in no line"
+            );
+        };
+        let mut running: HashSet<_> =
+            self.jobs.iter().flat_map(|job| &job.steps).map(|it| it.result).collect();
+        for step in &job.steps {
+            assert!(running.insert(step.result) && !self.rig.has(step.result), "work was handed out twice");
+        }
+        self.jobs.push(job);
+    }
+
+    fn ask_late(&mut self) {
+        let programs = self.rig.chain.iter().flat_map(|block| block.programs());
+        let marked = programs.flat_map(|program| &program.awaited).copied();
+        let asked: Vec<_> = marked.filter(|_| self.rng.gen_bool(0.2)).collect();
+        self.rig.engine.demand(&asked);
+        if let Some(failed) = self.jobs.pop_if(|_| self.rng.gen_bool(0.2)) {
+            self.rig.engine.finish(failed.id, Vec::new());
         }
     }
 
