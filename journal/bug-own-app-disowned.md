@@ -14,4 +14,5 @@
 
 **Attack.** An independent review broke it. A client takes a lower head for the truth after 13 calls, which have no pause between them. So a backend that stayed one block behind still made `deployApp` throw `UnverifiedAppError` (run).
 If the newest block lacks the app, `deployApp` now looks in the block of its own receipt, by hash. A backend that lacks that block gives an error of the ledger, which is no verdict on the app. By reading, that also covers a reorganization between the receipt and the check.
-Test: "nor does one that stays behind, however often it is asked", which failed before. That repair has not been attacked.
+Test: "nor does one that stays behind, however often it is asked", which failed before.
+A second independent review read that repair, and did not break it: only `deployApp` names a block, and the code's hash is still compared. But both tests failed when the receipt was delayed for 7 s, since the ledger had by then forgotten the stale block's state. Their stale backend now answers for that state itself. They pass with that delay, and both fail with the two fixes taken out.

@@ -13,3 +13,4 @@
 **Test.** "a wallet never answers the search for a reader's lists" is the first case. It hung without the fix, and passes with it.
 
 **Attack.** An independent review read the fix, which holds for the search. It then ran three other forms of the root, each of which hung: [checks-outlive-timeout](bug-checks-outlive-timeout.md).
+A second one made the test hang by delaying one call for 3 s. The test waited for two searches of the logs, but the first search never gets that far if the denial is quicker. Now the wallet ignores the first call of each search. The test passes with that delay, and still hangs without the fix.

@@ -97,35 +97,42 @@ test('an account that cannot afford the suggested tip deploys an app without it'
   expect(await client.deployApp(tallyOf(address))).toMatchObject({ creator: address })
 })
 
-test('a backend that is one block behind does not disown an app that was just deployed', async () => {
+/** After a receipt, calls for the newest block go to a backend that is one behind it, while `isStale`. */
+function withStaleBackend(isStale: () => boolean) {
   const wallet = net.walletOf(net.sample.employer.key)
-  // It gets the two calls that follow the receipt.
-  let [behind, calls] = ['', 0]
+  let behind: Json
   const request = async ({ method, params }: Json) => {
-    if (behind && ++calls <= 2) params = params.map((it: Json) => (it === 'latest' ? behind : it))
     if (method === 'eth_getTransactionByHash') return null
+    const stale = behind && params?.includes('latest') && isStale()
+    // The real ledger soon forgets a block's state. That one has no app, and any later one has it.
+    if (behind && method === 'eth_call')
+      return stale || params[1].blockHash === behind.hash
+        ? toHex(0, { size: 64 })
+        : wallet.request({ method, params: [params[0], 'latest'] })
+    if (stale) return behind
     const result: Json = await wallet.request({ method, params })
-    if (method === 'eth_getTransactionReceipt' && result) behind = toHex(result.blockNumber - 1)
+    if (method === 'eth_getTransactionReceipt' && result)
+      behind = await wallet.request({
+        method: 'eth_getBlockByNumber',
+        params: [toHex(result.blockNumber - 1), false],
+      })
     return result
   }
   const ledger = createClient({ transport: custom({ request }), pollingInterval: 100 })
-  const client = wallet.extend(veilActions({ network: net.network, ledger }))
+  return wallet.extend(veilActions({ network: net.network, ledger }))
+}
+
+test('a backend that is one block behind does not disown an app that was just deployed', async () => {
+  // It gets the two calls that follow the receipt.
+  let calls = 0
+  const client = withStaleBackend(() => ++calls <= 2)
   const { address } = client.account
   expect(await client.deployApp(tallyOf(address))).toMatchObject({ creator: address })
   expect(calls).toBeGreaterThan(2)
 })
 
 test('nor does one that stays behind, however often it is asked', async () => {
-  const wallet = net.walletOf(net.sample.employer.key)
-  let behind = ''
-  const request = async ({ method, params }: Json) => {
-    if (behind) params = params.map((it: Json) => (it === 'latest' ? behind : it))
-    const result: Json = await wallet.request({ method, params })
-    if (method === 'eth_getTransactionReceipt' && result) behind = toHex(result.blockNumber - 1)
-    return result
-  }
-  const ledger = createClient({ transport: custom({ request }), pollingInterval: 100 })
-  const client = wallet.extend(veilActions({ network: net.network, ledger }))
+  const client = withStaleBackend(() => true)
   const app = await client.deployApp(tallyOf(privateKeyToAccount(generatePrivateKey()).address))
   expect(app.creator).toBe(client.account.address)
 })
