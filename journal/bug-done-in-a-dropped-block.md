@@ -28,4 +28,9 @@ It used to accept exit 8, and now demands that the repeat succeeds and that the 
 
 On a real ledger, a revert's reason came from a block that was not final, if the state of its own block was gone. On a simulated one, the pages said "This debt is closed already" of a dropped block, and of a stale backend's fork.
 By reading, `pay`, `hire` and the two transactions of an advance have their gas set, and so learn of a refusal only from a final receipt. The SDK's two actions that send have no refusal that means "done".
-A command that only reads, such as `advance` without an amount, still shows the newest block. That repair has not been attacked.
+A command that only reads, such as `advance` without an amount, still shows the newest block.
+
+A second independent review found no hole in that repair. It ran true refusals on anvil, of an advance and of a change, and one in a firm whose creation was not final yet. Each exited 4
+(`a_true_refusal_stays_one_on_anvil_and_in_a_firm_that_is_not_final_yet`). The rest is by reading. Only an estimate is tried again, which comes before any signature, so no change is sent twice.
+Payroll's reasons name nothing that moves with each block, so the two states come to agree. On a ledger that has stopped, a refusal that is not final ends in exit 5, as it should, and a page waits for as long as that lasts.
+The changed tests are at least as strict as before, and `payroll-under-faults/` already allows exit 5 only during faults, and only without an effect.

@@ -13,4 +13,5 @@ It had not landed after 90 s. That breaks C7. By reading, a transaction that mus
 
 **Test.** `a_stale_backend_does_not_make_an_account_that_stands_still_seem_to_move` in `crates/chain/tests/ledgers/recovering.rs`, which is the first case. It failed without the fix, and passes with it.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read the fix, ran the sender's tests, and found no hole. A head below the known final block is never taken, so a backend that stays behind can make a repair fail,
+but cannot begin the count anew for long. Throughput on full blocks was not measured.

@@ -30,7 +30,7 @@ costs time at worst.
 
 | How it could stay stuck | Now |
 |---|---|
-| `pending` counts past a lost transaction | When the `latest` nonce stands still for 4 blocks, everything from it on is sent again. |
+| `pending` counts past a lost transaction | When the nonce in the newest block stands still for 4 blocks, everything from it on is sent again. |
 | `hire` and `pay` waited for the `finalized` nonce to reach such a `pending` one | That wait sends a transaction of its own, which gets the gap filled. |
 | The base fee outgrows the fee, or the market's tip outgrows ours | A dearer version is signed under the same nonce. Every version is watched for. |
 | A dead process's transaction pays too little, and ours is behind it | It is replaced by one that does nothing: at the market's fees first, and after 28 blocks at up to 2.6 times those. |

@@ -1,9 +1,11 @@
 //! The same payday on another EVM node, with nothing changed but the configuration.
 
 use serde_json::{Value, json};
-use veilpay_chain::Rpc;
+use veilpay_chain::{Rpc, Sender, Watcher};
 use veilpay_localnet::{Ledger, Options, Ports, ProcessGroup};
-use veilpay_protocol::{Address, Network};
+use veilpay_node::identity_file;
+use veilpay_payroll::contract::{self, Rates};
+use veilpay_protocol::{Address, B256, Network};
 
 use crate::{
     employer::Office,
@@ -65,6 +67,32 @@ async fn code_that_a_ledger_put_at_the_right_address_is_refused() {
         set_code.await.unwrap();
         assert_everyone_refuses(&net, Network::clone(net.network()), "does not have this release's code")
             .await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_true_refusal_stays_one_on_anvil_and_in_a_firm_that_is_not_final_yet() {
+    on_anvil(Options::small(), &[], async |net| {
+        let mut office = Office::on(net).await;
+        let (ann, taxman) = (office.party("ann"), office.party("taxman"));
+        office.write("staff.csv", format!("address,salary,limit\n{ann},2000,800\n"));
+        office.run("boss", "payroll hire staff.csv").await.succeeded();
+        office.run("ann", "advance 900").await.failed(4, "that can still be drawn");
+        office.run("taxman", "advance 1").await.failed(4, "does not work for this firm");
+        office.run("boss", &format!("payroll dismiss {taxman}")).await.failed(4, "does not work");
+
+        let boss = identity_file::read(&office.dir.path().join("boss")).unwrap();
+        let rates = Rates { federal: 0, state: 0, social: 0, retirement: 0 };
+        let (firm, creation) =
+            contract::deploy(&office.net.network().contracts, boss.address(), rates, 2027, B256::ZERO);
+        let sender = Sender::new(&Watcher::start(office.net.rpc().clone()).await.unwrap(), boss.into());
+        sender.send(creation).await.unwrap().included().await.unwrap();
+        office.payroll = firm.to_string();
+        office
+            .run("boss", &format!("payroll grant-tax {taxman} staff.csv"))
+            .await
+            .failed(4, "not paid in 2027");
     })
     .await;
 }
