@@ -8,15 +8,22 @@ The sender reported it as final, with the receipt of the old one, and it never l
 **Cause.** The sender took its first nonce from `pending`, which the stale backend answered. The same call under the same nonce and fees has the same hash. The watcher had started at that backend's
 finalized block and was still catching up, so it met the old transaction and took it for the new one.
 
-**Fix.** The first nonce is at least the account's nonce at the newest block that the client knows, which is read by its hash. A client that has heard only stale backends still cannot tell (W22).
+**Fix.** No two transactions have the same hash any more, unless one process signed both. A sender salts its signatures with a random value of its own. A wallet cannot be asked for that, so the pages and the SDK's
+two actions end the call's data with eight random bytes, which contracts ignore. Under a used nonce, a sender now signs anew, and a wallet's transaction is rejected.
 
-**Cost.** Two more calls, and one more round trip, for an account's first transaction in a process. Not measured.
+The first fix, which stays because it saves that wait, takes the first nonce from the newest block that the client knows. The pages then compared a receipt's height with the final block, which is gone. Both had the holes below.
 
-**Test.** `a_stale_backend_does_not_make_an_old_transaction_pass_for_an_equal_new_one` in `crates/chain/tests/ledgers/recovering.rs`, which is the first case. It failed without the fix, and passes with it.
+**Cost.** Two more calls, and one more round trip, for an account's first transaction in a process. A transaction of the pages or the SDK is eight bytes longer. Two processes that make the same call under the same nonce
+used to share one transaction. Now the second waits until the first is final and sends its own, as it would for any other call. None of this was measured.
 
-**Attack.** An independent review read the fix, and found no hole for a client that has heard one fresh backend before it signs. One that has heard only stale ones until then still meets the twin, even if it hears a fresh one later.
+**Test.** `a_stale_backend_does_not_make_an_old_transaction_pass_for_an_equal_new_one` in `crates/chain/tests/ledgers/recovering.rs`, which is the first case, and the test after it.
+"A sponsorship that was withdrawn is not renewed by the receipt of the first" in `sdk/test/receipts.test.ts`. "A change is not called done on the receipt of an equal one" in `web/test/stale.test.ts`.
+Each failed without its fix, and passes with it. The last replaces a test whose wallet gave the old hash for any data. Its wallet does so for equal data, and it has one more case. Nobody else has checked that replacement.
 
-The pages had the same bug. A wallet takes its nonce from `pending`, and the page believed any receipt with the hash that it was given, so a second "Revoke" could pass for final on the receipt of the first.
-It was shown on a simulated ledger, with a wallet that gives an old hash: "a change is not called done on the receipt of an equal, older one" in `web/test/stale.test.ts`, which failed without the repair.
-A page now reads the final block before it sends, which costs one call, and calls the outcome unknown if the receipt is no newer. The SDK's `deployApp` and `sponsorApp` were only read, and have no such check:
-the first verifies the application afterwards, and the second can meet a twin only if the sponsorship was withdrawn by other means. That repair has not been attacked.
+**Attack.** An independent review found the same bug in the pages, where a second "Revoke" could pass for final on the receipt of the first. A second review then broke both fixes, and showed three false reports of success:
+
+- On a real ledger, a sender that had heard only a stale backend until it signed called the old transaction its own. That is not W22, since what it reported was never true.
+- On a real ledger, `sponsorApp` returned normally for a sponsorship that had been withdrawn, and stayed so.
+- On a simulated ledger, a page believed an old receipt that was newer than any final block that it had heard of.
+
+The salt and the random bytes are its repair. That repair has not been attacked.

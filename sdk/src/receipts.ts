@@ -1,6 +1,14 @@
 /** Waiting for a transaction to get into a block. */
 
-import { BaseError, type Client, type Hash, type Transaction, type TransactionReceipt } from 'viem'
+import {
+  BaseError,
+  type Client,
+  type Hash,
+  type Hex,
+  type Transaction,
+  type TransactionReceipt,
+  toHex,
+} from 'viem'
 import { getBlock, getTransaction, getTransactionCount, getTransactionReceipt } from 'viem/actions'
 import { getNewestBlock, noteBlock } from './blocks.ts'
 import { TransactionFailedError, TransactionUnknownError, WaitTimeoutError } from './errors.ts'
@@ -53,17 +61,24 @@ async function pollForReceipt(ledger: Client, hash: Hash, wait: Wait) {
 }
 
 /**
+ * A `dataSuffix`, which contracts ignore, that sets a transaction apart from every equal call. A stale
+ * backend may give a wallet a used nonce, and the receipt of an old call would then pass for the new one's.
+ */
+export const uniqueSuffix = () => toHex(crypto.getRandomValues(new Uint8Array(8)))
+
+/**
  * For an action that has nothing to give but the transaction's success, and is safe to repeat.
  *
  * A stranger can move the suggested tip, so an account that cannot afford it sends without.
  */
 export async function transact(
   ledger: Client,
-  send: (fees: { maxPriorityFeePerGas?: bigint }) => Promise<Hash>,
+  send: (options: { dataSuffix: Hex; maxPriorityFeePerGas?: bigint }) => Promise<Hash>,
 ) {
-  const hash = await send({}).catch((error: unknown) => {
+  const dataSuffix = uniqueSuffix()
+  const hash = await send({ dataSuffix }).catch((error: unknown) => {
     if (!(error instanceof BaseError) || !/insufficient funds/i.test(error.details)) throw error
-    return send({ maxPriorityFeePerGas: 0n })
+    return send({ dataSuffix, maxPriorityFeePerGas: 0n })
   })
   const receipt = await waitForReceipt(ledger, hash)
   if (receipt.status !== 'success') throw new TransactionFailedError()

@@ -1,6 +1,6 @@
 /** What becomes of a transaction that its wallet replaces, on a real ledger. */
 
-import { type Address, createClient, custom, type Hash, toHex } from 'viem'
+import { type Address, createClient, custom, type Hash, parseAbi, toHex } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { afterAll, beforeAll, expect, test } from 'vitest'
 import { TransactionUnknownError, veilActions, waitForReceipt } from '../src/index.ts'
@@ -62,6 +62,31 @@ test('a sponsorship that is sped up counts, and one that is cancelled does not',
 
 test('a transaction that was sped up is found after the ledger has dropped the state of that time', async () => {
   await replacing('speeds up', 24n).sponsorApp({ address: net.sample.payroll })
+})
+
+test('a sponsorship that was withdrawn is not renewed by the receipt of the first', async () => {
+  const wallet = net.walletOf(net.sample.employer.key)
+  const app = privateKeyToAccount(generatePrivateKey()).address
+  // A stale backend gives both tries the same nonce, and the same fees.
+  const heard = new Map<string, unknown>()
+  const request = async (call: Json) => {
+    if (!/Count$|FeePerGas$|estimateGas$|ByNumber$/.test(call.method)) return wallet.request(call)
+    if (!heard.has(call.method)) heard.set(call.method, await wallet.request(call))
+    return heard.get(call.method)
+  }
+  const { account, chain } = wallet
+  const client = createClient({ account, chain, transport: custom({ request }) }).extend(
+    veilActions({ network: net.network, ledger: wallet }),
+  )
+  await client.sponsorApp({ address: app })
+  const withdrawal = await wallet.writeContract({
+    address: net.network.contracts.executor,
+    abi: parseAbi(['function setSponsorship(address, bool)']),
+    functionName: 'setSponsorship',
+    args: [app, false],
+  })
+  await waitForReceipt(wallet, withdrawal)
+  await expect(client.sponsorApp({ address: app })).rejects.toThrow('nonce too low')
 })
 
 /** Each member makes another app. */

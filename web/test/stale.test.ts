@@ -101,8 +101,9 @@ test('a transaction is not called final on the receipt of an abandoned fork', as
 })
 
 /** Closes a debt through a wallet that answers the sending with `send`. */
-function closeDebt(ledger: ReturnType<typeof ledgerOf>, send: () => Hash) {
-  const request = async ({ method }: Call) => (method === 'eth_chainId' ? '0x1' : send())
+function closeDebt(ledger: ReturnType<typeof ledgerOf>, send: (data: Hex) => Hash) {
+  const request = async ({ method, params }: Json) =>
+    method === 'eth_chainId' ? '0x1' : send(params[0].data)
   const wallet = createWalletClient({
     account: zeroAddress,
     chain: mainnet,
@@ -135,13 +136,25 @@ test.each([
   if (fate === 'becomes final') expect(backend.finalized).toBe(closedAt)
 })
 
-test('a change is not called done on the receipt of an equal, older one', async () => {
-  // A stale backend gave the wallet a used nonce, so the transaction has the hash of the old one.
-  const old = { blockNumber: numberToHex(103n), blockHash: hashAt(healthy, 103n), status: '0x1' }
+test.each([
+  { age: 'final', at: 103n },
+  { age: 'newer than any final block that the page has heard of', at: 5003n },
+])('a change is not called done on the receipt of an equal one that is $age', async ({ at }) => {
+  const old = { blockNumber: numberToHex(at), blockHash: hashAt(healthy, at), status: '0x1' }
+  const backend = { finalized: 100n, isForked: false }
   const ledger = ledgerOf((call) =>
-    call.method === 'eth_getTransactionReceipt' ? old : answer(healthy, call, true),
+    call.method === 'eth_getTransactionReceipt' ? old : answer(backend, call, true),
   )
-  await expect(closeDebt(ledger, () => zeroHash)).rejects.toThrow(/not known.*an old transaction/)
+  // A stale backend gives the wallet the same nonce each time, so equal data has an equal hash.
+  let landed: Hex | undefined
+  const send = (data: Hex) => {
+    landed ??= data
+    if (data !== landed) throw { code: -32000, message: 'nonce too low' }
+    return zeroHash
+  }
+  await closeDebt(ledger, send)
+  backend.finalized = healthy.finalized
+  await expect(closeDebt(ledger, send)).rejects.toThrow(/not known.*nonce too low/)
 })
 
 test.each([

@@ -65,12 +65,21 @@ impl Identity {
     }
 
     pub fn sign(&self, hash: B256) -> Signature {
-        let signature = SECP256K1.sign_ecdsa_recoverable(Message::from_digest(hash.0), &self.secret);
-        let (recovery, compact) = signature.serialize_compact();
-        let mut bytes = FixedBytes::<65>::right_padding_from(&compact);
-        bytes[64] = 27 + i32::from(recovery) as u8;
-        Signature(bytes)
+        encode(SECP256K1.sign_ecdsa_recoverable(Message::from_digest(hash.0), &self.secret))
     }
+
+    /// Each salt gives another valid signature. It is hashed with the key (RFC 6979, 3.6), so any salt is safe.
+    pub fn sign_salted(&self, hash: B256, salt: &[u8; 32]) -> Signature {
+        let message = Message::from_digest(hash.0);
+        encode(SECP256K1.sign_ecdsa_recoverable_with_noncedata(message, &self.secret, salt))
+    }
+}
+
+fn encode(signature: RecoverableSignature) -> Signature {
+    let (recovery, compact) = signature.serialize_compact();
+    let mut bytes = FixedBytes::<65>::right_padding_from(&compact);
+    bytes[64] = 27 + i32::from(recovery) as u8;
+    Signature(bytes)
 }
 
 impl FromStr for Identity {

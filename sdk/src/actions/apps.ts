@@ -109,8 +109,8 @@ export async function deployApp(context: Context, parameters: DeployAppParameter
     functionName: 'create',
     args: [bytecode, encodeDeployData({ abi, bytecode: '0x', args }), salt],
   })
-  const { blockHash } = await transact(ledger, (fees) =>
-    writeContract(client, { ...request, ...fees, chain: client.chain } as typeof request),
+  const { blockHash } = await transact(ledger, (options) =>
+    writeContract(client, { ...request, ...options, chain: client.chain } as typeof request),
   )
   return verifyApp(context, { address, bytecode }, blockHash)
 }

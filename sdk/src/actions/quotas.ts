@@ -75,9 +75,9 @@ export async function sponsorApp(
 ) {
   const { account } = client
   if (!account) throw new AccountRequiredError()
-  await transact(ledger, (fees) =>
+  await transact(ledger, (options) =>
     writeContract(client, {
-      ...fees,
+      ...options,
       account,
       chain: client.chain,
       address: network.contracts.executor,

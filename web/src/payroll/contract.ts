@@ -2,10 +2,10 @@
 
 import {
   getFinalHash,
-  getNewestBlock,
   type Handle,
   type NewestTag,
   readNewest,
+  uniqueSuffix,
   waitForReceipt,
 } from '@veilpay/sdk'
 import {
@@ -45,8 +45,12 @@ export type Amounts = Record<AmountName, Handle>
 
 export const isSet = (handle: Handle) => handle !== zeroHash
 
-export const payrollOf = ({ firm, ledger, wallet }: Session) =>
-  getContract({ address: firm, abi: payrollAbi, client: { public: ledger, wallet } })
+export function payrollOf({ firm, ledger, wallet }: Session) {
+  const writeContract: typeof wallet.writeContract = (call) =>
+    wallet.writeContract({ ...call, dataSuffix: uniqueSuffix() } as typeof call)
+  const client = { public: ledger, wallet: { ...wallet, writeContract } as typeof wallet }
+  return getContract({ address: firm, abi: payrollAbi, client })
+}
 
 /** Joins the two lists of `recentRuns`, the highest number first. */
 export const numberRuns = <Run>(numbers: readonly number[], records: readonly Run[]) =>
@@ -153,12 +157,8 @@ export async function included(
   session: Session,
   send: () => Promise<Hash>,
 ): Promise<TransactionReceipt> {
-  const before = await getNewestBlock(session.ledger, 'finalized')
   const hash = await send().catch((error) => explainUnsent(session, error))
   const receipt = await waitForReceipt(session.ledger, hash, INCLUSION_TIMEOUT_MS).catch(unknown)
-  // A stale backend may give the wallet a used nonce, and the same call then has an old one's hash.
-  if (receipt.blockNumber <= before.number)
-    unknown(new Error('the wallet repeated an old transaction'))
   // A reorganization may yet turn a revert into a success.
   return receipt.status === 'success' ? receipt : finalized(session, receipt)
 }

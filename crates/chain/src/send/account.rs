@@ -17,6 +17,9 @@ use crate::{Rpc, RpcError, Tag};
 
 pub(super) struct Account {
     identity: Arc<Identity>,
+    /// Makes each hash this process's own. Otherwise the same call under a nonce from a stale backend would have the
+    /// hash of one that landed long ago, and a watcher that is catching up would take that for this one.
+    salt: [u8; 32],
     chain_id: u64,
     /// Held during a first broadcast, so that transactions reach the ledger in order.
     next: Mutex<Next>,
@@ -40,7 +43,7 @@ pub(super) enum Reply {
 
 impl Account {
     pub fn new(identity: Arc<Identity>, chain_id: u64) -> Self {
-        Self { identity, chain_id, next: Mutex::default(), repair: Mutex::default() }
+        Self { identity, salt: rand::random(), chain_id, next: Mutex::default(), repair: Mutex::default() }
     }
 
     pub fn address(&self) -> Address {
@@ -48,7 +51,7 @@ impl Account {
     }
 
     pub fn sign(&self, tx: &Tx, nonce: u64, fees: Fees) -> SignedTx {
-        tx.sign(&self.identity, self.chain_id, nonce, fees)
+        tx.sign(&self.identity, &self.salt, self.chain_id, nonce, fees)
     }
 
     /// After `Ok`, `tx` is in the outbox. After `Err`, it never left this process, unless it is a probe.
@@ -66,8 +69,7 @@ impl Account {
         let free = async {
             match known {
                 Some(nonce) => Ok(nonce),
-                // A stale backend's `pending` may be a nonce under which the same call has landed before. That would
-                // have the same hash, and a watcher that is catching up would take it for this one.
+                // A stale backend's `pending` may be a used nonce, and signing anew has to wait for finality.
                 None => {
                     let nonce = |tag| rpc.nonce(self.address(), tag);
                     let (pending, in_blocks) = tokio::try_join!(nonce(Tag::Pending), nonce(Tag::Head))?;

@@ -102,7 +102,14 @@ impl Tx {
         self.gas.expect("the sender sets a gas limit before it signs")
     }
 
-    pub(super) fn sign(&self, identity: &Identity, chain_id: u64, nonce: u64, fees: Fees) -> SignedTx {
+    pub(super) fn sign(
+        &self,
+        identity: &Identity,
+        salt: &[u8; 32],
+        chain_id: u64,
+        nonce: u64,
+        fees: Fees,
+    ) -> SignedTx {
         let tx = TxEip1559 {
             chain_id,
             nonce,
@@ -114,7 +121,7 @@ impl Tx {
             access_list: Default::default(),
             input: self.data.clone(),
         };
-        let signature = identity.sign(tx.signature_hash()).0;
+        let signature = identity.sign_salted(tx.signature_hash(), salt).0;
         let signed = tx.into_signed(Signature::from_bytes_and_parity(&signature[..64], signature[64] == 28));
         SignedTx { hash: *signed.hash(), raw: signed.encoded_2718().into(), fees }
     }

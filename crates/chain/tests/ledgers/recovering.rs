@@ -94,7 +94,6 @@ async fn a_stale_backend_does_not_end_the_wait_for_an_earlier_process() {
     assert_eq!(eventually(sender.wait_for_earlier()).await.unwrap(), sent + 1);
 }
 
-/// Signatures are deterministic, so the same call under the same nonce has the same hash.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stale_backend_does_not_make_an_old_transaction_pass_for_an_equal_new_one() {
     let (bench, earlier, echo) = bench_with_echo().await;
@@ -111,6 +110,24 @@ async fn a_stale_backend_does_not_make_an_old_transaction_pass_for_an_equal_new_
             has_sent.fetch_or(method == SEND, SeqCst);
             Handling::Forward
         }
+    })
+    .await;
+    let sent = send_notes(&sender, echo, [1]).await;
+    assert_eq!(final_notes(&bench, echo, &sent).await, [1, 1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_transaction_does_not_pass_for_a_new_one_that_was_signed_on_a_stale_backends_word_alone() {
+    let (bench, earlier, echo) = bench_with_echo().await;
+    let old = eventually(send_notes(&earlier, echo, [1]).await[0].finalized()).await.unwrap();
+    let (stopped_at, has_sent) = (json!([U64::from(old.block.number - 1), false]), AtomicBool::new(false));
+    let sender = sender_behind(&bench, move |method, params| match method {
+        _ if has_sent.fetch_or(method == SEND, SeqCst) => Handling::Forward,
+        "eth_getBlockByNumber" if params[0] == "finalized" || params[0] == "latest" => {
+            Handling::ForwardAs(stopped_at.clone())
+        }
+        "eth_getTransactionCount" => Handling::Answer(json!(U64::from(old.nonce))),
+        _ => Handling::Forward,
     })
     .await;
     let sent = send_notes(&sender, echo, [1]).await;
