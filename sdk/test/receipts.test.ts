@@ -140,7 +140,7 @@ function withStaleBackend(isStale: () => boolean) {
       behind = await wallet.request({
         method: 'eth_getBlockByNumber',
         params: [toHex(result.blockNumber - 1), false],
-      })
+      } as Json)
     return result
   }
   const ledger = createClient({ transport: custom({ request }), pollingInterval: 100 })
