@@ -222,12 +222,13 @@ mod tests {
     use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
     use alloy_eips::Encodable2718;
     use alloy_primitives::B256;
-    use alloy_rpc_types_eth::Filter;
+    use alloy_rpc_types_eth::{Filter, Log};
     use futures::executor::block_on;
     use futures::{SinkExt, StreamExt};
     use tokio_tungstenite::{connect_async, tungstenite::Message};
 
     use super::*;
+    use crate::view::View;
 
     #[tokio::test]
     async fn a_subscriber_that_falls_behind_keeps_no_block_that_was_final_already() {
@@ -253,23 +254,58 @@ mod tests {
         assert!(outlived, "the block stayed in memory for as long as the subscriber did");
     }
 
-    #[tokio::test]
-    async fn a_slow_search_keeps_none_of_the_blocks_that_were_newest_when_it_began() {
+    /// A chain with two logs. The second is sent once `is_settled` holds of the transaction that wrote the first.
+    async fn start_with_two_logs(args: Args, is_settled: impl Fn(&View, B256) -> bool) -> Ledger {
         // Each creates a contract whose constructor writes one log.
         let [first, second] = [0, 1].map(|nonce| {
-            let (chain_id, input) = (Args::local("").chain_id, [0x5f, 0x5f, 0xa0].into());
+            let (chain_id, input) = (args.chain_id, [0x5f, 0x5f, 0xa0].into());
             let fees = TxEip1559 { gas_limit: 90_000, max_fee_per_gas: 2_000, ..TxEip1559::default() };
             let tx = TxEip1559 { chain_id, nonce, input, ..fees };
             let signature = sign_message(B256::repeat_byte(1), tx.signature_hash()).unwrap();
             tx.into_signed(signature)
         });
-        let (folder, fund) = (tempfile::tempdir().unwrap(), vec![first.recover_signer().unwrap()]);
-        let ledger = start(Args { block_ms: 20, fund, ..Args::local(folder.path()) }).await.unwrap();
-        let chain = ledger.node.chain.clone();
+        let ledger = start(Args { fund: vec![first.recover_signer().unwrap()], ..args }).await.unwrap();
         for tx in [first, second].map(TxEnvelope::from) {
             ledger.node.inbox.submit(tx.encoded_2718().into()).unwrap().unwrap();
-            chain.when(|view| view.index().transaction_block(*tx.hash()).unwrap().is_some()).await;
+            ledger.node.chain.when(|view| is_settled(view, *tx.hash())).await;
         }
+        ledger
+    }
+
+    #[tokio::test]
+    async fn a_search_that_a_reorganization_overtakes_has_the_logs_of_one_fork() {
+        let folder = tempfile::tempdir().unwrap();
+        let args = Args { block_ms: 100, finality_depth: 64, ..Args::local(folder.path()) };
+        let is_in_a_block = |view: &View, hash| view.block_with_transaction(hash).unwrap().is_some();
+        let ledger = start_with_two_logs(args, is_in_a_block).await;
+
+        let (node, before) = (ledger.node.clone(), ledger.node.chain.view());
+        let search = move || {
+            let mut blocks = Vec::new();
+            let reorganize_once = |log: Log| {
+                if blocks.is_empty() {
+                    let depth = node.chain.view().head().number().min(64);
+                    block_on(node.inbox.reorg(depth, Fate::Replay, 0)).unwrap();
+                }
+                blocks.push(log.block_hash.unwrap());
+                Ok(())
+            };
+            rpc::logs::search(&node.chain, &Filter::new().from_block(0), reorganize_once).unwrap();
+            blocks
+        };
+        let blocks = spawn_blocking(search).await.unwrap();
+        assert_eq!(blocks.len(), 2);
+        let has_both = |view: &View| blocks.iter().all(|&hash| view.number_of(hash).unwrap().is_some());
+        assert!(has_both(&before) || has_both(&ledger.node.chain.view()), "the logs are of two forks");
+    }
+
+    #[tokio::test]
+    async fn a_slow_search_keeps_none_of_the_blocks_that_were_newest_when_it_began() {
+        let folder = tempfile::tempdir().unwrap();
+        let is_indexed = |view: &View, hash| view.index().transaction_block(hash).unwrap().is_some();
+        let ledger =
+            start_with_two_logs(Args { block_ms: 20, ..Args::local(folder.path()) }, is_indexed).await;
+        let chain = ledger.node.chain.clone();
 
         let search = move || {
             let (mut watched, mut logs) = (None, 0);
