@@ -13,5 +13,18 @@ Someone with a second address can still take that thread, and a caller at the st
 
 **Test.** `a_caller_whose_long_work_never_ends_leaves_a_thread_for_others`, in `crates/ledger/src/lanes.rs`, failed before and passes. The first case, run again on a debug build: the search took 25 ms.
 
-**Attack.** An independent review found no way for one address to take the last thread, by reading: a turn is held by the work itself, so hanging up frees none, and batches, WebSockets and subscriptions all pass the same gate. It ran the test, and no attack on the waiting time.
+**Attack.** An independent review found no way for one address to take the last thread, by reading: a turn is held by the work itself, so hanging up frees none, and batches, WebSockets and subscriptions all pass the same gate. It ran the test.
 Its floods of searches on a real node showed [uncharged-searches](bug-uncharged-searches.md).
+
+A second independent review attacked the waiting time on a real node, with searches through 9 million logs that took about 3 s each. It timed another address's search of one block for 4 s in each case. The fix held.
+
+| Longest wait, ms | Release build before | Debug build after |
+|---|---|---|
+| No attack | 12 | 13 |
+| One batch of 1,000 searches | 2,354 | 39 |
+| And 40 more connections | 1,453 | 37 |
+| And 10 WebSockets, with subscriptions and batches | 1,204 | 33 |
+| 50 searches a second, each hung up after 100 ms | 1,456 | 32 |
+| Batches from two addresses, which the fix does not cover | 2,944 | 3,236 |
+
+Long calls were not attacked in this way.

@@ -12,4 +12,6 @@ That form of a block that is full of empty logs has up to 0.6 GiB, and a client 
 
 **Test.** `a_ledger_that_once_had_no_room_for_raw_receipts_is_asked_for_them_again`, in `crates/chain/tests/ledgers/failing_over.rs`, failed before and passes. The stall itself was not run.
 
-**Attack.** This repair has not been attacked.
+**Attack.** A second independent review found no fault in the fix, by reading. The ledger's other ways of saying that it has no room are status 503 and a closed connection, and neither is remembered. Nor is an error of `ledger_getFinalizedHash`, unless it says that the method is unknown.
+It did break the test, which counted calls: a client repeats a read that takes a second, so the test failed when replies were delayed by 1.3 s. The test now lets only one of the two methods work at a time, and looks at whether the read succeeds.
+It passes with that delay. Like its first form, it fails if every error is remembered, and if none is. Nobody else has checked that replacement.

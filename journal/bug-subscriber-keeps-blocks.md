@@ -14,8 +14,12 @@ The node grew from 2.3 GiB to 4.6 GiB. The blocks that it kept were in no accoun
 The first case, run again on a debug build: the node grew from 1.8 GiB to 3.0 GiB, which includes the logs that the subscribers are charged for.
 
 **Attack.** An independent review broke the fix for honest subscribers. A connection chose at random between telling one block and serving one request. So one that always had requests waiting, each slower than a block, would fall further behind until it was closed.
-Blocks now come first. `a_subscriber_that_always_has_calls_waiting_hears_of_every_block_before_the_next_is_served` failed before and passes, and also demands that no block is missed. That repair has not been attacked.
+Blocks now come first. `a_subscriber_that_always_has_calls_waiting_hears_of_every_block_before_the_next_is_served` failed before and passes, and also demands that no block is missed.
 By reading, no reorganization loses a block or closes a subscriber that keeps up, and the project's followers poll as well and subscribe again after a second. The review corrected the bound of seven blocks.
 
 The test had been rewritten after its first form failed under load. The review found it right in what it asserts, but a stall of about three seconds could still have failed it.
 It now waits until the block is freed, and passes if the chain or the still open socket shows that the subscriber outlived the block. In that form it fails with the older code, and passed 40 of 40 runs, eight at a time on two busy cores.
+
+A second independent review did not break the repair. A subscriber to all heads and logs kept 20 calls waiting on a real node, through 277 reorganizations. It stayed open, had 32,302 calls answered, and ended with exactly the 24,644 logs of the final chain.
+That review found the rewritten test as strict as before: it failed when a connection was made to keep a whole view. Both tests passed 20 of 20 runs on two crowded cores, with the process stopped at random for up to 4 s.
+By reading, the rewritten test can still fail if the machine stands still for the 10 s that a reply may take.

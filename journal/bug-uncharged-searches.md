@@ -26,4 +26,12 @@ The first case, run again once on debug builds and a busy machine, with default 
 
 The last row peaked within 30 s, and then fell. An older release build, attacked for 150 s, peaked at 14,148 MiB. After the fix the node sealed 150 blocks in 155 s, and was back at 2.1 GiB ten seconds after the attack.
 
-**Attack.** This repair has not been attacked.
+**Attack.** A second independent review attacked a real node, on a debug build, and did not break the fix.
+
+- It made 1,366 searches during 277 reorganizations of one to six blocks, of which 689 overlapped one. Each result had the logs of one fork, in order, and none was missing.
+  The test of new views passed with a search that took one for every block, and so mixed two forks. `a_search_that_a_reorganization_overtakes_has_the_logs_of_one_fork`, in `crates/ledger/src/launch.rs`, now fails with that fault.
+- Twelve addresses searched at once in a room of 16 MiB. They got 139 whole results, 199 errors and 421 closed connections, and never a short list. A release build from before the fix gave 118, 146 and 125.
+- On an idle node, the longest search that is answered is the same as before: about a quarter more than `--buffered-mb`. A longer one is always refused. The default leaves room for twice the longest result that was worked out for one block.
+
+By reading, the Rust client, the SDK and the pages either report a failed search or go on to another that they do report. None takes it for "no logs" or a denial.
+Both of the first tests passed 20 of 20 runs on two crowded cores, with the process stopped at random for up to 4 s.
