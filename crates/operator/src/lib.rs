@@ -103,6 +103,10 @@ pub async fn run(ctx: Context) -> Result<()> {
     if !is_of_the_machine || error.is::<BadConfig>() || is_stopping(&ctx) {
         return Err(error);
     }
+    // A restart forgets a signal that no task has heeded yet. Nothing is left to save, so its handler ends the process.
+    for stop in [SignalKind::terminate(), SignalKind::interrupt()] {
+        signal_hook::flag::register_conditional_shutdown(stop.as_raw_value(), 0, Arc::new(true.into()))?;
+    }
     tracing::error!("starting again in {RESTART_PAUSE:?}: {error:#}");
     let paused = ctx.shutdown.run_until_cancelled(tokio::time::sleep(RESTART_PAUSE)).await;
     paused.map_or(Ok(()), |()| Err(start_again()).context("cannot restart"))
