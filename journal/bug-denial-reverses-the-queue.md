@@ -18,4 +18,7 @@ That too turns the order only if the caller was at the front or had begun, and o
 **Attack.** An independent review broke the first fix, which had only the reason of its own. With a backlog of half a time-out, and reads that came exactly as fast as they were opened, one abort by the application still made the oldest reads time out.
 In order of arrival none does. The review added the two bounds on the reversal, and two tests in `engine.test.ts` that fail without them: `one caller who gives up at the front of a backlog…` and `callers who keep giving up at the back…`.
 The older test of an overload passes unchanged. An application that aborts the read at the front at least once in every 32 still looks like an overload, and keeps the order turned.
-`a read that has ended does not look to the engine like one that gave up` in `network.test.ts` now holds the abort that ends every attempt in `decrypt.ts`. The one after a grant is found early was only read. That repair has not been attacked.
+`a read that has ended does not look to the engine like one that gave up` in `network.test.ts` now holds the abort that ends every attempt in `decrypt.ts`. The one after a grant is found early was only read.
+
+A second review ran the queue from before and after that repair on a simulated clock: random arrivals at 1.05, 1.4 and 3 times the capacity, 1 to 16 threads, and short, long and mixed time-outs. Nothing collapsed.
+In most of the 48 cases the two opened about as many reads. The repair lost most where one read in ten never timed out, at 1.4 times the capacity: 82% of it against 95%. It gained most with mixed time-outs: 96% against 88%.

@@ -19,5 +19,7 @@ With the fix taken out and the new option left in, the first was still waiting a
 The first case, run again with `--timeout 20`: exit 8.
 
 **Attack.** An independent review ran the three tests, and read every way out of `deploy`, `fund` and `quota`. The time-out and the codes held. It found a false "Deployed", which is [deployed-nothing](bug-deployed-nothing.md), and the same endless wait in `veilpay up` and `demo`, which fund and deploy too.
-They now give the ledger the five minutes that they give a node to become ready, so they cannot start on a chain that finalizes more slowly. `a_local_network_gives_up_on_a_ledger_that_takes_no_transaction` fails without that. That repair has not been attacked.
+They now give the ledger the five minutes that they give a node to become ready, so they cannot start on a chain that finalizes more slowly. `a_local_network_gives_up_on_a_ledger_that_takes_no_transaction` fails without that.
+A second review ran that test and the one of `--timeout` at a load of over 100, and both passed. The latter only had its set-up moved, and is as strict. By reading, the five minutes refuse no machine that could start before:
+they cover one wait for finality, and the key, which must be final too, already had to be made within as long.
 By reading, a refused `deploy` exits 4 while earlier creations may be on their way. They cost gas, and belong to no network.

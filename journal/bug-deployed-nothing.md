@@ -12,4 +12,5 @@ The command exited 0, and wrote a network file whose addresses held no code.
 
 **Test.** `a_deployment_whose_factory_loses_its_nonce_does_not_pass_for_done` in `e2e/parties.rs` is the first case. It fails without the fix.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review ran the test, and read the other orders in which a reorganization can leave the factory and the creations. It found no false "Deployed":
+a creation that takes the factory's nonce moves the factory too, which is refused, and with the factory final under its nonce every creation comes after it.
