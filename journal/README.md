@@ -153,6 +153,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`pruned-dealings`](bug-pruned-dealings.md) | A ledger that pruned old receipts took the key with them. |  | Fixed |
 | [`rehired-before-final`](bug-rehired-before-final.md) | The page said "Hired" of a returning worker before that was final. |  | Fixed |
 | [`rejected-on-a-gateways-word`](bug-rejected-on-a-gateways-word.md) | The network's page said that a good input counts as zero, because a gateway said so. |  | Fixed |
+| [`replays-at-an-operator`](bug-replays-at-an-operator.md) | A bad gateway can have served payslips computed ahead of new ones at an operator that returns. |  | Open |
 | [`rest-of-another-run`](bug-rest-of-another-run.md) | With two abandoned runs, "the rest" was paid for the wrong one. |  | Fixed |
 | [`restart-in-a-rush`](bug-restart-in-a-rush.md) | An operator that restarts in a long rush takes over a minute to vote. |  | Fixed |
 | [`running-copy`](bug-running-copy.md) | A replica did not start on a copy of its running folder. |  | Fixed |

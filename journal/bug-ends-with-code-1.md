@@ -6,24 +6,23 @@
 **Cause.** operating.md has a service manager restart a node after any code but 3 and 7, and the nodes left every failure that may pass to that manager. D1 asks for more than its source does.
 
 **Fix.** An operator that meets an error of its disk or its machine logs it, waits 5 s, and starts again under the same process id. Code 3 would have been wrong there, since nothing restarts a node after it, and a full disk or a lack of memory may pass.
-A node whose port is taken ends with code 3, as one does whose data folder is in use. Waiting would hide the mistake from whoever starts it.
+Code 3 for a taken port was tried, and undone. A port can be taken for a moment, and the node would then have stayed down until a person came, which is worse than the wrong code.
 
 What remains:
 
 - A replica ends on a full disk. L15 promises exactly that, so the two promises cannot both hold to the letter.
-- A node still ends with 1 on any other error that has no code of its own, such as a ledger's folder that cannot be opened. Restarting after every error was rejected, since the fault tests notice a node's bugs by its ending.
+- A node still ends with 1 on any other error that has no code of its own, such as a taken port, or a ledger's folder that cannot be opened. Restarting after every error was rejected, since the fault tests notice a node's bugs by its ending.
 
 The service manager of operating.md restarts a node in all these cases.
 
 **Cost.** An operator whose disk stays bad no longer shows as a process that ends. It shows by its log, and by not being ready.
-A node whose port is taken only for a moment is no longer restarted by the service manager. The operator has one more dependency, `signal-hook`.
+The operator has one more dependency, `signal-hook`.
 
 **Test.** `an_operator_that_cannot_open_its_store_stays_and_resumes_when_it_can` in `e2e/unreadable_row.rs` is the first case, and fails without the fix. A store that is damaged twice takes the same way, and has no test of its own.
-In `e2e/local.rs`, `a_node_whose_port_is_taken_ends_only_with_code_3` failed until its fix, and `a_mistake_in_a_nodes_configuration…` gives the four other roles a taken port.
-`a_ledger_node_that_cannot_open_its_folder_ends_only_with_code_3` is expected to fail.
+In `e2e/local.rs`, `a_node_whose_port_is_taken_ends_only_with_code_3` and `a_ledger_node_that_cannot_open_its_folder_ends_only_with_code_3` are expected to fail.
 
 **Attack.** An independent review ran an operator that restarts for ever. Its log gives the cause at the level of an error, and a SIGTERM in the pause ended it with code 0.
 But the restart forgot a SIGTERM that came just as the pause ended, and the operator went on: nine times out of nine, when the process was frozen across that moment.
 From the pause on, the signal's handler now ends the process itself. `an_operator_that_is_told_to_stop_just_as_it_starts_again_stops` fails without that. The single restart at once, on finding damage, can still forget a signal of that instant, by reading.
 Also by reading, the loop deletes only a store that was marked as damaged, by the same rules as before, and the coordinator is told to stop before the pause. No vote was examined in a run.
-The case that `a_mistake_in_a_nodes_configuration…` gained only adds to it. The review also gave a taken port its code. Those repairs have not been attacked.
+The case that `a_mistake_in_a_nodes_configuration…` gained only adds to it. The repair of the signal has not been attacked.

@@ -1,6 +1,6 @@
 //! The commands that are a node, and run until they are stopped.
 
-use std::{io, path::PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
@@ -37,7 +37,7 @@ pub struct RoleArgs {
 impl Command {
     pub fn run(self) -> Result<()> {
         veilpay_node::init_logs("info,fjall=warn,lsm_tree=warn,openraft=off");
-        let ended = match self {
+        match self {
             Self::Operator(args) => run_role(args, "operator", veilpay_operator::run),
             Self::Keynode(args) => run_role(args, "keynode", veilpay_keynode::run),
             Self::Gateway(args) => run_role(args, "gateway", veilpay_gateway::run),
@@ -47,14 +47,8 @@ impl Command {
                 run_until_stopped(IO_THREADS, &shutdown, veilpay_operator::run_worker(args, shutdown.clone()))
             }
             Self::Ledger(args) => veilpay_ledger::runtime()?.block_on(veilpay_ledger::run(*args)),
-        };
-        // Like a data folder that is in use, it means that two processes were given the same one.
-        ended.map_err(|error| if is_port_taken(&error) { Exit::BadInput.because(error) } else { error })
+        }
     }
-}
-
-fn is_port_taken(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::AddrInUse)
 }
 
 fn run_role(args: RoleArgs, role: &'static str, run: impl AsyncFnOnce(Context) -> Result<()>) -> Result<()> {
