@@ -6,10 +6,11 @@
 
 **Cause.** Both clients judged the earlier batches of the run that they finished, but not those of the runs whose workers they left out. It is another form of [skipped-bonus-unchecked](bug-skipped-bonus-unchecked.md).
 
-**Fix.** They judge those runs too. The rest is paid, and then the rejected bonuses are named, as when a run is resumed.
+**Fix.** They judge those runs too. The rest is paid, and then the rejected bonuses are named, as when a run is resumed. Abandoning a run names them as well.
 
-**Cost.** A rest reads each batch of those runs, and names a rejected bonus again that was named before. Not measured.
+**Cost.** A rest reads each batch of those runs, and names a rejected bonus again that was named before. Abandoning reads the run's batches, and the command line then exits 4 if a bonus was rejected, although the run is abandoned. Not measured.
 
-**Test.** `a_rest_names_the_rejected_bonus_of_a_worker_whom_it_leaves_out` in `e2e/files.rs`, and the test of that name in `web/test/periods.test.ts`. They are the first cases, and both failed before the fix.
+**Test.** `a_rejected_bonus_is_named_when_its_run_is_abandoned_and_by_a_rest_that_leaves_its_worker_out` in `e2e/files.rs`, and "a rest names the rejected bonus…" in `web/test/periods.test.ts`. They are the first cases, and both failed before the fix.
 
-**Attack.** An independent review found and fixed it. That repair has not been attacked.
+**Attack.** An independent review found and fixed it. A second one broke that fix in both clients, on a real network: a file that was cut to the unpaid lines leaves nobody out, so its rest was "done" and named nothing. Nor was anything named if no rest was paid.
+A run ends by being finished or abandoned, so both now name its rejected bonuses. The e2e test now expects that of `abandon` too, and the page has "a rejected bonus is named when its run is abandoned". That repair has not been attacked.

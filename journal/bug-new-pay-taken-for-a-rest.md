@@ -14,4 +14,6 @@
 
 **Attack.** An independent review read the contract's change, with and without names, and it held. Its [search of short histories](bug-rest-of-another-run.md) broke the command line's: it noticed new pay only by `--despite-run`. If the run paid the rest of a period before the latest, a clerk who needed no option to ask for new pay was still told "done".
 The client now works out which period the options would have chosen, by the rule that begins a run. `new_pay_is_not_taken_for_done_by_the_rest_of_a_period_before_the_latest` in `e2e/runs.rs` failed before that.
-The model's rule excused nothing that it should not, since it cannot apply to the command that began the run. It now has the wider rule, of which the same is true. That repair has not been attacked.
+The model's rule excused nothing that it should not, since it cannot apply to the command that began the run. It now has the wider rule, of which the same is true.
+A second independent review read that rule and the model's, and both held. It ran [another form](bug-rest-of-another-run.md), in which `--rest` confirmed the wrong one of two rests.
+A command that says nothing of its period still confirms a run that paid its whole file, under its number, for a new period. What it then reports is true.

@@ -9,11 +9,11 @@
 
 **Cause.** Both clients assumed that only the latest abandoned run can have a rest to pay.
 
-**Fix.** While the rests of several periods are unpaid, neither client guesses. The page offers each rest under its period's run, the likeliest first, and chooses none.
-The command line refuses until `--rest-of` names the abandoned run, or `--period` its period, unless this very file began the latest of those runs and no other. That holds without `--rest` too, for a run that would stay in an open period.
-A first fix took the run that had this very file, and refused only a corrected file with `--rest`. The attack below broke it.
+**Fix.** Once runs of two periods were abandoned, neither client guesses. The page offers the rest of each such period that has not paid everyone in the file, the likeliest first, and chooses none.
+The command line refuses until `--rest-of` names the abandoned run, or `--period` its period. That holds without `--rest` too, for a run that would stay in an open period, and for a command that would only finish or confirm a rest.
+Two earlier fixes judged by the file, and by counting who was still unpaid. The attacks below broke both.
 
-**Cost.** One more option. A firm that left a rest unpaid for good gives `--rest-of` with each later corrected or cut file, and sees that old rest among the page's choices.
+**Cost.** One more option, which a firm that has abandoned runs of two periods gives with every later rest. The page asks the ledger about each such period, and may offer an old one for a worker who was hired since.
 
 **Test.** "the rest of a file is that of its own run…" and "no rest pays again whom…" in `web/test/periods.test.ts`, and `a_corrected_file_is_not_paid_as_the_rest_of_whichever_run_was_abandoned_last` in `e2e/runs.rs`. They are the first cases, and each failed before the fix.
 The tests' helper `begin_run` now always begins a new period, which it did in every earlier use.
@@ -26,6 +26,17 @@ The tests' helper `begin_run` now always begins a new period, which it did in ev
 - A correction of February that equalled January's file paid January's rest.
 - The page offered only January's rest for a cut file of February, if one of its workers was last paid in January's abandoned run. The first fix brought this.
 
-The fix above replaces it. Three ways were then shown on a real network, and failed before the repair: in the e2e test above, in `a_monthly_file_that_was_abandoned_twice_pays_the_rest_that_is_named`, and in "of two unpaid rests none is chosen…". The last two were shown only by the search, which no longer finds them.
-It still finds what no client can tell from what is meant. A file that equals that of the latest abandoned run is taken for that run's, unless `--rest-of` is given. And once a later run has paid everyone whom an abandoned one did, the page offers a corrected file as new pay, and says that it pays their salary again.
-`begin_run` is as strict as before. The e2e test now gives `--rest-of 2` where it gave `--rest --despite-run 1`, which it now holds to be refused, and the page's two tests take the first rest that is offered. The model of `payroll-under-faults` has the new refusal. That repair has not been attacked.
+A second fix replaced it. Three ways were then shown on a real network, and failed before the repair: in the e2e test above, in `a_monthly_file_that_was_abandoned_twice_pays_the_rest_that_is_named`, and in "of two unpaid rests none is chosen…". The last two were shown only by the search, which no longer finds them.
+It still took a file that equalled that of the latest abandoned run for that run's. And once a later run has paid everyone whom an abandoned one did, the page offers a corrected file as new pay, and says that it pays their salary again.
+`begin_run` is as strict as before. The e2e test now gives `--rest-of 2` where it gave `--rest --despite-run 1`, which it now holds to be refused, and the page's two tests take the first rest that is offered. The model of `payroll-under-faults` has the new refusal.
+
+A second independent review ran the second fix on a real network, with newcomers, dismissals and named periods. Names held (`two_named_rests_are_paid_by_name_or_by_run_after_a_dismissal`). Each of these tests failed:
+
+- `a_correction_that_equals_the_latest_abandoned_file_is_not_taken_for_its_rest`. `--rest` paid February's rest for January's, left out a worker who was owed January, and exited 0.
+- `a_newcomers_pay_does_not_hide_an_unpaid_rest`, and the page's test of that name. A newcomer's pay made January's rest count as paid. The command line then paid January's cut file as February's, and the page did not offer January.
+- `a_clerk_who_names_no_rest_is_not_told_done_by_one_of_two`. `--rest` confirmed January's rest to a second clerk, while February's was unpaid.
+- `the_refusal_of_two_rests_says_how_to_pay_anew_after_a_rest_was_abandoned_too`. The refusal advised one `--despite-run` where two are needed.
+- "a rest that is not offered because of a dismissed worker is explained". The page dropped that rest in silence, and offered the others.
+
+The fix above drops both the comparison of files and the count. `payroll year` still counts, since it has no file, so a newcomer's pay can hide a rest from it (read, not run). That rest is then paid in the new year only on request.
+The review found the first review's changes to the e2e test, the two page tests and the model as strict as before. Its own repair turned `--rest` into `--rest-of` in three e2e tests and, after a firm's second abandoned run, in `payroll-under-faults`, whose model has the wider refusal. That repair has not been attacked.

@@ -13,4 +13,5 @@
 **Test.** `a_bonus_is_named_that_another_clerk_got_rejected_after_the_run_was_checked` in `e2e/files.rs` is the first case. It failed before the fix.
 
 **Attack.** An independent review found the race closed, by reading: if nobody was skipped, every other batch was final before the first check. It found [another form](bug-left-out-bonus-unchecked.md).
-The second reading also replaced what the client knew from its own receipts, which a backend that lags would have lost. It now adds to that. No test shows this, and that repair has not been attacked.
+The second reading also replaced what the client knew from its own receipts, which a backend that lags would have lost. It now adds to that.
+A second independent review wrote `a_stale_second_reading_of_a_run_loses_no_rejected_bonus_that_was_known` and `a_second_reading_of_a_run_names_no_rejected_bonus_twice` in `e2e/files.rs`, and the repair held. By reading, a backend that merely lags cannot give the command line a stale second reading, since its finalized block never moves back. The test's backend lies.

@@ -2,7 +2,7 @@
 
 import { randomBytes } from 'node:crypto'
 import { veilActions } from '@veilpay/sdk'
-import { type Hex, stringToHex, toHex } from 'viem'
+import { type Hex, stringToHex, toHex, zeroHash } from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
 import { beforeAll, expect, test } from 'vitest'
 import { artifact } from '../../sdk/test/support/localnet.ts'
@@ -164,6 +164,20 @@ test('of two unpaid rests none is chosen for a cut file, and either can be paid'
   )
 })
 
+test("a newcomer's pay does not hide an unpaid rest", async () => {
+  const { run } = await begin([ann, bob])
+  await send('abandonRun', [run])
+  const start = { checkedRun: run, period: run, periodName: zeroHash, despiteChange: true }
+  await send('payFromFile', firstBatch(run + 1, [cy]).with(2, start))
+  await begin([ann, bob, cy])
+  await send('abandonRun', [run + 2])
+  const { payRun } = await openCard()
+  await upload(payRun, 'cut.csv', `${fileOf(bob)}8`)
+  await see(payRun, 'cut.csv')
+  for (const period of [run, run + 2])
+    expect(await payRun.innerText()).toContain(`not yet paid for the period of run ${period}.`)
+})
+
 test('a run that paid the same file for another period is not reported as this one', async () => {
   const { payRun, review } = await openCard()
   expect(await review([cy], '2027-2')).toContain('It is for the period 2027-2.')
@@ -208,4 +222,26 @@ test('a rest names the rejected bonus of a worker whom it leaves out', async () 
   expect(await payRun.innerText()).toContain(
     `The bonus of ${bob}: run ${run} paid the salary alone`,
   )
+})
+
+test('a rejected bonus is named when its run is abandoned', async () => {
+  const run = (await read('latestRun')) + 1
+  const { input } = await employer().encryptInput({ app: ann, value: 0n, limbs: 4 })
+  await send('payFromFile', firstBatch(run, [bob, ann], 'may').with(4, [input]))
+  const { payRun } = await openCard()
+  payRun.page().once('dialog', (dialog) => dialog.accept())
+  await press(payRun, `Abandon run ${run}`)
+  await see(payRun, `The bonus of ${bob}: run ${run} paid the salary alone`)
+})
+
+test('a rest that is not offered because of a dismissed worker is explained', async () => {
+  const { run } = await begin([ann, cy, bob], 'june')
+  await send('abandonRun', [run])
+  await begin([cy, bob], 'july')
+  await send('abandonRun', [run + 1])
+  await send('dismiss', [cy])
+  const { review } = await openCard()
+  const text = await review([ann, cy, bob])
+  expect(text).not.toContain(`not yet paid for the period of run ${run}.`)
+  expect(text).toContain('would pay somebody who does not work here (line 3)')
 })

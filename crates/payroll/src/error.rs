@@ -58,7 +58,7 @@ pub enum Error {
     RunAbandoned(u32),
     #[error(
         "nothing was sent: run {run} has paid {paid} of the {size} workers of this very file. \
-         `--run {run}` confirms that run, and `--again` pays them all once more"
+         `--run {run}` confirms that run, and `--again` pays them all once more, or only the rest if you ask for a rest"
     )]
     FileOfRun { run: u32, paid: u32, size: u32 },
     #[error(
@@ -82,9 +82,10 @@ pub enum Error {
     NoRest,
     #[error(
         "nothing was sent: this file could be the rest of run {run} or of run {other}. Say which with `--rest-of`. \
-         New pay needs a `--period` of its own, or `--despite-run {run}` without `--rest`"
+         {}, and no `--rest`",
+        how_to_pay_anew(.abandoned)
     )]
-    RestOfEither { run: u32, other: u32 },
+    RestOfEither { run: u32, other: u32, abandoned: Vec<u32> },
     #[error(
         "{0}\nHiring changes nobody's terms: use `payroll salary` or `payroll limit`, or remove these lines"
     )]

@@ -1,8 +1,7 @@
 import type { Quota } from '@veilpay/sdk'
 import { useState } from 'preact/hooks'
 import { formatCents, plural } from '../format.ts'
-import { completeRun, type Tally } from '../payroll/batches.ts'
-import { finalized, included, payrollOf } from '../payroll/contract.ts'
+import { abandonRun, completeRun, type Tally } from '../payroll/batches.ts'
 import { downloadCsv } from '../payroll/csv.ts'
 import type { Firm } from '../payroll/firm.ts'
 import { type Choice, isUnfinished, type PayPlan, planPay, recentRuns } from '../payroll/plan.ts'
@@ -46,9 +45,7 @@ export function PayRunCard({ session, firm, quota }: Props) {
     const question = `Abandon run ${run}, with ${plural(unpaid, 'worker')} unpaid? This cannot be undone.`
     if (!confirm(question)) return
     payment.reset()
-    abandoning.start(async () =>
-      finalized(session, await included(session, () => payrollOf(session).write.abandonRun([run]))),
-    )
+    abandoning.start((_, signal) => abandonRun(session, run, signal))
   }
   const downloadTemplate = () =>
     downloadCsv('pay.csv', [

@@ -14,7 +14,7 @@ import {
 } from 'viem'
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
-import { checkAmounts, encryptCents, included, nextPoll, payrollOf } from './contract.ts'
+import { checkAmounts, encryptCents, finalized, included, nextPoll, payrollOf } from './contract.ts'
 import type { Row } from './csv.ts'
 import type { PayFile } from './fingerprint.ts'
 import { logsIn } from './logs.ts'
@@ -195,8 +195,7 @@ export async function completeRun(
 ) {
   const { run, file, start, rows, otherRuns } = planned
   const accepted = await complete(session, paying(session, planned), rows, report, signal)
-  const { ledger, firm } = session
-  const tip = await getNewestBlock(ledger, 'finalized')
+  const tip = await getNewestBlock(session.ledger, 'finalized')
   const [{ read }, at] = [payrollOf(session), { blockHash: tip.hash }]
   const record = await untilFound(() => read.runOf([run], at))
   if (record.fingerprint !== file.fingerprint)
@@ -208,11 +207,36 @@ export async function completeRun(
   if (meant !== (record.period || run))
     throw new Error(`Run ${run} paid this file for another period. Choose your file again.`)
 
-  // Whoever sent the other batches may not have stayed to see what became of their bonuses. Each
-  // names the block of the one before, so nothing is searched, which a stranger could make too dear.
+  const runs = [...otherRuns, { ...record, run }]
+  const rejections = await rejectionsOfRuns(session, tip, runs, accepted, signal)
+  refuseAny(rejections, `All else in run ${run} is paid and final.`)
+}
+
+/** Ends an unfinished run for good, and then fails if the network rejected a bonus in it. */
+export async function abandonRun(session: Session, run: number, signal: AbortSignal) {
+  const { read, write } = payrollOf(session)
+  await finalized(session, await included(session, () => write.abandonRun([run])))
+  const tip = await getNewestBlock(session.ledger, 'finalized')
+  const { paidAt } = await untilFound(() => read.runOf([run], { blockHash: tip.hash }))
+  const rejections = await rejectionsOfRuns(session, tip, [{ run, paidAt }], new Map(), signal)
+  refuseAny(rejections, `Run ${run} is abandoned.`)
+}
+
+/**
+ * Whoever sent a batch may not have stayed to see what became of its bonuses. Each batch names the
+ * block of the one before, so nothing is searched, which a stranger could make too dear.
+ */
+async function rejectionsOfRuns(
+  session: Session,
+  tip: Parameters<typeof logsIn>[1],
+  runs: PlannedRun['otherRuns'],
+  accepted: Map<Hash, TransactionReceipt>,
+  signal: AbortSignal,
+) {
+  const { ledger, firm } = session
   const query = { address: firm, abi: payrollAbi, eventName: 'BatchPaid', strict: true } as const
   const rejections: string[] = []
-  for (const { run, paidAt } of [...otherRuns, { ...record, run: planned.run }]) {
+  for (const { run, paidAt } of runs) {
     for (let block = paidAt; block !== 0; ) {
       signal.throwIfAborted()
       const batches = await logsIn(session, tip, [BigInt(block)], (at) =>
@@ -228,5 +252,5 @@ export async function completeRun(
       block = batches[0].args.previousPaidAt
     }
   }
-  refuseAny(rejections, `All else in run ${run} is paid and final.`)
+  return rejections
 }

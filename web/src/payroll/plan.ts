@@ -80,12 +80,6 @@ async function settledRuns(session: Session) {
 /** A period goes by the number of its first run. */
 const periodOf = ({ run, period }: RunRecord) => period || run
 
-/** Whether the later runs of an abandoned run's period have paid fewer workers than it left unpaid. */
-function hasUnpaidRest(runs: RunRecord[], record: RunRecord) {
-  const since = runs.filter((it) => it.run >= record.run && periodOf(it) === periodOf(record))
-  return record.isAbandoned && since.reduce((sum, it) => sum + it.workersPaid, 0) < record.size
-}
-
 /** As the command line writes it. Capitals do not count, and `2027-1` is `2027-01`. */
 function encodePeriod(text: string): Hex {
   const name = text.replace(/\b\d\b/g, '0$&')
@@ -115,7 +109,10 @@ export async function planPay(session: Session, csv: string, period: string): Pr
   if (first && choices.length === 0) return refuse(first.unpaid)
   const due = new Set(choices.flatMap(({ unpaid }) => unpaid))
   problems.push(...(await rejectedSalaries(session, [...due])))
-  return { rows, problems, choices, note: plan.note }
+  if (choices.length === plan.choices.length) return { rows, problems, choices, note: plan.note }
+  const lines = listLines(rows.filter((row) => strangers.has(row)))
+  const note = `${plan.note} A choice that would pay somebody who does not work here (${lines}) is not offered.`
+  return { rows, problems, choices, note }
 }
 
 async function chooseRun(
@@ -200,14 +197,17 @@ async function chooseRun(
   const abandoned = [last, ...doubts.keys()].find((record) => record?.isAbandoned)
   const restOf = abandoned && !isNamed ? periodOf(abandoned) : period
   // A file may be cut, or corrected, or the same every month, so it does not show which rest is meant.
-  const rivals = runs.filter(
-    (record) => !isNamed && restOf && periodOf(record) !== restOf && hasUnpaidRest(runs, record),
-  )
+  // Nor does a count show that one is paid, since its period may have paid newcomers too.
+  const rivals: number[] = []
+  for (const period of new Set(runs.filter(({ isAbandoned }) => isAbandoned).map(periodOf))) {
+    if (isNamed || restOf === 0 || period === restOf) continue
+    if ((await paidFor(session, period, runs, rows)).rest.length > 0) rivals.push(period)
+  }
   const lacksName = namesPeriods && !isNamed
   const paid = new Map<RunRecord, Row[]>()
   const rests: Choice[] = []
   const cautions: string[] = []
-  for (const period of new Set([restOf, ...rivals.map(periodOf)])) {
+  for (const period of [restOf, ...rivals]) {
     const { paid: inPeriod, rest } = await paidFor(session, period, runs, rows)
     for (const [record, among] of inPeriod) paid.set(record, among)
     if (rest.length === 0 || period === 0) continue

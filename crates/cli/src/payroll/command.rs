@@ -80,7 +80,7 @@ pub enum Command {
         /// Pay only those who were not yet paid for the period of an abandoned run, or for the one that is named
         #[arg(long)]
         rest: bool,
-        /// Like `--rest`, for the period of this abandoned run. Needed while another period's rest is unpaid too
+        /// Like `--rest`, for the period of this abandoned run. Needed once runs of two periods were abandoned
         #[arg(long, value_name = "RUN", conflicts_with = "period")]
         rest_of: Option<u32>,
         /// Pay this file although an earlier run may have paid it for another period. All other checks stay

@@ -153,8 +153,8 @@ async fn apply(change: Change) -> Result<String> {
             let record = at.employer().await?.abandon(run).await?;
             let (unpaid, size) = (record.unpaid(), record.size);
             format!(
-                "Run {run} is abandoned. {unpaid} of its {size} workers were not paid. A new run with `--rest` \
-                 pays them. Do that before you start a new tax year."
+                "Run {run} is abandoned. {unpaid} of its {size} workers were not paid. A new run with \
+                 `--rest-of {run}` pays them. Do that before you start a new tax year."
             )
         }
         Change::Limit(TermArgs { worker, amount, at }) => {

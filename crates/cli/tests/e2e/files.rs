@@ -1,8 +1,12 @@
 //! What the command line does with a file that changed, was paid before, or had amounts rejected.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::SeqCst},
+};
 
-use alloy_primitives::{U256, eip191_hash_message, keccak256};
+use alloy_primitives::{B256, U256, eip191_hash_message, keccak256};
+use alloy_sol_types::SolCall;
 use serde_json::json;
 use veilpay_chain::{Sender, Tx};
 use veilpay_client::Client;
@@ -14,7 +18,12 @@ use veilpay_payroll::{
 };
 use veilpay_protocol::Address;
 
-use crate::employer::Office;
+use crate::{
+    employer::Office,
+    proxy::Handling,
+    repeats::{route, run_on},
+    support::network::eventually,
+};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_changed_file_resumes_nothing_and_the_same_file_is_not_paid_twice() {
@@ -172,21 +181,70 @@ async fn a_bonus_is_named_that_another_clerk_got_rejected_after_the_run_was_chec
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_rest_names_the_rejected_bonus_of_a_worker_whom_it_leaves_out() {
+async fn a_rejected_bonus_is_named_when_its_run_is_abandoned_and_by_a_rest_that_leaves_its_worker_out() {
     let office = Office::open().await;
     office.hire_many(2).await;
+    let worker = pay_a_bad_bonus(&office, 0).await;
+    for command in ["payroll abandon --run 1", "payroll pay all.csv --run 2 --rest"] {
+        let ran = office.run("boss", command).await;
+        ran.failed(4, &format!("the bonus of {worker}: run 1 paid the salary alone"));
+    }
+    assert_eq!(office.run("boss", "payroll treasury").await.json()["treasury"], "-2001.00");
+}
+
+/// Pays a line of `all.csv` in run 1 with a bonus that the network rejects, as a program does that then dies.
+async fn pay_a_bad_bonus(office: &Office, index: usize) -> Address {
     let payroll = office.payroll.parse().unwrap();
     let key = Arc::new(identity_file::read(&office.dir.path().join("boss")).unwrap());
     let client = Client::connect(office.net.network().clone()).await.unwrap();
     let rows = sheet::bonuses(&std::fs::read(office.dir.path().join("all.csv")).unwrap()).unwrap();
-    let worker = rows[0].worker;
+    let worker = rows[index].worker;
     let bad = client.encrypt(100, AMOUNT_LIMBS, payroll, worker).await.unwrap().bytes;
     let file = FingerprintKey::new(&key, client.network().chain_id, payroll).pay_file(1, &rows);
     let batch = contract::pay_from_file(payroll, 1, file, Default::default(), [(worker, bad)]);
     Sender::new(office.net.watcher(), key).send(batch).await.unwrap().finalized().await.unwrap();
-    office.run("boss", "payroll abandon --run 1").await.succeeded();
+    worker
+}
 
-    let rest = office.run("boss", "payroll pay all.csv --run 2 --rest").await;
-    rest.failed(4, &format!("the bonus of {worker}: run 1 paid the salary alone"));
-    assert_eq!(office.run("boss", "payroll treasury").await.json()["treasury"], "-2001.00");
+/// How often a clerk is told of a rejected bonus from before its checks, and of one from after them.
+async fn rejections_around_the_checks(is_second_reading_stale: bool) -> [usize; 2] {
+    let office = Office::open().await;
+    office.hire_many(3).await;
+    let earlier = pay_a_bad_bonus(&office, 0).await;
+
+    let [has_sent, is_held] = [false, true].map(|it| Arc::new(AtomicBool::new(it)));
+    let (sent, held) = (has_sent.clone(), is_held.clone());
+    let question = alloy_primitives::hex::encode_prefixed(Payroll::runOfCall::SELECTOR);
+    route(&office, "slow.toml", move |method, params| match (method, held.load(SeqCst)) {
+        ("eth_sendRawTransaction", true) => {
+            sent.store(true, SeqCst);
+            Handling::Answer(json!(B256::ZERO))
+        }
+        ("eth_call", false) if is_second_reading_stale && params.to_string().contains(&question) => {
+            // The record of a run that has not begun.
+            Handling::Answer(json!(format!("0x{}", "00".repeat(512))))
+        }
+        _ => Handling::Forward,
+    })
+    .await;
+    let other = async {
+        eventually("the batch is sent", async || has_sent.load(SeqCst).then_some(())).await;
+        let worker = pay_a_bad_bonus(&office, 1).await;
+        is_held.store(false, SeqCst);
+        worker
+    };
+    let (ran, later) =
+        tokio::join!(run_on(&office, "slow.toml", "boss", "payroll pay all.csv --run 1"), other);
+    assert_eq!(ran.code, 4, "{ran:?}");
+    [earlier, later].map(|worker| ran.stderr.matches(&format!("the bonus of {worker}")).count())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_reading_of_a_run_names_no_rejected_bonus_twice() {
+    assert_eq!(rejections_around_the_checks(false).await, [1, 1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stale_second_reading_of_a_run_loses_no_rejected_bonus_that_was_known() {
+    assert_eq!(rejections_around_the_checks(true).await[0], 1);
 }

@@ -30,10 +30,11 @@ use crate::{
 /// Pays the first `count` lines of a file for a new period, in the run after `latest`, as a program does that then dies.
 async fn begin_run(office: &Office, latest: u32, name: &str, count: usize) {
     let key = identity_file::read(&office.dir.path().join("boss")).unwrap();
-    begin_run_with(&key, office, latest, name, count).await;
+    let start = Start { checkedRun: latest, period: latest + 1, ..Start::default() };
+    begin_run_with(&key, office, start, name, count).await;
 }
 
-async fn begin_run_with(fingerprints: &Identity, office: &Office, latest: u32, name: &str, count: usize) {
+async fn begin_run_with(fingerprints: &Identity, office: &Office, start: Start, name: &str, count: usize) {
     let rows = sheet::bonuses(&std::fs::read(office.dir.path().join(name)).unwrap()).unwrap();
     let (payroll, key) = (office.payroll.parse().unwrap(), office.dir.path().join("boss"));
     let key = Arc::new(identity_file::read(&key).unwrap());
@@ -43,10 +44,9 @@ async fn begin_run_with(fingerprints: &Identity, office: &Office, latest: u32, n
         let bonus = client.encrypt(row.value.0, AMOUNT_LIMBS, payroll, key.address()).await.unwrap();
         payments.push((row.worker, bonus.bytes));
     }
-    let file =
-        FingerprintKey::new(fingerprints, client.network().chain_id, payroll).pay_file(latest + 1, &rows);
-    let start = Start { checkedRun: latest, period: latest + 1, ..Start::default() };
-    let batch = contract::pay_from_file(payroll, latest + 1, file, start, payments);
+    let run = start.checkedRun + 1;
+    let file = FingerprintKey::new(fingerprints, client.network().chain_id, payroll).pay_file(run, &rows);
+    let batch = contract::pay_from_file(payroll, run, file, start, payments);
     Sender::new(office.net.watcher(), key).send(batch).await.unwrap().finalized().await.unwrap();
 }
 
@@ -325,7 +325,8 @@ async fn a_file_that_a_wallet_with_random_signatures_paid_is_not_paid_again_unas
     let [first, second] = [1, 2].map(Address::with_last_byte);
     office.write("bonus.csv", format!("address,bonus\n{first},50000\n"));
     office.write("other.csv", format!("address,bonus\n{second},\n"));
-    begin_run_with(&Identity::generate(&mut rand::thread_rng()), &office, 0, "bonus.csv", 1).await;
+    let start = Start { period: 1, ..Start::default() };
+    begin_run_with(&Identity::generate(&mut rand::thread_rng()), &office, start, "bonus.csv", 1).await;
     office.run("boss", "payroll pay other.csv --run 2").await.succeeded();
     office.run("boss", "payroll pay bonus.csv --run 3").await.failed(3, "cannot tell whether");
     office.run("boss", "payroll pay bonus.csv --run 3 --again").await.succeeded();
@@ -395,7 +396,7 @@ async fn the_rest_of_an_abandoned_run_goes_to_another_year_or_other_rates_only_o
     // A rest that is paid holds up no year.
     begin_run(&office, 2, "all.csv", 1).await;
     boss("abandon --run 3").await.succeeded();
-    boss("pay all.csv --run 4 --rest").await.succeeded();
+    boss("pay all.csv --run 4 --rest-of 3").await.succeeded();
     boss("year 2029").await.succeeded();
 }
 
@@ -461,7 +462,10 @@ async fn a_corrected_file_is_not_paid_as_the_rest_of_whichever_run_was_abandoned
         boss(&format!("pay {arguments} --run 3")).await.failed(3, "the rest of run 2 or of run 1");
     }
     assert_eq!(boss("pay mended.csv --run 3 --rest-of 2").await.json()["now"], 1);
-    assert_eq!(boss("pay january.csv --run 4 --rest --despite-run 1 --despite-run 2").await.json()["now"], 2);
+    assert_eq!(
+        boss("pay january.csv --run 4 --rest-of 1 --despite-run 1 --despite-run 2").await.json()["now"],
+        2
+    );
     assert_eq!(boss("treasury").await.json()["treasury"], "-6234.00");
 }
 
@@ -479,8 +483,109 @@ async fn a_monthly_file_that_was_abandoned_twice_pays_the_rest_that_is_named() {
     let january = "pay all.csv --run 3 --rest-of 1 --despite-run 1 --despite-run 2";
     assert_eq!(boss(january).await.json(), json!({ "now": 2, "before": 0, "left_out": 1 }));
     boss("pay all.csv --run 3 --rest-of 2").await.failed(3, "another period");
-    assert_eq!(boss("pay all.csv --run 4 --rest --despite-run 2").await.json()["now"], 1);
+    assert_eq!(boss("pay all.csv --run 4 --rest-of 2 --despite-run 2").await.json()["now"], 1);
     assert_eq!(boss("treasury").await.json()["treasury"], "-6006.00");
+}
+
+/// Writes a pay file that gives each of these workers of [`Office::hire_many`] the same bonus.
+fn write_file(office: &Office, name: &str, workers: &[u8], bonus: u32) {
+    let rows = workers.iter().map(|&number| format!("{},{bonus}\n", Address::with_last_byte(number)));
+    office.write(name, format!("address,bonus\n{}", rows.collect::<String>()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_correction_that_equals_the_latest_abandoned_file_is_not_taken_for_its_rest() {
+    let office = Office::open().await;
+    office.hire_many(3).await;
+    let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
+    write_file(&office, "mistaken.csv", &[1, 2, 3], 500);
+    for (run, file) in [(1, "mistaken.csv"), (2, "all.csv")] {
+        begin_run(&office, run - 1, file, run as usize).await;
+        boss(&format!("abandon --run {run}")).await.succeeded();
+    }
+    // January's file without its mistake is February's. The second worker is owed January alone.
+    boss("pay all.csv --run 3 --rest").await.failed(3, "the rest of run 2 or of run 1");
+    let january = "pay all.csv --run 3 --rest-of 1 --despite-run 1 --despite-run 2";
+    boss(january).await.failed(3, "`--again`");
+    assert_eq!(boss(&format!("{january} --again")).await.json()["now"], 2);
+    assert_eq!(boss("treasury").await.json()["treasury"], "-5504.00");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_clerk_who_names_no_rest_is_not_told_done_by_one_of_two() {
+    let office = Office::open().await;
+    office.hire_many(2).await;
+    let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
+    for run in [1, 2] {
+        begin_run(&office, run - 1, "all.csv", 1).await;
+        boss(&format!("abandon --run {run}")).await.succeeded();
+    }
+    boss("pay all.csv --run 3 --rest-of 1").await.succeeded();
+    boss("pay all.csv --run 3 --rest").await.failed(3, "the rest of run 1 or of run 2");
+    assert_eq!(boss("pay all.csv --run 3 --rest-of 1").await.json()["before"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_newcomers_pay_does_not_hide_an_unpaid_rest() {
+    let office = Office::open().await;
+    office.hire_many(3).await;
+    let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
+    write_file(&office, "january.csv", &[1, 2], 50);
+    write_file(&office, "cut.csv", &[2], 50);
+    write_file(&office, "newcomer.csv", &[3], 0);
+    begin_run(&office, 0, "january.csv", 1).await;
+    boss("abandon --run 1").await.succeeded();
+    boss("pay newcomer.csv --run 2").await.succeeded();
+    begin_run(&office, 2, "all.csv", 1).await;
+    boss("abandon --run 3").await.succeeded();
+
+    for flags in ["", "--rest"] {
+        boss(&format!("pay cut.csv --run 4 {flags}")).await.failed(3, "the rest of run 3 or of run 1");
+    }
+    boss("pay cut.csv --run 4 --rest-of 1").await.succeeded();
+    assert_eq!(boss("pay all.csv --run 5 --rest-of 3 --despite-run 3").await.json()["now"], 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_refusal_of_two_rests_says_how_to_pay_anew_after_a_rest_was_abandoned_too() {
+    let office = Office::open().await;
+    office.hire_many(4).await;
+    let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
+    write_file(&office, "rest.csv", &[2, 3], 1);
+    write_file(&office, "new.csv", &[4], 9);
+    for (run, period, file) in [(1, 1, "all.csv"), (2, 2, "all.csv"), (3, 2, "rest.csv")] {
+        let key = identity_file::read(&office.dir.path().join("boss")).unwrap();
+        let start = Start { checkedRun: run - 1, period, ..Start::default() };
+        begin_run_with(&key, &office, start, file, 1).await;
+        boss(&format!("abandon --run {run}")).await.succeeded();
+    }
+    let advice = "--despite-run 3 --despite-run 2";
+    boss("pay new.csv --run 4").await.failed(3, advice);
+    assert_eq!(boss(&format!("pay new.csv --run 4 {advice}")).await.json()["now"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_named_rests_are_paid_by_name_or_by_run_after_a_dismissal() {
+    let office = Office::open().await;
+    office.hire_many(3).await;
+    let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
+    let key = identity_file::read(&office.dir.path().join("boss")).unwrap();
+    for (run, name) in [(1, "january"), (2, "february")] {
+        let name = B256::right_padding_from(name.as_bytes());
+        let start = Start { checkedRun: run - 1, period: run, periodName: name, despiteChange: false };
+        begin_run_with(&key, &office, start, "all.csv", 1).await;
+        boss(&format!("abandon --run {run}")).await.succeeded();
+    }
+    boss(&format!("dismiss {}", Address::with_last_byte(3))).await.succeeded();
+    boss("pay all.csv --run 3 --rest-of 1").await.failed(3, "does not work for this firm");
+    write_file(&office, "staff.csv", &[1, 2], 1);
+    boss("pay staff.csv --run 3 --rest").await.failed(3, "the rest of run 2 or of run 1");
+    assert_eq!(boss("pay staff.csv --run 3 --rest-of 1").await.json()["now"], 1);
+    assert_eq!(boss("pay staff.csv --run 3 --rest --period january").await.json()["before"], 1);
+    boss("pay staff.csv --run 3 --rest --period february").await.failed(3, "another period");
+    boss("pay staff.csv --run 4 --rest --period january").await.failed(3, "Nobody is paid twice");
+    boss("pay staff.csv --run 4 --rest --period february --again --despite-run 2").await.succeeded();
+    assert_eq!(boss("treasury").await.json()["treasury"], "-4004.00");
 }
 
 #[tokio::test(flavor = "multi_thread")]

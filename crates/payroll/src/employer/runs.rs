@@ -11,6 +11,7 @@ use super::Employer;
 use crate::{
     Cents, Error, FingerprintKey, PeriodName, Rejection,
     contract::{self, PayFile, Payroll, Run, Start},
+    rejection::refuse_any,
     sheet::{Problem, Row, SheetError},
 };
 
@@ -88,9 +89,14 @@ impl Employer {
             }
             None => {
                 runs.iter().try_for_each(|(run, record)| refuse_unfinished(*run, record))?;
-                named.map_or_else(|| self.period_to_pay(run, rows, &runs, options), Ok)?
+                named.map_or_else(|| period_to_pay(&runs, run, options), Ok)?
             }
         };
+        // `--rest` is doubted first, since the refusals below would speak of a period that may not be meant.
+        let refuse_guess = || if named.is_none() { refuse_either_rest(&runs, run, period) } else { Ok(()) };
+        if options.rest {
+            refuse_guess()?;
+        }
 
         let (mut own, mut paid_for_period, mut other_runs) = (rows.to_vec(), Vec::new(), Vec::new());
         for &(other, ref record) in
@@ -111,9 +117,6 @@ impl Employer {
                     Error::PaidForPeriod { lines, abandoned: abandoned.filter(|_| named.is_none()).collect() }
                 })?;
             }
-            if named.is_none() {
-                self.refuse_either_rest(rows, &runs, period)?;
-            }
             self.refuse_doubtful_pay(&own, &runs, options).await?;
             let abandoned = abandoned_in(&runs, period).next();
             if let Some((run, record)) = abandoned.filter(|(run, _)| !options.despite_runs.contains(run)) {
@@ -123,6 +126,7 @@ impl Employer {
         } else if left_out != 0 && !options.rest {
             return Err(Error::RunOfRest(run));
         }
+        refuse_guess()?;
 
         file.size = own.len() as u32;
         let (_, due) = self.partition(&own, |workers| Payroll::arePaidCall { run, workers }).await?;
@@ -176,42 +180,6 @@ impl Employer {
             let unpaid = still_unpaid(&runs, run, record);
             if unpaid != 0 && !despite_runs.contains(&run) {
                 return Err(Error::RestUnpaid { run, unpaid });
-            }
-        }
-        Ok(())
-    }
-
-    /// The period of a new run that names none that exists.
-    fn period_to_pay(
-        &self,
-        run: u32,
-        rows: &[Row<Cents>],
-        runs: &History,
-        options: &PayOptions,
-    ) -> Result<u32, Error> {
-        if !options.rest {
-            return Ok(open_period(runs, run, options).unwrap_or(run));
-        }
-        let mut abandoned = runs.iter().filter(|(_, record)| record.isAbandoned);
-        let key = self.fingerprint_key();
-        let of_file =
-            abandoned.clone().find(|(run, it)| it.fingerprint == key.pay_file(*run, rows).fingerprint);
-        // A name that no run has had cannot mean the period of an earlier one.
-        let (run, record) =
-            of_file.or(abandoned.next()).filter(|_| options.period.is_none()).ok_or(Error::NoRest)?;
-        Ok(record.period(*run))
-    }
-
-    /// A file may be cut, or corrected, or the same every month, and then does not show which of two rests is meant.
-    fn refuse_either_rest(&self, rows: &[Row<Cents>], runs: &History, period: u32) -> Result<(), Error> {
-        let Some(&(run, _)) = abandoned_in(runs, period).next() else { return Ok(()) };
-        let key = self.fingerprint_key();
-        let is_of_file = |(run, it): &(u32, Run)| it.fingerprint == key.pay_file(*run, rows).fingerprint;
-        let is_own = abandoned_in(runs, period).any(is_of_file);
-        for rival @ &(other, ref record) in runs.iter().filter(|(other, it)| it.period(*other) != period) {
-            let is_open = record.isAbandoned && still_unpaid(runs, other, record) != 0;
-            if is_open && (!is_own || other > period || is_of_file(rival)) {
-                return Err(Error::RestOfEither { run, other });
             }
         }
         Ok(())
@@ -300,10 +268,13 @@ impl Employer {
     }
 
     /// Ends an unfinished run for good, so that another can begin. Gives the run as it was left.
+    ///
+    /// Fails with the bonuses that the network rejected in it, if any, although the run is then abandoned.
     pub async fn abandon(&self, run: u32) -> Result<Run, Error> {
         let record = || self.firm.view_final(Payroll::runOfCall { run });
         let is_done = || async { Ok(record().await?.isAbandoned) };
         self.transact_unless(is_done, Payroll::abandonRunCall { run }).await?;
+        refuse_any(self.rejections_of_run(run).await.map_err(Error::after_change)?)?;
         record().await.map_err(Error::after_change)
     }
 
@@ -355,6 +326,29 @@ fn abandoned_in(runs: &History, period: u32) -> impl Iterator<Item = &(u32, Run)
 fn still_unpaid(runs: &History, run: u32, record: &Run) -> u32 {
     let rests = runs.iter().filter(|(other, it)| *other > run && it.period(*other) == record.period(run));
     record.unpaid().saturating_sub(rests.map(|(_, it)| it.workersPaid).sum())
+}
+
+/// The period of a new run that names none that exists.
+fn period_to_pay(runs: &History, run: u32, options: &PayOptions) -> Result<u32, Error> {
+    if !options.rest {
+        return Ok(open_period(runs, run, options).unwrap_or(run));
+    }
+    // A name that no run has had cannot mean the period of an earlier one.
+    let abandoned = runs.iter().find(|(_, it)| it.isAbandoned && options.period.is_none());
+    abandoned.map(|(run, record)| record.period(*run)).ok_or(Error::NoRest)
+}
+
+/// A file may be cut, or corrected, or the same every month, so it does not show which of two rests is meant.
+/// Nor does the ledger show that one of them is paid, since it does not say who was in an abandoned run's file.
+fn refuse_either_rest(runs: &History, run: u32, period: u32) -> Result<(), Error> {
+    let abandoned = runs.iter().filter(|(other, it)| *other < run && it.isAbandoned);
+    let (own, rivals): (Vec<_>, Vec<_>) = abandoned.partition(|(other, it)| it.period(*other) == period);
+    let Some(&(other, _)) = rivals.first().copied().filter(|_| period != run) else { return Ok(()) };
+    let abandoned: Vec<_> = own.iter().map(|(run, _)| *run).collect();
+    Err(match abandoned.first() {
+        Some(&run) => Error::RestOfEither { run, other, abandoned },
+        None => Error::RunOfAnotherPeriod(run),
+    })
 }
 
 /// The period that `run` stays in if it names none: that of the run before, if an abandoned run has left it open.
