@@ -39,4 +39,4 @@ A second independent review ran the second fix on a real network, with newcomers
 - "a rest that is not offered because of a dismissed worker is explained". The page dropped that rest in silence, and offered the others.
 
 The fix above drops both the comparison of files and the count. `payroll year` still counts, since it has no file, so a newcomer's pay can hide a rest from it (read, not run). That rest is then paid in the new year only on request.
-The review found the first review's changes to the e2e test, the two page tests and the model as strict as before. Its own repair turned `--rest` into `--rest-of` in three e2e tests and, after a firm's second abandoned run, in `payroll-under-faults`, whose model has the wider refusal. That repair has not been attacked.
+The review found the first review's changes to the e2e test, the two page tests and the model as strict as before. Its own repair turned `--rest` into `--rest-of` in three e2e tests and, after a firm's second abandoned run, in `payroll-under-faults`, whose model has the wider refusal. Two short runs of that without faults kept every promise. The first abandoned no run, so the second used a copy that abandons more: twelve runs, of which eight were finished with `--rest-of`. That repair has not been attacked.
