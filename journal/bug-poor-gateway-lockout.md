@@ -20,4 +20,11 @@ By reading, kept places do give a stranger something: it can hold a turn for eac
 A second review attacked the savings in the pool. In 19 random runs of 400 calls, hang-ups and pauses, best effort never spent more than its tenth and what had come back of it.
 But the savings also held up requests whose turn came *before* the one that they were for. While a stranger's wide request waited, each small one waited 59 s, though the money was there. Now they hold up only later turns.
 `gas_that_is_saved_up_for_a_wide_request_holds_up_none_whose_turn_comes_before_it` failed before. A stranger whose turn has come can still hold up later ones by looking in once a minute, for as long as it could by staying: until the gas for its one request has come back.
+
+A third review broke that repair in the pool. Whichever request last had to wait replaced the savings with its own. So in the moment between two calls of a reader, a stranger could look in, hang up, and spend the reader's savings on a small request whose turn came later.
+It worked with a wide request of a later turn, and with one of an earlier turn that cost just more than was there. Now the savings keep the highest cost and the first turn of all that waited, until one of that turn or a later one is paid for, or none has waited for a minute.
+That can cost a request one more minute after its own gas has come back. `a_stranger_who_looks_in_while_a_reader_asks_again_frees_none_of_its_savings` failed before in both ways.
+
+Two things were only read. A stranger who looks in is never served, so it keeps its place and can do so again. That keeps the gas for one request in reserve, and the others still get all that comes back.
+And nothing is saved up for a reader who is never first. A stranger who stays ahead of it with requests that always cost just more than is there, and who hits the moment between its calls, might still take the money. That needs a request that costs more than comes back during one call, and was not shown.
 That last repair has not been attacked.

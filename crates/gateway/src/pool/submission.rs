@@ -46,8 +46,9 @@ struct Budget {
     gas: TokenBucket,
 }
 
-/// The last request that had to wait for money. Even if it has gone, it holds up those whose turns come after its own.
-#[derive(Clone, Copy, Debug, Default)]
+/// The highest cost and the first turn of the requests that had to wait for money, so that none can free what was saved
+/// up for another. Even if they have gone, it holds up those whose turns come later.
+#[derive(Clone, Copy, Debug)]
 struct Saving {
     cost_wei: u128,
     turn: u64,
@@ -60,7 +61,7 @@ struct Funds {
     gas_price_wei: u128,
     /// What best effort may still cost.
     spare_wei: u128,
-    saving: Saving,
+    saving: Option<Saving>,
     read_ms: u64,
     /// Best effort was held up or refused for want of money since then.
     ran_short: bool,
@@ -184,15 +185,19 @@ impl RequestPool {
                         unpaid.extend(queue.pop().map(|(serial, _)| serial));
                         continue;
                     }
+                    let kept = funds.saving.filter(|it| now_ms < it.until_ms);
                     if cost_wei > funds.spare_wei {
-                        funds.saving = Saving { cost_wei, turn, until_ms: now_ms + KEPT_SAVINGS_MS };
+                        funds.saving = Some(Saving {
+                            cost_wei: kept.map_or(cost_wei, |it| it.cost_wei.max(cost_wei)),
+                            turn: kept.map_or(turn, |it| it.turn.min(turn)),
+                            until_ms: now_ms + KEPT_SAVINGS_MS,
+                        });
+                        break;
                     }
-                    if turn >= funds.saving.turn {
-                        if now_ms < funds.saving.until_ms && funds.spare_wei < funds.saving.cost_wei {
-                            break;
-                        }
-                        funds.saving = Saving::default();
+                    if kept.is_some_and(|it| it.turn < turn && funds.spare_wei < it.cost_wei) {
+                        break;
                     }
+                    funds.saving = kept.filter(|it| turn < it.turn);
                     funds.spare_wei -= cost_wei;
                 }
                 let (serial, _) = queue.pop_sharing(Flow::siblings).expect("it has just been seen");

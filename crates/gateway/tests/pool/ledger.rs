@@ -228,25 +228,56 @@ fn a_request_that_expires_while_it_waits_for_gas_is_told_so_and_costs_none() {
     assert_eq!(world.refusal(id), Some(ProblemKind::Expired));
 }
 
+/// Asks for so many handles under the grant of a contract without a quota.
+fn ask_under(world: &mut World, contract: u8, handles: usize) -> RequestId {
+    let call = world.sign(&reader(), &vec![handle(1); handles], |it| it);
+    let id = world.call(&call);
+    world.screen(revocable(Grantor { account: [contract; 20].into(), has_quota: false }));
+    world.pass(2_000);
+    id
+}
+
 #[test]
 fn gas_that_is_saved_up_for_a_wide_request_holds_up_none_whose_turn_comes_before_it() {
     for hangs_up in [false, true] {
         let mut world = World::new();
         world.pool.on_funds(POOR_WEI / 2, 1);
-        let ask = |world: &mut World, account, handles| {
-            let call = world.sign(&reader(), &vec![handle(1); handles], |it| it);
-            let id = world.call(&call);
-            world.screen(revocable(Grantor { account: [account; 20].into(), has_quota: false }));
-            world.pass(2_000);
-            id
-        };
         // The first leaves enough for a small request, but not for the second.
-        let (first, wide) = (ask(&mut world, 10, 20), ask(&mut world, 11, 32));
+        let (first, wide) = (ask_under(&mut world, 10, 20), ask_under(&mut world, 11, 32));
         assert_eq!(world.submitted(), [first]);
         if hangs_up {
             world.pool.close(wide);
         }
-        let small = ask(&mut world, 12, 1);
+        let small = ask_under(&mut world, 12, 1);
         assert_eq!(world.submitted(), [small]);
     }
+}
+
+#[test]
+fn a_stranger_who_looks_in_while_a_reader_asks_again_frees_none_of_its_savings() {
+    // One look has a later turn than the reader. The other has an earlier one, and costs just more than is there.
+    let is_served = [(14, 32), (12, 3)].map(|(contract, handles)| {
+        let mut world = World::new();
+        world.pool.on_funds(POOR_WEI / 2, 1);
+        ask_under(&mut world, 10, 32);
+        let early = ask_under(&mut world, 12, 4);
+        world.pool.close(early);
+        let honest = ask_under(&mut world, 11, 4);
+        // Only the first of these has its turn before the reader.
+        let [_, late] = [(); 2].map(|()| ask_under(&mut world, 13, 1));
+        // That makes 147,500 wei of the reader's 171,600.
+        world.pool.on_funds(POOR_WEI / 2 + 900_000, 1);
+        assert_eq!(world.submitted().len(), 2);
+
+        [honest, late].into_iter().for_each(|id| world.pool.close(id));
+        let look = ask_under(&mut world, contract, handles);
+        world.pool.close(look);
+        world.pool.on_funds(POOR_WEI / 2 + 940_000, 1);
+        ask_under(&mut world, 13, 1);
+
+        let honest = ask_under(&mut world, 11, 4);
+        world.pool.on_funds(POOR_WEI / 2 + 1_200_000, 1);
+        world.submitted() == [honest]
+    });
+    assert_eq!(is_served, [true; 2]);
 }
