@@ -29,9 +29,10 @@ audit: tools node_modules/.package-lock.json
 	npm run build -w sdk -w audit
 	failed=0; for seed in $(SEED); do node audit/dist/main.js $$seed || failed=1; done; exit $$failed
 
-# Firms and workers on the command line while nodes fail: about seven minutes for each seed in SEED.
+# Firms and workers on the command line while nodes fail: two runs of about seven minutes for each seed in SEED.
 payroll-under-faults: programs tools
-	failed=0; for seed in $(SEED); do VEILPAY_BIN=$(CURDIR)/bin/veilpay payroll-under-faults/main.py $$seed || failed=1; done; exit $$failed
+	failed=0; for seed in $(SEED); do for run in "" --further; do \
+		VEILPAY_BIN=$(CURDIR)/bin/veilpay payroll-under-faults/main.py $$seed $$run || failed=1; done; done; exit $$failed
 
 # Takes from the ledger's disks whatever was not synced, first with one node and then with three.
 powercut: programs

@@ -11,9 +11,10 @@ import strangers
 from faults import Faults
 from people import Office
 
-USUAL = ["disks", "backups", "full", "files", "clerks", "raw", "fronts", "cuts", "clocks", "strangers"]
-# Searches for its logs may cost a ledger more than `strangers` allows any node, so play it in their place.
-APART = ["bidders"]
+USUAL = ["disks", "files", "clerks", "raw", "fronts", "cuts", "clocks", "strangers"]
+# These take the place of some sudden kills, clean restarts and ordinary pay runs, so they have a run of their own.
+# Searches for the logs of `bidders` may cost a ledger more than `strangers` allows any node, so that run lacks them.
+FURTHER = [it for it in USUAL if it != "strangers"] + ["backups", "full", "rests", "bidders"]
 # Known issue: ledger-clock-jump.
 OF_OPEN_BUGS = ["ledger-clock"]
 
@@ -38,7 +39,8 @@ class Hazards:
 
     def office(self, *args):
         office = clerks.RashOffice(self, *args) if {"files", "clerks"} & set(self.names) else Office(*args)
-        self.bidder = office.person()
+        self.bidder = office.person() if "bidders" in self.names else None
+        office.leaves_two_rests = "rests" in self.names
         return office
 
     def faults(self, *args):
