@@ -64,6 +64,8 @@ It found no stall. The random histories passed with marks added, everything late
 The simulated waits of `rush`, `rush-mixed`, `outage`, `overload`, `deep-chains` and `hostile-tenants` on seed 43742 are the same with and without these two repairs, whether everyone asks at once or 10 blocks late.
 A further independent review attacked those two repairs with random histories that mix marks, late requests, repeats, failed jobs, reorganizations, restarts and ageing. `the_same_when_payslips_are_asked_for_late_paid_for_again_and_grow_old` keeps them. All random histories now also check that nothing is handed out twice and, unless blocks are skipped, that no ready work is left out of every line. Its 1,500 histories put work in the line for ageing 12,000 times and bring it forward again 1,900 times, and 27 of 100 fail if late work is left out of the payslips' line. Nothing was lost, doubled or panicked in 20,000. In 14,000 jobs, a search of the whole graph found no unparked work of great age that was passed over.
 **The first repair had opened a way round the pace.** The ledger charges for a best-effort program once, but after any reorganization an operator reads it again for whatever builds on it, and took that for a payment. One cheap program could thus make all of a sponsor's saved work timely, and a rush of payslips waited 16 s. Such a program now counts as paid for again only if it covers something new. `nor_if_it_was_best_effort_and_is_built_on_again_after_a_reorganization` failed before that. `a_constant_is_also_paid_for_again_with_the_best_effort_program_that_emits_it` fails if such programs never count.
-By reading, a best-effort program that holds nothing but another sponsor's late operations now leaves them late, which widens the open case by that much. A payment in a reverted block still counts, which gives a sponsor one more bucket for each reorganization. That repair has not been attacked.
+By reading, a best-effort program that holds nothing but another sponsor's late operations now leaves them late, which widens the open case by that much. A payment in a reverted block still counts, which gives a sponsor one more bucket for each reorganization.
+Another independent review did not break that repair. In the engine it built on old programs again after each of five reorganizations, in 32 mixtures: programs that build on each other, that hold finished and shared operations, that are final, that are payslips already, and of which one operation is paid for again. No payslip waited more than 4 s, and in each mixture one waited 16 s with the repair taken out. By reading, a promotion that is reverted and comes back keeps the time of its first payment, so its payslips are late that much sooner.
+It read the change to the random histories, which is as strict as before: the older kinds draw the same numbers, keep every assertion and gain two.
 
 **Commits.** b3f144f, d2c039a, 4c7669e.

@@ -18,7 +18,7 @@ What is already written to a socket cannot be passed, but that is bounded by the
 
 A second review showed that, in a test of the key node. A sponsor asked for a firm's public value beside one of its own, and 19,200 of its handles then stood ahead of that value when a stream opened.
 Now the shared request moves the handle to its publisher's turn, which nobody else can choose, and at most 32 stand ahead. The cost is that operators are asked for that handle once more.
-The test is `fairness::a_sponsor_who_asks_first_for_a_firms_public_value_does_not_put_it_behind_its_own_backlog`.
+Its test has since been replaced, as told below.
 
 A third review read that repair, ran no attack, and found no way to break it. A stranger cannot make votes be dropped again and again, since a handle moves at most once while it is wanted. Nor can it enter a publisher's turn: the ledger names nobody for any other request for public values.
 The move cancels the handle before it asks again, and removes its timers. The test runs on a simulated clock, so load cannot fail it.

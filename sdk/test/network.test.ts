@@ -625,13 +625,14 @@ describe('with no way to an answer, the error says what is missing', () => {
     const timers = vi.spyOn(globalThis, 'setTimeout')
     onTestFinished(() => timers.mockRestore())
     // The first search runs beside the denial's check, and the second after it. Each begins by asking
-    // for the finalized block. The first gets no further than that if the denial is quicker.
+    // for the finalized block. The first is held there, so that only the second asks for logs.
     let searches = 0
     const timeoutMs = 86_400_000
     const request = (call: Json) => {
-      if (call.params?.[0] !== 'finalized') return stranger.request(call)
-      if (++searches === 2)
-        (timers.mock.calls.findLast(([, ms = 0]) => ms > timeoutMs / 2) as Json)[0]()
+      if (call.params?.[0] === 'finalized' && ++searches === 1) return new Promise(() => {})
+      if (call.method !== 'eth_getLogs') return stranger.request(call)
+      const timer: Json = timers.mock.calls.findLast(([, ms = 0]) => ms > timeoutMs / 2)
+      timer[0]()
       return new Promise(() => {})
     }
     const ledger = createClient({ transport: custom({ request }) })

@@ -129,11 +129,17 @@ function withStaleBackend(isStale: () => boolean) {
   const request = async ({ method, params }: Json) => {
     if (method === 'eth_getTransactionByHash') return null
     const stale = behind && params?.includes('latest') && isStale()
-    // The real ledger soon forgets a block's state. That one has no app, and any later one has it.
-    if (behind && method === 'eth_call')
-      return stale || params[1].blockHash === behind.hash
+    // The real ledger soon forgets a block's state. Only the blocks after that one have the app.
+    if (behind && method === 'eth_call') {
+      const { blockHash } = params[1]
+      const block: Json = await wallet.request({
+        method: blockHash ? 'eth_getBlockByHash' : 'eth_getBlockByNumber',
+        params: [blockHash ?? params[1], false],
+      } as Json)
+      return stale || BigInt(block.number) <= BigInt(behind.number)
         ? toHex(0, { size: 64 })
         : wallet.request({ method, params: [params[0], 'latest'] })
+    }
     if (stale) return behind
     const result: Json = await wallet.request({ method, params })
     if (method === 'eth_getTransactionReceipt' && result)
