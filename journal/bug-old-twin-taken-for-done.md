@@ -18,7 +18,7 @@ used to share one transaction. Now the second waits until the first is final and
 
 **Test.** `a_stale_backend_does_not_make_an_old_transaction_pass_for_an_equal_new_one` in `crates/chain/tests/ledgers/recovering.rs`, which is the first case, and the test after it.
 "A sponsorship that was withdrawn is not renewed by the receipt of the first" in `sdk/test/receipts.test.ts`. "A change is not called done on the receipt of an equal one" in `web/test/stale.test.ts`.
-Each failed without its fix, and passes with it. The last replaces a test whose wallet gave the old hash for any data. Its wallet does so for equal data, and it has one more case. Nobody else has checked that replacement.
+Each failed without its fix, and passes with it. The last replaces a test whose wallet gave the old hash for any data. Its wallet does so for equal data, and it has one more case. An independent review found it as strict: both cases fail without the random bytes, and with constant ones.
 
 **Attack.** An independent review found the same bug in the pages, where a second "Revoke" could pass for final on the receipt of the first. A second review then broke both fixes, and showed three false reports of success:
 
@@ -26,4 +26,10 @@ Each failed without its fix, and passes with it. The last replaces a test whose 
 - On a real ledger, `sponsorApp` returned normally for a sponsorship that had been withdrawn, and stayed so.
 - On a simulated ledger, a page believed an old receipt that was newer than any final block that it had heard of.
 
-The salt and the random bytes are its repair. That repair has not been attacked.
+The salt and the random bytes are its repair. A third review did not break it:
+
+- **Keys (read).** The salt is extra input to libsecp256k1's RFC 6979 nonce, beside the key and the hash, so it can neither repeat nor bias a nonce. Only transactions are salted. Every other signature is as before.
+- **Equal calls (run once each on real processes).** Two `fund`, two `payroll create`, two `payroll fund` and two `payroll year` were started together. All exited with 0, and the ether and the deposit arrived once.
+  Of two equal `payroll rates`, one set the rates, and the other exited with 4 and said to run it again. That is the repair's cost: the second is now a call of its own, and the contract refuses it.
+  By reading, advances and batches never merged, since each process encrypts anew. The contract keeps them single.
+- **The eight bytes (read).** No contract of the product reads `msg.data` or its size. The SDK compares a replacement with what the ledger was sent, bytes included, and the search for a deposit's key ignores what follows it. No real browser wallet was tried.
