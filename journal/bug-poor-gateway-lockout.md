@@ -1,5 +1,5 @@
 # poor-gateway-lockout: once strangers had spent their tenth, a reader without a quota never got its turn
-**State:** fixed
+**State:** partly fixed
 
 **How it showed.** In a test of the pool, a stranger with five contracts kept requests waiting at a gateway whose [tenth for best effort](bug-gateway-gas.md) was spent. A reader without a quota asked anew every hour, which is as long as a client's request lasts. In two days 37 of the stranger's requests were sent, and none of the reader's.
 That breaks promises R17 and Q1. With one ether, at a gwei, two contracts would outlast a client's default deadline, and 40 its request's hour (worked out). A request that did stay beyond its expiry was paid for, only for the ledger to refuse it.
@@ -8,7 +8,7 @@ That breaks promises R17 and Q1. With one ether, at a gwei, two contracts would 
 
 **Fix.** In that queue, a flow that leaves unserved and comes back stands as if it had stayed. That gives a stranger's flow no turn that staying would not. A request that expires while it waits is told so, and costs nothing.
 
-What is left costs time. Each flow that waits has a turn, and a reader whose turn has come must still stay, or ask again within a minute, until the gas for its own request has come back: 95 s for a small one in that example. Requests for several public values at once share one flow with all strangers, so a reader should ask for one at a time, as the documents say.
+But for the open case at the end, what is left costs time. Each flow that waits has a turn, and a reader whose turn has come must still stay, or ask again within a minute, until the gas for its own request has come back: 95 s for a small one in that example. Requests for several public values at once share one flow with all strangers, so a reader should ask for one at a time, as the documents say.
 
 **Cost.** The gateway remembers the places of the last 65,536 flows that left, in about 6 MB at most (worked out). A restart forgets them, and also gives a new tenth.
 
@@ -25,6 +25,13 @@ A third review broke that repair in the pool. Whichever request last had to wait
 It worked with a wide request of a later turn, and with one of an earlier turn that cost just more than was there. Now the savings keep the highest cost and the first turn of all that waited, until one of that turn or a later one is paid for, or none has waited for a minute.
 That can cost a request one more minute after its own gas has come back. `a_stranger_who_looks_in_while_a_reader_asks_again_frees_none_of_its_savings` failed before in both ways.
 
-Two things were only read. A stranger who looks in is never served, so it keeps its place and can do so again. That keeps the gas for one request in reserve, and the others still get all that comes back.
-And nothing is saved up for a reader who is never first. A stranger who stays ahead of it with requests that always cost just more than is there, and who hits the moment between its calls, might still take the money. That needs a request that costs more than comes back during one call, and was not shown.
-That last repair has not been attacked.
+A fourth review found no fault that this repair had brought. In 20 random runs of 300 calls, hang-ups, pauses and changes of price, nothing panicked, best effort kept to its tenth and what came back of it, and no request that stayed was left waiting.
+But it showed in the pool what the third had suspected, and that is open.
+
+**What is still open.** A stranger who hangs up unserved keeps its place, and can use it again and again. From an early place it stands first with a request that costs just more than is there, so nothing is saved up for the reader behind it.
+It chooses that cost so that the gas is complete between two of the reader's calls. It then hangs up, spends the gas under another contract, and stands first again.
+A reader who asked every hour, and was away for six seconds each time, was not served in two days, while the stranger had a request paid for every hour. That held for one handle as for eight, so the request need not be costly. It breaks R17 and Q1.
+The stranger must hit every gap: a reader who was there when the gas was complete was served, as was one with nobody standing first. So, by reading, a reader gets round it by beginning its next call before the last one ends. Reads with a quota and direct reads do not wait for this gas.
+`a_stranger_who_stands_first_and_spends_between_a_readers_calls_does_not_starve_it` is expected to fail. Nothing was played on real processes, where the stranger would have to foresee the gaps and work out what the gateway has left.
+
+No further repair was built. The one to try, on paper only, is to let a flow that hangs up while it stands first lose its place to those that waited behind it. It must not cost an honest reader who stands first its savings.

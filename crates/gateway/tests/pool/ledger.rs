@@ -281,3 +281,44 @@ fn a_stranger_who_looks_in_while_a_reader_asks_again_frees_none_of_its_savings()
     });
     assert_eq!(is_served, [true; 2]);
 }
+
+/// Known issue: poor-gateway-lockout
+#[test]
+#[should_panic(expected = "served in two days: [false, false]")]
+fn a_stranger_who_stands_first_and_spends_between_a_readers_calls_does_not_starve_it() {
+    const HOUR_MS: u64 = 3_600_000;
+    let mut world = World::new();
+    ask_under(&mut world, 10, 2);
+    // What comes back in an hour pays for exactly one of the stranger's requests. The price leaves nothing to round.
+    let price_wei = u128::from(HOUR_MS);
+    let balance_wei = 10 * 24 * u128::from(world.batches[0].gas) * price_wei;
+    let wait_until = |world: &mut World, ms| {
+        world.now_ms = ms - POLL_MS;
+        world.pass(POLL_MS);
+        world.pool.on_funds(balance_wei, price_wei);
+        world.submitted()
+    };
+
+    // One reader's request costs more than comes back during a call, and the other's less.
+    let is_served = [8, 1].map(|handles| {
+        let mut world = World::new();
+        world.pool.on_funds(balance_wei, price_wei);
+        (0..24).for_each(|_| _ = ask_under(&mut world, 10, 2));
+        assert_eq!(world.submitted().len(), 24);
+        (1..=49).any(|hour| {
+            // This contract is never served, so it keeps a place from before the reader came.
+            let first = ask_under(&mut world, 11, 2);
+            let honest = (hour > 1).then(|| ask_under(&mut world, 12, handles));
+            let mut submitted = wait_until(&mut world, hour * HOUR_MS - 1_000);
+
+            // The reader's call ends a second before the gas is there, and its next begins five seconds later.
+            honest.into_iter().chain([first]).for_each(|id| world.pool.close(id));
+            submitted.extend(wait_until(&mut world, hour * HOUR_MS));
+            ask_under(&mut world, 10, 2);
+            submitted.extend(world.submitted());
+            assert!(honest.is_none_or(|id| world.refusal(id).is_none()));
+            honest.is_some_and(|id| submitted.contains(&id))
+        })
+    });
+    assert!(is_served == [true; 2], "served in two days: {is_served:?}");
+}
