@@ -17,4 +17,4 @@ The checks of the network, its key and a carry's app ran before the clock starte
 Ported tests: "every gateway is down" and "no busy or lying gateway…" make the first checks before their short time-outs start, as the SDK did for them. "a wallet never answers the search…" fires the newest timer, since the first signature now restarts the clock. Their assertions are the same.
 
 **Attack.** An independent review did not break it. It ran 1,600 callers, eight to a client, with random time-outs and aborts, through the shared checks of the network and its key. The ledger was honest, of another chain, without a key, or failing, and the last three left some calls unanswered. No caller passed a check that the ledger failed, none got another's abort, and every patient caller of the honest ledger passed. By reading, a caller that already shares an unanswered check keeps it until its own time-out.
-The three ported tests and the pages' helper are as strict as before. One of them [could hang on a slow machine](bug-search-outlives-timeout.md), as it could before the port.
+The three ported tests and the pages' helper are as strict as before. One of them could hang on a slow machine, as it could before the port, and [has been mended](bug-search-outlives-timeout.md).

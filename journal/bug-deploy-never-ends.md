@@ -22,4 +22,5 @@ The first case, run again with `--timeout 20`: exit 8.
 They now give the ledger the five minutes that they give a node to become ready, so they cannot start on a chain that finalizes more slowly. `a_local_network_gives_up_on_a_ledger_that_takes_no_transaction` fails without that.
 A second review ran that test and the one of `--timeout` at a load of over 100, and both passed. The latter only had its set-up moved, and is as strict. By reading, the five minutes refuse no machine that could start before:
 they cover one wait for finality, and the key, which must be final too, already had to be made within as long.
+A third review read that repair, and did not break it. Funding and deployment are both under the one time-out, and the network file is written only after they have ended. That review ran nothing.
 By reading, a refused `deploy` exits 4 while earlier creations may be on their way. They cost gas, and belong to no network.

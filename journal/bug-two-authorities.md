@@ -16,4 +16,5 @@ It fails without the fix. The first case, with one file named twice, was not pla
 **Attack.** An independent review read both callers of `trust` and the order of its locks, and ran the test. The fix held. The extended test is as strict as before: it lost no assertion, and the second authority signs nothing, so the gateway still depends on its own.
 No test holds that a node also trusts the authority from its environment when it has a `ca`.
 A `--ca` or `VEILPAY_CA` that named no usable file ended a node with code 1, after which a service manager restarts it for ever. It is now code 3, for every command.
-`a_mistake_in_a_nodes_configuration_ends_it_with_code_3` has that case added, and fails without the change. That repair has not been attacked.
+`a_mistake_in_a_nodes_configuration_ends_it_with_code_3` has that case added, and fails without the change.
+A second review read that repair, and did not break it. A file that is missing, unreadable, malformed or without a certificate fails in the one call that is given code 3, before any command begins. The added case takes nothing from the test. That review ran nothing.
