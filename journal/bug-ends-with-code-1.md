@@ -25,4 +25,9 @@ In `e2e/local.rs`, `a_node_whose_port_is_taken_ends_only_with_code_3` and `a_led
 But the restart forgot a SIGTERM that came just as the pause ended, and the operator went on: nine times out of nine, when the process was frozen across that moment.
 From the pause on, the signal's handler now ends the process itself. `an_operator_that_is_told_to_stop_just_as_it_starts_again_stops` fails without that. The single restart at once, on finding damage, can still forget a signal of that instant, by reading.
 Also by reading, the loop deletes only a store that was marked as damaged, by the same rules as before, and the coordinator is told to stop before the pause. No vote was examined in a run.
-The case that `a_mistake_in_a_nodes_configuration…` gained only adds to it. The repair of the signal has not been attacked.
+The case that `a_mistake_in_a_nodes_configuration…` gained only adds to it.
+
+A second independent review attacked the handler with many operators at once on a busy machine. Frozen across the end of the pause, 3 of 840 still went on after a signal to stop, so its test could fail now and then. The likely cause is that one thread had taken the signal, and another restarted the process before the handler ran.
+The pause is now taken in 50 steps, so that a process wakes with nearly all that was left of it. Of 1,500 frozen in the same way, all ended with code 0. That was a script, and the race has no test that fails every time.
+Before that change, 240 signals within milliseconds of the restart all ended the process: 105 with code 0, and 135 by the signal itself, as in the first instant of any start. By reading, a signal at the very instant of the restart can still be forgotten.
+A SIGHUP kills an operator that cannot delete its store, since it fails before it listens for one. The service manager restarts it. By reading, the store is closed before the handler is set, and no other role shares the process. That repair has not been attacked.
