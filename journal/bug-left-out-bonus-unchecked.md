@@ -13,4 +13,7 @@
 **Test.** `a_rejected_bonus_is_named_when_its_run_is_abandoned_and_by_a_rest_that_leaves_its_worker_out` in `e2e/files.rs`, and "a rest names the rejected bonus…" in `web/test/periods.test.ts`. They are the first cases, and both failed before the fix.
 
 **Attack.** An independent review found and fixed it. A second one broke that fix in both clients, on a real network: a file that was cut to the unpaid lines leaves nobody out, so its rest was "done" and named nothing. Nor was anything named if no rest was paid.
-A run ends by being finished or abandoned, so both now name its rejected bonuses. The e2e test now expects that of `abandon` too, and the page has "a rejected bonus is named when its run is abandoned". That repair has not been attacked.
+A run ends by being finished or abandoned, so both now name its rejected bonuses. The e2e test now expects that of `abandon` too, and the page has "a rejected bonus is named when its run is abandoned".
+
+A third review found the changed e2e test stricter than before, and broke the fix once more in both clients, on a real network. If nobody saw the run abandoned, as after a raw call or a closed tab, a cut file's rest still named nothing.
+Both clients now judge every abandoned run of the period that they pay. `a_cut_file_names_the_rejected_bonus_of_a_run_that_was_abandoned_unseen` and the page's test of that name failed before. That repair has not been attacked.

@@ -38,5 +38,8 @@ A second independent review ran the second fix on a real network, with newcomers
 - `the_refusal_of_two_rests_says_how_to_pay_anew_after_a_rest_was_abandoned_too`. The refusal advised one `--despite-run` where two are needed.
 - "a rest that is not offered because of a dismissed worker is explained". The page dropped that rest in silence, and offered the others.
 
-The fix above drops both the comparison of files and the count. `payroll year` still counts, since it has no file, so a newcomer's pay can hide a rest from it (read, not run). That rest is then paid in the new year only on request.
-The review found the first review's changes to the e2e test, the two page tests and the model as strict as before. Its own repair turned `--rest` into `--rest-of` in three e2e tests and, after a firm's second abandoned run, in `payroll-under-faults`, whose model has the wider refusal. Two short runs of that without faults kept every promise. The first abandoned no run, so the second used a copy that abandons more: twelve runs, of which eight were finished with `--rest-of`. That repair has not been attacked.
+The fix above drops both the comparison of files and the count. The same count in `payroll year` is [newcomer-hides-a-rest](bug-newcomer-hides-a-rest.md).
+The review found the first review's changes to the e2e test, the two page tests and the model as strict as before. Its own repair turned `--rest` into `--rest-of` in three e2e tests and, after a firm's second abandoned run, in `payroll-under-faults`, whose model has the wider refusal. Two short runs of that without faults kept every promise. The first abandoned no run, so the second used a copy that abandons more: twelve runs, of which eight were finished with `--rest-of`.
+
+A third independent review read both clients for each way to begin, resume or confirm a rest, with names, dismissals and a second clerk, and found no way to pay the wrong one. It ran the tests again, and wrote no new search.
+The three e2e tests hold the same refusals and sums as before. The model's wider refusal mirrors the client's, so it excuses more refusals and forbids more payments. It let a rest of another period count as done for `--rest-of`, which has since been mended. The workload draws the same dice.

@@ -18,6 +18,6 @@ The contract now remembers the latest run at each change, and refuses a run for 
 
 `Start` has one more field, and Payroll's code grew by some 200 bytes with the review's other repairs. The tests are `aPeriodGoesOn…` in `PayFiles.t.sol`, `the_rest_of_an_abandoned_run_goes…` in `e2e/runs.rs`, and one in `web/test/periods.test.ts`. The model of `payroll-under-faults` has both rules.
 
-A second independent review ran those of the contract and the command line, and `a_firm_with_a_stray_name…`, which pays an old rest between two months of the new year. Each refusal has a flag that waives it, so no firm is locked. By reading, the count of a rest is right when its own run is abandoned too. A late hire who is paid for the period counts towards it, so that `payroll year` may not warn. The contract then still refuses the rest, unless it is asked for.
+A second independent review ran those of the contract and the command line, and `a_firm_with_a_stray_name…`, which pays an old rest between two months of the new year. Each refusal has a flag that waives it, so no firm is locked. By reading, the count of a rest is right when its own run is abandoned too. A late hire who was paid for the period counted towards it, so that `payroll year` did not warn: see [newcomer-hides-a-rest](bug-newcomer-hides-a-rest.md).
 
 **Commits.** 27e1cab, 4b50dd3.

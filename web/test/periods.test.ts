@@ -234,6 +234,18 @@ test('a rejected bonus is named when its run is abandoned', async () => {
   await see(payRun, `The bonus of ${bob}: run ${run} paid the salary alone`)
 })
 
+test('a cut file names the rejected bonus of a run that was abandoned unseen', async () => {
+  const run = (await read('latestRun')) + 1
+  const { input } = await employer().encryptInput({ app: ann, value: 0n, limbs: 4 })
+  await send('payFromFile', firstBatch(run, [cy, ann], 'unseen').with(4, [input]))
+  await send('abandonRun', [run])
+  const { payRun, review } = await openCard()
+  await review([ann], 'unseen')
+  await payRun.getByRole('radio').first().check()
+  await payRun.locator('button.primary').click()
+  await see(payRun, `The bonus of ${cy}: run ${run} paid the salary alone`)
+})
+
 test('a rest that is not offered because of a dismissed worker is explained', async () => {
   const { run } = await begin([ann, cy, bob], 'june')
   await send('abandonRun', [run])

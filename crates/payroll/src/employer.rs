@@ -217,7 +217,7 @@ impl Employer {
         self.transact_unless(is_done, Payroll::dismissCall { account }).await.map(drop)
     }
 
-    /// Fails while an abandoned run of the old year has left somebody unpaid, unless it is among `despite_runs`.
+    /// Fails while an abandoned run of the old year may have left somebody unpaid, unless it is among `despite_runs`.
     pub async fn start_year(&self, year: u16, despite_runs: &[u32]) -> Result<(), Error> {
         let is_done = || async { Ok(self.firm.view_final(Payroll::yearCall {}).await? == year) };
         let start = async {

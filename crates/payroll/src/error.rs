@@ -42,9 +42,15 @@ pub enum Error {
     PeriodBeforeChange { period: u32, change: &'static str },
     #[error(
         "nothing was sent: run {run} was abandoned, and {unpaid} of its workers were not paid for its period. \
-         Pay them first, with `--rest`, or give `--despite-run {run}` if nothing more belongs to this year"
+         Pay them first, with `--rest-of {run}`, or give `--despite-run {run}` if nothing more belongs to this year"
     )]
     RestUnpaid { run: u32, unpaid: u32 },
+    #[error(
+        "nothing was sent: run {run} was abandoned, and the ledger does not show who was in its file. Its period \
+         has not paid {count} of those who were ever hired, such as {worker}. Pay its rest first, with \
+         `--rest-of {run}`, or give `--despite-run {run}` if nothing more belongs to this year"
+    )]
+    RestInDoubt { run: u32, count: usize, worker: Address },
     #[error("nothing was sent: the latest run is {latest}, and run {run} would use up too many numbers")]
     RunTooFarAhead { run: u32, latest: u32 },
     #[error("nothing was sent: run {latest} has begun, so run {run} can pay nobody more")]

@@ -37,7 +37,7 @@ export type PlannedRun = {
   file: PayFile
   start: { checkedRun: number; period: number; periodName: Hex; despiteChange: boolean }
   rows: Row[]
-  /** The runs that paid the rows of its file which it leaves out. */
+  /** The runs that paid the rows of its file which it leaves out, and abandoned ones of its period. */
   otherRuns: { run: number; paidAt: number }[]
 }
 

@@ -139,9 +139,12 @@ async function chooseRun(
   const [latest] = runs
   const checkedRun = latest?.run ?? 0
   const fileOf = key.payFile(rows)
+  // Whoever abandoned a run may not have stayed to see what became of its bonuses.
+  const toCheck = (period: number, paid = new Map<RunRecord, Row[]>()) =>
+    runs.filter((run) => paid.has(run) || (run.isAbandoned && periodOf(run) === period))
   const begin = (kind: Choice['kind'], period: number, own = rows): Choice => ({
     kind,
-    otherRuns: [],
+    otherRuns: toCheck(period),
     run: checkedRun + 1,
     file: { ...fileOf(checkedRun + 1), size: own.length },
     start: {
@@ -172,7 +175,7 @@ async function chooseRun(
       start,
       rows: own,
       unpaid,
-      otherRuns: [...paid.keys()],
+      otherRuns: toCheck(periodOf(record), paid),
     }
   }
   if (!latest) return { choices: [begin('start', 0)] }
@@ -229,7 +232,7 @@ async function chooseRun(
       )
     }
     if (inPeriod.size > 0 || isBeforeChange(period) || lacksName || rivals.length > 0)
-      rests.push({ ...begin('rest', period, rest), otherRuns: [...inPeriod.keys()] })
+      rests.push({ ...begin('rest', period, rest), otherRuns: toCheck(period, inPeriod) })
   }
 
   const sentences: string[] = []

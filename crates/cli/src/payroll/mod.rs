@@ -93,7 +93,7 @@ pub fn exit_of(error: &Error) -> Exit {
             Exit::BadInput
         }
         Error::RunUnfinished { .. } | Error::RunAbandoned(_) | Error::RestOfEither { .. } => Exit::BadInput,
-        Error::DoneLongAgo { .. } | Error::LimitAbovePay(_) => Exit::BadInput,
+        Error::DoneLongAgo { .. } | Error::LimitAbovePay(_) | Error::RestInDoubt { .. } => Exit::BadInput,
         Error::NotEmployed(_) | Error::StillOwes(_) => Exit::Refused,
         Error::Rejected(_) | Error::LimitNotCovered { .. } => Exit::Refused,
         Error::Stopped(error) => exit_of(error),

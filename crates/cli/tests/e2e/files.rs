@@ -192,6 +192,21 @@ async fn a_rejected_bonus_is_named_when_its_run_is_abandoned_and_by_a_rest_that_
     assert_eq!(office.run("boss", "payroll treasury").await.json()["treasury"], "-2001.00");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cut_file_names_the_rejected_bonus_of_a_run_that_was_abandoned_unseen() {
+    let office = Office::open().await;
+    office.hire_many(2).await;
+    let worker = pay_a_bad_bonus(&office, 0).await;
+    let key = Arc::new(identity_file::read(&office.dir.path().join("boss")).unwrap());
+    let abandon = Tx::call(office.payroll.parse().unwrap(), &Payroll::abandonRunCall { run: 1 });
+    Sender::new(office.net.watcher(), key).send(abandon).await.unwrap().finalized().await.unwrap();
+
+    office.write("cut.csv", format!("address,bonus\n{},1\n", Address::with_last_byte(2)));
+    let rest = office.run("boss", "payroll pay cut.csv --run 2 --rest").await;
+    rest.failed(4, &format!("the bonus of {worker}: run 1 paid the salary alone"));
+    assert_eq!(office.run("boss", "payroll treasury").await.json()["treasury"], "-2001.00");
+}
+
 /// Pays a line of `all.csv` in run 1 with a bonus that the network rejects, as a program does that then dies.
 async fn pay_a_bad_bonus(office: &Office, index: usize) -> Address {
     let payroll = office.payroll.parse().unwrap();

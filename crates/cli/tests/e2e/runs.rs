@@ -547,6 +547,30 @@ async fn a_newcomers_pay_does_not_hide_an_unpaid_rest() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_newcomers_pay_does_not_let_the_year_end_before_a_rest_is_paid() {
+    let office = Office::open().await;
+    office.hire_many(3).await;
+    let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
+    write_file(&office, "december.csv", &[1, 2], 50);
+    write_file(&office, "newcomer.csv", &[3], 0);
+    begin_run(&office, 0, "december.csv", 1).await;
+    boss("abandon --run 1").await.succeeded();
+    boss("pay newcomer.csv --run 2").await.succeeded();
+
+    let unpaid = Address::with_last_byte(2).to_string();
+    boss("year 2028").await.failed(3, &unpaid);
+    assert_eq!(boss("pay december.csv --run 3 --rest").await.json()["now"], 1);
+    boss("year 2028").await.succeeded();
+
+    // Only the employer knows that the third worker was never in this file.
+    begin_run(&office, 3, "december.csv", 1).await;
+    boss("abandon --run 4").await.succeeded();
+    boss("pay december.csv --run 5 --rest-of 4").await.succeeded();
+    boss("year 2029").await.failed(3, "`--despite-run 4`");
+    boss("year 2029 --despite-run 4").await.succeeded();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_refusal_of_two_rests_says_how_to_pay_anew_after_a_rest_was_abandoned_too() {
     let office = Office::open().await;
     office.hire_many(4).await;

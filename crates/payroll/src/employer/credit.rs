@@ -149,17 +149,23 @@ impl Employer {
 
     async fn staff_with_credit(&self) -> Result<Vec<(Address, WorkerRecord)>, Error> {
         let mut found = Vec::new();
+        for accounts in self.members().await?.chunks(RECORDS_PER_QUERY) {
+            let calls: Vec<_> = accounts.iter().map(|&account| Payroll::workerOfCall { account }).collect();
+            let records = self.firm.rpc().call_each(self.firm.address(), &calls, Tag::Finalized).await?;
+            let staff = accounts.iter().copied().zip(records);
+            found.extend(staff.filter(|(_, it)| it.employed && !it.limit.is_zero()));
+        }
+        Ok(found)
+    }
+
+    /// Everyone who was ever hired.
+    pub(super) async fn members(&self) -> Result<Vec<Address>, Error> {
+        let mut found = Vec::new();
         for first in (0..).step_by(MEMBERS_PER_QUERY) {
             let call =
                 Payroll::membersCall { first: U256::from(first), count: U256::from(MEMBERS_PER_QUERY) };
             let page = self.firm.view_final(call).await?;
-            for members in page.chunks(RECORDS_PER_QUERY) {
-                let accounts = members.iter().map(|member| member.account);
-                let calls: Vec<_> =
-                    accounts.clone().map(|account| Payroll::workerOfCall { account }).collect();
-                let records = self.firm.rpc().call_each(self.firm.address(), &calls, Tag::Finalized).await?;
-                found.extend(accounts.zip(records).filter(|(_, it)| it.employed && !it.limit.is_zero()));
-            }
+            found.extend(page.iter().map(|member| member.account));
             if page.len() < MEMBERS_PER_QUERY {
                 break;
             }

@@ -44,7 +44,7 @@ pub struct PayPlan {
     pub(super) due: Vec<Row<Cents>>,
     /// How many rows another run of the period has paid.
     pub(super) left_out: usize,
-    /// The runs that paid those.
+    /// The runs that paid those, and the period's abandoned runs, whose bonuses nobody may have checked.
     pub(super) other_runs: Vec<u32>,
 }
 
@@ -105,7 +105,7 @@ impl Employer {
             let (paid, others) =
                 self.partition(&own, |workers| Payroll::arePaidCall { run: other, workers }).await?;
             paid_for_period.extend(paid.iter().map(|row| paid_in(other, record, row)));
-            other_runs.extend(paid.first().map(|_| other));
+            other_runs.extend((record.isAbandoned || !paid.is_empty()).then_some(other));
             own = others;
         }
         let left_out = paid_for_period.len();
@@ -176,10 +176,21 @@ impl Employer {
     pub(super) async fn refuse_unpaid_rests(&self, despite_runs: &[u32]) -> Result<(), Error> {
         let runs = self.history().await?;
         let old = self.firm.view_final(Payroll::lastRunOfOldYearCall {}).await?;
-        for &(run, ref record) in runs.iter().filter(|(run, it)| it.isAbandoned && *run > old) {
+        let abandoned = runs.iter().filter(|(run, it)| it.isAbandoned && *run > old);
+        for &(run, ref record) in abandoned.filter(|(run, _)| !despite_runs.contains(run)) {
             let unpaid = still_unpaid(&runs, run, record);
-            if unpaid != 0 && !despite_runs.contains(&run) {
+            if unpaid != 0 {
                 return Err(Error::RestUnpaid { run, unpaid });
+            }
+            // The count may be made up by others, and anyone who was ever hired may have been in the file.
+            let members = self.members().await?.into_iter();
+            let mut left: Vec<_> = members.map(|worker| Row { line: 0, worker, value: () }).collect();
+            for &(other, _) in runs.iter().filter(|(other, it)| it.period(*other) == record.period(run)) {
+                (_, left) =
+                    self.partition(&left, |workers| Payroll::arePaidCall { run: other, workers }).await?;
+            }
+            if let Some(&Row { worker, .. }) = left.first() {
+                return Err(Error::RestInDoubt { run, count: left.len(), worker });
             }
         }
         Ok(())
