@@ -30,4 +30,8 @@ The case that `a_mistake_in_a_nodes_configuration…` gained only adds to it.
 A second independent review attacked the handler with many operators at once on a busy machine. Frozen across the end of the pause, 3 of 840 still went on after a signal to stop, so its test could fail now and then. The likely cause is that one thread had taken the signal, and another restarted the process before the handler ran.
 The pause is now taken in 50 steps, so that a process wakes with nearly all that was left of it. Of 1,500 frozen in the same way, all ended with code 0. That was a script, and the race has no test that fails every time.
 Before that change, 240 signals within milliseconds of the restart all ended the process: 105 with code 0, and 135 by the signal itself, as in the first instant of any start. By reading, a signal at the very instant of the restart can still be forgotten.
-A SIGHUP kills an operator that cannot delete its store, since it fails before it listens for one. The service manager restarts it. By reading, the store is closed before the handler is set, and no other role shares the process. That repair has not been attacked.
+A SIGHUP kills an operator that cannot delete its store, since it fails before it listens for one. The service manager restarts it. By reading, the store is closed before the handler is set, and no other role shares the process.
+
+A third review ran 600 operators by a script, on a busy machine. All 300 that were frozen early in the pause, as in the e2e test, ended with code 0.
+Of 300 that were frozen 4.9 to 5.3 s after the pause began, 292 ended with code 0, 7 by the signal itself, and one went on. So a signal at the instant of the restart can indeed be forgotten, and must then be sent again. No test shows that every time.
+The e2e test can meet that instant only if it is itself held up for those 5 s between two statements.

@@ -16,4 +16,7 @@
 A run ends by being finished or abandoned, so both now name its rejected bonuses. The e2e test now expects that of `abandon` too, and the page has "a rejected bonus is named when its run is abandoned".
 
 A third review found the changed e2e test stricter than before, and broke the fix once more in both clients, on a real network. If nobody saw the run abandoned, as after a raw call or a closed tab, a cut file's rest still named nothing.
-Both clients now judge every abandoned run of the period that they pay. `a_cut_file_names_the_rejected_bonus_of_a_run_that_was_abandoned_unseen` and the page's test of that name failed before. That repair has not been attacked.
+Both clients now judge every abandoned run of the period that they pay. `a_cut_file_names_the_rejected_bonus_of_a_run_that_was_abandoned_unseen` and the page's test of that name failed before.
+
+A fourth review ran that e2e test, and read both clients for a new, a resumed and a confirmed run. They judge the same runs, and it found no rest that is "done" over a rejected bonus. It did not run the page.
+By reading, a run that was abandoned unseen is not judged by a run of another period. Its rejected bonuses are then named only if `abandon` is given again.

@@ -1,6 +1,6 @@
 # newcomer-hides-a-rest: a tax year ended although a worker was still owed pay for it
 
-**State:** fixed
+**State:** partly fixed
 
 **How it showed.** December's run was abandoned with one worker unpaid, and somebody who was not in its file was then paid for the open period. `payroll year` exited 0. A year cannot be taken back, so that worker's December could be booked only in the next one.
 No line of promises.md names this guard, but pages.md said that the command "refuses until its rest is paid", as the fix of [year-inside-run](bug-year-inside-run.md). That sentence had been weakened to match, and is now restored.
@@ -9,8 +9,20 @@ No line of promises.md names this guard, but pages.md said that the command "ref
 
 **Fix.** A rest counts as paid only if its period has also paid everyone who was ever hired. Otherwise the command says that it cannot tell, names one such worker, and asks for the rest or for `--despite-run`.
 
+What remains: only the command makes this check, and the contract does not repeat it. If a second clerk abandons a run after the command has read the runs, the year ends with that rest unpaid, and the command exits 0. A cure is for the command to refuse a run that it reads as unfinished, and for `startYear` to name the latest run that was checked, as a new run does. That has not been tried.
+
 **Cost.** A firm that abandoned a run will mostly need `--despite-run` for it at the year's end, even though the rest was paid: a later hire, an earlier dismissal or a file for part of the staff is enough. The command reads the list of workers for each such run. Not measured.
 
 **Test.** `a_newcomers_pay_does_not_let_the_year_end_before_a_rest_is_paid` in `e2e/runs.rs` is the first case. It failed before the fix. The model of `payroll-under-faults` has the wider refusal, and its workload is unchanged. A short run of it without faults met that refusal once, and kept every promise.
+`a_year_does_not_end_over_a_run_that_another_clerk_abandons_meanwhile` shows what remains, and is expected to fail.
 
-**Attack.** An independent review showed and fixed it. That repair has not been attacked.
+**Attack.** An independent review showed and fixed it.
+
+A second review attacked it on a real network.
+
+- It showed the race above, which is older than this fix, by holding the command up while another abandoned the run. The test replays the earlier reading instead, so that it depends on no timing.
+- No employer is stuck. With an earlier dismissal, `--despite-run` ended the year, and the next year did not ask for it again. Paying the rest once more, as the refusal advises, was refused and paid nobody twice.
+- But for such a firm the refusal is only a reminder. Before and after the rest was paid it differed only in its count, and both times it named the dismissed worker, not the one who was owed. To be sure, give the run's file with `--rest-of` before overriding it. The plain refusal, by the count, still comes first.
+- By reading, the page cannot start a year, so it cannot disagree.
+
+The model's rule is the client's, and that of pages.md (read). It is stricter about a year that ends, and excuses one more refusal: that of a firm whose rest is paid, but whose period left out somebody else. That is the cost above. Nothing else in the model changed.

@@ -570,6 +570,29 @@ async fn a_newcomers_pay_does_not_let_the_year_end_before_a_rest_is_paid() {
     boss("year 2029 --despite-run 4").await.succeeded();
 }
 
+// Known issue: newcomer-hides-a-rest
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the year ended with a rest unpaid")]
+async fn a_year_does_not_end_over_a_run_that_another_clerk_abandons_meanwhile() {
+    let office = Office::open().await;
+    office.hire_many(2).await;
+    begin_run(&office, 0, "all.csv", 1).await;
+    let runs = Payroll::recentRunsCall { count: alloy_primitives::U256::from(100) }.abi_encode();
+    let runs = alloy_primitives::hex::encode_prefixed(runs);
+    let call = json!([{ "to": office.payroll, "data": runs }, "latest"]);
+    let before: serde_json::Value = office.net.rpc().request("eth_call", call).await.unwrap();
+    office.run("boss", "payroll abandon --run 1").await.succeeded();
+
+    // The command reads the runs as they were just before the other clerk's change.
+    route(&office, "early.toml", move |_, params| match params[0]["data"] == runs {
+        true => Handling::Answer(before.clone()),
+        false => Handling::Forward,
+    })
+    .await;
+    let year = run_on(&office, "early.toml", "boss", "payroll year 2028").await;
+    assert_ne!(year.code, 0, "the year ended with a rest unpaid");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_refusal_of_two_rests_says_how_to_pay_anew_after_a_rest_was_abandoned_too() {
     let office = Office::open().await;
