@@ -1,6 +1,6 @@
 # newcomer-hides-a-rest: a tax year ended although a worker was still owed pay for it
 
-**State:** partly fixed
+**State:** fixed
 
 **How it showed.** December's run was abandoned with one worker unpaid, and somebody who was not in its file was then paid for the open period. `payroll year` exited 0. A year cannot be taken back, so that worker's December could be booked only in the next one.
 No line of promises.md names this guard, but pages.md said that the command "refuses until its rest is paid", as the fix of [year-inside-run](bug-year-inside-run.md). That sentence had been weakened to match, and is now restored.
@@ -9,12 +9,13 @@ No line of promises.md names this guard, but pages.md said that the command "ref
 
 **Fix.** A rest counts as paid only if its period has also paid everyone who was ever hired. Otherwise the command says that it cannot tell, names one such worker, and asks for the rest or for `--despite-run`.
 
-What remains: only the command makes this check, and the contract does not repeat it. If a second clerk abandons a run after the command has read the runs, the year ends with that rest unpaid, and the command exits 0. A cure is for the command to refuse a run that it reads as unfinished, and for `startYear` to name the latest run that was checked, as a new run does. That has not been tried.
+At first only the command made this check. If a second clerk abandoned a run after the command had read the runs, the year ended with that rest unpaid, and the command exited 0. Now the command refuses a run that the final state shows as unfinished, with the contract's own error and exit code 4. And `startYear` names the latest run that was checked, as a new run does, and reverts with `RunSuperseded` if a later one has begun.
 
 **Cost.** A firm that abandoned a run will mostly need `--despite-run` for it at the year's end, even though the rest was paid: a later hire, an earlier dismissal or a file for part of the staff is enough. The command reads the list of workers for each such run. Not measured.
+`startYear` has a second argument, so the ABI changed. Payroll grew by 42 bytes to 24,553, of the 24,576 allowed, and the largest mutant has 24,569. A `payroll year` that a new run overtakes must be run again.
 
 **Test.** `a_newcomers_pay_does_not_let_the_year_end_before_a_rest_is_paid` in `e2e/runs.rs` is the first case. It failed before the fix. The model of `payroll-under-faults` has the wider refusal, and its workload is unchanged. A short run of it without faults met that refusal once, and kept every promise.
-`a_year_does_not_end_over_a_run_that_another_clerk_abandons_meanwhile` shows what remains, and is expected to fail.
+`a_year_does_not_end_over_a_run_that_another_clerk_abandons_meanwhile` shows the race, and was expected to fail until it was cured. It now also asserts the refusal's code and words. `a_year_does_not_end_over_a_run_that_another_clerk_begins_and_abandons_meanwhile` and `test_aYearDoesNotEndOverARunThatWasNotChecked` show the contract's half. Older tests that call `startYear` only gained the argument.
 
 **Attack.** An independent review showed and fixed it.
 
@@ -26,3 +27,5 @@ A second review attacked it on a real network.
 - By reading, the page cannot start a year, so it cannot disagree.
 
 The model's rule is the client's, and that of pages.md (read). It is stricter about a year that ends, and excuses one more refusal: that of a firm whose rest is paid, but whose period left out somebody else. That is the cost above. Nothing else in the model changed.
+
+The cure of the race has not been attacked, and `payroll-under-faults` was not run after it.

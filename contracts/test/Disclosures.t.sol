@@ -63,10 +63,10 @@ contract DisclosuresTest is Firm {
     function test_anyEarlierYearsTaxesCanBeDisclosed() public {
         _pay(1, ANN, 1);
         _pay(2, ANN, 2);
-        payroll.startYear(2028);
+        payroll.startYear(2028, 2);
         _pay(3, ANN, 4);
-        payroll.startYear(2029);
-        payroll.startYear(2030);
+        payroll.startYear(2029, 3);
+        payroll.startYear(2030, 3);
         _pay(4, ANN, 8);
         _pay(5, ANN, 16);
 
@@ -83,7 +83,7 @@ contract DisclosuresTest is Firm {
 
     function test_aYearWithoutPayHasNothingToDisclose() public {
         _pay(1, ANN, 0);
-        payroll.startYear(2028);
+        payroll.startYear(2028, 1);
         vm.expectPartialRevert(Payroll.NotPaidInYear.selector);
         payroll.prepareTaxes(2028, _only(ANN));
         vm.expectPartialRevert(Payroll.NotPaidInYear.selector);

@@ -251,7 +251,7 @@ contract GasTest is Firm {
         _setQuota(address(this), AMPLE_MS, 0);
         _hireAll(size);
         (uint256 first, uint256 later) = (_payAll(1), _payAll(2));
-        payroll.startYear(2028);
+        payroll.startYear(2028, 2);
         uint256 january = _payAll(3);
         emit log_named_uint("a first payment", first / size);
         emit log_named_uint("a later payment", later / size);
@@ -298,7 +298,7 @@ contract GasTest is Firm {
             bonuses[i] = _input();
         }
         payroll.setRates(payroll.termsVersion(), PayRuns.Rates(9_000, 0, 0, 0));
-        payroll.startYear(2028);
+        payroll.startYear(2028, payroll.latestRun());
         _send(2, _only(BOB), 0);
         vm.roll(vm.getBlockNumber() + 1);
         for (uint64 bucket; bucket <= AMPLE_MS; bucket += AMPLE_MS) {

@@ -120,7 +120,7 @@ contract HistoriesTest is Firm {
     }
 
     function _startYear() private {
-        payroll.startYear(payroll.year() + 1);
+        payroll.startYear(payroll.year() + 1, payroll.latestRun());
         _netToDate = 0;
     }
 

@@ -112,10 +112,10 @@ contract PayFilesTest is Firm {
     function test_allWorkersOfARunArePaidInOneTaxYear() public {
         _payFrom(1, "december", ANN);
         vm.expectPartialRevert(PayRuns.RunUnfinished.selector);
-        payroll.startYear(2028);
+        payroll.startYear(2028, 1);
         _payFrom(1, "december", BOB);
         vm.assertTrue(payroll.taxesOf(BOB, 2027)[0].isInitialized());
-        payroll.startYear(2028);
+        payroll.startYear(2028, 1);
     }
 
     function test_allWorkersOfARunArePaidAtTheSameRates() public {
@@ -125,10 +125,18 @@ contract PayFilesTest is Firm {
         vm.assertEq(_open(payroll.workerOf(BOB).balance, BOB), int256(SALARY) * NET_RATE);
     }
 
+    function test_aYearDoesNotEndOverARunThatWasNotChecked() public {
+        _payFrom(1, "december", ANN);
+        payroll.abandonRun(1);
+        vm.expectPartialRevert(PayRuns.RunSuperseded.selector);
+        payroll.startYear(2028, 0);
+        payroll.startYear(2028, 1);
+    }
+
     function test_aPeriodGoesOnInAnotherYearOnlyOnRequest() public {
         _payFrom(1, "december", ANN);
         payroll.abandonRun(1);
-        payroll.startYear(2028);
+        payroll.startYear(2028, 1);
         _expectRestOnlyOnRequest();
     }
 
@@ -173,7 +181,7 @@ contract PayFilesTest is Firm {
         vm.expectPartialRevert(PayRuns.RunTooFarAhead.selector);
         _send(type(uint32).max, _only(ANN), 0);
         vm.expectPartialRevert(PayRuns.YearNotNext.selector);
-        payroll.startYear(2082);
+        payroll.startYear(2082, 0);
     }
 
     function test_aHireThatWasHeldUpDoesNotUndoADismissal() public {

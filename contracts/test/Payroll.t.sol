@@ -50,7 +50,7 @@ contract PayrollTest is Firm {
         _assertMintsTwentySeven(2, ANN);
         _advance(1, LIMIT - 1);
         _assertMintsTwentySeven(3, ANN);
-        payroll.startYear(2028);
+        payroll.startYear(2028, 3);
         _assertMintsTwentySeven(4, ANN);
     }
 
@@ -124,14 +124,14 @@ contract PayrollTest is Firm {
 
     function test_aNewYearRestartsTheYearToDateButNotTheBalance() public {
         _pay(1, ANN, 7);
-        payroll.startYear(2028);
+        payroll.startYear(2028, 1);
         (PayRuns.Payslip memory slip,) = _pay(2, ANN, 0);
         vm.assertEq(_open(slip.yearToDate.net, ANN), 500_000 * NET_RATE);
         vm.assertEq(_open(slip.bonusToDate, ANN), 0);
         vm.assertEq(_open(slip.balance, ANN), 1_000_007 * NET_RATE);
 
         vm.expectPartialRevert(PayRuns.YearNotNext.selector);
-        payroll.startYear(2028);
+        payroll.startYear(2028, 2);
     }
 
     function test_theWorstPaymentFitsARunAMillionTimes() public {
@@ -252,7 +252,7 @@ contract PayrollTest is Firm {
             abi.encodeCall(PayRuns.fund, (0, "")),
             abi.encodeCall(PayRuns.restartTreasury, (0, "")),
             abi.encodeCall(PayRuns.setRates, (0, PayRuns.Rates(0, 0, 0, 0))),
-            abi.encodeCall(PayRuns.startYear, (3000)),
+            abi.encodeCall(PayRuns.startYear, (3000, 0)),
             abi.encodeCall(PayRuns.pay, (1, _only(ANN), new bytes[](1))),
             abi.encodeCall(Payroll.grantAuditor, (OUTSIDER, 0, 1, none)),
             abi.encodeCall(Payroll.prepareTaxes, (2027, _only(BOB))),

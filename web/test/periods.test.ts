@@ -119,7 +119,7 @@ test('a rest is not paid unasked to one who was paid since, or in another year',
   const { run } = await begin([ann, bob])
   await send('abandonRun', [run])
   await begin([bob])
-  await send('startYear', [(await read('year')) + 1])
+  await send('startYear', [(await read('year')) + 1, await read('latestRun')])
   const { payRun, review } = await openCard()
   const text = await review([ann, bob])
   expect(text).toContain(`Some whom run ${run} left unpaid were paid since, for another period`)

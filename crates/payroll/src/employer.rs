@@ -221,8 +221,8 @@ impl Employer {
     pub async fn start_year(&self, year: u16, despite_runs: &[u32]) -> Result<(), Error> {
         let is_done = || async { Ok(self.firm.view_final(Payroll::yearCall {}).await? == year) };
         let start = async {
-            self.refuse_unpaid_rests(despite_runs).await?;
-            self.transact(Payroll::startYearCall { year_: year }).await
+            let checked = self.refuse_unpaid_rests(despite_runs).await?;
+            self.transact(Payroll::startYearCall { year_: year, checkedRun: checked }).await
         };
         unless_done(&self.sender, self.firm.timeout, is_done, start).await.map(drop)
     }

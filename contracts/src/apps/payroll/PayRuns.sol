@@ -181,9 +181,11 @@ abstract contract PayRuns is Advances {
 
     /// @notice Each worker's year to date starts from zero at the next payment.
     /// @dev There is no way back, so no year may be skipped by a slip.
-    function startYear(uint16 year_) external onlyEmployer {
+    /// @param checkedRun The `latestRun` up to which the employer has looked for unpaid rests.
+    function startYear(uint16 year_, uint32 checkedRun) external onlyEmployer {
         require(year_ == uint256(year) + 1, YearNotNext(year));
         _checkNoneUnfinished();
+        _checkLatest(checkedRun);
         _startYear(year_);
         lastRunOfOldYear = latestRun;
     }
@@ -259,8 +261,8 @@ abstract contract PayRuns is Advances {
     }
 
     function _begin(uint32 run, PayFile memory file, Start memory start) private {
-        uint32 latest = latestRun;
-        require(start.checkedRun == latest, RunSuperseded(latest));
+        uint32 latest = start.checkedRun;
+        _checkLatest(latest);
         require(run <= latest + MAX_RUN_STEP, RunTooFarAhead(latest));
         Run storage record = _runs[run];
         (record.fingerprint, record.size) = (file.fingerprint, file.size);
@@ -357,6 +359,10 @@ abstract contract PayRuns is Advances {
 
     function _isUnfinished(Run storage record) private view returns (bool) {
         return record.workersPaid < record.size && !record.isAbandoned;
+    }
+
+    function _checkLatest(uint32 checkedRun) private view {
+        require(checkedRun == latestRun, RunSuperseded(latestRun));
     }
 
     function _checkNoneUnfinished() private view {

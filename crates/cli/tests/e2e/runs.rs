@@ -570,27 +570,42 @@ async fn a_newcomers_pay_does_not_let_the_year_end_before_a_rest_is_paid() {
     boss("year 2029 --despite-run 4").await.succeeded();
 }
 
-// Known issue: newcomer-hides-a-rest
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the year ended with a rest unpaid")]
 async fn a_year_does_not_end_over_a_run_that_another_clerk_abandons_meanwhile() {
     let office = Office::open().await;
     office.hire_many(2).await;
     begin_run(&office, 0, "all.csv", 1).await;
+    let abandon = async { office.run("boss", "payroll abandon --run 1").await.succeeded() };
+    year_checked_before(&office, abandon).await.failed(4, "run 1 is unfinished");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_year_does_not_end_over_a_run_that_another_clerk_begins_and_abandons_meanwhile() {
+    let office = Office::open().await;
+    office.hire_many(2).await;
+    let begin_and_abandon = async {
+        begin_run(&office, 0, "all.csv", 1).await;
+        office.run("boss", "payroll abandon --run 1").await.succeeded();
+    };
+    year_checked_before(&office, begin_and_abandon).await.failed(4, "run 1 has begun meanwhile");
+    office.run("boss", "payroll year 2028").await.failed(3, "1 of its workers were not paid");
+}
+
+/// Runs `payroll year`, which reads the runs as they were just before another clerk's `change`.
+async fn year_checked_before(office: &Office, change: impl Future) -> Ran {
     let runs = Payroll::recentRunsCall { count: alloy_primitives::U256::from(100) }.abi_encode();
     let runs = alloy_primitives::hex::encode_prefixed(runs);
     let call = json!([{ "to": office.payroll, "data": runs }, "latest"]);
     let before: serde_json::Value = office.net.rpc().request("eth_call", call).await.unwrap();
-    office.run("boss", "payroll abandon --run 1").await.succeeded();
-
-    // The command reads the runs as they were just before the other clerk's change.
-    route(&office, "early.toml", move |_, params| match params[0]["data"] == runs {
+    change.await;
+    route(office, "early.toml", move |_, params| match params[0]["data"] == runs {
         true => Handling::Answer(before.clone()),
         false => Handling::Forward,
     })
     .await;
-    let year = run_on(&office, "early.toml", "boss", "payroll year 2028").await;
+    let year = run_on(office, "early.toml", "boss", "payroll year 2028").await;
     assert_ne!(year.code, 0, "the year ended with a rest unpaid");
+    year
 }
 
 #[tokio::test(flavor = "multi_thread")]

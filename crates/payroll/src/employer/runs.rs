@@ -3,9 +3,9 @@
 use std::collections::HashSet;
 
 use alloy_primitives::{B256, U256};
-use alloy_sol_types::SolEvent;
+use alloy_sol_types::{SolError, SolEvent};
 use serde_json::json;
-use veilpay_chain::RpcError;
+use veilpay_chain::{Revert, RpcError};
 
 use super::Employer;
 use crate::{
@@ -173,7 +173,9 @@ impl Employer {
     }
 
     /// A year cannot be taken back, and what its abandoned runs left unpaid could then never be booked in it.
-    pub(super) async fn refuse_unpaid_rests(&self, despite_runs: &[u32]) -> Result<(), Error> {
+    ///
+    /// Gives the latest run that was checked, so that the contract can refuse if another has begun since.
+    pub(super) async fn refuse_unpaid_rests(&self, despite_runs: &[u32]) -> Result<u32, Error> {
         let runs = self.history().await?;
         let old = self.firm.view_final(Payroll::lastRunOfOldYearCall {}).await?;
         let abandoned = runs.iter().filter(|(run, it)| it.isAbandoned && *run > old);
@@ -193,7 +195,13 @@ impl Employer {
                 return Err(Error::RestInDoubt { run, count: left.len(), worker });
             }
         }
-        Ok(())
+        match runs.iter().max_by_key(|(run, _)| *run) {
+            // The contract refuses this too, but not if the run is abandoned in the meantime.
+            Some(&(run, ref record)) if record.is_unfinished() => {
+                Err(Error::Refused(Revert { data: Payroll::RunUnfinished { run }.abi_encode().into() }))
+            }
+            latest => Ok(latest.map_or(0, |(run, _)| *run)),
+        }
     }
 
     /// A firm without bonuses has the same file every month, so whether that is meant is for a person to say.
