@@ -28,4 +28,12 @@ A second review attacked it on a real network.
 
 The model's rule is the client's, and that of pages.md (read). It is stricter about a year that ends, and excuses one more refusal: that of a firm whose rest is paid, but whose period left out somebody else. That is the cost above. Nothing else in the model changed.
 
-The cure of the race has not been attacked, and `payroll-under-faults` was not run after it.
+A third review attacked the cure of the race, and it held.
+
+- On a real network it froze `payroll year` 16 times, up to 0.3 s after its start, while another clerk began a run, with gaps between the runs' numbers. Eight of those runs were abandoned, and no year ended over one. In five of the eight the year had ended before the run began. In the other three the command refused by the count (twice) or exited 6, and the year stayed.
+- The other eight runs were paid in full. Two overtook the command after its check, and it exited 4 with "has begun meanwhile". That is the cost above. The next `payroll year` succeeded.
+- Two commands at once, in a firm with no run, both succeeded and ended one year.
+- By reading, the checked run comes from the final state, so no reorganization can give its number to another run, and a stale reading can only refuse. Only the latest run can be unfinished, and an abandoned one is never paid again. No other caller of `startYear` lacks the argument.
+- The ported tests were read, not run again, and are as strict as before. Each call names the latest run, so every expected revert keeps its cause. The race's test keeps its assertion and adds one.
+
+[promises.md](../docs/promises.md#payroll-under-faults) has the run of `payroll-under-faults` with this cure, on seed 57200.
