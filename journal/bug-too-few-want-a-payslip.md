@@ -19,6 +19,7 @@ A read of several marked values is helped only until it is answered. Other reads
 
 **Test.** `an_operator_that_returns_is_told_of_a_payslip_for_as_long_as_its_reader_waits` and `a_gateway_that_cancels_nothing_puts_only_so_many_payslips_first_at_an_operator_that_returns` at the key node, and `key_nodes_that_have_answered_a_payslip_hear_when_its_reader_has_gone_and_not_before` at the gateway.
 The first case was played once more, on an overloaded machine. It had no stragglers, but all payslips were slower: the p99 was 41.0 s and the longest 42.6. Whether the wipe falls within a push is a matter of chance, so that run proves little.
+At 0ab710a, on a nearly quiet machine, the longest payslip of that seed took 28.5 s, and `hostile-peers` had the same waits as before the fix.
 
 **Attack.** An independent review saw the three tests fail without the fix, and scripted the case in the simulator, with the real scheduler, key nodes and gateway. Without the fix the reader was served when the wiped operator had computed all of a backlog of 100 s, and with it at 5%.
 The first fix told only a *new* stream, and two other forms still waited for the whole backlog. In one the operator is only paused, and bad operators vote to some key nodes meanwhile: those cancel the want before the operator has seen its block. In the other the reader hangs up, and asks again after the restart: it is answered from memory by key nodes that tell nobody.
