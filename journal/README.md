@@ -139,6 +139,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`lost-raft-files`](bug-lost-raft-files.md) | A replica did not start without one of its consensus files, and three without any replaced final blocks. |  | Fixed |
 | [`lost-seats`](bug-lost-seats.md) | A key node's seat cannot be replaced, and after five are lost nothing can be opened. |  | Open |
 | [`new-pay-taken-for-a-rest`](bug-new-pay-taken-for-a-rest.md) | A clerk who asked for new pay was told "done" by a run that paid an old period. |  | Fixed |
+| [`newcomer-hides-a-rest`](bug-newcomer-hides-a-rest.md) | A tax year ended although a worker was still owed pay for it. |  | Fixed |
 | [`no-room-ends-raw-receipts`](bug-no-room-ends-raw-receipts.md) | After one overload of the ledger, a node never asked for raw receipts again. |  | Fixed |
 | [`old-blocks-push-out-marks`](bug-old-blocks-push-out-marks.md) | A bad gateway made a key node forget new payslips. |  | Fixed |
 | [`old-twin-taken-for-done`](bug-old-twin-taken-for-done.md) | Behind a stale backend, a sender called a transaction final that it had never landed. |  | Fixed |

@@ -25,3 +25,5 @@ So forging was not all of that delay, and a busy machine can still starve the au
 - **The intruder's shared requests: as strict.** Every earlier want is still made, and comes before the new ones for its request. They share the limit of 2,000 open questions, which can delay a want but drops none.
 - **New hazards in `payroll-under-faults`: no check is weaker, but two of them displace older faults.** With `full`, seven kills in ten come after up to 3 s of failed writes, so only three strike a node in ordinary work, where all did.
   With `backups`, the three restarts in ten that `disks` left with an untouched folder get a mixed one, if the folder has two parts. So a run with the default hazards does not stand for the earlier one. That needs a run with `--hazards disks files clerks raw fronts cuts clocks strangers` as well. `bidders` only adds.
+
+**Commits.** 42685da.

@@ -58,4 +58,4 @@ A run was stopped once it was seen above 6 GB, so the stated total was not put t
 
 A fifth independent review let a mixed attack run to its end, at 14 GiB. It then had searches charged as they grow ([uncharged-searches](bug-uncharged-searches.md)). The same attack now ends at 8.9 GiB, and the stated total is 21 GiB again.
 
-**Commits.** 13744db, 85f3a4b, 83e4490.
+**Commits.** 13744db, 85f3a4b, 83e4490, 51da772.

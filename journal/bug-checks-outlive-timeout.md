@@ -18,3 +18,5 @@ Ported tests: "every gateway is down" and "no busy or lying gateway…" make the
 
 **Attack.** An independent review did not break it. It ran 1,600 callers, eight to a client, with random time-outs and aborts, through the shared checks of the network and its key. The ledger was honest, of another chain, without a key, or failing, and the last three left some calls unanswered. No caller passed a check that the ledger failed, none got another's abort, and every patient caller of the honest ledger passed. By reading, a caller that already shares an unanswered check keeps it until its own time-out.
 The three ported tests and the pages' helper are as strict as before. One of them could hang on a slow machine, as it could before the port, and [has been mended](bug-search-outlives-timeout.md).
+
+**Commits.** 3f54fe4.

@@ -16,3 +16,5 @@ The order at the gateway is unchanged. A stranger at the reader's own address st
 **Attack.** An independent review found no way for a bad gateway to hold a client longer than before. In both clients the next gateway is called on the clock, whatever the earlier ones do, and the deadline ends all calls (read).
 It added `a_gateway_that_holds_a_claim_for_ever_does_not_hold_its_reader`, in which two of three hold it. An honest gateway still ends a claim whose key nodes are silent after 15 s, and is then called again (read).
 A connection to an honest gateway that dies in silence is now found as a read's is: by pings in the Rust client, and by the browser in the SDK. The first case was not run again.
+
+**Commits.** 26fcfed.

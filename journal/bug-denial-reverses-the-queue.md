@@ -22,3 +22,5 @@ The older test of an overload passes unchanged. An application that aborts the r
 
 A second review ran the queue from before and after that repair on a simulated clock: random arrivals at 1.05, 1.4 and 3 times the capacity, 1 to 16 threads, and short, long and mixed time-outs. Nothing collapsed.
 In most of the 48 cases the two opened about as many reads. The repair lost most where one read in ten never timed out, at 1.4 times the capacity: 82% of it against 95%. It gained most with mixed time-outs: 96% against 88%.
+
+**Commits.** e70bc29, 237f47e.

@@ -24,3 +24,5 @@ A second review ran that test and the one of `--timeout` at a load of over 100, 
 they cover one wait for finality, and the key, which must be final too, already had to be made within as long.
 A third review read that repair, and did not break it. Funding and deployment are both under the one time-out, and the network file is written only after they have ended. That review ran nothing.
 By reading, a refused `deploy` exits 4 while earlier creations may be on their way. They cost gas, and belong to no network.
+
+**Commits.** 97bd94d, 72b74c7.

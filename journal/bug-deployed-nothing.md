@@ -14,3 +14,5 @@ The command exited 0, and wrote a network file whose addresses held no code.
 
 **Attack.** An independent review ran the test, and read the other orders in which a reorganization can leave the factory and the creations. It found no false "Deployed":
 a creation that takes the factory's nonce moves the factory too, which is refused, and with the factory final under its nonce every creation comes after it.
+
+**Commits.** 72b74c7.

@@ -13,3 +13,5 @@
 **Test.** `an_unfinished_run_does_not_make_a_deposit_from_before_the_last_pay_a_repeat` in `e2e/runs.rs` is the first case. It failed before the fix.
 
 **Attack.** An independent review read it against a firm's first run, an abandoned run, and a deposit between two batches, and ran its test. It held. An equal deposit with no finished or abandoned run after it still counts as a repeat for an hour, even if a run has begun.
+
+**Commits.** 8f98b30.

@@ -34,3 +34,5 @@ A second independent review found no hole in that repair. It ran true refusals o
 (`a_true_refusal_stays_one_on_anvil_and_in_a_firm_that_is_not_final_yet`). The rest is by reading. Only an estimate is tried again, which comes before any signature, so no change is sent twice.
 Payroll's reasons name nothing that moves with each block, so the two states come to agree. On a ledger that has stopped, a refusal that is not final ends in exit 5, as it should, and a page waits for as long as that lasts.
 The changed tests are at least as strict as before, and `payroll-under-faults/` already allows exit 5 only during faults, and only without an effect.
+
+**Commits.** 1b404f8, ccf65e6, 087c50b, 6e6be3c.

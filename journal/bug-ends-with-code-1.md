@@ -35,3 +35,5 @@ A SIGHUP kills an operator that cannot delete its store, since it fails before i
 A third review ran 600 operators by a script, on a busy machine. All 300 that were frozen early in the pause, as in the e2e test, ended with code 0.
 Of 300 that were frozen 4.9 to 5.3 s after the pause began, 292 ended with code 0, 7 by the signal itself, and one went on. So a signal at the instant of the restart can indeed be forgotten, and must then be sent again. No test shows that every time.
 The e2e test can meet that instant only if it is itself held up for those 5 s between two statements.
+
+**Commits.** 70b265a, 990bd17, 4f3c861.

@@ -20,3 +20,5 @@ Both clients now judge every abandoned run of the period that they pay. `a_cut_f
 
 A fourth review ran that e2e test, and read both clients for a new, a resumed and a confirmed run. They judge the same runs, and it found no rest that is "done" over a rejected bonus. It did not run the page.
 By reading, a run that was abandoned unseen is not judged by a run of another period. Its rejected bonuses are then named only if `abandon` is given again.
+
+**Commits.** e1fb597, 438e4f1, e866d49.

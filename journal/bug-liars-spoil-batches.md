@@ -29,3 +29,5 @@ Replaced test: the SDK's "wrong answers that were piled up early…" counted thr
 It ran 320 reads of the Rust client with real shares, and 600 of the SDK's collector with a model of the cryptography. Each had nine honest nodes in a random order among four liars' wrong shares, wrong ciphertexts and right shares, with repeats and with unsigned answers in anyone's name. Clients kept their lists of liars between reads.
 Every read opened, and no honest node was named. In the SDK, where that was counted, no request had two failed batches.
 The replaced test is stricter than before, and fails if a third answer of each node is kept. The cipher's test of steps asks for the same exact counts from its new counter.
+
+**Commits.** 62995be.

@@ -28,3 +28,5 @@ A second independent review attacked the waiting time on a real node, with searc
 | Batches from two addresses, which the fix does not cover | 2,944 | 3,236 |
 
 Long calls were not attacked in this way.
+
+**Commits.** 1a4f05f.

@@ -13,3 +13,5 @@
 **Test.** "a time-out that is too long for a timer does not end a read at once" is the first case. It failed without the fix, and passes with it.
 
 **Attack.** An independent review read it, and it held, also when the clock starts again after a prompt. A time-out of zero or less ends at once. The two clients still differ past 25 days.
+
+**Commits.** 0164371.

@@ -17,3 +17,5 @@ The client now works out which period the options would have chosen, by the rule
 The model's rule excused nothing that it should not, since it cannot apply to the command that began the run. It now has the wider rule, of which the same is true.
 A second independent review read that rule and the model's, and both held. It ran [another form](bug-rest-of-another-run.md), in which `--rest` confirmed the wrong one of two rests.
 A command that says nothing of its period still confirms a run that paid its whole file, under its number, for a new period. What it then reports is true.
+
+**Commits.** 8f98b30, e1fb597.

@@ -37,3 +37,5 @@ A third review attacked the cure of the race, and it held.
 - The ported tests were read, not run again, and are as strict as before. Each call names the latest run, so every expected revert keeps its cause. The race's test keeps its assertion and adds one.
 
 [promises.md](../docs/promises.md#payroll-under-faults) has the run of `payroll-under-faults` with this cure, on seed 57200, which passed.
+
+**Commits.** e866d49, 149a691.

@@ -33,3 +33,5 @@ The salt and the random bytes are its repair. A third review did not break it:
   Of two equal `payroll rates`, one set the rates, and the other exited with 4 and said to run it again. That is the repair's cost: the second is now a call of its own, and the contract refuses it.
   By reading, advances and batches never merged, since each process encrypts anew. The contract keeps them single.
 - **The eight bytes (read).** No contract of the product reads `msg.data` or its size. The SDK compares a replacement with what the ledger was sent, bytes included, and the search for a deposit's key ignores what follows it. No real browser wallet was tried.
+
+**Commits.** f670f07, 6e6be3c, db2fcef.

@@ -18,3 +18,5 @@ Test: "nor does one that stays behind, however often it is asked", which failed 
 A second independent review read that repair, and did not break it: only `deployApp` names a block, and the code's hash is still compared. But both tests failed when the receipt was delayed for 7 s, since the ledger had by then forgotten the stale block's state. Their stale backend now answers for that state itself. They pass with that delay, and both fail with the two fixes taken out.
 A third review found that replacement weaker: its backend had the app in every block but the stale one, so both tests passed when `deployApp` looked in the earliest block in place of its receipt's (run). Now only later blocks have the app. The second test fails with that fault, and both pass when the receipt is delayed for 8 s.
 A fourth review read it, and found both tests as strict as their first forms: the stale block and all before it lack the app, and the assertions are the same. Of old blocks they read only headers, and the calls that the first counts follow from each other, so neither depends on the machine's speed.
+
+**Commits.** 3c5af8a, 3f54fe4.

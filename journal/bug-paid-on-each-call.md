@@ -14,3 +14,5 @@ That breaks promise R22, and the statement that a gateway pays for each public h
 
 **Attack.** An independent review saw the test fail without the fix. It read what becomes of a reopened request when its batch fails, is not sent, is reverted, or is overtaken by another gateway's, and when it comes back as a hedge or expires. It found no second payment and no request left waiting.
 The simulator, whose callers hang up and come back and whose batches fail, passed the seeds named in [too-few-want-a-payslip](bug-too-few-want-a-payslip.md). It does not count payments.
+
+**Commits.** 977206a.

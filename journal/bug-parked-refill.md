@@ -68,4 +68,4 @@ By reading, a best-effort program that holds nothing but another sponsor's late 
 Another independent review did not break that repair. In the engine it built on old programs again after each of five reorganizations, in 32 mixtures: programs that build on each other, that hold finished and shared operations, that are final, that are payslips already, and of which one operation is paid for again. No payslip waited more than 4 s, and in each mixture one waited 16 s with the repair taken out. By reading, a promotion that is reverted and comes back keeps the time of its first payment, so its payslips are late that much sooner.
 It read the change to the random histories, which is as strict as before: the older kinds draw the same numbers, keep every assertion and gain two.
 
-**Commits.** b3f144f, d2c039a, 4c7669e.
+**Commits.** b3f144f, d2c039a, 4c7669e, ac04136, 333675d, 325e943, dc3c5fe.

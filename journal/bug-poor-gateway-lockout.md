@@ -35,3 +35,5 @@ The stranger must hit every gap: a reader who was there when the gas was complet
 `a_stranger_who_stands_first_and_spends_between_a_readers_calls_does_not_starve_it` is expected to fail. Nothing was played on real processes, where the stranger would have to foresee the gaps and work out what the gateway has left.
 
 No further repair was built. The one to try, on paper only, is to let a flow that hangs up while it stands first lose its place to those that waited behind it. It must not cost an honest reader who stands first its savings.
+
+**Commits.** 977206a, b0e479e, f7415a1, 4c1e803.

@@ -13,3 +13,5 @@
 **Test.** "a worker is not reported as hired again while the final block is from before the dismissal" in `web/test/meanwhile.test.ts` is the first case. It failed before the fix.
 
 **Attack.** An independent review only read it: against several returning workers, a change of salary just before the dismissal, a reorganization that drops the dismissal, and a hire from another file. It held. The page then waits, or gives the contract's refusal, or names the other terms.
+
+**Commits.** a6a37c1.

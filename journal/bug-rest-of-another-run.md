@@ -43,3 +43,5 @@ The review found the first review's changes to the e2e test, the two page tests 
 
 A third independent review read both clients for each way to begin, resume or confirm a rest, with names, dismissals and a second clerk, and found no way to pay the wrong one. It ran the tests again, and wrote no new search.
 The three e2e tests hold the same refusals and sums as before. The model's wider refusal mirrors the client's, so it excuses more refusals and forbids more payments. It let a rest of another period count as done for `--rest-of`, which has since been mended. The workload draws the same dice.
+
+**Commits.** 3e92945, e1fb597, 438e4f1.

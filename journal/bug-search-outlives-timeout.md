@@ -16,3 +16,5 @@
 A second one made the test hang by delaying one call for 3 s. The test waited for two searches of the logs, but the first search never gets that far if the denial is quicker. Now the wallet ignores the first call of each search. The test passes with that delay, and still hangs without the fix.
 A third review found, by reading, that the replacement no longer showed a time-out in the middle of a search. Now only the first search is held at its first call, and the second is left unanswered at its call for logs, as in the first form. That passes when every call is delayed for 1 s, and hangs without the fix.
 A fourth review read it, and found it as strict as the first form. The first search always begins before a denial is confirmed, and nothing earlier asks for the finalized block, so the right one is held at any speed. The test fires the time-out itself.
+
+**Commits.** 0164371.

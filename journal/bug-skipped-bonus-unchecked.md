@@ -15,3 +15,5 @@
 **Attack.** An independent review found the race closed, by reading: if nobody was skipped, every other batch was final before the first check. It found [another form](bug-left-out-bonus-unchecked.md).
 The second reading also replaced what the client knew from its own receipts, which a backend that lags would have lost. It now adds to that.
 A second independent review wrote `a_stale_second_reading_of_a_run_loses_no_rejected_bonus_that_was_known` and `a_second_reading_of_a_run_names_no_rejected_bonus_twice` in `e2e/files.rs`, and the repair held. The first test fails without it. By reading, a backend that merely lags cannot give the command line a stale second reading, since its finalized block never moves back. The test's backend lies.
+
+**Commits.** 8f98b30, e1fb597.

@@ -15,3 +15,5 @@ It had not landed after 90 s. That breaks C7. By reading, a transaction that mus
 
 **Attack.** An independent review read the fix, ran the sender's tests, and found no hole. A head below the known final block is never taken, so a backend that stays behind can make a repair fail,
 but cannot begin the count anew for long. Throughput on full blocks was not measured.
+
+**Commits.** ccf65e6.

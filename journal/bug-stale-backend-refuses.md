@@ -27,3 +27,5 @@ A stale backend can still hide another process's transaction that is in no block
 **Attack.** An independent review read the wait, the balance and the estimate, and found no hole in them. The reason for a revert could still come from a block that is then dropped: see [done-in-a-dropped-block](bug-done-in-a-dropped-block.md).
 The sender's repair still believed `latest`, which is [stale-backend-hides-a-stall](bug-stale-backend-hides-a-stall.md). The pages showed a stale backend's refusal, which the first of those entries has too.
 The load balancer of the fault tests now has its stale backend answer for `pending`, and the three tests that use it still pass. No older test was changed by the fix.
+
+**Commits.** f4199ce, f670f07.

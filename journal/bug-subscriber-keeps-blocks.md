@@ -23,3 +23,5 @@ It now waits until the block is freed, and passes if the chain or the still open
 A second independent review did not break the repair. A subscriber to all heads and logs kept 20 calls waiting on a real node, through 277 reorganizations. It stayed open, had 32,302 calls answered, and ended with exactly the 24,644 logs of the final chain.
 That review found the rewritten test as strict as before: it failed when a connection was made to keep a whole view. Both tests passed 20 of 20 runs on two crowded cores, with the process stopped at random for up to 4 s.
 By reading, the rewritten test can still fail if the machine stands still for the 10 s that a reply may take.
+
+**Commits.** 6153f42, 9decef2.

@@ -31,3 +31,5 @@ A second review attacked that repair, and it stays. In the simulator a bad gatew
 With standing wants switched off, all twelve scripted cases failed. With them, seeds 7,410,000 to 7,410,999 passed. The changes to the simulator keep its values and its draws.
 The rest was only read. Every reason for a standing want is taken back exactly once, so no panic or leak was found. An answered payslip takes no room in the pool, and so sheds nothing. A reader who never hangs up holds only its own values.
 With three gateways, standing wants fit an operator's stream: at most 259,008 of 262,144. With more they might not, but only while a sponsor fills the pool with marked values that nobody has computed, and the operator lacks them all. The stream would then be closed and opened again until there are fewer.
+
+**Commits.** 520079c, a6f2b04.

@@ -18,3 +18,5 @@ No test holds that a node also trusts the authority from its environment when it
 A `--ca` or `VEILPAY_CA` that named no usable file ended a node with code 1, after which a service manager restarts it for ever. It is now code 3, for every command.
 `a_mistake_in_a_nodes_configuration_ends_it_with_code_3` has that case added, and fails without the change.
 A second review read that repair, and did not break it. A file that is missing, unreadable, malformed or without a certificate fails in the one call that is given code 3, before any command begins. The added case takes nothing from the test. That review ran nothing.
+
+**Commits.** 13f1564, 70b265a.

@@ -35,3 +35,5 @@ The last row peaked within 30 s, and then fell. An older release build, attacked
 
 By reading, the Rust client, the SDK and the pages either report a failed search or go on to another that they do report. None takes it for "no logs" or a denial.
 Both of the first tests passed 20 of 20 runs on two crowded cores, with the process stopped at random for up to 4 s.
+
+**Commits.** 9decef2.

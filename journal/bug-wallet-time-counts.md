@@ -14,3 +14,5 @@
 
 **Attack.** An independent review read it, and it held: two prompts at once stop the clock once, time that was spent before a prompt stays spent, and no timer starts after the wait has ended. While one request of a read is being signed, the clock stands for the others too.
 Since [checks-outlive-timeout](bug-checks-outlive-timeout.md), the first signature stops the clock in the same way.
+
+**Commits.** 0164371.

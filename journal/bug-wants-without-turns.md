@@ -30,4 +30,4 @@ The move is gone. A handle now has a place in every flow that wants it, and each
 A fifth review read that repair and found no handle that is left untold or uncancelled. The replaced test, and the one whose body moved into helpers, have the same numbers and assertions as before. With a place for the first flow alone, the replacement and the test of cancellations both failed.
 The simulator, which checks that operators are left with no want, passed the seeds named in [too-few-want-a-payslip](bug-too-few-want-a-payslip.md). A handle's places are searched in a list, so the time grows with the square of the number of tenants that want that one handle. That was not measured.
 
-**Commits.** 82edde3, 03a0400.
+**Commits.** 82edde3, 03a0400, 5837a18.
