@@ -184,6 +184,13 @@ async fn no_refusal_is_believed_on_a_gateways_word() {
 }
 
 #[tokio::test]
+async fn the_network_key_is_taken_from_a_final_block() {
+    let world = World::new();
+    let ledger = Ledger { has_forked_key: true, ..Ledger::default() };
+    read(&world.client(ledger, [world.honest_gateway()]).await, &world).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_ledger_whose_clock_was_once_far_ahead_stops_no_read() {
     const YEAR_2100: u64 = 4_102_444_800;
     let world = World::new();

@@ -67,6 +67,8 @@ pub struct Ledger {
     pub app_created_in: u64,
     /// A call for the block `latest` reaches a backend that stopped in block 0, which records nothing.
     pub is_latest_stale: bool,
+    /// Every block but the final one has another network key.
+    pub has_forked_key: bool,
 }
 
 pub struct World {
@@ -233,6 +235,11 @@ impl Ledger {
                         (Address::ZERO, if exists { self.app_code_hash } else { zero }).abi_encode()
                     }
                     KeyGeneration::publicKeysCall::SELECTOR if is_stale => Bytes::new().abi_encode(),
+                    KeyGeneration::publicKeysCall::SELECTOR
+                        if self.has_forked_key && number(at.get("blockHash").unwrap_or(at)) != FINALIZED =>
+                    {
+                        Bytes::from(Dealer::new(9, 13, 2).public_keys().to_bytes()).abi_encode()
+                    }
                     KeyGeneration::publicKeysCall::SELECTOR => keys.abi_encode(),
                     Executor::quotaOfCall::SELECTOR => [U256::from(!is_stale); 4].abi_encode(),
                     Decryption::mayReadCall::SELECTOR => {

@@ -58,6 +58,21 @@ fn less_urgent_work_does_not_keep_an_awaited_chain_serial() {
 }
 
 #[test]
+fn a_chain_of_5000_additions_does_not_starve_shallow_work() {
+    // A lone slot takes the chain's first 3 s in the ledger's order. The other 22 s are parked.
+    for slots in [1, 32] {
+        let mut rig = Rig::new(slots);
+        let links = awaited_chain(&mut rig);
+        rig.work_until(|rig| rig.has(links[10]));
+        let shallow = rig.products(2, 1)[0];
+        rig.request(shallow);
+        rig.commit();
+        let took_s = rig.work_until(|rig| rig.has(shallow));
+        assert!(took_s < 3.2 && !rig.has(links[5000]), "it waited {took_s} s on {slots} slots");
+    }
+}
+
+#[test]
 fn a_long_total_beside_a_marked_value_stays_serial() {
     let mut rig = Rig::new(32);
     let term = rig.fresh(1);
