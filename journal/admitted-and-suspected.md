@@ -98,6 +98,7 @@ The admitted limits have numbers.
 | Command line | `dismiss`, `abandon`, `revoke` and `create` exit 6 if a read fails after their change. | **Fixed**: [down-after-done](bug-down-after-done.md). Only read. |
 | Command line | The worker's page shows credit during instalments. | **Fixed**: [headroom-without-credit](bug-headroom-without-credit.md). The command line's test was run again, and the page was only read. |
 | Contracts | `Veil.sol`, `Quotas`, `Loans`, `Committees`, `Checkpoints`, `KeyGeneration` and `Tally` may give a wrong value or another's handle, accept a wrong checkpoint, or let a stranger stop them. | **Not shown.** Read: the memory and encoding of programs, the arithmetic of `normalize` and of quotas, forged or stale loans and debts, repeated or misplaced signers, replays across contracts and attempts, and running ahead of the factory. Run once: a tally of 1,024 closes, a stranger cannot use, lend, keep or recall its total, and a loan ends with a call that reverts. |
+| Documents | The SDK's README had users install its folder, which npm links, so that a project had two copies of viem. | **Fixed** in that page, which now packs the SDK. Run by hand, with no test, since the command needs a package registry. With two copies, no `VeilError` was the project's `BaseError`, and `getFinalHash` threw on anvil through the project's own transport. With one, both were right. The contract guide links the repository's viem, and was not affected. |
 | Command line | 24 places where a document weakens a promise were read, and not attacked. | Each has its own verdict, as W1 to W24. |
 
 ## Tests that held too little
