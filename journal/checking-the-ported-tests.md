@@ -90,7 +90,7 @@ A second independent review, by someone who wrote none of them, checked the two 
 | The debts, `2b6ef43` | **As strict,** and it has the moves of before `ead0df3` again. No assertion changed, and a change of salary draws the same share from the same seed. | Yes. A probe shows that it reaches instalments that are scheduled after a change of rates. It fails if `setSalary` does not record the net rate. |
 | The audit's `final`, `b366abf` | **No, so it was not merged.** It calls a replica silent only 250 ms after its last poll. Within that time its key nodes may answer for any block, however far from final. | Yes: 53,844 violations with every answer 500 ms sooner, against the present check's 53,379. But of 218 answers that were moved into that gap, up to 5 s early, it finds none, and the present check all. |
 
-`a380dda`, on the branch `final-check-2`, holds a key node against seat 0 for the whole of any silence of over 250 ms, and also when a paused replica answers a poll late. It finds all 218, and nothing in the record as it was.
+Neither that commit nor the next was kept. `a380dda` holds a key node against seat 0 for the whole of any silence of over 250 ms, and also when a paused replica answers a poll late. It finds all 218, and nothing in the record as it was.
 For 19% of the answers of key nodes on other replicas it still consults seat 0, so a false failure becomes rarer but stays possible. The second reviewer wrote it, so somebody else must check it.
 All figures for the audit are from the saved record of the run that passed. No new run was played.
 

@@ -31,7 +31,7 @@ quarter more jobs are out than there are slots. No other way of feeding workers 
 
 | Commit | Payslip p50 / p99 / max | Totals p99 | Inclusion p99 | Drain | Violations |
 |---|---|---|---|---|---|
-| `bf86586` (report lost) | 7.78 / 9.07 / 11.38 | 10.32 | 1.66 | 16.2 | 0 |
+| `bf86586` (neither it nor its report was kept) | 7.78 / 9.07 / 11.38 | 10.32 | 1.66 | 16.2 | 0 |
 | `7ec6951` | 7.79 / 9.76 / 12.29 | 9.83 | 1.65 | 15.6 | 0 |
 | `1087b6a`, after the change below, and on a new seed | 7.75 / 8.28 / 9.09 | 13.35 | 1.72 | 16.3 | 0 |
 
