@@ -1,7 +1,9 @@
 /** What the employer's page makes of a pay file, after runs that were paid elsewhere. The tests share a firm. */
 
 import { randomBytes } from 'node:crypto'
+import { readFileSync } from 'node:fs'
 import { veilActions } from '@veilpay/sdk'
+import type { Page } from 'playwright-core'
 import { type Hex, stringToHex, toHex, zeroHash } from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
 import { beforeAll, expect, test } from 'vitest'
@@ -256,4 +258,35 @@ test('a rest that is not offered because of a dismissed worker is explained', as
   const text = await review([ann, cy, bob])
   expect(text).not.toContain(`not yet paid for the period of run ${run}.`)
   expect(text).toContain('would pay somebody who does not work here (line 3)')
+})
+
+test('totals of a part of a run say so, also in a copy that an auditor keeps', async () => {
+  const { payRun, review } = await openCard()
+  const { run } = await begin([ann, bob], 'august')
+  const page = payRun.page()
+  const openTotals = async (page: Page) => {
+    const totals = card(page, 'Totals')
+    await totals.getByLabel('Run').selectOption(`${run}`)
+    await press(totals, 'Open totals')
+    const download = page.waitForEvent('download')
+    await press(totals, 'Export CSV')
+    const lines = readFileSync(await (await download).path(), 'utf8').split('\n')
+    const [header = [], row = []] = lines.map((line) => line.split(','))
+    const unpaid = row[header.indexOf('workers_unpaid')]
+    return { isMarked: (await totals.innerText()).includes('leave out 1 of the 2 workers'), unpaid }
+  }
+  expect.soft(await openTotals(page)).toEqual({ isMarked: true, unpaid: '1' })
+  await press(card(page, 'Auditors'), 'Grant')
+  await see(page, `May read run ${run}`)
+
+  await review([ann, bob], 'august')
+  await press(payRun, 'Encrypt and pay 1 worker')
+  await see(payRun, `Run ${run} is final`)
+  await page.getByRole('option', { name: `Run ${run} · 2 workers` }).waitFor({ state: 'attached' })
+  expect.soft(await openTotals(page)).toEqual({ isMarked: false, unpaid: '0' })
+
+  const auditor = await browser.newPage()
+  await auditor.goto('/#/employer')
+  await press(auditor, `Continue as ${net.sample.auditor.name}`)
+  expect(await openTotals(auditor)).toEqual({ isMarked: true, unpaid: '1' })
 })

@@ -1,12 +1,12 @@
 import { useState } from 'preact/hooks'
 import { isAddressEqual } from 'viem'
-import { exactDollars, plural } from '../format.ts'
+import { exactDollars, formatCount, plural } from '../format.ts'
 import { downloadCsv } from '../payroll/csv.ts'
 import type { Firm } from '../payroll/firm.ts'
 import { linesOf } from '../payroll/statement.ts'
 import type { Session } from '../session.ts'
 import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
-import { Card, Failure } from '../ui/parts.tsx'
+import { Card, Failure, Notice } from '../ui/parts.tsx'
 import { Statement } from '../ui/Statement.tsx'
 import { useOpener, type Vault } from '../ui/vault.ts'
 
@@ -33,10 +33,11 @@ export function TotalsCard({ session, firm: { runs, employer }, vault }: Props) 
     { ...treasury, micros: vault.get(run.treasury) },
   ]
   const handles = [...Object.values(run.totals), run.treasury]
+  const unpaid = Math.max(run.size - run.workersPaid, 0)
   const exportTotals = () =>
     downloadCsv(`totals-run-${run.run}.csv`, [
-      ['run', 'workers', ...lines.map(({ name }) => name)],
-      [run.run, run.workersPaid, ...lines.map(({ micros = 0n }) => exactDollars(micros))],
+      ['run', 'workers', ...lines.map(({ name }) => name), 'workers_unpaid'],
+      [run.run, run.workersPaid, ...lines.map(({ micros = 0n }) => exactDollars(micros)), unpaid],
     ])
   const controls = (
     <div class="row">
@@ -72,6 +73,12 @@ export function TotalsCard({ session, firm: { runs, employer }, vault }: Props) 
     <Card title="Totals" aside={controls}>
       {opener.busy && <DecryptionSteps progress={opener.status} />}
       <Failure error={opener.error} />
+      {unpaid > 0 && (
+        <Notice tone="warn">
+          These totals leave out {formatCount(unpaid)} of the {plural(run.size, 'worker')} of run{' '}
+          {run.run}, whom it had not paid when they were made.
+        </Notice>
+      )}
       <Statement columns={[lines]} />
       <p class="muted">The net includes any part that was handed out early, as an advance.</p>
     </Card>

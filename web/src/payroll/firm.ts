@@ -7,7 +7,10 @@ import { payrollAbi } from './abi.ts'
 import { type Amounts, isSet, numberRuns, payrollOf } from './contract.ts'
 import { followLogs, logsIn } from './logs.ts'
 
-export type Run = { run: number; workersPaid: number; totals: Amounts; treasury: Handle }
+/** A run's figures after one of its batches. */
+type Figures = { run: number; workersPaid: number; totals: Amounts; treasury: Handle }
+/** `size` counts the workers of its file, and is 0 if it names none. */
+export type Run = Figures & { size: number }
 
 export type Firm = {
   employer: Address
@@ -15,7 +18,7 @@ export type Firm = {
   /** Newest first. */
   runs: Run[]
   /** The copies of runs that each auditor may read, as they stood when they were granted. */
-  auditors: Map<Address, Map<number, Run>>
+  auditors: Map<Address, Map<number, Figures>>
   /** What each dismissed worker owes in advances. */
   debts: Map<Address, Handle>
   treasury: Handle
@@ -78,6 +81,16 @@ async function readSnapshot(session: Session, block: BlockId) {
   }
 }
 
+/** As they stand now. One that a reorganization has just dropped is left out. */
+async function readRuns(session: Session, numbers: number[]): Promise<Run[]> {
+  if (numbers.length === 0) return []
+  const { read } = payrollOf(session)
+  const records = await readNewest(session.ledger, 'latest', (at) =>
+    Promise.all(numbers.map((run) => read.runOf([run], at))),
+  )
+  return numberRuns(numbers, records).filter(({ workersPaid }) => workersPaid > 0)
+}
+
 async function startFollowing(session: Session) {
   const finalized = await getNewestBlock(session.ledger, 'finalized')
   const readLogs = followLogs(
@@ -107,10 +120,12 @@ export function followFirm(session: Session): () => Promise<Firm> {
     const treasuryGrants = [...earlier, ...batches]
       .filter((run) => run.treasury === treasury)
       .map(({ totals }) => [...Object.values(totals), treasury])
+    // A batch's event does not say how many workers its run has yet to pay.
+    const later = await readRuns(session, [...new Set(batches.map(({ run }) => run))])
     const salaries: Firm['salaries'] = new Map()
     const auditors: Firm['auditors'] = new Map()
     const debts: Firm['debts'] = new Map()
-    const runs = new Map<number, Run>(earlier.map((run) => [run.run, run]))
+    const runs = new Map<number, Run>([...earlier, ...later].map((run) => [run.run, run]))
     for (const { account, salary, owed } of members) {
       if (isSet(salary)) salaries.set(account, salary)
       if (isSet(owed)) debts.set(account, owed)
@@ -119,7 +134,6 @@ export function followFirm(session: Session): () => Promise<Firm> {
       if (eventName === 'Hired' || eventName === 'SalaryChanged')
         salaries.set(args.worker, args.salary)
       if (eventName === 'Dismissed') salaries.delete(args.worker)
-      if (eventName === 'BatchPaid') runs.set(args.run, args)
       if (eventName === 'DebtCharged') debts.set(args.worker, args.owed)
       if (eventName === 'DebtClosed') debts.delete(args.worker)
       if (eventName === 'AuditorGranted') {

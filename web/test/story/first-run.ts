@@ -96,7 +96,9 @@ test('the totals equal a plaintext run, on the page and in the export', async ()
   const shown = Object.values(await tableOf(card(page, 'Totals'))).flat()
   expect(shown.slice(0, 6)).toEqual(asShown(totals()))
   const [header, row] = readFileSync(await (await download).path(), 'utf8').split('\n')
-  expect(header).toBe('run,workers,gross,federal,state,social,retirement,net,treasury')
+  expect(header).toBe(
+    'run,workers,gross,federal,state,social,retirement,net,treasury,workers_unpaid',
+  )
   expect(row?.split(',').slice(0, 8)).toEqual(['2', '45', ...totals().map(exactDollars)])
 })
 
