@@ -10,7 +10,7 @@ import { beforeAll, expect, test } from 'vitest'
 import { artifact } from '../../sdk/test/support/localnet.ts'
 import { PAY_LAYOUT, parseCsv } from '../src/payroll/csv.ts'
 import { type FingerprintKey, fingerprintKey, keyRequest } from '../src/payroll/fingerprint.ts'
-import { card, press, see, upload } from './support/browser.ts'
+import { card, installWallet, press, see, spoilLastInput, upload } from './support/browser.ts'
 import { browser, net, startForFile } from './support/stage.ts'
 
 let key: FingerprintKey
@@ -289,4 +289,48 @@ test('totals of a part of a run say so, also in a copy that an auditor keeps', a
   await auditor.goto('/#/employer')
   await press(auditor, `Continue as ${net.sample.auditor.name}`)
   expect(await openTotals(auditor)).toEqual({ isMarked: true, unpaid: '1' })
+})
+
+test('a bonus is said to have counted as zero only once its batch is final', async () => {
+  const page = await browser.newPage()
+  await installWallet(page, net, net.sample.employer.key, { alter: spoilLastInput })
+  await page.goto('/#/employer')
+  await press(page, 'Connect wallet')
+  const payRun = card(page, 'Pay run')
+  await payRun.getByLabel('Period').fill('september')
+  await upload(payRun, 'pay.csv', `${fileOf(ann)}500`)
+  await payRun.getByLabel('Start run').check()
+
+  // For the page, no later block becomes final.
+  const head = await employer().getBlockNumber({ cacheTime: 0 })
+  await page.route(net.network.ledger, async (route) => {
+    const calls = [route.request().postDataJSON()].flat()
+    const json = await (await route.fetch()).json()
+    for (const reply of [json].flat()) {
+      const { method, params } = calls.find(({ id }) => id === reply.id)
+      if (method === 'ledger_getFinalizedHash' && BigInt(params[0]) > head) reply.result = null
+    }
+    await route.fulfill({ json })
+  })
+  await press(payRun, /Encrypt and pay/)
+  await see(payRun, /paid the salary alone|Waiting for the blocks to become final/)
+  expect(await payRun.innerText()).not.toContain('paid the salary alone')
+  await page.unrouteAll({ behavior: 'wait' })
+  await see(payRun, new RegExp(`The bonus of ${ann}: run \\d+ paid the salary alone`))
+})
+
+test('a salary that is rejected while the file lies open is not paid as zero', async () => {
+  const { payRun, review } = await openCard()
+  await review([bob], 'october')
+  const latest = await read('latestRun')
+  const { input } = await employer().encryptInput({ app: ann, value: 100n, limbs: 4 })
+  const { blockNumber } = await send('setSalary', [await read('termsVersion'), bob, input])
+  await expect
+    .poll(async () => (await employer().getBlock({ blockTag: 'finalized' })).number)
+    .toBeGreaterThanOrEqual(blockNumber)
+  await payRun.getByLabel('Start run').check()
+  await press(payRun, /Encrypt and pay/)
+  const outcome = payRun.locator('.notice.good, .notice.bad')
+  expect(await outcome.innerText()).toContain('Line 2: The network rejected this salary')
+  expect(await read('latestRun')).toBe(latest)
 })

@@ -19,7 +19,7 @@ import type { Row } from './csv.ts'
 import type { PayFile } from './fingerprint.ts'
 import { logsIn } from './logs.ts'
 import { refuseAny, rejectionsOf } from './rejections.ts'
-import { type Roster, recordsOf, sortWorkers } from './terms.ts'
+import { type Roster, recordsOf, rejectedSalaries, sortWorkers } from './terms.ts'
 
 /** Hiring or paying a worker takes up to 695,000 gas, and many chains cap a transaction at 16.7 million. */
 const BATCH_SIZE = 15
@@ -141,7 +141,12 @@ async function complete(
       report({ doing: 'sending', ...counts })
       const receipt = await included(session, send)
       // Whatever spoiled this batch would spoil the next.
-      refuseAny(await rejectionsOf(session, receipt), 'Nothing more was sent.')
+      if ((await rejectionsOf(session, receipt)).length > 0) {
+        // The employer will make up for what is named, so a reorganization must not drop it afterwards.
+        report({ doing: 'finalizing', ...counts })
+        const final = await finalized(session, receipt)
+        refuseAny(await rejectionsOf(session, final), 'Nothing more was sent.')
+      }
       accepted.set(receipt.transactionHash, receipt)
     } else {
       report({ doing: 'finalizing', ...counts })
@@ -194,7 +199,12 @@ export async function completeRun(
   signal: AbortSignal,
 ) {
   const { run, file, start, rows, otherRuns } = planned
-  const accepted = await complete(session, paying(session, planned), rows, report, signal)
+  const job = paying(session, planned)
+  // The file may have lain open while a salary was set.
+  const [problem] = await rejectedSalaries(session, await remaining(session, job, rows, 'latest'))
+  if (problem) throw new Error(`Line ${problem.line}: ${problem.message} Nothing was sent.`)
+
+  const accepted = await complete(session, job, rows, report, signal)
   const tip = await getNewestBlock(session.ledger, 'finalized')
   const [{ read }, at] = [payrollOf(session), { blockHash: tip.hash }]
   const record = await untilFound(() => read.runOf([run], at))

@@ -84,10 +84,6 @@ export async function withWallet(path: string, key: Hex, quirks: Quirks) {
   return page
 }
 
-/** Changes one digit of the last proof in a call. */
-export const spoilLastInput = (data: Hex) =>
-  `${data.slice(0, -104)}${data.at(-104) === '0' ? 1 : 0}${data.slice(-103)}` as Hex
-
 export async function runsPaid(worker: Hex) {
   const payments = await ledger().getContractEvents({
     address: net.sample.payroll,

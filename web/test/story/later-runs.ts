@@ -10,6 +10,7 @@ import {
   press,
   type Quirks,
   see,
+  spoilLastInput,
   tableOf,
   upload,
 } from '../support/browser.ts'
@@ -25,7 +26,6 @@ import {
   PAY_FILE,
   runsPaid,
   STAFF,
-  spoilLastInput,
   withWallet,
 } from './firm.ts'
 

@@ -50,6 +50,10 @@ export async function launch(net: Localnet) {
 /** What a wallet can do behind a page's back. They may be changed while the page is open. */
 export type Quirks = { selected?: Hex; alter?: (data: Hex) => Hex; signsAtRandom?: boolean }
 
+/** Changes one digit of the last proof in a call. */
+export const spoilLastInput = (data: Hex) =>
+  `${data.slice(0, -104)}${data.at(-104) === '0' ? 1 : 0}${data.slice(-103)}` as Hex
+
 /** Gives the page a wallet whose key stays in this process. Returns the prompts that it showed. */
 export async function installWallet(
   page: Page,

@@ -1,0 +1,15 @@
+# pay-file-left-open: the page paid a salary of zero, and said "final", if that salary was rejected while the file lay open
+
+**State:** fixed
+
+**How it showed.** A pay file was chosen. Then a worker's salary was set with an input that the network rejected, and that became final. The clerk pressed the button. The page paid the worker, whose salary now counted as $0.00, which used up its place in the period, and said "Run 4 is final".
+
+**Cause.** The page looked for rejected salaries when the file was chosen, and a file can lie open for any time. The command line looks just before it sends.
+
+**Fix.** The page looks again when the button is pressed, and sends nothing if it finds one. As on the command line, a salary that is set after that, while the batches are sent, is judged only by whoever sets it.
+
+**Cost.** One more call for each worker who is still to be paid. Salaries that were set since their workers' last pay are verified a second time. Time was not measured.
+
+**Test.** "a salary that is rejected while the file lies open is not paid as zero" in `web/test/periods.test.ts` is the first case, and fails without the fix.
+
+**Attack.** Not yet attacked.

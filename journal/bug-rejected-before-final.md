@@ -1,0 +1,15 @@
+# rejected-before-final: the page told an employer to make up for a bonus whose batch could still be dropped
+
+**State:** fixed
+
+**How it showed.** A wallet spoiled a bonus. As soon as the batch was in a block, the page said "run N paid the salary alone, so add it to the next run". If a reorganization then dropped the batch, the run would pay that bonus when its file was chosen again, and an employer who followed the advice would pay it twice. The early message was run, and the reorganization was only reasoned. The command line judges only final batches.
+
+**Cause.** The page judged a batch's first receipt, so as to stop before the next batch, and also reported from it.
+
+**Fix.** It still stops at once, but names the rejected amounts from the final receipt. If the batch never lands again, it says that the outcome is unknown.
+
+**Cost.** The message comes some six blocks later. A run without rejections is not affected.
+
+**Test.** "a bonus is said to have counted as zero only once its batch is final" in `web/test/periods.test.ts` is the first case, and fails without the fix.
+
+**Attack.** Not yet attacked.
