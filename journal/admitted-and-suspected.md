@@ -77,6 +77,7 @@ The admitted limits have numbers.
 | Operators that share a NATS server | They take each other's results, and so share the pad. | **Fixed:** [shared-nats](bug-shared-nats.md). Run on real processes. |
 | A submitter that is short of gas | It asks for the gas of up to 32 checkpoints at once, so one that can afford only a few submits no full transaction. | **Fixed:** [short-of-gas](bug-short-of-gas.md). Run on real processes. |
 | Junk's operands | A returning operator fetches them ahead of a salary. | **Fixed:** [junk-operands-first](bug-junk-operands-first.md). Run in the engine. |
+| An operator's torn writes | Its store commits on a thread of its own, so a crash can fall between any two writes. The simulator and the random histories crash only between the engine's calls. | **Not shown** to lose anything. Both were changed for one run, to crash at a random write. Seeds 7,500,300 to 7,501,299 and 150,000 histories had no wrong root, lost value or missing proof. If the crash falls while a complete best-effort batch deletes its programs, the rest of them stay on disk for good, which costs only that space. One history got a ready job only at the next call for one, which the coordinator makes within 0.1 s. |
 | A round of copying | It has no deadline. | **Fixed**, as [slow-copy](bug-slow-copy.md): a slow peer is left after one page. Read again, and its unit tests run. Each of six slow liars can still cost one page's time-outs. |
 | A promoted payslip | It keeps a low priority. | **Fixed:** [promoted-payslip](bug-promoted-payslip.md). Run in the engine, and on real processes. |
 | Payroll, in brief | Another client can misstate what a pay covers, and the net is then negative. | **Fixed**: [negative-net](bug-negative-net.md). Its tests were run again. |
