@@ -291,12 +291,27 @@ test('totals of a part of a run say so, also in a copy that an auditor keeps', a
   expect(await openTotals(auditor)).toEqual({ isMarked: true, unpaid: '1' })
 })
 
-test('a bonus is said to have counted as zero only once its batch is final', async () => {
+async function openCardWithFaultyWallet() {
   const page = await browser.newPage()
   await installWallet(page, net, net.sample.employer.key, { alter: spoilLastInput })
   await page.goto('/#/employer')
   await press(page, 'Connect wallet')
-  const payRun = card(page, 'Pay run')
+  return { page, payRun: card(page, 'Pay run') }
+}
+
+test('a rejected bonus in the last batch does not hide one that nobody stayed to see', async () => {
+  const run = (await read('latestRun')) + 1
+  const { input } = await employer().encryptInput({ app: ann, value: 0n, limbs: 4 })
+  await send('payFromFile', firstBatch(run, [ann, bob], 'twice').with(4, [input]))
+  const { payRun } = await openCardWithFaultyWallet()
+  await upload(payRun, 'pay.csv', fileOf(ann, bob))
+  await press(payRun, 'Encrypt and pay 1 worker')
+  await see(payRun, `The bonus of ${bob}: run ${run}`)
+  expect(await payRun.innerText()).toContain(`The bonus of ${ann}: run ${run}`)
+})
+
+test('a bonus is said to have counted as zero only once its batch is final', async () => {
+  const { page, payRun } = await openCardWithFaultyWallet()
   await payRun.getByLabel('Period').fill('september')
   await upload(payRun, 'pay.csv', `${fileOf(ann)}500`)
   await payRun.getByLabel('Start run').check()

@@ -29,6 +29,8 @@ export type Job = {
   areDone: (workers: Address[], at: { blockHash: Hash }) => Promise<readonly boolean[]>
   /** Encrypts a batch, and returns the way to send it. */
   prepare: (rows: Row[]) => Promise<() => Promise<Hash>>
+  /** Those of its final batches, whoever sent them, but for the transactions that are `accepted`. */
+  rejections?: (accepted: Map<Hash, TransactionReceipt>) => Promise<string[]>
 }
 
 /** A run with the rows that are its to pay, and what its first batch tells the contract. */
@@ -87,7 +89,8 @@ function hiring(session: Session, checkedNetRate: number, { dismissed, rehireUpT
 }
 
 /** The contract skips whoever was paid in this run, so even two tabs at once pay nobody twice. */
-function paying(session: Session, { run, file, start }: PlannedRun): Job {
+function paying(session: Session, planned: PlannedRun, signal: AbortSignal): Job {
+  const { run, file, start } = planned
   const { read, write } = payrollOf(session)
   // No bonus is an encrypted zero, so that the ledger does not show who got one.
   const bonus = async ({ cents }: Row) => (await encryptCents(session, cents.bonus ?? 0n)).input
@@ -98,6 +101,7 @@ function paying(session: Session, { run, file, start }: PlannedRun): Job {
       await checkAmounts(session, bonuses)
       return () => write.payFromFile([run, file, start, rows.map(({ worker }) => worker), bonuses])
     },
+    rejections: (accepted) => finalRejections(session, planned, accepted, signal),
   }
 }
 
@@ -144,8 +148,10 @@ async function complete(
       if ((await rejectionsOf(session, receipt)).length > 0) {
         // The employer will make up for what is named, so a reorganization must not drop it afterwards.
         report({ doing: 'finalizing', ...counts })
-        const final = await finalized(session, receipt)
-        refuseAny(await rejectionsOf(session, final), 'Nothing more was sent.')
+        const own = await rejectionsOf(session, await finalized(session, receipt))
+        // If this was the last batch, nobody will come back to hear of the others.
+        const others = (await job.rejections?.(accepted)) ?? []
+        refuseAny([...new Set([...others, ...own])], 'Nothing more was sent.')
       }
       accepted.set(receipt.transactionHash, receipt)
     } else {
@@ -199,7 +205,7 @@ export async function completeRun(
   signal: AbortSignal,
 ) {
   const { run, file, start, rows, otherRuns } = planned
-  const job = paying(session, planned)
+  const job = paying(session, planned, signal)
   // The file may have lain open while a salary was set.
   const [problem] = await rejectedSalaries(session, await remaining(session, job, rows, 'latest'))
   if (problem) throw new Error(`Line ${problem.line}: ${problem.message} Nothing was sent.`)
@@ -224,12 +230,22 @@ export async function completeRun(
 
 /** Ends an unfinished run for good, and then fails if the network rejected a bonus in it. */
 export async function abandonRun(session: Session, run: number, signal: AbortSignal) {
-  const { read, write } = payrollOf(session)
+  const { write } = payrollOf(session)
   await finalized(session, await included(session, () => write.abandonRun([run])))
+  const rejections = await finalRejections(session, { run, otherRuns: [] }, new Map(), signal)
+  refuseAny(rejections, `Run ${run} is abandoned.`)
+}
+
+async function finalRejections(
+  session: Session,
+  { run, otherRuns }: Pick<PlannedRun, 'run' | 'otherRuns'>,
+  accepted: Map<Hash, TransactionReceipt>,
+  signal: AbortSignal,
+) {
+  const { read } = payrollOf(session)
   const tip = await getNewestBlock(session.ledger, 'finalized')
   const { paidAt } = await untilFound(() => read.runOf([run], { blockHash: tip.hash }))
-  const rejections = await rejectionsOfRuns(session, tip, [{ run, paidAt }], new Map(), signal)
-  refuseAny(rejections, `Run ${run} is abandoned.`)
+  return rejectionsOfRuns(session, tip, [...otherRuns, { run, paidAt }], accepted, signal)
 }
 
 /**
