@@ -80,8 +80,18 @@ async fn call(
 
     let caller = caller_at(from.ip());
     let handle = |call| methods::handle(node.clone(), caller, call, meter.hold());
+    // Catching up before the reply is sent makes what was read no newer.
+    let was_stale = is_stale(&node);
     let reply = respond(&body, meter.hold(), handle).await;
-    send(&node, &meter, reply, accepts_zstd(&head.headers)).await
+    let mut response = send(&node, &meter, reply, accepts_zstd(&head.headers)).await?;
+    if was_stale || is_stale(&node) {
+        response.headers_mut().insert(STALE_HEADER, 1.into());
+    }
+    Ok(response)
+}
+
+fn is_stale(node: &Node) -> bool {
+    node.out_of_touch_for() > STALE_AFTER
 }
 
 fn require_ready(node: &Node) -> Result<(), StatusCode> {
@@ -96,9 +106,6 @@ fn accepts_zstd(headers: &HeaderMap) -> bool {
 async fn send(node: &Node, meter: &Meter, reply: Reply, zstd: bool) -> Result<Response, StatusCode> {
     let (pieces, _paid) = reply.into_pieces();
     let mut response = Response::builder().header(CONTENT_TYPE, "application/json");
-    if node.out_of_touch_for() > STALE_AFTER {
-        response = response.header(STALE_HEADER, "1");
-    }
     let chunks: Vec<Bytes> = if zstd && pieces.len() > 1 {
         response = response.header(CONTENT_ENCODING, "zstd");
         let compress = move || pieces.iter().map(|piece| piece.zstd_frame().ok()).collect::<Option<_>>();

@@ -16,9 +16,6 @@ use veilpay_ledger::Args;
 use crate::harness::*;
 use crate::network::SECRET;
 
-/// JUMPDEST, PUSH0, JUMP: it runs until it is stopped.
-const LOOP: &str = "0x5b5f56";
-
 fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
     [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
 }

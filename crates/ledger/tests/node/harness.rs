@@ -23,6 +23,8 @@ pub const COUNTER: Address = Address::repeat_byte(0xcc);
 /// Adds one to slot 0, logs the new count under the caller's address, and returns it. Given exactly one
 /// byte of input, it reverts with 0xaa.
 const COUNTER_CODE: &str = "0x36600114601a575f54600101805f555f523360205fa160205ff35b60aa5f5360015ffd";
+/// JUMPDEST, PUSH0, JUMP: it runs until it is stopped.
+pub const LOOP: &str = "0x5b5f56";
 const PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy)]

@@ -261,6 +261,33 @@ async fn a_replica_that_has_lost_the_others_says_so_until_it_is_level_again() {
 }
 
 #[tokio::test]
+async fn what_a_replica_read_while_it_was_stale_is_marked_though_it_is_level_when_it_replies() {
+    let network = Network::with_links().await;
+    let [leader, follower, other] = network.seats().await;
+    let client = &network.clients[follower];
+    [leader, other].into_iter().for_each(|seat| network.cut(follower, seat));
+    sleep(A_WHILE).await;
+    eventually("the replica to say so", async || (!client.is_ready().await).then_some(())).await;
+
+    // After the height come calls that wait for a leader, and then calls that last while it catches up.
+    let call = |method, params| json!({"id": 0, "method": method, "params": params});
+    let waits = vec![call("eth_getTransactionCount", json!([COUNTER, "pending"])); 64];
+    let loops = vec![call("eth_call", json!([{"data": LOOP}])); 16];
+    let batch = [vec![call("eth_blockNumber", json!([]))], waits, loops].concat();
+    let (before, head) =
+        (client.metric("rpc_calls_total").await, network.clients[leader].height("latest").await);
+    let reply = tokio::spawn(client.http.post(&client.url).json(&batch).send());
+    let has_begun = async || (client.metric("rpc_calls_total").await > before).then_some(());
+    eventually("the batch to begin", has_begun).await;
+    network.heal();
+
+    let reply = reply.await.unwrap().unwrap();
+    let is_marked = reply.headers().contains_key("ledger-stale");
+    let height = &reply.json::<Value>().await.unwrap()[0]["result"];
+    assert!(is_marked, "it gave {height} as the present height, and the chain had reached {head:#x}");
+}
+
+#[tokio::test]
 async fn replicas_answer_no_stranger_and_trade_no_folder_with_a_lone_node() {
     let mut network = Network::new().await;
     let (client, mut rng) = (network.clients[0].clone(), ChaCha8Rng::seed_from_u64(1));
