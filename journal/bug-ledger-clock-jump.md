@@ -16,6 +16,13 @@ No fix is possible there without a second source of time. All that such a node c
 blocks in both cases, and either they are ahead in the first or behind in the second. Catching up gradually only chooses the second: after every real outage, expired requests and advances would be valid again, and pay runs would bear a past date.
 A first start has not even an earlier block to catch up from. Nor can timestamps be taken back, since contracts subtract them. Senders' clocks are no source, since any stranger could then set the date.
 
+A last review looked for a small cure of any one case, by reading, and built none. Each moves the harm to a node whose clock is right:
+
+- **Refusing to start after a long gap, until a person confirms it.** No length tells a wrong clock from an outage. A short one keeps the ledger down after every power cut, and a long one lets the day's leap of the first case through.
+- **Never believing a leap, however long it lasts.** A machine that starts with a slow clock and is then corrected would keep a past date, and accept expired requests, until a person came. Its next restart would believe the leap anyway.
+- **Waiting until the kernel says that its clock is synchronized.** That is a second source, but only where a time service sets the flag. Elsewhere the ledger would never start, and a time server that is wrong sets it too.
+  Whoever runs the machine knows if it has such a service, so [ledger.md](../docs/ledger.md) says how to have the service manager wait for it.
+
 **Cost.** A true correction of over a minute reaches the blocks an hour late, unless the file `clock` is deleted while the node is stopped. Two wrong clocks now outvote a leader whose own is right.
 The status call and the reply to an append have changed, so all three replicas must be upgraded together.
 
