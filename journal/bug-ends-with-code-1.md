@@ -8,6 +8,10 @@
 **Fix.** An operator that meets an error of its disk or its machine logs it, waits 5 s, and starts again under the same process id. Code 3 would have been wrong there, since nothing restarts a node after it, and a full disk or a lack of memory may pass.
 Code 3 for a taken port was tried, and undone. A port can be taken for a moment, and the node would then have stayed down until a person came, which is worse than the wrong code.
 
+That restart could forget a signal to stop, and two repairs only made this rarer (see Attack). Any handler has the fault: a thread takes the signal, and is ended by the restart before it acts.
+So the operator now blocks SIGTERM and SIGINT before it starts any thread, and only watches whether one is pending. It never takes one. Linux keeps both the block and the signal across the restart, and the new process ends with 0 before it opens anything.
+That covers both ways of restarting, and replaces the two repairs.
+
 What remains:
 
 - A replica ends on a full disk. L15 promises exactly that, so the two promises cannot both hold to the letter.
@@ -16,9 +20,10 @@ What remains:
 The service manager of operating.md restarts a node in all these cases.
 
 **Cost.** An operator whose disk stays bad no longer shows as a process that ends. It shows by its log, and by not being ready.
-The operator has one more dependency, `signal-hook`.
+The operator has one more dependency, `mio-signals`, since the project has no unsafe code with which to block a signal.
 
 **Test.** `an_operator_that_cannot_open_its_store_stays_and_resumes_when_it_can` in `e2e/unreadable_row.rs` is the first case, and fails without the fix. A store that is damaged twice takes the same way, and has no test of its own.
+In the same file, `a_signal_to_stop_outlasts_the_restart_after_an_error` and `a_signal_to_stop_outlasts_the_restart_on_finding_damage` send the signal from inside the call that restarts the process, so they meet that instant every time. Both failed with the two earlier repairs.
 In `e2e/local.rs`, `a_node_whose_port_is_taken_ends_only_with_code_3` and `a_ledger_node_that_cannot_open_its_folder_ends_only_with_code_3` are expected to fail.
 
 **Attack.** An independent review ran an operator that restarts for ever. Its log gives the cause at the level of an error, and a SIGTERM in the pause ended it with code 0.
@@ -35,5 +40,11 @@ A SIGHUP kills an operator that cannot delete its store, since it fails before i
 A third review ran 600 operators by a script, on a busy machine. All 300 that were frozen early in the pause, as in the e2e test, ended with code 0.
 Of 300 that were frozen 4.9 to 5.3 s after the pause began, 292 ended with code 0, 7 by the signal itself, and one went on. So a signal at the instant of the restart can indeed be forgotten, and must then be sent again. No test shows that every time.
 The e2e test can meet that instant only if it is itself held up for those 5 s between two statements.
+
+A fourth review judged the undoing of code 3, by reading, and agrees with it. Code 3 means that no restart can help, and a port is often taken only until an earlier process has gone. The old behaviour costs some seconds, and code 3 could cost a seat until a person came.
+But that rests on the service manager, and the advice for systemd had a gap. By its documented defaults it restarts after 100 ms, and gives up after five starts in 10 s, which a taken port would use up at once. operating.md now adds `RestartSec=5`. That was not run under systemd.
+The review also weighed having a node wait for its port, and rejected it. `veilpay up` and the fault tests ask the port whether a node is ready, so whatever holds the port would answer for it. The end of the process is their only sign of that, and without it they would wait five minutes, or call the node ready.
+
+The same review wrote the fix that keeps signals pending. That fix has not yet been attacked.
 
 **Commits.** 70b265a, 990bd17, 4f3c861.

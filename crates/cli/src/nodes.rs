@@ -4,7 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use veilpay_node::{CancellationToken, Context, process::cancel_on_signal};
+use veilpay_node::{
+    CancellationToken, Context,
+    process::{cancel_on_signal, keep_stop_signals_pending},
+};
 
 use crate::exit::Exit;
 
@@ -38,7 +41,7 @@ impl Command {
     pub fn run(self) -> Result<()> {
         veilpay_node::init_logs("info,fjall=warn,lsm_tree=warn,openraft=off");
         match self {
-            Self::Operator(args) => run_role(args, "operator", veilpay_operator::run),
+            Self::Operator(args) => run_operator(args),
             Self::Keynode(args) => run_role(args, "keynode", veilpay_keynode::run),
             Self::Gateway(args) => run_role(args, "gateway", veilpay_gateway::run),
             Self::Registrar(args) => run_role(args, "registrar", veilpay_registrar::run),
@@ -49,6 +52,22 @@ impl Command {
             Self::Ledger(args) => veilpay_ledger::runtime()?.block_on(veilpay_ledger::run(*args)),
         }
     }
+}
+
+/// An operator may restart itself, so no signal to stop may reach the handler that other roles go by.
+fn run_operator(args: RoleArgs) -> Result<()> {
+    let stop = keep_stop_signals_pending()?;
+    if stop.is_cancelled() {
+        return Ok(());
+    }
+    run_role(args, "operator", async |context: Context| {
+        let shutdown = context.shutdown.clone();
+        tokio::spawn(async move {
+            stop.cancelled().await;
+            shutdown.cancel();
+        });
+        veilpay_operator::run(context).await
+    })
 }
 
 fn run_role(args: RoleArgs, role: &'static str, run: impl AsyncFnOnce(Context) -> Result<()>) -> Result<()> {

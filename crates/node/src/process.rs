@@ -1,7 +1,9 @@
 //! What a long-running process needs from the operating system.
 
-use std::{env, io, os::unix::process::CommandExt, process::Command};
+use std::{env, io, mem, os::unix::process::CommandExt, process::Command, thread, time::Duration};
 
+use mio::{Events, Interest, Poll, Token};
+use mio_signals::{Signal, Signals};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
@@ -21,8 +23,34 @@ pub fn cancel_on_signal(token: CancellationToken) -> io::Result<()> {
     Ok(())
 }
 
+/// Gives a token that is cancelled once SIGTERM or SIGINT has been sent, even to an earlier run of this process.
+/// It must be called before any thread is started.
+///
+/// Both are blocked and never taken, so Linux keeps them pending across [`start_again`]. A signal that a handler had
+/// taken would be lost with its thread.
+pub fn keep_stop_signals_pending() -> io::Result<CancellationToken> {
+    let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(1));
+    // Dropping it would unblock them.
+    let mut signals = mem::ManuallyDrop::new(Signals::new(Signal::Terminate | Signal::Interrupt)?);
+    poll.registry().register(&mut *signals, Token(0), Interest::READABLE)?;
+    // A wait fails only by being interrupted.
+    let mut is_sent_within = move |patience| poll.poll(&mut events, patience).is_ok() && !events.is_empty();
+    let stop = CancellationToken::new();
+    if is_sent_within(Some(Duration::ZERO)) {
+        stop.cancel();
+    } else {
+        let stop = stop.clone();
+        thread::Builder::new().name("signals".into()).spawn(move || {
+            while !is_sent_within(None) {}
+            tracing::info!("stopping");
+            stop.cancel();
+        })?;
+    }
+    Ok(stop)
+}
+
 /// Runs this program anew under the same process id, with no thread or open file of the old one left. It returns only
-/// if that fails.
+/// if that fails. Only a process that has called [`keep_stop_signals_pending`] is sure not to forget a signal to stop.
 pub fn start_again() -> io::Error {
     env::current_exe()
         .map_or_else(|error| error, |path| Command::new(path).args(env::args_os().skip(1)).exec())

@@ -60,7 +60,6 @@ pub use crate::{
 
 const QUEUED_COMMANDS: usize = 64;
 const RESTART_PAUSE: Duration = Duration::from_secs(5);
-const RESTART_STEPS: u32 = 50;
 const KEY_POLL: Duration = Duration::from_millis(200);
 
 /// What the operator's tasks share.
@@ -104,18 +103,8 @@ pub async fn run(ctx: Context) -> Result<()> {
     if !is_of_the_machine || error.is::<BadConfig>() || is_stopping(&ctx) {
         return Err(error);
     }
-    // A restart forgets a signal that no task has heeded yet. Nothing is left to save, so its handler ends the process.
-    for stop in [SignalKind::terminate(), SignalKind::interrupt()] {
-        signal_hook::flag::register_conditional_shutdown(stop.as_raw_value(), 0, Arc::new(true.into()))?;
-    }
     tracing::error!("starting again in {RESTART_PAUSE:?}: {error:#}");
-    // In steps, or a process that was frozen would wake to restart before any thread has run that handler.
-    let pause = async {
-        for _ in 0..RESTART_STEPS {
-            tokio::time::sleep(RESTART_PAUSE / RESTART_STEPS).await;
-        }
-    };
-    let paused = ctx.shutdown.run_until_cancelled(pause).await;
+    let paused = ctx.shutdown.run_until_cancelled(tokio::time::sleep(RESTART_PAUSE)).await;
     paused.map_or(Ok(()), |()| Err(start_again()).context("cannot restart"))
 }
 

@@ -18,7 +18,7 @@ use veilpay_localnet::{NodeId, Options, Plan};
 use veilpay_node::{http, identity_file, network_file};
 
 use crate::support::{
-    command::{BINARY, command, processes_in, veilpay},
+    command::{BINARY, build_library, command, processes_in, veilpay},
     network::{PATIENCE, TestNet, eventually, full_size},
 };
 
@@ -287,11 +287,7 @@ fn assert_file_survives_a_power_cut(arguments: &str, name: &str) {
     for folder in ["disk", "shadow/synced", "shadow/dirs", "shadow/live"] {
         fs::create_dir_all(root.join(folder)).unwrap();
     }
-    let (disk, shim) = (root.join("disk"), root.join("shim.so"));
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../../powercut/shim.c");
-    let built =
-        std::process::Command::new("cc").args(["-shared", "-fPIC", "-w", source, "-o"]).arg(&shim).status();
-    assert!(built.unwrap().success());
+    let (disk, shim) = (root.join("disk"), build_library("../../powercut/shim.c", &root));
     let ran = command(&disk, arguments).env("LD_PRELOAD", shim).env("POWERCUT", &root).output().unwrap();
     assert!(ran.status.success(), "{ran:?}");
 

@@ -1,7 +1,7 @@
 //! Runs the `veilpay` binary as a person would.
 
 use std::{
-    path::Path,
+    path::{Path, PathBuf},
     process::{Command, Stdio},
 };
 
@@ -21,6 +21,14 @@ pub fn command(dir: &Path, arguments: &str) -> Command {
     let mut command = Command::new(BINARY);
     command.current_dir(dir).args(arguments.split_whitespace()).stdin(Stdio::null());
     command
+}
+
+/// Compiles a C file, whose path starts at this crate, into a library in `dir` that a command can preload.
+pub fn build_library(source: &str, dir: &Path) -> PathBuf {
+    let (source, library) = (Path::new(env!("CARGO_MANIFEST_DIR")).join(source), dir.join("shim.so"));
+    let built = Command::new("cc").args(["-shared", "-fPIC", "-w", "-o"]).args([&library, &source]).status();
+    assert!(built.unwrap().success());
+    library
 }
 
 pub async fn veilpay(dir: &Path, arguments: &str) -> Ran {
