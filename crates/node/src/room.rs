@@ -45,11 +45,16 @@ const FOR_SMALL: usize = 11;
 /// Whoever had others cut off need not wait until they have let go.
 const ON_CREDIT: usize = 12;
 
+/// Long results have this many eighths of that limit among them. A short request can ask for hundreds of megabytes.
+const FOR_RESULTS: usize = 5;
+
 #[derive(Clone, Copy, Debug)]
 enum Resource {
     Connections,
     Requests,
     Bytes,
+    /// Those of the bytes that are in long results.
+    Results,
 }
 
 /// A caller that has proved that it is part of the network.
@@ -74,7 +79,7 @@ impl Party {
 }
 
 /// By [`Resource`].
-type Amounts = [usize; 3];
+type Amounts = [usize; 4];
 /// The address and the length of a buffer.
 type BufferId = (usize, usize);
 /// Connections to close, the worst and then the oldest first, with what each would free.
@@ -85,7 +90,8 @@ pub struct Room(Arc<Mutex<Books>>);
 
 struct Books {
     limits: Amounts,
-    /// It includes what a connection that was cut off has yet to let go of.
+    /// It includes what a connection that was cut off has yet to let go of, but as bytes only, and not as results.
+    /// Otherwise a result that grows quickly would close every other, and then find no room.
     used: Amounts,
     callers: HashMap<Party, Account>,
     /// Whose each open connection is.
@@ -94,7 +100,7 @@ struct Books {
     buffers: HashMap<BufferId, Buffer>,
     arrivals: u64,
     /// Of all addresses, by [`Resource`].
-    shortlists: [Shortlist; 3],
+    shortlists: [Shortlist; 4],
 }
 
 struct Buffer {
@@ -107,7 +113,7 @@ struct Buffer {
 struct Account {
     held: Amounts,
     connections: HashMap<u64, Connection>,
-    shortlists: [Shortlist; 3],
+    shortlists: [Shortlist; 4],
 }
 
 /// The holders of one resource that lagged most a moment ago. Looking through all for each caller would stop a server.
@@ -185,7 +191,7 @@ pub struct Hold {
 impl Room {
     pub fn new(connections: usize, requests: usize, bytes: usize) -> Self {
         Self(Arc::new(Mutex::new(Books {
-            limits: [connections, requests, bytes],
+            limits: [connections, requests, bytes, bytes / 8 * FOR_RESULTS],
             used: Amounts::default(),
             callers: HashMap::new(),
             open: HashMap::new(),
@@ -203,7 +209,7 @@ impl Room {
         let fits = books.make_room(Asker { bytes, ..asker }, Resource::Connections, 1, books.limits[0])
             && books.make_room(asker, Resource::Bytes, bytes, books.eighths(TO_FINISH));
         fits.then(|| {
-            let (held, cut_off) = ([1, 0, bytes], CancellationToken::new());
+            let (held, cut_off) = ([1, 0, bytes, 0], CancellationToken::new());
             let mut connection =
                 Connection { held, shared: 0, cut_off: cut_off.clone(), lag: 0, settled_at: Instant::now() };
             connection.start_afresh();
@@ -329,7 +335,10 @@ impl Books {
     }
 
     fn close(&mut self, id: u64) {
-        self.detach(id).inspect(|connection| connection.cut_off.cancel());
+        if let Some(connection) = self.detach(id) {
+            connection.cut_off.cancel();
+            self.used[3] -= connection.held[3];
+        }
     }
 
     /// Changes what an open connection and its address hold.
@@ -380,11 +389,11 @@ impl Hold {
     pub(crate) fn request(&self, bytes: usize) -> Option<Self> {
         let (room, mut hold) = (&self.room, self.another());
         let mut books = room.0.lock();
-        let [_, requests, limit] = books.limits;
+        let [_, requests, limit, _] = books.limits;
         let fits = books.make_room_for(self, Resource::Requests, 1, requests)
             && books.make_room_for(self, Resource::Bytes, bytes, limit);
         if fits {
-            hold.add(&mut books, [0, 1, bytes]);
+            hold.add(&mut books, [0, 1, bytes, 0]);
             // A small connection that is used again is as good as a new one, which its caller could have opened.
             let is_as_new = |it: &&mut Connection| it.held[1] == 1 && it.held[2] <= SMALL_BYTES;
             books
@@ -406,7 +415,7 @@ impl Hold {
         let books = &mut *room.0.lock();
         let fits = books.make_room_to_grow(self, bytes);
         if fits {
-            self.add(books, [0, 0, bytes]);
+            self.add(books, [0, 0, bytes, 0]);
         }
         fits
     }
@@ -415,6 +424,19 @@ impl Hold {
     #[must_use = "there may have been no room"]
     pub fn grow_to(&mut self, bytes: usize) -> bool {
         self.take(bytes.saturating_sub(self.held[2]))
+    }
+
+    /// Counts bytes that another hold has taken as part of one long result, which is all that this hold stands for.
+    /// Only the other results can leave it no room, so the longest one can still be made.
+    #[must_use = "there may have been no room"]
+    pub fn count_as_result(&mut self, bytes: usize) -> bool {
+        let room = self.room.clone();
+        let books = &mut *room.0.lock();
+        let fits = books.make_room_for(self, Resource::Results, bytes, books.limits[3] + self.held[3]);
+        if fits {
+            self.add(books, [0, 0, 0, bytes]);
+        }
+        fits
     }
 
     /// The same bytes, charged to this connection until the last copy of the result is dropped.
@@ -440,8 +462,8 @@ impl Hold {
             books.buffers.insert(id, Buffer { keepers: 1, owner: Some(self.connection) });
             books.used[2] += size;
         }
-        books.post(self, [0, 0, size], add);
-        let _hold = Self { room: self.room.clone(), held: [0, 0, size], buffer: Some(id), ..*self };
+        books.post(self, [0, 0, size, 0], add);
+        let _hold = Self { room: self.room.clone(), held: [0, 0, size, 0], buffer: Some(id), ..*self };
         Some(Bytes::from_owner(Kept { _hold, bytes }))
     }
 
@@ -459,6 +481,9 @@ impl Drop for Hold {
         }
         let books = &mut *self.room.0.lock();
         books.post(self, self.held, subtract);
+        if !books.open.contains_key(&self.connection) {
+            self.held[3] = 0;
+        }
         if self.buffer.is_some_and(|id| books.buffers[&id].owner.is_none())
             && let Some(connection) = books.connection(self.connection)
         {
@@ -519,7 +544,7 @@ mod tests {
 
     fn assert_is_empty(room: &Room) {
         let books = room.0.lock();
-        assert_eq!((books.used, books.callers.len(), books.buffers.len()), ([0; 3], 0, 0));
+        assert_eq!((books.used, books.callers.len(), books.buffers.len()), ([0; 4], 0, 0));
         assert!(books.open.is_empty());
     }
 
@@ -557,7 +582,7 @@ mod tests {
         assert!(larger.0.request(0).is_none());
         drop(larger);
         let returned = holding(1, 2);
-        assert_eq!(room.0.lock().used, [3, 7, 3 * MB]);
+        assert_eq!(room.0.lock().used, [3, 7, 3 * MB, 0]);
 
         drop((smaller, newcomer, returned));
         assert_is_empty(&room);
@@ -570,6 +595,33 @@ mod tests {
         let (other, _) = connect(&room, 2, 0).unwrap();
         assert!(other.request(10).is_some());
         assert_eq!(crowd.each_ref().map(|(_, cut_off)| cut_off.is_cancelled()), [false, true, false]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn long_results_have_part_of_the_room_and_take_it_only_from_each_other() {
+        let room = Room::new(99, 99, 800 * MB);
+        let result_of = |host, megabytes| {
+            let (mut place, cut_off) = connect(&room, host, 0).unwrap();
+            let mut result = place.another();
+            let fits = (0..megabytes).all(|_| place.take(MB) && result.count_as_result(MB));
+            fits.then_some((place, cut_off, result))
+        };
+        assert!(result_of(1, 990).is_some(), "a result that is alone may have all the room");
+        let bystander = connect(&room, 1, 50 * MB).unwrap();
+        let mut unread = Vec::from_iter((0..5).map(|_| result_of(1, 100).unwrap()));
+        assert!(result_of(1, 1).is_none());
+
+        // Another address gets room at once, and the same address once the others have made no progress.
+        for (host, wait_s) in [(2, 0), (1, 11)] {
+            advance(Duration::from_secs(wait_s)).await;
+            assert!(result_of(host, 50).is_some());
+            unread.retain(|(_, cut_off, _)| !cut_off.is_cancelled());
+            assert_eq!(unread.len(), 4);
+            unread.push(result_of(1, 100).unwrap());
+        }
+        assert!(!bystander.1.is_cancelled());
+        drop((unread, bystander));
+        assert_is_empty(&room);
     }
 
     #[test]
@@ -745,7 +797,7 @@ mod tests {
         let [first, second] = places.each_ref().map(|place| place.keep(buffer.clone()).unwrap());
         assert!(places[0].keep(vec![0; 2 * MB].into()).is_none());
         drop((first, places));
-        assert_eq!(room.0.lock().used, [0, 0, 2 * MB + PIECE_BYTES]);
+        assert_eq!(room.0.lock().used, [0, 0, 2 * MB + PIECE_BYTES, 0]);
         drop(second);
         assert_is_empty(&room);
     }

@@ -243,7 +243,7 @@ fn parse<T: DeserializeOwned>(bytes: &[u8], compressed: bool) -> Result<T, RpcEr
     serde_json::from_slice(&plain).map_err(RpcError::malformed)
 }
 
-/// What the frames say that they hold. The ledger sends a result as a frame of its own, between those of its envelope.
+/// What the frames say that they hold. The ledger sends a result in frames of its own, between those of its envelope.
 fn stated_size(mut frames: &[u8]) -> u64 {
     let mut total = 0_u64;
     while let Ok(Some(size)) = zstd::zstd_safe::get_frame_content_size(frames)

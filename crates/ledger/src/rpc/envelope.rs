@@ -1,5 +1,6 @@
 //! JSON-RPC 2.0 itself: calls, batches and replies, whatever the methods and the transport.
 
+use std::io::{self, Write};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -23,13 +24,18 @@ const CALL_BYTES: usize = 2 << 10;
 const CONCURRENT_CALLS: usize = 8;
 /// Smaller results are copied into the reply, and not worth compressing.
 const LARGE_RESULT_BYTES: usize = 2 << 10;
-/// A list is charged in steps of this size while it grows.
-const LIST_STEP_BYTES: usize = 1 << 20;
+/// A list is written, and charged while it grows, in pieces of this size.
+const LIST_PIECE_BYTES: usize = 1 << 20;
 
-pub type Answer = Result<Arc<Json>, RpcError>;
+/// The text of a result, in pieces.
+pub type Answer = Result<Vec<Arc<Json>>, RpcError>;
 
 pub fn answer(value: impl Serialize) -> Answer {
-    Json::of(&value).map(Arc::new).map_err(RpcError::internal)
+    Json::of(&value).map(|json| vec![Arc::new(json)]).map_err(RpcError::internal)
+}
+
+fn text_bytes(pieces: &[Arc<Json>]) -> usize {
+    pieces.iter().map(|piece| piece.text().len()).sum()
 }
 
 /// The call may have been carried out, so this must not read like a refusal.
@@ -38,28 +44,73 @@ fn full() -> RpcError {
 }
 
 /// A result that can be many times the size of a block, so its caller is charged for it while it is being made.
+///
+/// It is written in pieces of one size. A single buffer would double as it grew, and the allocator would keep the
+/// ones that it had outgrown, at nobody's charge.
 pub struct List {
-    text: Vec<u8>,
-    hold: Hold,
+    full_pieces: Vec<Vec<u8>>,
+    piece: Vec<u8>,
+    is_empty: bool,
+    /// Until the list is finished, and the reply pays for it.
+    bytes: Hold,
+    /// Until its last piece is dropped.
+    result: Hold,
+}
+
+/// A piece of a finished list.
+struct Piece(Vec<u8>, #[expect(dead_code, reason = "it is only there to be dropped")] Arc<Hold>);
+
+impl AsRef<[u8]> for Piece {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
 }
 
 impl List {
     pub fn new(hold: Hold) -> Self {
-        Self { text: vec![b'['], hold }
+        Self {
+            full_pieces: Vec::new(),
+            piece: vec![b'['],
+            is_empty: true,
+            result: hold.another(),
+            bytes: hold,
+        }
     }
 
     pub fn push(&mut self, item: impl Serialize) -> Result<(), RpcError> {
-        if self.text.len() > 1 {
-            self.text.push(b',');
+        if !std::mem::take(&mut self.is_empty) {
+            self.write_all(b",").map_err(|_| full())?;
         }
-        serde_json::to_writer(&mut self.text, &item).map_err(RpcError::internal)?;
-        let whole_steps = self.text.len() / LIST_STEP_BYTES;
-        self.hold.grow_to(whole_steps * LIST_STEP_BYTES).then_some(()).ok_or_else(full)
+        serde_json::to_writer(self, &item)
+            .map_err(|error| if error.is_io() { full() } else { RpcError::internal(error) })
     }
 
-    pub fn finish(mut self) -> Arc<Json> {
-        self.text.push(b']');
-        Arc::new(Json::from_text(self.text))
+    pub fn finish(mut self) -> Answer {
+        self.write_all(b"]").map_err(|_| full())?;
+        let result = Arc::new(self.result);
+        let pieces = self.full_pieces.into_iter().chain([self.piece]);
+        Ok(pieces
+            .map(|text| Arc::new(Json::from_text(Bytes::from_owner(Piece(text, result.clone())))))
+            .collect())
+    }
+}
+
+impl Write for List {
+    fn write(&mut self, text: &[u8]) -> io::Result<usize> {
+        if self.piece.len() == LIST_PIECE_BYTES {
+            // The bytes come first, since a connection that still counted as small would displace any other.
+            if !(self.bytes.take(LIST_PIECE_BYTES) && self.result.count_as_result(LIST_PIECE_BYTES)) {
+                return Err(io::ErrorKind::OutOfMemory.into());
+            }
+            self.full_pieces.push(std::mem::replace(&mut self.piece, Vec::with_capacity(LIST_PIECE_BYTES)));
+        }
+        let taken = text.len().min(LIST_PIECE_BYTES - self.piece.len());
+        self.piece.extend_from_slice(&text[..taken]);
+        Ok(taken)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
@@ -106,10 +157,12 @@ impl Paid {
     fn for_answer(answer: &Answer, mut hold: Hold) -> Option<Self> {
         // What is copied into the reply lies in a buffer that doubles.
         let copied_bytes = match answer {
-            Ok(result) if result.text().len() >= LARGE_RESULT_BYTES => {
-                return Some(Self { large: vec![hold.keep(result.text().clone())?], small: Vec::new() });
+            Ok(result) if text_bytes(result) >= LARGE_RESULT_BYTES => {
+                let large =
+                    result.iter().map(|piece| hold.keep(piece.text().clone())).collect::<Option<_>>()?;
+                return Some(Self { large, small: Vec::new() });
             }
-            Ok(result) => result.text().len(),
+            Ok(result) => text_bytes(result),
             Err(error) => error.size_bytes(),
         };
         hold.take(2 * copied_bytes).then(|| Self { large: Vec::new(), small: vec![hold] })
@@ -125,11 +178,12 @@ impl Reply {
         match answer {
             Ok(result) => {
                 self.tail.extend(br#""result":"#);
-                if result.text().len() < LARGE_RESULT_BYTES {
-                    self.tail.extend_from_slice(result.text());
+                if text_bytes(&result) < LARGE_RESULT_BYTES {
+                    result.iter().for_each(|piece| self.tail.extend_from_slice(piece.text()));
                 } else {
-                    self.pieces_bytes += self.tail.len() + result.text().len();
-                    self.pieces.extend([Arc::new(Json::from_text(std::mem::take(&mut self.tail))), result]);
+                    self.pieces_bytes += self.tail.len() + text_bytes(&result);
+                    self.pieces.push(Arc::new(Json::from_text(std::mem::take(&mut self.tail))));
+                    self.pieces.extend(result);
                 }
             }
             Err(error) => {

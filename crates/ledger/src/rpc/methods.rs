@@ -78,7 +78,7 @@ fn read(node: &Node, call: &Call, hold: Hold) -> Answer {
     if call.method == "eth_getLogs" {
         let mut found = List::new(hold);
         logs::search(&node.chain, &call.param(0)?, |log| found.push(log))?;
-        return Ok(found.finish());
+        return found.finish();
     }
     let view = &*node.chain.view();
     let account = || Ok::<_, RpcError>(tags::state(view, call.param(1)?)?.1.account(call.param(0)?)?);
@@ -128,9 +128,11 @@ fn read(node: &Node, call: &Call, hold: Hold) -> Answer {
             let Some(block) = named_block()? else { return answer(()) };
             let mut receipts = List::new(hold);
             (0..block.body.len()).try_for_each(|at| receipts.push(render::receipt(&block, at)?))?;
-            Ok(receipts.finish())
+            receipts.finish()
         }
-        "debug_getRawReceipts" => Ok(named_block()?.ok_or_else(RpcError::unknown_block)?.raw_receipts()),
+        "debug_getRawReceipts" => {
+            Ok(vec![named_block()?.ok_or_else(RpcError::unknown_block)?.raw_receipts()])
+        }
 
         "txpool_contentFrom" => {
             let [pending, queued] = node.inbox.sent_by(call.param(0)?)?.map(|txs| {

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use alloy_consensus::TxEip1559;
-use alloy_primitives::{TxKind, U64, keccak256};
+use alloy_primitives::{Bytes, TxKind, U64, keccak256};
 use futures::{SinkExt, StreamExt};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -76,14 +76,21 @@ async fn a_call_is_stopped_before_it_takes_all_the_memory_that_its_gas_would_buy
     assert!(format!("{error:?}").contains("exceeds the memory limit"), "{error:?}");
 }
 
+/// 48 logs of 128 KiB. As text they are 12 MiB, and a little more.
+fn loud_transaction(nonce: u64) -> Bytes {
+    let input = format!("0x{}", "620200005fa0".repeat(48)).parse().unwrap();
+    Wallet(0).sign(TxEip1559 { to: TxKind::Create, input, gas_limit: 60_000_000, ..count(nonce) })
+}
+
+fn search_for_all() -> Value {
+    json!({"id": 1, "method": "eth_getLogs", "params": [{"fromBlock": "earliest"}]})
+}
+
 #[tokio::test]
 async fn a_search_is_charged_as_its_result_grows_and_stops_where_the_room_ends() {
     let site = Site::new();
     let (_ledger, client) = start(Args { buffered_mb: 4, ..site.args("ledger", 20) }).await;
-    // 48 logs of 128 KiB, which are twice as long as text.
-    let input = format!("0x{}", "620200005fa0".repeat(48)).parse().unwrap();
-    let junk = TxEip1559 { to: TxKind::Create, input, gas_limit: 60_000_000, ..count(0) };
-    client.send(Wallet(0).sign(junk)).await;
+    client.send(loud_transaction(0)).await;
     client.included(client.send(Wallet(0).count(1)).await).await;
 
     // A result that was made in full would overdraw the room, and its reply would then get status 503.
@@ -91,6 +98,64 @@ async fn a_search_is_charged_as_its_result_grows_and_stops_where_the_room_ends()
     assert!(error["message"].to_string().contains("no room"), "{error}");
     let narrow = json!([{"fromBlock": "earliest", "address": COUNTER}]);
     assert_eq!(client.call::<Vec<Value>>("eth_getLogs", narrow).await.len(), 1);
+}
+
+#[tokio::test]
+async fn a_blocks_receipts_are_charged_as_they_are_written_and_stop_where_the_room_ends() {
+    let site = Site::new();
+    let (_ledger, client) = start(Args { buffered_mb: 4, ..site.args("ledger", 20) }).await;
+    let loud = client.send(loud_transaction(0)).await;
+    let number = eventually("its block", async || {
+        client.call::<Value>("eth_getTransactionByHash", json!([loud])).await["blockNumber"]
+            .as_str()
+            .map(String::from)
+    })
+    .await;
+
+    let error = client.error("eth_getBlockReceipts", json!([number])).await;
+    assert!(error["message"].to_string().contains("no room"), "{error}");
+    let quiet = client.included(client.send(Wallet(0).count(1)).await).await;
+    assert_eq!(client.call::<Vec<Value>>("eth_getBlockReceipts", json!([quiet.block_hash])).await.len(), 1);
+}
+
+#[tokio::test]
+async fn a_subscriber_is_charged_for_a_blocks_logs_and_is_closed_if_they_find_no_room() {
+    let site = Site::new();
+    let args = Args { buffered_mb: 4, finality_depth: 64, ..site.args("ledger", 200) };
+    let (ledger, client) = start(args).await;
+    let (mut socket, _) = connect_async(format!("ws://{}", ledger.addr())).await.unwrap();
+    let subscribe = json!({"id": 0, "method": "eth_subscribe", "params": ["logs"]});
+    socket.send(Message::text(subscribe.to_string())).await.unwrap();
+    assert!(socket.next().await.unwrap().unwrap().to_text().unwrap().contains("result"));
+
+    // There is room for any one of the messages, but not for the logs that wait behind it.
+    client.send(loud_transaction(0)).await;
+    assert!(socket.next().await.is_none_or(|message| message.is_err()), "the subscriber was sent a log");
+}
+
+/// A buffer that grows leaves its smaller forms with the allocator. Each piece is compressed by itself, so they show.
+#[tokio::test]
+async fn a_long_result_is_made_of_small_pieces_which_join_up_on_every_transport() {
+    use zstd::zstd_safe::{find_frame_compressed_size, get_frame_content_size};
+    let site = Site::new();
+    let (ledger, client) = site.start(20).await;
+    let logs = json!(client.included(client.send(loud_transaction(0)).await).await.logs());
+    let is_whole = |text: &[u8]| serde_json::from_slice::<Value>(text).unwrap()["result"] == logs;
+    let request = || client.http.post(&client.url).json(&search_for_all());
+    assert!(is_whole(&request().send().await.unwrap().bytes().await.unwrap()));
+
+    let (mut socket, _) = connect_async(format!("ws://{}", ledger.addr())).await.unwrap();
+    socket.send(Message::text(search_for_all().to_string())).await.unwrap();
+    assert!(is_whole(&socket.next().await.unwrap().unwrap().into_data()));
+
+    let response = request().header("accept-encoding", "zstd").send().await.unwrap();
+    let mut frames = &response.bytes().await.unwrap()[..];
+    assert!(is_whole(&zstd::decode_all(frames).unwrap()));
+    while !frames.is_empty() {
+        let piece_bytes = get_frame_content_size(frames).unwrap().unwrap();
+        assert!(piece_bytes <= 1 << 20, "a piece has {piece_bytes} bytes");
+        frames = &frames[find_frame_compressed_size(frames).unwrap()..];
+    }
 }
 
 /// One that heard of a block only now and then between its calls would fall behind, and be closed.
@@ -224,6 +289,41 @@ async fn a_replica_is_heard_while_a_stranger_at_its_own_address_fills_the_node()
 fn from_another_address(client: &Client) -> Client {
     let http = veilpay_node::http::builder().local_address(IpAddr::from([127, 0, 0, 2]));
     Client { http: http.build().unwrap(), ..client.clone() }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn searches_that_are_never_read_get_only_part_of_the_room_and_give_way_to_another_address() {
+    let site = Site::new();
+    // Long results have 40 MiB of this, which the fourth may pass. The whole room would take six or more.
+    let (ledger, client) = start(Args { buffered_mb: 64, ..site.args("ledger", 20) }).await;
+    client.included(client.send(loud_transaction(0)).await).await;
+    let body = search_for_all().to_string();
+    let head = format!("POST / HTTP/1.1\r\nhost: x\r\nconnection: close\r\ncontent-length: {}", body.len());
+    let search_eight_times = async || {
+        let mut links = Vec::new();
+        for _ in 0..8 {
+            let socket = tokio::net::TcpSocket::new_v4().unwrap();
+            socket.set_recv_buffer_size(1 << 17).unwrap();
+            let mut link = socket.connect(ledger.addr()).await.unwrap();
+            link.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).await.unwrap();
+            _ = link.peek(&mut [0]).await;
+            links.push(link);
+        }
+        links
+    };
+
+    let mut kept = 0;
+    for mut link in search_eight_times().await {
+        let mut reply = Vec::new();
+        _ = link.read_to_end(&mut reply).await;
+        kept += usize::from(reply.ends_with(b"}]}"));
+    }
+    assert!((1..=4).contains(&kept), "the node kept {kept} unread replies");
+
+    let _unread = search_eight_times().await;
+    let reply = from_another_address(&client).post(&search_for_all()).await.unwrap();
+    assert_eq!(reply["result"].as_array().map(Vec::len), Some(48), "{}", reply["error"]);
 }
 
 #[cfg(target_os = "linux")]
