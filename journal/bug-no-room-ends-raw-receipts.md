@@ -17,5 +17,7 @@ It did break the test, which counted calls: a client repeats a read that takes a
 It passes with that delay. Like its first form, it fails if every error is remembered, and if none is.
 A third review found that replacement weaker in one point: it no longer needed any read to succeed once the refusal was remembered. The test now reads twice before the methods change places, and fails if such a read gives an error (run with that fault planted).
 A fourth review read that change. It counts and times nothing, so a slow machine cannot fail it. It is as strict as the first form but for one point: it would pass a client that remembered a lasting refusal only the second time, which would cost one call. The test now has the order of reads that this review proposed, which closes that.
+A fifth review checked that last edit, and found the test at least as strict as each earlier form. It failed with each of four planted faults: every error is remembered, none is, a lasting refusal is remembered only the second time, and a read fails once it is remembered.
+Without a fault it passed 30 of 30 runs on two crowded cores, with the process stopped at random for up to 4 s.
 
 **Commits.** 85d21d4.

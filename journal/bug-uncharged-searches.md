@@ -12,10 +12,10 @@ A search also kept the view with which it began, and so the newest 15 blocks of 
 A search takes a new view for each final block, which is the same in all of them. The blocks that are not final still come from one view.
 
 **Cost.** In an overload a large search fails part of the way through, where it failed at its end. A lone search for 517 MB of logs took 4.2 s on a debug build, as it had on a release build before.
-It still adds about twice its reply to the process, since its buffer doubles. The stated total allows for that, and fell from 27 GiB to 21.
+It still adds about twice its reply to the process, since its buffer doubles. The stated total allows for that, and fell from 27 GiB to 21. The doubling has since gone, with [unread-searches](bug-unread-searches.md).
 
 **Test.** `a_search_is_charged_as_its_result_grows_and_stops_where_the_room_ends`, in `crates/ledger/tests/node/crowding.rs`, covers `eth_getLogs`. Without the fix, that search was made in full and then got status 503.
-`a_slow_search_keeps_none_of_the_blocks_that_were_newest_when_it_began`, in `crates/ledger/src/launch.rs`, fails when the new views are taken out. The charge for receipts and for a subscriber's logs has no test of its own.
+`a_slow_search_keeps_none_of_the_blocks_that_were_newest_when_it_began`, in `crates/ledger/src/launch.rs`, fails when the new views are taken out. `a_blocks_receipts_are_charged_as_they_are_written_and_stop_where_the_room_ends` and `a_subscriber_is_charged_for_a_blocks_logs_and_is_closed_if_they_find_no_room` were added later, beside the first. Each fails when its charge is taken out.
 The first case, run again once on debug builds and a busy machine, with default settings:
 
 | Peak of the process, MiB | Before | After |

@@ -13,8 +13,7 @@ from people import Office
 
 USUAL = ["disks", "files", "clerks", "raw", "fronts", "cuts", "clocks", "strangers"]
 # These take the place of some sudden kills, clean restarts and ordinary pay runs, so they have a run of their own.
-# Searches for the logs of `bidders` may cost a ledger more than `strangers` allows any node, so that run lacks them.
-FURTHER = [it for it in USUAL if it != "strangers"] + ["backups", "full", "rests", "bidders"]
+FURTHER = USUAL + ["backups", "full", "rests", "bidders"]
 # Known issue: ledger-clock-jump.
 OF_OPEN_BUGS = ["ledger-clock"]
 

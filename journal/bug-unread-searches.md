@@ -1,0 +1,28 @@
+# unread-searches: 16 searches that were never read took a ledger past 2 GiB
+**State:** fixed
+
+**How it showed.** Seed 56002 of payroll under faults, with the hazards `bidders` and `strangers`, failed twice. One stranger put about 130 MB of logs on the ledger. Another searched for them all on 16 connections, and read no reply.
+Replicas passed the test's 2 GiB, and it killed them. A review called that within the ledger's stated bounds, and the two hazards were kept apart for a while. That was no fix.
+
+**Cause.** There were two. Each reply had 260 MB, and such replies could fill the callers' whole account, which is 1.25 GiB with default settings.
+And each was written into one buffer that doubled as it grew. The allocator keeps freed memory for a while, so the process held far more than was charged: 1.1 GiB with an account of 128 MiB.
+
+**Fix.** A search, or a block's receipts, is written in pieces of 1 MiB, which are sent as they are. Results longer than one piece have five eighths of the account among them, under the account's usual rules:
+an address that holds far more than the asker, or a connection that makes no progress, gives way. A result does not count against itself, so the longest one that can be answered is as long as before.
+Raw receipts, which followers and the checker read, and subscriptions are outside that bound.
+
+A lower default for the whole account was rejected, since it would also halve the number of connections that fit.
+
+**Cost.** Long results begin to displace each other, or to fail with "no room for the reply; try again", at 640 MiB in place of 1,280. So an attacker with many addresses, or at a caller's own, needs half as much to get in the way of a result of more than 1 MiB.
+A compressed result now has a frame for each piece. The cost in speed is unmeasured. The stated totals stay, since WebSockets, raw receipts and requests can still fill the account.
+
+**Test.** In `crates/ledger/tests/node/crowding.rs`, `searches_that_are_never_read_get_only_part_of_the_room_and_give_way_to_another_address` fails without the bound: the node kept all eight replies, where it may keep four.
+`a_long_result_is_made_of_small_pieces_which_join_up_on_every_transport` fails when a result is one buffer. `long_results_have_part_of_the_room_and_take_it_only_from_each_other`, in `crates/node/src/room.rs`, holds who gives way.
+The first two passed 30 of 30 runs on two crowded cores, with the process stopped at random for up to 4 s.
+
+The first case, run again once on a release build with the same seed and hazards, passed. The largest replica held 1,393 MiB. [The record](../docs/promises.md#payroll-under-faults) has the run, and `--further` has both hazards again.
+
+The attack was also played for 30 s on a lone node with default settings and 130 MB of logs. Before the fix it passed 1,950 MiB within 5 s, and was stopped. After it, on a debug build, it peaked at 1,169 MiB.
+A caller at another address got the whole 260 MB in 0.6 s meanwhile. Replaced tests: none. Three assertions in `room.rs` gained a zero for the new count.
+
+**Attack.** Not yet attacked.
