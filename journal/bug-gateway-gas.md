@@ -34,7 +34,7 @@ The pool's `a_stranger_who_has_spent_the_tenth_and_stays_only_delays_a_reader_wi
 The pool's test of the count now wants the last request to be waiting. The test on real processes waits for the warning, and now counts the firm's own request within the tenth too.
 
 A fourth review read that repair, ran its test on real processes, and wrote no new attack. It found no way to spend faster than is said above, nor to hold up a request that has a quota. A costly request does not block cheaper ones out of its turn.
-It noted a cost, by reading. A reader who hangs up loses its place, and the Rust client waits two minutes by default. So once the tenth is spent, a poor account serves only those who wait longer: with one ether, at a gwei, a turn comes every 95 s. That was a bug, and is partly fixed as [poor-gateway-lockout](bug-poor-gateway-lockout.md).
+It noted a cost, by reading. A reader who hangs up loses its place, and the Rust client waits two minutes by default. So once the tenth is spent, a poor account serves only those who wait longer: with one ether, at a gwei, a turn comes every 95 s. That was a bug, and is fixed as [poor-gateway-lockout](bug-poor-gateway-lockout.md).
 It accepted both replaced tests. The pool's keeps its bounds on gas, and the new test holds the refusal that is left. The other keeps its bound and counts one request more, but reads the balance while strangers still wait, so the pool's test is the one that holds the long run. It asserts no time. No fault was planted for either.
 
 A later review did find a way to the large budget: [paid-on-each-call](bug-paid-on-each-call.md).

@@ -1,5 +1,5 @@
 # poor-gateway-lockout: once strangers had spent their tenth, a reader without a quota never got its turn
-**State:** partly fixed
+**State:** fixed
 
 **How it showed.** In a test of the pool, a stranger with five contracts kept requests waiting at a gateway whose [tenth for best effort](bug-gateway-gas.md) was spent. A reader without a quota asked anew every hour, which is as long as a client's request lasts. In two days 37 of the stranger's requests were sent, and none of the reader's.
 That breaks promises R17 and Q1. With one ether, at a gwei, two contracts would outlast a client's default deadline, and 40 its request's hour (worked out). A request that did stay beyond its expiry was paid for, only for the ledger to refuse it.
@@ -8,7 +8,7 @@ That breaks promises R17 and Q1. With one ether, at a gwei, two contracts would 
 
 **Fix.** In that queue, a flow that leaves unserved and comes back stands as if it had stayed. That gives a stranger's flow no turn that staying would not. A request that expires while it waits is told so, and costs nothing.
 
-But for the open case at the end, what is left costs time. Each flow that waits has a turn, and a reader whose turn has come must still stay, or ask again within a minute, until the gas for its own request has come back: 95 s for a small one in that example. Requests for several public values at once share one flow with all strangers, so a reader should ask for one at a time, as the documents say.
+For a minute, a flow that has left also stays in the queue, as [the last repair](#the-last-repair) tells. What is left costs time. Each flow that waits has a turn, and a reader must stay, or ask again within a minute, until its own has come: 95 s for each small request in that example. Requests for several public values at once share one flow with all strangers, so a reader should ask for one at a time, as the documents say.
 
 **Cost.** The gateway remembers the places of the last 65,536 flows that left, in about 6 MB at most (worked out). A restart forgets them, and also gives a new tenth.
 
@@ -26,14 +26,32 @@ It worked with a wide request of a later turn, and with one of an earlier turn t
 That can cost a request one more minute after its own gas has come back. `a_stranger_who_looks_in_while_a_reader_asks_again_frees_none_of_its_savings` failed before in both ways.
 
 A fourth review found no fault that this repair had brought. In 20 random runs of 300 calls, hang-ups, pauses and changes of price, nothing panicked, best effort kept to its tenth and what came back of it, and no request that stayed was left waiting.
-But it showed in the pool what the third had suspected, and that is open.
+But it showed in the pool what the third had suspected.
 
-**What is still open.** A stranger who hangs up unserved keeps its place, and can use it again and again. From an early place it stands first with a request that costs just more than is there, so nothing is saved up for the reader behind it.
-It chooses that cost so that the gas is complete between two of the reader's calls. It then hangs up, spends the gas under another contract, and stands first again.
-A reader who asked every hour, and was away for six seconds each time, was not served in two days, while the stranger had a request paid for every hour. That held for one handle as for eight, so the request need not be costly. It breaks R17 and Q1.
-The stranger must hit every gap: a reader who was there when the gas was complete was served, as was one with nobody standing first. So, by reading, a reader gets round it by beginning its next call before the last one ends. Reads with a quota and direct reads do not wait for this gas.
-`a_stranger_who_stands_first_and_spends_between_a_readers_calls_does_not_starve_it` is expected to fail. Nothing was played on real processes, where the stranger would have to foresee the gaps and work out what the gateway has left.
+A stranger who hung up unserved kept its place, and could use it again and again. From an early place it stood first with a request that cost just more than was there, so nothing was saved up for the reader behind it.
+It chose that cost so that the gas was complete between two of the reader's calls. It then hung up, spent the gas under another contract, and stood first again.
+A reader who asked every hour, and was away for six seconds each time, was not served in two days, while the stranger had a request paid for every hour. That held for one handle as for eight, so the request need not be costly. That broke R17 and Q1.
 
-No further repair was built. The one to try, on paper only, is to let a flow that hangs up while it stands first lose its place to those that waited behind it. It must not cost an honest reader who stands first its savings.
+## The last repair
+
+**Cause.** All four faults had one root. Between two calls a reader was not in the queue, and each rule about savings tried to guess what it would have got there.
+
+**Fix.** The savings are gone. When a flow's last request leaves, it stands in the queue for another minute, and the flow's next request takes its place. If its turn comes meanwhile, the turn is used up as if the request had been sent.
+The money is then owed to that flow until the minute ends: nobody else may spend it, and the flow's next request goes at once if it takes no more gas. If the price has risen, it waits for the rest and keeps its turn.
+So a reader who asks again within a minute is never out of the queue. Money goes only to turns before its own, and each of those is good once. A stranger gains nothing by hanging up that staying would not give it.
+
+**Cost.** A flow that has hung up can hold up later turns for the rest of its minute. A reader who is away for longer still keeps its place, unless its turn came in that minute; then it begins at the back. A stranger can see to it that a reader who keeps leaving for longer is not served.
+Both clients call again within 45 s while a read lasts. Owed turns can be taken together, so up to a minute's `best_effort_gas_per_s` can be sent at once, always within the tenth.
+The gateway remembers up to 65,536 absent flows, in about 25 MB more at most (estimated). A stranger who brings more flows than that within one gap still pushes the reader's out.
+
+**Test.** `a_stranger_who_stands_first_and_spends_between_a_readers_calls_does_not_starve_it` is the case above, unchanged, and now passes.
+In `however_a_stranger_comes_and_goes_a_reader_waits_one_round_and_the_tenth_is_kept`, a stranger calls and hangs up at random, and money comes only in the reader's gaps. It bounds the gas that each flow gets before the reader, the reader's wait, and all that is spent. It has 20 seeds, and passed once with 300.
+`a_turn_that_comes_while_its_reader_is_away_is_kept_for_a_minute_and_for_no_wider_request` and `a_turn_that_is_owed_outlasts_a_rise_in_the_price_and_holds_nobody_up_if_it_can_never_be_paid` hold the edges.
+All four fail without the repair, and the random one also fails if an owed turn is not charged. Nothing was played on real processes.
+
+One test was replaced. `a_stranger_who_looks_in_while_a_reader_asks_again_frees_none_of_its_savings` wanted the money to go past a flow with an earlier turn that had hung up seconds before. A gateway cannot tell that flow from an honest reader, so that was this bug.
+It now lets that flow's minute pass, and still wants the reader's request, and no other, to be paid for.
+
+**Attack.** The last repair is not yet attacked.
 
 **Commits.** 977206a, b0e479e, f7415a1, 4c1e803.

@@ -65,9 +65,9 @@ impl<F: Copy + Ord + Hash, K: Copy + Ord> FairQueue<F, K> {
         true
     }
 
-    /// The virtual time at which the item whose turn it is would be finished, and its cost.
-    pub fn next_turn(&self) -> Option<(u64, u64)> {
-        self.turns.first().map(|(finish, key, flow)| (*finish, self.flows[flow].costs[key]))
+    /// The flow whose turn it is, and the cost of its item.
+    pub fn next_turn(&self) -> Option<(F, u64)> {
+        self.turns.first().map(|(_, key, flow)| (*flow, self.flows[flow].costs[key]))
     }
 
     /// The item whose turn it is, and its cost.

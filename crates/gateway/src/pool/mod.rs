@@ -356,7 +356,7 @@ impl RequestPool {
             None => self.screener.queue.remove(serial),
             Some(route) => {
                 self.admission.remove(route, serial);
-                self.submitter.remove(route, serial);
+                self.submitter.leave(route, serial, self.polled_ms);
                 self.unsubscribe(&entry, route, serial);
             }
         }

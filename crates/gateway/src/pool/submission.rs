@@ -1,15 +1,20 @@
 //! Putting requests on the ledger: in what order, within what gas, and not if another gateway already has.
+//!
+//! Best effort can wait longer for its money than a call lasts. So a flow whose last request leaves is treated for a
+//! minute as if it had stayed: it stands in the queue, and a turn that comes meanwhile is used up and owed to it. Nobody
+//! can then gain by hanging up, or by another's hanging up to ask again.
 
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use lru::LruCache;
 use veilpay_fair::{FairQueue, TokenBucket};
 use veilpay_protocol::gateway::{Problem, ProblemKind};
 use veilpay_protocol::{Block, Class, RequestId, SignedRequest};
 use veilpay_reads::Flow;
 
-use super::{Action, Basis, Phase, RequestPool, Route, Serial};
+use super::{Action, Basis, Entry, Phase, RequestPool, Route, Serial};
 use crate::Settings;
 
 /// Upper bounds on what `Decryption.submit` uses.
@@ -29,8 +34,8 @@ const BEST_EFFORT_PARTS: u128 = 10;
 const DAY_MS: u128 = 86_400_000;
 /// A turn at that money can take longer to come than a request lasts, so flows keep their places between requests.
 const KEPT_PLACES: NonZeroUsize = NonZeroUsize::new(1 << 16).unwrap();
-/// So can the money for one request. What was saved up for it is kept this long, so that its reader can ask again.
-const KEPT_SAVINGS_MS: u64 = 60_000;
+/// A reader has this long to ask again.
+const ABSENCE_MS: u64 = 60_000;
 
 /// The contents of one transaction.
 #[derive(Debug)]
@@ -40,18 +45,39 @@ pub struct Batch {
     sent: Vec<(RequestId, Serial)>,
 }
 
+impl Batch {
+    /// What one more request adds to the cost.
+    fn whole_cost(&self, gas: u64) -> u64 {
+        gas + if self.sent.is_empty() { BATCH_GAS } else { 0 }
+    }
+
+    fn add(&mut self, serial: Serial, entry: &mut Entry) {
+        entry.phase = Phase::Sent;
+        self.requests.push(entry.signed.clone());
+        self.sent.push((entry.id, serial));
+        self.gas += gas_of(&entry.signed);
+    }
+}
+
 #[derive(Debug)]
 struct Budget {
     queue: FairQueue<Flow, Serial>,
     gas: TokenBucket,
 }
 
-/// The highest cost and the first turn of the requests that had to wait for money, so that none can free what was saved
-/// up for another. Even if they have gone, it holds up those whose turns come later.
+/// A request that has left, and still stands in the queue as its flow's only one.
 #[derive(Clone, Copy, Debug)]
-struct Saving {
-    cost_wei: u128,
-    turn: u64,
+struct Absent {
+    serial: Serial,
+    until_ms: u64,
+}
+
+/// A turn that came while its flow was absent. Nobody else may spend the money for it.
+#[derive(Clone, Copy, Debug)]
+struct Owed {
+    flow: Flow,
+    /// With that of a batch.
+    gas: u64,
     until_ms: u64,
 }
 
@@ -61,10 +87,25 @@ struct Funds {
     gas_price_wei: u128,
     /// What best effort may still cost.
     spare_wei: u128,
-    saving: Option<Saving>,
     read_ms: u64,
     /// Best effort was held up or refused for want of money since then.
     ran_short: bool,
+}
+
+impl Funds {
+    fn cost_wei(&self, gas: u64) -> u128 {
+        self.gas_price_wei.saturating_mul(gas.into())
+    }
+
+    fn can_ever_cover(&self, gas: u64) -> bool {
+        self.cost_wei(gas) <= self.balance_wei / BEST_EFFORT_PARTS
+    }
+
+    fn covers(&mut self, gas: u64) -> bool {
+        let is_covered = self.cost_wei(gas) <= self.spare_wei;
+        self.ran_short |= !is_covered;
+        is_covered
+    }
 }
 
 #[derive(Debug)]
@@ -72,6 +113,10 @@ pub struct Submitter {
     with_quota: Budget,
     best_effort: Budget,
     funds: Option<Funds>,
+    /// Of best effort, in the order in which they left.
+    absent: LruCache<Flow, Absent>,
+    /// No more than a minute's budget of gas.
+    owed: Vec<Owed>,
     unlanded: usize,
     /// The requests that are on their way to a block, each with the entry that was sent. That may have been closed
     /// since, and whoever opens the request again must not have it paid for again.
@@ -87,14 +132,29 @@ impl Submitter {
             with_quota: budget(FairQueue::default(), settings.gas_per_s),
             best_effort: budget(FairQueue::keeping_places(KEPT_PLACES), settings.best_effort_gas_per_s),
             funds: None,
+            absent: LruCache::new(KEPT_PLACES),
+            owed: Vec::new(),
             unlanded: 0,
             sent: HashMap::default(),
             watching: Vec::new(),
         }
     }
 
-    pub(super) fn remove(&mut self, route: Route, serial: Serial) {
-        self.queue(route.class).remove(route.flow, serial);
+    /// A request is closed, or starts over.
+    pub(super) fn leave(&mut self, Route { class, flow, .. }: Route, serial: Serial, now_ms: u64) {
+        if class != Class::BestEffort || !self.best_effort.queue.keys(flow).eq([serial]) {
+            self.queue(class).remove(flow, serial);
+        } else if let Some((oldest, absent)) =
+            self.absent.push(flow, Absent { serial, until_ms: now_ms + ABSENCE_MS })
+        {
+            self.best_effort.queue.remove(oldest, absent.serial);
+        }
+    }
+
+    fn end_absence(&mut self, flow: Flow) {
+        if let Some(absent) = self.absent.pop(&flow) {
+            self.best_effort.queue.remove(flow, absent.serial);
+        }
     }
 
     fn queue(&mut self, class: Class) -> &mut FairQueue<Flow, Serial> {
@@ -112,7 +172,7 @@ impl RequestPool {
         let earned_wei = part_wei.saturating_mul(read_ms.saturating_sub(before.read_ms).into()) / DAY_MS;
         let spare_wei = (before.spare_wei + given_wei + earned_wei).min(part_wei);
         self.submitter.funds =
-            Some(Funds { balance_wei, gas_price_wei, spare_wei, read_ms, ran_short: false, ..before });
+            Some(Funds { balance_wei, gas_price_wei, spare_wei, read_ms, ran_short: false });
         before.ran_short
     }
 
@@ -136,7 +196,7 @@ impl RequestPool {
             if let Some(route) = entry.route.as_mut().filter(|route| route.basis == Basis::Ledger(None)) {
                 route.basis = Basis::Ledger(Some(block.number));
                 self.expiries.remove(&(entry.signed.request.expiry, serial));
-                self.submitter.remove(*route, serial);
+                self.submitter.queue(route.class).remove(route.flow, serial);
                 self.review_within(serial, 0, now_ms);
                 self.on_allowed(serial, now_ms);
             }
@@ -161,6 +221,9 @@ impl RequestPool {
         }
         entry.phase = Phase::Queued;
         self.submitter.queue(route.class).push(route.flow, serial, gas_of(&entry.signed));
+        if route.class == Class::BestEffort {
+            self.submitter.end_absence(route.flow);
+        }
     }
 
     pub(super) fn poll_submission(&mut self, now_ms: u64) {
@@ -169,54 +232,87 @@ impl RequestPool {
         }
         let mut batch = Batch { requests: Vec::new(), gas: BATCH_GAS, sent: Vec::new() };
         // Best effort's budget is its small share, so it cannot crowd out the rest by going first.
-        let Submitter { best_effort, with_quota, funds, .. } = &mut self.submitter;
-        let mut unpaid = Vec::new();
-        for (Budget { queue, gas }, mut funds) in [(best_effort, funds.as_mut()), (with_quota, None)] {
-            while batch.gas < FULL_BATCH_GAS
-                && gas.has_any(now_ms)
-                && let Some((turn, cost)) = queue.next_turn()
-            {
-                let whole_cost = cost + if batch.sent.is_empty() { BATCH_GAS } else { 0 };
-                if let Some(funds) = &mut funds {
-                    let cost_wei = funds.gas_price_wei.saturating_mul(whole_cost.into());
-                    funds.ran_short |= cost_wei > funds.spare_wei;
-                    if cost_wei > funds.balance_wei / BEST_EFFORT_PARTS {
-                        // No wait would pay for it, and it must not stand in the way of others.
-                        unpaid.extend(queue.pop().map(|(serial, _)| serial));
-                        continue;
-                    }
-                    let kept = funds.saving.filter(|it| now_ms < it.until_ms);
-                    if cost_wei > funds.spare_wei {
-                        funds.saving = Some(Saving {
-                            cost_wei: kept.map_or(cost_wei, |it| it.cost_wei.max(cost_wei)),
-                            turn: kept.map_or(turn, |it| it.turn.min(turn)),
-                            until_ms: now_ms + KEPT_SAVINGS_MS,
-                        });
-                        break;
-                    }
-                    if kept.is_some_and(|it| it.turn < turn && funds.spare_wei < it.cost_wei) {
-                        break;
-                    }
-                    funds.saving = kept.filter(|it| turn < it.turn);
-                    funds.spare_wei -= cost_wei;
-                }
-                let (serial, _) = queue.pop_sharing(Flow::siblings).expect("it has just been seen");
-                gas.spend(whole_cost);
-                let entry = self.entries.get_mut(&serial).expect("a queued entry is open");
-                entry.phase = Phase::Sent;
-                batch.requests.push(entry.signed.clone());
-                batch.sent.push((entry.id, serial));
-                batch.gas += cost;
-            }
-        }
-        for serial in unpaid {
-            let reason = "this gateway's account holds too little for requests without a quota";
-            self.refuse(serial, Problem::new(ProblemKind::Unavailable, reason));
+        self.add_owed(&mut batch, now_ms);
+        self.add_best_effort(&mut batch, now_ms);
+        let Budget { queue, gas } = &mut self.submitter.with_quota;
+        while batch.gas < FULL_BATCH_GAS
+            && gas.has_any(now_ms)
+            && let Some((serial, cost)) = queue.pop_sharing(Flow::siblings)
+        {
+            gas.spend(batch.whole_cost(cost));
+            batch.add(serial, self.entries.get_mut(&serial).expect("a queued entry is open"));
         }
         if !batch.sent.is_empty() {
             self.submitter.sent.extend(batch.sent.iter().copied());
             self.submitter.unlanded += 1;
             self.actions.push(Action::Submit(batch));
+        }
+    }
+
+    /// Adds a request of each flow that has come back for the turn that it is owed.
+    fn add_owed(&mut self, batch: &mut Batch, now_ms: u64) {
+        let Submitter { best_effort: Budget { queue, .. }, funds, owed, .. } = &mut self.submitter;
+        owed.retain_mut(|owed| {
+            let back = queue.keys(owed.flow).next().and_then(|it| Some((it, self.entries.get_mut(&it)?)));
+            if let Some((serial, entry)) = back
+                && gas_of(&entry.signed) + BATCH_GAS <= owed.gas
+                && batch.gas < FULL_BATCH_GAS
+            {
+                let cost = batch.whole_cost(gas_of(&entry.signed));
+                if let Some(funds) = funds {
+                    if !funds.covers(cost) {
+                        // The price has risen, and it waits for the rest.
+                        owed.until_ms = now_ms + ABSENCE_MS;
+                        return funds.can_ever_cover(cost);
+                    }
+                    funds.spare_wei -= funds.cost_wei(cost);
+                }
+                queue.remove(owed.flow, serial);
+                batch.add(serial, entry);
+                return false;
+            }
+            now_ms < owed.until_ms
+        });
+    }
+
+    fn add_best_effort(&mut self, batch: &mut Batch, now_ms: u64) {
+        while let Some((&flow, _)) = self.submitter.absent.peek_lru().filter(|(_, it)| it.until_ms <= now_ms)
+        {
+            self.submitter.end_absence(flow);
+        }
+        let Submitter { best_effort: Budget { queue, gas }, funds, absent, owed, .. } = &mut self.submitter;
+        let mut unpaid = Vec::new();
+        while batch.gas < FULL_BATCH_GAS
+            && gas.has_any(now_ms)
+            && let Some((flow, cost)) = queue.next_turn()
+        {
+            let is_absent = absent.contains(&flow);
+            let cost = if is_absent { cost + BATCH_GAS } else { batch.whole_cost(cost) };
+            if let Some(funds) = funds {
+                let is_covered = funds.covers(cost + owed.iter().map(|it| it.gas).sum::<u64>());
+                if !funds.can_ever_cover(cost) {
+                    // No wait would pay for it, and it must not stand in the way of others.
+                    absent.pop(&flow);
+                    unpaid.extend(queue.pop().map(|(serial, _)| serial));
+                    continue;
+                }
+                if !is_covered {
+                    break;
+                }
+                if !is_absent {
+                    funds.spare_wei -= funds.cost_wei(cost);
+                }
+            }
+            let (serial, _) = queue.pop_sharing(Flow::siblings).expect("it has just been seen");
+            gas.spend(cost);
+            match absent.pop(&flow) {
+                Some(Absent { until_ms, .. }) => owed.push(Owed { flow, gas: cost, until_ms }),
+                None => batch.add(serial, self.entries.get_mut(&serial).expect("a queued entry is open")),
+            }
+        }
+        for serial in unpaid {
+            let reason = "this gateway's account holds too little for requests without a quota";
+            self.refuse(serial, Problem::new(ProblemKind::Unavailable, reason));
         }
     }
 

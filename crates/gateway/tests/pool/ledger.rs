@@ -1,5 +1,9 @@
 //! Requests that go by the ledger, and what the ledger is asked about every request that is not known.
 
+use std::collections::HashMap;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use veilpay_gateway::pool::{POLL_MS, Verdict, Verdicts};
 use veilpay_protocol::gateway::{ProblemKind, Stage};
 use veilpay_protocol::stream::{Refused, Want};
@@ -256,12 +260,14 @@ fn gas_that_is_saved_up_for_a_wide_request_holds_up_none_whose_turn_comes_before
 #[test]
 fn a_stranger_who_looks_in_while_a_reader_asks_again_frees_none_of_its_savings() {
     // One look has a later turn than the reader. The other has an earlier one, and costs just more than is there.
-    let is_served = [(14, 32), (12, 3)].map(|(contract, handles)| {
+    // That one is owed its turn for a minute, since it might be an honest reader's.
+    let is_served = [(14, 32, 0), (12, 3, 60_000)].map(|(contract, handles, owed_ms)| {
         let mut world = World::new();
         world.pool.on_funds(POOR_WEI / 2, 1);
         ask_under(&mut world, 10, 32);
         let early = ask_under(&mut world, 12, 4);
         world.pool.close(early);
+        skip(&mut world, 60_000);
         let honest = ask_under(&mut world, 11, 4);
         // Only the first of these has its turn before the reader.
         let [_, late] = [(); 2].map(|()| ask_under(&mut world, 13, 1));
@@ -277,14 +283,13 @@ fn a_stranger_who_looks_in_while_a_reader_asks_again_frees_none_of_its_savings()
 
         let honest = ask_under(&mut world, 11, 4);
         world.pool.on_funds(POOR_WEI / 2 + 1_200_000, 1);
+        world.pass(owed_ms);
         world.submitted() == [honest]
     });
     assert_eq!(is_served, [true; 2]);
 }
 
-/// Known issue: poor-gateway-lockout
 #[test]
-#[should_panic(expected = "served in two days: [false, false]")]
 fn a_stranger_who_stands_first_and_spends_between_a_readers_calls_does_not_starve_it() {
     const HOUR_MS: u64 = 3_600_000;
     let mut world = World::new();
@@ -321,4 +326,130 @@ fn a_stranger_who_stands_first_and_spends_between_a_readers_calls_does_not_starv
         })
     });
     assert!(is_served == [true; 2], "served in two days: {is_served:?}");
+}
+
+/// Lets so much time pass in one step.
+fn skip(world: &mut World, ms: u64) {
+    world.now_ms += ms - POLL_MS;
+    world.pass(POLL_MS);
+}
+
+#[test]
+fn a_turn_that_comes_while_its_reader_is_away_is_kept_for_a_minute_and_for_no_wider_request() {
+    for (away_ms, handles, is_owed) in [(50_000, 4, true), (50_000, 5, false), (60_000, 4, false)] {
+        let mut world = World::new();
+        world.pool.on_funds(POOR_WEI / 2, 1);
+        ask_under(&mut world, 10, 32);
+        let (first, next) = (ask_under(&mut world, 11, 4), ask_under(&mut world, 12, 4));
+        assert_eq!(world.submitted().len(), 1);
+
+        world.pool.close(first);
+        world.pool.on_funds(POOR_WEI / 2 + 500_000, 1);
+        assert_eq!(world.submitted(), [] as [RequestId; 0]);
+        skip(&mut world, away_ms);
+        let again = ask_under(&mut world, 11, handles);
+        skip(&mut world, 10_000);
+        assert_eq!(world.submitted(), [if is_owed { again } else { next }]);
+    }
+}
+
+#[test]
+fn a_turn_that_is_owed_outlasts_a_rise_in_the_price_and_holds_nobody_up_if_it_can_never_be_paid() {
+    for (price_wei, is_payable) in [(2, true), (8, false)] {
+        let mut world = World::new();
+        world.pool.on_funds(POOR_WEI / 2, 1);
+        ask_under(&mut world, 10, 32);
+        let first = ask_under(&mut world, 11, 4);
+        world.pool.close(first);
+        world.pool.on_funds(POOR_WEI / 2 + 500_000, 1);
+        assert_eq!(world.submitted().len(), 1);
+
+        world.pool.on_funds(POOR_WEI / 2 + 500_000, price_wei);
+        let (again, small) = (ask_under(&mut world, 11, 4), ask_under(&mut world, 12, 1));
+        let first_paid = (0..24).find_map(|_| {
+            skip(&mut world, 3_600_000);
+            world.pool.on_funds(POOR_WEI / 2 + 500_000, price_wei);
+            world.submitted().first().copied()
+        });
+        assert_eq!(first_paid, Some(if is_payable { again } else { small }));
+    }
+}
+
+/// The gateway learns of its money only while the reader is away, as if the stranger could hit every gap.
+#[test]
+fn however_a_stranger_comes_and_goes_a_reader_waits_one_round_and_the_tenth_is_kept() {
+    const CONTRACTS: u8 = 3;
+    const CALL_MS: u64 = 3 * 3_600_000;
+    // With its batch, and for the most handles that anyone asks for here.
+    const WIDEST_GAS: u64 = 256_400;
+    const PART_WEI: u64 = POOR_WEI as u64 / 10;
+    // Each contract has two flows. Either may be owed a turn, have an old place, and then cost what the reader does.
+    const FLOW_GAS: u64 = 4 * WIDEST_GAS;
+    let ask = |world: &mut World, contract: u8, handles| {
+        let call = world.sign(&reader(), &vec![handle(1); handles], |it| it);
+        let id = world.call(&call);
+        world.screen(revocable(Grantor { account: [contract; 20].into(), has_quota: false }));
+        skip(world, 2_000);
+        id
+    };
+    let refill_wei = |ms| PART_WEI * ms / 86_400_000;
+    let longest_ms = CALL_MS * (2 + (2 * u64::from(CONTRACTS) * FLOW_GAS + WIDEST_GAS) / refill_wei(CALL_MS));
+
+    for seed in 0..20 {
+        let (mut world, mut random) = (World::new(), StdRng::seed_from_u64(seed));
+        world.pool.on_funds(POOR_WEI, 1);
+        let handles = random.gen_range(1..=8);
+        let (mut flows, mut open, mut passed) = (HashMap::new(), Vec::new(), HashMap::<_, u64>::new());
+        let (mut since_ms, mut spent_wei, mut is_served) = (0, 0, true);
+        for _ in 0..100 {
+            if std::mem::take(&mut is_served) {
+                (since_ms, passed) = (world.now_ms, HashMap::new());
+            }
+            let honest = ask(&mut world, 9, handles);
+            // It is away for less than a minute.
+            let (leaves_at, steps) = (random.gen_range(1..6), random.gen_range(6..20));
+            for step in 0..steps {
+                if step == leaves_at {
+                    skip(&mut world, CALL_MS);
+                    world.pool.close(honest);
+                }
+                match random.gen_range(0..5) {
+                    0 | 1 => {
+                        let (contract, handles) =
+                            (10 + random.gen_range(0..CONTRACTS), random.gen_range(1..=8));
+                        let id = ask(&mut world, contract, handles);
+                        flows.insert(id, (contract, handles == 1));
+                        open.push(id);
+                    }
+                    2 | 3 if !open.is_empty() => {
+                        world.pool.close(open.swap_remove(random.gen_range(0..open.len())));
+                    }
+                    _ => {}
+                }
+                if step == (leaves_at + steps) / 2 {
+                    world.pool.on_funds(POOR_WEI, 1);
+                }
+                world.pass(POLL_MS);
+                for batch in std::mem::take(&mut world.batches) {
+                    spent_wei += batch.gas;
+                    for signed in &batch.requests {
+                        let id = signed.request.id(&world.network);
+                        open.retain(|&it| it != id);
+                        is_served |= id == honest;
+                        if let Some(&flow) = flows.get(&id).filter(|_| !is_served) {
+                            *passed.entry(flow).or_default() +=
+                                90_000 + 20_000 * signed.request.handles.len() as u64;
+                        }
+                    }
+                }
+                assert!(passed.values().all(|&gas| gas <= FLOW_GAS), "seed {seed}: {passed:?} went first");
+                assert!(world.now_ms - since_ms <= longest_ms, "seed {seed}: the reader still waits");
+                assert!(
+                    spent_wei <= PART_WEI + refill_wei(world.now_ms),
+                    "seed {seed}: {spent_wei} wei spent"
+                );
+            }
+            assert_eq!(world.refusal(honest), None);
+        }
+    }
 }
