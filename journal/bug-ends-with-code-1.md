@@ -45,6 +45,7 @@ A fourth review judged the undoing of code 3, by reading, and agrees with it. Co
 But that rests on the service manager, and the advice for systemd had a gap. By its documented defaults it restarts after 100 ms, and gives up after five starts in 10 s, which a taken port would use up at once. operating.md now adds `RestartSec=5`. That was not run under systemd.
 The review also weighed having a node wait for its port, and rejected it. `veilpay up` and the fault tests ask the port whether a node is ready, so whatever holds the port would answer for it. The end of the process is their only sign of that, and without it they would wait five minutes, or call the node ready.
 
-The same review wrote the fix that keeps signals pending. That fix has not yet been attacked.
+The same review wrote the fix that keeps signals pending, and ran 1,000 operators by a script. Each got SIGTERM or SIGINT within 40 ms of the end of its pause, or was frozen across it. Every thread had both blocked, no operator went on, and none died of the signal.
+964 ended with code 0, and 36 with 1. The 14 of those whose logs were read had met their disk's error again as they were stopping, and reported it, as an operator did before. Nobody else has attacked that fix yet.
 
 **Commits.** 70b265a, 990bd17, 4f3c861.
