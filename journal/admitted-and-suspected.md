@@ -99,6 +99,7 @@ The admitted limits have numbers.
 | Command line | `dismiss`, `abandon`, `revoke` and `create` exit 6 if a read fails after their change. | **Fixed**: [down-after-done](bug-down-after-done.md). Only read. |
 | Command line | The worker's page shows credit during instalments. | **Fixed**: [headroom-without-credit](bug-headroom-without-credit.md). The command line's test was run again, and the page was only read. |
 | Contracts | `Veil.sol`, `Quotas`, `Loans`, `Committees`, `Checkpoints`, `KeyGeneration` and `Tally` may give a wrong value or another's handle, accept a wrong checkpoint, or let a stranger stop them. | **Not shown.** Read: the memory and encoding of programs, the arithmetic of `normalize` and of quotas, forged or stale loans and debts, repeated or misplaced signers, replays across contracts and attempts, and running ahead of the factory. Run once: a tally of 1,024 closes, a stranger cannot use, lend, keep or recall its total, and a loan ends with a call that reverts. |
+| Contracts, cipher and protocol | The executor, Rust and the SDK may disagree on a program, an input or a share. A proof or a signature may hold where it should not. | **Not shown.** An independent review read the core contracts, the cipher and the signed messages, and the SDK's range prover for its blinding. Run once: the executor took 1,613 of 2,500 random programs, some of them damaged. Rust decoded each and derived the same 9,125 handles. Their last results opened to the values of plain arithmetic, in 1,610 reads under five committees of 1 to 64 key nodes. The SDK agreed on the 865 that it was given, and named the spoiled share in 252 of them. Both gave one verdict on each of 1,290 inputs, of which 1,266 were cut, padded, of another width or had a word changed. Sixteen fuzz tests of the core contracts passed 10,000 runs each. There is still no security proof, and the libraries were not reviewed. |
 | Documents | The SDK's README had users install its folder, which npm links, so that a project had two copies of viem. | **Fixed** in that page, which now packs the SDK. Run by hand, with no test, since the command needs a package registry. With two copies, no `VeilError` was the project's `BaseError`, and `getFinalHash` threw on anvil through the project's own transport. With one, both were right. The contract guide links the repository's viem, and was not affected. |
 | Command line | 24 places where a document weakens a promise were read, and not attacked. | Each has its own verdict, as W1 to W24. |
 
