@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the pages and the local network.
+
 **How it showed.** A firm without bonuses abandoned a run half paid. The page said only that an earlier run had paid the file, as it does every month, and `--again` skipped every check.
 
 **Cause.** Both clients stopped at the first doubt, and one answer waived them all.

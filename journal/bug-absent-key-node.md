@@ -2,6 +2,8 @@
 
 **State:** open
 
+**Found by.** The project's own documents admitted it, and the independent reviews of b897c52 [listed it](admitted-and-suspected.md).
+
 **How it showed.** An independent review started a network without one key node, and there was no key after 180 s. The threat model admitted it. It breaks the promise that up to four key nodes that are down change nothing (R9).
 Nothing is at stake yet, so the network can be deployed again without that node.
 

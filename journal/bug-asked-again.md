@@ -1,6 +1,8 @@
 # asked-again: the checker let one outcome stand for every time that a public value was asked for
 **State:** fixed
 
+**Found by.** An independent review of the fix of [wrong-root](bug-wrong-root.md).
+
 **How it showed.** An independent review wrote three histories that passed as clean. In one, a request was rightly denied, made again and never answered. In one, it was answered, made again and not answered. In one, it was wrongly denied, and answered at the second try.
 
 **Cause.** The checker kept one outcome for each request's id. Since the fix of [public-lockout](bug-public-lockout.md), every request for a public value has the same id.

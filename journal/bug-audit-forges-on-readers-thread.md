@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The check of the promises (the audit, seed 55001).
+
 **How it showed.** Seed 55001 of the audit failed `named` on `2fbb179`. No reader named a lying key node within the 6 s in which one was needed, and the first naming came after 24 s.
 In the act with four lying key nodes, reads took 16 to 31 s from their ninth answer to their end, against 0.3 s before it.
 

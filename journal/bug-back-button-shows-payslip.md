@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the pages and the local network.
+
 **How it showed.** A worker opened a payslip and went to another site. The Back button restored the page, signed in and with every line in the clear.
 
 **Cause.** Browsers keep a page that is left, with its memory, and nothing handled `pagehide`.

@@ -1,6 +1,8 @@
 # bad-table-exit-code: a mistake in a node's configuration ended it with 1, not 3
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the pages and the local network.
+
 **How it showed.** With `slotz = 96` in its table, a node exited with 1, so a service manager restarted it for ever.
 
 **Cause.** Only errors from loading the common part of `node.toml` gave 3. A role reads the rest later.

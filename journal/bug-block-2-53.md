@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the gateways and read clients.
+
 **How it showed.** A key node answered each request at once with junk that named block 2^53. `decrypt` ended after its whole deadline with "No gateway is giving a usable answer".
 
 **Cause.** A gateway passes on the block that a key node names. The SDK demanded a safe integer of every share, and so threw away the whole line, with the honest answers in it.

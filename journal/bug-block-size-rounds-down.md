@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of the fix of [stranger-backlog](bug-stranger-backlog.md).
+
 **How it showed.** A review of [stranger-backlog](bug-stranger-backlog.md) saw it in the code. In a test, strangers had a key node read 405 MB of 1 MB blocks in a minute, where their budget allows 272. With blocks of just under 2 MB it would be twice that.
 
 **Cause.** A block was charged once more for each whole 2 MB, and what was left over was free.

@@ -2,6 +2,8 @@
 
 **State:** partly fixed
 
+**Found by.** The project's own documents admitted it, and the independent reviews of b897c52 [listed it](admitted-and-suspected.md).
+
 **How it showed.** docs/key-nodes.md admitted it, against the promise that a wrong vote is kept as evidence (R10). In a test, an operator voted wrongly before anyone else, and then sent 4,096 other votes. The key node counted the wrong vote and had no exhibit.
 A cheaper way was found too: an operator that replaced its wrong vote with the right one before the quorum formed was not even counted. Neither could get a wrong value accepted.
 

@@ -1,6 +1,8 @@
 # call-memory: one free `eth_call` of six bytes took 560 MB
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** It was found while working out what the ledger's threads can hold. A loop of empty logs took a node from 25 to 560 MB, and contracts that create each other took it to 430. Up to 16 such calls ran at once.
 
 **Cause.** Only gas bounded a call's memory, and a call gets a billion gas for nothing.

@@ -1,6 +1,8 @@
 # caller-memory: one anonymous caller took a ledger node past 4 GB, in six ways
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the bundled ledger.
+
 **How it showed.** With results that wait in a batch, unread WebSocket replies, silent streams, a huge `id`, millions of parameters, or unfinished WebSocket messages.
 
 **Cause.** The ledger had a budget of its own, which counted only the finished part of a batch. Nothing counted what a request becomes when it is parsed.

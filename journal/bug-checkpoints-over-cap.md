@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A search for other forms of [osaka-gas-cap](bug-osaka-gas-cap.md). Who made it is not recorded.
+
 **How it showed.** It was found by reading, in a search for other forms of [osaka-gas-cap](bug-osaka-gas-cap.md). An operator puts up to 32 checkpoints in a transaction. With a quorum of 24 that declares 17.3 million gas, and the cap is 16.7 million. Such a ledger refuses the transaction, and the operator later takes the same 32 again (D11). No network of that size was run.
 
 **Cause.** The count was fixed, and the gas for each checkpoint grows with the quorum.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of the fix of [search-outlives-timeout](bug-search-outlives-timeout.md).
+
 **How it showed.** The SDK read the ledger through a wallet that did not answer. A client's first `decrypt` with a `timeoutMs` of 50 never ended, against promise C6 and against "a read has one deadline".
 `proveHandle` did not end at its `signal` when the wallet fell silent over the proof, and `waitForReceipt` did not end at its time-out.
 

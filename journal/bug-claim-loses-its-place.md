@@ -1,6 +1,8 @@
 # claim-loses-its-place: a stranger at a worker's address kept its advance from being signed
 **State:** fixed
 
+**Found by.** An independent review of the fix of [public-lockout](bug-public-lockout.md).
+
 **How it showed.** A stranger at the reader's own address kept 10,000 true claims open for a public value. On real processes, with one gateway, the reader's claim was not signed in 100 s, while 36,258 of the stranger's were. It ended with `TooFewKeyNodes`, though every key node was up.
 That breaks promise R17, by which a bound costs time and never an answer. With 3,000 claims it took 6.7 s.
 

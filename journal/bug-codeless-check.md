@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** By reading, and then in a test. A gateway answered `decryptPublic` with no signatures at all, and the SDK's check of them reached a backend that had stopped before the contracts were deployed. The SDK returned them as the key nodes' word. The value was right, but a contract would have refused the transaction that carried them.
 
 **Cause.** `checkSignatures` returns nothing, and says yes by not reverting. A call to an address without code does the same.

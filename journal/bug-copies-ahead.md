@@ -1,6 +1,8 @@
 # copies-ahead: copies of one payslip's call stood ahead of everyone else's answers
 **State:** fixed
 
+**Found by.** The project's own documents admitted it, and the independent reviews of b897c52 [listed it](admitted-and-suspected.md).
+
 **How it showed.** It was admitted that a caller who holds many copies of one call slows payslips. In the test, another address's answer left only after those of 1,006 of 2,000 copies. Any worker or gateway has such a call. This broke promise R18.
 
 **Cause.** A payslip's answer needs no turn, and it wakes every caller of the request at once.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review.
+
 **How it showed.** An independent review paid a worker in one run and somebody else in the next, as a clerk does for a latecomer. It then chose a corrected file with the first worker. The page said only "Start run 4. Pays 2 workers a salary and a bonus", with that choice already made. One click would have paid the salary again.
 
 **Cause.** In a firm that names no period, a changed file cannot be told from next month's, so a person must say which it is. On the command line the clerk does that by typing a new number. The page chooses the number itself, and relies on a sentence that says who was paid before, and when. That sentence looked only at the latest run.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the gateways and read clients.
+
 **How it showed.** Each bad line had 1.3 million empty ciphertexts, and junk in the name of all 13 key nodes. The value was right, but late.
 
 **Cause.** The client copied and hashed every ciphertext once for each share, and read no other gateway meanwhile.

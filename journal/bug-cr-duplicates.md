@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at payroll and the contracts.
+
 **How it showed.** A Macintosh CSV gave one worker bonuses of $100 and $900. `pay` exited 0, the $900 was not paid, and the run could never be finished.
 
 **Cause.** Duplicates were found by their line numbers, and the CSV reader counted only line feeds, so every line was number 1.

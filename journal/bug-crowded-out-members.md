@@ -1,6 +1,8 @@
 # crowded-out-members: strangers' idle connections at the followers stopped blocks
 **State:** fixed
 
+**Found by.** An independent review of the fix of [dripped-body](bug-dripped-body.md).
+
 **How it showed.** An independent review opened idle connections to the two followers of a ledger with 16 MB of room, from the replicas' own address, and then from 1,000 others. In 25 s the leader made 3 and 4 blocks of 125.
 
 **Cause.** [The account](bug-dripped-body.md) knew only addresses. A replica was refused with a stranger at its address, and among many small strangers it was the hog. Seats at operators and key nodes were treated alike.

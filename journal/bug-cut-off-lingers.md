@@ -1,6 +1,8 @@
 # cut-off-lingers: WebSockets that were cut off kept their room, and one address shut everyone out of a ledger node
 **State:** fixed
 
+**Found by.** An independent review of the fix of [dripped-body](bug-dripped-body.md).
+
 **How it showed.** An independent review of [the account](bug-dripped-body.md) filled a node from one address with 70 WebSockets whose calls loop. Once other callers had had them all cut off,
 the node refused every address until the calls ended. A longer queue would have made that last longer.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The check of the promises (payroll under faults, seed 51009).
+
 **How it showed.** In payroll under faults, seed 51009, one bit of a key node's `finalized.json` was flipped. At each of its next 12 starts it exited with code 7, "the ledger rewrote finalized block 718", and gave two hashes that differ in one digit.
 A service manager is told not to restart a node after that code, and its owner is told to distrust the ledger. It breaks D1 and D2.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the benchmark's checker.
+
 **How it showed.** A flipped bit in the length of a frame hid three frames, and `leaked` went from 1 to 0 with no note.
 
 **Cause.** A length that reached past the end of the file was taken for a torn last frame, and torn frames were skipped in silence.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the pages and the local network.
+
 **How it showed.** The ledger was frozen, and after 75 s the badge was still green.
 
 **Cause.** The verdict asked only which nodes said that they were ready.

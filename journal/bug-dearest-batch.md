@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Independent reviews of the fixes of [kept-list-hash](bug-kept-list-hash.md) and [out-of-gas-as-refusal](bug-out-of-gas-as-refusal.md).
+
 **How it showed.** An independent review paid 25 workers, the default batch, with all that makes a payment dear: an instalment, a new year, a new group of runs, a period's second run, and unrecorded best-effort work under every operand. That took 16,835,778 gas, and the client allowed 16,325,000. `pay` would have said to run it again, which cannot help. This was run on the contracts, and not through the command line.
 
 **Cause.** The limit was a sum of two cases that were measured apart. Periods and best-effort work were in neither.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The check of the promises (the audit, seed 55001).
+
 **How it showed.** Seed 55001 of the audit failed `answered` on `b9769ec`. During the act with lying key nodes and gateways, the readers had a backlog. From then on 477 reads waited over 40 s after their ninth answer,
 while newer ones were opened. When the load stopped, two minutes later, they ended newest first, and 26 had timed out after 150 s. That breaks R11, by which bad gateways cost only time.
 

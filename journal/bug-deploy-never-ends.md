@@ -1,6 +1,8 @@
 # deploy-never-ends: `veilpay deploy` waited for ever, and `fund` and `quota` gave the wrong exit codes
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** Reading docs/chain.md against the code showed that its rules for time-outs and exit codes did not hold for the commands outside payroll.
 
 - With the ledger stopped during `veilpay deploy`, the command was still waiting after 150 s, and had no `--timeout`. That broke promise C6.

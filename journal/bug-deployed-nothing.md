@@ -1,6 +1,8 @@
 # deployed-nothing: after a reorganization, `veilpay deploy` said "Deployed" and had created no contract
 **State:** fixed
 
+**Found by.** An independent review of the fix of [deploy-never-ends](bug-deploy-never-ends.md).
+
 **How it showed.** An independent review found it by reading, and showed it with a test. A reorganization dropped the factory, and another transaction of the deployer's account took its nonce.
 The command exited 0, and wrote a network file whose addresses held no code.
 

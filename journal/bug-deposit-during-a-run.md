@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** An employer deposited $5,000 and paid run 1. Within the hour it began run 2, which was interrupted, and deposited $5,000 again without a reference. `fund` exited 0, and added nothing. Y8 promises exit 3 once a pay has followed.
 
 **Cause.** An unfinished run does not count as a pay, so that a script which funds and then pays can start over. But the client then forgot the earlier runs too.

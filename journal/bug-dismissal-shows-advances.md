@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of the fix of [employer-reads-advance](bug-employer-reads-advance.md).
+
 **How it showed.** The threat model said that reading a debt by a dismissal costs the whole of it. In an independent review Ann drew $612.34. The employer proved that a pay covers 99.99% of her limit, paid her, dismissed her, closed the debt and hired her again. It lost six cents, and the debt that it read was exactly a ten-thousandth of her advances. A rise of the rates by a basis point, sent without proofs, left as little.
 
 **Cause.** An instalment is a public share of all that was drawn, since the cipher cannot compare. What is left is therefore a public share too, and the employer chooses it. A dismissal charges the debt to the treasury (Y16), which the employer can open (Y11).

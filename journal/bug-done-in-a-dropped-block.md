@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The author of the fix of [stale-backend-refuses](bug-stale-backend-refuses.md).
+
 **How it showed.** While mending [stale-backend-refuses](bug-stale-backend-refuses.md), and then with real nodes. The first try of `payroll fund` was held up, and landed just as its repeat was about to send. A reorganization then dropped it.
 The repeat exited 4 with "the contract refused: that was done in block …", though no deposit was made and nobody would send it again. That breaks C5. By reading, `advance`, `dismiss`, `year`, `abandon` and `close-debt` share the code.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the command line under faults, suspected it from the code.
+
 **How it showed.** With every read failing once the transaction was sent, each of them reported that error, which tells a script that nothing happened.
 
 **Cause.** Each reads the ledger once more after its change is final, for its report or to see whether more is left.

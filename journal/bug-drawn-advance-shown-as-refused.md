@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the pages and the local network.
+
 **How it showed.** A stranger sent the settlement first, and the page said "The contract refused the transaction". Or the worker declined the wallet's second prompt, a stranger settled, and the page said "User rejected the request". Both times the worker owed the money.
 
 **Cause.** Anyone can settle a request, but the page judged the advance by the fate of its own transaction.

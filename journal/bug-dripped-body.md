@@ -1,6 +1,8 @@
 # dripped-body: a body sent byte by byte cost any node 4 KB for each byte
 **State:** fixed
 
+**Found by.** Independent reviews of b897c52, which looked at the gateways and read clients; and at the key nodes, streams and chain client.
+
 **How it showed.** 200 KB, sent a byte at a time, added over 700 MB to a gateway, a ledger node, a key node or an operator. Tiny HTTP/2 frames and unfinished HTTP/1 headers did the same.
 
 **Cause.** The limits counted what was declared, and not what was held. Each byte was a slice that kept a whole read buffer alive, and connections, headers and streams cost nothing.

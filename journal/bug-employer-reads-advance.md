@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at payroll and the contracts.
+
 **How it showed.** Ann drew $1,234.56. After a pay at a salary of $32, which repays one percent of the debt, `payroll totals` printed 12.3456 as repaid. An auditor saw the same.
 
 **Cause.** The run's total took the net after repayment, and the employer knows every other term of it.

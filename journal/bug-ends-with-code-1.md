@@ -1,6 +1,8 @@
 # ends-with-code-1: a node could end by itself with code 1, where D1 allows only 3 and 7
 **State:** partly fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** The documents said that an operator ends with code 1 if its store is damaged twice or cannot be read. A test showed it for a store that could not be deleted. Any node also ends with 1 if its port is taken.
 
 **Cause.** operating.md has a service manager restart a node after any code but 3 and 7, and the nodes left every failure that may pass to that manager. D1 asks for more than its source does.

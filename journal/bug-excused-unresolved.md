@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the benchmark's checker, suspected it.
+
 **How it showed.** An independent review suspected it from the code. A history that ended without a quorum of any one role reported unaccepted handles as `delayed`.
 
 **Cause.** One flag stood for every quorum, though accepting a handle takes only operators and the ledger.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the key nodes, streams and chain client.
+
 **How it showed.** Three replicas stood behind proxies that say 502 when theirs is down. One was killed, and up to half of the nodes stopped following the ledger for good.
 
 **Cause.** Only status 503 counted as a replica's failure. Whatever else began to arrive kept the client where it was.

@@ -1,6 +1,8 @@
 # few-peers-read-all: an operator that few peers answered read the whole ledger before it voted
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** With six claims, on a ledger of 10,000 blocks, the survey chose block 5, where the operator's disk ended. Ten bad seconds at its start thus made its return as long as the history, against O7.
 
 **Cause.** Without seven claims it fell back on its own disk. Yet any final block is a safe start, since every skipped block is read in the end.

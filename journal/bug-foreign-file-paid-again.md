@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** A bonus file was paid with a key that the next session does not have. After one run for somebody else, the same file was paid again with no question.
 
 **Cause.** Such a run's fingerprint says nothing, and the clients asked only if it was the latest run.

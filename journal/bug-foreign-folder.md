@@ -1,6 +1,8 @@
 # foreign-folder: an operator took another network's data folder for its own, and signed that network's roots
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the operators.
+
 **How it showed.** Two networks shared a ledger, and an operator moved from one to the other with its folder. It reported `complete`, gave no vote on a recorded value, and signed an old root for the new `Checkpoints` contract.
 
 **Cause.** Nothing in the folder named its network.

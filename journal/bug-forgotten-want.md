@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the benchmark's checker.
+
 **How it showed.** A granted request that was answered 62 s after its cancellation was reported as leaked. One run on an overloaded machine reported 2,440 of these.
 
 **Cause.** The front forgot a cancelled want after 30 to 60 s, and then judged its answer as one for a request on the ledger. A key node can hold a queued answer for any time.

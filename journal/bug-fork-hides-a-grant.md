@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** [A reading of how the clients treat errors](admitted-and-suspected.md). Who made it is not recorded.
+
 **How it showed.** By reading, and then in tests of both clients. A reader named no lists. One search for them reached a backend that had stopped on an abandoned fork, in which the grant was missing. The client searched the rest of the ledger, and said `Denied`. That breaks C5 and L19.
 
 **Cause.** The search named its blocks by height, and such a backend answers for every height that it has.

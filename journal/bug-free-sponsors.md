@@ -1,6 +1,8 @@
 # free-sponsors: where anyone's work is covered, a stranger can hold up payslips
 **State:** open
 
+**Found by.** The project's own documents admitted it, and the independent reviews of b897c52 [listed it](admitted-and-suspected.md).
+
 **How it showed.** The documents admitted it, against "nobody can hold up a payslip", which names no condition. It takes a network with no registrar, or with one that grants on request. In the engine, each of a stranger's accounts marks one value and asks for it, and a later payslip waits for them all.
 By reading, enough of such work also fills an operator's 3.6 GB, and it then reads further blocks only as that drains. No answer is wrong.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at payroll and the contracts.
+
 **How it showed.** With a salary of $4,200, a limit of $500 and a debt of $100, the state tax rose from 5% to 5.1%. The pay repaid $99.84, and every advance was refused until the pay after.
 
 **Cause.** The contract knew only that the limit had fitted the old rates, and scaled the repayment down to be safe.

@@ -1,6 +1,8 @@
 # full-disk: a lone node whose disk filled exited, and one that started on a full disk ignored SIGTERM
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the bundled ledger.
+
 **How it showed.** When a write to the index failed with ENOSPC, the node exited, though it promises to serve reads and resume. One that waited for room at its start could not be stopped.
 
 **Cause.** The index takes no write after one has failed, so that error was fatal. Signals were caught, but heard only once the start was over.

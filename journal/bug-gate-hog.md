@@ -1,6 +1,8 @@
 # gate-hog: one address could fill a gateway's gate, and delay or keep out every read but payslips
 **State:** fixed
 
+**Found by.** The project's own documents admitted it, and the independent reviews of b897c52 [listed it](admitted-and-suspected.md).
+
 **How it showed.** It was admitted that the gate knows no tenants. Forged calls cost nothing, so one address could take all 131,072 places. Every other statement then waited behind them, or was refused. This broke promise R19.
 
 **Cause.** The gate had one queue, in the order of arrival, and refused whoever came when it was full.

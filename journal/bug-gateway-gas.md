@@ -1,6 +1,8 @@
 # gateway-gas: a stranger with no account could spend all of a gateway's gas
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the faults that the documents admitted.
+
 **How it showed.** 200 requests for one public handle, from fresh keys and padded with lists, cost a gateway 269M gas. On anvil it lost an ether in 45 s, and advances then failed.
 
 **Cause.** A request for a public handle was paid from the budget of its publisher's class, 600M gas a second, and anyone could make up any number of them.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the key nodes, streams and chain client.
+
 **How it showed.** A gateway gave one request of a payslip its answer, gave the other its answer when the reader hung up on the first, and timed the second hang-up. With the SDK on its default engine, it told a pay of $4,000,000 from one of $4,000 in 40 reads of 40.
 
 **Cause.** Decoding stopped when it found the value, so it took longer for a larger one. Whatever waited for it could be timed: another request, another read, or the application's next step.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the command line under faults.
+
 **How it showed.** `veilpay advance` offered money to a dismissed worker and to one who repaid in instalments, and then refused $1. The page did so during instalments.
 
 **Cause.** The clients showed the limit less the debt, and only `requestAdvance` knew the other conditions.

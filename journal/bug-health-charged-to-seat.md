@@ -1,6 +1,8 @@
 # health-charged-to-seat: a stranger's calls on a shared connection counted as a member's
 **State:** fixed
 
+**Found by.** An independent review of the fix of [crowded-out-members](bug-crowded-out-members.md).
+
 **How it showed.** A proxy's connection carries a seat's call, and then a stranger's to `/healthz`, `/readyz` or `/metrics`. What the stranger made the node hold stayed in the seat's account. An independent review saw it by reading, and a test then showed it.
 The ledger did the same for a path that it does not know.
 

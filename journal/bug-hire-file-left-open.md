@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the pages and the local network.
+
 **How it showed.** A worker who was dismissed while a hire file lay open was hired again at the file's salary. One whom another file hired meanwhile was reported as hired on this file's terms.
 
 **Cause.** The page hired whoever of the file was not employed when it sent, and reported the counts of the review.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the command line under faults.
+
 **How it showed.** Of two equal `hire` commands, the later said "already works for this firm".
 
 **Cause.** It did not look at the final state again after the refusal.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at payroll and the contracts.
+
 **How it showed.** With one call held up until a dismissal was final, `hire` exited 0, and the worker had a salary and credit again.
 
 **Cause.** The check for dismissed workers and the choice of whom to hire were two reads, and the contract hired anyone who was not employed.

@@ -2,6 +2,8 @@
 
 **State:** partly fixed
 
+**Found by.** An independent review of the fix of [fork-hides-a-grant](bug-fork-hides-a-grant.md).
+
 **How it showed.** An independent review gave both clients a ledger whose head stands still. In the Rust client an allowed reader who named no lists timed out. In the SDK a stranger timed out where it should have been denied, and was denied once a block came. No verdict is false, but promise D11 covers chains that make a block only for a transaction. The bundled ledger makes empty blocks, and so is not affected. Neither is an allowed read that names its lists or needs none.
 
 **Cause.** Since the second repair of [fork-hides-a-grant](bug-fork-hides-a-grant.md), a denial must hold in a higher block too, and a search for lists began only after such a denial.

@@ -1,6 +1,8 @@
 # index-gap: a ready node served an index with a hole, and ran a final transaction twice
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the bundled ledger.
+
 **How it showed.** Final blocks were `null`, what they wrote was gone, and nonces fell back. It took one flipped bit in a journal, or tables that were older than the journals, or a power cut soon after the first start.
 
 **Cause.** The node believed the index's last block, and nothing checked the rows before it. The database has no checksum on a batch's sequence number, and does not notice a missing journal.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** [An earlier review of the read path](attacking-the-read-path.md), by reading.
+
 **How it showed.** [An earlier review](attacking-the-read-path.md) saw it in the code. An insider brings reads that a gateway takes for payslips, and a key node does not, while covered reads have a backlog.
 What followed depended on which of the gateway's streams was older. If it was the covered one, all 20 reads of another firm that the two nodes classed differently were shed.
 If it was the payslips' stream, the covered stream got no credit at all in 20 s, so no firm's statement reached the key node. Both break the promise that tenants take turns (R19).

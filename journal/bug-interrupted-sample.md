@@ -1,6 +1,8 @@
 # interrupted-sample: after a badly timed Ctrl-C, `up --sample` failed from then on
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the pages and the local network.
+
 **How it showed.** `up --sample` was interrupted while its pay waited for finality. The next one stopped the network, and asked for a `--reference` that `up` does not have.
 
 **Cause.** The sample's deposit had no reference, and an equal deposit without one is refused once a pay has followed.

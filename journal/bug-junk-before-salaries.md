@@ -1,6 +1,8 @@
 # junk-before-salaries: when no peer had the past, one cheap operation put all older junk ahead of every later salary
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the operators.
+
 **How it showed.** An old covered `neg` used the end of a best-effort chain of 20,000 links. After all operators were wiped, a payslip that had nothing to do with it took 501 s, and 12.5 s without the `neg`.
 
 **Cause.** Old blocks are held a page at a time, and a block left the page only when it was complete. That one waited for the junk, so the page stayed full and no later block was read.

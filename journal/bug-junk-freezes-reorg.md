@@ -1,6 +1,8 @@
 # junk-freezes-reorg: junk without a quota froze an operator for 15 to 29 s in a reorganization
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the operators.
+
 **How it showed.** A contract repeated one unfinished operation 37,000 times in the window, and 179,200 times in each of five blocks that were then dropped. The operator handed out no job for 15 s.
 
 **Cause.** The operation's node has an entry for each repeat in the window, and `revert` scanned them all for each repeat in the block.

@@ -1,6 +1,8 @@
 # junk-operands-first: a returning operator fetched the operands of junk before a salary
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the operators.
+
 **How it showed.** In the engine, best-effort work used four calls' worth of old values, and a covered operation then used a salary. All three peers were asked for the junk's operands, and none for the salary. Anyone can make that line as long as the window holds. This breaks Q6. An earlier trial on four real operators had lost 4.3 s in one run of two.
 
 **Cause.** `OperandFetcher` had one line, in the order of wanting.

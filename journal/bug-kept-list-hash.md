@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at payroll and the contracts.
+
 **How it showed.** A kept list stored 176 bits of its hash, where a handle has 200. Two lists with one hash let a contract keep its own results and recall anybody's handles. The width was measured; the attack was not run.
 
 **Cause.** The hash shared one slot with the list's debt.

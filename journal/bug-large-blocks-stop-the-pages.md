@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the pages and the local network.
+
 **How it showed.** An account sent 5.4 MB of zeros in each block. A pay and two advances ended with "It is not known whether this went through (HTTP response body exceeded the size limit.)".
 
 **Cause.** To notice that a wallet has replaced a transaction, viem fetches every new block whole, and it refuses a large reply.

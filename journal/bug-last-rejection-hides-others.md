@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** A run's first batch held a rejected bonus, and its sender did not stay to hear of it. The run was finished on the page, with a wallet that spoiled the last batch too. The page named only the second worker. The run was then complete, so nothing led the employer back to the first. The command line names both.
 
 **Cause.** The page looked at a run's earlier batches, and at the period's other runs, only after its last batch had passed. A rejection stopped it before that.

@@ -1,6 +1,8 @@
 # late-address: a request that started over waited behind the flood of whoever had brought it first
 **State:** fixed
 
+**Found by.** An independent review of the fix of [screening-lock-out](bug-screening-lock-out.md).
+
 **How it showed.** A flooder brought a reader's request first, and the reader joined it from another address after its admission. A reorganization then made it start over, and it was screened behind the flood. A review had seen this by reading.
 
 **Cause.** A request remembered only the addresses that brought it before it was admitted.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at payroll and the contracts.
+
 **How it showed.** A request that its worker had given up on was settled after twelve monthly pays.
 
 **Cause.** Anyone may bring the signatures, and only a change of headroom voided a request.

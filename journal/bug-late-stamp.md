@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the benchmark's checker.
+
 **How it showed.** One of three replicas replied in 0.9 s. A share that left 700 ms before its block was final passed as clean, with no note.
 
 **Cause.** The front waited up to a second for every replica, and later shares queued behind that wait. Nothing recorded how late a stamp was.

@@ -1,6 +1,8 @@
 # ledger-clock-jump: two seconds of a wrong clock on the ledger stopped every read
 **State:** partly fixed
 
+**Found by.** An independent review of b897c52, which looked at the key nodes, streams and chain client.
+
 **How it showed.** The ledger's clock was a day fast for 2 s. From then on every request had "expired", and restarting did not help.
 
 **Cause.** A timestamp could rise by any amount, and can never fall.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** [A reading of how the clients treat errors](admitted-and-suspected.md). Who made it is not recorded.
+
 **How it showed.** By reading every `catch` of the SDK, and then in a test. While the ledger failed, `decryptPublic` told `onFault` of each gateway that "the ledger did not accept its signatures", and moved it to the back.
 
 **Cause.** Any failure of the call to `checkSignatures` was taken for a refusal.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of the fix of [skipped-bonus-unchecked](bug-skipped-bonus-unchecked.md).
+
 **How it showed.** A program sent a batch with a bonus that the network rejects, and did not stay to see it. The run was abandoned, and its rest was paid from the same file. The command line exited 0, and the page said that the run was final. That breaks Y24.
 
 **Cause.** Both clients judged the earlier batches of the run that they finished, but not those of the runs whose workers they left out. It is another form of [skipped-bonus-unchecked](bug-skipped-bonus-unchecked.md).

@@ -1,6 +1,8 @@
 # liar-sets-pace: a liar with the only copy set the pace, at eight blocks a second
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the operators.
+
 **How it showed.** Only one peer had a history of 4,000 small blocks, and took 0.99 s for each round. A payslip waited 500 s with every slot idle, though computing it all takes under 2 s.
 
 **Cause.** Each round got a fresh second of slack, however little it brought.

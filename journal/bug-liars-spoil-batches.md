@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A replay of an audit. Who played it is not recorded.
+
 **How it showed.** A replay of an audit, in which every read met four liars that came one at a time, took 4.6 times the work of honest reads. At 11 reads a second the SDK fell 20 s behind. Every value was right, but up to four bad key nodes are promised to change nothing (R9).
 
 **Cause.** Both clients check nine shares as one batch. When that failed they checked all nine alone, dropped the wrong one, and put the next answer into a new batch unchecked. So each wrong answer cost 18 checks, and four cost 81 where an honest read has 9.

@@ -1,6 +1,8 @@
 # lone-log-end: a lone ledger whose log had lost its end started without a word, and replaced final blocks
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the faults that the documents admitted.
+
 **How it showed.** A transaction became final. The node stopped, and its log was zeroed from that record on, or cut there. The node started, and gave that height another hash.
 
 **Cause.** Any such end was taken for one torn record, and cut off. Nothing else recorded how long the log had been.

@@ -1,6 +1,8 @@
 # long-chain-places: one sponsor could keep every other's long sum serial
 **State:** fixed
 
+**Found by.** The project's own documents admitted it, and the independent reviews of b897c52 [listed it](admitted-and-suspected.md).
+
 **How it showed.** In the engine, one sponsor requested every link of a chain of 5,000 negations. Another's sum of 5,000 terms then took 25 s on 32 slots, where its limit alone is 8 s.
 
 **Cause.** All sponsors shared 256 places for chains that wait for a shortcut, and one budget of walking for each block, in the order of arrival.

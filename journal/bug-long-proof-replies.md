@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the key nodes, streams and chain client.
+
 **How it showed.** Six of 20 operators voted at once on handles in a backlog. Asked for proofs, each sent 30 MB and stalled. With 39 reads waiting, a key node grew by 2.5 GB.
 
 **Cause.** The key node began a call to each voter every second, whatever was under way, and let each reply have 32 MB.

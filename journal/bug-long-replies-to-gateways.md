@@ -1,6 +1,8 @@
 # long-replies-to-gateways: a bad node could make a gateway hold 32 MB for each look-up or claim
 **State:** fixed
 
+**Found by.** An independent review.
+
 **How it showed.** An independent review suspected it from the code. An operator that answers each look-up of a handle with 30 MB, and then stalls, shows it.
 
 **Cause.** Every reply from a peer could have 32 MB, and anyone can have a gateway make hundreds of calls at once.

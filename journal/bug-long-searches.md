@@ -1,6 +1,8 @@
 # long-searches: one connection's searches kept every other caller's waiting past its time-out
 **State:** fixed
 
+**Found by.** An independent review of the fix of [caller-memory](bug-caller-memory.md).
+
 **How it showed.** An independent review put 2.5 GB of empty logs on a real ledger node, and sent one batch of searches through all of them. A search of the first block, from another address, then waited for 17 s on a busy machine.
 The SDK gives up after 10 s, and the Rust client after 15 s. The pages list payslips by such searches. This broke promise L16.
 

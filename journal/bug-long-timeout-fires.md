@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** `decrypt` with a `timeoutMs` of 2^31 gave up after a millisecond. The Rust client takes such a time-out for a year, and the two are promised to behave alike (C15).
 
 **Cause.** JavaScript fires a timer at once if it is set for more than 2^31 - 1 ms, or for `Infinity`.

@@ -1,6 +1,8 @@
 # look-up-hog: one caller could take all of a gateway's look-ups of handles
 **State:** fixed
 
+**Found by.** The project's own documents admitted it, and the independent reviews of b897c52 [listed it](admitted-and-suspected.md).
+
 **How it showed.** It was admitted that all look-ups share 200 a second. A stranger who asked without a pause got them all, so `prove` and `waitForHandle` timed out for as long as it liked. This broke promise R17.
 
 **Cause.** Whoever came first took the next token, and everyone else was refused.

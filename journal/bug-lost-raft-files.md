@@ -1,6 +1,8 @@
 # lost-raft-files: a replica did not start without one of its consensus files, and three without any replaced final blocks
 **State:** fixed
 
+**Found by.** A search for other forms of [index-gap](bug-index-gap.md). Who made it is not recorded.
+
 **How it showed.** While looking for other forms of [index-gap](bug-index-gap.md). With `raft/state` lost, a replica exited at every start. With the files in `raft/` lost on all three, the one that lacked blocks
 could be elected, and it sealed others in their place. A replica also started on the `raft/` of another chain.
 

@@ -2,6 +2,8 @@
 
 **State:** open
 
+**Found by.** The project's own documents admitted it, and the independent reviews of b897c52 [listed it](admitted-and-suspected.md).
+
 **How it showed.** The threat model admitted it. If five key nodes lose their identity keys and every backup, eight shares remain, and nine are needed. The losses may be years apart, since no seat can be filled again in between.
 A stolen identity likewise stays hostile for good. A lost disk alone loses nothing, since the share is rebuilt from the identity and the ledger.
 

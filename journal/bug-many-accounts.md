@@ -1,6 +1,8 @@
 # many-accounts: one sender who split a little money among many accounts held up pay runs
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the faults that the documents admitted.
+
 **How it showed.** 240 accounts burned gas. A full pay batch that offered a million times their price waited 18 blocks.
 
 **Cause.** Each account had a share of the producer, accounts are free, and fees bought nothing.

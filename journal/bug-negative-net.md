@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at payroll and the contracts.
+
 **How it showed.** Ann drew $2,000. A program with the employer's key called `setSalary` with $420 and a share of 100%. Her net pay was −$1,736.24, and the debt counted as repaid. A limit above the net salary did the same.
 
 **Cause.** The contract cannot compare, and took the employer's word for what a pay covers.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** After run 1 was abandoned, one clerk paid a file of the unpaid workers as run 2, which stays in run 1's period. Another gave the same file and number with `--despite-run 1`, which asks for new pay. That exited 0, and paid nobody.
 
 **Cause.** It is a form of [other-periods-run](bug-other-periods-run.md) that its fix missed. A batch asks for a new period by naming its own run. The contract looked up the period of the run that was named, so that comparison always held. The command line noticed a rest only if it had left somebody out.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of the fix of [year-inside-run](bug-year-inside-run.md).
+
 **How it showed.** December's run was abandoned with one worker unpaid, and somebody who was not in its file was then paid for the open period. `payroll year` exited 0. A year cannot be taken back, so that worker's December could be booked only in the next one.
 No line of promises.md names this guard, but pages.md said that the command "refuses until its rest is paid", as the fix of [year-inside-run](bug-year-inside-run.md). That sentence had been weakened to match, and is now restored.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the benchmark's checker.
+
 **How it showed.** Every operator was watched, and shares left with no vote and no endorsement. The verdict was clean, with no note.
 
 **Cause.** The checker assumed that a checkpoint with no endorsement on record was older than the fronts.

@@ -1,6 +1,8 @@
 # no-room-ends-raw-receipts: after one overload of the ledger, a node never asked for raw receipts again
 **State:** fixed
 
+**Found by.** An independent review.
+
 **How it showed.** An independent review read what a client does when the ledger has no room for a reply, which a stranger can bring about. A test then showed that one such error made the client use `eth_getBlockReceipts` until it restarted.
 That form of a block that is full of empty logs has up to 0.6 GiB, and a client takes at most 512 MiB. So, by reading, such a block would then have stopped the node's follower until a restart.
 

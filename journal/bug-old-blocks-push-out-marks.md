@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The project's own documents admitted it, and the independent reviews of b897c52 [listed it](admitted-and-suspected.md).
+
 **How it showed.** [The journal](a-quarter-of-payday.md) admitted it. In a test, a bad gateway asked about old blocks and replayed old reads. The key node then no longer knew a payslip's grant or mark, though its block was the newest, and did not begin on it before finality.
 One that has lost only its mark is served as covered. That breaks the promise that nothing takes a payslip's place (R18).
 

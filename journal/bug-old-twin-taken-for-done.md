@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The author of the fix of [stale-backend-refuses](bug-stale-backend-refuses.md).
+
 **How it showed.** While mending [stale-backend-refuses](bug-stale-backend-refuses.md), and then on a real ledger. A backend had stopped just before an account's transaction. A new process made the same call again, on purpose.
 The sender reported it as final, with the receipt of the old one, and it never landed. That breaks C7 and L19. By reading, a second `dismiss` of a worker who had been hired again could so have exited 0, against C2.
 

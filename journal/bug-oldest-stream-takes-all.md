@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of the fix of [stranger-backlog](bug-stranger-backlog.md).
+
 **How it showed.** A review of [stranger-backlog](bug-stranger-backlog.md) saw it in the code. In a test, one stream kept asking about old blocks, and a later stream's one request was not answered.
 The same held for credit: beside a stream that replayed requests, a later one never got its first credit. Readers who go through a gateway were not affected by strangers.
 

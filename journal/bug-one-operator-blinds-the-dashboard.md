@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the pages and the local network.
+
 **How it showed.** An operator gave `"disagreements":{"0":"none"}` as part of its status, and the seven wrong votes that all key nodes reported were not shown. With an object in the place of a count, the page showed only "No gateway is answering".
 
 **Cause.** Gateways relay any JSON that a node gives as its status, and the page computed on it.

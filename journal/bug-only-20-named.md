@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at payroll and the contracts.
+
 **How it showed.** With 40 of 60 paid, the command named 20, and the only other way that it offered paid all 40 again.
 
 **Cause.** The list of a file's problems was cut at 20.

@@ -1,6 +1,8 @@
 # open-files: idle connections from one address made replicas exit
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the bundled ledger.
+
 **How it showed.** With 4,096 files allowed, 4,200 silent connections left a replica none for its log. Two exited, and blocks stopped.
 
 **Cause.** The server took 16,384 connections whatever the limit on open files was, and WebSockets on top.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at payroll and the contracts.
+
 **How it showed.** A file had three workers, and the first was named `"Annie Lee`. The command exited 0 with "Paid 1 of the file's 1 workers". Two ditto marks in a column of notes dropped a worker too.
 
 **Cause.** The command line used a general CSV reader, in which a quoted cell may go on over several lines. The pages had a reader of their own, and nothing held the two together.

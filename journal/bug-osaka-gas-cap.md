@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the faults that the documents admitted.
+
 **How it showed.** On anvil with Osaka's rules, `hire` failed with "intrinsic gas too high".
 
 **Cause.** A batch was 200 workers, which declares over 120 million gas, and the cap is 16.7 million. A grant to a tax authority for 24 workers was over it too, and so was revoking 2,000 figures.

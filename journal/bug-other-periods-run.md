@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of the fix of [paid-twice](bug-paid-twice.md).
+
 **How it showed.** A firm without bonuses has one file every month. January was abandoned. One clerk paid February as run 2, and another gave the same file and number with `--rest`. That exited 0, and January's rest was never paid. By reading, the other way round left February unpaid. The page said "Run 2 is final" to a clerk who had named another period.
 
 **Cause.** Only a run's first batch said which period it was for. Later batches, and the clients' check of a run that exists, compared the file alone. An independent review found this in the fix of [paid-twice](bug-paid-twice.md).

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the command line under faults.
+
 **How it showed.** `payroll dismiss` exited 4 with "the contract refused: no reason given", and the worker went on drawing.
 
 **Cause.** The gas was estimated while the worker owed nothing, with a quarter to spare. With a debt, both calls also run a program.

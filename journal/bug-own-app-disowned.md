@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** A backend that was one block behind got the two calls after the receipt. `deployApp` threw `UnverifiedAppError`, though the app was in a block.
 
 **Cause.** A client knows a stale head by the highest block that it has seen. But the block of a receipt did not count as seen, so the newest block could be one from before the client's own transaction.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** A search for other forms of [run-stuck](bug-run-stuck.md). Who made it is not recorded.
+
 **How it showed.** It was found in a search for other forms of [run-stuck](bug-run-stuck.md). A proxy refused every search that included one block, as the ledger does behind 2 GiB of a stranger's logs. A worker was then hired, and two minutes later the open page still showed the old staff. Only loading it again would have helped.
 
 **Cause.** The page takes one snapshot of the firm, and then searches from the firm's last event to the head. Blocks that are too full to search stay so, and the search could not get past them.

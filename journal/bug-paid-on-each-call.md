@@ -1,6 +1,8 @@
 # paid-on-each-call: a stranger who hung up and called again had one request paid for again and again
 **State:** fixed
 
+**Found by.** An independent review of the fix of [gateway-gas](bug-gateway-gas.md).
+
 **How it showed.** In a test of the pool, a stranger brought the shared request for a firm's public value 50 times within one block, and hung up each time. The gateway sent 50 transactions, from the large budget of those who have a quota.
 That breaks promise R22, and the statement that a gateway pays for each public handle once. By reading, it worked for any public value that was not on the ledger yet, for any overheard request that goes by the ledger, and for as long as no block took the request. It was not played on real processes.
 

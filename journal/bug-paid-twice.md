@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at payroll and the contracts.
+
 **How it showed.** January was abandoned half way, its rest and February were paid, and January's file then paid everyone again. The contract paid an abandoned run's worker again in the next run. After 104 more runs, any file was paid again.
 
 **Cause.** The contract marked workers by run alone. The clients skipped the fingerprints of abandoned runs, looked only 104 runs back, and had one flag that turned every check off.

@@ -1,6 +1,8 @@
 # parked-refill: a sponsor whose bucket refills faster than one slot can release many times its quota ahead of payslips
 **State:** partly fixed
 
+**Found by.** The project's own documents admitted it, and the independent reviews of b897c52 [listed it](admitted-and-suspected.md).
+
 **How it showed.** In the engine, on 8 slots, a sponsor with 10 core-seconds and a refill of 3 keeps one slot busy with a chain, and hangs 120 core-seconds on its end. When the chain is done it marks and requests them. A large firm's payslip then waited 15 s, where docs/quotas.md says that a sponsor can delay others by its quota over the slots, here 1.25 s. Small firms have their lane.
 
 **Cause.** The bucket bounds how fast work is paid for, and not how fast it becomes ready and urgent. Idle slots cannot do what waits behind a chain, so any amount of it gathers. Payslips are served in the ledger's order, so the parked ones came first.

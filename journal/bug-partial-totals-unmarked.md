@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** A run had paid one of its two workers. The page showed its totals, and exported them as `totals-run-N.csv`, with the count of those who were paid and no word of the other. An auditor who was granted the run at that moment went on seeing that part as the run's totals after the run was finished. `veilpay payroll totals` says "Workers NOT paid" in both cases.
 
 **Cause.** The page took a run's figures from the events of its batches and grants, which do not hold the size of the run's file.

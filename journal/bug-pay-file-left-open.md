@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** A pay file was chosen. Then a worker's salary was set with an input that the network rejected, and that became final. The clerk pressed the button. The page paid the worker, whose salary now counted as $0.00, which used up its place in the period, and said "Run 4 is final".
 
 **Cause.** The page looked for rejected salaries when the file was chosen, and a file can lie open for any time. The command line looks just before it sends.

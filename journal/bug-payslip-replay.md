@@ -1,6 +1,8 @@
 # payslip-replay: a bad gateway put old payslips ahead of new ones
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the faults that the documents admitted.
+
 **How it showed.** 200 payslips that had been served long ago were brought again, and all stood ahead of their firm's new payslip. Enough of them got new payslips refused.
 
 **Cause.** A request stays among a mark's first reads for ever, and a flow was served in the order of arrival.

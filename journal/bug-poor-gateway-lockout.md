@@ -1,6 +1,8 @@
 # poor-gateway-lockout: once strangers had spent their tenth, a reader without a quota never got its turn
 **State:** fixed
 
+**Found by.** An independent review of the fix of [gateway-gas](bug-gateway-gas.md).
+
 **How it showed.** In a test of the pool, a stranger with five contracts kept requests waiting at a gateway whose [tenth for best effort](bug-gateway-gas.md) was spent. A reader without a quota asked anew every hour, which is as long as a client's request lasts. In two days 37 of the stranger's requests were sent, and none of the reader's.
 That breaks promises R17 and Q1. With one ether, at a gwei, two contracts would outlast a client's default deadline, and 40 its request's hour (worked out). A request that did stay beyond its expiry was paid for, only for the ledger to refuse it.
 

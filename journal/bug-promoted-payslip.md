@@ -1,6 +1,8 @@
 # promoted-payslip: a payslip that was paid for late waited behind all other requests
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the operators, suspected it from the code.
+
 **How it showed.** In the engine, a marked payment was best effort, and its worker asked for it. A later program paid for it. It then took 30 s, behind 1,000 other requests, although docs/quotas.md ranks a covered value that is marked and asked for first.
 
 **Cause.** `promote` took no marks. And key nodes say only once that they wait: that demand was dropped if the program was on disk, and was noted as dealt with, to no effect, if it was in memory.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the key nodes, streams and chain client.
+
 **How it showed.** Seven operators were silent, and 1,500 statements and 32 old values were asked for together. After two minutes 20 old values still waited.
 
 **Cause.** An operator was asked for the first 1,024 handles that were due, in the order of their bytes. The rest counted as asked, and lost again in each round.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the key nodes, streams and chain client, suspected it from the code.
+
 **How it showed.** Four key nodes made the key and were stopped. Their endpoint then gave no receipts for the blocks of the dealings, as a ledger that prunes its history does. No node ever became ready again.
 A key node rebuilds its share at every start, so once no endpoint had those receipts, five restarts would have lost every value for good.
 

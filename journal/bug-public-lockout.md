@@ -1,6 +1,8 @@
 # public-lockout: two seconds of anonymous calls locked a public handle for minutes
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the faults that the documents admitted.
+
 **How it showed.** A stranger asked 6,000 times for a victim's public handle together with one that had no quota. For minutes after it had left, nobody could open the victim's, and so no advance could settle.
 
 **Cause.** Each public handle had an allowance that anyone could use up, and even a refused request was charged to it, with no bound on the debt.

@@ -1,6 +1,8 @@
 # read-burst: honest reads on a busy machine cost gigabytes, which were never given back
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the bundled ledger.
+
 **How it showed.** 288 connections that read old blocks took a ledger node on three cores to 549 threads and 5.9 GB.
 
 **Cause.** Work ran on the runtime's pool, which starts a thread whenever none is idle yet. The allocator keeps about 10 MB for each.

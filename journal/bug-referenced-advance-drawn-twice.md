@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the pages and the local network.
+
 **How it showed.** After `veilpay advance 100 --reference february`, the page drew $100 without a question, and the worker owed $200.
 
 **Cause.** The page looked only for the idempotency keys that it would use itself. It cannot guess a reference.

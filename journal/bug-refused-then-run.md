@@ -1,6 +1,8 @@
 # refused-then-run: a ledger node refused a transaction that it still held, and later ran it
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the bundled ledger.
+
 **How it showed.** A transfer waited behind a gap while an earlier one spent the money. Sent again, it was refused for "insufficient funds". It ran once the account was refilled.
 
 **Cause.** The node looked at the balance before it looked in the pool.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at payroll and the contracts.
+
 **How it showed.** After a worker with a limit was dismissed and hired again with none, `payroll rates`, `payroll salary` and a repeat of that `hire` were refused by the access list.
 
 **Cause.** The zero that replaces the old limit was granted to the worker only. An empty `setLimit` did the same.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** A worker was dismissed, and hired again on the page before the dismissal was final. The page said "Hired 1 worker" as soon as the hire was in a block, which a reorganization could still drop. By reading, such workers after a file's first batch were never sent, and the page said that everyone in the file now worked there.
 
 **Cause.** A row counted as done once the final block showed its worker as employed. Before the dismissal is final, that block shows the earlier hire.

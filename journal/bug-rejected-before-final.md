@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** A wallet spoiled a bonus. As soon as the batch was in a block, the page said "run N paid the salary alone, so add it to the next run". If a reorganization then dropped the batch, the run would pay that bonus when its file was chosen again, and an employer who followed the advice would pay it twice. The early message was run, and the reorganization was only reasoned. The command line judges only final batches.
 
 **Cause.** The page judged a batch's first receipt, so as to stop before the next batch, and also reported from it.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** [A reading of how the clients treat errors](admitted-and-suspected.md). Who made it is not recorded.
+
 **How it showed.** By reading. A lying gateway marks a handle as rejected. The page then said "This input was rejected", right above "This browser checked the ciphertext".
 
 **Cause.** The page showed the gateway's flag, although the proof that it had checked settles the matter.

@@ -1,6 +1,8 @@
 # replays-at-an-operator: a bad gateway can have served payslips computed ahead of new ones at an operator that returns
 **State:** open
 
+**Found by.** An independent review of the fix of [too-few-want-a-payslip](bug-too-few-want-a-payslip.md).
+
 **How it showed.** In the simulator, with the real scheduler, key nodes and gateway, 100 payslips were served during a rush, and had no checkpoint yet. Then an operator that the quorum needed was wiped, and a new payslip was paid.
 With no replays it computed none of the 100 before the new one was served. When a bad gateway brought their requests again, it first computed all 100, on each of four seeds. No answer was wrong.
 That breaks promises R18 and O7. It matters only while six other operators are out or bad, so that every payslip needs this one's vote.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of the fix of [new-pay-taken-for-a-rest](bug-new-pay-taken-for-a-rest.md).
+
 **How it showed.** Runs of two periods were abandoned, and a clerk gave the earlier one's file again.
 
 - The page offered the rest of the later period, "for that period". If the later run had not paid a worker whom the earlier one had, that worker got the same salary and bonus twice. If it had paid one whom the earlier run had not, that worker was left out.

@@ -1,6 +1,8 @@
 # restart-in-a-rush: an operator that restarts in a long rush takes over a minute to vote
 **State:** fixed
 
+**Found by.** The project's own documents admitted it, and the independent reviews of b897c52 [listed it](admitted-and-suspected.md).
+
 **How it showed.** In `payday-quarter`, checkpoints were 350 blocks behind, and four restarted operators took 65 to 75 s. The documents say that an operator votes again within seconds, and O7 that the time is bounded.
 
 **Cause.** An operator started after the last block whose covered work is all recorded, and read everything from there before it voted. Each operation is downloaded, decoded, looked up in the store and put into the graph, so the time grew with the lag of checkpoints. To start later was not enough: skipped blocks were computed behind the whole past, a page at a time, and without their marks and requests.

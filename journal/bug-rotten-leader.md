@@ -1,6 +1,8 @@
 # rotten-leader: one bad bit in the leader's old blocks kept a new replica out, in silence
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the bundled ledger.
+
 **How it showed.** A replica on an empty disk said "catching up" for good, though the third had a good copy. No node logged the damage.
 
 **Cause.** Blocks were copied only from the leader, and its error was logged at the debug level. Nothing read old records unless it was asked for them.

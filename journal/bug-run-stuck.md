@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at payroll and the contracts.
+
 **How it showed.** After a stranger had filled blocks with logs, `pay` exited 6 with "too many logs" every time.
 
 **Cause.** To report rejected bonuses, both clients searched ranges of 2,000 blocks for the run's earlier batches.

@@ -1,6 +1,8 @@
 # running-copy: a replica did not start on a copy of its running folder
 **State:** fixed
 
+**Found by.** The project's own documents admitted it, and the independent reviews of b897c52 [listed it](admitted-and-suspected.md).
+
 **How it showed.** The documents say that a replica starts "on any disk". On a copy whose files were taken some seconds apart, it exited with "the block log has lost blocks".
 
 **Cause.** The block log, the index and the engine's files had to be from one moment.

@@ -1,6 +1,8 @@
 # same-address-flood: a flood of calls slows the payslips of readers at its own address
 **State:** open
 
+**Found by.** The project's own documents admitted it, and the independent reviews of b897c52 [listed it](admitted-and-suspected.md).
+
 **How it showed.** It was admitted in the documents, against "nobody can hold up a payslip" and promise R18. In the test, 200 connections send ten calls each, and a caller at the same address is answered after all 2,000. One at another address waits for a few connections.
 A stranger with many addresses gets as many turns, and so slows readers everywhere. By reading, a long `eth_call` at the ledger likewise waits behind all the looping calls from its own address. No answer is wrong.
 A claim for a public value waits behind that address's other claims too: [38 s behind 10,000](bug-claim-loses-its-place.md).

@@ -1,6 +1,8 @@
 # same-address-lockout: an attacker who fills a node shuts out the callers at its own address
 **State:** partly fixed
 
+**Found by.** An independent review.
+
 **How it showed.** An independent review filled a small server from one address. An ordinary caller at that address then got status 503, and so did a seat on a new connection. Nothing took the room from an attacker that stayed.
 Callers at other addresses, and connections that a member already had, were served. Everyone behind one proxy or office router has one address. A replica's new connection, as after a change of leader, takes the same path, which was read and not played.
 This broke promise L16 for those callers. No memory was taken beyond the limits, and no answer was wrong.

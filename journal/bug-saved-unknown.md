@@ -1,6 +1,8 @@
 # saved-unknown: a saved operation was reported as never emitted
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the faults that the documents admitted.
+
 **How it showed.** A contract without a quota emitted 10,000 inputs. Fifty blocks after the last was final, its stage was `unknown`, which the network's page explained as "It was never emitted".
 
 **Cause.** Nothing lists best-effort work by handle while it waits on disk, and the operator took "I cannot find it" for "it does not exist".

@@ -1,6 +1,8 @@
 # screening-lock-out: a stranger with free accounts kept out every read that needs screening
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the gateways and read clients.
+
 **How it showed.** One address kept thousands of requests open, each from its own empty account and a little smaller than the victim's. Auditors' reads and old payslips were refused until they timed out.
 
 **Cause.** The queue for screening had a flow for each account, and when it was full the largest flow gave way. That was always the honest request.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the faults that the documents admitted.
+
 **How it showed.** An app was final, and a call to the registry reached a backend that had stopped before it was created. `verifyApp` threw "was not created from the expected code".
 
 **Cause.** The SDK read the block `latest`, which a stale backend takes for its own.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** The SDK read the ledger through a wallet, which never answered a search of logs. The time-out came, and `decrypt` went on waiting, against promise C6. By reading, the caller's `signal` did not end it either.
 
 **Cause.** The search looked at the time-out only between calls to the ledger. A wallet's transport has no time-out of its own. The Rust client puts the whole search under the deadline.

@@ -1,6 +1,8 @@
 # second-failure: a leader that froze while a replica copied from it stopped blocks for 16 s
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the bundled ledger.
+
 **How it showed.** Blocks resumed after 16 to 18 s, where a killed leader cost 3 to 5 s.
 
 **Cause.** The copy waited 15 s for the frozen leader, and only one copy runs at a time.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at payroll and the contracts.
+
 **How it showed.** With 27 of 40 key nodes, a worker's first advance after a pay was refused with no reason.
 
 **Cause.** The client gave a settlement 600,000 gas, however many signatures it carried. Each takes 7,600.

@@ -1,6 +1,8 @@
 # shared-buffer-credit: a stranger with two addresses could push a node's account past its ceiling
 **State:** fixed
 
+**Found by.** An independent review of the fix of [same-address-lockout](bug-same-address-lockout.md).
+
 **How it showed.** An independent review had 280 connections of one address leave the same cached block unread, and then asked for room from a second address, 256 KiB at a time.
 An account with a limit of 10 MiB passed 16 MiB, where the documents allow one and a half times the limit and one reply. It was shown on the account alone, and not at a real node. Only the ledger shares buffers among callers.
 

@@ -1,6 +1,8 @@
 # shared-nats: two operators on one NATS server voted on each other's results
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at remote workers, checkpoints and lying peers, suspected it from the code.
+
 **How it showed.** Two real operators were given the same server. One signed votes on all 80 operations after paying 4 s of the 16 s of pad that it owed, against B21. Their two votes were then one computation, so a wrong operand at one would have been a wrong vote from both. No wrong vote was staged.
 
 **Cause.** Workers publish every report on one subject. A report of an unknown epoch was taken for a late one of this operator's previous process.

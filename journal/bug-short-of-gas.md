@@ -1,6 +1,8 @@
 # short-of-gas: an operator that could afford some checkpoints recorded none
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at remote workers, checkpoints and lying peers, suspected it from the code.
+
 **How it showed.** A real operator returned to 16 unrecorded blocks with the gas for a few checkpoints, and recorded none in over two minutes. Operators submit in turn, so they run low together. After an outage all can then be stuck with gas in hand, against O8.
 
 **Cause.** It offered the fee for up to 32 checkpoints at once. Those that it could not afford came due again together, and failed together.

@@ -1,6 +1,8 @@
 # shut-port: a leader that nobody could connect to stayed leader, and no transaction got in
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the bundled ledger.
+
 **How it showed.** Calls to the leader failed while its own got out. It went on sealing empty blocks, and for 45 s neither of the others took a transaction.
 
 **Cause.** Heartbeats go out from the leader, but transactions come in. Nothing acted when only those failed.

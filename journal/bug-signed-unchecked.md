@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the benchmark's checker.
+
 **How it showed.** A key node signed values for a request that the finalized ledger lacked, or for a public request on a handle that was never made public. Both histories were clean.
 
 **Cause.** The checker objected only to requests that it knew to be private. It took the claimed values for the signed ones. And no run ever asked a key node to sign a false value.

@@ -1,6 +1,8 @@
 # silent-standstill: replicas that needed a person logged no error
 **State:** fixed
 
+**Found by.** An independent review.
+
 **How it showed.** A review started one replica without the others, and read its log for 20 s. It held only warnings of failed calls. By reading, it was the same with one replica down and another restarted,
 and running replicas logged nothing when their links were too slow to keep a leader. In each case blocks stop until someone acts.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** A clerk's `pay` had passed its checks. Another program then sent a batch of the same run with a bonus that the network rejects, and did not stay to see it. The clerk's batch skipped that worker, and the pay succeeded. That breaks Y24.
 
 **Cause.** The Rust client judged the run's other batches only before it sent its own. The page does so afterwards.

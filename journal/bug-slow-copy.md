@@ -1,6 +1,8 @@
 # slow-copy: one slow liar held a restarted operator for 45 to 86 s, though honest peers had everything
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at remote workers, checkpoints and lying peers.
+
 **How it showed.** The operator's first choice of peer gave true pages and true ciphertexts, each after 2.5 s. That cost 5 s for each page of 4,096 operations, and whoever has a quota can make the block larger.
 
 **Cause.** Each call had a time-out, but a peer was judged slow only when its whole round had ended.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The check of the promises (`storm`, seed 51008).
+
 **How it showed.** In `storm`, seed 51008, on a machine with a load average of 400, six restarted key nodes took 62 to 96 s to get ready, and nothing was decrypted for a minute.
 The slowest logged "the ledger does not have what was asked for", and began again. It breaks R13 and B13 for as long as the ledger stays slow.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the benchmark's checker.
+
 **How it showed.** The leader replied in 3 s and called block 8 final, while the others had logged it and said 7. An honest share for block 8 was reported as leaked. The same happened with two slow replicas and a third that was behind.
 
 **Cause.** The front allowed for a silent replica in one poll only, and trusted the replies of a minority.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the pages and the local network, suspected it.
+
 **How it showed.** A review suspected it, and a test showed it: the wallet sent a cancellation in the place of the transaction, and `sponsorApp` returned as if the contract were sponsored. By reading, it did the same after a revert, and `deployApp` called its app not genuine in both cases.
 
 **Cause.** Both waited for any receipt with that nonce, and did not look at it.

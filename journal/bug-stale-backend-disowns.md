@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** [A reading of how the clients treat errors](admitted-and-suspected.md). Who made it is not recorded.
+
 **How it showed.** By reading every place where a client gives a verdict, and then in tests. The SDK said of a genuine network that its file was altered. The Rust client said that the network's key had changed, that an app in a block that was not yet final was not genuine, and that a sponsor had no quota. The registrar reads quotas in the same way, and so could have filled a bucket again. That breaks L19.
 
 **Cause.** These reads named the block `latest`, which a stale backend takes for its own. [sdk-stale-app](bug-sdk-stale-app.md) had mended the others.

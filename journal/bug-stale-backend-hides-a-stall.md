@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of the fix of [stale-backend-refuses](bug-stale-backend-refuses.md).
+
 **How it showed.** By reading, in a review of [stale-backend-refuses](bug-stale-backend-refuses.md), and then on a real ledger. A transaction was lost, the `pending` nonce counted it all the same, and a stale backend answered every other call for the account's nonce.
 It had not landed after 90 s. That breaks C7. By reading, a transaction that must outbid another's waited in the same way.
 

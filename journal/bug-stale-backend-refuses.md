@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** By reading the sender, and then with real nodes. `payroll fund` was repeated while its first try was in a block that was not final yet, and a stale backend answered for the account's nonce.
 The repeat exited 4, "refused", though the deposit was made. That breaks C5 and L19. The sender had four more faults of the kind, each shown on a real ledger:
 

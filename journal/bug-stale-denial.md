@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the gateways and read clients.
+
 **How it showed.** A bad gateway said "denied", and the one call for the head reached a stale backend. `decrypt` threw `AccessDeniedError`, though the client had seen a newer head.
 
 **Cause.** The check took any head. And the SDK reads through a client of its own, which knew nothing of the blocks that the application had seen.

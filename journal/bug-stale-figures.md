@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the faults that the documents admitted.
+
 **How it showed.** One replica was cut off, and run 2 became final on the others. A new client of that replica showed run 1 as the latest payslip, and a treasury of $94.93 for $69.93.
 
 **Cause.** The Rust client moved on after a reply with the header `ledger-stale`, but still used that reply.

@@ -1,6 +1,8 @@
 # stale-proposal-stall: a replica on an old copy applied a block that was never committed, and never became ready again
 **State:** fixed
 
+**Found by.** An independent review of the fix of [lost-raft-files](bug-lost-raft-files.md).
+
 **How it showed.** A review of [lost-raft-files](bug-lost-raft-files.md) saw blocks stop. A leader had been cut off with a proposal that nobody else had. The other two went on, and then both forgot that term:
 one lost its consensus files, and one was put back on an old copy. It takes two damaged disks, which is beyond L3. But that replica stayed out even when all three could reach each other again, which breaks B14 and L7.
 The ledger could then not spare another replica.

@@ -1,6 +1,8 @@
 # stale-views: a busy WebSocket kept old blocks in a ledger node's memory, at no charge
 **State:** fixed
 
+**Found by.** An independent review of the fix of [caller-memory](bug-caller-memory.md).
+
 **How it showed.** An independent review found it in the code. A socket kept its last view of the chain for as long as its batch ran, and a batch of calls that loop can run for hours.
 With a new socket every few blocks, a stranger could have kept every block in memory. The growth itself was not measured.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the pages and the local network.
+
 **How it showed.** A ledger was frozen for four minutes. A Prometheus that scraped every 5 s raised the alert, and one that scraped once a minute did not.
 
 **Cause.** The rule took `delta` over one minute, which needs two samples in it. No test ever evaluated a rule.

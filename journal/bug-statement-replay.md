@@ -1,6 +1,8 @@
 # statement-replay: a bad gateway's replays kept an employer from reading its statements
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** An employer had read 1,000 wide statements. They were brought to an honest gateway again, over and over, and its new statement was refused: "this reader asks too often". That could last until they expired, an hour later.
 Replays also stood ahead of a new statement, and had it refused when the gateway was full. The threat model admitted a delay, but promise R11 says that bad gateways cost a read only time.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Independent reviews of b897c52, which looked at the faults that the documents admitted; at the key nodes, streams and chain client; and at the command line under faults.
+
 **How it showed.** `status` exited 0, with every node ready, when two of three replicas were dead, when the only operator had no worker, when key nodes or operators could get no receipts and were 300 blocks behind,
 and when the only key node had lost its endpoint. It named no dead replica, and the alerts on quorums could not fire.
 

@@ -1,6 +1,8 @@
 # store-holes: after one damaged page an operator lost final values, called itself complete, and never got them back
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the operators.
+
 **How it showed.** In 135 starts on a store with one damaged file, 14 reported `complete` with up to 204,800 values gone, and said that those were not computed. Another 14 stayed `complete` with rows that could not be read.
 
 **Cause.** `fjall` cuts a journal at the first entry that it cannot parse, or starts a keyspace anew, without an error. It keeps what came later, so the mark of the settled block outlived the rows that it stood for.

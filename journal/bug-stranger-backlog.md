@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** The check of the promises (the audit, seeds 51100 and 51101).
+
 **How it showed.** An independent review played the audit on seeds 51100 and 51101. Both failed `recovers` with "gave up waiting for every answer", although the machine was quiet by the end of that wait.
 The audit's intruder asks every key node for every request as a stranger, in about 580 blocks, and the audit gives what is left 120 s. In that time no key node gave it shares for more than about 1.5 blocks a second.
 No answer was wrong, and the users' reads through gateways were all answered. Only a caller that asks key nodes directly, for requests in many old blocks, waits like this.

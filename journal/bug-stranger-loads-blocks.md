@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the key nodes, streams and chain client.
+
 **How it showed.** Given a final block with 25 MB of junk logs, a stranger opened 48 streams and wanted an unknown request in that block on each. The key node peaked at 900 MB, and its ledger endpoint at up to 5.6 GB.
 
 **Cause.** Reads of old blocks were shared and bounded by stream, and streams are free. Logs that were not the network's events cost the caller nothing, and a caller that hung up during a read was not charged for its size at all.

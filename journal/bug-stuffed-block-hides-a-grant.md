@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of the fix of [treasury-denied](bug-treasury-denied.md).
+
 **How it showed.** An independent review made the logs of the block that granted the treasury larger than the 10 MiB that viem reads. A stranger can do that with 8,000 grants to the same reader.
 An application on viem's `http` that named no lists then timed out on the read, although the grant was recent, or a gateway pointed to it. That breaks C10. The pages use `ledgerTransport`, and were not affected.
 

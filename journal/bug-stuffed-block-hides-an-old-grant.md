@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of the fix of [stuffed-block-hides-a-grant](bug-stuffed-block-hides-a-grant.md).
+
 **How it showed.** [stuffed-block-hides-a-grant](bug-stuffed-block-hides-a-grant.md) left this. With viem's plain `http`, one block with over 10 MiB of logs made a read time out, each time, if its grant was in or before that block and no gateway pointed to it. The Rust client did the same on a ledger that refuses a block's logs.
 
 **Cause.** The search gave up at the first block that it could not read, and began again at the head.

@@ -1,6 +1,8 @@
 # subscriber-keeps-blocks: subscribers that read slowly kept gigabytes of old blocks, at no charge
 **State:** fixed
 
+**Found by.** An independent review of the fix of [caller-memory](bug-caller-memory.md).
+
 **How it showed.** An independent review filled every block of a real ledger node with 38 MiB of logs, and opened a subscription each second that read at a few megabytes a second.
 The node grew from 2.3 GiB to 4.6 GiB. The blocks that it kept were in no account and in no stated ceiling. They were bounded, by about 45 (worked out).
 

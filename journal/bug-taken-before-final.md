@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the pages and the local network, suspected it.
+
 **How it showed.** A review suspected it, and a test showed it. An advance was settled in a block that was not final, the worker asked again, and the page said that it was taken. If that block was dropped, the worker counted on money that was never drawn.
 
 **Cause.** The page looked for earlier advances in the newest block only.

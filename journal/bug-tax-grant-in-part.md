@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at payroll and the contracts.
+
 **How it showed.** A pay landed between the two transactions of a grant for 25 workers. The command said only that the contract refused, and the authority could read the first 24.
 
 **Cause.** The grant had a sending loop of its own, which stopped at the first error.

@@ -1,6 +1,8 @@
 # third-batch-proof: a handle that only its third batch had recorded could not be proved
 **State:** fixed
 
+**Found by.** The project's own documents admitted it, and the independent reviews of b897c52 [listed it](admitted-and-suspected.md).
+
 **How it showed.** On a real store, four complete batches listed one handle, and only the third had a checkpoint. The operator's proof led to the first. With seven operators down, that checkpointed value could not have been read, against O9.
 
 **Cause.** An operator knew two batches for a handle: the first to emit it, and the first other to be complete.

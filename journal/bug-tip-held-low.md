@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of the fix of [uncapped-tip](bug-uncapped-tip.md).
+
 **How it showed.** An independent review of the fix of [uncapped-tip](bug-uncapped-tip.md) put an endpoint before the ledger that suggests a tip of 30 gwei, and leaves out transactions that offer less. Nothing landed in 1,800 blocks, although the sender's cap was 200 gwei.
 By the code, the log said nothing either, since the sender did not think that it had to raise its fees. A congested public ledger would have stopped payday in this way.
 

@@ -1,6 +1,8 @@
 # too-few-want-a-payslip: after an operator's restart, a payslip could wait for the whole rush
 **State:** fixed
 
+**Found by.** The benchmark's `outage` (seed 43741). The independent reviews of b897c52 [listed its wait as unexplained](admitted-and-suspected.md).
+
 **How it showed.** One run of `outage`, on seed 43741, had a payslip of 70.5 s that nobody could explain. The seed was played again at 9cc0b87, with its history kept.
 Six payslips waited 48 to 53 s after their block was final, and the other 8,994 at most 29 s. The six were answered only when the backlog had drained. No answer was wrong.
 

@@ -1,6 +1,8 @@
 # torn-journal: after a power cut, a ledger node refused to start
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the bundled ledger.
+
 **How it showed.** One page of the index's last batch was not written, and every start ended with `JournalRecovery(ChecksumMismatch)`.
 
 **Cause.** The database takes a torn batch with an intact end for corruption, and the node gave up on any error from it.

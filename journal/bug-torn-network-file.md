@@ -1,6 +1,8 @@
 # torn-network-file: a failed write during `up` emptied the network file
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the key nodes, streams and chain client.
+
 **How it showed.** With the disk full during a second `up`, `network.toml` had 0 bytes. If it was then deleted, `up` deployed anew over the old ledger and said that all was well.
 
 **Cause.** The file was truncated in place and never synced, and a missing file meant a first start.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Independent reviews of b897c52, which looked at the command line under faults; at the gateways and read clients; and at payroll and the contracts.
+
 **How it showed.** `payroll treasury` and `payroll totals` exited 4 while the operators were down, while a stranger made 800 look-ups a second at the gateways, and when a reorganization dropped a deposit during the read. The SDK and the employer's page did the same.
 
 **Cause.** A pay grants the treasury only within a list. The clients asked gateways for the block of that list, and took a look-up that failed for proof that there is none. And a handle that a reorganization had replaced was not read again.

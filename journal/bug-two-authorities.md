@@ -1,6 +1,8 @@
 # two-authorities: a node with a `ca` in its file did not start if `--ca` or `VEILPAY_CA` was set too
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** A network was deployed by hand over TLS, as docs/operating.md describes. With `VEILPAY_CA` exported for `veilpay status`, no node of that shell started again.
 Each ended with code 3 and "the trusted authorities were already chosen", although the help offers `--ca` for every command and both named the same file.
 

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at payroll and the contracts.
+
 **How it showed.** Two plain `pay` commands with one file both exited 0, and the treasury was charged twice.
 
 **Cause.** Each looked for the file among the earlier runs, and nothing tied its batches to what it had seen.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at payroll and the contracts.
+
 **How it showed.** After `--run 4294967295` no run could begin, and after `payroll year 20288` no real year.
 
 **Cause.** Both numbers must ascend, and could take any step.

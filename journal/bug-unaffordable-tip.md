@@ -1,6 +1,8 @@
 # unaffordable-tip: a stranger who raised the suggested tip stopped accounts that had little money
 **State:** fixed
 
+**Found by.** An independent review of the fix of [many-accounts](bug-many-accounts.md).
+
 **How it showed.** A review of [many-accounts](bug-many-accounts.md) gave a sender a suggestion of 1 gwei. Its account could pay the base fee thousands of times over, and it refused to send for lack of funds.
 By reading, one crowded block and one high bid lift the bundled ledger's suggestion that far, for almost nothing. A full pay batch then needs 0.12 ether, where it needed under a millionth.
 

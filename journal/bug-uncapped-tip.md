@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the faults that the documents admitted.
+
 **How it showed.** On anvil a stranger sent one transfer with a huge tip, and the node then suggested that tip. The next process paid 21.4 ether for a call that had cost 0.00004.
 
 **Cause.** The sender took the endpoint's suggestion as it was, and nothing bounded its fees but its balance.

@@ -1,6 +1,8 @@
 # uncharged-searches: each running search held up to 1.7 GiB that no account counted
 **State:** fixed
 
+**Found by.** An independent review of the fix of [caller-memory](bug-caller-memory.md).
+
 **How it showed.** An independent review filled a real ledger node's blocks, some with 1.4 million empty logs and the rest with large ones. Then it made nine kinds of call at once, 16 of each at a time, each from a new address, and read no reply:
 searches of one block and of all, a block's receipts over HTTP and WebSocket, batches of single receipts, raw receipts in two ways, large `eth_call`s, and subscriptions to all logs. The node peaked at 14 GiB.
 That was within the stated total, but only because the total allowed each search 1.8 GiB beside the callers' account.

@@ -1,6 +1,8 @@
 # ungated-flood: one anonymous address stopped new payslips at a gateway
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the gateways and read clients.
+
 **How it showed.** With 480 HTTP/2 connections and 4,000 pipelined HTTP/1 connections that called `HEAD /v1/network`, a new payslip failed at its deadline of 120 s.
 
 **Cause.** Only `/v1/decrypt` needed a turn. Every other call ran at once, in the same queue of tasks as the payslips, and each had a signature recovered for a credential that a gateway has no use for.

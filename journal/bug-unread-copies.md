@@ -1,6 +1,8 @@
 # unread-copies: streamed replies that nobody read were not counted
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the gateways and read clients.
+
 **How it showed.** 45,568 unread copies of one signed request took a gateway to 3 GB, with a limit of 1 GiB, and none was refused.
 
 **Cause.** A reply was charged its declared size, which is zero for a stream.

@@ -1,6 +1,8 @@
 # unread-pongs: a WebSocket that pinged and never read filled a node's memory
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the key nodes, streams and chain client.
+
 **How it showed.** One anonymous socket added over 1 GB to the ledger in seconds. Both ends of a stream between nodes kept their pongs too.
 
 **Cause.** The write buffer had no bound, and a connection left the server's account when it became a WebSocket.

@@ -1,6 +1,8 @@
 # unread-searches: 16 searches that were never read took a ledger past 2 GiB
 **State:** fixed
 
+**Found by.** The check of the promises (payroll under faults, seed 56002).
+
 **How it showed.** Seed 56002 of payroll under faults, with the hazards `bidders` and `strangers`, failed twice. One stranger put about 130 MB of logs on the ledger. Another searched for them all on 16 connections, and read no reply.
 Replicas passed the test's 2 GiB, and it killed them. A review called that within the ledger's stated bounds, and the two hazards were kept apart for a while. That was no fix.
 

@@ -1,6 +1,8 @@
 # unreadable-row-exits-0: any caller could stop an operator that had one damaged page, and it exited with code 0
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at remote workers, checkpoints and lying peers.
+
 **How it showed.** A page of a file of values was zeroed. The operator started, and a stranger wanted those handles on a stream. It logged "cannot read the store; stopping", and exited with 0.
 
 **Cause.** The stream only cancelled the shutdown token, which `run` could not tell from SIGTERM. Nothing repaired the row.

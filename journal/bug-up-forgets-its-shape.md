@@ -1,6 +1,8 @@
 # up-forgets-its-shape: a plain `up` after `down` failed with replicas, or added gateways without gas
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the pages and the local network.
+
 **How it showed.** After `--ledger-nodes 3`, a plain `up` failed. After `--gateways 2`, it started a third gateway that had no gas.
 
 **Cause.** Both counts had fixed defaults, and nodes were funded only at deployment.

@@ -1,6 +1,8 @@
 # up-lost-identity: one `up` with one identity key missing ruined the network file
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the key nodes, streams and chain client.
+
 **How it showed.** With `key-02/identity.key` moved away, `up` made a new key, wrote it into `network.toml`, and failed. Every later `up` failed too, even with the key restored.
 
 **Cause.** The plan made any key that was missing, and only the committees' sizes were compared before the file was written again.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** Not recorded.
+
 **How it showed.** `timeoutMs` says that time in the wallet does not count. But a read that had to be signed again, with lists that it had found or with the ledger's date, threw `WaitTimeoutError` once the reader had signed late.
 
 **Cause.** Only the first signature comes before the clock starts. The later ones were added inside the wait.

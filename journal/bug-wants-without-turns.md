@@ -1,6 +1,8 @@
 # wants-without-turns: operators heard of one firm's read only after all of another's backlog
 **State:** fixed
 
+**Found by.** The project's own documents admitted it, and the independent reviews of b897c52 [listed it](admitted-and-suspected.md).
+
 **How it showed.** A key node had 19,200 handles of one firm waiting, and one of another. When its stream to an operator opened again, it told the operator of all 19,200 first. A key node may hold a million. The documents admitted it, against promise R19.
 
 **Cause.** The handles that a key node wants were one queue, in the order of their arrival.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the benchmark's checker, suspected it.
+
 **How it showed.** An independent review suspected it from the code. On an overloaded machine every operator could miss one 3 s limit, which would leave the remaining checkpoints unopened, and the run would still pass.
 
 **Cause.** The witness never asked an operator again after one failed call.

@@ -1,6 +1,8 @@
 # worn-connections: honest HTTP/2 callers filled a node by staying connected
 **State:** fixed
 
+**Found by.** An independent review of the fix of [dripped-body](bug-dripped-body.md).
+
 **How it showed.** An independent review had 20 callers send small requests, one at a time, to a server with 4 MB of room. They were soon refused. With default settings about 1,500 browsers would have filled a ledger node behind TLS, which was worked out and not played.
 
 **Cause.** [The account](bug-dripped-body.md) charged a connection 64 bytes of the library's tables for every byte that it had ever sent, as if all its requests were open at once.

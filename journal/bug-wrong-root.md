@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at the benchmark's checker.
+
 **How it showed.** All operators voted the true digests of seven handles, and another root was recorded. The checker found no violation, and its one "not checked" note did not fail the run.
 
 **Cause.** The witness kept a manifest only if it gave the recorded root, so a wrong root had none, and the checker skipped the batch. Beneath that, nothing that the checker skipped counted against a run.

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Found by.** An independent review of b897c52, which looked at payroll and the contracts.
+
 **How it showed.** December stopped after one worker. After a new year or new rates, the other's December was missing from that year's taxes, or had another net.
 
 **Cause.** Nothing tied the year or the rates to a run.
