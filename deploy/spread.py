@@ -285,6 +285,9 @@ def main():
     planning = commands.add_parser("plan", help="make the folder")
     planning.add_argument("--scenario", type=Path, required=True)
     planning.add_argument("--programs", type=Path, nargs=3, required=True, help="veilpay, veilpay-lab and nats-server")
+    # Off by default. Gain: the checker sees every vote and share: 4.9 and 4.7 million in `payday-slice`. Why off: it
+    # puts a front before each operator and key node, and the records are lost with a machine that is destroyed. Turn
+    # on: for a run that is to check the promises, and not only waits. See journal/many-machines.md.
     planning.add_argument("--record", action="store_true", help="record every vote and share, for the checker")
     planning.add_argument(
         "--hosts",
@@ -299,6 +302,8 @@ def main():
     for folder in ("data", "logs", "records"):
         machine.add_argument(f"--{folder}", type=Path, default=Path(folder))
     on_machine = functools.partial(commands.add_parser, parents=[machine])
+    # Off by default. Gain: an operator starts with its pad on. Not measured. Why off: set-up runs without the pad. Turn
+    # on: when a machine is started again after `pad`. No journal entry covers it.
     on_machine("start", help=Machine.start.__doc__).add_argument("--padded", action="store_true")
     on_machine("load", help=Machine.load.__doc__).add_argument("extra", nargs="*", help="for `veilpay-lab bench`")
     on_machine("go", help="On the load machines: start the clock.").add_argument("lead_s", type=float)

@@ -15,6 +15,8 @@ USUAL = ["disks", "files", "clerks", "raw", "fronts", "cuts", "clocks", "strange
 # These take the place of some sudden kills, clean restarts and ordinary pay runs, so they have a run of their own.
 FURTHER = USUAL + ["backups", "full", "rests", "bidders"]
 # Known issue: ledger-clock-jump.
+# Off by default. Gain: the replicas' clocks are wrong too. Not measured. Why off: two wrong clocks at once can still
+# date blocks ahead. Turn on: with `--hazards`, to work on that issue. See journal/bug-ledger-clock-jump.md.
 OF_OPEN_BUGS = ["ledger-clock"]
 
 

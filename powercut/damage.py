@@ -151,6 +151,8 @@ with Rig(args.nodes, args.seed, slots=1_000, can_lose_power=False) as rig:
         print(f"HELD for {args.rounds} rounds: {dict(sorted(tally.items()))}")
     except Broken as fault:
         print(f"BROKEN: {fault}\nafter {dict(sorted(tally.items()))}")
+        # Off by default. Gain: the disks of a failed run can be read afterwards. Not measured. Why off: they take disk.
+        # Turn on: to look into a failure. No journal entry covers it.
         if os.environ.get("KEEP"):
             shutil.copytree(node.disk.root, os.environ["KEEP"])
         sys.exit(1)

@@ -4,6 +4,8 @@ import { defineConfig, type Plugin } from 'vite'
 import { BUILT_IN_POLICY } from './src/policy.ts'
 
 // `npm run dev` borrows the network of a running `veilpay up`: set VEILPAY_PAGES to its address.
+// Off by default. Gain: pages under development use a real network. Not measured. Why off: only
+// `veilpay up` knows its address. Turn on: for `npm run dev`. No journal entry covers it.
 const pages = process.env.VEILPAY_PAGES
 const payroll = readFileSync(new URL('../contracts/artifacts/Payroll.bin', import.meta.url), 'utf8')
 

@@ -24,6 +24,9 @@ contract Decryption {
         uint64 expiry;
         /// @dev The lists of the permanent grants that the request relies on.
         bytes32[][] grants;
+        // The clients leave it off by default. Gain: the ledger keeps a record of the read. Not
+        // measured. Why off: it costs gas and waits for finality. Turn on: when a read has to be on
+        // record. See journal/direct-reads.md.
         /// @dev The request must come here, even if key nodes could answer it directly.
         bool viaLedger;
         /// @dev Key nodes fold each value's high limbs into one before they decrypt.

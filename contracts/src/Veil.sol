@@ -437,6 +437,9 @@ library Programs {
         run(p, true);
     }
 
+    // Running as best effort is off by default. Gain: a contract's users cannot spend its sponsor's
+    // quota at will. Not measured. Why off: such work waits behind all that is covered. Turn on:
+    // for programs that anyone can start, by passing false. See journal/programs-and-grants.md.
     /// @param isSponsored If false the program is best effort, and leaves the quota alone. That
     /// keeps a contract's users from draining it. A sponsored program that builds on the results
     /// pays for this one, though, unless it is computed and recorded by then.

@@ -16,8 +16,16 @@ export type Fault = { role: 'gateway' | 'keyNode'; index: number; reason: string
 
 export type VeilConfig = {
   network: Network
+  // Off by default. Gain: reads go to an endpoint that the application chooses, and not through the
+  // wallet. Not measured. Why off: the client that is extended can usually read the ledger. Turn
+  // on: when that is a wallet whose endpoint is slow, or not trusted. No journal entry covers the
+  // option; journal/bug-search-outlives-timeout.md has a wallet that never answered.
   /** Where to read the ledger, if not through the client that is being extended. */
   ledger?: Client
+  // Off by default. Gain: with a `workerEngine`, the cryptography leaves the page's thread. Once
+  // the last of it had moved, a net pay showed 226 to 274 ms after the approval, against 471 to 613
+  // ms before, on a busy machine. Why off: the application has to supply the worker's script. Turn
+  // on: in any browser. See journal/browser-cryptography.md.
   /** Where the heavy cryptography runs. In a browser, give a `workerEngine`. */
   engine?: Engine
   /** The index of the gateway to try first. By default one is drawn, which spreads the load. */

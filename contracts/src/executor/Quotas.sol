@@ -70,6 +70,10 @@ abstract contract Quotas {
         _;
     }
 
+    // Quotas are off unless a registrar is named. Gain: a stranger's work is best effort and waits
+    // behind payslips; `Committee` in crates/localnet has the figures. Why off: somebody has to say
+    // who is an employer. Turn on: for any network that strangers can reach. It cannot be added
+    // later. See journal/best-effort.md and journal/bug-free-sponsors.md.
     constructor(address registrar_, Checkpoints checkpoints_) {
         registrar = registrar_;
         checkpoints = checkpoints_;

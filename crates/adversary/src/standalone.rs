@@ -46,9 +46,15 @@ pub struct FrontArgs {
     /// The node's ledger endpoint, if it is not the network file's
     #[arg(long)]
     pub ledger: Option<String>,
+    // Off by default. Gain: a fault also reaches the node's own calls to the ledger. Not measured. Why off:
+    // the node must be set to use it, and it adds a hop. Turn on: for a node that is to lie, or be cut off or
+    // slowed. No journal entry covers the flag; journal/faults.md says why a liar's transactions are stopped.
     /// Also relay the ledger here. Set the node's `ledger` to it, and its own calls are cut, slowed or muzzled too
     #[arg(long)]
     pub ledger_listen: Option<SocketAddr>,
+    // Off by default. Gain: the node that ships can be made to lie or fail, with no switch in it. Not
+    // measured. Why off: a front before an honest node should only record. Turn on: for the bad nodes of a
+    // fault test. See journal/faults.md.
     /// How to misbehave; may be repeated. Without it the front only records
     #[arg(long, value_enum)]
     pub behave: Vec<Behaviour>,

@@ -111,6 +111,8 @@ fn vectors() -> Value {
 #[test]
 fn the_formats_are_those_of_the_committed_vectors() {
     let vectors = vectors();
+    // Off by default. Gain: writes the vectors anew. Not measured. Why off: the test could then never fail.
+    // Turn on: after a change of format that is meant. No journal entry covers it.
     if std::env::var_os("UPDATE_VECTORS").is_some() {
         std::fs::write(PATH, format!("{vectors:#}\n")).unwrap();
     }

@@ -28,6 +28,9 @@ struct Cli {
     /// Print the result as JSON
     #[arg(long, global = true, help_heading = "For every command")]
     json: bool,
+    // Off by default. Gain: TLS to nodes whose certificates come from a private authority. Not measured. Why
+    // off: each authority that is trusted can vouch for any host. Turn on: when the network has an authority
+    // of its own. See journal/bug-two-authorities.md.
     /// Trust the authorities in this PEM file for https URLs, beside the system's
     #[arg(long, global = true, help_heading = "For every command", env = "VEILPAY_CA", value_name = "FILE")]
     ca: Option<PathBuf>,

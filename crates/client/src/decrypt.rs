@@ -111,6 +111,10 @@ impl Decrypt {
         &self.query().signed
     }
 
+    // Off by default. Gain: a true denial needs no search of the whole ledger. That search took 11 ms for
+    // 2,000 empty blocks on loopback, which works out at 3 s for a week's ledger. Why off: only the
+    // application knows its lists, and one that is left out gets the read denied. Turn on: whenever it knows
+    // them all, or that there are none. See journal/bug-treasury-denied.md.
     /// Names lists that the reader was granted for ever. Those that the request does not need are left out.
     /// Unless this is called, a request that is denied looks for its lists on the ledger, and is made again with
     /// them, under another id. It is then denied only once the whole ledger has been searched, which may take long.
@@ -120,18 +124,31 @@ impl Decrypt {
         self
     }
 
+    // Off by default. Gain: the ledger keeps a record of the read. Not measured. Why off: it costs gas and
+    // waits for finality. In single runs of different commits, a flood's p99 was 7.32 s this way, and an old
+    // value's 0.15 s directly (results/round-3.md). Turn on: when a read has to be on record. See
+    // journal/direct-reads.md.
     /// Has the request put on the ledger, which keeps a record of it, even if it could be answered directly.
     pub fn via_ledger(mut self) -> Self {
         self.edit().via = Via::Ledger;
         self
     }
 
+    // Off by default. Gain: the reader sees each limb. Not measured. Why off: folding took a reader's work
+    // for a statement from 9,730 to 7,170 us, and a key node's from 2,290 to 1,680, when it went further than
+    // it now does. Turn on: to make carries. See journal/one-proof.md and
+    // journal/bug-gateway-times-the-pay.md.
     /// Has every limb decrypted by itself, which [`Client::encrypt_carries`] needs. It costs more.
     pub fn unfolded(mut self) -> Self {
         self.edit().fold = Fold::None;
         self
     }
 
+    // Off by default. Gain: decoding does not search a limb's whole bound. That was not measured by itself;
+    // the whole search took the SDK 251 s for a treasury near the largest bound, where stopping at the value
+    // took 34 s. Why off: whoever times the reader can tell a value that is larger than this. Turn on: for a
+    // value that is public, or is known to lie far within its bound. See
+    // journal/bug-gateway-times-the-pay.md.
     /// Says how large a limb is expected to be, if that is far below its handle's bound, as after `Veil.normalize`.
     /// Decoding is then quicker. A larger limb still opens, but whoever times the reader learns that it is larger.
     pub fn expecting(self, magnitude: u64) -> Self {

@@ -44,9 +44,16 @@ pub struct BenchArgs {
     /// Where to write the report. The plot goes beside it, as .svg
     #[arg(long, value_name = "FILE")]
     pub report: PathBuf,
+    // Off by default. Gain: a run that passes can be checked again, and its waits explained. Not measured.
+    // Why off: it takes disk. Turn on: to look into a wait, or to merge several machines' records. See
+    // journal/bug-too-few-want-a-payslip.md, where a kept history showed the cause.
     /// Keep the history and the nodes' logs in this new folder. Otherwise they are kept only after a failure
     #[arg(long, value_name = "DIR")]
     pub history: Option<PathBuf>,
+    // Off by default. Gain: the junk that is worst for memory. At 8,192 bytes an operator peaked at 971 MB,
+    // against 306 MB with none. It was not measured again under the present limit of 1,536. Why off: a whole
+    // scenario of that size needed about 40 GB on one machine. Turn on: to test an operator's memory and
+    // disk. See journal/attacks.md.
     /// Give each of a `junk` attack's inputs this many random bytes, which every operator has to keep on its disk
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=1536))]
     pub junk_input_bytes: u16,
@@ -54,12 +61,21 @@ pub struct BenchArgs {
     pub start: StartArgs,
     #[command(flatten, next_help_heading = "A network that was started elsewhere")]
     pub elsewhere: ElsewhereArgs,
+    // Off by default. Gain: a network that was started elsewhere gets the scenario's prices and quotas. Not
+    // measured. Why off: it may have no registrar. Turn on: when it has one. No journal entry covers the
+    // flag; journal/attacks.md says how the benchmark sets quotas.
     /// The key file of its registrar, if it has one. The benchmark sets the prices and the quotas
     #[arg(long, value_name = "FILE", requires = "network")]
     pub registrar: Option<PathBuf>,
+    // Off by default. Gain: the scenario's reorganizations are played on such a network. An order took 0.2 to
+    // 0.8 s. Why off: its ledger may have no control port. Turn on: when the scenario has a `[[reorg]]`. See
+    // journal/many-machines.md.
     /// The ledger's control port, through which to force the scenario's reorganizations
     #[arg(long, value_name = "URL", requires = "network")]
     pub control: Option<String>,
+    // Off by default. Gain: a flood beyond one machine. Clients used 4 to 5 ms of CPU for each answer, so
+    // 2,000 a second need more than 8 cores. Why off: it takes more machines, whose records must be merged.
+    // Turn on: when the benchmark itself is the bottleneck. See journal/benchmark.md.
     /// Leave the flood to this many `flood` processes
     #[arg(long, value_name = "N", default_value_t = 0, requires_all = ["network", "history", "start_file"])]
     pub flood_helpers: usize,
@@ -111,6 +127,9 @@ pub struct ScenarioArgs {
 
 #[derive(Debug, Args)]
 pub struct ElsewhereArgs {
+    // Off by default. Gain: measures a network on many machines, such as the 209 that ran `payday-slice` with
+    // the real pad. Why off: the nodes must then be started and harmed from outside. Turn on: when one
+    // machine is too small. See journal/many-machines.md.
     /// Its network file. The benchmark then starts no node and inflicts no fault
     #[arg(long, value_name = "FILE", requires = "funder")]
     network: Option<PathBuf>,

@@ -24,6 +24,9 @@ pub struct Args {
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8545")]
     pub listen: SocketAddr,
 
+    // Off by default. Gain: nobody on the path can read or change calls, or see the replicas' secret. Its
+    // cost in time was not measured. Why off: it needs a certificate. Turn on: whenever calls leave the
+    // machine and no proxy ends TLS. See journal/bug-caller-memory.md for memory under attack with TLS.
     /// Serve over TLS, with this PEM certificate chain.
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     pub tls_certificate: Option<PathBuf>,
@@ -52,10 +55,18 @@ pub struct Args {
     #[arg(long, default_value_t = DEFAULT_FINALITY_DEPTH, value_parser = value_parser!(u64).range(1..=64))]
     pub finality_depth: u64,
 
+    // Off by default. Gain: a test can force a reorganization. At payday's rate, the order to replay six
+    // blocks took 0.2 to 0.8 s. Why off: whoever reaches the port can replace the blocks that are not final.
+    // Turn on: only in fault tests and benchmarks. See journal/many-machines.md.
     /// Serve `ledger_reorg` on this loopback address. For fault tests only.
     #[arg(long, value_name = "ADDR")]
     pub control: Option<SocketAddr>,
 
+    // Off by default. Gain: the ledger survives the loss of a node. With three replicas, `failures-at-peak`
+    // had a payslip p99 of 8.62 s (results/round-2.md), where it had been 30 s before the ledger had them
+    // (single runs, of different code). Why off: it takes three nodes and a shared secret, and a block is
+    // shown only once it is committed. Turn on: from the first block of any ledger that payday depends on,
+    // since a lone node's chain cannot be given replicas later. See journal/replicating-the-ledger.md.
     /// Be one of these replicas. All must have the same list, and the same genesis options.
     #[arg(long, value_name = "URL,URL,URL", value_delimiter = ',', requires_all = ["seat", "secret_file"])]
     pub replicas: Vec<Url>,

@@ -17,9 +17,17 @@ use veilpay_protocol::{
 pub struct Committee {
     pub operator_quorum: usize,
     pub key_threshold: usize,
+    // Off by default. Gain: with quotas, a stranger's work is best effort and waits behind payslips. In
+    // `hostile-tenants` the payslip p99 fell from 321 to 7.09 s with quotas and direct reads together
+    // (results/round-2.md, single runs); quotas were not measured alone. Why off: somebody has to say who is
+    // an employer. Turn on: at the deployment of any network that strangers can reach, since it cannot be
+    // added later. See journal/best-effort.md and journal/bug-free-sponsors.md.
     /// The account that gives out quotas, if there are to be any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub registrar: Option<Address>,
+    // Off by default. Gain: sponsors get a quota by asking, with no person involved. Not measured. Why off:
+    // so does any stranger, who can then hold up payslips. Turn on: only for trials and private networks. See
+    // journal/bug-free-sponsors.md.
     /// Where it can be asked for a quota, if it grants on request.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub registrar_url: Option<String>,

@@ -17,8 +17,17 @@ pub struct Options {
     pub key_nodes: usize,
     pub key_threshold: usize,
     pub gateways: usize,
+    // Off by default. Gain: quotas; `Committee` has the figures. Why off: most tests need none, and each
+    // sponsor would have to get one. Turn on: to test quotas. `veilpay up` does. See journal/best-effort.md.
     pub registrar: Registrar,
+    // Off by default. Gain: operations have their full cost, which at payday is 58 cores of each operator.
+    // Why off: tests would only wait longer. Turn on: to measure. `veilpay up` and the benchmark set their
+    // own. See journal/many-machines.md.
     pub pad: Pad,
+    // Replicas, `control` and an external chain are off by default. Gain: failovers, forced reorganizations
+    // and other chains can be tested; the ledger's `--replicas` and `--control` have the figures. Why off:
+    // most tests need none of them. Turn on: in a test of one. See journal/replicating-the-ledger.md and
+    // journal/many-machines.md.
     pub ledger: Ledger,
     /// The bundled ledger's block interval.
     pub block_ms: u64,

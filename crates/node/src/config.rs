@@ -21,12 +21,22 @@ pub struct NodeConfig {
     /// The data folder. It is created if it is missing.
     pub data: PathBuf,
     pub listen: SocketAddr,
+    // Off by default. Gain: the party need not trust the network file's endpoint, and takes its reads off it.
+    // Not measured. Why off: it needs an endpoint of the party's own. Turn on: whenever the party has one. No
+    // journal entry covers the setting; journal/many-machines.md estimates the load on a shared ledger.
     /// This party's own ledger endpoints, with commas between them, in place of those in the network file.
     pub ledger: Option<String>,
     /// Threads for network IO. Roles run their heavy work on threads of their own.
     pub io_threads: Option<usize>,
+    // Off by default. Gain: TLS to nodes whose certificates come from a private authority. Not measured. Why
+    // off: each authority that is trusted can vouch for any host. Turn on: when the network has an authority
+    // of its own. See journal/bug-two-authorities.md.
     /// PEM certificates of authorities to trust beside the system's.
     pub ca: Option<PathBuf>,
+    // Off by default. Gain: nobody on the path can read a node's credential, which is good for an hour at
+    // that peer. Its cost in time was not measured. Why off: it needs a certificate, and a proxy may end TLS
+    // instead. Turn on: whenever calls leave the machine and no proxy does that. See row 30 of
+    // journal/admitted-and-suspected.md, and journal/bug-caller-memory.md for memory under attack with TLS.
     /// Serve HTTPS instead of HTTP.
     pub tls: Option<TlsFiles>,
     #[serde(default)]

@@ -20,6 +20,11 @@ pub struct Settings {
     pub add_ms: f64,
     pub mul_ms: f64,
     pub input_ms: f64,
+    // Off by default. Gain: one operator can use many machines. With 1 and 12 workers of eight cores it did
+    // 545 and 7,318 operations a second, and 98.9% and 97.9% of their cores went into the pad (single runs).
+    // Why off: it takes a NATS server of the operator's own, and whoever can log in there can make it vote
+    // wrongly. Turn on: when one machine has too few cores. See journal/many-machines.md and
+    // journal/bug-shared-nats.md.
     /// With this, the work is done by `veilpay worker` processes instead of threads.
     pub nats: Option<NatsSettings>,
 }
@@ -30,6 +35,9 @@ pub enum PadMode {
     /// Burns each cost on the thread's CPU clock.
     #[default]
     Cpu,
+    // Off by default. Gain: a small machine can play large operators. `payday-slice` ran on 184 cores this
+    // way, and on 1,528 with the real pad (results/README.md). Why off: the pad's work is not done, so the
+    // figures are only emulated. Turn on: for a benchmark on too few cores. See journal/many-machines.md.
     /// Holds the slot without burning, to emulate a large operator on a small machine.
     Wait,
 }
@@ -41,12 +49,18 @@ pub struct NatsSettings {
     /// The operator's own NATS server, as nats://HOST:PORT or tls://HOST:PORT
     #[arg(long = "nats", env = "VEILPAY_NATS", value_name = "URL")]
     pub url: String,
+    // Off by default. Gain: this, or `credentials_file`, logs in to a server that keeps strangers out. Not
+    // measured. Why off: only the server's owner has the secret. Turn on: whenever anyone else can reach the
+    // server. No journal entry covers it.
     /// A file with the server's token
     #[arg(long, value_name = "FILE")]
     pub token_file: Option<PathBuf>,
     /// A NATS .creds file
     #[arg(long, value_name = "FILE")]
     pub credentials_file: Option<PathBuf>,
+    // Off by default. Gain: TLS to a server with a private authority. Not measured. Why off: the system's
+    // authorities do for a public certificate. Turn on: when they do not know the server's. No journal entry
+    // covers it.
     /// The certificate authority of a tls:// server, if the system does not know it
     #[arg(long, value_name = "FILE")]
     pub ca_file: Option<PathBuf>,

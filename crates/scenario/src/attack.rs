@@ -13,6 +13,8 @@ pub struct Attack {
     pub kind: AttackKind,
     pub per_s: f64,
     pub accounts: usize,
+    // Off by default. Gain: the attack's work is covered, and so competes with payslips. That was not
+    // measured apart. Why off: a stranger has no quota. Turn on: to play an insider. See journal/attacks.md.
     /// Core-seconds of quota that the accounts share, once. With any, the attacker is an insider.
     #[serde(default)]
     pub quota_s: f64,

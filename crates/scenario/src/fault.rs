@@ -11,6 +11,8 @@ pub struct Reorg {
     pub at_s: f64,
     pub depth: u64,
     pub fate: Fate,
+    // Off by default. Gain: the reorganization repeats, and so meets other faults. Not measured. Why off: one
+    // is enough to measure its cost. Turn on: in storms and long runs. No journal entry covers it.
     pub every_s: Option<f64>,
 }
 

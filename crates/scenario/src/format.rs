@@ -20,6 +20,12 @@ pub struct Scenario {
     pub pad: Pad,
     pub firms: Firms,
     pub pay: Pay,
+    // The tables from here on are off by default, so that a scenario plays only pay runs and what it names.
+    // Turn one on to test what it plays. They gain coverage, which was not measured. See
+    // journal/deep-chains.md for `chain` and `hot`, journal/benchmark.md for `flood`, journal/lanes.md for
+    // the advances of `credit`, journal/attacks.md for `attack`, journal/many-machines.md for `reorg`, and
+    // journal/faults.md for `fault`. No entry covers `revoke` or `bad_input`. The benchmark refuses
+    // `replace`, since no committee can change yet (journal/bug-lost-seats.md).
     #[serde(default, rename = "chain")]
     pub chains: Vec<Chain>,
     /// Additions into one shared account, which its owner reads once a second.
@@ -64,6 +70,9 @@ impl FromStr for Scenario {
 #[serde(deny_unknown_fields)]
 pub struct Ledger {
     pub block_ms: u64,
+    // Replicas are off by default. Gain: the scenario can lose a ledger node; the ledger's `--replicas` has
+    // the figures. Why off: they are two more processes on the measured machine. Turn on: to measure with
+    // them. A fault that needs replicas turns them on by itself. See journal/replicating-the-ledger.md.
     /// 1, or 3 replicas. [`Scenario::ledger_nodes`] fills in the default.
     pub nodes: Option<usize>,
 }
@@ -95,8 +104,14 @@ pub struct Firms {
     /// The total over all firms.
     pub workers: usize,
     pub zipf: f64,
+    // It has no default, and is off in every scenario but one. Gain: a firm's workers all earn one amount. No
+    // gain was measured. Why off: real salaries differ. Turn on: where the amounts do not matter, as in
+    // `saturate`. No journal entry covers it.
     /// Whether all of a firm's workers earn the same amount.
     pub same_salary: bool,
+    // Off by default. Gain: honest pay runs become best effort too. Not measured. Why off: their waits would
+    // then measure the quota. Turn on: in a storm that checks answers and not waits, as `squall` does. Only
+    // journal/second-review.md mentions it.
     /// So many of the largest firms have less quota than their pay runs take. Only the project's own storms use it.
     #[serde(default)]
     pub short_of_quota: usize,
@@ -114,6 +129,10 @@ pub struct Pay {
     pub firm_workers_per_s: f64,
     /// Share of paid workers who ask for their payslip.
     pub payslip_share: f64,
+    // Off by default. Gain: the load of the real page, which asks for all 14 amounts. Simulated with it, the
+    // first order of work had a payslip p99 of 15 to 91 s on six seeds. Why off: the first scenarios were
+    // written for workers who read one number. Turn on: for a realistic payday. See
+    // journal/payslips-first.md.
     /// Share of those who also ask for the payment's other 13 amounts, in a second request.
     #[serde(default)]
     pub statement_share: f64,
@@ -147,6 +166,10 @@ pub struct Flood {
     pub zipf: f64,
     /// Share of the requests that come from strangers.
     pub forbidden_share: f64,
+    // Off by default. Gain: loads the way by the ledger. In one run of `flood-ledger`, 2,084 decryptions a
+    // second had a p99 of 7.32 s for the flood (results/round-3.md). Why off: clients read directly where
+    // they can. Turn on: to test the way that revocable grants take. No journal entry covers the key;
+    // journal/direct-reads.md explains the two ways.
     /// The way that every allowed request must take. Without it, the client chooses.
     pub via: Option<Via>,
 }

@@ -24,16 +24,29 @@ const RETRY_PAUSE_MS = 250
 
 export type DecryptParameters = WaitOptions & {
   handles: readonly Handle[]
+  // Off by default. Gain: in a rush, a net pay does not wait for a payslip's slowest amount. That
+  // was not measured in a browser; an old payslip's net pay took 185 ms, and all its lines 300 ms.
+  // Why off: it takes a second request, and only the application knows what is urgent. Turn on: for
+  // a marked value that is read with others. See journal/browser-cryptography.md.
   /** Those of `handles` that must not wait for the others. They go in a request of their own. */
   urgent?: readonly Handle[]
   /** Called with each request's values as soon as they are verified. */
   onValues?: (values: Map<Handle, bigint>) => void
+  // Off by default. Gain: a true denial needs no search of the whole ledger. That search took 11 ms
+  // for 2,000 empty blocks on loopback, which works out at 3 s for a week's ledger. Why off: only
+  // the application knows its lists, and one that is left out gets the read denied. Turn on:
+  // whenever it knows them all, or that there are none. See journal/bug-treasury-denied.md.
   /**
    * Lists that the reader was granted for ever. Those that are not needed are left out. Unless this
    * is given, a request that is denied looks for its lists on the ledger, and the reader signs it again
    * with them. It is then denied only once the whole ledger has been searched, which may take long.
    */
   grants?: readonly (readonly Handle[])[]
+  // Off by default. Gain: decoding does not search a limb's whole bound. That was not measured by
+  // itself; the whole search took the SDK 251 s for a treasury near the largest bound, where
+  // stopping at the value took 34 s. Why off: whoever times the reader can tell a value that is
+  // larger than this. Turn on: for a value that is public, or is known to lie far within its bound.
+  // See journal/bug-gateway-times-the-pay.md.
   /**
    * How large a limb is expected to be, if that is far below its handle's bound, as after `Veil.normalize`.
    * Decoding is then quicker. A larger limb still opens, but whoever times the reader learns that it is larger.

@@ -60,6 +60,9 @@ impl Tx {
         Self { spare_gas, ..self }
     }
 
+    // Off by default. Gain: the caller decides what follows a reorganization. Not measured. Why off: a
+    // dropped transaction would stay undone. Turn on: where a scenario drops transactions on purpose, as in
+    // the benchmark. No journal entry covers it.
     /// Gives the transaction up, instead of sending it again, if a reorganization drops it from its block.
     /// Its bytes are public by then and anyone could still land them, so repeat it only if the contract
     /// guards against doing it twice.
@@ -67,6 +70,9 @@ impl Tx {
         Self { is_once: true, ..self }
     }
 
+    // Off by default. Gain: a refusal is reported at once, with no cancellation to wait for. Not measured.
+    // Why off: an error does not prove that the transaction will not land. Turn on: only for transactions
+    // that do nothing. No journal entry covers the option; journal/sending.md explains the default.
     /// Gives the transaction up at once if its broadcast is answered with an error. It may land all the same, so
     /// this is for finding a ledger's limits with transactions that do nothing.
     pub fn probe(self) -> Self {

@@ -12,6 +12,9 @@ use crate::story::*;
 const BLOCKS: u64 = 400;
 const REQUESTS_IN_A_BLOCK: u64 = 1000;
 
+// Off by default. Gain: times the checker on a large history. No figure of it is in the journal. Why off: it
+// is a measurement, and needs a release build. Turn on: after a change to the checker's cost. No journal
+// entry covers it.
 #[test]
 #[ignore = "a measurement: run it with --release --ignored --nocapture"]
 fn two_million_operations_and_400_000_requests() {

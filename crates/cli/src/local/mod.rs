@@ -55,9 +55,15 @@ impl NetworkArg {
 pub struct UpArgs {
     #[command(flatten)]
     folder: Folder,
+    // Off by default. Gain: the pages have a firm to show at once. The time that this saves was not measured;
+    // `up --sample` took 45 s in one run. Why off: it puts a made-up firm on the ledger for good. Turn on:
+    // for a first look at the pages. See journal/first-use.md and journal/bug-interrupted-sample.md.
     /// Create a sample firm with one pay run done, whose accounts the pages offer
     #[arg(long)]
     sample: bool,
+    // Off by default. Gain: the network ends with the command. Not measured. Why off: the commands that
+    // follow `up` need a network that outlives it. Turn on: under a service manager, or in a container. No
+    // journal entry covers the flag; journal/local-network.md explains the default.
     /// Stay in the foreground, and stop the network on Ctrl-C
     #[arg(long)]
     foreground: bool,

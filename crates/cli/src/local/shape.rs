@@ -31,6 +31,10 @@ pub struct Shape {
     /// Gateways to start [default: 3, or as many as the network already has]
     #[arg(long, value_name = "COUNT")]
     gateways: Option<usize>,
+    // Off by default. Gain: nobody has to get a quota first. Not measured. Why off: anyone's work is then
+    // covered, so a stranger can hold up payslips. So it can with the registrar that `up` starts, which
+    // grants on request, but that one lets quotas be tried. Turn on: on a private network that has no use for
+    // quotas. See journal/bug-free-sponsors.md and journal/best-effort.md.
     /// Deploy without a registrar: there are then no quotas, and all work is covered
     #[arg(long)]
     no_registrar: bool,
@@ -40,10 +44,17 @@ pub struct Shape {
     /// The bundled ledger's block interval
     #[arg(long, default_value_t = 1000, value_name = "MS")]
     block_ms: u64,
+    // Replicas are off by default. Gain: blocks go on when a ledger node dies; `--replicas` of the ledger has
+    // the figures. Why off: on one machine, replicas cost two more processes and share its fate. Turn on: at
+    // a network's first `up`, to try a failover. See journal/replicating-the-ledger.md and
+    // journal/bug-up-forgets-its-shape.md.
     /// Nodes of the bundled ledger: 1, or 3 replicas that survive the loss of one [default: 1, or as many as the
     /// network already has]
     #[arg(long, value_name = "COUNT")]
     ledger_nodes: Option<usize>,
+    // Off by default. Gain: the network runs on a chain that exists already. Not measured. Why off: it needs
+    // that chain, and an account with gas on it. Turn on: to try another EVM chain that has a `finalized`
+    // tag. See journal/baseline.md, for payday on anvil, and journal/bug-osaka-gas-cap.md.
     /// Use this EVM chain instead of the bundled ledger
     #[arg(long, requires = "funder", conflicts_with_all = ["block_ms", "ledger_nodes"], value_name = "URL")]
     ledger: Option<String>,

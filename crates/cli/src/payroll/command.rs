@@ -37,6 +37,11 @@ pub enum Command {
         /// Such as 250000.00
         #[arg(value_name = "DOLLARS")]
         amount: Cents,
+        // Off by default. Gain: the treasury's bound starts afresh. By arithmetic it lasts 150 million
+        // payments, and an auditor's copy is sure for only 19 million. The SDK decoded a treasury in 2.8 s
+        // after 130,000 payments, and in 251 s after 150 million. Why off: it discards the present balance.
+        // Turn on: at least once in every 19 million payments. See journal/admitted-and-suspected.md and
+        // journal/bug-gateway-times-the-pay.md.
         /// Make this the whole treasury, instead of adding to it
         #[arg(long)]
         restart: bool,
@@ -54,6 +59,8 @@ pub enum Command {
     Hire {
         /// With the columns address, salary and optionally limit, in dollars for each run
         file: PathBuf,
+        // Off by default. Gain: a file can take back dismissed workers. Not measured. Why off: an old file
+        // would undo a dismissal. Turn on: when they really return. See journal/bug-hire-undoes-dismissal.md.
         /// Take back workers of the file who were dismissed
         #[arg(long)]
         rehire: bool,
@@ -72,24 +79,44 @@ pub enum Command {
         /// everyone a whole salary anew, even if that file only corrects an earlier one
         #[arg(long, value_parser = value_parser!(u32).range(1..))]
         run: u32,
+        // Off by default. Gain: the contract refuses to pay anyone twice for the name, even from a corrected
+        // file. Not measured. Why off: the name is public, and a firm that has given one must name every
+        // later period. Turn on: from the first run of a firm that pays by the calendar. See
+        // journal/bug-paid-twice.md.
         /// What the run pays for, such as 2027-01. The name is public. Nobody is paid twice for a period, so a
         /// correction needs a name of its own. A firm that has named one period must name each new one [default: a
         /// new period, unless an abandoned run has left one open]
         #[arg(long, value_name = "NAME")]
         period: Option<PeriodName>,
+        // Off by default. Gain: the same file pays just those whom an abandoned run left unpaid. Not
+        // measured. Why off: it leaves workers out, and only the clerk knows whether a rest or new pay is
+        // meant. Turn on: to finish a period after `abandon`. See journal/bug-only-20-named.md and
+        // journal/bug-paid-twice.md.
         /// Pay only those who were not yet paid for the period of an abandoned run, or for the one that is named
         #[arg(long)]
         rest: bool,
+        // Off by default. Gain: the rest is paid for the right one of several open periods. Not measured. Why
+        // off: while runs of only one period were abandoned, `--rest` is enough. Turn on: once runs of two
+        // were. See journal/bug-rest-of-another-run.md.
         /// Like `--rest`, for the period of this abandoned run. Needed once runs of two periods were abandoned
         #[arg(long, value_name = "RUN", conflicts_with = "period")]
         rest_of: Option<u32>,
+        // Off by default. Gain: one file can serve for every period. Not measured. Why off: an old file that
+        // is given by mistake would pay everyone twice. Turn on: when the same file really is new pay. See
+        // journal/bug-paid-twice.md and journal/bug-abandoned-monthly-file.md.
         /// Pay this file although an earlier run may have paid it for another period. All other checks stay
         #[arg(long)]
         again: bool,
+        // Off by default. Gain: new pay can follow an abandoned run. Not measured. Why off: those whom that
+        // run paid might be paid twice for its period. Turn on: for that one run, after checking whom it
+        // paid. See journal/bug-abandoned-monthly-file.md and journal/bug-paid-twice.md.
         /// This is new pay, also for those whose last pay was in this abandoned run. With `--rest`: what the others
         /// were paid since was not its rest
         #[arg(long, value_name = "RUN")]
         despite_run: Vec<u32>,
+        // Off by default. Gain: a period can be finished after the year or the rates have changed. Not
+        // measured. Why off: its rest would be booked in another year, or at other rates, unnoticed. Turn on:
+        // when the employer accepts the present ones for it. See journal/bug-year-inside-run.md.
         /// Pay for a period that began in an earlier tax year or under other rates. The present ones apply
         #[arg(long)]
         despite_change: bool,
@@ -169,6 +196,10 @@ pub enum Change {
     Year {
         /// The one after the current one
         year: u16,
+        // Off by default. Gain: the year can end although an abandoned run may have left somebody unpaid. Not
+        // measured. Why off: a year cannot be taken back. Turn on: once `pay --rest-of` with that run's file
+        // shows that nobody is owed, or the rest is not to be paid in this year. See
+        // journal/bug-year-inside-run.md and journal/bug-newcomer-hides-a-rest.md.
         /// Nothing that this abandoned run left unpaid is to be paid in the year that ends
         #[arg(long, value_name = "RUN")]
         despite_run: Vec<u32>,
@@ -234,6 +265,9 @@ impl YearArg {
 
 #[derive(Args)]
 pub struct QuotaArg {
+    // Off by default. Gain: the clerk learns beforehand whether the work would be best effort. Not measured.
+    // Why off: with it, nobody is hired or paid. Turn on: before a large file. No journal entry covers the
+    // flag; journal/best-effort.md explains quotas.
     /// Only say whether the firm's quota covers the file, and send nothing
     #[arg(long)]
     pub check_quota: bool,

@@ -33,6 +33,9 @@ pub struct Party {
 /// What tells a second equal deposit, advance or firm from a repeat.
 #[derive(Args)]
 pub struct ReferenceArg {
+    // Off by default. Gain: an equal deposit, advance or firm can be made again on purpose. Not measured. Why
+    // off: the first needs none, and a command that is repeated must act only once. Turn on: for each later
+    // one, such as next month's equal amount. See journal/sending.md.
     /// Any text, such as a date. This is done once for each reference, so give a new one to do it again on purpose
     #[arg(long, default_value = "", hide_default_value = true, value_name = "TEXT")]
     reference: String,

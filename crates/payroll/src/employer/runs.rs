@@ -17,6 +17,9 @@ use crate::{
 
 const RUNS_PER_QUERY: usize = 100;
 
+// Each option is off by default, and no gain of theirs was measured. They are the flags of `veilpay payroll
+// pay`: crates/cli/src/payroll/command.rs says for each what it gains, why it is off, when to turn it on, and
+// which journal entry has it. Start with journal/bug-paid-twice.md.
 /// What the clerk has said of a new run. Each field answers one doubt, and leaves the others in force.
 #[derive(Clone, Debug, Default)]
 pub struct PayOptions {

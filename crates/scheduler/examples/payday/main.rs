@@ -54,6 +54,9 @@ struct Args {
     /// The same
     #[arg(long, value_parser = lane)]
     total_lane: Option<LanePolicy>,
+    // Off by default. Gain: shows what late readers pay for the pace of late work. At 10 blocks, that pace
+    // took the payslip p99 of `rush` from 10.1 to 19.7 s on one of two seeds. Why off: the scenarios' readers
+    // ask at once. Turn on: after a change to `queue/pace.rs`. See journal/bug-parked-refill.md.
     /// Everyone asks late, by LEAST to MOST blocks. A wait then counts from so much later.
     #[arg(long, num_args = 2, default_values_t = [0, 0])]
     late: Vec<u64>,
