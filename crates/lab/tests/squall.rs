@@ -30,6 +30,17 @@ fn a_short_storm_breaks_no_promise() {
     let faults: usize = planned.faults.iter().map(|fault| fault.nodes.len()).sum();
     assert_eq!(report["faults"].as_array().unwrap().len(), faults + planned.reorg_schedule().len());
 
+    // A first draw is not due in a block before its cover is proved. So when an advance is due, only a deposit is too.
+    let measured: Value = serde_json::from_slice(&fs::read(history.join("bench.json")).unwrap()).unwrap();
+    let due_times_s = |class: &'static str| {
+        let waits = measured["offered"]["waits"].as_array().unwrap().iter();
+        waits.filter(move |wait| wait["class"] == class).map(|wait| wait["due_s"].as_f64().unwrap())
+    };
+    for due_s in due_times_s("credit").filter(|&due_s| due_s != planned.chains[0].at_s) {
+        let count = due_times_s("inclusion").filter(|&it| it == due_s).count();
+        assert_eq!(count, 1, "so many transactions were due in a block at {due_s} s");
+    }
+
     // A calm, or a checker that looked at nothing, would have passed so far.
     let verdict = check(&History::load(&history).unwrap());
     assert!(verdict.is_clean_but_for(&[Gap::LateStamp]) && verdict.delayed == 0, "{verdict}");

@@ -51,8 +51,8 @@ struct Borrower {
     /// What the worker knows of its own headrooms: the remainders that it encrypted.
     remainders: parking_lot::Mutex<HashMap<Handle, u64>>,
     turn: Mutex<()>,
-    /// Set once the limit is proved to be covered.
-    cover: OnceCell<()>,
+    /// When the limit was proved to be covered.
+    covered_at_s: OnceCell<f64>,
 }
 
 pub async fn play(stage: Arc<Stage>, venue: Arc<Venue>) -> Result<()> {
@@ -69,7 +69,7 @@ pub async fn play(stage: Arc<Stage>, venue: Arc<Venue>) -> Result<()> {
             net_rate: Rate::WHOLE.0 - cast.firms[worker.firm].rates.iter().sum::<u16>(),
             remainders: Default::default(),
             turn: Mutex::default(),
-            cover: OnceCell::new(),
+            covered_at_s: OnceCell::new(),
         })
     };
     let borrowers: Vec<_> = cast.borrowers.iter().map(borrower).collect();
@@ -96,7 +96,7 @@ impl Borrower {
         if let Conduct::Honest = conduct {
             return self.borrow_honestly(share_of, due_s).await;
         }
-        self.cover.get_or_try_init(|| self.prove_cover()).await?;
+        self.covered_at_s.get_or_try_init(|| self.prove_cover()).await?;
         // With few workers, cheats that all waited their turn would still be sending when the run ends.
         let scenario = &self.stage.cast.scenario;
         let needed_s = (LAST_CALL_BLOCKS * scenario.ledger.block_ms) as f64 / 1e3;
@@ -117,7 +117,8 @@ impl Borrower {
     async fn borrow_honestly(&self, share_of: impl Fn(u64) -> u64, due_s: f64) -> Result<()> {
         let waits = &self.stage.waits;
         let wait = waits.begin(Class::Credit, due_s);
-        self.cover.get_or_try_init(|| self.prove_cover()).await?;
+        // The worker waits for the proof too, but no draw is due in a block before it.
+        let due_s = due_s.max(*self.covered_at_s.get_or_try_init(|| self.prove_cover()).await?);
         for attempt in 0..self.stage.cast.scenario.pay.runs + SPARE_ATTEMPTS {
             let settled_at_s = async {
                 let turn = self.turn.lock().await;
@@ -155,8 +156,8 @@ impl Borrower {
         }
     }
 
-    /// Proves that the net salary covers the limit, as every worker must before its first draw.
-    async fn prove_cover(&self) -> Result<()> {
+    /// Proves that the net salary covers the limit, as every worker must before its first draw. Gives the time.
+    async fn prove_cover(&self) -> Result<f64> {
         let (stage, to) = (&self.stage, self.to);
         let record = self.view(Payroll::workerOfCall { account: to.sender }).await;
         let claim = Claim {
@@ -176,7 +177,7 @@ impl Borrower {
         let check = Handle(event.expect("a claim that succeeds names its check").check);
         let confirmation = contract::confirm_cover(to.app, check, stage.read_public(check).await);
         stage.send(&self.identity, confirmation).await.included().await?;
-        Ok(())
+        Ok(stage.now_s())
     }
 
     /// Asks for an advance, has its check decrypted, and tries to settle it whatever the check says. Gives the
