@@ -149,7 +149,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`page-stuck-behind-logs`](bug-page-stuck-behind-logs.md) | After a stranger's logs, an open employer's page never showed another change. |  | Fixed |
 | [`paid-on-each-call`](bug-paid-on-each-call.md) | A stranger who hung up and called again had one request paid for again and again. |  | Fixed |
 | [`parked-refill`](bug-parked-refill.md) | A sponsor whose bucket refills faster than one slot can release many times its quota ahead of payslips. |  | Partly fixed |
-| [`poor-gateway-lockout`](bug-poor-gateway-lockout.md) | Once strangers had spent their tenth, a reader without a quota never got its turn. |  | Partly fixed |
+| [`poor-gateway-lockout`](bug-poor-gateway-lockout.md) | Once strangers had spent their tenth, a reader without a quota never got its turn. | Q1, R17 | Fixed |
 | [`promoted-payslip`](bug-promoted-payslip.md) | A payslip that was paid for late waited behind all other requests. |  | Fixed |
 | [`pruned-dealings`](bug-pruned-dealings.md) | A ledger that pruned old receipts took the key with them. |  | Fixed |
 | [`rehired-before-final`](bug-rehired-before-final.md) | The page said "Hired" of a returning worker before that was final. |  | Fixed |

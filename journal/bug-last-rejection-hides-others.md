@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** Not recorded.
+**Found by.** The author of its fix, in a search of the pages for wrong answers.
 
 **How it showed.** A run's first batch held a rejected bonus, and its sender did not stay to hear of it. The run was finished on the page, with a wallet that spoiled the last batch too. The page named only the second worker. The run was then complete, so nothing led the employer back to the first. The command line names both.
 

@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** Not recorded.
+**Found by.** The author of its fix, in a search of the pages for wrong answers.
 
 **How it showed.** A run had paid one of its two workers. The page showed its totals, and exported them as `totals-run-N.csv`, with the count of those who were paid and no word of the other. An auditor who was granted the run at that moment went on seeing that part as the run's totals after the run was finished. `veilpay payroll totals` says "Workers NOT paid" in both cases.
 

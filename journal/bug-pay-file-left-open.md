@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** Not recorded.
+**Found by.** The author of its fix, in a search of the pages for wrong answers.
 
 **How it showed.** A pay file was chosen. Then a worker's salary was set with an input that the network rejected, and that became final. The clerk pressed the button. The page paid the worker, whose salary now counted as $0.00, which used up its place in the period, and said "Run 4 is final".
 

@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found by.** Not recorded.
+**Found by.** The author of its fix, in a search of the pages for wrong answers.
 
 **How it showed.** A wallet spoiled a bonus. As soon as the batch was in a block, the page said "run N paid the salary alone, so add it to the next run". If a reorganization then dropped the batch, the run would pay that bonus when its file was chosen again, and an employer who followed the advice would pay it twice. The early message was run, and the reorganization was only reasoned. The command line judges only final batches.
 

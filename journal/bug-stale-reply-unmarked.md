@@ -1,7 +1,7 @@
 # stale-reply-unmarked: a replica that caught up during a call gave what it had read before as the present state
 **State:** fixed
 
-**Found by.** Not recorded.
+**Found by.** The author of its fix, by reading.
 
 **How it showed.** It was found by reading, and then shown on three replicas. One was cut off, and got a batch that asked for the height and then made some slow calls. Its links were healed meanwhile.
 The reply said that the height was 5, with no `ledger-stale` mark, though the chain had reached 67 before the batch was sent. That breaks L14, and clients take an unmarked reply for the present.
