@@ -189,6 +189,13 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`wants-without-turns`](bug-wants-without-turns.md) | Operators heard of one firm's read only after all of another's backlog. |  | Fixed |
 | [`witness-drops-operators`](bug-witness-drops-operators.md) | One slow reply made the witness give up on an operator. |  | Fixed |
 | [`worn-connections`](bug-worn-connections.md) | Honest HTTP/2 callers filled a node by staying connected. |  | Fixed |
+| [`last-rejection-hides-others`](bug-last-rejection-hides-others.md) | A run was finished, and the page never named a bonus that had counted as zero. |  | Fixed |
+| [`partial-totals-unmarked`](bug-partial-totals-unmarked.md) | The page showed and exported the totals of a part of a run as that run's totals. |  | Fixed |
+| [`pay-file-left-open`](bug-pay-file-left-open.md) | The page paid a salary of zero, and said "final", if that salary was rejected while the file lay open. |  | Fixed |
+| [`proof-timed-as-inclusion`](bug-proof-timed-as-inclusion.md) | The benchmark counted a worker's proof of cover as the ledger's delay. |  | Fixed |
+| [`rejected-before-final`](bug-rejected-before-final.md) | The page told an employer to make up for a bonus whose batch could still be dropped. |  | Fixed |
+| [`stale-reply-unmarked`](bug-stale-reply-unmarked.md) | A replica that caught up during a call gave what it had read before as the present state. |  | Fixed |
+| [`unread-searches`](bug-unread-searches.md) | 16 searches that were never read took a ledger past 2 GiB. |  | Fixed |
 
 ## Reads
 
