@@ -57,7 +57,7 @@ The admitted limits have numbers.
 | A gateway's gas | The small budget for strangers was a rate, and still emptied an account in the end. | **Fixed** with [gateway-gas](bug-gateway-gas.md), after a review had shown it on real processes: best effort may cost a tenth of the account's balance, which comes back over a day. |
 | Wants | A handle that two flows want is told to operators in the turn of the first, so a sponsor with a backlog can delay another firm's value. | **Fixed** with [wants-without-turns](bug-wants-without-turns.md), for public values and for others. Run on the key node's state machine. |
 | Claims at one address | A stranger at the reader's own address stands ahead of its claim. | **Fixed** where it kept the reader out: [claim-loses-its-place](bug-claim-loses-its-place.md), run on real processes. The delay that is left is a form of [same-address-flood](bug-same-address-flood.md), which is open. |
-| A poor gateway | Once the strangers' tenth is spent, only readers who wait very long are served. | **Partly fixed:** [poor-gateway-lockout](bug-poor-gateway-lockout.md). A stranger who hits every gap between a reader's calls can still keep it out. Run on the gateway's pool. |
+| A poor gateway | Once the strangers' tenth is spent, only readers who wait very long are served. | **Fixed:** [poor-gateway-lockout](bug-poor-gateway-lockout.md). Run on the gateway's pool. |
 | Costly screenings | Strangers' requests could make a screening run out of gas, and so fail those that share it. | **Not shown.** The costliest of five kinds of full screening took 34.5 million gas in the contracts' tests, without its calldata. The bundled ledger allows a call 1,000 million. An endpoint that allowed less than that screening would let strangers fail others' reads, so [chain.md](../docs/chain.md#what-a-ledger-must-offer) now asks for 50 million. |
 | Key nodes: pruned receipts | An endpoint that prunes old receipts cannot give the dealings, so a key node never rebuilds its share. | **Fixed:** [pruned-dealings](bug-pruned-dealings.md). `the_key_outlives_a_ledger_that_has_pruned_the_blocks_of_its_dealings` was run again. |
 | Key nodes: a replica that is never left | A replica that answers 429, or a JSON-RPC error for a damaged block, is never left. | **Fixed:** [failover-behind-proxy](bug-failover-behind-proxy.md). `a_replica_that_is_down_behind_its_proxy_is_left` has both cases, and `a_replica_that_has_lost_or_damaged_a_blocks_receipts_is_left` two more. Both were run again. |
