@@ -196,6 +196,9 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`rejected-before-final`](bug-rejected-before-final.md) | The page told an employer to make up for a bonus whose batch could still be dropped. |  | Fixed |
 | [`stale-reply-unmarked`](bug-stale-reply-unmarked.md) | A replica that caught up during a call gave what it had read before as the present state. |  | Fixed |
 | [`unread-searches`](bug-unread-searches.md) | 16 searches that were never read took a ledger past 2 GiB. |  | Fixed |
+| [`abandoned-rest-hides-a-pay`](bug-abandoned-rest-hides-a-pay.md) | Once a rest was abandoned too, a worker who had had it under another name was paid it again. | Y6 | Fixed |
+| [`new-pay-booked-as-a-rest`](bug-new-pay-booked-as-a-rest.md) | After a period was abandoned twice, what a clerk called new pay used up a worker's rest. |  | Fixed |
+| [`salary-rejected-meanwhile`](bug-salary-rejected-meanwhile.md) | A salary that was rejected between a run's check and its pay was paid as $0 for ever. | Y24 | Fixed |
 
 ## Reads
 

@@ -8,10 +8,10 @@
 
 **Cause.** The page looked for rejected salaries when the file was chosen, and a file can lie open for any time. The command line looks just before it sends.
 
-**Fix.** The page looks again when the button is pressed, and sends nothing if it finds one. As on the command line, a salary that is set after that, while the batches are sent, is judged only by whoever sets it.
+**Fix.** The page looks again when the button is pressed, and sends nothing if it finds one.
 
 **Cost.** One more call for each worker who is still to be paid. Salaries that were set since their workers' last pay are verified a second time. Time was not measured.
 
 **Test.** "a salary that is rejected while the file lies open is not paid as zero" in `web/test/periods.test.ts` is the first case, and fails without the fix.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent review read the fix and ran its test, and both held. A salary that is rejected after the button is pressed was still paid as zero, on the command line too. That was run, and is [salary-rejected-meanwhile](bug-salary-rejected-meanwhile.md).

@@ -47,7 +47,7 @@ contract GasTest is Firm {
     }
 
     function test_aBatchOfOneCostsLittleMoreThanItsPayment() public {
-        _assertPayments(1, 400_000);
+        _assertPayments(1, 402_000);
     }
 
     function test_aBatchTakesTheSameGasInEitherTier() public {

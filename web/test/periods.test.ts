@@ -180,6 +180,21 @@ test("a newcomer's pay does not hide an unpaid rest", async () => {
     expect(await payRun.innerText()).toContain(`not yet paid for the period of run ${period}.`)
 })
 
+test('an abandoned rest does not hide who was paid since the first abandoned run', async () => {
+  const { run } = await begin([ann, bob, cy])
+  await send('abandonRun', [run])
+  await begin([bob])
+  const start = { checkedRun: run + 1, period: run, periodName: zeroHash, despiteChange: false }
+  await send('payFromFile', firstBatch(run + 2, [cy, bob, ann]).with(2, start))
+  await send('abandonRun', [run + 2])
+  const { payRun } = await openCard()
+  await upload(payRun, 'cut.csv', `${fileOf(bob)}9`)
+  await see(payRun, 'cut.csv')
+  const text = await payRun.innerText()
+  expect(text).toContain(`Some whom run ${run} left unpaid were paid since, for another period`)
+  expect(text).toContain(`not yet paid for the period of run ${run}.`)
+})
+
 test('a run that paid the same file for another period is not reported as this one', async () => {
   const { payRun, review } = await openCard()
   expect(await review([cy], '2027-2')).toContain('It is for the period 2027-2.')
@@ -348,4 +363,70 @@ test('a salary that is rejected while the file lies open is not paid as zero', a
   const outcome = payRun.locator('.notice.good, .notice.bad')
   expect(await outcome.innerText()).toContain('Line 2: The network rejected this salary')
   expect(await read('latestRun')).toBe(latest)
+})
+
+test('a salary that is rejected while its batch waits is named, and not paid as zero again', async () => {
+  const page = await browser.newPage()
+  const meanwhile = async () => {
+    const { input } = await employer().encryptInput({ app: bob, value: 100n, limbs: 4 })
+    await send('setSalary', [await read('termsVersion'), ann, input])
+  }
+  await installWallet(page, net, net.sample.employer.key, { beforeSending: meanwhile })
+  await page.goto('/#/employer')
+  await press(page, 'Connect wallet')
+  const payRun = card(page, 'Pay run')
+  const run = (await read('latestRun')) + 1
+  await payRun.getByLabel('Period').fill('november')
+  await upload(payRun, 'pay.csv', `${fileOf(ann)}7`)
+  await payRun.getByLabel('Start run').check()
+  await press(payRun, /Encrypt and pay/)
+  const outcome = payRun.locator('.notice.good, .notice.bad')
+  expect(await outcome.innerText()).toContain(
+    `The salary of ${ann}: run ${run} paid the bonus alone`,
+  )
+
+  await payRun.getByLabel('Period').fill('december')
+  await upload(payRun, 'pay.csv', `${fileOf(ann)}8`)
+  await see(payRun, 'pay.csv')
+  expect(await payRun.innerText()).toContain(`Run ${run} paid the bonus alone`)
+})
+
+test('a salary that was paid as zero is named, although it was set again since', async () => {
+  const { input } = await employer().encryptInput({ app: bob, value: 200n, limbs: 4 })
+  await send('setSalary', [await read('termsVersion'), ann, input])
+  const { run } = await begin([ann, bob], 'corrected')
+  for (const worker of [ann, bob])
+    await send('setSalary', [await read('termsVersion'), worker, noBonus])
+  const { payRun, review } = await openCard()
+  await review([ann, bob])
+  await press(payRun, 'Encrypt and pay 1 worker')
+  const outcome = await payRun.locator('.notice.good, .notice.bad').innerText()
+  expect(outcome).toContain(`The salary of ${ann}: run ${run} paid the bonus alone`)
+  expect(outcome).not.toContain(bob)
+})
+
+test('a batch is judged again if its first receipt was of a block that did not last', async () => {
+  await send('setSalary', [await read('termsVersion'), ann, noBonus])
+  const { page, payRun } = await openCardWithFaultyWallet()
+  await payRun.getByLabel('Period').fill('reorganized')
+  await upload(payRun, 'pay.csv', `${fileOf(ann)}600`)
+  await payRun.getByLabel('Start run').check()
+
+  // Its first receipt is of another block, in which it paid nobody.
+  const head = await employer().getBlockNumber({ cacheTime: 0 })
+  let isForged = false
+  await page.route(net.network.ledger, async (route) => {
+    const json = await (await route.fetch()).json()
+    for (const { result } of [json].flat()) {
+      if (isForged || !result?.logs || BigInt(result.blockNumber) <= head) continue
+      Object.assign(result, { logs: [], blockHash: toHex(randomBytes(32)) })
+      isForged = true
+    }
+    await route.fulfill({ json })
+  })
+  await press(payRun, /Encrypt and pay/)
+  const outcome = await payRun.locator('.notice.good, .notice.bad').innerText()
+  await page.unrouteAll({ behavior: 'wait' })
+  expect(outcome).toContain(`The bonus of ${ann}`)
+  expect(outcome).toContain('All else in run')
 })

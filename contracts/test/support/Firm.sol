@@ -134,7 +134,7 @@ abstract contract Firm is Network {
         (logs, newHandles) = _evaluate();
         for (uint256 i; i < logs.length; ++i) {
             if (logs[i].topics[0] == PayRuns.Paid.selector) {
-                (, slip) = abi.decode(logs[i].data, (uint64, PayRuns.Payslip));
+                (,, slip) = abi.decode(logs[i].data, (uint64, uint64, PayRuns.Payslip));
             }
         }
     }

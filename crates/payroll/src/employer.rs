@@ -7,6 +7,7 @@
 mod credit;
 mod quota;
 mod runs;
+mod salaries;
 mod terms;
 
 use std::sync::{
@@ -23,6 +24,7 @@ use veilpay_client::Client;
 use veilpay_protocol::Identity;
 
 pub use self::runs::{PayOptions, PayPlan};
+use self::salaries::SalaryCheck;
 use crate::{
     Cents, Error, Firm, Founding, Micros, Rejection, Totals, When,
     contract::{self, AMOUNT_LIMBS, DEFAULT_BATCH, FUNDING_LIMBS, Hire, MAX_BATCH, Payroll, Rates},
@@ -179,10 +181,11 @@ impl Employer {
         let (_, strangers) =
             self.partition(&plan.due, |accounts| Payroll::areEmployedCall { accounts }).await?;
         SheetError::of_all(&strangers, |row| format!("{} does not work for this firm", row.worker))?;
-        refuse_any(self.rejected_salaries(&plan.due).await?)?;
+        let mut salaries = SalaryCheck::new(self).await?;
+        refuse_any(salaries.rejected(&plan.due).await?)?;
         // Whoever sent the earlier batches may not have stayed to see their bonuses rejected.
-        let mut rejections = Vec::new();
-        for &run in plan.other_runs.iter().chain([&plan.run]) {
+        let (runs, mut rejections) = ([&plan.other_runs[..], &[plan.run]].concat(), Vec::new());
+        for &run in &runs {
             rejections.extend(self.rejections_of_run(run).await?);
         }
 
@@ -195,6 +198,8 @@ impl Employer {
             all.retain(|it| !rejections.contains(it));
             rejections.extend(all);
         }
+        let zeros = salaries.paid_as_zero(&runs).await;
+        rejections.extend(if plan.due.is_empty() { zeros? } else { zeros.map_err(Error::after_change)? });
         refuse_any(rejections)?;
         Ok(Outcome { now, before: plan.file.size as usize - now, left_out: plan.left_out })
     }

@@ -73,8 +73,8 @@ pub enum Error {
     )]
     UnknownFile(SheetError),
     #[error(
-        "{lines}\nRemove these lines if that was the rest of the abandoned run, or give `--despite-run {run}` if \
-         it was not"
+        "{lines}\nRemove these lines if that was the rest of the abandoned run, or give `--rest --despite-run {run}` if \
+         it was not. Without a rest or a period, `--despite-run {run}` asks for new pay"
     )]
     PaidSince { lines: SheetError, run: u32 },
     #[error("{lines}\nNobody is paid twice for a period, and `--rest` pays any others. {}", how_to_pay_anew(.abandoned))]

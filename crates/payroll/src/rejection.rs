@@ -18,6 +18,11 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rejection {
     Salary(Address),
+    /// A salary that a run has paid as zero.
+    PaidSalary {
+        worker: Address,
+        run: u32,
+    },
     Limit(Address),
     Bonus {
         worker: Address,
@@ -33,6 +38,9 @@ impl fmt::Display for Rejection {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Salary(worker) => write!(f, "the salary of {worker}: set it again before the next pay"),
+            Self::PaidSalary { worker, run } => {
+                write!(f, "the salary of {worker}: run {run} paid the bonus alone, so make up for it")
+            }
             Self::Limit(worker) => write!(f, "the credit limit of {worker}: set it again"),
             Self::Bonus { worker, run } => {
                 write!(f, "the bonus of {worker}: run {run} paid the salary alone, so add it to the next run")
@@ -44,7 +52,7 @@ impl fmt::Display for Rejection {
     }
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub(crate) struct Located {
     pub transaction_hash: B256,

@@ -48,7 +48,7 @@ export const payrollAbi = parseAbi([
   'event Hired(address indexed worker, bytes32 salary, bytes32 limit)',
   'event SalaryChanged(address indexed worker, bytes32 salary)',
   'event Dismissed(address indexed worker)',
-  'event Paid(uint32 indexed run, address indexed worker, uint64 previousPaidAt, Payslip payslip)',
+  'event Paid(uint32 indexed run, address indexed worker, uint64 previousPaidAt, uint64 salarySetAt, Payslip payslip)',
   'event BatchPaid(uint32 indexed run, uint32 previousPaidAt, uint32 workersPaid, Amounts totals, bytes32 treasury)',
   'event AdvanceRequested(address indexed worker, bytes32 indexed check, uint64 creditVersion)',
   'event AdvanceSettled(address indexed worker, bytes32 indexed check, bytes32 draw, bytes32 headroom)',

@@ -19,7 +19,7 @@ import type { Row } from './csv.ts'
 import type { PayFile } from './fingerprint.ts'
 import { logsIn } from './logs.ts'
 import { refuseAny, rejectionsOf } from './rejections.ts'
-import { type Roster, recordsOf, rejectedSalaries, sortWorkers } from './terms.ts'
+import { type Roster, recordsOf, rejectedSalaries, salaryCheck, sortWorkers } from './terms.ts'
 
 /** Hiring or paying a worker takes up to 695,000 gas, and many chains cap a transaction at 16.7 million. */
 const BATCH_SIZE = 15
@@ -228,7 +228,7 @@ export async function completeRun(
   refuseAny(rejections, `All else in run ${run} is paid and final.`)
 }
 
-/** Ends an unfinished run for good, and then fails if the network rejected a bonus in it. */
+/** Ends an unfinished run for good, and then fails if the network rejected an amount in it. */
 export async function abandonRun(session: Session, run: number, signal: AbortSignal) {
   const { write } = payrollOf(session)
   await finalized(session, await included(session, () => write.abandonRun([run])))
@@ -249,7 +249,7 @@ async function finalRejections(
 }
 
 /**
- * Whoever sent a batch may not have stayed to see what became of its bonuses. Each batch names the
+ * Whoever sent a batch may not have stayed to see what became of its amounts. Each batch names the
  * block of the one before, so nothing is searched, which a stranger could make too dear.
  */
 async function rejectionsOfRuns(
@@ -261,6 +261,7 @@ async function rejectionsOfRuns(
 ) {
   const { ledger, firm } = session
   const query = { address: firm, abi: payrollAbi, eventName: 'BatchPaid', strict: true } as const
+  const salaries = await salaryCheck(session, tip)
   const rejections: string[] = []
   for (const { run, paidAt } of runs) {
     for (let block = paidAt; block !== 0; ) {
@@ -269,12 +270,16 @@ async function rejectionsOfRuns(
         ledger.getContractEvents({ ...query, args: { run }, ...at }),
       )
       if (!batches[0]) throw new Error(`The ledger did not show a batch of run ${run}. Try again.`)
-      for (const { transactionHash: hash } of batches) {
-        if (accepted.has(hash)) continue
+      for (const { transactionHash: hash, blockHash } of batches) {
+        // In another block, a batch may have paid somebody whom it first skipped.
+        if (accepted.get(hash)?.blockHash === blockHash) continue
         rejections.push(
           ...(await rejectionsOf(session, await ledger.getTransactionReceipt({ hash }))),
         )
       }
+      const advice = `run ${run} paid the bonus alone, so make up for it`
+      for (const paid of await salaries.paidAsZero(BigInt(block)))
+        if (paid.run === run) rejections.push(`The salary of ${paid.worker}: ${advice}.`)
       block = batches[0].args.previousPaidAt
     }
   }

@@ -214,7 +214,9 @@ async function chooseRun(
     const { paid: inPeriod, rest } = await paidFor(session, period, runs, rows)
     for (const [record, among] of inPeriod) paid.set(record, among)
     if (rest.length === 0 || period === 0) continue
-    const left = runs.find((run) => run.isAbandoned && periodOf(run) === period)
+    // The first, since a rest that was abandoned too does not answer for what was paid before it.
+    const left = runs.findLast((run) => run.isAbandoned && periodOf(run) === period)
+    const cautionsBefore = cautions.length
     if (left) {
       if (period !== restOf)
         cautions.push(`${await describeRun(session, left)} was abandoned too, for another period.`)
@@ -231,7 +233,7 @@ async function chooseRun(
         `${change} since run ${period} began its period. Whoever is paid for that period now is paid in the present year, at the present rates.`,
       )
     }
-    if (inPeriod.size > 0 || isBeforeChange(period) || lacksName || rivals.length > 0)
+    if (inPeriod.size > 0 || cautions.length > cautionsBefore || lacksName || rivals.length > 0)
       rests.push({ ...begin('rest', period, rest), otherRuns: toCheck(period, inPeriod) })
   }
 

@@ -1,7 +1,13 @@
 /** Holding a file of workers against the terms that the firm already has for them. */
 
-import { getNewestBlock, readNewest, untilFound, type WaitOptions } from '@veilpay/sdk'
-import { getAbiItem, type Hash } from 'viem'
+import {
+  type BlockId,
+  getNewestBlock,
+  readNewest,
+  untilFound,
+  type WaitOptions,
+} from '@veilpay/sdk'
+import { type Address, getAbiItem, type Hash, isAddressEqual } from 'viem'
 import { formatCents, formatMicros } from '../format.ts'
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
@@ -82,36 +88,88 @@ export async function differences(session: Session, rows: Row[], options: WaitOp
 const SALARY_EVENTS = [
   getAbiItem({ abi: payrollAbi, name: 'Hired' }),
   getAbiItem({ abi: payrollAbi, name: 'SalaryChanged' }),
+  getAbiItem({ abi: payrollAbi, name: 'Paid' }),
 ] as const
+/** A salary that was last paid before these runs is merely looked up once more. */
+const RUNS_CONSULTED = 100n
+/** A handle stands for its input, so no reorganization changes its verdict. */
+const verdicts = new Map<Hash, boolean>()
 
 /**
- * Whoever set a salary may not have stayed to see it rejected, and a pay of $0 uses up the worker's
- * place in a run. So each salary that was set since its worker's last pay is looked up, in the block
- * that set it.
+ * Whoever set a salary may not have stayed to see it rejected, and may have set it between a run's
+ * check and its batch. A worker's record names the block that set its salary, and each payment the
+ * block that set the one it paid.
  */
-export async function rejectedSalaries(session: Session, rows: Row[]): Promise<Problem[]> {
+export async function salaryCheck(session: Session, tip: BlockId) {
   const { firm, ledger, wallet } = session
-  const head = await getNewestBlock(ledger, 'latest')
-  const records = await recordsAt(session, rows, { blockHash: head.hash })
-  const unpaid = records.filter(({ paidAt, salarySetAt }) => paidAt <= salarySetAt)
-  const salaries = new Set(unpaid.map(({ salary }) => salary))
-  const logs = await logsIn(
-    session,
-    head,
-    unpaid.map(({ salarySetAt }) => salarySetAt),
-    (at) => ledger.getLogs({ address: firm, events: SALARY_EVENTS, strict: true, ...at }),
+  const [, runs] = await untilFound(() =>
+    payrollOf(session).read.recentRuns([RUNS_CONSULTED], { blockHash: tip.hash }),
   )
-  const unchecked = new Set(
-    logs.filter(({ args }) => salaries.has(args.salary)).map((log) => log.transactionHash),
-  )
-  const rejected = new Set<Hash>()
-  for (const hash of unchecked) {
-    const verdicts = await wallet.judgeInputs(await ledger.getTransactionReceipt({ hash }))
-    for (const verdict of verdicts) if (verdict.rejected) rejected.add(verdict.handle)
+  const logsOf = (blocks: bigint[]) =>
+    logsIn(session, tip, blocks, (at) =>
+      ledger.getLogs({ address: firm, events: SALARY_EVENTS, strict: true, ...at }),
+    )
+
+  /** Of each worker's last salary in a block, or the last `before` the index of a log. */
+  async function rejected<
+    Salary extends { worker: Address; salarySetAt: bigint; paidAt: bigint; before?: number },
+  >(salaries: Salary[]) {
+    // A run is checked once the one before it has ended, so that pay's check has seen the others.
+    const doubted = salaries.filter(
+      ({ salarySetAt, paidAt }) =>
+        !runs.some(({ paidAt: end }) => salarySetAt <= end && end < paidAt),
+    )
+    const logs = await logsOf(doubted.map(({ salarySetAt }) => salarySetAt))
+    const sets = new Map<string, { salary: Hash; hash: Hash; logIndex: number }[]>()
+    for (const { eventName, args, blockNumber, transactionHash: hash, logIndex } of logs) {
+      if (eventName === 'Paid') continue
+      const key = `${args.worker.toLowerCase()} ${blockNumber}`
+      sets.set(key, [...(sets.get(key) ?? []), { salary: args.salary, hash, logIndex }])
+    }
+    const found: Salary[] = []
+    for (const salary of doubted) {
+      const { worker, salarySetAt, before = Infinity } = salary
+      const candidates = sets.get(`${worker.toLowerCase()} ${salarySetAt}`)
+      const set = candidates?.findLast(({ logIndex }) => logIndex < before)
+      if (!set) throw new Error(`The ledger did not show the salary of ${worker}. Try again.`)
+      if (!verdicts.has(set.salary)) {
+        const receipt = await ledger.getTransactionReceipt({ hash: set.hash })
+        for (const it of await wallet.judgeInputs(receipt)) verdicts.set(it.handle, it.rejected)
+      }
+      if (verdicts.get(set.salary)) found.push(salary)
+    }
+    return found
   }
-  const message =
-    'The network rejected this salary, and counts it as $0.00. Set it again with `veilpay payroll salary`.'
-  return records
-    .filter(({ salary }) => rejected.has(salary))
-    .map(({ row: { line } }) => ({ line, message }))
+
+  /** The payments of a block whose salaries were rejected, whatever these are by now. */
+  async function paidAsZero(block: bigint) {
+    const payments = (await logsOf([block])).flatMap(({ eventName, args, logIndex }) => {
+      if (eventName !== 'Paid') return []
+      const before = args.salarySetAt === block ? logIndex : Infinity
+      return { ...args, paidAt: args.previousPaidAt, before }
+    })
+    return rejected(payments)
+  }
+
+  return { rejected, paidAsZero }
+}
+
+/** Those that these workers have now. A pay of $0 would use up the worker's place in a run. */
+export async function rejectedSalaries(session: Session, rows: Row[]): Promise<Problem[]> {
+  const head = await getNewestBlock(session.ledger, 'latest')
+  const [records, check] = await Promise.all([
+    recordsAt(session, rows, { blockHash: head.hash }),
+    salaryCheck(session, head),
+  ])
+  const salaries = records.map((record) => ({ ...record, worker: record.row.worker }))
+  const problems: Problem[] = []
+  for (const { row, worker, paidAt, salarySetAt } of await check.rejected(salaries)) {
+    const payments = paidAt < salarySetAt ? [] : await check.paidAsZero(paidAt)
+    const paid = payments
+      .filter((payment) => isAddressEqual(payment.worker, worker))
+      .map(({ run }) => ` Run ${run} paid the bonus alone, so make up for it.`)
+    const message = `The network rejected this salary, and counts it as $0.00.${paid.join('')} Set it again with \`veilpay payroll salary\`.`
+    problems.push({ line: row.line, message })
+  }
+  return problems
 }

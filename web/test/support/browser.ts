@@ -48,7 +48,12 @@ export async function launch(net: Localnet) {
 }
 
 /** What a wallet can do behind a page's back. They may be changed while the page is open. */
-export type Quirks = { selected?: Hex; alter?: (data: Hex) => Hex; signsAtRandom?: boolean }
+export type Quirks = {
+  selected?: Hex
+  alter?: (data: Hex) => Hex
+  beforeSending?: () => Promise<void>
+  signsAtRandom?: boolean
+}
 
 /** Changes one digit of the last proof in a call. */
 export const spoilLastInput = (data: Hex) =>
@@ -75,6 +80,7 @@ export async function installWallet(
       return wallet.signMessage({ message: { raw: params[0] as unknown as Hex } })
     if (method !== 'eth_sendTransaction') throw new Error(`the wallet cannot ${method}`)
     const { to, data, gas } = params[0]
+    await quirks.beforeSending?.()
     return wallet.sendTransaction({
       to,
       data: quirks.alter?.(data) ?? data,

@@ -121,7 +121,15 @@ abstract contract PayRuns is Advances {
 
     /// @param previousPaidAt The block of the worker's payslip before this one, or 0. A client
     /// follows these back, and never has to search the ledger.
-    event Paid(uint32 indexed run, address indexed worker, uint64 previousPaidAt, Payslip payslip);
+    /// @param salarySetAt The block that set the salary which was paid, where a client can see if
+    /// it was rejected. The worker's record forgets that once the salary is set again.
+    event Paid(
+        uint32 indexed run,
+        address indexed worker,
+        uint64 previousPaidAt,
+        uint64 salarySetAt,
+        Payslip payslip
+    );
     event Skipped(uint32 indexed run, address indexed worker);
     /// @param previousPaidAt The block of the run's batch before this one, or 0.
     event BatchPaid(
@@ -228,7 +236,9 @@ abstract contract PayRuns is Advances {
         Run storage record = _runs[run];
         require(_isUnfinished(record), RunNotUnfinished(run));
         record.isAbandoned = true;
-        emit RunAbandoned(run, record.size - record.workersPaid);
+        unchecked {
+            emit RunAbandoned(run, record.size - record.workersPaid);
+        }
     }
 
     function _pay(
@@ -457,6 +467,7 @@ abstract contract PayRuns is Advances {
             run,
             account,
             worker.paidAt,
+            worker.salarySetAt,
             Payslip(_amounts(slip, 0), slip[6], _amounts(slip, 7), slip[13])
         );
         (worker.year, worker.paidAt, worker.sponsoredRequests) = (year, uint64(block.number), 0);

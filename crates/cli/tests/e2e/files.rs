@@ -5,10 +5,10 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::SeqCst},
 };
 
-use alloy_primitives::{B256, U256, eip191_hash_message, keccak256};
+use alloy_primitives::{B256, Bytes, U256, eip191_hash_message, keccak256};
 use alloy_sol_types::SolCall;
 use serde_json::json;
-use veilpay_chain::{Sender, Tx};
+use veilpay_chain::{Sender, Tag, Tx};
 use veilpay_client::Client;
 use veilpay_node::identity_file;
 use veilpay_payroll::{
@@ -22,7 +22,8 @@ use crate::{
     employer::Office,
     proxy::Handling,
     repeats::{route, run_on},
-    support::network::eventually,
+    runs::overtaken_by,
+    support::{command::Ran, network::eventually},
 };
 
 #[tokio::test(flavor = "multi_thread")]
@@ -96,7 +97,7 @@ async fn every_rejected_amount_is_named_with_its_worker() {
     office.run("boss", "payroll fund 1000").await.failed(4, "the deposit: make it again");
     office.run("boss", &format!("payroll salary {bob} 1000")).await.succeeded();
     let credit = Payroll::creditOfCall { account: bob };
-    let credit = client.rpc().call(payroll, &credit, veilpay_chain::Tag::Latest).await.unwrap();
+    let credit = client.rpc().call(payroll, &credit, Tag::Latest).await.unwrap();
     let advance = contract::request_advance(payroll, once, &credit, bad.clone(), bad.clone());
     assert_eq!(send("bob", advance).await, [Rejection::Draw(bob)]);
 
@@ -262,4 +263,95 @@ async fn a_second_reading_of_a_run_names_no_rejected_bonus_twice() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stale_second_reading_of_a_run_loses_no_rejected_bonus_that_was_known() {
     assert_eq!(rejections_around_the_checks(true).await[0], 1);
+}
+
+/// Pays two workers while another program sets the first one's salary: before its batch to an amount that the network
+/// rejects, and after it to a good one if `is_corrected`. Gives what the clerk must be told, and what it was.
+async fn pay_while_a_salary_is_rejected(office: &Office, is_corrected: bool) -> (String, Ran) {
+    office.hire_many(2).await;
+    let (payroll, worker) = (office.payroll.parse().unwrap(), Address::with_last_byte(1));
+    let key = Arc::new(identity_file::read(&office.dir.path().join("boss")).unwrap());
+    let client = Client::connect(office.net.network().clone()).await.unwrap();
+    let rows = sheet::bonuses(&std::fs::read(office.dir.path().join("all.csv")).unwrap()).unwrap();
+    let send = async |tx| {
+        Sender::new(office.net.watcher(), key.clone()).send(tx).await.unwrap().finalized().await.unwrap();
+    };
+    let set_salary = async |sender| {
+        let version = client.rpc().call(payroll, &Payroll::termsVersionCall {}, Tag::Latest).await.unwrap();
+        let salary = client.encrypt(100, AMOUNT_LIMBS, payroll, sender).await.unwrap().bytes;
+        let call = Payroll::setSalaryCall { checkedVersion: version, account: worker, salary };
+        send(Tx::call(payroll, &call)).await;
+    };
+
+    let other = async {
+        set_salary(worker).await;
+        if is_corrected {
+            let bonus = client.encrypt(100, AMOUNT_LIMBS, payroll, key.address()).await.unwrap().bytes;
+            let file = FingerprintKey::new(&key, client.network().chain_id, payroll).pay_file(1, &rows);
+            send(contract::pay_from_file(payroll, 1, file, Default::default(), [(worker, bonus)])).await;
+            set_salary(key.address()).await;
+        }
+    };
+    let ran = overtaken_by(office, "payroll pay all.csv --run 1", other, None).await;
+    (format!("the salary of {worker}: run 1 paid the bonus alone"), ran)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_salary_that_is_rejected_while_its_run_is_sent_is_named_and_not_paid_as_zero_again() {
+    let office = Office::open().await;
+    let (named, ran) = pay_while_a_salary_is_rejected(&office, false).await;
+    ran.failed(4, &named);
+    for command in ["payroll pay all.csv --run 1", "payroll pay all.csv --run 2 --again"] {
+        office.run("boss", command).await.failed(4, &named);
+    }
+    assert_eq!(office.run("boss", "payroll show").await.json()["latest_run"], 1);
+    office.run("boss", &format!("payroll salary {} 2000", Address::with_last_byte(1))).await.succeeded();
+    office.run("boss", "payroll pay all.csv --run 1").await.failed(4, &named);
+    office.run("boss", "payroll pay all.csv --run 2 --again").await.succeeded();
+    assert_eq!(office.run("boss", "payroll treasury").await.json()["treasury"], "-4004.00");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_salary_that_was_paid_as_zero_is_named_although_it_was_set_again_since() {
+    let office = Office::open().await;
+    let (named, ran) = pay_while_a_salary_is_rejected(&office, true).await;
+    ran.failed(4, &named);
+    office.run("boss", "payroll pay all.csv --run 1").await.failed(4, &named);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_the_salaries_that_are_set_around_a_batch_only_the_one_that_it_paid_counts() {
+    let office = Office::open().await;
+    office.hire_many(3).await;
+    let (payroll, [first, second]) = (office.payroll.parse().unwrap(), [1, 2].map(Address::with_last_byte));
+    let key = Arc::new(identity_file::read(&office.dir.path().join("boss")).unwrap());
+    let client = Client::connect(office.net.network().clone()).await.unwrap();
+    let rows = sheet::bonuses(&std::fs::read(office.dir.path().join("all.csv")).unwrap()).unwrap();
+    let good = client.encrypt(100, AMOUNT_LIMBS, payroll, key.address()).await.unwrap().bytes;
+    let bad = client.encrypt(100, AMOUNT_LIMBS, payroll, first).await.unwrap().bytes;
+    let version = client.rpc().call(payroll, &Payroll::termsVersionCall {}, Tag::Latest).await.unwrap();
+    let set = |step: u64, account, salary: &Bytes| {
+        let checked = version + U256::from(step);
+        let call = Payroll::setSalaryCall { checkedVersion: checked, account, salary: salary.clone() };
+        Tx::call(payroll, &call).gas(1_000_000)
+    };
+    let file = FingerprintKey::new(&key, client.network().chain_id, payroll).pay_file(1, &rows);
+    let payments = [first, second].map(|worker| (worker, good.clone()));
+    let batch = contract::pay_from_file(payroll, 1, file, Default::default(), payments);
+
+    // Sent without a pause, so that they mostly share a block.
+    let (sender, mut sent) = (Sender::new(office.net.watcher(), key), Vec::new());
+    for tx in [set(0, first, &bad), set(1, second, &good), batch, set(2, first, &good), set(3, second, &bad)]
+    {
+        sent.push(sender.send(tx).await.unwrap());
+    }
+    for pending in sent {
+        pending.finalized().await.unwrap();
+    }
+    office.write("cut.csv", format!("address,bonus\n{},1\n", Address::with_last_byte(3)));
+    for command in ["payroll abandon --run 1", "payroll pay cut.csv --run 2 --rest"] {
+        let ran = office.run("boss", command).await;
+        assert!(!ran.stderr.contains(&second.to_string()), "{ran:?}");
+        ran.failed(4, &format!("the salary of {first}: run 1 paid the bonus alone"));
+    }
 }

@@ -62,6 +62,20 @@ async fn overtaken_and_failing(
     meanwhile: &[&str],
     failing: Option<[u8; 4]>,
 ) -> Ran {
+    let commands = async {
+        for command in meanwhile {
+            office.run("boss", command).await.succeeded();
+        }
+    };
+    overtaken_by(office, slow, commands, failing).await
+}
+
+pub async fn overtaken_by(
+    office: &Office,
+    slow: &str,
+    meanwhile: impl Future,
+    failing: Option<[u8; 4]>,
+) -> Ran {
     let failing = failing.map(alloy_primitives::hex::encode_prefixed);
     let (has_sent, is_held) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicBool::new(true)));
     let (sent, held) = (has_sent.clone(), is_held.clone());
@@ -78,9 +92,7 @@ async fn overtaken_and_failing(
     .await;
     let others = async {
         eventually("the batch is sent", async || has_sent.load(SeqCst).then_some(())).await;
-        for command in meanwhile {
-            office.run("boss", command).await.succeeded();
-        }
+        meanwhile.await;
         is_held.store(false, SeqCst);
     };
     tokio::join!(run_on(office, "slow.toml", "boss", slow), others).0
@@ -728,4 +740,50 @@ async fn a_firm_with_a_stray_name_an_unpaid_rest_and_a_new_year_can_pay_on_and_r
     for (step, paid) in steps {
         assert_eq!(boss(step).await.json()["now"].as_u64(), paid.map(|_| 0), "{step}, again");
     }
+}
+
+/// Pays the first line of a file for the period of run 1, in the run after `latest`, and abandons that run.
+async fn abandon_a_rest(office: &Office, latest: u32, name: &str) {
+    let key = identity_file::read(&office.dir.path().join("boss")).unwrap();
+    begin_run_with(&key, office, Start { checkedRun: latest, period: 1, ..Start::default() }, name, 1).await;
+    office.run("boss", &format!("payroll abandon --run {}", latest + 1)).await.succeeded();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_abandoned_rest_does_not_hide_who_had_the_rest_under_another_name() {
+    let office = Office::open().await;
+    office.hire_many(4).await;
+    let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
+    write_file(&office, "second.csv", &[2], 1);
+    write_file(&office, "others.csv", &[3, 4], 1);
+    begin_run(&office, 0, "all.csv", 1).await;
+    boss("abandon --run 1").await.succeeded();
+    boss("pay second.csv --run 2 --period january").await.succeeded();
+    abandon_a_rest(&office, 2, "others.csv").await;
+
+    let second = format!("{} was paid after run 1", Address::with_last_byte(2));
+    for flags in ["--rest", "--rest-of 3", "--rest-of 3 --despite-run 3"] {
+        boss(&format!("pay all.csv --run 4 {flags}")).await.failed(3, &second);
+    }
+    assert_eq!(boss("pay all.csv --run 4 --rest --despite-run 1").await.json()["now"], 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_pay_is_not_taken_for_the_rest_of_a_period_that_was_abandoned_twice() {
+    let office = Office::open().await;
+    office.hire_many(3).await;
+    let boss = async |arguments: &str| office.run("boss", &format!("payroll {arguments}")).await;
+    write_file(&office, "rest.csv", &[2, 3], 1);
+    write_file(&office, "new.csv", &[3], 9);
+    begin_run(&office, 0, "all.csv", 1).await;
+    boss("abandon --run 1").await.succeeded();
+    abandon_a_rest(&office, 1, "rest.csv").await;
+
+    for paid in [1, 0] {
+        assert_eq!(boss("pay new.csv --run 3 --despite-run 2").await.json()["now"], paid);
+    }
+    // The third worker is still owed the first period.
+    let rest = boss("pay all.csv --run 4 --rest-of 2 --despite-run 1 --despite-run 2").await;
+    assert_eq!(rest.json(), json!({ "now": 1, "before": 0, "left_out": 2 }));
+    assert_eq!(boss("treasury").await.json()["treasury"], "-4012.00");
 }

@@ -7,11 +7,11 @@ use alloy_sol_types::{SolError, SolEvent};
 use serde_json::json;
 use veilpay_chain::{Revert, RpcError};
 
-use super::Employer;
+use super::{Employer, salaries::SalaryCheck};
 use crate::{
     Cents, Error, FingerprintKey, PeriodName, Rejection,
     contract::{self, PayFile, Payroll, Run, Start},
-    rejection::refuse_any,
+    rejection::{Located, refuse_any},
     sheet::{Problem, Row, SheetError},
 };
 
@@ -121,8 +121,8 @@ impl Employer {
                 })?;
             }
             self.refuse_doubtful_pay(&own, &runs, options).await?;
-            let abandoned = abandoned_in(&runs, period).next();
-            if let Some((run, record)) = abandoned.filter(|(run, _)| !options.despite_runs.contains(run)) {
+            let abandoned = abandoned_in(&runs, period);
+            for (run, record) in abandoned.filter(|(run, _)| !options.despite_runs.contains(run)) {
                 self.refuse_doubtful_rest(&own, *run, record).await?;
             }
             self.refuse_period(run, period, options).await?;
@@ -275,7 +275,7 @@ impl Employer {
         .map_err(|lines| Error::PaidSince { lines, run })
     }
 
-    async fn history(&self) -> Result<Vec<(u32, Run)>, Error> {
+    pub(super) async fn history(&self) -> Result<Vec<(u32, Run)>, Error> {
         let count = U256::from(RUNS_PER_QUERY);
         let recent = self.firm.view_final(Payroll::recentRunsCall { count }).await?;
         let mut runs: Vec<(u32, Run)> = recent.numbers.into_iter().zip(recent.records).collect();
@@ -291,29 +291,42 @@ impl Employer {
 
     /// Ends an unfinished run for good, so that another can begin. Gives the run as it was left.
     ///
-    /// Fails with the bonuses that the network rejected in it, if any, although the run is then abandoned.
+    /// Fails with the amounts that the network rejected in it, if any, although the run is then abandoned.
     pub async fn abandon(&self, run: u32) -> Result<Run, Error> {
         let record = || self.firm.view_final(Payroll::runOfCall { run });
         let is_done = || async { Ok(record().await?.isAbandoned) };
         self.transact_unless(is_done, Payroll::abandonRunCall { run }).await?;
-        refuse_any(self.rejections_of_run(run).await.map_err(Error::after_change)?)?;
+        let rejections = async {
+            let salaries = SalaryCheck::new(self).await?.paid_as_zero(&[run]).await?;
+            Ok([self.rejections_of_run(run).await?, salaries].concat())
+        };
+        refuse_any(rejections.await.map_err(Error::after_change)?)?;
         record().await.map_err(Error::after_change)
     }
 
-    /// Those of the final batches of a run. Each names the block of the one before, so that nothing is searched,
-    /// which a stranger's logs could make too dear.
+    /// The bonuses that were rejected in the final batches of a run.
     pub(super) async fn rejections_of_run(&self, run: u32) -> Result<Vec<Rejection>, Error> {
+        let mut found = Vec::new();
+        for (_, batches) in self.batches_of_run(run).await? {
+            for batch in &batches {
+                found.extend(self.firm.rejections_of(batch).await?);
+            }
+        }
+        Ok(found)
+    }
+
+    /// The final batches of a run, block by block. Each names the block of the one before, so that nothing is
+    /// searched, which a stranger's logs could make too dear.
+    pub(super) async fn batches_of_run(&self, run: u32) -> Result<Vec<(u64, Vec<Located>)>, Error> {
         let topics = json!([Payroll::BatchPaid::SIGNATURE_HASH, B256::from(U256::from(run))]);
         let mut block = self.firm.view_final(Payroll::runOfCall { run }).await?.paidAt;
         let mut found = Vec::new();
         while block != 0 {
             let batches = self.firm.locate_in(block.into(), topics.clone()).await?;
-            for batch in &batches {
-                found.extend(self.firm.rejections_of(batch).await?);
-            }
             let events =
                 contract::events::<Payroll::BatchPaid>(self.firm.address(), batches.iter().map(|it| &it.log));
             let earlier = events.map(|batch| batch.previousPaidAt).find(|&earlier| earlier < block);
+            found.push((block.into(), batches));
             block = earlier.ok_or(RpcError::Missing)?;
         }
         Ok(found)
@@ -374,11 +387,12 @@ fn refuse_either_rest(runs: &History, run: u32, period: u32) -> Result<(), Error
 }
 
 /// The period that `run` stays in if it names none: that of the run before, if an abandoned run has left it open.
+/// Naming any of its abandoned runs says that this is new pay.
 fn open_period(runs: &History, run: u32, options: &PayOptions) -> Option<u32> {
     let (before, record) = runs.iter().find(|(other, _)| *other < run)?;
     let period = record.period(*before);
-    let mut abandoned = abandoned_in(runs, period);
-    let is_open = abandoned.any(|(other, _)| *other < run && !options.despite_runs.contains(other));
+    let abandoned: Vec<_> = abandoned_in(runs, period).map(|it| it.0).filter(|other| *other < run).collect();
+    let is_open = !abandoned.is_empty() && !abandoned.iter().any(|it| options.despite_runs.contains(it));
     (is_open && options.period.is_none()).then_some(period)
 }
 

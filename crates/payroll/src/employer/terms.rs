@@ -1,17 +1,12 @@
 //! Holding a file of workers against the terms that the firm already has for them.
 
-use std::collections::{BTreeMap, HashSet};
-
-use alloy_primitives::Address;
-use alloy_sol_types::SolEvent;
 use futures::{StreamExt, TryStreamExt, stream};
-use serde_json::json;
 use veilpay_chain::Tag;
 use veilpay_protocol::MAX_REQUEST_HANDLES;
 
 use super::Employer;
 use crate::{
-    Error, Rejection,
+    Error,
     contract::{Payroll, WorkerRecord},
     sheet::{Problem, Row, SheetError, Terms},
 };
@@ -50,33 +45,6 @@ impl Employer {
             employed.chunks(WORKERS_PER_REQUEST).map(|rows| self.differences(rows)).collect();
         let problems: Vec<Problem> = stream::iter(checks).buffered(REQUESTS_IN_FLIGHT).try_concat().await?;
         if problems.is_empty() { Ok(()) } else { Err(Error::OtherTerms(SheetError(problems))) }
-    }
-
-    /// Whoever set a salary may not have stayed to see it rejected, and a pay of $0 uses up the worker's place in a
-    /// run. So each salary that was set since its worker's last pay is looked up, in the block that set it.
-    pub(super) async fn rejected_salaries<T>(&self, due: &[Row<T>]) -> Result<Vec<Rejection>, Error> {
-        let mut unchecked: BTreeMap<u64, HashSet<Address>> = BTreeMap::new();
-        for (row, record) in due.iter().zip(self.all_records(due).await?) {
-            if record.paidAt <= record.salarySetAt {
-                unchecked.entry(record.salarySetAt).or_default().insert(row.worker);
-            }
-        }
-        let kinds = [Payroll::Hired::SIGNATURE_HASH, Payroll::SalaryChanged::SIGNATURE_HASH];
-        let mut found = Vec::new();
-        for (block, mut workers) in unchecked {
-            let logs = self.firm.locate_in(block, json!([kinds])).await?;
-            // Of two salaries in one block, the later counts.
-            for logs in logs.chunk_by(|a, b| a.transaction_hash == b.transaction_hash).rev() {
-                let named = logs.iter().map(|set| Address::from_word(set.log.topics()[1]));
-                let salaries: Vec<_> =
-                    named.filter(|worker| workers.remove(worker)).map(Rejection::Salary).collect();
-                if !salaries.is_empty() {
-                    let rejections = self.firm.rejections_of(&logs[0]).await?;
-                    found.extend(salaries.into_iter().filter(|salary| rejections.contains(salary)));
-                }
-            }
-        }
-        Ok(found)
     }
 
     async fn differences(&self, rows: &[Row<Terms>]) -> Result<Vec<Problem>, Error> {
