@@ -48,6 +48,11 @@ But that rests on the service manager, and the advice for systemd had a gap. By 
 The review also weighed having a node wait for its port, and rejected it. `veilpay up` and the fault tests ask the port whether a node is ready, so whatever holds the port would answer for it. The end of the process is their only sign of that, and without it they would wait five minutes, or call the node ready.
 
 The same review wrote the fix that keeps signals pending, and ran 1,000 operators by a script. Each got SIGTERM or SIGINT within 40 ms of the end of its pause, or was frozen across it. Every thread had both blocked, no operator went on, and none died of the signal.
-964 ended with code 0, and 36 with 1. The 14 of those whose logs were read had met their disk's error again as they were stopping, and reported it, as an operator did before. Nobody else has attacked that fix yet.
+964 ended with code 0, and 36 with 1. The 14 of those whose logs were read had met their disk's error again as they were stopping, and reported it, as an operator did before.
+
+An independent tester then stopped 500 operators of a release build: at the end of the pause, while they found damage, or in a plain start. It used SIGTERM, SIGINT, Ctrl-C on a terminal, a SIGINT that the parent ignored, a freeze, and 30 signals in a row.
+None went on or died of the signal. 469 ended with code 0, and 31 with 1, all of which had a bad store. The 12 whose logs were read reported that.
+Only operators block the signals, and they start no other program. `down`, and Ctrl-C in `up` or `demo`, left nothing running. The two tests that send the signal from inside the restart passed 10 of 10 runs on a crowded machine.
+The tester found one more way to code 1, three times out of three: an operator whose program file had been replaced, as in an upgrade, could not restart itself.
 
 **Commits.** 70b265a, 990bd17, 4f3c861.

@@ -54,6 +54,12 @@ All four fail without the repair, and the random one also fails if an owed turn 
 One test was replaced. `a_stranger_who_looks_in_while_a_reader_asks_again_frees_none_of_its_savings` wanted the money to go past a flow with an earlier turn that had hung up seconds before. A gateway cannot tell that flow from an honest reader, so that was this bug.
 It now lets that flow's minute pass, and still wants the reader's request, and no other, to be paid for.
 
-**Attack.** The last repair is not yet attacked.
+**Attack.** An independent tester played the last repair on real processes, with the SDK as the reader, and found no fault. Top-ups stood for the day's refill, and came only between the reader's calls.
+Against the stranger who stands first and spends in each gap, the reader was served in 5 of 12 calls. With the repair taken out it was served in none, and the stranger in all 12.
+Against a stranger who called and hung up at random about 800 times in four minutes, every third or fourth call was served, with the right values. The gateway kept within its tenth, reads with a quota took at most 1.5 s, and all seven requests that stayed were served after a large top-up.
+Changes of price, reorganizations and several gateways were not played.
+
+The tester also checked the replaced test, and finds it as strict about the fault that it is for. On the code from before the third review's repair it still fails in both ways, as it does if absent flows are dropped, or kept for two minutes.
+It allows one thing more, which is the cost above: the reader may wait out the minute of a flow with an earlier turn. It and the four tests above passed 10 of 10 runs on a crowded machine.
 
 **Commits.** 977206a, b0e479e, f7415a1, 4c1e803.

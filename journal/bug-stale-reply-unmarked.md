@@ -15,4 +15,6 @@ The reply said that the height was 5, with no `ledger-stale` mark, though the ch
 **Test.** `what_a_replica_read_while_it_was_stale_is_marked_though_it_is_level_when_it_replies` in `crates/ledger/tests/node/replicas.rs` is the first case, and fails without the fix.
 The mark is an HTTP header, so a reply on a WebSocket has none, as before. Veilpay's nodes and clients use that only to hear that there is a new block.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester polled three replicas of a release build with single calls and slow batches, through 31 freezes, kills, and held or slow links, and found no fault.
+Of 9,155 replies, 739 gave a height that another reply had passed over 1.5 s before they were asked for. All were marked, and the oldest unmarked one was 1.37 s behind. None was marked once the faults had been over for 4 s.
+The test passed 10 of 10 runs on a crowded machine.

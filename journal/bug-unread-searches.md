@@ -27,4 +27,8 @@ The first case, run again once on a release build with the same seed and hazards
 The attack was also played for 30 s on a lone node with default settings and 130 MB of logs. Before the fix it passed 1,950 MiB within 5 s, and was stopped. After it, on a debug build, it peaked at 1,169 MiB.
 A caller at another address got the whole 260 MB in 0.6 s meanwhile. Replaced tests: none. Three assertions in `room.rs` gained a zero for the new count.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester played 16 unread searches of 260 MB against a lone node of a release build, beside honest callers. Every whole reply was right, and two long searches at once were served after each attack.
+Over plain HTTP the fix held. The node peaked at 1,042 to 1,298 MiB. Against one address, another got all 26 of its long searches. Against 16 addresses it got 3 of 18, which is the cost above.
+But the bound ended where a result was compressed or joined for a WebSocket, since what was sent in its place did not count as a result. With `accept-encoding: zstd` the node kept 868 MiB of unread replies, and peaked at 1,792 to 2,292 MiB.
+On WebSockets it peaked at 1,542 to 2,353 MiB, and one address made 11 of another's 16 long searches fail. So the same 16 searches could still pass 2 GiB, though not the stated 3 GiB.
+The three tests above passed 10 of 10 runs on a crowded machine.
