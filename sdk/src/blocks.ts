@@ -12,6 +12,8 @@ export const MAX_FORK_BLOCKS = 256n
 const RETRIES = 12
 const RETRY_PAUSE_STEP_MS = 2
 const BLOCK_NOT_FOUND_CODE = -32001
+const BLOCK_NOT_FOUND_WORDS =
+  /header (for hash )?not found|unknown block|beyond current head|BlockOutOfRange/
 
 export type BlockId = { number: bigint; hash: Hash }
 
@@ -32,7 +34,7 @@ function isMissing(error: unknown): boolean {
   return (
     error instanceof BlockNotFoundError ||
     ('code' in error && error.code === BLOCK_NOT_FOUND_CODE) ||
-    /header (for hash )?not found/.test(error.message) ||
+    BLOCK_NOT_FOUND_WORDS.test(error.message) ||
     isMissing(error.cause)
   )
 }

@@ -3,6 +3,7 @@ import { createServer, type ServerResponse } from 'node:http'
 import type { AddressInfo } from 'node:net'
 import { createPublicClient, TimeoutError } from 'viem'
 import { afterEach, expect, onTestFinished, test, vi } from 'vitest'
+import { untilFound } from '../src/blocks.ts'
 import { StaleLedgerError } from '../src/errors.ts'
 import { ledgerTransport } from '../src/transport.ts'
 
@@ -94,4 +95,14 @@ test('a call fails when every endpoint has', async () => {
   const { client, calls } = await connect(broken, broken, broken)
   await expect(client.getBlockNumber()).rejects.toThrow('HTTP request failed')
   expect(calls).toEqual([0, 1, 2])
+})
+
+test.each([
+  { code: -32000, message: 'unknown block' },
+  { code: -32000, message: 'block range extends beyond current head block' },
+  { code: -32602, message: 'BlockOutOfRangeError: block height is 0 but requested was 8' },
+])('a read is repeated when a backend says "$message"', async (error) => {
+  const replies = [reply({ error }), reply({ result: [] })]
+  const { client } = await connect((response) => replies.shift()?.(response))
+  expect(await untilFound(() => client.getLogs())).toEqual([])
 })

@@ -73,14 +73,15 @@ impl Rejection {
         matches!(self.code, -32603 | -32002)
     }
 
-    /// EIP-1474 has a code for it, and geth has only words.
+    /// EIP-1474 has a code for it, and geth and anvil have only words.
     fn is_unknown_block(&self) -> bool {
         self.code == -32001
-            || ["header not found", "header for hash not found"].contains(&self.message.as_str())
-            || self.says(&["beyond current head"])
+            || ["header not found", "header for hash not found", "unknown block"]
+                .contains(&self.message.as_str())
+            || self.says(&["beyond current head", "blockoutofrange"])
     }
 
-    /// Each client has its own words, so nothing but speed or a message may depend on this.
+    /// Each client has its own words, so no verdict may depend on a phrase being absent.
     pub fn says(&self, phrases: &[&str]) -> bool {
         let message = self.message.to_lowercase();
         phrases.iter().any(|phrase| message.contains(phrase))

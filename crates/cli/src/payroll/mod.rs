@@ -105,8 +105,9 @@ pub fn exit_of(error: &Error) -> Exit {
         Error::NotEmployer { .. } | Error::NoCredit(_) | Error::OverLimit { .. } | Error::Refused(_) => {
             Exit::Refused
         }
-        Error::Ledger(error) if error.is_transient() => Exit::Down,
-        Error::NoGas | Error::Ledger(_) => Exit::Refused,
+        // A read that failed says nothing of what was asked for, whatever its words.
+        Error::Ledger(_) => Exit::Down,
+        Error::NoGas => Exit::Refused,
         Error::Send(SendError::Halted(_)) => Exit::Alarm,
         Error::Send(SendError::TooDear { .. }) => Exit::Delayed,
         Error::Send(_) => Exit::Refused,

@@ -345,6 +345,20 @@ async fn a_run_that_cannot_read_the_ledger_half_way_is_not_called_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_read_that_fails_is_no_refusal_whatever_its_words() {
+    let office = Office::open().await;
+    office.run("boss", "payroll fund 5 --reference r").await.succeeded();
+    route(&office, "failing.toml", |method, _| match method {
+        "eth_getLogs" => Handling::ForwardThenFail(-32000, "words that no client knows"),
+        _ => Handling::Forward,
+    })
+    .await;
+    run_on(&office, "failing.toml", "boss", "payroll fund 5 --reference r")
+        .await
+        .failed(6, "no client knows");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_grant_that_is_held_up_does_not_outlive_a_revocation() {
     let office = Office::open().await;
     office.hire_many(1).await;
