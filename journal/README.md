@@ -199,6 +199,8 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`abandoned-rest-hides-a-pay`](bug-abandoned-rest-hides-a-pay.md) | Once a rest was abandoned too, a worker who had had it under another name was paid it again. | Y6 | Fixed |
 | [`new-pay-booked-as-a-rest`](bug-new-pay-booked-as-a-rest.md) | After a period was abandoned twice, what a clerk called new pay used up a worker's rest. |  | Fixed |
 | [`salary-rejected-meanwhile`](bug-salary-rejected-meanwhile.md) | A salary that was rejected between a run's check and its pay was paid as $0 for ever. | Y24 | Fixed |
+| [`anvil-unknown-block-is-a-refusal`](bug-anvil-unknown-block-is-a-refusal.md) | A stale backend made commands exit with "refused", even for a deposit that was done. |  | Fixed |
+| [`created-firm-without-its-sponsor`](bug-created-firm-without-its-sponsor.md) | `payroll create` said "done", and the firm never got its employer's quota. |  | Fixed |
 
 ## Reads
 

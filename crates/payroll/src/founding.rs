@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use alloy_primitives::{B256, keccak256};
-use veilpay_chain::{Sender, Watcher};
+use futures::future::try_join_all;
+use veilpay_chain::{Pending, Sender, Watcher};
 use veilpay_client::Client;
 use veilpay_protocol::Identity;
 
@@ -41,15 +42,16 @@ impl Founding<'_> {
             found => found.map(|_| When::Before)?,
         };
         let sender = Sender::new(watcher, identity.clone());
+        let mut sent = Vec::new();
         if client.network().registrar.is_some() {
             // A firm works without a quota, so a registrar that is away or grants none must not stop it.
             let _ = client.quotas().request(identity.address()).await;
-            // A sender's transactions run in order, so this one is final when the next is.
-            sender.send(client.quotas().sponsor(address)).await?;
+            sent.push(sender.send(client.quotas().sponsor(address)).await?);
         }
         // Sent even if the firm was found, because that creation may not be final. A second one does nothing.
-        let pending = sender.send(tx).await?;
-        within(timeout, pending.finalized()).await?;
+        sent.push(sender.send(tx).await?);
+        // Another process may take the first one's nonce, and it then runs last.
+        within(timeout, try_join_all(sent.iter().map(Pending::finalized))).await?;
         Ok((
             Employer::new(
                 Firm::open(client, watcher, address).await.map_err(Error::after_change)?,

@@ -5,16 +5,16 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::SeqCst},
 };
 
-use alloy_primitives::hex;
+use alloy_primitives::{Address, U256, hex};
 use alloy_sol_types::SolCall;
 use futures::future::OptionFuture;
 use serde_json::{Value, json};
 use tokio::{runtime::Handle, sync::OnceCell, task::block_in_place};
-use veilpay_chain::{Rpc, Tag};
-use veilpay_localnet::{Ledger, Options};
-use veilpay_node::network_file;
+use veilpay_chain::{Rpc, Sender, Tag, Tx};
+use veilpay_localnet::{Ledger, Options, Registrar};
+use veilpay_node::{identity_file, network_file};
 use veilpay_payroll::contract::Payroll;
-use veilpay_protocol::{B256, Network};
+use veilpay_protocol::{B256, Network, abi::Executor};
 
 use crate::{
     employer::Office,
@@ -356,6 +356,32 @@ async fn a_read_that_fails_is_no_refusal_whatever_its_words() {
     run_on(&office, "failing.toml", "boss", "payroll fund 5 --reference r")
         .await
         .failed(6, "no client knows");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_firm_is_not_called_created_while_its_sponsorship_is_displaced() {
+    let registrar = Registrar::Account(Address::repeat_byte(1));
+    let office = Office::on(TestNet::start(Options { registrar, ..Options::small() }).await).await;
+    let is_sent = Arc::new(AtomicBool::new(false));
+    let has_sent = is_sent.clone();
+    route(&office, "holding.toml", move |method, params| match method {
+        "eth_sendRawTransaction" if calls::<Executor::setSponsorshipCall>(params) => {
+            has_sent.store(true, SeqCst);
+            Handling::Answer(json!(B256::ZERO))
+        }
+        _ => Handling::Forward,
+    })
+    .await;
+    let boss = Arc::new(identity_file::read(&office.dir.path().join("boss")).unwrap());
+    let take_its_nonce = async {
+        eventually("the sponsorship is sent", async || is_sent.load(SeqCst).then_some(())).await;
+        let other = Tx::transfer(Address::repeat_byte(1), U256::ONE);
+        Sender::new(office.net.watcher(), boss).send(other).await.unwrap().finalized().await.unwrap();
+    };
+    let create = "payroll create --year 2028 --federal 22 --state 5 --social 6.2 --retirement 4 \
+                  --timeout 20 --json --key boss --network holding.toml";
+    let (ran, ()) = tokio::join!(veilpay(office.dir.path(), create), take_its_nonce);
+    ran.failed(8, "confirmed nothing");
 }
 
 #[tokio::test(flavor = "multi_thread")]
