@@ -17,6 +17,7 @@ use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     sync::OwnedSemaphorePermit,
 };
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
 use crate::{Hold, Member, stream::READ_BUFFER_BYTES};
@@ -192,10 +193,18 @@ impl Meter {
     }
 
     /// From now on, incoming messages of up to this size are charged as they arrive.
-    pub fn websocket(&self, upgrade: WebSocketUpgrade, max_message_bytes: usize) -> WebSocketUpgrade {
+    pub fn websocket_config(&self, max_message_bytes: usize) -> WebSocketConfig {
         assert!(max_message_bytes < WEBSOCKET_MAX_BYTES);
         self.0.lock().protocol = Protocol::WebSocket { max_message_bytes };
-        let upgrade = upgrade.read_buffer_size(READ_BUFFER_BYTES).write_buffer_size(0);
+        let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES).write_buffer_size(0);
+        config.max_message_size(Some(max_message_bytes)).max_frame_size(Some(max_message_bytes))
+    }
+
+    /// The same for the server library's own WebSocket.
+    pub fn websocket(&self, upgrade: WebSocketUpgrade, max_message_bytes: usize) -> WebSocketUpgrade {
+        let config = self.websocket_config(max_message_bytes);
+        let upgrade =
+            upgrade.read_buffer_size(config.read_buffer_size).write_buffer_size(config.write_buffer_size);
         upgrade.max_message_size(max_message_bytes).max_frame_size(max_message_bytes)
     }
 

@@ -27,15 +27,29 @@ const LARGE_RESULT_BYTES: usize = 2 << 10;
 /// A list is written, and charged while it grows, in pieces of this size.
 const LIST_PIECE_BYTES: usize = 1 << 20;
 
-/// The text of a result, in pieces.
-pub type Answer = Result<Vec<Arc<Json>>, RpcError>;
+pub type Answer = Result<Text, RpcError>;
 
-pub fn answer(value: impl Serialize) -> Answer {
-    Json::of(&value).map(|json| vec![Arc::new(json)]).map_err(RpcError::internal)
+/// The text of a result, in pieces.
+pub struct Text {
+    pieces: Vec<Arc<Json>>,
+    /// A list's part of the room for long results.
+    long_result: Option<Hold>,
 }
 
-fn text_bytes(pieces: &[Arc<Json>]) -> usize {
-    pieces.iter().map(|piece| piece.text().len()).sum()
+impl Text {
+    fn size_bytes(&self) -> usize {
+        self.pieces.iter().map(|piece| piece.text().len()).sum()
+    }
+}
+
+impl From<Arc<Json>> for Text {
+    fn from(json: Arc<Json>) -> Self {
+        Self { pieces: vec![json], long_result: None }
+    }
+}
+
+pub fn answer(value: impl Serialize) -> Answer {
+    Json::of(&value).map(|json| Arc::new(json).into()).map_err(RpcError::internal)
 }
 
 /// The call may have been carried out, so this must not read like a refusal.
@@ -53,17 +67,8 @@ pub struct List {
     is_empty: bool,
     /// Until the list is finished, and the reply pays for it.
     bytes: Hold,
-    /// Until its last piece is dropped.
+    /// Until the reply has been sent.
     result: Hold,
-}
-
-/// A piece of a finished list.
-struct Piece(Vec<u8>, #[expect(dead_code, reason = "it is only there to be dropped")] Arc<Hold>);
-
-impl AsRef<[u8]> for Piece {
-    fn as_ref(&self) -> &[u8] {
-        &self.0
-    }
 }
 
 impl List {
@@ -87,11 +92,9 @@ impl List {
 
     pub fn finish(mut self) -> Answer {
         self.write_all(b"]").map_err(|_| full())?;
-        let result = Arc::new(self.result);
         let pieces = self.full_pieces.into_iter().chain([self.piece]);
-        Ok(pieces
-            .map(|text| Arc::new(Json::from_text(Bytes::from_owner(Piece(text, result.clone())))))
-            .collect())
+        let pieces = pieces.map(|text| Arc::new(Json::from_text(text))).collect();
+        Ok(Text { pieces, long_result: Some(self.result) })
     }
 }
 
@@ -139,17 +142,31 @@ impl Call {
 /// The text of a reply, in pieces, so that a large cached result is neither copied nor compressed again.
 #[derive(Default)]
 pub struct Reply {
-    pieces: Vec<Arc<Json>>,
+    /// Each with its text as it is charged, if it is part of a result.
+    pieces: Vec<(Arc<Json>, Option<Bytes>)>,
     tail: Vec<u8>,
     pieces_bytes: usize,
-    paid: Paid,
+    small_results: Vec<Hold>,
+    long_results: Vec<Hold>,
 }
 
-/// Keeps the caller charged for the results in a reply.
+/// The end of a reply. Its long results count as such until that has been sent, in whatever form.
+struct LastChunk {
+    bytes: Bytes,
+    _long_results: Vec<Hold>,
+}
+
+impl AsRef<[u8]> for LastChunk {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Keeps the caller charged for a result.
 #[derive(Default)]
-pub struct Paid {
+struct Paid {
     large: Vec<Bytes>,
-    small: Vec<Hold>,
+    small: Option<Hold>,
 }
 
 impl Paid {
@@ -157,33 +174,32 @@ impl Paid {
     fn for_answer(answer: &Answer, mut hold: Hold) -> Option<Self> {
         // What is copied into the reply lies in a buffer that doubles.
         let copied_bytes = match answer {
-            Ok(result) if text_bytes(result) >= LARGE_RESULT_BYTES => {
-                let large =
-                    result.iter().map(|piece| hold.keep(piece.text().clone())).collect::<Option<_>>()?;
-                return Some(Self { large, small: Vec::new() });
+            Ok(result) if result.size_bytes() >= LARGE_RESULT_BYTES => {
+                let large = result.pieces.iter().map(|piece| hold.keep(piece.text().clone()));
+                return Some(Self { large: large.collect::<Option<_>>()?, small: None });
             }
-            Ok(result) => text_bytes(result),
+            Ok(result) => result.size_bytes(),
             Err(error) => error.size_bytes(),
         };
-        hold.take(2 * copied_bytes).then(|| Self { large: Vec::new(), small: vec![hold] })
+        hold.take(2 * copied_bytes).then(|| Self { large: Vec::new(), small: Some(hold) })
     }
 }
 
 impl Reply {
     fn push(&mut self, id: Option<&RawValue>, answer: Answer, paid: Paid) {
         let id = id.map_or("null", RawValue::get);
-        self.paid.large.extend(paid.large);
-        self.paid.small.extend(paid.small);
+        self.small_results.extend(paid.small);
         self.tail.extend(format!(r#"{{"jsonrpc":"2.0","id":{id},"#).as_bytes());
         match answer {
             Ok(result) => {
                 self.tail.extend(br#""result":"#);
-                if text_bytes(&result) < LARGE_RESULT_BYTES {
-                    result.iter().for_each(|piece| self.tail.extend_from_slice(piece.text()));
+                if result.size_bytes() < LARGE_RESULT_BYTES {
+                    result.pieces.iter().for_each(|piece| self.tail.extend_from_slice(piece.text()));
                 } else {
-                    self.pieces_bytes += self.tail.len() + text_bytes(&result);
-                    self.pieces.push(Arc::new(Json::from_text(std::mem::take(&mut self.tail))));
-                    self.pieces.extend(result);
+                    self.pieces_bytes += self.tail.len() + result.size_bytes();
+                    self.end_piece();
+                    self.pieces.extend(result.pieces.into_iter().zip(paid.large.into_iter().map(Some)));
+                    self.long_results.extend(result.long_result);
                 }
             }
             Err(error) => {
@@ -192,6 +208,14 @@ impl Reply {
             }
         }
         self.tail.push(b'}');
+    }
+
+    fn end_piece(&mut self) {
+        self.pieces.push((Arc::new(Json::from_text(std::mem::take(&mut self.tail))), None));
+    }
+
+    pub fn has_large_result(&self) -> bool {
+        !self.pieces.is_empty()
     }
 
     /// Errors count too: a revert can carry megabytes.
@@ -205,9 +229,22 @@ impl Reply {
         reply
     }
 
-    pub fn into_pieces(mut self) -> (Vec<Arc<Json>>, Paid) {
-        self.pieces.push(Arc::new(Json::from_text(self.tail)));
-        (self.pieces, self.paid)
+    /// What is to be sent, each chunk charged until it is dropped. `None` if there is no room.
+    ///
+    /// A piece is let go as soon as its frame is charged, so a reply is never held both ways at once.
+    pub fn into_chunks(mut self, hold: &Hold, zstd: bool) -> Option<Vec<Bytes>> {
+        self.end_piece();
+        let chunks = self.pieces.into_iter().map(|(piece, charged_text)| {
+            if zstd {
+                hold.keep(piece.zstd_frame().ok()?)
+            } else {
+                charged_text.or_else(|| hold.keep(piece.text().clone()))
+            }
+        });
+        let mut chunks: Vec<Bytes> = chunks.collect::<Option<_>>()?;
+        let last = LastChunk { bytes: chunks.pop()?, _long_results: self.long_results };
+        chunks.push(Bytes::from_owner(last));
+        Some(chunks)
     }
 }
 

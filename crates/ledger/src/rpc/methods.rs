@@ -131,7 +131,7 @@ fn read(node: &Node, call: &Call, hold: Hold) -> Answer {
             receipts.finish()
         }
         "debug_getRawReceipts" => {
-            Ok(vec![named_block()?.ok_or_else(RpcError::unknown_block)?.raw_receipts()])
+            Ok(named_block()?.ok_or_else(RpcError::unknown_block)?.raw_receipts().into())
         }
 
         "txpool_contentFrom" => {

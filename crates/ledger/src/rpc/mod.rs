@@ -104,18 +104,15 @@ fn accepts_zstd(headers: &HeaderMap) -> bool {
 }
 
 async fn send(node: &Node, meter: &Meter, reply: Reply, zstd: bool) -> Result<Response, StatusCode> {
-    let (pieces, _paid) = reply.into_pieces();
-    let mut response = Response::builder().header(CONTENT_TYPE, "application/json");
-    let chunks: Vec<Bytes> = if zstd && pieces.len() > 1 {
-        response = response.header(CONTENT_ENCODING, "zstd");
-        let compress = move || pieces.iter().map(|piece| piece.zstd_frame().ok()).collect::<Option<_>>();
-        node.lanes.raw_receipts.run(compress).await.ok().flatten().ok_or(StatusCode::INTERNAL_SERVER_ERROR)?
-    } else {
-        pieces.iter().map(|piece| piece.text().clone()).collect()
-    };
-    // The results stay charged until what is sent in their place is.
     let hold = meter.hold();
-    let chunks: Option<Vec<_>> = chunks.into_iter().map(|chunk| hold.keep(chunk)).collect();
+    let mut response = Response::builder().header(CONTENT_TYPE, "application/json");
+    let chunks = if zstd && reply.has_large_result() {
+        response = response.header(CONTENT_ENCODING, "zstd");
+        let compressed = node.lanes.raw_receipts.run(move || reply.into_chunks(&hold, true)).await;
+        compressed.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?
+    } else {
+        reply.into_chunks(&hold, false)
+    };
     let chunks = chunks.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
     let size = chunks.iter().map(Bytes::len).sum();
     node.metrics.sent(size);

@@ -12,14 +12,23 @@ use std::time::Duration;
 use alloy_primitives::U64;
 use alloy_rpc_types_eth::Filter;
 use anyhow::{Context, bail, ensure};
-use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
-use axum::extract::{ConnectInfo, Extension, State};
+use axum::body::Body;
+use axum::extract::{ConnectInfo, Extension, Request, State};
 use axum::http::StatusCode;
 use axum::response::Response;
-use futures::SinkExt;
+use bytes::Bytes;
+use futures::{SinkExt, StreamExt};
+use hyper::upgrade::{OnUpgrade, Upgraded};
+use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::timeout;
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
+use tokio_tungstenite::tungstenite::protocol::Role;
+use tokio_tungstenite::tungstenite::protocol::frame::Frame;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::{Data, OpCode};
+use tokio_tungstenite::tungstenite::{self, Message};
 use veilpay_node::{Hold, Meter, caller_at};
 
 use super::envelope::{Answer, Call, answer, respond};
@@ -30,6 +39,8 @@ use crate::node::Node;
 use crate::view::View;
 
 const MAX_MESSAGE_BYTES: usize = 10 << 20;
+/// A longer message is sent in several frames, since the socket copies each into a buffer that never shrinks.
+const FRAME_BYTES: usize = 1 << 20;
 const MAX_SUBSCRIPTIONS: usize = 32;
 /// A filter is kept in sets, which take up to this many times the size of its text.
 const FILTER_BYTES_PER_BYTE: usize = 4;
@@ -105,15 +116,21 @@ impl Told {
     }
 }
 
+/// The server library's own WebSocket cannot send a message in several frames.
 pub async fn upgrade(
     State(node): State<Arc<Node>>,
     ConnectInfo(from): ConnectInfo<SocketAddr>,
     Extension(meter): Extension<Meter>,
-    request: WebSocketUpgrade,
+    mut request: Request,
 ) -> Result<Response, StatusCode> {
     require_ready(&node)?;
     let caller = caller_at(from.ip());
-    Ok(meter.websocket(request, MAX_MESSAGE_BYTES).on_upgrade(async move |socket| {
+    let response = create_response_with_body(&request, Body::empty).map_err(|_| StatusCode::BAD_REQUEST)?;
+    let upgraded = request.extensions_mut().remove::<OnUpgrade>().ok_or(StatusCode::UPGRADE_REQUIRED)?;
+    let config = meter.websocket_config(MAX_MESSAGE_BYTES);
+    tokio::spawn(async move {
+        let Ok(io) = upgraded.await else { return };
+        let socket = WebSocketStream::from_raw_socket(TokioIo::new(io), Role::Server, Some(config)).await;
         let (unsent, cut_off, subscriptions) = (meter.hold(), meter.cut_off(), Mutex::default());
         let connection = Connection { node: node.clone(), caller, socket, meter, unsent, subscriptions };
         tokio::select! {
@@ -123,15 +140,16 @@ pub async fn upgrade(
             () = cut_off => {}
             () = node.shutdown.cancelled() => {}
         }
-    }))
+    });
+    Ok(response)
 }
 
 struct Connection {
     node: Arc<Node>,
     caller: IpAddr,
-    socket: WebSocket,
+    socket: WebSocketStream<TokioIo<Upgraded>>,
     meter: Meter,
-    /// For the longest message so far, and for the socket's buffer, which stays that large.
+    /// For the longest frame or notification so far, and for the socket's buffer, which stays that large.
     unsent: Hold,
     subscriptions: Mutex<Subscriptions>,
 }
@@ -157,7 +175,7 @@ impl Connection {
                         _ = chain.when(|now| told.is_forgotten_by(now)) => bail!(TOO_FAR_BEHIND),
                     }
                 }
-                message = self.socket.recv() => match message.transpose()? {
+                message = self.socket.next() => match message.transpose()? {
                     None | Some(Message::Close(_)) => return Ok(()),
                     // Nothing more is read until the pong has left.
                     Some(Message::Ping(_) | Message::Pong(_)) => within_send_timeout(self.socket.flush()).await?,
@@ -181,9 +199,9 @@ impl Connection {
             }
         });
         let (mut reply, mut seen) = (Box::pin(reply), told.last().hash);
-        let (pieces, paid) = loop {
+        let chunks = loop {
             let view = tokio::select! {
-                reply = &mut reply => break reply.into_pieces(),
+                reply = &mut reply => break reply.into_chunks(&meter.hold(), false),
                 view = node.chain.when(|view| view.head().hash != seen) => view,
             };
             seen = view.head().hash;
@@ -194,11 +212,9 @@ impl Connection {
             }
         };
         drop(reply);
-        let texts: Vec<&[u8]> = pieces.iter().map(|piece| &piece.text()[..]).collect();
-        self.make_room(texts.iter().map(|text| text.len()).sum())?;
-        let text = texts.concat();
-        drop((pieces, paid));
-        self.send(String::from_utf8(text)?).await
+        let chunks = chunks.context("no room for a reply")?;
+        self.make_room(chunks.iter().map(Bytes::len).sum::<usize>().min(FRAME_BYTES))?;
+        self.send(chunks).await
     }
 
     async fn announce(&mut self, block: Arc<Block>, removed: bool) -> anyhow::Result<()> {
@@ -241,12 +257,29 @@ impl Connection {
 
     async fn notify(&mut self, id: u64, event: impl Serialize) -> anyhow::Result<()> {
         let params = format!(r#"{{"subscription":"{id:#x}","result":{}}}"#, serde_json::to_string(&event)?);
-        self.send(format!(r#"{{"jsonrpc":"2.0","method":"eth_subscription","params":{params}}}"#)).await
+        let text = format!(r#"{{"jsonrpc":"2.0","method":"eth_subscription","params":{params}}}"#);
+        drop(params);
+        self.make_room(text.len())?;
+        self.send(vec![text.into()]).await
     }
 
-    async fn send(&mut self, text: String) -> anyhow::Result<()> {
-        self.make_room(text.len())?;
-        within_send_timeout(self.socket.send(Message::text(text))).await
+    /// Sends one text message, and lets go of each chunk on the way.
+    async fn send(&mut self, chunks: Vec<Bytes>) -> anyhow::Result<()> {
+        let frame = |text, kind, is_last| Message::Frame(Frame::message(text, OpCode::Data(kind), is_last));
+        let (mut text, mut kind) = (Vec::new(), Data::Text);
+        within_send_timeout(async {
+            for chunk in chunks {
+                for part in chunk.chunks(FRAME_BYTES) {
+                    if text.len() + part.len() > FRAME_BYTES {
+                        self.socket.send(frame(std::mem::take(&mut text), kind, false)).await?;
+                        kind = Data::Continue;
+                    }
+                    text.extend_from_slice(part);
+                }
+            }
+            self.socket.send(frame(text, kind, true)).await
+        })
+        .await
     }
 
     fn make_room(&mut self, message_bytes: usize) -> anyhow::Result<()> {
@@ -255,6 +288,6 @@ impl Connection {
     }
 }
 
-async fn within_send_timeout(sending: impl Future<Output = Result<(), axum::Error>>) -> anyhow::Result<()> {
+async fn within_send_timeout(sending: impl Future<Output = tungstenite::Result<()>>) -> anyhow::Result<()> {
     Ok(timeout(SEND_TIMEOUT, sending).await.context("the client is not reading")??)
 }

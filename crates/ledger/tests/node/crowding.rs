@@ -1,6 +1,6 @@
 //! A stranger who asks for too much holds up nobody else.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Bytes, TxKind, U64, keccak256};
@@ -9,8 +9,9 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
-use tokio_tungstenite::connect_async;
 use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::{client_async, connect_async, connect_async_with_config};
 use veilpay_ledger::Args;
 
 use crate::harness::*;
@@ -156,6 +157,92 @@ async fn a_long_result_is_made_of_small_pieces_which_join_up_on_every_transport(
         assert!(piece_bytes <= 1 << 20, "a piece has {piece_bytes} bytes");
         frames = &frames[find_frame_compressed_size(frames).unwrap()..];
     }
+}
+
+/// The socket copies a frame into a buffer that never shrinks.
+#[tokio::test]
+async fn a_websocket_gets_a_long_result_in_small_frames_and_keeps_no_room_for_it_afterwards() {
+    let site = Site::new();
+    let (ledger, client) = start(Args { buffered_mb: 32, ..site.args("ledger", 20) }).await;
+    let logs = json!(client.included(client.send(loud_transaction(0)).await).await.logs());
+    let (url, config) = (format!("ws://{}", ledger.addr()), WebSocketConfig::default());
+    let mut sockets = Vec::new();
+    // Together their replies are more than the node has room for.
+    for _ in 0..4 {
+        let config = Some(config.max_frame_size(Some(1 << 20)));
+        sockets.push(connect_async_with_config(&url, config, false).await.unwrap().0);
+    }
+    for at in [0, 1, 2, 3, 0, 1, 2, 3] {
+        sockets[at].send(Message::text(search_for_all().to_string())).await.unwrap();
+        let reply = sockets[at].next().await.unwrap().unwrap().into_data();
+        assert!(serde_json::from_slice::<Value>(&reply).unwrap()["result"] == logs);
+    }
+}
+
+/// A node with 24 MiB of logs, as text, which compress to half. Long results have 80 MiB, which the fourth may pass.
+async fn start_with_noise(site: &Site) -> (veilpay_ledger::Ledger, Client) {
+    let (ledger, client) = start(Args { buffered_mb: 128, ..site.args("ledger", 20) }).await;
+    // It fills 1 MiB with a chain of hashes, and logs that six times. No piece of the text repeats itself.
+    let fill = "5f5b602081209060200190815280621000001160015750";
+    let input: Bytes = format!("0x{fill}{}", "621000005fa0".repeat(6)).parse().unwrap();
+    for nonce in 0..2 {
+        let noise =
+            TxEip1559 { to: TxKind::Create, input: input.clone(), gas_limit: 60_000_000, ..count(nonce) };
+        assert_eq!(client.included(client.send(Wallet(0).sign(noise)).await).await.logs().len(), 6);
+    }
+    (ledger, client)
+}
+
+async fn connect_with_a_small_window(addr: SocketAddr) -> TcpStream {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(1 << 17).unwrap();
+    socket.connect(addr).await.unwrap()
+}
+
+#[tokio::test]
+async fn an_unread_search_counts_as_a_long_result_after_it_is_compressed() {
+    let site = Site::new();
+    let (ledger, _client) = start_with_noise(&site).await;
+    let body = search_for_all().to_string();
+    let head = "POST / HTTP/1.1\r\nhost: x\r\nconnection: close\r\naccept-encoding: zstd";
+    let request = format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    let mut links = Vec::new();
+    for _ in 0..8 {
+        let mut link = connect_with_a_small_window(ledger.addr()).await;
+        link.write_all(request.as_bytes()).await.unwrap();
+        _ = link.peek(&mut [0]).await;
+        links.push(link);
+    }
+    let mut kept = 0;
+    for mut link in links {
+        let mut reply = Vec::new();
+        _ = link.read_to_end(&mut reply).await;
+        let frames = reply.windows(4).position(|it| it == b"\r\n\r\n").map(|at| &reply[at + 4..]);
+        let text = frames.and_then(|frames| zstd::decode_all(frames).ok());
+        kept += usize::from(text.is_some_and(|text| text.ends_with(b"}]}")));
+    }
+    assert!((1..=4).contains(&kept), "the node kept {kept} unread replies");
+}
+
+#[tokio::test]
+async fn an_unread_search_counts_as_a_long_result_on_a_websocket() {
+    let site = Site::new();
+    let (ledger, _client) = start_with_noise(&site).await;
+    let mut sockets = Vec::new();
+    for _ in 0..8 {
+        let link = connect_with_a_small_window(ledger.addr()).await;
+        let (mut socket, _) = client_async("ws://x", link).await.unwrap();
+        socket.send(Message::text(search_for_all().to_string())).await.unwrap();
+        _ = socket.get_ref().peek(&mut [0]).await;
+        sockets.push(socket);
+    }
+    let mut kept = 0;
+    for mut socket in sockets {
+        let reply = socket.next().await.and_then(Result::ok);
+        kept += usize::from(reply.is_some_and(|reply| reply.into_data().ends_with(b"}]}")));
+    }
+    // There may be none, since a socket that is not read is closed before long.
+    assert!(kept <= 4, "the node kept {kept} unread replies");
 }
 
 /// One that heard of a block only now and then between its calls would fall behind, and be closed.
