@@ -54,5 +54,6 @@ An independent tester then stopped 500 operators of a release build: at the end 
 None went on or died of the signal. 469 ended with code 0, and 31 with 1, all of which had a bad store. The 12 whose logs were read reported that.
 Only operators block the signals, and they start no other program. `down`, and Ctrl-C in `up` or `demo`, left nothing running. The two tests that send the signal from inside the restart passed 10 of 10 runs on a crowded machine.
 The tester found one more way to code 1, three times out of three: an operator whose program file had been replaced, as in an upgrade, could not restart itself.
+It now restarts from the program that it is running, and lists of processes then call it `exe`. `an_operator_whose_program_was_replaced_still_starts_again` fails without that.
 
 **Commits.** 70b265a, 990bd17, 4f3c861.

@@ -52,8 +52,9 @@ pub fn keep_stop_signals_pending() -> io::Result<CancellationToken> {
 /// Runs this program anew under the same process id, with no thread or open file of the old one left. It returns only
 /// if that fails. Only a process that has called [`keep_stop_signals_pending`] is sure not to forget a signal to stop.
 pub fn start_again() -> io::Error {
-    env::current_exe()
-        .map_or_else(|error| error, |path| Command::new(path).args(env::args_os().skip(1)).exec())
+    // An upgrade may have replaced the file. Otherwise its path is better, since that names the process.
+    let path = env::current_exe().ok().filter(|path| path.exists());
+    Command::new(path.unwrap_or_else(|| "/proc/self/exe".into())).args(env::args_os().skip(1)).exec()
 }
 
 /// The usual soft limit of 1,024 open files is below what one gateway's clients need.
