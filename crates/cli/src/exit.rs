@@ -7,7 +7,7 @@ use std::{
 
 use serde::Serialize;
 use veilpay_chain::{SendError, VerifyError};
-use veilpay_node::BadConfig;
+use veilpay_node::{Alarm, BadConfig};
 
 use crate::output::Output;
 
@@ -53,6 +53,7 @@ impl Exit {
     fn of(error: &anyhow::Error) -> Self {
         let stated = error.downcast_ref::<Failure>().map(|failure| failure.exit);
         stated
+            .or_else(|| error.is::<Alarm>().then_some(Self::Alarm))
             .or_else(|| error.is::<BadConfig>().then_some(Self::BadInput))
             .or_else(|| error.downcast_ref().map(crate::payroll::exit_of))
             .or_else(|| error.downcast_ref().map(Self::of_unverified))
@@ -78,4 +79,14 @@ pub fn report(error: &anyhow::Error, output: Output) -> ExitCode {
     // The error may be that the disk which holds the log is full. The exit code must still tell.
     let _ = writeln!(stderr(), "{line}");
     ExitCode::from(exit as u8)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_alarm_that_a_node_returns_ends_it_with_code_7() {
+        assert_eq!(Exit::of(&Alarm("its final blocks differ".into()).into()) as u8, 7);
+    }
 }

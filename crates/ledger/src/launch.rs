@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use alloy_primitives::B256;
 use anyhow::{Context, bail, ensure};
 use axum::Router;
 use futures::future::OptionFuture;
@@ -13,8 +14,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
-use veilpay_node::{Limits, Server, TlsFiles};
+use veilpay_node::{Alarm, BadConfig, Limits, Server, TlsFiles};
 
+use crate::block::Block;
 use crate::chain::Chain;
 use crate::node::Node;
 use crate::producer::{self, Fate, Reorg};
@@ -47,6 +49,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
 /// A lone node outlasts a full disk: it opens its folder again once there is room.
 async fn run_until(mut args: Args, stop: &CancellationToken) -> anyhow::Result<()> {
+    let mut is_first_start = true;
     while let Some(started) = stop.run_until_cancelled(start(args.clone())).await {
         let ended = match started {
             Ok(ledger) => {
@@ -62,20 +65,28 @@ async fn run_until(mut args: Args, stop: &CancellationToken) -> anyhow::Result<(
                 tracing::error!("{error:#}");
                 stop.run_until_cancelled(store::wait_for_room(&args)).await.transpose()?;
             }
+            // The folder may still be in use by this very process, so another start can help.
+            Err(error) if !is_first_start && error.is::<BadConfig>() => bail!("starting again: {error:#}"),
             ended => return ended,
         }
+        is_first_start = false;
     }
     Ok(())
+}
+
+/// Finds the mistakes that show without the folder, before it is claimed. Returns block 0, and a replica's seat and
+/// secret.
+fn check_options(args: &Args) -> anyhow::Result<(Block, Option<(u64, B256)>)> {
+    ensure!(args.block_ms > 0 && args.finality_depth > 0, "block_ms and finality_depth must be positive");
+    ensure!(args.control.is_none_or(|addr| addr.ip().is_loopback()), "the control port must be on loopback");
+    Ok((genesis::block(args)?, replica::check_options(args)?))
 }
 
 /// Starts a node in this process. A lone node is ready when this returns; a replica depends on the
 /// others, so wait for [`Ledger::ready`].
 pub async fn start(args: Args) -> anyhow::Result<Ledger> {
-    ensure!(args.block_ms > 0 && args.finality_depth > 0, "block_ms and finality_depth must be positive");
-    ensure!(args.control.is_none_or(|addr| addr.ip().is_loopback()), "the control port must be on loopback");
-    let alone = args.replicas.is_empty();
-
-    let (genesis, stop) = (genesis::block(&args)?, CancellationToken::new());
+    let (genesis, membership) = check_options(&args).context(BadConfig)?;
+    let (alone, stop) = (membership.is_none(), CancellationToken::new());
     let _also_when_dropped = stop.clone().drop_guard();
     let recover = {
         let args = args.clone();
@@ -86,8 +97,8 @@ pub async fn start(args: Args) -> anyhow::Result<Ledger> {
     let chain = Chain::new(view);
     let (mut node, mut tasks) = (Node::new(chain.clone()), JoinSet::new());
     tasks.spawn(node.inbox.clone().keep_time(&args.data));
-    if !alone {
-        let (replica, log_writer) = Replica::open(&args, &node)?;
+    if let Some((seat, secret)) = membership {
+        let (replica, log_writer) = Replica::open(&args, seat, secret, &node)?;
         tasks.spawn(replica.clone().report_standstills());
         node.replica = Some(replica);
         tasks.spawn(log_writer.run(chain.clone()));
@@ -97,7 +108,7 @@ pub async fn start(args: Args) -> anyhow::Result<Ledger> {
     let limits = Limits { buffered_bytes: Some((args.buffered_mb as usize) << 20), ..Limits::default() };
     let mut server = Server::bind(args.listen).await?.with_limits(limits).with_max_streams(MAX_STREAMS);
     if let Some((certificate, key)) = args.tls_certificate.clone().zip(args.tls_key.clone()) {
-        server = server.with_tls(&TlsFiles { certificate, key })?;
+        server = server.with_tls(&TlsFiles { certificate, key }).context(BadConfig)?;
     }
     let control = OptionFuture::from(args.control.map(Server::bind)).await.transpose()?;
     let (addr, control_addr) = (server.address(), control.as_ref().map(Server::address));
@@ -206,7 +217,9 @@ async fn supervise(node: Arc<Node>, mut tasks: JoinSet<anyhow::Result<()>>) -> a
     }
     timeout(STOP_TIMEOUT, node.chain.when(|view| view.unwritten().next().is_none())).await.ok();
     tasks.shutdown().await;
-    ended.unwrap_or(Ok(Ok(())))?.inspect_err(|error| tracing::error!("the ledger halted: {error:#}"))
+    ended
+        .unwrap_or(Ok(Ok(())))?
+        .inspect_err(|error| tracing::error!(alarm = error.is::<Alarm>(), "the ledger halted: {error:#}"))
 }
 
 async fn serve(server: Server, routes: Router<Arc<Node>>, node: Arc<Node>) -> anyhow::Result<()> {

@@ -348,6 +348,33 @@ async fn a_mistake_in_a_nodes_configuration_ends_it_with_code_3() {
     }
 }
 
+#[tokio::test]
+async fn a_mistake_in_a_ledgers_options_ends_it_with_code_3() {
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path();
+    fs::write(dir.join("short"), "{").unwrap();
+    fs::write(dir.join("secret"), "what only the replicas know").unwrap();
+    let refuses = async |options: &str, reason| {
+        let line = format!("ledger --data data --listen 127.0.0.1:0 {options}");
+        timeout(PATIENCE, veilpay(dir, &line)).await.unwrap().failed(3, reason);
+    };
+    let replicas = "--replicas http://127.0.0.1:1,http://127.0.0.1:2,http://127.0.0.1:3";
+    refuses("--control 192.0.2.1:1", "loopback").await;
+    refuses("--genesis absent", "reading absent").await;
+    refuses("--genesis short", "parsing short").await;
+    refuses(&format!("{replicas} --seat 0 --secret-file short"), "at least 16 bytes").await;
+    refuses(&format!("{replicas} --seat 5 --secret-file secret"), "seat is not in the list").await;
+    assert!(!dir.join("data").exists(), "a start that was refused has claimed the folder");
+
+    // This one gets as far as making its chain.
+    refuses("--tls-certificate absent.pem --tls-key absent.pem", "absent.pem").await;
+    refuses("--chain-id 5", "holds another chain").await;
+    refuses(&format!("{replicas} --seat 0 --secret-file secret"), "lone node's folder").await;
+    let folder = fs::File::open(dir.join("data")).unwrap();
+    folder.lock().unwrap();
+    refuses("", "another process is using").await;
+}
+
 // Known issue: ends-with-code-1
 #[tokio::test]
 #[should_panic(expected = "it ended with code 1")]

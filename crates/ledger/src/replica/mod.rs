@@ -24,12 +24,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use alloy_primitives::{B256, keccak256};
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, ensure};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Config, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
+use veilpay_node::BadConfig;
 
 pub use log_store::LogWriter;
 pub use serve::routes;
@@ -89,12 +90,13 @@ pub struct Replica {
 /// A replica's folder that ran alone would fork the chain, and a lone node's blocks were agreed on by nobody.
 pub fn check_folder(args: &Args) -> anyhow::Result<()> {
     let folder = args.data.join(FOLDER);
+    let refuse = |reason: &str| Err(anyhow!("{reason}").context(BadConfig));
     match (args.replicas.is_empty(), folder.try_exists()?) {
-        (true, true) => bail!("it is a replica's folder, and cannot run alone"),
-        (false, false) if args.data.join(LOG_FILE).try_exists()? => bail!(
+        (true, true) => refuse("it is a replica's folder, and cannot run alone"),
+        (false, false) if args.data.join(LOG_FILE).try_exists()? => refuse(&format!(
             "it is a lone node's folder, and cannot join replicas; \
              if it is a replica's that has lost {FOLDER}/, make that folder again, empty"
-        ),
+        )),
         // It is made before the block log, so that no crash leaves what looks like a lone node's folder.
         (false, false) => {
             fs::create_dir_all(folder)?;
@@ -104,15 +106,24 @@ pub fn check_folder(args: &Args) -> anyhow::Result<()> {
     }
 }
 
-impl Replica {
-    pub fn open(args: &Args, node: &Node) -> anyhow::Result<(Arc<Self>, LogWriter)> {
-        let (inbox, lanes, shutdown) = (node.inbox.clone(), node.lanes.clone(), node.shutdown.clone());
-        let (seat, secret) =
-            args.seat.zip(args.secret_file.as_deref()).context("a replica needs a seat and a secret")?;
-        ensure!(args.replicas.len() >= 3, "it takes three replicas to survive the loss of one");
-        ensure!(seat < args.replicas.len() as u64, "the seat is not in the list of replicas");
-        let secret = read_secret(secret)?;
+/// A replica's seat and secret, or `None` for a lone node.
+pub fn check_options(args: &Args) -> anyhow::Result<Option<(u64, B256)>> {
+    if args.replicas.is_empty() {
+        return Ok(None);
+    }
+    let (seat, secret) =
+        args.seat.zip(args.secret_file.as_deref()).context("a replica needs a seat and a secret")?;
+    ensure!(args.replicas.len() >= 3, "it takes three replicas to survive the loss of one");
+    ensure!(seat < args.replicas.len() as u64, "the seat is not in the list of replicas");
+    for url in &args.replicas {
+        ensure!(matches!(url.scheme(), "http" | "https"), "{url} is not an HTTP URL");
+    }
+    Ok(Some((seat, read_secret(secret)?)))
+}
 
+impl Replica {
+    pub fn open(args: &Args, seat: u64, secret: B256, node: &Node) -> anyhow::Result<(Arc<Self>, LogWriter)> {
+        let (inbox, lanes, shutdown) = (node.inbox.clone(), node.lanes.clone(), node.shutdown.clone());
         let genesis = inbox.chain().view().hash_of(0)?.context("the chain has no block 0")?;
         let (store, writer) =
             LogStore::open(&args.data.join(FOLDER), genesis).context("opening the consensus log")?;

@@ -13,12 +13,13 @@
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use anyhow::{bail, ensure};
+use anyhow::{anyhow, bail};
 use futures::future::try_join_all;
 use openraft::async_runtime::WatchReceiver;
 use openraft::storage::RaftLogStorage;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
+use veilpay_node::{Alarm, BadConfig};
 
 use super::Replica;
 use super::peer::{Peer, QUICK, Request};
@@ -163,12 +164,33 @@ impl Replica {
     }
 
     async fn hear_from_all(&self) -> anyhow::Result<(Logs, Vec<Vote>)> {
-        let statuses = try_join_all(self.peers.0.iter().map(|peer| self.hear_from(peer))).await?;
+        let statuses = self.agree_with_all().await?;
         let logs = statuses.iter().map(|status| status.logs).fold(self.own_log(), Logs::furthest);
         Ok((logs, statuses.iter().map(|status| status.vote).collect()))
     }
 
-    async fn hear_from(&self, peer: &Peer) -> anyhow::Result<Status> {
+    /// A replica that differs from all the others in the same way is the odd one, and ends until a person comes.
+    /// Any other may be sound, so it waits as it does for one that is down.
+    async fn agree_with_all(&self) -> anyhow::Result<Vec<Status>> {
+        let mut attempts = 0u64;
+        loop {
+            let heard = try_join_all(self.peers.0.iter().map(|peer| self.hear_from(peer))).await?;
+            let is_odd = heard.iter().all(|it| it.as_ref().is_err_and(|why| why.is::<Alarm>()))
+                || heard.iter().all(|it| it.as_ref().is_err_and(|why| why.is::<BadConfig>()));
+            match heard.into_iter().collect::<anyhow::Result<_>>() {
+                Err(why) if !is_odd && attempts.is_multiple_of(20) => {
+                    tracing::error!("waiting until the replicas agree: {}", why.root_cause());
+                }
+                Err(_) if !is_odd => {}
+                outcome => return outcome,
+            }
+            attempts += 1;
+            sleep(ASK_AGAIN_EVERY).await;
+        }
+    }
+
+    /// The peer's status, or how it differs from this replica.
+    async fn hear_from(&self, peer: &Peer) -> Result<anyhow::Result<Status>, StoreError> {
         let (view, url) = (self.inbox.chain().view(), &peer.url);
         let mut attempts = 0u64;
         let status: Status = loop {
@@ -180,17 +202,18 @@ impl Replica {
             attempts += 1;
             sleep(RETRY_PAUSE).await;
         };
-        ensure!(
-            (status.seat, status.replicas) == (peer.seat, self.count()),
-            "{url} has another list of replicas"
-        );
-        ensure!(
-            status.genesis == view.hash_of(0)?,
-            "{url} is on another chain: its chain id, finality depth or genesis accounts differ"
-        );
         let (number, hash) = status.common_final;
-        ensure!(hash == view.hash_of(number)?, "{url} and this replica differ on finalized block {number}");
-        self.inbox.hear_time(peer.seat, status.time);
-        Ok(status)
+        Ok(if (status.seat, status.replicas) != (peer.seat, self.count()) {
+            Err(anyhow!("{url} has another list of replicas").context(BadConfig))
+        } else if status.genesis != view.hash_of(0)? {
+            let why =
+                anyhow!("{url} is on another chain: its chain id, finality depth or genesis accounts differ");
+            Err(why.context(BadConfig))
+        } else if hash != view.hash_of(number)? {
+            Err(Alarm(format!("{url} and this replica differ on finalized block {number}")).into())
+        } else {
+            self.inbox.hear_time(peer.seat, status.time);
+            Ok(status)
+        })
     }
 }

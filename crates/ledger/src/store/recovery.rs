@@ -13,8 +13,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, ensure};
 use tokio_util::sync::CancellationToken;
+use veilpay_node::BadConfig;
 
 use super::keeper::Disk;
 use super::log::Log;
@@ -59,7 +60,7 @@ fn lock(folder: &Path) -> anyhow::Result<File> {
             taken => return Ok(taken.map(|()| lock)?),
         }
     }
-    bail!("another process is using the folder")
+    Err(anyhow!("another process is using the folder").context(BadConfig))
 }
 
 fn advise(error: anyhow::Error, is_alone: bool) -> anyhow::Error {
@@ -68,7 +69,7 @@ fn advise(error: anyhow::Error, is_alone: bool) -> anyhow::Error {
         Some(StoreError::Corrupt(_)) => super::how_to_mend_the_log(is_alone),
         _ => return error,
     };
-    anyhow::anyhow!("{error:#}; {advice}")
+    anyhow!("{error:#}; {advice}")
 }
 
 fn open_lone_log(folder: &Path, end_file: &mut LogEndFile) -> Result<Log, StoreError> {
@@ -173,7 +174,8 @@ fn check_whole_log(log: &mut Log, genesis: Block, stop: &CancellationToken) -> a
 fn check_chain(stored: Option<B256>, genesis: B256) -> anyhow::Result<()> {
     ensure!(
         stored == Some(genesis),
-        "it holds another chain: its chain id, finality depth or genesis accounts differ"
+        anyhow!("it holds another chain: its chain id, finality depth or genesis accounts differ")
+            .context(BadConfig)
     );
     Ok(())
 }

@@ -9,6 +9,8 @@ use rand_chacha::ChaCha8Rng;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::time::sleep;
+use veilpay_ledger::Args;
+use veilpay_node::{Alarm, BadConfig};
 
 use crate::harness::*;
 use crate::network::*;
@@ -242,7 +244,38 @@ async fn a_replica_halts_rather_than_join_others_that_lost_its_final_blocks() {
     network.rewind(0);
     let (replica, _) = start(network.args(0)).await;
     assert!(replica.ready().await.is_err());
-    assert!(replica.stop().await.unwrap_err().to_string().contains("finalized block"));
+    let error = replica.stop().await.unwrap_err();
+    assert!(error.to_string().contains("finalized block"));
+    assert!(error.is::<Alarm>(), "{error:#}");
+}
+
+#[tokio::test]
+async fn a_replica_that_differs_from_all_the_others_in_its_options_ends_as_badly_configured() {
+    let mut network = Network::new().await;
+    network.wipe(0);
+    let (replica, _) = start(Args { chain_id: 5, ..network.args(0) }).await;
+    assert!(replica.ready().await.is_err());
+    let error = replica.stop().await.unwrap_err();
+    assert!(error.is::<BadConfig>() && format!("{error:#}").contains("another chain"), "{error:#}");
+}
+
+/// Nothing would restart it if it ended as the odd one does.
+#[tokio::test]
+async fn a_replica_that_differs_from_only_one_other_waits_until_that_one_is_put_right() {
+    let mut network = Network::new().await;
+    network.kill(1);
+    network.wipe(0);
+    // The odd one is told that the others are elsewhere, so it stays up and waits for them.
+    let mut args = Args { chain_id: 5, ..network.args(0) };
+    args.replicas[1..].fill(format!("http://{}", free_addr()).parse().unwrap());
+    let (odd, _) = start(args).await;
+    let (sound, _) = start(network.args(1)).await;
+    assert!(tokio::time::timeout(A_WHILE, sound.ready()).await.is_err(), "it joined, or it ended");
+
+    odd.stop().await.unwrap();
+    network.wipe(0);
+    network.start(0);
+    network.ready().await;
 }
 
 #[tokio::test]

@@ -187,7 +187,7 @@ async fn nobody_can_order_a_reorganization_unless_a_control_port_is_asked_for_on
     let site = Site::new();
     let with_control = |addr: SocketAddr| Args { control: Some(addr), ..site.args("ledger", 50) };
     let on_any_address = veilpay_ledger::start(with_control(([0, 0, 0, 0], 0).into())).await;
-    assert!(on_any_address.is_err_and(|error| error.to_string().contains("loopback")));
+    assert!(on_any_address.is_err_and(|error| format!("{error:#}").contains("loopback")));
 
     let control = free_addr();
     let (_ledger, client) = start(with_control(control)).await;
