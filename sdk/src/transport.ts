@@ -7,6 +7,7 @@ import {
   HttpRequestError,
   type HttpTransportConfig,
   http,
+  RpcRequestError,
   TimeoutError,
   type Transport,
 } from 'viem'
@@ -26,8 +27,17 @@ const DEFAULT_TIMEOUT_MS = 10_000
 /** viem's own 10 MiB is less than the logs that a stranger can put into one block. */
 const MAX_REPLY_BYTES = 512 << 20
 
+/** EIP-1474: internal error, and resource unavailable. Another replica may have what this one has lost. */
+const OWN_FAULT_CODES = [-32603, -32002]
+
+const blamesTheEndpoint = (error: unknown) =>
+  error instanceof RpcRequestError &&
+  (OWN_FAULT_CODES.includes(error.code) || error.status === 429 || (error.status ?? 0) >= 500)
+
 const gaveNoVerdict = (error: unknown) =>
-  error instanceof HttpRequestError || error instanceof TimeoutError
+  error instanceof HttpRequestError ||
+  error instanceof TimeoutError ||
+  (error instanceof BaseError && error.walk(blamesTheEndpoint) !== null)
 
 const isStale = (error: unknown) =>
   error instanceof BaseError && error.walk((each) => each instanceof StaleLedgerError) !== null

@@ -20,6 +20,12 @@ const stale = reply({ result: '0x3' }, { 'ledger-stale': '1' })
 const silent: Behaviour = () => {}
 const broken: Behaviour = (response) => response.destroy()
 const refusing = reply({ error: { code: -32000, message: 'nonce too low' } })
+const failing =
+  (code: number, status = 200): Behaviour =>
+  (response) =>
+    response
+      .writeHead(status, { 'content-type': 'application/json' })
+      .end(JSON.stringify({ jsonrpc: '2.0', id: 0, error: { code, message: 'cannot serve' } }))
 
 /** A client that starts at the first of these endpoints, and how often each was called. */
 async function connect(...behaviours: Behaviour[]) {
@@ -46,6 +52,10 @@ test.each<[string, Behaviour]>([
   ['not ready', (response) => response.writeHead(503).end()],
   ['silent', silent],
   ['stale', stale],
+  ['damaged', failing(-32603)],
+  ['without the resource', failing(-32002)],
+  ['overloaded, and says so in JSON', failing(-32005, 429)],
+  ['not ready, and says so in JSON', failing(-32000, 503)],
 ])('an endpoint that is %s is called once, and then left', async (_, behaviour) => {
   const { client, calls } = await connect(behaviour, healthy)
   for (let call = 0; call < 3; call++) expect(await client.getBlockNumber()).toBe(7n)
@@ -105,4 +115,19 @@ test.each([
   const replies = [reply({ error }), reply({ result: [] })]
   const { client } = await connect((response) => replies.shift()?.(response))
   expect(await untilFound(() => client.getLogs())).toEqual([])
+})
+
+test('an internal error is given once every endpoint has had one, and a revert at once', async () => {
+  const damaged = await connect(failing(-32603), failing(-32603))
+  await expect(damaged.client.getBlockNumber()).rejects.toThrow('cannot serve')
+  expect(damaged.calls).toEqual([0, 1])
+  const reverting = await connect(failing(3), healthy)
+  await expect(reverting.client.getBlockNumber()).rejects.toThrow('cannot serve')
+  expect(reverting.calls).toEqual([0])
+})
+
+test('a transaction that met an internal error is not called refused by the next endpoint', async () => {
+  const { client } = await connect(failing(-32603), refusing)
+  const sent = client.request({ method: 'eth_sendRawTransaction', params: ['0x00'] })
+  await expect(sent).rejects.toThrow(TimeoutError)
 })
