@@ -148,6 +148,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`other-periods-run`](bug-other-periods-run.md) | A clerk was told "done" by a run that had paid the same file for another period. |  | Fixed |
 | [`own-app-disowned`](bug-own-app-disowned.md) | `deployApp` succeeded, and then called its own app not genuine. |  | Fixed |
 | [`page-stuck-behind-logs`](bug-page-stuck-behind-logs.md) | After a stranger's logs, an open employer's page never showed another change. |  | Fixed |
+| [`page-stays-at-a-damaged-replica`](bug-page-stays-at-a-damaged-replica.md) | A page that began at a replica with a damaged block never asked the others. | C8, C15 | Fixed |
 | [`paid-on-each-call`](bug-paid-on-each-call.md) | A stranger who hung up and called again had one request paid for again and again. |  | Fixed |
 | [`parked-refill`](bug-parked-refill.md) | A sponsor whose bucket refills faster than one slot can release many times its quota ahead of payslips. |  | Partly fixed |
 | [`poor-gateway-lockout`](bug-poor-gateway-lockout.md) | Once strangers had spent their tenth, a reader without a quota never got its turn. | Q1, R17 | Fixed |
@@ -156,6 +157,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`rehired-before-final`](bug-rehired-before-final.md) | The page said "Hired" of a returning worker before that was final. |  | Fixed |
 | [`rejected-on-a-gateways-word`](bug-rejected-on-a-gateways-word.md) | The network's page said that a good input counts as zero, because a gateway said so. |  | Fixed |
 | [`replays-at-an-operator`](bug-replays-at-an-operator.md) | A bad gateway can have served payslips computed ahead of new ones at an operator that returns. |  | Open |
+| [`resumed-hire-forgets-its-first-batch`](bug-resumed-hire-forgets-its-first-batch.md) | A resumed hire ended well although a reorganization had dropped its first batch. | C18 | Fixed |
 | [`rest-of-another-run`](bug-rest-of-another-run.md) | With two abandoned runs, "the rest" was paid for the wrong one. |  | Fixed |
 | [`restart-in-a-rush`](bug-restart-in-a-rush.md) | An operator that restarts in a long rush takes over a minute to vote. |  | Fixed |
 | [`running-copy`](bug-running-copy.md) | A replica did not start on a copy of its running folder. |  | Fixed |

@@ -13,7 +13,8 @@ type Props = { session: Session; firm: Firm; vault: Vault }
 export function DebtsCard({ session, firm: { debts }, vault }: Props) {
   const opener = useOpener(session, vault)
   const closing = useTask<unknown>()
-  if (debts.size === 0) return null
+  // A debt leaves the list with the block that closes it, which may not last.
+  if (debts.size === 0 && !closing.busy && !closing.error) return null
 
   const handles = [...debts.values()]
   const close = (worker: Address) => {
@@ -40,6 +41,7 @@ export function DebtsCard({ session, firm: { debts }, vault }: Props) {
         be hired again.
       </p>
       {opener.busy && <DecryptionSteps progress={opener.status} />}
+      {closing.busy && <p class="muted">Waiting for the change to become final…</p>}
       <Failure error={opener.error ?? closing.error} />
       <ul class="list scroll short">
         {[...debts].map(([worker, owed]) => (

@@ -85,7 +85,8 @@ export function PayRunCard({ session, firm, quota }: Props) {
           </button>
         </Notice>
       )}
-      {latest?.isAbandoned && !plan && !payment.result && (
+      {abandoning.busy && <p class="muted">Waiting for the change to become final…</p>}
+      {latest?.isAbandoned && !abandoning.busy && !plan && !payment.result && (
         <Notice tone="warn">
           Run {latest.run} was abandoned, with {latest.size - latest.workersPaid} of its{' '}
           {latest.size} workers unpaid. To pay just those, choose the file again.

@@ -1,9 +1,9 @@
 import type { Progress, Quota } from '@veilpay/sdk'
 import { plural } from '../format.ts'
-import { completeHire, type Tally } from '../payroll/batches.ts'
+import { completeHire, settledRoster, type Tally } from '../payroll/batches.ts'
 import { HIRE_LAYOUT, type Problem, parseCsv, type Row } from '../payroll/csv.ts'
 import type { Firm } from '../payroll/firm.ts'
-import { differences, type Roster, sortWorkers } from '../payroll/terms.ts'
+import { differences, type Roster } from '../payroll/terms.ts'
 import type { Session } from '../session.ts'
 import { Amount } from '../ui/Amount.tsx'
 import { DecryptionSteps } from '../ui/DecryptionSteps.tsx'
@@ -62,9 +62,9 @@ function Hiring({ session, quota }: Pick<Props, 'session' | 'quota'>) {
 
   const pick = (file: File) => {
     hire.reset()
-    review.start(async () => {
+    review.start(async (_, signal) => {
       const { rows, problems } = parseCsv(await file.text(), HIRE_LAYOUT)
-      const roster = await sortWorkers(session, rows)
+      const roster = await settledRoster(session, rows, signal)
       return { fileName: file.name, rows, ...roster, problems: [...problems, ...roster.problems] }
     })
   }
@@ -115,6 +115,9 @@ function Hiring({ session, quota }: Pick<Props, 'session' | 'quota'>) {
     <>
       <Failure error={review.error ?? hire.error} />
       {hire.result && <Notice tone="good">{hire.result}</Notice>}
+      {review.busy && (
+        <p class="muted">Reading the ledger, and waiting for any earlier hire to become final…</p>
+      )}
       {plan && <Problems {...plan} />}
       <FilePicker label="Hire from a file" columns="address,salary,limit" onPick={pick} />
     </>

@@ -163,6 +163,22 @@ async function complete(
   return accepted
 }
 
+/**
+ * Waits until those who work here do so for good. Nothing is sent for them, so nothing later would
+ * notice that a reorganization had dropped their hire.
+ */
+export async function settledRoster(session: Session, rows: Row[], signal: AbortSignal) {
+  for (; ; await nextPoll()) {
+    signal.throwIfAborted()
+    const { number: final } = await getNewestBlock(session.ledger, 'finalized')
+    const roster = await sortWorkers(session, rows)
+    if (roster.employedAt > final) continue
+    // That height may be of an abandoned fork, where a stale backend stopped.
+    const unhired = await remaining(session, employment(session), roster.employed, 'finalized')
+    if (unhired.length === 0) return roster
+  }
+}
+
 /** Returns only if the newcomers that were reviewed are hired for good, on the terms of their rows. */
 export async function completeHire(
   session: Session,
@@ -172,7 +188,7 @@ export async function completeHire(
 ) {
   const { rows, newcomers } = reviewed
   // The file may have lain open while the rates or the staff changed.
-  const now = await sortWorkers(session, rows)
+  const now = await settledRoster(session, rows, signal)
   const [problem] = now.problems
   if (problem) throw new Error(`Line ${problem.line}: ${problem.message} Nothing was sent.`)
   const [before, after] = [new Set(newcomers), new Set(now.newcomers)]

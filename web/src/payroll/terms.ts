@@ -31,9 +31,14 @@ export type Roster = {
   dismissed: Row[]
   /** Tells the contract that these dismissals were seen, and no later one. */
   rehireUpTo: bigint
+  /** The last block that hired one of the employed, or set the salary of one. */
+  employedAt: bigint
   netRate: number
   problems: Problem[]
 }
+
+const lastSalarySet = (records: { salarySetAt: bigint }[]) =>
+  records.reduce((last, { salarySetAt }) => (salarySetAt > last ? salarySetAt : last), 0n)
 
 /** The dismissed are among the newcomers too: an old file would take them back. */
 export async function sortWorkers(session: Session, rows: Row[]): Promise<Roster> {
@@ -51,10 +56,8 @@ export async function sortWorkers(session: Session, rows: Row[]): Promise<Roster
     newcomers,
     employed: where(({ employed }) => employed),
     dismissed: where(({ employed, salary }) => !employed && isSet(salary)),
-    rehireUpTo: records.reduce(
-      (last, { employed, salarySetAt }) => (!employed && salarySetAt > last ? salarySetAt : last),
-      0n,
-    ),
+    rehireUpTo: lastSalarySet(records.filter(({ employed }) => !employed)),
+    employedAt: lastSalarySet(records.filter(({ employed }) => employed)),
     netRate,
     problems: [
       ...debtors.map(({ line }) => ({ line, message })),

@@ -147,6 +147,13 @@ test("the employer reads a dismissed worker's debt, and closes it", async () => 
   page.once('dialog', (dialog) => dialog.accept())
   await press(debts, 'Close debt')
   await debts.waitFor({ state: 'detached' })
+  const closings = await ledger().getContractEvents({
+    ...firm,
+    eventName: 'DebtClosed',
+    fromBlock: 0n,
+    toBlock: 'finalized',
+  })
+  expect(closings).toHaveLength(1)
 })
 
 test("people's own reads leave no record, and the worker's page says so", async () => {
