@@ -61,6 +61,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`hire-repeat-refused`](bug-hire-repeat-refused.md) | A hire that meets its own repeat exits 4, though it is done. | C1, C5 | Fixed |
 | [`saved-unknown`](bug-saved-unknown.md) | A saved operation is reported as never emitted. | O2 | Fixed |
 | [`status-passes`](bug-status-passes.md) | `status` and `/readyz` say that all is well while nothing new can be answered. | R14, D4, D6 | Fixed |
+| [`status-counts-the-wrong-node`](bug-status-counts-the-wrong-node.md) | `status`, `/readyz` and the alerts count whichever node answers at a URL. | D4, D6, D10 | Fixed |
 | [`dashboard-green-without-ledger`](bug-dashboard-green-without-ledger.md) | The network's page is green while no block is sealed. |  | Fixed |
 | [`one-operator-blinds-the-dashboard`](bug-one-operator-blinds-the-dashboard.md) | A lying operator can hide its wrong votes, or blank the network's page. |  | Fixed |
 | [`stall-alert-needs-fast-scrapes`](bug-stall-alert-needs-fast-scrapes.md) | At Prometheus's default interval, the alert for a stopped ledger does not fire. | D10 | Fixed |

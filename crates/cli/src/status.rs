@@ -66,6 +66,9 @@ struct Node {
     state: State,
     /// What the node says of itself.
     status: Option<Value>,
+    /// The name of the node that answered, if that is not the one that the network file lists.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    found: Option<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
@@ -79,8 +82,10 @@ enum State {
     CutOff,
     /// Such an operator still serves what it has.
     NoWorkers,
-    /// It says that it is ready, but gives no status to show it.
+    /// It says that it is ready, but gives no status under its name to show it.
     Silent,
+    /// A node of another network, role or seat answers at its URL.
+    WrongNode,
     Down,
 }
 
@@ -102,11 +107,9 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         let expected = Expected { head, finalized, streams: 0 };
         // A node is not blamed for lacking a stream to one that is down.
         let after = |group: &Group| Expected { streams: group.ready.min(group.needed), ..expected };
-        let urls = network.operators.iter().map(|node| &node.url);
-        let operators = Group::ask(network.operator_quorum, urls, expected).await;
-        let urls = network.key_nodes.iter().map(|node| &node.url);
-        let key_nodes = Group::ask(network.key_threshold, urls, after(&operators)).await;
-        let gateways = Group::ask(1, network.gateways.iter().map(|node| &node.url), after(&key_nodes)).await;
+        let operators = Group::ask(network.operator_quorum, Peer::operators(&network), expected).await;
+        let key_nodes = Group::ask(network.key_threshold, Peer::key_nodes(&network), after(&operators)).await;
+        let gateways = Group::ask(1, Peer::gateways(&network), after(&key_nodes)).await;
         (ledger, operators, key_nodes, gateways)
     };
     let replicas = join_all(network.ledger.split(',').map(|url| Node::ask_replica(url.trim())));
@@ -171,26 +174,35 @@ async fn heights(url: &str, wait: Duration) -> Option<Heights> {
 }
 
 impl Group {
-    async fn ask(needed: usize, urls: impl Iterator<Item = &String>, expected: Expected) -> Self {
-        let nodes = join_all(urls.map(|url| Node::ask(url, expected))).await;
+    async fn ask(needed: usize, peers: Vec<Peer>, expected: Expected) -> Self {
+        let nodes = join_all(peers.iter().map(|peer| Node::ask(peer, expected))).await;
         Self { ready: nodes.iter().filter(|node| node.state == State::Ready).count(), needed, nodes }
     }
 }
 
 impl Node {
-    async fn ask(url: &str, expected: Expected) -> Self {
-        let (peer, deadline) = (Peer::new(url), Instant::now() + CATCH_UP);
+    async fn ask(peer: &Peer, expected: Expected) -> Self {
+        let (url, deadline) = (peer.url(), Instant::now() + CATCH_UP);
         loop {
             let (ready, status) =
                 tokio::join!(peer.get("/readyz?alone", PATIENCE), peer.get("/v1/status", PATIENCE));
             let status = status.ok().and_then(|body| serde_json::from_slice(&body).ok());
             let state = match ready {
                 Ok(_) => status.as_ref().map_or(State::Silent, |status| expected.judge(status)),
+                Err(PeerError::Unnamed) => State::Silent,
+                Err(PeerError::WrongNode(name)) => {
+                    return Self {
+                        url: url.into(),
+                        state: State::WrongNode,
+                        status: None,
+                        found: Some(name),
+                    };
+                }
                 Err(PeerError::Refused { .. }) => State::CatchingUp,
                 Err(_) => State::Down,
             };
             if !matches!(state, State::Behind | State::CutOff | State::Silent) || Instant::now() >= deadline {
-                return Self { url: url.into(), state, status };
+                return Self { url: url.into(), state, status, found: None };
             }
             sleep(POLL_INTERVAL).await;
         }
@@ -205,7 +217,7 @@ impl Node {
             id.ok()?.ok()?;
             Some(if matches!(head, Ok(Ok(_))) { State::Ready } else { State::CutOff })
         };
-        Self { url: url.into(), state: ask.await.unwrap_or(State::Down), status: None }
+        Self { url: url.into(), state: ask.await.unwrap_or(State::Down), status: None, found: None }
     }
 }
 
@@ -274,7 +286,8 @@ fn write_those_that_stand_out(f: &mut fmt::Formatter<'_>, nodes: &[Node]) -> fmt
             State::Behind => "is behind the ledger",
             State::CutOff => "is cut off from its peers",
             State::NoWorkers => "has no workers, and computes nothing",
-            State::Silent => "does not say how it is",
+            State::Silent => "does not say who or how it is",
+            State::WrongNode => &format!("is another node: {}", node.found.as_deref().unwrap_or_default()),
             State::Down => "is down",
         };
         writeln!(f, "  {index:>2} {trouble} ({})", node.url)?;
@@ -291,7 +304,8 @@ mod tests {
     #[test]
     fn a_node_that_says_that_it_is_ready_stands_out_if_it_can_answer_nothing_new() {
         let state = |status| Expected { head: 7, finalized: 5, streams: 3 }.judge(&status);
-        let node = |url: &str, status| Node { url: url.into(), state: state(status), status: None };
+        let node =
+            |url: &str, status| Node { url: url.into(), state: state(status), status: None, found: None };
         let nodes = vec![
             node("a", json!({ "workers": 1, "head": 7, "operators_up": 3, "key_nodes_up": 3 })),
             node("b", json!({ "workers": 0 })),

@@ -22,7 +22,8 @@ use tokio_util::sync::CancellationToken;
 use veilpay_protocol::{Address, Digest, Identity, Network};
 
 use crate::{
-    NodeConfig, Peer, Server, identify_callers, identity_file, network_file, telemetry, tls, whole_file,
+    NodeConfig, Peer, Server, callee::NodeName, identify_callers, identity_file, network_file, telemetry,
+    tls, whole_file,
 };
 
 /// Room for the callers of a full pool and a full gate, so that a gateway refuses by tenant before it does by address.
@@ -121,16 +122,18 @@ impl Context {
 
     /// The operators, by index, to be called in this node's name.
     pub fn operators(&self) -> Vec<Peer> {
-        self.network.operators.iter().map(|operator| self.peer(&operator.url, operator.address)).collect()
+        self.introduce(Peer::operators(&self.network), self.network.operators.iter().map(|node| node.address))
     }
 
     /// The key nodes, by index, to be called in this node's name.
     pub fn key_nodes(&self) -> Vec<Peer> {
-        self.network.key_nodes.iter().map(|key_node| self.peer(&key_node.url, key_node.address)).collect()
+        self.introduce(Peer::key_nodes(&self.network), self.network.key_nodes.iter().map(|node| node.address))
     }
 
-    fn peer(&self, url: &str, address: Address) -> Peer {
-        Peer::new(url).calling_as(self.network.clone(), self.identity.clone(), address)
+    fn introduce(&self, peers: Vec<Peer>, addresses: impl Iterator<Item = Address>) -> Vec<Peer> {
+        let introduce =
+            |(peer, address)| Peer::calling_as(peer, self.network.clone(), self.identity.clone(), address);
+        peers.into_iter().zip(addresses).map(introduce).collect()
     }
 
     /// Says whether the node has caught up, and so may answer. At first it has not.
@@ -199,11 +202,9 @@ impl Context {
     /// Serves `router` to other nodes, with `/healthz`, `/readyz` and `/metrics`, until shutdown.
     pub async fn serve(&self, router: Router) -> Result<()> {
         let server = Server::bind(self.config().listen).await?.with_limits(self.config().limits);
-        self.serve_on(
-            server,
-            identify_callers(self.with_health(router), self.network.clone(), self.identity.address()),
-        )
-        .await
+        let address = self.identity.address();
+        let router = identify_callers(self.with_health(router), self.network.clone(), address);
+        self.serve_on(server, router, Some(address)).await
     }
 
     /// The same for the public, who come in crowds and have no credentials to read. So they take turns by address.
@@ -211,7 +212,7 @@ impl Context {
         let mut limits = self.config().limits;
         limits.buffered_bytes.get_or_insert(PUBLIC_BUFFERED_BYTES);
         let server = Server::bind(self.config().listen).await?.with_limits(limits);
-        self.serve_on(server.with_address_turns(), self.with_health(router)).await
+        self.serve_on(server.with_address_turns(), self.with_health(router), None).await
     }
 
     fn with_health(&self, router: Router) -> Router {
@@ -222,8 +223,9 @@ impl Context {
             .merge(telemetry::metrics_routes())
     }
 
-    async fn serve_on(&self, mut server: Server, router: Router) -> Result<()> {
+    async fn serve_on(&self, mut server: Server, router: Router, member: Option<Address>) -> Result<()> {
         self.write_name();
+        let router = NodeName::new(&self.network, self.shared.role, member).put_on_replies(router);
         let config = self.config();
         if let Some(files) = &config.tls {
             server = server.with_tls(files).context(BadConfig)?;

@@ -7,6 +7,7 @@
 
 mod address_turns;
 mod answer;
+mod callee;
 mod caller;
 mod config;
 mod context;

@@ -3,13 +3,16 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use reqwest::{Client, RequestBuilder, header, header::HeaderValue};
+use reqwest::{
+    Client, RequestBuilder, header,
+    header::{HeaderMap, HeaderValue},
+};
 use veilpay_protocol::{
     Address, Identity, Network,
     wire::{self, Call},
 };
 
-use crate::{caller::Introduction, http};
+use crate::{callee::NodeName, caller::Introduction, http};
 
 /// The longest honest reply has a proof of up to 1,200 bytes for each handle that a call may name.
 const MAX_REPLY_BYTES: usize = wire::MAX_ASK * 1_280;
@@ -21,6 +24,8 @@ pub struct Peer {
     url: Arc<str>,
     client: Client,
     introduction: Option<Arc<Introduction>>,
+    /// Who should be at the URL, if the caller cares.
+    name: Option<NodeName>,
     max_reply_bytes: usize,
 }
 
@@ -34,6 +39,10 @@ pub enum PeerError {
     NoStream(#[source] Box<dyn std::error::Error + Send + Sync>),
     #[error("refused with status {status}: {reason}")]
     Refused { status: u16, reason: String },
+    #[error("it is another node: {0}")]
+    WrongNode(String),
+    #[error("it does not say which node it is")]
+    Unnamed,
     #[error("the reply exceeds {limit_bytes} bytes")]
     TooLarge { limit_bytes: usize },
     #[error("malformed message: {0}")]
@@ -53,8 +62,31 @@ impl Peer {
             url: url.as_ref().trim_end_matches('/').into(),
             client: http::multiplexed_client(),
             introduction: None,
+            name: None,
             max_reply_bytes: MAX_REPLY_BYTES,
         }
+    }
+
+    /// A network's operators, by index. A call or a stream that reaches any other node fails.
+    pub fn operators(network: &Network) -> Vec<Self> {
+        let name = |address| NodeName::new(network, "operator", Some(address));
+        network.operators.iter().map(|node| Self::named(&node.url, name(node.address))).collect()
+    }
+
+    /// The same for its key nodes.
+    pub fn key_nodes(network: &Network) -> Vec<Self> {
+        let name = |address| NodeName::new(network, "keynode", Some(address));
+        network.key_nodes.iter().map(|node| Self::named(&node.url, name(node.address))).collect()
+    }
+
+    /// The same for its gateways.
+    pub fn gateways(network: &Network) -> Vec<Self> {
+        let name = NodeName::new(network, "gateway", None);
+        network.gateways.iter().map(|node| Self::named(&node.url, name.clone())).collect()
+    }
+
+    fn named(url: &str, name: NodeName) -> Self {
+        Self { name: Some(name), ..Self::new(url) }
     }
 
     /// Makes every call in the name of `caller`'s seat. `callee` is the peer's address in the network file.
@@ -78,29 +110,40 @@ impl Peer {
             .post(format!("{}{}", self.url, C::PATH))
             .header(header::CONTENT_TYPE, "application/octet-stream")
             .body(wire::encode(call));
-        Ok(C::decode_reply(&self.exchange(request, timeout).await?)?)
+        Ok(C::decode_reply(&self.exchange(request, timeout).await?.0)?)
     }
 
-    /// Fetches a plain resource, such as `/v1/status`.
+    /// Fetches a plain resource, such as `/v1/status`. Nothing but the name on it shows whose it is, so it needs one.
     pub async fn get(&self, path: &str, timeout: Duration) -> Result<Bytes, PeerError> {
-        self.exchange(self.client.get(format!("{}{path}", self.url)), timeout).await
+        let (body, is_named) = self.exchange(self.client.get(format!("{}{path}", self.url)), timeout).await?;
+        if is_named { Ok(body) } else { Err(PeerError::Unnamed) }
+    }
+
+    /// Fails if a reply is another node's, and is `false` if it lacks the name. That alone stops no call and no stream,
+    /// since a proxy may have dropped it.
+    pub(crate) fn check_name(&self, reply: &HeaderMap) -> Result<bool, PeerError> {
+        self.name.as_ref().map_or(Ok(true), |name| name.is_on(reply).map_err(PeerError::WrongNode))
     }
 
     pub(crate) fn credential(&self) -> Option<HeaderValue> {
         self.introduction.as_ref().map(|introduction| introduction.header())
     }
 
-    async fn exchange(&self, mut request: RequestBuilder, timeout: Duration) -> Result<Bytes, PeerError> {
+    async fn exchange(
+        &self,
+        mut request: RequestBuilder,
+        timeout: Duration,
+    ) -> Result<(Bytes, bool), PeerError> {
         if let Some(credential) = self.credential() {
             request = request.header(header::AUTHORIZATION, credential);
         }
         let response = request.timeout(timeout).send().await?;
-        let status = response.status();
+        let (status, is_named) = (response.status(), self.check_name(response.headers())?);
         let body = http::read_bounded(response, self.max_reply_bytes).await?;
         if !status.is_success() {
             let reason = String::from_utf8_lossy(&body).chars().take(MAX_REASON_CHARS).collect();
             return Err(PeerError::Refused { status: status.as_u16(), reason });
         }
-        Ok(body)
+        Ok((body, is_named))
     }
 }

@@ -138,10 +138,11 @@ impl Peer {
                 .max_message_size(Some(MAX_MESSAGE_BYTES))
                 .max_frame_size(Some(MAX_MESSAGE_BYTES));
             let tls = Connector::Rustls(tls::client_config());
-            Ok(client_async_tls_with_config(request, socket, Some(config), Some(tls)).await?.0)
+            Ok(client_async_tls_with_config(request, socket, Some(config), Some(tls)).await?)
         };
-        let socket =
+        let (socket, reply) =
             timeout(SILENCE, open).await.map_err(|_| PeerError::Timeout)?.map_err(PeerError::NoStream)?;
+        self.check_name(reply.headers())?;
         Ok(split(
             socket,
             None,
@@ -156,7 +157,7 @@ impl Peer {
         percent: u32,
         mut on_event: impl FnMut(StreamEvent<S>),
     ) -> Infallible {
-        let mut budget = CpuBudget::new(percent);
+        let (mut budget, mut has_warned) = (CpuBudget::new(percent), false);
         loop {
             match self.subscribe::<S>(class).await {
                 Ok((outbox, mut inbox)) => {
@@ -172,6 +173,10 @@ impl Peer {
                     }
                     budget.charge(|| on_event(StreamEvent::Closed), |()| 0);
                     budget.wait().await;
+                }
+                Err(error @ PeerError::WrongNode(_)) if !has_warned => {
+                    has_warned = true;
+                    tracing::warn!(peer = self.url(), class = class.name(), %error, "cannot subscribe");
                 }
                 Err(error) => tracing::trace!(peer = self.url(), %error, "cannot subscribe"),
             }

@@ -186,7 +186,7 @@ async fn fail_after_sending(net: &TestNet, method: &'static str) {
     network_file::write(&net.plan().dir().join("faulty.toml"), &network).unwrap();
 }
 
-fn write_committee(net: &TestNet) {
+pub fn write_committee(net: &TestNet) {
     let Network { operator_quorum, key_threshold, operators, key_nodes, gateways, .. } =
         Network::clone(net.network());
     let committee = Committee {

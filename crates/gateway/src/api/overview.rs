@@ -47,7 +47,7 @@ pub struct Overviews {
 
 impl Overviews {
     pub fn new(gateway: Arc<Gateway>) -> Self {
-        let gateways = gateway.ctx.network.gateways.iter().map(|info| brief(&Peer::new(&info.url))).collect();
+        let gateways = Peer::gateways(&gateway.ctx.network).iter().map(brief).collect();
         Self { gateway, gateways, latest: Arc::default() }
     }
 

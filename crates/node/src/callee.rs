@@ -1,0 +1,42 @@
+//! Who is answering: the name that a node puts on each reply, since a URL may lead to any node of any network.
+//!
+//! The name is not signed. It shows mistakes, while signatures and digests guard against lies.
+
+use axum::{
+    Router,
+    http::{HeaderMap, HeaderName, HeaderValue},
+    middleware::map_response,
+    response::Response,
+};
+use veilpay_protocol::{Address, Network};
+
+const HEADER: HeaderName = HeaderName::from_static("veilpay-node");
+const MAX_NAME_CHARS: usize = 200;
+
+#[derive(Clone, Debug)]
+pub struct NodeName(HeaderValue);
+
+impl NodeName {
+    /// `member` is `None` for a gateway, since any of a network's gateways can stand in for another.
+    pub fn new(network: &Network, role: &str, member: Option<Address>) -> Self {
+        let member = member.map(|address| format!(" {address}")).unwrap_or_default();
+        Self(format!("{role}{member} of {}", network.label()).try_into().expect("a name is ASCII"))
+    }
+
+    pub fn put_on_replies(self, router: Router) -> Router {
+        router.layer(map_response(move |mut reply: Response| {
+            reply.headers_mut().insert(HEADER, self.0.clone());
+            async { reply }
+        }))
+    }
+
+    /// Whether a reply bears this name or none. If it bears another, that is the error, fit to be printed.
+    pub fn is_on(&self, reply: &HeaderMap) -> Result<bool, String> {
+        match reply.get(HEADER) {
+            Some(name) if name != self.0 => {
+                Err(name.to_str().unwrap_or_default().chars().take(MAX_NAME_CHARS).collect())
+            }
+            name => Ok(name.is_some()),
+        }
+    }
+}
