@@ -9,7 +9,7 @@
 
 **Fix.** `blocks.end` holds the log's salt and its synced length, and is synced before a block counts as written. A lone node refuses to start if the log is shorter, is damaged
 within that length where it must replay, or is another log. It also refuses if `blocks.end` is missing or damaged. It changes neither file, and says what to do: deleting
-`blocks.end` and `index/` accepts the loss. A replica needs no such file (see [running-copy](bug-running-copy.md)).
+`blocks.end` and `index/` accepts the loss, now [with `blocks.lost`](bug-restore-replays-checkpoints.md). A replica needs no such file (see [running-copy](bug-running-copy.md)).
 
 A backup that is older as a whole still starts. No disk can tell that about itself.
 

@@ -1,8 +1,10 @@
 //! How an operator submits checkpoints, and what it makes of those that the ledger has.
 
+use std::fs;
+
 use alloy_primitives::U256;
 use veilpay_chain::{Sender, Tag, Tx};
-use veilpay_localnet::{NodeId, Options};
+use veilpay_localnet::{NodeId, Options, Role};
 use veilpay_node::Peer;
 use veilpay_protocol::{
     B256, BatchId, Operation, Signature, Tier,
@@ -45,6 +47,63 @@ async fn a_handle_is_proved_by_its_third_batch_if_only_that_is_recorded() {
         (proof.batch == batch && proof.root(handle) == root).then_some(())
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn checkpoints_of_lost_blocks_harm_no_network_whose_ledger_was_restored() {
+    const LOST_BLOCKS: u64 = 300;
+    let net = TestNet::start(Options::small()).await;
+    let (calculator, checkpoints) = (Calculator::deploy(&net).await, net.network().contracts.checkpoints);
+    let data = net.plan().node(NodeId::LEDGER).data_dir();
+    let followers: Vec<_> =
+        net.plan().nodes().map(|node| node.id).filter(|id| id.role != Role::Ledger).collect();
+    let start_followers_on_empty_folders = async || {
+        followers.iter().for_each(|&id| net.wipe(id).and_then(|()| net.start(id)).unwrap());
+        for &id in &followers {
+            net.wait_ready(id).await.unwrap();
+        }
+    };
+    followers.iter().for_each(|&id| net.kill(id));
+    let kept = net.rpc().header(Tag::Latest).await.unwrap().number;
+    // The copy has all that this test's own sender has seen, which would otherwise halt.
+    net.terminate(NodeId::LEDGER).await.unwrap();
+    let backup = fs::read(data.join("blocks.log")).unwrap();
+
+    net.wipe(NodeId::LEDGER).unwrap();
+    fs::create_dir(&data).unwrap();
+    fs::write(data.join("blocks.log"), backup).unwrap();
+    fs::write(data.join("blocks.lost"), (kept + LOST_BLOCKS).to_string()).unwrap();
+    net.start(NodeId::LEDGER).unwrap();
+    net.wait_ready(NodeId::LEDGER).await.unwrap();
+    start_followers_on_empty_folders().await;
+
+    // What the operators would have signed for the lost blocks, which anyone may have kept.
+    let sign = |batch: BatchId| {
+        let root = B256::repeat_byte(1);
+        let signatures = Signature::concatenate([1, 2, 3].map(|index| {
+            let signer = net.identity(NodeId::operator(index));
+            (signer.address(), Endorsement::sign(net.network(), signer, batch, root).signature)
+        }));
+        SignedCheckpoint { batch: batch.0, root, signatures }
+    };
+    let tiers = |block| [Tier::Covered, Tier::BestEffort].map(|tier| sign(BatchId::new(block, tier)));
+    let lost: Vec<_> = (kept + 1..=kept + LOST_BLOCKS).flat_map(tiers).collect();
+    for some in lost.chunks(32) {
+        let record = Tx::call(checkpoints, &recordCall { checkpoints: some.to_vec() });
+        calculator.sender.send(record).await.unwrap().included().await.unwrap();
+    }
+    let (block, handles) = calculator.run(&[Operation::Constant(7)]).await.unwrap();
+    assert!(block > kept + LOST_BLOCKS, "the height of a lost block has work again");
+    let root_of = rootOfCall { batch: BatchId::new(block, Tier::Covered).0 };
+    eventually("the new work is recorded", async || {
+        net.rpc().call(checkpoints, &root_of, Tag::Finalized).await.ok().filter(|root| !root.is_zero())
+    })
+    .await;
+    assert_eq!(calculator.read(&handles).await, [7]);
+
+    start_followers_on_empty_folders().await;
+    assert_eq!(calculator.read(&handles).await, [7]);
+    assert!(followers.iter().all(|&id| net.exit_status(id).is_none()));
 }
 
 #[tokio::test(flavor = "multi_thread")]

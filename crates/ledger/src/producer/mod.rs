@@ -86,10 +86,17 @@ pub fn produce(
 /// Contracts see the timestamp before the block is sealed, so it is the time at which it is due.
 fn open_block(inbox: &Inbox, ticks: &Ticks) -> OpenBlock {
     let view = inbox.chain.view();
-    let parent = view.head();
-    let floor = parent.stamp.floor.max((parent.number() + 1).saturating_sub(view.rules().depth));
     let due = inbox.now() + ticks.due().saturating_duration_since(Instant::now());
-    OpenBlock::new(parent, Stamp { sequence: parent.stamp.sequence + 1, floor }, due.as_secs())
+    open_child(view.head(), view.rules().depth, due.as_secs())
+}
+
+fn open_child(parent: &Block, depth: u64, timestamp_s: u64) -> OpenBlock {
+    let floor = parent.stamp.floor.max((parent.number() + 1).saturating_sub(depth));
+    OpenBlock::new(parent, Stamp { sequence: parent.stamp.sequence + 1, floor }, timestamp_s)
+}
+
+pub fn empty_child(parent: &Block, depth: u64) -> Block {
+    open_child(parent, depth, parent.header.timestamp).seal()
 }
 
 impl Producer<'_> {

@@ -47,6 +47,11 @@ impl LogEndFile {
         self.path.try_exists()
     }
 
+    /// Whether no end has been read or written.
+    pub fn is_unknown(&self) -> bool {
+        self.stored.is_none()
+    }
+
     /// `None` if it is missing or damaged.
     pub fn read(&mut self) -> io::Result<Option<LogEnd>> {
         self.stored = if self.exists()? { LogEnd::decode(&fs::read(&self.path)?) } else { None };

@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | Anything in the index | Rebuilds it from the log | The same |
 //! | The log has lost its end | Refuses to start | Takes the blocks from its engine, or from the others |
+//! | Only the log is left, as after a restore | Puts empty blocks in the place of those that were lost | The same as above |
 //! | A record that it must replay is damaged | Refuses to start | The same |
 //! | An older record is damaged | Finds that in the background, and reports it | The same |
 
@@ -24,15 +25,19 @@ use super::{Index, Location, StoreError};
 use crate::Args;
 use crate::block::Block;
 use crate::finality::Rules;
+use crate::producer::empty_child;
 use crate::view::View;
 
 pub const LOG_FILE: &str = "blocks.log";
 const INDEX_FOLDER: &str = "index";
+/// A person writes into it how high the chain had got, when its newest blocks are lost.
+const LOST_FILE: &str = "blocks.lost";
 const LOCK_TRIES: u32 = 100;
 const LOCK_PAUSE: Duration = Duration::from_millis(10);
 
 const IF_END_IS_LOST: &str = "final blocks may be lost. Put back the whole files. Or, to go on from what is left \
-                              and let other blocks take their place, delete blocks.end and index/";
+                              and let empty blocks take their place, delete blocks.end and index/, and write the \
+                              highest block that the chain can have reached into blocks.lost";
 
 /// Opens the node's folder, and replays the blocks that the log has and the index lacks.
 pub fn recover(args: &Args, genesis: Block, stop: &CancellationToken) -> anyhow::Result<(View, Disk, Index)> {
@@ -102,7 +107,10 @@ fn replay(
         Some(Ok(kept)) => kept,
         Some(Err(error)) if !error.is_damage() => return Err(error).context("opening the index"),
         unusable => {
-            let first = check_whole_log(log, genesis, stop)?;
+            let (first, last) = check_whole_log(log, genesis, stop)?;
+            if end_file.as_ref().is_some_and(|file| file.is_unknown()) {
+                fill_lost_heights(args, log, last, stop)?;
+            }
             if let Some(Err(error)) = unusable {
                 tracing::warn!(%error, "the index cannot be trusted, so it is rebuilt from the block log");
             }
@@ -112,6 +120,8 @@ fn replay(
             (index, first)
         }
     };
+    // It must not answer for the next loss too.
+    fs::remove_file(args.data.join(LOST_FILE)).ok();
     log.seek_after(*first.location.get().context("a replayed block has no location")?);
 
     let rules = Rules { chain_id: args.chain_id, depth: args.finality_depth };
@@ -155,8 +165,12 @@ fn open_index(
     }
 }
 
-/// Makes sure that an index can be built from the log, before the old one is deleted. Returns block 0.
-fn check_whole_log(log: &mut Log, genesis: Block, stop: &CancellationToken) -> anyhow::Result<Arc<Block>> {
+/// Makes sure that an index can be built from the log, before the old one is deleted. Returns its first and last block.
+fn check_whole_log(
+    log: &mut Log,
+    genesis: Block,
+    stop: &CancellationToken,
+) -> anyhow::Result<(Arc<Block>, Arc<Block>)> {
     let first = match log.next_record()? {
         Some((location, record)) => located(location, &record)?,
         None => {
@@ -165,10 +179,42 @@ fn check_whole_log(log: &mut Log, genesis: Block, stop: &CancellationToken) -> a
         }
     };
     check_chain(Some(first.hash), genesis.hash)?;
-    while log.next_record()?.is_some() {
+    let mut last = None;
+    while let Some(record) = log.next_record()? {
         ensure!(!stop.is_cancelled(), StoreError::Stopped);
+        last = Some(record);
     }
-    Ok(first)
+    let last = last.map_or(Ok(first.clone()), |(location, record)| located(location, &record))?;
+    Ok((first, last))
+}
+
+/// What was signed about a lost block names only its height, and anyone may have kept it. So no such height may get
+/// other transactions. `blocks.end` is written after this, so a start that is cut short leaves the rest to the next.
+fn fill_lost_heights(
+    args: &Args,
+    log: &mut Log,
+    mut last: Arc<Block>,
+    stop: &CancellationToken,
+) -> anyhow::Result<()> {
+    let (path, kept) = (args.data.join(LOST_FILE), last.number());
+    let reached = match path.try_exists()? {
+        true => fs::read_to_string(path)?.trim().parse::<u64>().ok(),
+        false if kept == 0 => return Ok(()),
+        false => None,
+    };
+    let reached = reached.filter(|&reached| reached >= kept).with_context(|| {
+        format!(
+            "the log ends at block {kept}, and later blocks may be lost. Write the highest block that the chain can \
+             have reached into {LOST_FILE}, as a number no lower than that. Too high does no harm"
+        )
+    })?;
+    tracing::warn!(kept, reached, "empty blocks take the place of those that were lost");
+    while last.number() < reached {
+        ensure!(!stop.is_cancelled(), StoreError::Stopped);
+        last = empty_child(&last, args.finality_depth).into();
+        log.append(&last.encode()?)?;
+    }
+    Ok(())
 }
 
 fn check_chain(stored: Option<B256>, genesis: B256) -> anyhow::Result<()> {

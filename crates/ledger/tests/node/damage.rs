@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{TxKind, U64, bytes};
@@ -52,17 +53,19 @@ impl Past {
     }
 }
 
-/// The folder of a lone node that has a past and has stopped.
-struct Lone(Site, Past);
+/// The folder of a lone node that has a past and has stopped, and a height that it has not passed.
+struct Lone(Site, Past, u64);
 
 impl Lone {
     async fn new() -> Self {
         let site = Site::new();
         let (ledger, client) = site.start(20).await;
         let past = Past::make(&client).await;
+        let (asked_at, head) = (Instant::now(), client.height("latest").await);
         ledger.stop().await.unwrap();
+        let reached = head + 2 + asked_at.elapsed().as_millis() as u64 / 20;
         copy_folder(&site.path("ledger"), &site.path("whole"));
-        Self(site, past)
+        Self(site, past, reached)
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -242,9 +245,30 @@ async fn a_lone_node_that_may_have_lost_a_block_refuses_to_start_until_the_loss_
         assert!(reason.contains("delete blocks.end and index/"), "{reason}");
         fs::remove_file(&end).ok();
         fs::remove_dir_all(lone.path("index")).unwrap();
+        fs::write(lone.path("blocks.lost"), lone.2.to_string()).unwrap();
         lone.0.start(20).await.0.stop().await.unwrap();
         lone.undo_damage();
     }
+}
+
+#[tokio::test]
+async fn a_restored_log_gets_no_transaction_at_a_height_that_was_lost() {
+    let lone = Lone::new().await;
+    let (lost, reached) = (lone.path("blocks.lost"), lone.2 + 200);
+    fs::remove_file(lone.path("blocks.end")).unwrap();
+    fs::remove_dir_all(lone.path("index")).unwrap();
+    for wrong in [None, Some(""), Some("1")] {
+        wrong.inspect(|text| fs::write(&lost, text).unwrap());
+        let reason = lone.assert_refuses(lone.0.args("ledger", 20)).await;
+        assert!(reason.contains("into blocks.lost"), "{reason}");
+    }
+
+    fs::write(&lost, format!("{reached}\n")).unwrap();
+    let (ledger, client) = lone.0.start(20).await;
+    let receipt = client.included(client.send(Wallet(3).count(0)).await).await;
+    assert!(receipt.block_number.unwrap() > reached && !lost.exists());
+    ledger.stop().await.unwrap();
+    lone.assert_recovers("a restore").await;
 }
 
 #[tokio::test]
