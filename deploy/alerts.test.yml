@@ -115,6 +115,49 @@ tests:
           - { labels: '{alertname="KeyNodesCutOffFromOperators"}', value: 1 }
           - { labels: '{alertname="GatewayCutOffFromKeyNodes"}', value: 1 }
 
+  - name: a gateway has just enough streams, and one leads to a key node that is not ready
+    interval: 1m
+    input_series:
+      - *operators
+      - *slots
+      - *key_nodes
+      - *streams
+      - *gateway
+      - *finalized
+      - { series: 'veilpay_keynode_seat{instance="k",key_node="0"}', values: 1x10 }
+      - { series: 'veilpay_keynode_seat{instance="behind",key_node="1"}', values: 1x10 }
+      - { series: 'veilpay_ready{role="keynode",instance="behind"}', values: 0x10 }
+      - { series: 'veilpay_keynode_operators_up{instance="behind"}', values: 14x10 }
+      - { series: 'veilpay_gateway_key_nodes_up{instance="g"}', values: 9x10 }
+      - { series: 'veilpay_gateway_key_node_reached{instance="g",key_node="0"}', values: 8x10 }
+      - { series: 'veilpay_gateway_key_node_reached{instance="g",key_node="1"}', values: 1x10 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="GatewayReachesTooFewReadyKeyNodes"}', value: 1 }
+
+  - name: it has one more
+    interval: 1m
+    input_series:
+      - *operators
+      - *slots
+      - *key_nodes
+      - *streams
+      - *gateway
+      - *finalized
+      - { series: 'veilpay_keynode_seat{instance="k",key_node="0"}', values: 1x10 }
+      - { series: 'veilpay_keynode_seat{instance="behind",key_node="1"}', values: 1x10 }
+      - { series: 'veilpay_ready{role="keynode",instance="behind"}', values: 0x10 }
+      - { series: 'veilpay_keynode_operators_up{instance="behind"}', values: 14x10 }
+      - { series: 'veilpay_gateway_key_nodes_up{instance="g"}', values: 10x10 }
+      - { series: 'veilpay_gateway_key_node_reached{instance="g",key_node="0"}', values: 9x10 }
+      - { series: 'veilpay_gateway_key_node_reached{instance="g",key_node="1"}', values: 1x10 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples: []
+
   - name: single nodes are down or behind
     interval: 1m
     input_series:

@@ -38,6 +38,18 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} has streams to {{ $value }} key nodes and needs 9. Check the proxies between them."
+      - alert: GatewayReachesTooFewReadyKeyNodes
+        # Enough key nodes are ready, and it has streams to enough, but they are not the same ones.
+        expr: >-
+          sum by (instance) (veilpay_gateway_key_node_reached
+          and on (key_node) (veilpay_keynode_seat and on (instance) veilpay_ready{role="keynode"} > 0
+          and on (instance) veilpay_keynode_operators_up >= 14)) < 9
+          and on (instance) veilpay_gateway_key_nodes_up >= 9
+          and on () sum(veilpay_ready{role="keynode"} and on (instance) veilpay_keynode_operators_up >= 14) >= 9
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} reaches {{ $value }} key nodes that are ready, and needs 9. `veilpay status` names the others."
       - alert: NodeDown
         expr: up{job="veilpay"} == 0
         for: 2m

@@ -151,6 +151,23 @@ describe('the dashboard', () => {
     expect([operators, now?.keyNodes, now?.gateways]).toEqual(Array(3).fill(['cut off', 'up']))
   })
 
+  test('counts no stream of a gateway to a key node that is not ready', () => {
+    const members = (statuses: object[]) =>
+      statuses.map((status, index) => ({ index, up: true, status }))
+    const gateway = (reached: number[]) => ({
+      ready: true,
+      key_nodes_up: 3,
+      key_nodes_reached: reached,
+    })
+    const said = {
+      key_threshold: 3,
+      key_nodes: members([true, false, true, true].map((ready) => ({ ready }))),
+      gateways: members([gateway([1, 2, 3]), gateway([0, 2, 3])]),
+    }
+    const [now] = extend([], Object.assign(overview([]), said), 0)
+    expect(now?.gateways).toEqual(['cut off', 'up'])
+  })
+
   test('does not call the ledger stalled because one gateway overstates its head', async () => {
     vi.useFakeTimers({ now: 0 })
     vi.stubGlobal('fetch', async (url: string) => {

@@ -69,6 +69,9 @@ struct Node {
     /// The name of the node that answered, if that is not the one that the network file lists.
     #[serde(skip_serializing_if = "Option::is_none")]
     found: Option<String>,
+    /// The ready key nodes to which a gateway has no stream.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    unreached: Vec<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
@@ -91,11 +94,13 @@ enum State {
 
 /// What a node must show in its status, beyond saying that it is ready.
 #[derive(Clone, Copy, Default)]
-struct Expected {
+struct Expected<'a> {
     head: u64,
     finalized: u64,
     /// Streams to operators, for a key node, and to key nodes, for a gateway.
     streams: usize,
+    /// The key nodes that are ready, for a gateway. Its streams to others are of no use.
+    key_nodes: &'a [usize],
 }
 
 pub async fn run(args: Args, output: Output) -> Result<()> {
@@ -104,12 +109,15 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         let ledger = heights(&network.ledger, Duration::from_secs(args.wait)).await;
         let moving = ledger.as_ref().filter(|ledger| ledger.sealing);
         let (head, finalized) = moving.map_or((0, 0), |ledger| (ledger.head, ledger.finalized));
-        let expected = Expected { head, finalized, streams: 0 };
+        let expected = Expected { head, finalized, streams: 0, key_nodes: &[] };
         // A node is not blamed for lacking a stream to one that is down.
         let after = |group: &Group| Expected { streams: group.ready.min(group.needed), ..expected };
         let operators = Group::ask(network.operator_quorum, Peer::operators(&network), expected).await;
         let key_nodes = Group::ask(network.key_threshold, Peer::key_nodes(&network), after(&operators)).await;
-        let gateways = Group::ask(1, Peer::gateways(&network), after(&key_nodes)).await;
+        let is_ready = |&index: &usize| key_nodes.nodes[index].state == State::Ready;
+        let ready: Vec<_> = (0..key_nodes.nodes.len()).filter(is_ready).collect();
+        let expected = Expected { key_nodes: &ready, ..after(&key_nodes) };
+        let gateways = Group::ask(1, Peer::gateways(&network), expected).await;
         (ledger, operators, key_nodes, gateways)
     };
     let replicas = join_all(network.ledger.split(',').map(|url| Node::ask_replica(url.trim())));
@@ -174,14 +182,18 @@ async fn heights(url: &str, wait: Duration) -> Option<Heights> {
 }
 
 impl Group {
-    async fn ask(needed: usize, peers: Vec<Peer>, expected: Expected) -> Self {
+    async fn ask(needed: usize, peers: Vec<Peer>, expected: Expected<'_>) -> Self {
         let nodes = join_all(peers.iter().map(|peer| Node::ask(peer, expected))).await;
         Self { ready: nodes.iter().filter(|node| node.state == State::Ready).count(), needed, nodes }
     }
 }
 
 impl Node {
-    async fn ask(peer: &Peer, expected: Expected) -> Self {
+    fn new(url: &str, state: State) -> Self {
+        Self { url: url.into(), state, status: None, found: None, unreached: Vec::new() }
+    }
+
+    async fn ask(peer: &Peer, expected: Expected<'_>) -> Self {
         let (url, deadline) = (peer.url(), Instant::now() + CATCH_UP);
         loop {
             let (ready, status) =
@@ -191,18 +203,16 @@ impl Node {
                 Ok(_) => status.as_ref().map_or(State::Silent, |status| expected.judge(status)),
                 Err(PeerError::Unnamed) => State::Silent,
                 Err(PeerError::WrongNode(name)) => {
-                    return Self {
-                        url: url.into(),
-                        state: State::WrongNode,
-                        status: None,
-                        found: Some(name),
-                    };
+                    return Self { found: Some(name), ..Self::new(url, State::WrongNode) };
                 }
                 Err(PeerError::Refused { .. }) => State::CatchingUp,
                 Err(_) => State::Down,
             };
-            if !matches!(state, State::Behind | State::CutOff | State::Silent) || Instant::now() >= deadline {
-                return Self { url: url.into(), state, status, found: None };
+            let unreached = status.as_ref().map(|status| expected.unreached(status)).unwrap_or_default();
+            let may_mend = matches!(state, State::Behind | State::CutOff | State::Silent)
+                || (state == State::Ready && !unreached.is_empty());
+            if !may_mend || Instant::now() >= deadline {
+                return Self { status, unreached, ..Self::new(url, state) };
             }
             sleep(POLL_INTERVAL).await;
         }
@@ -217,19 +227,28 @@ impl Node {
             id.ok()?.ok()?;
             Some(if matches!(head, Ok(Ok(_))) { State::Ready } else { State::CutOff })
         };
-        Self { url: url.into(), state: ask.await.unwrap_or(State::Down), status: None, found: None }
+        Self::new(url, ask.await.unwrap_or(State::Down))
     }
 }
 
-impl Expected {
+impl Expected<'_> {
+    fn unreached(self, status: &Value) -> Vec<usize> {
+        let reached = status["key_nodes_reached"].as_array();
+        let is_unreached = |&index: &usize| reached.is_some_and(|reached| !reached.contains(&index.into()));
+        self.key_nodes.iter().copied().filter(is_unreached).collect()
+    }
+
     /// The state of a node that says that it is ready.
     fn judge(self, status: &Value) -> State {
         let is_below = |field: &str, least: u64| status[field].as_u64().is_some_and(|value| value < least);
+        let spare_key_nodes = self.key_nodes.len().saturating_sub(self.streams);
         if is_below("workers", 1) {
             State::NoWorkers
         } else if is_below("head", self.head) || is_below("finalized", self.finalized) {
             State::Behind
-        } else if ["operators_up", "key_nodes_up"].iter().any(|field| is_below(field, self.streams as u64)) {
+        } else if ["operators_up", "key_nodes_up"].iter().any(|field| is_below(field, self.streams as u64))
+            || self.unreached(status).len() > spare_key_nodes
+        {
             State::CutOff
         } else {
             State::Ready
@@ -280,6 +299,9 @@ fn write_those_that_stand_out(f: &mut fmt::Formatter<'_>, nodes: &[Node]) -> fmt
         return Ok(());
     }
     for (index, node) in nodes.iter().enumerate() {
+        if !node.unreached.is_empty() {
+            writeln!(f, "  {index:>2} has no stream to the key nodes {:?} ({})", node.unreached, node.url)?;
+        }
         let trouble = match node.state {
             State::Ready => continue,
             State::CatchingUp => "is catching up",
@@ -303,9 +325,8 @@ mod tests {
 
     #[test]
     fn a_node_that_says_that_it_is_ready_stands_out_if_it_can_answer_nothing_new() {
-        let state = |status| Expected { head: 7, finalized: 5, streams: 3 }.judge(&status);
-        let node =
-            |url: &str, status| Node { url: url.into(), state: state(status), status: None, found: None };
+        let state = |status| Expected { head: 7, finalized: 5, streams: 3, key_nodes: &[] }.judge(&status);
+        let node = |url: &str, status| Node::new(url, state(status));
         let nodes = vec![
             node("a", json!({ "workers": 1, "head": 7, "operators_up": 3, "key_nodes_up": 3 })),
             node("b", json!({ "workers": 0 })),

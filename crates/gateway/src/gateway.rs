@@ -249,6 +249,10 @@ impl Gateway {
             gauge!("veilpay_gateway_open_requests").set(status.open_requests as f64);
             gauge!("veilpay_gateway_waiting_callers").set(self.gate.waiting() as f64);
             gauge!("veilpay_gateway_key_nodes_up").set(status.key_nodes_up as f64);
+            for index in 0..self.key_nodes.len() {
+                gauge!("veilpay_gateway_key_node_reached", "key_node" => index.to_string())
+                    .set(f64::from(status.key_nodes_reached.contains(&index)));
+            }
             counter!("veilpay_gateway_served_total").absolute(status.served);
             counter!("veilpay_gateway_denied_total").absolute(status.denied);
             counter!("veilpay_gateway_rate_limited_total").absolute(status.rate_limited);

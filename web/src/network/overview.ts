@@ -25,6 +25,7 @@ type GatewayStatus = {
   last_reorg_depth: number
   open_requests: number
   key_nodes_up?: number
+  key_nodes_reached?: number[]
   wait_s: { p50: number; p99: number } | null
 }
 
@@ -158,6 +159,15 @@ export function extend(
   )
   const earlier = history.findLast((past) => past.atMs <= atMs - RATE_WINDOW_MS) ?? history[0]
   const head = figure(overview.gateway.head)
+  const keyNodes = overview.key_nodes.map((node) =>
+    healthOf(node, node.status?.operators_up, overview.operator_quorum),
+  )
+  // A stream stays open to a key node that can answer nothing new.
+  const usefulStreams = (status?: GatewayStatus | null) => {
+    const reached = status?.key_nodes_reached
+    if (!Array.isArray(reached)) return status?.key_nodes_up
+    return keyNodes.filter((health, index) => health === 'up' && reached.includes(index)).length
+  }
   const snapshot: Snapshot = {
     atMs,
     source,
@@ -168,11 +178,9 @@ export function extend(
       statuses(overview.operators).map((status) => figure(status.recorded_through)),
     ),
     operators,
-    keyNodes: overview.key_nodes.map((node) =>
-      healthOf(node, node.status?.operators_up, overview.operator_quorum),
-    ),
+    keyNodes,
     gateways: overview.gateways.map((node) =>
-      healthOf(node, node.status?.key_nodes_up, overview.key_threshold),
+      healthOf(node, usefulStreams(node.status), overview.key_threshold),
     ),
     reorgs: figure(overview.gateway.reorgs),
     lastReorgDepth: figure(overview.gateway.last_reorg_depth),

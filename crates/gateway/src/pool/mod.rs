@@ -292,7 +292,7 @@ impl RequestPool {
     }
 
     pub fn status(&self, ready: bool, now_ms: u64) -> Status {
-        self.stats.status(ready, self.entries.len(), self.reachable(Class::Awaited).len(), now_ms)
+        self.stats.status(ready, self.entries.len(), self.reachable(Class::Awaited).iter().collect(), now_ms)
     }
 
     /// The block that allows the request is known. An answer can exist once that is final.

@@ -36,6 +36,8 @@ pub struct Status {
     pub denied: u64,
     pub rate_limited: u64,
     pub key_nodes_up: usize,
+    /// Which those are. A stream stays open to a key node that can answer nothing new, so their number says too little.
+    pub key_nodes_reached: Vec<usize>,
     pub wait_s: Option<Waits>,
 }
 
@@ -77,7 +79,13 @@ impl Stats {
         self.rate_limited += u64::from(kind == ProblemKind::RateLimited);
     }
 
-    pub fn status(&self, ready: bool, open_requests: usize, key_nodes_up: usize, now_ms: u64) -> Status {
+    pub fn status(
+        &self,
+        ready: bool,
+        open_requests: usize,
+        key_nodes_reached: Vec<usize>,
+        now_ms: u64,
+    ) -> Status {
         let recent = self.waits.iter().filter(|(at_ms, _)| now_ms < at_ms + RECENT_MS);
         let mut waits: Vec<u64> = recent.map(|&(_, wait_ms)| wait_ms).collect();
         waits.sort_unstable();
@@ -99,7 +107,8 @@ impl Stats {
             served,
             denied,
             rate_limited,
-            key_nodes_up,
+            key_nodes_up: key_nodes_reached.len(),
+            key_nodes_reached,
             wait_s,
         }
     }

@@ -51,6 +51,7 @@ pub struct Front {
 
 impl Front {
     pub fn new(ctx: Context, index: usize, disk: Arc<Disk>, service: Arc<OnceLock<Arc<Service>>>) -> Self {
+        metrics::gauge!("veilpay_keynode_seat", "key_node" => index.to_string()).set(1);
         Self { ctx, index, disk, service }
     }
 
