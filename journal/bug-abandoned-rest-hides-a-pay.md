@@ -14,4 +14,5 @@
 
 **Test.** `an_abandoned_rest_does_not_hide_who_had_the_rest_under_another_name` in `e2e/runs.rs`, and "an abandoned rest does not hide…" in `web/test/periods.test.ts`. They are the first cases. Both failed before the fix, and pass. The model of `payroll-under-faults` has the wider refusal, and its workload is unchanged.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester reran the case on three replicas, with runs that were cut by killing the command line. `--rest`, `--rest-of` for either run, `--again` and a `--despite-run` for the later run alone were all refused with the worker's name. The page warned of that worker for the whole file and for a cut one, and chose nothing by itself.
+The model's wider refusal equals the command line's. It is no weaker, since the checker also faults a pay that the model forbids. But by reading, the workload never abandons a rest, so only the two tests above hold this rule.

@@ -14,4 +14,5 @@
 
 **Test.** `new_pay_is_not_taken_for_the_rest_of_a_period_that_was_abandoned_twice` in `e2e/runs.rs` is the first case. It failed before the fix, and passes. The model of `payroll-under-faults` has the same rule, and its workload is unchanged.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester reran the case on three replicas. The new pay got a period of its own, a repeat paid nobody, and a worker whom the other abandoned run had paid was named. The rest then paid both who were owed it, and the treasury was right.
+The model's rule equals the command line's, and equals the old one for a period that was abandoned once. By reading, the workload has no other, so only the test above holds this rule.

@@ -19,4 +19,6 @@ Each salary is verified before two runs, and not one. A pay reads the list of ru
 **Test.** In `e2e/files.rs`: `a_salary_that_is_rejected_while_its_run_is_sent_is_named_and_not_paid_as_zero_again` is the first case, and `a_salary_that_was_paid_as_zero_is_named_although_it_was_set_again_since` the review's. `of_the_salaries_that_are_set_around_a_batch_only_the_one_that_it_paid_counts` abandons a run and pays its rest. In `web/test/periods.test.ts`: "a salary that is rejected while its batch waits…" and "a salary that was paid as zero is named…". All five fail on the code before the fix.
 Replaced: `test_aBatchOfOneCostsLittleMoreThanItsPayment` allows 2,000 more gas, since that batch now takes 844,357 and the limit was 843,000. The contract tests' `Firm.sol` and `payroll-under-faults/ledger.py` have the event's new form.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester reran the case on three replicas, on the command line and on the page. It also killed the sender, dismissed and rehired the worker, abandoned the run and paid its rest. The worker and the run were named each time, and the treasury was right.
+One attack broke the fix, 2 times of 2. A rejected salary outlasted a run of other workers, the page's check saw its correction in the newest block, and a reorganization dropped that correction. That run named the salary. But it then counted as checked, so later runs of both clients paid $0 and said that they were done. That was reported as `dropped-correction-counts-as-checked`.
+The tester also checked the replaced tests. The batch of one takes 844,357 gas, so its limit rose by less than the fix costs. The same number bounds a later batch, which takes 631,372 and whose limit rose to 655,000 without need. The event's new form changes no check.
