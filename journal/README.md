@@ -207,6 +207,10 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`salary-rejected-meanwhile`](bug-salary-rejected-meanwhile.md) | A salary that was rejected between a run's check and its pay was paid as $0 for ever. | Y24 | Fixed |
 | [`anvil-unknown-block-is-a-refusal`](bug-anvil-unknown-block-is-a-refusal.md) | A stale backend made commands exit with "refused", even for a deposit that was done. |  | Fixed |
 | [`created-firm-without-its-sponsor`](bug-created-firm-without-its-sponsor.md) | `payroll create` said "done", and the firm never got its employer's quota. |  | Fixed |
+| [`poor-funder-is-unknown`](bug-poor-funder-is-unknown.md) | `fund` with too little money said "outcome unknown", for ever. |  | Fixed |
+| [`registrar-undoes-a-set-quota`](bug-registrar-undoes-a-set-quota.md) | Anyone's request could replace a quota that had just been set by hand. |  | Fixed |
+| [`revoke-over-the-gas-cap`](bug-revoke-over-the-gas-cap.md) | Under Ethereum's cap on gas, a firm of 200 could never revoke a tax authority's access. |  | Fixed |
+| [`stale-backend-refuses-a-funded-account`](bug-stale-backend-refuses-a-funded-account.md) | A backend that had not seen an account's gas money got its transaction refused. |  | Fixed |
 
 ## Reads
 

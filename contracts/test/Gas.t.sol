@@ -116,7 +116,7 @@ contract GasTest is Firm {
         vm.assertLe(_used("confirming one"), 600_000);
     }
 
-    /// @dev Ethereum caps a transaction at 2^24, and the client adds a quarter and 500,000.
+    /// @dev Ethereum caps a transaction at 2^24, and refunds hide up to a fifth of what one needs.
     function test_theLargestRevocationFitsEthereumsCapOnATransaction() public {
         for (uint160 i; i < 10; ++i) {
             workers.push(address(0x1000 + i));

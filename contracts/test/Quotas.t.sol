@@ -31,6 +31,8 @@ contract QuotasTest is Network {
         vm.expectPartialRevert(Quotas.NotRegistrar.selector);
         executor.setQuota(address(this), 1, 1);
         vm.expectPartialRevert(Quotas.NotRegistrar.selector);
+        executor.offerQuota(OTHER, 1, 1);
+        vm.expectPartialRevert(Quotas.NotRegistrar.selector);
         executor.setPrices(Quotas.Prices(1, 1, 1));
     }
 

@@ -22,10 +22,16 @@ const engine = workerEngine(
   () => new Worker(new URL('./cipher-thread.ts', import.meta.url), { type: 'module' }),
 )
 
+/** Ethereum's cap on one transaction. */
+const MAX_TX_GAS = 2n ** 24n
+
 /** A browser wallet adds a margin of its own. The firm's quota may run out, or refill, meanwhile. */
-const withGasMargin = (client: Client) => ({
-  estimateGas: async (parameters: EstimateGasParameters) =>
-    ((await estimateGas(client, parameters)) * 5n) / 4n,
+export const withGasMargin = (client: Client) => ({
+  async estimateGas(parameters: EstimateGasParameters) {
+    const estimate = await estimateGas(client, parameters)
+    const limit = (estimate * 5n) / 4n
+    return estimate <= MAX_TX_GAS && limit > MAX_TX_GAS ? MAX_TX_GAS : limit
+  },
 })
 
 function createSession(

@@ -82,11 +82,16 @@ abstract contract Quotas {
     /// @notice Gives `sponsor` a full bucket. With no refill it is a quota given once, and with no
     /// capacity it is none.
     function setQuota(address sponsor, uint64 capacityMs, uint64 refillMsPerSecond)
-        external
+        public
         onlyRegistrar
     {
         _quotas[sponsor] = Quota(capacityMs, refillMsPerSecond, capacityMs, uint64(block.timestamp));
         emit QuotaSet(sponsor, capacityMs, refillMsPerSecond);
+    }
+
+    /// @notice The same, but it leaves a quota that `sponsor` has by then as it is.
+    function offerQuota(address sponsor, uint64 capacityMs, uint64 refillMsPerSecond) external {
+        if (_quotas[sponsor].capacityMs == 0) setQuota(sponsor, capacityMs, refillMsPerSecond);
     }
 
     function setPrices(Prices calldata next) external onlyRegistrar {

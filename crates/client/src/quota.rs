@@ -138,6 +138,14 @@ impl Quotas {
         Tx::call(self.executor, &Executor::setSponsorshipCall { app, isAgreed: true }).gas(CALL_GAS)
     }
 
+    /// Like [`Self::set_quota`], but it leaves a quota that the sponsor has when it runs.
+    pub fn offer_quota(&self, sponsor: Address, bucket: Bucket) -> Tx {
+        let Bucket { capacity_ms, refill_ms_per_s } = bucket;
+        let call =
+            Executor::offerQuotaCall { sponsor, capacityMs: capacity_ms, refillMsPerSecond: refill_ms_per_s };
+        Tx::call(self.executor, &call).gas(CALL_GAS)
+    }
+
     /// For the registrar to send. The bucket starts full.
     pub fn set_quota(&self, sponsor: Address, bucket: Bucket) -> Tx {
         let Bucket { capacity_ms, refill_ms_per_s } = bucket;

@@ -49,6 +49,7 @@ sol! {
         function deployedAt() external view returns (uint64);
 
         function setQuota(address sponsor, uint64 capacityMs, uint64 refillMsPerSecond) external;
+        function offerQuota(address sponsor, uint64 capacityMs, uint64 refillMsPerSecond) external;
         function setPrices(Prices next) external;
         function setSponsorship(address app, bool isAgreed) external;
         function sponsorOf(address app) external view returns (address);

@@ -87,7 +87,7 @@ impl Registrar {
     async fn grant(&self, sponsor: Address) -> Result<()> {
         let Some(sender) = self.sender.get() else { anyhow::bail!("the ledger is not verified yet") };
         if self.quotas.of(sponsor).await?.bucket.capacity_ms == 0 {
-            sender.send(self.quotas.set_quota(sponsor, self.bucket)).await?.included().await?;
+            sender.send(self.quotas.offer_quota(sponsor, self.bucket)).await?.included().await?;
             tracing::info!(%sponsor, "gave a quota");
         }
         Ok(())

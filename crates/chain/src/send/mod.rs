@@ -61,9 +61,21 @@ impl Sender {
     /// the [`Pending`] can tell, whatever the ledger answered and even if it is down just now.
     pub async fn send(&self, mut tx: Tx) -> Result<Pending, SendError> {
         if tx.gas.is_none() {
-            let estimate = self.estimate_gas(&tx).await?;
-            // The state may change before the transaction runs.
-            tx.gas = Some(estimate.saturating_add(estimate / 4 + tx.spare_gas));
+            let estimate = match self.estimate_gas(&tx).await {
+                // Each ledger has its own words for a value that the account cannot pay.
+                Err(error @ RpcError::Rejected(_)) if !tx.value_wei.is_zero() => {
+                    let (balance_wei, cost_wei) =
+                        (self.rpc().balance(self.address(), Tag::Head).await?, tx.value_wei);
+                    return Err(match balance_wei < cost_wei {
+                        true => SendError::InsufficientFunds { balance_wei, cost_wei },
+                        false => error.into(),
+                    });
+                }
+                estimate => estimate?,
+            };
+            // The state may change before the transaction runs. But no margin is worth passing Ethereum's cap for.
+            let most = if estimate <= MAX_TX_GAS { MAX_TX_GAS } else { u64::MAX };
+            tx.gas = Some(estimate.saturating_add(estimate / 4 + tx.spare_gas).min(most));
         }
         let (sender, status) = watch::channel(Status::Waiting);
         self.account.submit(&self.watcher.0, &tx, &sender).await?;

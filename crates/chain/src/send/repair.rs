@@ -18,7 +18,7 @@ use crate::{RpcError, Tag};
 const MAX_RESENT: usize = 512;
 /// After this many rejections in a row a transaction is cancelled, so that those behind it can go on.
 const REJECTIONS_BEFORE_CANCELLING: u32 = 3;
-/// The same, where the endpoint blames itself. Some clients give that code for every error.
+/// The same, where the endpoint is at fault, or blames itself. Some clients give that code for every error.
 const FAILURES_BEFORE_CANCELLING: u32 = 120;
 
 /// What one repair leaves for the next.
@@ -140,8 +140,9 @@ impl Account {
             entry.rejections = entry.rejections.saturating_add(1);
             entry.rejections
         });
-        let limit =
-            if error.is_transient() { FAILURES_BEFORE_CANCELLING } else { REJECTIONS_BEFORE_CANCELLING };
+        let is_in_doubt =
+            error.is_transient() || self.has_the_funds_after_all(shared, nonce, fees, &error).await?;
+        let limit = if is_in_doubt { FAILURES_BEFORE_CANCELLING } else { REJECTIONS_BEFORE_CANCELLING };
         let cheapest = versions[0].fees;
         let is_outgrown = tipless.has_outgrown(cheapest) && cheapest.max_wei < tipless.fees().max_wei;
         if is_first && (cheapest.priority_wei > 0 || is_outgrown) {
@@ -152,6 +153,23 @@ impl Account {
             self.fill(shared, nonce, fees, Some(error)).await?;
         }
         Ok(None)
+    }
+
+    /// Whether `error` is about funds that the head shows to be there. A stale backend has not seen them arrive.
+    async fn has_the_funds_after_all(
+        &self,
+        shared: &Shared,
+        nonce: u64,
+        fees: Fees,
+        error: &RpcError,
+    ) -> Result<bool, RpcError> {
+        let cost_wei = shared.outbox.lock().get((self.address(), nonce)).map(|it| it.tx.max_cost_wei(fees));
+        match (error, cost_wei) {
+            (RpcError::Rejected(rejection), Some(cost_wei)) if rejection.says(&["insufficient funds"]) => {
+                Ok(shared.rpc.balance(self.address(), Tag::Head).await? >= cost_wei)
+            }
+            _ => Ok(false),
+        }
     }
 
     /// Uses up a nonce, without a tip if the ledger will not take `fees`. With an error, that cancels a transaction.

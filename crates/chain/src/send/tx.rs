@@ -16,7 +16,7 @@ const TRANSFER_GAS: u64 = 21_000;
 pub struct Tx {
     to: TxKind,
     data: Bytes,
-    value_wei: U256,
+    pub(super) value_wei: U256,
     pub(super) gas: Option<u64>,
     pub(super) spare_gas: u64,
     pub(super) nonce: Option<u64>,

@@ -5,13 +5,15 @@ use std::sync::Arc;
 use axum::extract::Json;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
-use veilpay_chain::{Rpc, RpcError};
+use veilpay_chain::{Rejection, Rpc, RpcError};
 
 /// What becomes of one call.
 pub enum Handling {
     Forward,
     /// The ledger never hears of it.
     Answer(Value),
+    /// The ledger never hears of it, and the caller gets this code and message.
+    Fail(i64, &'static str),
     /// The ledger gets these parameters instead.
     ForwardAs(Value),
     /// The ledger gets it, and the caller gets this code and message.
@@ -38,6 +40,9 @@ async fn answer(ledger: &Rpc, decide: &impl Fn(&str, &Value) -> Handling, call: 
     let forward = |params| ledger.request_optional::<Value>(method, params);
     let outcome = match decide(method, params) {
         Handling::Answer(result) => Ok(Some(result)),
+        Handling::Fail(code, message) => {
+            Err(RpcError::Rejected(Rejection { code, message: message.into(), data: Value::Null }))
+        }
         Handling::Forward => forward(params.clone()).await,
         Handling::ForwardAs(params) => forward(params).await,
         Handling::ForwardThenFail(code, message) => {

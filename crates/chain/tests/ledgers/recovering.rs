@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use alloy_consensus::{Transaction, TxEnvelope};
 use alloy_eips::Decodable2718;
-use alloy_primitives::{B256, Bytes, U64, U256, keccak256};
+use alloy_primitives::{B256, Bytes, U64, U256, hex, keccak256};
 use serde_json::{Value, json};
 use veilpay_chain::{SendError, Sender, Tag, Tx, Watcher};
 use veilpay_ledger::Fate;
@@ -76,6 +76,21 @@ async fn a_stale_backend_does_not_make_an_account_that_stands_still_seem_to_move
             Handling::Answer(json!("0x0"))
         }
         _ => losing(method, params),
+    })
+    .await;
+    let sent = send_notes(&sender, echo, [1]).await;
+    assert_eq!(final_notes(&bench, echo, &sent).await, [1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stale_backend_that_knows_of_no_funds_gets_no_transaction_cancelled() {
+    let (bench, _, echo) = bench_with_echo().await;
+    let (echo_digits, offers) = (hex::encode(echo), AtomicUsize::new(0));
+    let sender = sender_behind(&bench, move |method, params| match method {
+        SEND if params.to_string().contains(&echo_digits) && offers.fetch_add(1, SeqCst) < 10 => {
+            Handling::Fail(-32003, "Insufficient funds for gas * price + value")
+        }
+        _ => Handling::Forward,
     })
     .await;
     let sent = send_notes(&sender, echo, [1]).await;

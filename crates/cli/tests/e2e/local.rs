@@ -93,6 +93,14 @@ async fn a_network_keeps_its_data_across_down_and_up() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn fund_is_refused_if_the_payer_is_too_poor() {
+    let net = TestNet::start(Options::small()).await;
+    veilpay(net.plan().dir(), "keygen poor.key").await.succeeded();
+    let line = format!("fund {} --key poor.key --network network.toml", Address::repeat_byte(1));
+    veilpay(net.plan().dir(), &line).await.failed(4, "insufficient funds");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn fund_sends_only_what_is_missing() {
     let net = TestNet::start(Options::small()).await;
     let [ann, bob] = [1, 2].map(Address::repeat_byte);
