@@ -151,6 +151,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`other-periods-run`](bug-other-periods-run.md) | A clerk was told "done" by a run that had paid the same file for another period. |  | Fixed |
 | [`own-app-disowned`](bug-own-app-disowned.md) | `deployApp` succeeded, and then called its own app not genuine. |  | Fixed |
 | [`page-stuck-behind-logs`](bug-page-stuck-behind-logs.md) | After a stranger's logs, an open employer's page never showed another change. |  | Fixed |
+| [`page-reads-not-repeated`](bug-page-reads-not-repeated.md) | A stale backend made the review of a pay file fail, and could hide a rejected amount. | D11 | Fixed |
 | [`page-stays-at-a-damaged-replica`](bug-page-stays-at-a-damaged-replica.md) | A page that began at a replica with a damaged block never asked the others. | C8, C15 | Fixed |
 | [`paid-on-each-call`](bug-paid-on-each-call.md) | A stranger who hung up and called again had one request paid for again and again. |  | Fixed |
 | [`parked-refill`](bug-parked-refill.md) | A sponsor whose bucket refills faster than one slot can release many times its quota ahead of payslips. |  | Partly fixed |

@@ -430,3 +430,40 @@ test('a batch is judged again if its first receipt was of a block that did not l
   expect(outcome).toContain(`The bonus of ${ann}`)
   expect(outcome).toContain('All else in run')
 })
+
+test.each([
+  { period: 'behind', stale: () => null },
+  { period: 'forked', stale: (real: object) => ({ ...real, logs: [], blockHash: zeroHash }) },
+])('a read is repeated if its backend is $period', async ({ period, stale }) => {
+  // It was made for another application, so it is rejected as a salary and as a bonus.
+  const { input } = await employer().encryptInput({ app: bob, value: 0n, limbs: 4 })
+  await send('setSalary', [await read('termsVersion'), ann, input])
+  const run = (await read('latestRun')) + 1
+  await send('payFromFile', firstBatch(run, [ann], period).with(4, [input]))
+  const { payRun } = await openCard()
+
+  // Each receipt, and each block that is asked for by its height, comes from there the first time.
+  const asked = new Set<string>()
+  type Call = { id: number; method: string; params?: [string] }
+  await payRun.page().route(net.network.ledger, async (route) => {
+    const calls: Call[] = [route.request().postDataJSON()].flat()
+    const json = await (await route.fetch()).json()
+    for (const reply of [json].flat()) {
+      const { method, params: [what = ''] = [] } = calls.find(({ id }) => id === reply.id) ?? {}
+      const isListed = method === 'eth_getTransactionReceipt' || method === 'eth_getBlockByNumber'
+      if (!isListed || !what.startsWith('0x') || asked.has(what)) continue
+      asked.add(what)
+      reply.result = stale(reply.result)
+    }
+    await route.fulfill({ json })
+  })
+  await payRun.getByLabel('Period').fill(period)
+  await upload(payRun, 'pay.csv', fileOf(ann))
+  expect(await payRun.locator('.notice').first().innerText()).toContain(`Run ${run}, of`)
+  await payRun.getByLabel(`Confirm run ${run}`).check()
+  await press(payRun, 'Confirm that it is final')
+  const outcome = await payRun.locator('.notice.good, .notice.bad').innerText()
+  await payRun.page().unrouteAll({ behavior: 'wait' })
+  expect(outcome).toContain(`The bonus of ${ann}`)
+  expect(outcome).toContain(`The salary of ${ann}`)
+})

@@ -17,7 +17,7 @@ import { payrollAbi } from './abi.ts'
 import { checkAmounts, encryptCents, finalized, included, nextPoll, payrollOf } from './contract.ts'
 import type { Row } from './csv.ts'
 import type { PayFile } from './fingerprint.ts'
-import { logsIn } from './logs.ts'
+import { logsIn, receiptOf } from './logs.ts'
 import { refuseAny, rejectionsOf } from './rejections.ts'
 import { type Roster, recordsOf, rejectedSalaries, salaryCheck, sortWorkers } from './terms.ts'
 
@@ -286,12 +286,10 @@ async function rejectionsOfRuns(
         ledger.getContractEvents({ ...query, args: { run }, ...at }),
       )
       if (!batches[0]) throw new Error(`The ledger did not show a batch of run ${run}. Try again.`)
-      for (const { transactionHash: hash, blockHash } of batches) {
+      for (const batch of batches) {
         // In another block, a batch may have paid somebody whom it first skipped.
-        if (accepted.get(hash)?.blockHash === blockHash) continue
-        rejections.push(
-          ...(await rejectionsOf(session, await ledger.getTransactionReceipt({ hash }))),
-        )
+        if (accepted.get(batch.transactionHash)?.blockHash === batch.blockHash) continue
+        rejections.push(...(await rejectionsOf(session, await receiptOf(session, batch))))
       }
       const advice = `run ${run} paid the bonus alone, so make up for it`
       for (const paid of await salaries.paidAsZero(BigInt(block)))

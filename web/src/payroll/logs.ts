@@ -5,7 +5,7 @@ import {
   MAX_FORK_BLOCKS,
   untilFound,
 } from '@veilpay/sdk'
-import type { Hash } from 'viem'
+import { BlockNotFoundError, type Hash, TransactionReceiptNotFoundError } from 'viem'
 import type { Site } from '../site.ts'
 
 const BLOCKS_PER_QUERY = 2000n
@@ -68,3 +68,18 @@ export async function logsIn<Log>(
   }
   return (await Promise.all([...new Set(heights)].map(read))).flat()
 }
+
+export type Located = { transactionHash: Hash; blockHash: Hash }
+
+/** The receipt that holds a log. A stale backend has none, or that of an abandoned fork. */
+export const receiptOf = (
+  { ledger }: Pick<Site, 'ledger'>,
+  { transactionHash, blockHash }: Located,
+) =>
+  untilFound(async () => {
+    const receipt = await ledger.getTransactionReceipt({ hash: transactionHash }).catch((error) => {
+      if (!(error instanceof TransactionReceiptNotFoundError)) throw error
+    })
+    if (receipt?.blockHash !== blockHash) throw new BlockNotFoundError({ blockHash })
+    return receipt
+  })

@@ -1,6 +1,6 @@
 /** Which run a pay file belongs to. Only the run's fingerprint on the ledger can say. */
 
-import { getNewestBlock, readNewest } from '@veilpay/sdk'
+import { getNewestBlock, readNewest, untilFound } from '@veilpay/sdk'
 import { type Hex, stringToHex, zeroHash } from 'viem'
 import { plural } from '../format.ts'
 import type { Session } from '../session.ts'
@@ -342,7 +342,7 @@ const unpaidIn = (session: Session, { run }: RunRecord, rows: Row[]) =>
   )
 
 async function describeRun({ ledger }: Session, { run, paidAt }: RunRecord) {
-  const { timestamp } = await ledger.getBlock({ blockNumber: BigInt(paidAt) })
+  const { timestamp } = await untilFound(() => ledger.getBlock({ blockNumber: BigInt(paidAt) }))
   const date = new Date(Number(timestamp) * 1000).toLocaleString(undefined, {
     dateStyle: 'medium',
     timeStyle: 'short',

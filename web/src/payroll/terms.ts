@@ -13,7 +13,7 @@ import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
 import { isSet, payrollOf } from './contract.ts'
 import type { Problem, Row } from './csv.ts'
-import { logsIn } from './logs.ts'
+import { type Located, logsIn, receiptOf } from './logs.ts'
 
 function recordsAt(session: Session, rows: Row[], at: { blockHash: Hash }) {
   const { read } = payrollOf(session)
@@ -123,11 +123,11 @@ export async function salaryCheck(session: Session, tip: BlockId) {
         !runs.some(({ paidAt: end }) => salarySetAt <= end && end < paidAt),
     )
     const logs = await logsOf(doubted.map(({ salarySetAt }) => salarySetAt))
-    const sets = new Map<string, { salary: Hash; hash: Hash; logIndex: number }[]>()
-    for (const { eventName, args, blockNumber, transactionHash: hash, logIndex } of logs) {
+    const sets = new Map<string, (Located & { salary: Hash; logIndex: number })[]>()
+    for (const { eventName, args, blockNumber, ...log } of logs) {
       if (eventName === 'Paid') continue
       const key = `${args.worker.toLowerCase()} ${blockNumber}`
-      sets.set(key, [...(sets.get(key) ?? []), { salary: args.salary, hash, logIndex }])
+      sets.set(key, [...(sets.get(key) ?? []), { ...log, salary: args.salary }])
     }
     const found: Salary[] = []
     for (const salary of doubted) {
@@ -136,7 +136,7 @@ export async function salaryCheck(session: Session, tip: BlockId) {
       const set = candidates?.findLast(({ logIndex }) => logIndex < before)
       if (!set) throw new Error(`The ledger did not show the salary of ${worker}. Try again.`)
       if (!verdicts.has(set.salary)) {
-        const receipt = await ledger.getTransactionReceipt({ hash: set.hash })
+        const receipt = await receiptOf(session, set)
         for (const it of await wallet.judgeInputs(receipt)) verdicts.set(it.handle, it.rejected)
       }
       if (verdicts.get(set.salary)) found.push(salary)
