@@ -212,6 +212,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`registrar-undoes-a-set-quota`](bug-registrar-undoes-a-set-quota.md) | Anyone's request could replace a quota that had just been set by hand. |  | Fixed |
 | [`revoke-over-the-gas-cap`](bug-revoke-over-the-gas-cap.md) | Under Ethereum's cap on gas, a firm of 200 could never revoke a tax authority's access. |  | Fixed |
 | [`stale-backend-refuses-a-funded-account`](bug-stale-backend-refuses-a-funded-account.md) | A backend that had not seen an account's gas money got its transaction refused. |  | Fixed |
+| [`dropped-correction-counts-as-checked`](bug-dropped-correction-counts-as-checked.md) | After a reorganization, every later run paid a rejected salary as $0 and said "done". |  | Fixed |
 
 ## Reads
 

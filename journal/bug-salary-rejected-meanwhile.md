@@ -20,5 +20,5 @@ Each salary is verified before two runs, and not one. A pay reads the list of ru
 Replaced: `test_aBatchOfOneCostsLittleMoreThanItsPayment` allows 2,000 more gas, since that batch now takes 844,357 and the limit was 843,000. The contract tests' `Firm.sol` and `payroll-under-faults/ledger.py` have the event's new form.
 
 **Attack.** An independent tester reran the case on three replicas, on the command line and on the page. It also killed the sender, dismissed and rehired the worker, abandoned the run and paid its rest. The worker and the run were named each time, and the treasury was right.
-One attack broke the fix, 2 times of 2. A rejected salary outlasted a run of other workers, the page's check saw its correction in the newest block, and a reorganization dropped that correction. That run named the salary. But it then counted as checked, so later runs of both clients paid $0 and said that they were done. That was reported as `dropped-correction-counts-as-checked`.
-The tester also checked the replaced tests. The batch of one takes 844,357 gas, so its limit rose by less than the fix costs. The same number bounds a later batch, which takes 631,372 and whose limit rose to 655,000 without need. The event's new form changes no check.
+One attack broke the fix, 2 times of 2. A rejected salary outlasted a run of other workers, the page's check saw its correction in the newest block, and a reorganization dropped that correction. That run named the salary. But it then counted as checked, so later runs of both clients paid $0 and said that they were done. That is fixed: [dropped-correction-counts-as-checked](bug-dropped-correction-counts-as-checked.md).
+The tester also checked the replaced tests. The batch of one takes 844,357 gas, so its limit rose by less than the fix costs. The same number bounds a later batch, which takes 631,372 and whose limit rose to 655,000 without need. That one is back at 653,000. The event's new form changes no check.

@@ -47,7 +47,7 @@ contract GasTest is Firm {
     }
 
     function test_aBatchOfOneCostsLittleMoreThanItsPayment() public {
-        _assertPayments(1, 402_000);
+        vm.assertLe(_assertPayments(1, 402_000), 400_000 + LATER_PAYMENT_GAS);
     }
 
     function test_aBatchTakesTheSameGasInEitherTier() public {
@@ -247,7 +247,8 @@ contract GasTest is Firm {
         vm.stopPrank();
     }
 
-    function _assertPayments(uint256 size, uint256 batchGas) private {
+    /// @return The gas of a later batch.
+    function _assertPayments(uint256 size, uint256 batchGas) private returns (uint256) {
         _setQuota(address(this), AMPLE_MS, 0);
         _hireAll(size);
         (uint256 first, uint256 later) = (_payAll(1), _payAll(2));
@@ -260,6 +261,7 @@ contract GasTest is Firm {
         vm.assertLe(later, batchGas + size * LATER_PAYMENT_GAS);
         // It reads the old year's sums, and takes new slots for the new year's.
         vm.assertLe(january, first + size * 27_500);
+        return later;
     }
 
     /// @dev The bucket covers all of the batch, a part of it, or none.

@@ -365,6 +365,15 @@ test('a salary that is rejected while the file lies open is not paid as zero', a
   expect(await read('latestRun')).toBe(latest)
 })
 
+test('the correction of a rejected salary counts only once it is final', async () => {
+  const { payRun, review } = await openCard()
+  const { blockNumber } = await send('setSalary', [await read('termsVersion'), bob, noBonus])
+  expect(await review([bob], 'october')).not.toContain('rejected this salary')
+  await payRun.getByLabel('Start run').waitFor()
+  const final = await employer().getBlock({ blockTag: 'finalized' })
+  expect(final.number).toBeGreaterThanOrEqual(blockNumber)
+})
+
 test('a salary that is rejected while its batch waits is named, and not paid as zero again', async () => {
   const page = await browser.newPage()
   const meanwhile = async () => {

@@ -11,7 +11,7 @@ import { type Address, getAbiItem, type Hash, isAddressEqual } from 'viem'
 import { formatCents, formatMicros } from '../format.ts'
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
-import { isSet, payrollOf } from './contract.ts'
+import { isSet, nextPoll, payrollOf } from './contract.ts'
 import type { Problem, Row } from './csv.ts'
 import { type Located, logsIn, receiptOf } from './logs.ts'
 
@@ -157,13 +157,25 @@ export async function salaryCheck(session: Session, tip: BlockId) {
   return { rejected, paidAsZero }
 }
 
-/** Those that these workers have now. A pay of $0 would use up the worker's place in a run. */
+/** Waits for a final block in which these workers have their newest salaries. */
+async function settledSalaries(session: Session, rows: Row[]) {
+  for (; ; await nextPoll()) {
+    const tip = await getNewestBlock(session.ledger, 'finalized')
+    const [records, newest] = await Promise.all([
+      recordsAt(session, rows, { blockHash: tip.hash }),
+      recordsOf(session, rows),
+    ])
+    if (lastSalarySet(newest) <= tip.number) return { tip, records }
+  }
+}
+
+/**
+ * Those that these workers have for good. A pay of $0 would use up the worker's place in a run.
+ * Later runs trust this check, so it must not rest on a correction that may yet be dropped.
+ */
 export async function rejectedSalaries(session: Session, rows: Row[]): Promise<Problem[]> {
-  const head = await getNewestBlock(session.ledger, 'latest')
-  const [records, check] = await Promise.all([
-    recordsAt(session, rows, { blockHash: head.hash }),
-    salaryCheck(session, head),
-  ])
+  const { tip, records } = await settledSalaries(session, rows)
+  const check = await salaryCheck(session, tip)
   const salaries = records.map((record) => ({ ...record, worker: record.row.worker }))
   const problems: Problem[] = []
   for (const { row, worker, paidAt, salarySetAt } of await check.rejected(salaries)) {
