@@ -131,6 +131,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`insiders-debt`](bug-insiders-debt.md) | One tenant's reads kept out other tenants' during a backlog. |  | Fixed |
 | [`junk-operands-first`](bug-junk-operands-first.md) | A returning operator fetched the operands of junk before a salary. |  | Fixed |
 | [`late-address`](bug-late-address.md) | A request that started over waited behind the flood of whoever had brought it first. |  | Fixed |
+| [`cut-off-operators-misjudge-handles`](bug-cut-off-operators-misjudge-handles.md) | With operators cut off from the ledger, a dropped operation was `accepted`, and a saved one `unknown`. | B13, L19 | Fixed |
 | [`ledger-exit-codes`](bug-ledger-exit-codes.md) | A ledger node ended with 1 on a bad configuration, and on finding that its final blocks were wrong. | D1, L13 | Fixed |
 | [`ledger-failure-blames-gateway`](bug-ledger-failure-blames-gateway.md) | The SDK named an honest gateway as a liar whenever the ledger failed a call. |  | Fixed |
 | [`left-out-bonus-unchecked`](bug-left-out-bonus-unchecked.md) | The rest of a run was "done", and nobody heard of a bonus that had counted as zero. |  | Fixed |

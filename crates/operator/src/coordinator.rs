@@ -9,7 +9,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot};
 use veilpay_chain::{Scope, Updates, follow};
-use veilpay_protocol::{ChainUpdate, Handle, Tier, wire::HandleState};
+use veilpay_protocol::{ChainUpdate, Handle, Tier, wire::HandleReport};
 use veilpay_scheduler::{
     CatchUp, CheckedOperands, Computed, Engine, OldBlock, PageSearch, Policy, Recording, Round, SETTLED,
 };
@@ -35,7 +35,7 @@ pub enum Command {
     WantedBlocks(oneshot::Sender<Vec<u64>>),
     OldBlock(OldBlock),
     /// The reply is `None` if the handle may be of a block that has not been taken in yet.
-    Locate(Handle, oneshot::Sender<Option<HandleState>>),
+    Locate(Handle, oneshot::Sender<Option<HandleReport>>),
 }
 
 pub struct Coordinator {
@@ -217,7 +217,11 @@ impl Coordinator {
             Command::Operands(peer, checked) => self.catch_up.on_operands(&mut self.engine, peer, checked),
             Command::WantedBlocks(reply) => _ = reply.send(self.catch_up.wanted_blocks(&self.engine)),
             Command::OldBlock(block) => self.engine.take_old_block(block)?,
-            Command::Locate(handle, reply) => _ = reply.send(self.catch_up.state(&self.engine, handle)?),
+            Command::Locate(handle, reply) => {
+                let finalized = self.operator.status.lock().finalized;
+                let state = self.catch_up.state(&self.engine, handle)?;
+                _ = reply.send(state.map(|state| HandleReport { state, finalized }));
+            }
         }
         Ok(())
     }

@@ -119,7 +119,7 @@ pub struct ClaimReply {
 pub enum HandleStage {
     /// No block of the chain emits it.
     Unknown,
-    /// It cannot be told yet whether any does: too few operators answer, or they have not looked at all the work.
+    /// It cannot be told yet whether any does: too few operators answer, or they have not seen all work and blocks.
     Undetermined,
     /// For its operands.
     Waiting,

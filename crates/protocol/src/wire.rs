@@ -50,7 +50,7 @@ calls! {
     AskManifest => "/v1/manifest" -> Option<ManifestPage>;
     AskOperands => "/v1/operands" -> Vec<Option<(InclusionProof, Bytes)>>, by decode_list;
     AskSettled => "/v1/settled" -> u64;
-    AskHandle => "/v1/handle" -> HandleState;
+    AskHandle => "/v1/handle" -> HandleReport;
     Claim => "/v1/claims" -> Result<Vec<Signature>, ClaimRefusal>;
 }
 
@@ -100,6 +100,13 @@ pub struct AskSettled;
 /// To an operator: how far it is with this handle. The reply is for display, and proves nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AskHandle(pub Handle);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HandleReport {
+    pub state: HandleState,
+    /// The operator's own finalized block. Above it, an operator that has lost the ledger may be on an abandoned fork.
+    pub finalized: u64,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HandleState {

@@ -66,9 +66,9 @@ impl OperatorFront {
         } else if exchange.open::<AskSettled>().is_some() {
             // A returning operator that believed this would skip work that needs its vote.
             exchange.replace::<AskSettled>(&u64::MAX);
-        } else if let Some((AskHandle(handle), mut state)) = exchange.open() {
-            lie_operator::state(handle, &mut state);
-            exchange.replace::<AskHandle>(&state);
+        } else if let Some((AskHandle(handle), mut report)) = exchange.open() {
+            lie_operator::state(handle, &mut report.state);
+            exchange.replace::<AskHandle>(&report);
         } else if let Some((_, honest)) = exchange.open::<AskEndorsements>() {
             let mut forged = Vec::new();
             for endorsement in honest {

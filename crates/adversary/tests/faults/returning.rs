@@ -119,7 +119,7 @@ async fn return_until(scene: &Scene, stage: Stage, old: Sum) -> bool {
             assert_eq!(scene.net().exit_status(VICTIM), None, "it ended by itself");
             let votes = victim.call(&AskVotes(handles.clone()), PATIENCE).await.map(|it| it.votes.len());
             let bytes = victim.call(&AskCiphertexts(handles.clone()), PATIENCE).await;
-            let state = victim.call(&AskHandle(old.handle), PATIENCE).await;
+            let state = victim.call(&AskHandle(old.handle), PATIENCE).await.map(|it| it.state);
             assert!(
                 !matches!(votes, Ok(0)) && !matches!(bytes.as_deref(), Ok([None])),
                 "it disowned a value"

@@ -15,7 +15,7 @@ use veilpay_node::{OnePerAddress, Peer};
 use veilpay_protocol::abi::Checkpoints;
 use veilpay_protocol::checkpoint::InclusionProof;
 use veilpay_protocol::gateway::{HandleStage, HandleStatus, OperatorView, Problem};
-use veilpay_protocol::wire::{AskCiphertexts, AskHandle, AskProofs, HandleState};
+use veilpay_protocol::wire::{AskCiphertexts, AskHandle, AskProofs, HandleReport, HandleState};
 use veilpay_protocol::{Digest, Handle};
 
 use crate::Gateway;
@@ -62,11 +62,17 @@ impl Handles {
     }
 
     pub async fn status(&self, handle: Handle) -> HandleStatus {
-        let states = self.survey(handle).await;
-        let quorum = self.gateway.ctx.network.operator_quorum;
-        let mut status = summarize(handle, &states, quorum, self.gateway.status().finalized);
+        let reports = self.survey(handle).await;
+        let (quorum, finalized) = (self.gateway.ctx.network.operator_quorum, self.gateway.status().finalized);
+        let mut status = judge(handle, &reports, quorum, finalized);
+        if status.stage == HandleStage::Unknown {
+            // This gateway may have lost the ledger too. If it cannot be asked, any block may be final by now.
+            let asked = timeout(CALL_TIMEOUT, self.gateway.rpc.header(Tag::Finalized)).await;
+            let newest = asked.ok().and_then(Result::ok).map_or(u64::MAX, |header| header.number);
+            status = judge(handle, &reports, quorum, newest.max(finalized));
+        }
         let Some(digest) = status.digest else { return status };
-        let holders: Vec<&Peer> = (self.gateway.operators.iter().zip(&states))
+        let holders: Vec<&Peer> = (self.gateway.operators.iter().zip(states_of(&reports)))
             .filter(|(_, state)| state.and_then(outcome).is_some_and(|outcome| outcome.digest == digest))
             .map(|(peer, _)| peer)
             .collect();
@@ -81,19 +87,20 @@ impl Handles {
         status
     }
 
-    async fn survey(&self, handle: Handle) -> Vec<Option<HandleState>> {
+    async fn survey(&self, handle: Handle) -> Vec<Option<HandleReport>> {
         let (operators, call) = (&self.gateway.operators, AskHandle(handle));
         let mut replies: FuturesUnordered<_> = (0..operators.len())
             .map(async |index| (index, operators[index].call(&call, CALL_TIMEOUT).await.ok()))
             .collect();
-        let (mut states, mut deadline) = (vec![None; operators.len()], Instant::now() + CALL_TIMEOUT);
-        while let Ok(Some((index, state))) = timeout_at(deadline, replies.next()).await {
-            states[index] = state;
-            if leading(&states).is_some_and(|(votes, _)| votes >= self.gateway.ctx.network.operator_quorum) {
+        let (mut reports, mut deadline) = (vec![None; operators.len()], Instant::now() + CALL_TIMEOUT);
+        while let Ok(Some((index, report))) = timeout_at(deadline, replies.next()).await {
+            reports[index] = report;
+            let leader = leading(&states_of(&reports));
+            if leader.is_some_and(|(votes, _)| votes >= self.gateway.ctx.network.operator_quorum) {
                 deadline = deadline.min(Instant::now() + LINGER);
             }
         }
-        states
+        reports
     }
 
     async fn recorded_proof(
@@ -130,6 +137,10 @@ async fn first<'a, T, F: Future<Output = Option<T>>>(
     None
 }
 
+fn states_of(reports: &[Option<HandleReport>]) -> Vec<Option<HandleState>> {
+    reports.iter().map(|report| report.map(|report| report.state)).collect()
+}
+
 fn outcome(state: HandleState) -> Option<Outcome> {
     match state {
         HandleState::Computed { digest, rejected, .. } => Some(Outcome { digest, rejected }),
@@ -155,6 +166,24 @@ fn stage_and_block(state: HandleState) -> (HandleStage, Option<u64>) {
         HandleState::Running { block } => (HandleStage::Running, Some(block)),
         HandleState::Computed { block, .. } => (HandleStage::Computed, Some(block)),
     }
+}
+
+/// Believes each operator only as far as its own finalized block.
+fn judge(handle: Handle, reports: &[Option<HandleReport>], quorum: usize, finalized: u64) -> HandleStatus {
+    let believed = |report: HandleReport| match report.state {
+        HandleState::Unknown if report.finalized < finalized => HandleState::Undetermined,
+        state => state,
+    };
+    let states: Vec<_> = reports.iter().map(|report| report.map(believed)).collect();
+    let mut status = summarize(handle, &states, quorum, finalized);
+    let holds_it_final = |report: &&HandleReport| {
+        matches!(report.state, HandleState::Computed { block, digest, .. }
+            if block <= report.finalized && Some(digest) == status.digest)
+    };
+    if reports.iter().flatten().filter(holds_it_final).count() <= reports.len() - quorum {
+        status.stage = status.stage.min(HandleStage::Agreed);
+    }
+    status
 }
 
 /// Goes by the median operator, whom no minority can move outside what honest ones say.
@@ -254,6 +283,25 @@ mod tests {
         }
         let undetermined = summary(14, HandleState::Undetermined, 5);
         assert_eq!((undetermined.stage, undetermined.digest), (HandleStage::Undetermined, None));
+    }
+
+    /// What a gateway whose finalized block is 9 makes of twenty operators, of which so many are level with it.
+    fn stage_with_some_cut_off(state: HandleState, level: usize) -> HandleStage {
+        let report = |at| Some(HandleReport { state, finalized: if at < level { 9 } else { 4 } });
+        judge(Handle(Default::default()), &Vec::from_iter((0..20).map(report)), 14, 9).stage
+    }
+
+    #[test]
+    fn operators_that_have_lost_the_ledger_make_no_handle_accepted() {
+        let computed = HandleState::Computed { block: 5, digest: Digest::of(b"dropped"), rejected: false };
+        assert_eq!(stage_with_some_cut_off(computed, 6), HandleStage::Agreed);
+        assert_eq!(stage_with_some_cut_off(computed, 7), HandleStage::Accepted);
+    }
+
+    #[test]
+    fn operators_that_have_lost_the_ledger_make_no_handle_unknown() {
+        assert_eq!(stage_with_some_cut_off(HandleState::Unknown, 6), HandleStage::Undetermined);
+        assert_eq!(stage_with_some_cut_off(HandleState::Unknown, 14), HandleStage::Unknown);
     }
 
     #[test]
