@@ -64,6 +64,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`status-passes`](bug-status-passes.md) | `status` and `/readyz` say that all is well while nothing new can be answered. | R14, D4, D6 | Fixed |
 | [`status-counts-the-wrong-node`](bug-status-counts-the-wrong-node.md) | `status`, `/readyz` and the alerts count whichever node answers at a URL. | D4, D6, D10 | Fixed |
 | [`status-counts-different-quorums`](bug-status-counts-different-quorums.md) | `status` passes, and no alert fires, when the key nodes that are ready are not those that a gateway reaches. | D4, D10 | Fixed |
+| [`silent-after-a-restore`](bug-silent-after-a-restore.md) | When the ledger has gone back, `status` passes, nodes wait in silence, and the registrar never halts. | D4, D6 | Fixed |
 | [`dashboard-green-without-ledger`](bug-dashboard-green-without-ledger.md) | The network's page is green while no block is sealed. |  | Fixed |
 | [`one-operator-blinds-the-dashboard`](bug-one-operator-blinds-the-dashboard.md) | A lying operator can hide its wrong votes, or blank the network's page. |  | Fixed |
 | [`stall-alert-needs-fast-scrapes`](bug-stall-alert-needs-fast-scrapes.md) | At Prometheus's default interval, the alert for a stopped ledger does not fire. | D10 | Fixed |

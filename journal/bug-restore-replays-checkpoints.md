@@ -6,20 +6,22 @@
 
 **How it showed.** A lone ledger was restored as ledger.md said. A stranger had kept the calldata of the lost blocks' checkpoints, and sent one again when its height had work once more.
 The lost chain's root was recorded for good. Every operator exited with 7, at every start and on empty folders too, and no payslip opened.
+The same worked after the same parties had deployed anew on a fresh ledger, since every contract got its old address.
 
 **Cause.** A checkpoint names its block by height, which is enough while final blocks are never replaced. The restore gave the lost heights to other transactions.
 
 **Fix.** No lost height is used again. A lone node that finds a log without `blocks.end` refuses to start until `blocks.lost` says how high the chain can have got. It appends empty blocks up to there, and only then writes `blocks.end`,
 so a start that is cut short answers nobody and the next one goes on. An old checkpoint can still be recorded, but for a block that has no work, where nobody asks for it.
+And `deploy` now creates the factory with a random salt, so no two deployments share an address, and no signature of one holds in another.
 
 Binding checkpoints to their block's hash would need no number from a person. But a contract sees only the last 256 hashes and a checkpoint may come days late, so the executor would have to store something for every block,
 and the signed format would change. That was not tried. The clock gives a bound too, but only if it is right and `--block-ms` never changed.
 
 **Cost.** One more step in a restore, and a sync for each empty block. The node can check the number only against its log: one that is too low leaves the heights above it open to this attack.
-A log that is lost altogether looks like a first start, so there the file is heeded but not demanded. Another chain that gives up final blocks is not covered.
+A log that is lost altogether looks like a first start, and needs a new deployment. Another chain that gives up final blocks is not covered.
 
 **Test.** `a_restored_log_gets_no_transaction_at_a_height_that_was_lost` in `crates/ledger/tests/node/damage.rs`, and `checkpoints_of_lost_blocks_harm_no_network_whose_ledger_was_restored` in `crates/cli/tests/e2e/checkpoints.rs`,
-which records false roots for 300 lost blocks in both tiers. Both fail without the fix. The tester's script, run again: as it was, the ledger refuses to start. With `blocks.lost` written and every kept checkpoint sent,
+which records false roots for 300 lost blocks in both tiers. `the_same_deployment_on_a_new_ledger_is_another_network` in `parties.rs` beside it holds the salt. All three fail without the fix. The tester's script, run again: as it was, the ledger refuses to start. With `blocks.lost` written and every kept checkpoint sent,
 no operator halts and the payslips open, also after restarts on the same and on empty folders.
 `a_lone_node_that_may_have_lost_a_block_refuses_to_start_until_the_loss_is_accepted` was replaced by one that also writes `blocks.lost` when it accepts the loss. Its cases and assertions are the same.
 

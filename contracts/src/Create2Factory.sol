@@ -7,10 +7,14 @@ pragma solidity ^0.8.28;
 /// has, and nobody needs to trust it, as long as no constructor gives `msg.sender` any power.
 contract Create2Factory {
     /// @dev Only so that a stranger cannot make a deployment fail by running ahead of it.
-    address private immutable _deployer = msg.sender;
+    address private immutable _deployer;
 
     error NotDeployer(address account);
     error CreationFailed();
+
+    constructor(address deployer) {
+        _deployer = deployer;
+    }
 
     function create(bytes memory initCode) external returns (address created) {
         require(msg.sender == _deployer, NotDeployer(msg.sender));
@@ -18,5 +22,14 @@ contract Create2Factory {
             created := create2(0, add(initCode, 32), mload(initCode), 0)
         }
         require(created != address(0), CreationFailed());
+    }
+}
+
+/// @title Creates a factory at an address that no earlier network has had
+/// @notice Every signature names a contract, whose address follows from the factory's. A deployer's
+/// nonce starts anew on a new ledger, so without the salt an old network's signatures would hold there.
+contract FactorySeed {
+    constructor(bytes32 salt) {
+        new Create2Factory{salt: salt}(msg.sender);
     }
 }

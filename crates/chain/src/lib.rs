@@ -17,7 +17,7 @@ mod verify;
 pub use finality::{Backends, FinalHashes, Link, MAX_FORK_BLOCKS};
 pub use follow::{
     FollowError, Follower, GasLimiter, Linked, LogBlock, Scope, Start, Tips, TxLog, Updates, Want, follow,
-    follow_logs,
+    follow_logs, warn_of_a_shorter_chain,
 };
 pub use receipts::{RawLog, RawReceipt, Receipts};
 pub use rpc::{Header, Rejection, Revert, Rpc, RpcError, Tag, until_found};

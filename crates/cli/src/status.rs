@@ -81,6 +81,8 @@ enum State {
     CatchingUp,
     /// It says that it is ready, but did not take in a new block, or that one is final.
     Behind,
+    /// It holds a block final that the ledger lacks, and waits for the ledger to get that far.
+    Ahead,
     /// A replica has lost its leader, or another node reaches too few of those that it reads from.
     CutOff,
     /// Such an operator still serves what it has.
@@ -112,12 +114,21 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         let expected = Expected { head, finalized, streams: 0, key_nodes: &[] };
         // A node is not blamed for lacking a stream to one that is down.
         let after = |group: &Group| Expected { streams: group.ready.min(group.needed), ..expected };
-        let operators = Group::ask(network.operator_quorum, Peer::operators(&network), expected).await;
-        let key_nodes = Group::ask(network.key_threshold, Peer::key_nodes(&network), after(&operators)).await;
+        let mut operators = Group::ask(network.operator_quorum, Peer::operators(&network), expected).await;
+        let mut key_nodes =
+            Group::ask(network.key_threshold, Peer::key_nodes(&network), after(&operators)).await;
         let is_ready = |&index: &usize| key_nodes.nodes[index].state == State::Ready;
         let ready: Vec<_> = (0..key_nodes.nodes.len()).filter(is_ready).collect();
         let expected = Expected { key_nodes: &ready, ..after(&key_nodes) };
-        let gateways = Group::ask(1, Peer::gateways(&network), expected).await;
+        let mut gateways = Group::ask(1, Peer::gateways(&network), expected).await;
+        // The head is read after the nodes have answered, so none can have seen a later block become final.
+        if moving.is_some()
+            && let Some(head) = head_now(&network.ledger).await
+        {
+            [&mut operators, &mut key_nodes, &mut gateways]
+                .into_iter()
+                .for_each(|group| group.discount_above(head));
+        }
         (ledger, operators, key_nodes, gateways)
     };
     let replicas = join_all(network.ledger.split(',').map(|url| Node::ask_replica(url.trim())));
@@ -181,7 +192,20 @@ async fn heights(url: &str, wait: Duration) -> Option<Heights> {
     }
 }
 
+async fn head_now(url: &str) -> Option<u64> {
+    Some(timeout(PATIENCE, Rpc::new(url).ok()?.header(Tag::Latest)).await.ok()?.ok()?.number)
+}
+
 impl Group {
+    fn discount_above(&mut self, head: u64) {
+        for node in &mut self.nodes {
+            if node.status.as_ref().is_some_and(|status| status["finalized"].as_u64() > Some(head)) {
+                self.ready -= usize::from(node.state == State::Ready);
+                node.state = State::Ahead;
+            }
+        }
+    }
+
     async fn ask(needed: usize, peers: Vec<Peer>, expected: Expected<'_>) -> Self {
         let nodes = join_all(peers.iter().map(|peer| Node::ask(peer, expected))).await;
         Self { ready: nodes.iter().filter(|node| node.state == State::Ready).count(), needed, nodes }
@@ -306,6 +330,7 @@ fn write_those_that_stand_out(f: &mut fmt::Formatter<'_>, nodes: &[Node]) -> fmt
             State::Ready => continue,
             State::CatchingUp => "is catching up",
             State::Behind => "is behind the ledger",
+            State::Ahead => "holds blocks final that the ledger does not have",
             State::CutOff => "is cut off from its peers",
             State::NoWorkers => "has no workers, and computes nothing",
             State::Silent => "does not say who or how it is",

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use alloy_primitives::{Address, U256, hex};
+use alloy_primitives::{Address, B256, U256, hex};
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -85,10 +85,12 @@ pub async fn deploy(deployer: &Sender, committee: &Committee) -> Result<Deployme
     blank.validate()?;
     let send = async |tx| deployer.send(tx).await.context("cannot deploy a contract");
 
-    let factory = hex::decode(include_str!("../../../contracts/artifacts/Create2Factory.bin"))?;
-    let factory = send(Tx::create(factory)).await?;
+    let seed = hex::decode(include_str!("../../../contracts/artifacts/FactorySeed.bin"))?;
+    let code = hex::decode(include_str!("../../../contracts/artifacts/Create2Factory.bin"))?;
+    let (salt, owner) = (B256::new(rand::random()), deployer.address().into_word());
+    let factory = send(Tx::create([&seed[..], &salt[..]].concat())).await?;
     let nonce = factory.included().await?.nonce;
-    let address = deployer.address().create(nonce);
+    let address = deployer.address().create(nonce).create2_from_code(salt, [&code[..], &owner[..]].concat());
     let Platform { contracts, creations } = Platform::derive(&blank, address);
 
     let mut sent = Vec::new();

@@ -56,10 +56,11 @@ pub async fn run(ctx: Context) -> Result<()> {
     });
     let connect = async {
         wait_until_verified(&rpc, &ctx.network).await?;
-        let sender = Sender::new(&Watcher::start(rpc.clone()).await?, ctx.identity.clone());
+        let watcher = Watcher::start(rpc.clone()).await?;
+        let sender = Sender::new(&watcher, ctx.identity.clone());
         registrar.sender.get_or_init(async || sender).await;
         ctx.set_serving(true);
-        std::future::pending().await
+        Err(ctx.halt(watcher.halted().await).into())
     };
     let router = Router::new()
         .route(&format!("{QUOTAS_PATH}/{{sponsor}}"), post(answer))

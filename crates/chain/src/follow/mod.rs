@@ -13,6 +13,7 @@ use veilpay_protocol::{Block, BlockId, ChainUpdate, Network};
 pub use blocks::{GasLimiter, LogBlock, Scope, TxLog};
 pub use follower::{FollowError, Follower, Linked, Tips, Want};
 pub(crate) use shell::follow_with;
+pub use shell::warn_of_a_shorter_chain;
 
 use crate::{RawLog, Rpc};
 

@@ -65,13 +65,17 @@ where
     let mut follower = Follower::new(anchor);
     let mut position = Position { head: anchor.number, finalized: anchor.number, is_settled: false };
     let (mut headers, mut blocks, mut under_way) = (JoinSet::new(), JoinSet::new(), HashSet::new());
-    let room = GasLimiter::new(MGAS_AT_ONCE);
+    let (room, mut warned_at) = (GasLimiter::new(MGAS_AT_ONCE), None);
     loop {
         let (mut updates, mut parent) = (Vec::new(), None);
         tokio::select! {
             biased;
             Ok(()) = tips.changed() => {
                 let Some(now) = *tips.borrow_and_update() else { continue };
+                let ours = follower.finalized().number;
+                if now.head.number < ours && warned_at.replace(ours) != Some(ours) {
+                    warn_of_a_shorter_chain(ours);
+                }
                 updates = follower.on_tips(now)?;
             }
             Some(Ok((want, header))) = headers.join_next() => match header {
@@ -105,6 +109,14 @@ where
             let _ = deliveries.send(Ok(Delivery { update, position })).await;
         }
     }
+}
+
+/// It is no alarm, since an endpoint that is merely behind looks the same.
+pub fn warn_of_a_shorter_chain(seen_final: u64) {
+    warn!(
+        seen_final,
+        "waiting for a ledger that lacks blocks which were final: it is behind, or has lost them"
+    );
 }
 
 impl Position {

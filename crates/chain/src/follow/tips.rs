@@ -13,8 +13,8 @@ use tokio_tungstenite::Connector;
 use tokio_tungstenite::tungstenite::Message;
 use tracing::{debug, info, warn};
 
-use super::Tips;
-use crate::Rpc;
+use super::{Tips, warn_of_a_shorter_chain};
+use crate::{Rpc, RpcError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A ledger may announce a head just before finality moves with it, so polls start this close and then double.
@@ -40,10 +40,19 @@ pub(super) async fn watch_tips(rpc: &Rpc, tips: &watch::Sender<Option<Tips>>) {
 
 async fn poll(rpc: &Rpc, new_head: &Notify, tips: &watch::Sender<Option<Tips>>) {
     let (mut pause, mut is_reachable, mut moved_at) = (POLL_INTERVAL, true, Instant::now());
+    let mut warned_at = None;
     loop {
         pause = (pause * 2).min(POLL_INTERVAL);
         let leave = rpc.leaver();
-        match rpc.tips().await {
+        let heard = rpc.tips().await;
+        // `Rpc` gives no head that is below a block which it has seen final.
+        let seen_final = tips.borrow().map(|tips| tips.finalized.number);
+        if let (Err(RpcError::Missing), Some(seen_final)) = (&heard, seen_final)
+            && warned_at.replace(seen_final) != Some(seen_final)
+        {
+            warn_of_a_shorter_chain(seen_final);
+        }
+        match heard {
             Ok([finalized, head]) => {
                 if !std::mem::replace(&mut is_reachable, true) {
                     info!(head = head.number, "the ledger is back");

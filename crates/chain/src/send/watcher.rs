@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 
 use alloy_primitives::{Address, B256};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SetOnce};
 use veilpay_protocol::{BlockId, ChainUpdate};
 
 use super::Receipt;
@@ -13,7 +13,7 @@ use super::account::Account;
 use super::fees::{Market, max_fee_gwei};
 use super::outbox::Outbox;
 use crate::follow::follow_with;
-use crate::{Header, Linked, Rpc, RpcError, Start, Updates};
+use crate::{FollowError, Header, Linked, Rpc, RpcError, Start, Updates};
 
 const PRIORITY_FEE_REFRESH_BLOCKS: u64 = 64;
 const CONCURRENT_REPAIRS: usize = 16;
@@ -29,6 +29,7 @@ pub(super) struct Shared {
     pub repairs: Semaphore,
     pub chain_id: u64,
     market: Mutex<Market>,
+    halted: SetOnce<FollowError>,
 }
 
 /// A block with the receipts of our own transactions.
@@ -63,6 +64,7 @@ impl Watcher {
             accounts: Mutex::default(),
             repairs: Semaphore::new(CONCURRENT_REPAIRS),
             chain_id,
+            halted: SetOnce::new(),
             market: Mutex::new(Market {
                 base_fee_wei: head.base_fee_per_gas.into(),
                 priority_fee_wei,
@@ -80,6 +82,11 @@ impl Watcher {
 
     pub fn rpc(&self) -> &Rpc {
         &self.0.rpc
+    }
+
+    /// Returns if the ledger breaks finality, after which nothing is sent any more.
+    pub async fn halted(&self) -> FollowError {
+        self.0.halted.wait().await.clone()
     }
 }
 
@@ -144,7 +151,10 @@ async fn watch(shared: Weak<Shared>, mut updates: Updates<OurBlock>) {
                 let block = not_final.pop_front().expect("blocks are finalized in order, after their commit");
                 outbox.finalize(id.number, &block.receipts);
             }
-            Err(fatal) => return outbox.halt(&fatal),
+            Err(fatal) => {
+                outbox.halt(&fatal);
+                return drop(shared.halted.set(fatal));
+            }
         }
         if updates.is_settled() {
             outbox.abandon_dropped();

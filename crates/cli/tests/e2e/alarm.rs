@@ -3,8 +3,8 @@
 use std::fs;
 
 use veilpay_chain::Tx;
-use veilpay_localnet::{NodeId, Options, Role};
-use veilpay_node::Peer;
+use veilpay_localnet::{NodeId, Options, Registrar, Role};
+use veilpay_node::{Peer, http};
 use veilpay_protocol::{
     B256, Operation, Signature, Tier,
     abi::Checkpoints::{SignedCheckpoint, recordCall},
@@ -30,6 +30,18 @@ async fn a_ledger_that_rewrites_finalized_blocks_halts_every_node_with_an_alarm(
         assert_eq!(status.code(), Some(7), "{log}");
         assert!(log.contains(r#""alarm":true"#), "{log}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_registrar_halts_with_an_alarm_too() {
+    let net = TestNet::start(Options { registrar: Registrar::OnRequest, ..Options::small() }).await;
+    net.wipe(NodeId::LEDGER).unwrap();
+    net.start(NodeId::LEDGER).unwrap();
+
+    let log = net.plan().dir().join("registrar/node.log");
+    let url = format!("{}/healthz", net.network().registrar_url.as_ref().unwrap());
+    eventually("the registrar halts", async || http::client().get(&url).send().await.err()).await;
+    assert!(fs::read_to_string(log).unwrap().contains(r#""alarm":true"#));
 }
 
 #[tokio::test(flavor = "multi_thread")]

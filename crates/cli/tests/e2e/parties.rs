@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use tokio::sync::Notify;
 use veilpay_chain::{Rpc, Sender, Tag, Tx};
 use veilpay_localnet::{
-    Ledger, Options, Plan, Ports, Process, ProcessGroup, Registrar, deployment::Committee,
+    Ledger, NodeId, Options, Plan, Ports, Process, ProcessGroup, Registrar, deployment::Committee,
 };
 use veilpay_node::{http, identity_file, network_file};
 use veilpay_protocol::{Address, B256, Network};
@@ -199,6 +199,22 @@ pub fn write_committee(net: &TestNet) {
         gateways,
     };
     fs::write(net.plan().dir().join("committee.toml"), toml::to_string(&committee).unwrap()).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_same_deployment_on_a_new_ledger_is_another_network() {
+    let net = TestNet::start(Options::small()).await;
+    let (dir, mut checkpoints) = (net.plan().dir(), Vec::new());
+    write_committee(&net);
+    for out in ["first.toml", "second.toml"] {
+        net.wipe(NodeId::LEDGER).unwrap();
+        net.start(NodeId::LEDGER).unwrap();
+        net.wait_ready(NodeId::LEDGER).await.unwrap();
+        let deploy = format!("deploy --committee committee.toml --key funder.key --out {out}");
+        veilpay(dir, &format!("{deploy} --ledger {}", net.rpc().url())).await.succeeded();
+        checkpoints.push(network_file::read(&dir.join(out)).unwrap().contracts.checkpoints);
+    }
+    assert_ne!(checkpoints[0], checkpoints[1], "the first network's signatures hold in the second");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -61,10 +61,12 @@ pub async fn run(ctx: Context) -> Result<()> {
 /// The ledger's finalized block, once it is known to descend from the one that this node last saw.
 /// Nothing older is needed, so a node is back in moments however long it was away.
 async fn starting_point(rpc: &Rpc, last_seen: Option<BlockId>) -> Result<Header, FollowError> {
+    let warning = std::sync::Once::new();
     let read = async || -> Result<Result<Header, FollowError>, RpcError> {
         let finalized = rpc.header(Tag::Finalized).await?;
         let Some(ours) = last_seen else { return Ok(Ok(finalized)) };
         if finalized.number < ours.number {
+            warning.call_once(|| veilpay_chain::warn_of_a_shorter_chain(ours.number));
             return Err(RpcError::Missing);
         }
         let found = rpc.final_header(ours.number).await?.hash;
