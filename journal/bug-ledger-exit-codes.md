@@ -10,7 +10,7 @@ So did a replica whose final blocks differed from the others', and its log had n
 And a replica that differed from any one other ended, without asking which of the two was the odd one.
 
 **Fix.** Those mistakes carry `BadConfig`, and give 3. The options, but for the TLS files, are checked before the folder is touched.
-A replica that starts ends only if it differs from all the others in the same way: with an alarm and 7 for final blocks, and with 3 for the genesis options or the list.
+A replica that starts ends only if it differs from all the others in the same way: with an alarm and 7 for final blocks, and with 3 for the genesis options or the number of replicas.
 Otherwise it waits, as for a replica that is down, and logs why. Code 3 or 7 there would have kept a sound replica down after the odd one was put right.
 A lone node that opens its folder again after a full disk never gives 3, since it may itself still hold the lock. That has no test.
 
@@ -26,4 +26,5 @@ The tester's script, run again, gave 3 for all eight mistakes, and 7 on ten rest
 Replaced test: `nobody_can_order_a_reorganization_unless_a_control_port_is_asked_for_on_loopback` looks for the same word in the error with its causes, since the error now begins with "bad configuration".
 The mutant `replica-asks-only-one` makes the same change to the new code.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester found a bug that the fix had caused. When two replicas answered at each other's URL for 5 s, the third, which was sound, ended with 3, and no block was sealed until a person started it.
+A wrong seat says only who answers at a URL now, so a replica now always waits for that to pass. `a_replica_that_finds_the_others_at_each_others_urls_waits` fails without that, and the change is not yet attacked.

@@ -203,7 +203,10 @@ impl Replica {
             sleep(RETRY_PAUSE).await;
         };
         let (number, hash) = status.common_final;
-        Ok(if (status.seat, status.replicas) != (peer.seat, self.count()) {
+        Ok(if status.seat != peer.seat {
+            // That says only who answers at the URL now, and may pass with no change here.
+            Err(anyhow!("{url} is answered by seat {}, and not by seat {}", status.seat, peer.seat))
+        } else if status.replicas != self.count() {
             Err(anyhow!("{url} has another list of replicas").context(BadConfig))
         } else if status.genesis != view.hash_of(0)? {
             let why =

@@ -259,6 +259,18 @@ async fn a_replica_that_differs_from_all_the_others_in_its_options_ends_as_badly
     assert!(error.is::<BadConfig>() && format!("{error:#}").contains("another chain"), "{error:#}");
 }
 
+/// Names and routes can be wrong for a moment, and no replica can start while this one is down.
+#[tokio::test]
+async fn a_replica_that_finds_the_others_at_each_others_urls_waits() {
+    let mut network = Network::new().await;
+    network.kill(0);
+    let mut args = network.args(0);
+    args.replicas.swap(1, 2);
+    let (replica, _) = start(args).await;
+    assert!(tokio::time::timeout(A_WHILE, replica.ready()).await.is_err(), "it joined, or it ended");
+    replica.stop().await.unwrap();
+}
+
 /// Nothing would restart it if it ended as the odd one does.
 #[tokio::test]
 async fn a_replica_that_differs_from_only_one_other_waits_until_that_one_is_put_right() {
