@@ -6,7 +6,7 @@ SEED ?= 4101
 
 export PATH := $(CURDIR)/.tools/bin:$(CURDIR)/bin:$(PATH)
 
-.PHONY: build demo bench mutants audit payroll-under-faults powercut test lint test-rust test-contracts test-alerts test-web programs pages tools
+.PHONY: build demo bench mutants audit payroll-under-faults powercut test lint test-rust test-contracts test-alerts test-record test-web programs pages tools
 
 # bin/veilpay, bin/veilpay-lab, and the pages that `veilpay up` serves.
 build: programs pages
@@ -38,7 +38,7 @@ payroll-under-faults: programs tools
 powercut: programs
 	for nodes in 1 3; do VEILPAY_BIN=$(CURDIR)/bin/veilpay powercut/powercut.py power --nodes $$nodes || exit 1; done
 
-test: lint test-contracts test-alerts test-rust test-web
+test: lint test-contracts test-alerts test-record test-rust test-web
 
 lint:
 	cargo fmt --all --check
@@ -50,6 +50,10 @@ test-contracts: tools
 
 test-alerts:
 	promtool=$$(tools/promtool.sh) && "$$promtool" test rules deploy/alerts.test.yml
+
+# The checker of payroll under faults, on a record that it once misread.
+test-record:
+	gzip -dc payroll-under-faults/misread.json.gz | payroll-under-faults/main.py /dev/stdin
 
 # Many tests start a network of their own, so either runner is told how many to run at once.
 test-rust: tools
