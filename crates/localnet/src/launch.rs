@@ -1,8 +1,8 @@
 //! From a node's plan to its files and its command line.
 
-use std::process::Command;
+use std::{net::SocketAddr, path::Path, process::Command};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use veilpay_node::{NodeConfig, network_file};
 use veilpay_protocol::Network;
 
@@ -46,24 +46,29 @@ pub(crate) fn command(plan: &Plan, node: &NodePlan) -> Command {
     command
 }
 
-/// Writes the registrar's `node.toml`, unless it is there: then only its address is brought up to date.
+/// The `node.toml` that is there, with whatever its owner has set, or else a new one. Only the address is ours to say.
+fn config_at(file: &Path, listen: SocketAddr) -> Result<NodeConfig> {
+    Ok(match file.try_exists()? {
+        true => NodeConfig { listen, ..NodeConfig::read(file)? },
+        false => NodeConfig::new("../network.toml", listen),
+    })
+}
+
+/// Brings the registrar's `node.toml` up to date.
 pub(crate) fn registrar_command(plan: &Plan, registrar: &RegistrarPlan) -> Result<Command> {
     let file = registrar.dir.join("node.toml");
-    let config = if file.exists() {
-        NodeConfig::read(&file)?
-    } else {
-        NodeConfig::new("../network.toml", registrar.listen)
-    };
-    NodeConfig { listen: registrar.listen, ..config }.write(&file)?;
+    config_at(&file, registrar.listen)?.write(&file)?;
     let mut command = Command::new(&plan.options().binary);
     command.args(["registrar", "--config"]).arg(file);
     Ok(command)
 }
 
-/// Writes `node.toml` of an operator, key node or gateway, and its own network file if it needs one.
+/// Brings `node.toml` of an operator, key node or gateway up to date, and writes its own network file if it needs one.
 pub(crate) fn configure(plan: &Plan, node: &NodePlan, network: &Network) -> Result<()> {
-    let mut config = NodeConfig::new("../network.toml", node.listen);
-    config.ledger = node.ledger_url.clone().or_else(|| node.peer_urls.get(&NodeId::LEDGER).cloned());
+    let file = node.config_file();
+    let mut config = config_at(&file, node.listen)?;
+    let detour = node.ledger_url.as_ref().or_else(|| node.peer_urls.get(&NodeId::LEDGER));
+    config.ledger = detour.cloned().or(config.ledger);
     if !node.peer_urls.is_empty() {
         config.network = "network.toml".into();
         let own = plan.committee(&node.peer_urls).on(&network.ledger, network.into());
@@ -73,9 +78,15 @@ pub(crate) fn configure(plan: &Plan, node: &NodePlan, network: &Network) -> Resu
         Role::Operator => toml::Table::try_from(plan.options().pad)?,
         _ => toml::Table::new(),
     };
+    let role = subcommand(node.id.role);
+    if let Some(kept) = config.roles.remove(role) {
+        let kept: toml::Table =
+            kept.try_into().with_context(|| format!("bad [{role}] table in {}", file.display()))?;
+        settings.extend(kept);
+    }
     settings.extend(node.settings.clone());
-    config.roles.insert(subcommand(node.id.role).into(), settings.into());
-    config.write(&node.config_file())
+    config.roles.insert(role.into(), settings.into());
+    config.write(&file)
 }
 
 pub(crate) fn rewrite_pad(operator: &NodePlan, pad: Pad) -> Result<()> {

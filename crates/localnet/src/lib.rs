@@ -2,7 +2,7 @@
 //!
 //! A [`Plan`] chooses ports, folders and identities, and may be changed before it is started, for example to
 //! put proxies between nodes. The running [`Localnet`] can stop, pause, wipe and restart each node.
-//! A folder that holds a network already is started again with its contracts, key and data.
+//! A folder that holds a network already is started again with its contracts, key, data and settings.
 //!
 //! ```no_run
 //! # use veilpay_localnet::{NodeId, Options, Plan};

@@ -23,6 +23,7 @@ pub struct Options {
     // Off by default. Gain: operations have their full cost, which at payday is 58 cores of each operator.
     // Why off: tests would only wait longer. Turn on: to measure. `veilpay up` and the benchmark set their
     // own. See journal/many-machines.md.
+    /// What an operator's `node.toml` says already is kept.
     pub pad: Pad,
     // Replicas, `control` and an external chain are off by default. Gain: failovers, forced reorganizations
     // and other chains can be tested; the ledger's `--replicas` and `--control` have the figures. Why off:

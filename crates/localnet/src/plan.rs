@@ -64,7 +64,7 @@ pub struct NodePlan {
     pub ledger_url: Option<String>,
     /// Its own ways to other nodes. If there are any, it gets its own copy of the network file.
     pub peer_urls: BTreeMap<NodeId, String>,
-    /// More settings for the role's table in `node.toml`.
+    /// Settings for the role's table in `node.toml`, which replace those that are there.
     pub settings: toml::Table,
 }
 

@@ -1,17 +1,28 @@
 //! The options that give a local network its size and pace.
 
 use std::{
-    env,
+    env, fs,
     path::{Path, PathBuf},
     thread::available_parallelism,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
-use veilpay_localnet::{Ledger, Options, Pad, PadMode, Plan, Registrar};
-use veilpay_node::identity_file;
+use serde::{Deserialize, Serialize};
+use veilpay_localnet::{Ledger, NodeId, Options, Pad, PadMode, Plan, Registrar};
+use veilpay_node::{identity_file, whole_file};
 
 use crate::exit::Exit;
+
+const PACE_FILE: &str = "pace.toml";
+
+/// What the next `up` must know, and the network file does not say.
+#[derive(Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+struct Pace {
+    block_ms: u64,
+    pad_scale: f64,
+}
 
 #[derive(Args)]
 #[command(next_help_heading = "Size and pace")]
@@ -38,12 +49,13 @@ pub struct Shape {
     /// Deploy without a registrar: there are then no quotas, and all work is covered
     #[arg(long)]
     no_registrar: bool,
-    /// Scales the CPU cost of each operation (add 5 ms, multiply 25 ms, input 50 ms); 0 is unpadded
-    #[arg(long, default_value_t = 1.0, value_name = "FACTOR")]
-    pad_scale: f64,
-    /// The bundled ledger's block interval
-    #[arg(long, default_value_t = 1000, value_name = "MS")]
-    block_ms: u64,
+    /// Scales the CPU cost of each operation (add 5 ms, multiply 25 ms, input 50 ms); 0 is unpadded [default: 1, or what
+    /// the network already has]
+    #[arg(long, value_name = "FACTOR")]
+    pad_scale: Option<f64>,
+    /// The bundled ledger's block interval [default: 1000, or what the network already has]
+    #[arg(long, value_name = "MS")]
+    block_ms: Option<u64>,
     // Replicas are off by default. Gain: blocks go on when a ledger node dies; `--replicas` of the ledger has
     // the figures. Why off: on one machine, replicas cost two more processes and share its fate. Turn on: at
     // a network's first `up`, to try a failover. See journal/replicating-the-ledger.md and
@@ -64,9 +76,41 @@ pub struct Shape {
 }
 
 impl Shape {
-    /// Sizes that are not given are those of the network in `dir`, if any.
+    /// What is not given is taken from the network in `dir`, if any.
     pub fn options(&self, dir: &Path) -> Result<Options> {
         self.read(dir).map_err(|error| Exit::BadInput.because(error))
+    }
+
+    /// An operator keeps the costs in its `node.toml`, unless `--pad-scale` is given.
+    pub fn plan(&self, dir: &Path) -> Result<Plan> {
+        let mut plan = Plan::new(dir, self.options(dir)?)?;
+        if self.pad_scale.is_some() {
+            let Options { operators, pad, .. } = *plan.options();
+            let costs = [("add_ms", pad.add_ms), ("mul_ms", pad.mul_ms), ("input_ms", pad.input_ms)];
+            for id in (0..operators).map(NodeId::operator) {
+                plan.node_mut(id).settings.extend(costs.map(|(name, ms)| (name.into(), ms.into())));
+            }
+        }
+        Ok(plan)
+    }
+
+    pub fn remember_pace(&self, dir: &Path) -> Result<()> {
+        let (file, text) = (dir.join(PACE_FILE), toml::to_string(&self.pace(dir)?)?);
+        whole_file::replace(&file, whole_file::PUBLIC, text.as_bytes())
+            .with_context(|| format!("cannot write {}", file.display()))
+    }
+
+    fn pace(&self, dir: &Path) -> Result<Pace> {
+        let file = dir.join(PACE_FILE);
+        let read = || anyhow::Ok(toml::from_str(&fs::read_to_string(&file)?)?);
+        let old = match file.exists() {
+            true => read().with_context(|| format!("cannot read {}", file.display()))?,
+            false => Pace { block_ms: Options::default().block_ms, pad_scale: 1.0 },
+        };
+        Ok(Pace {
+            block_ms: self.block_ms.unwrap_or(old.block_ms),
+            pad_scale: self.pad_scale.unwrap_or(old.pad_scale),
+        })
     }
 
     fn read(&self, dir: &Path) -> Result<Options> {
@@ -80,7 +124,7 @@ impl Shape {
         }
         let fewest_safe = |size: usize| size * 2 / 3 + 1;
         let operators = self.operators.unwrap_or(options.operators);
-        let scale = self.pad_scale;
+        let Pace { block_ms, pad_scale: scale } = self.pace(dir)?;
         ensure!((0.0..=100.0).contains(&scale), "--pad-scale must be from 0 to 100");
         let options = Options {
             binary: env::current_exe()?,
@@ -103,7 +147,7 @@ impl Shape {
                 Some((url, funder)) => Ledger::External { url, funder: identity_file::read(funder)? },
                 None => Ledger::Bundled { nodes: self.ledger_nodes.unwrap_or(ledger_nodes), control: false },
             },
-            block_ms: self.block_ms,
+            block_ms,
         };
         options.validate()?;
         Ok(options)

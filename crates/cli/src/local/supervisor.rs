@@ -1,7 +1,7 @@
 //! The process that owns a local network.
 
 use anyhow::Result;
-use veilpay_localnet::{Localnet, Plan};
+use veilpay_localnet::Localnet;
 use veilpay_node::{CancellationToken, Server, process::cancel_on_signal};
 
 use super::{UpArgs, folder::Summary, pages};
@@ -18,7 +18,7 @@ pub async fn run(args: UpArgs, output: Output) -> Result<()> {
     let stop = CancellationToken::new();
     cancel_on_signal(stop.clone())?;
 
-    let plan = Plan::new(&args.folder.path, args.shape.options(&args.folder.path)?)?;
+    let plan = args.shape.plan(&args.folder.path)?;
     output.progress(format!("Starting {} processes in {}", plan.processes(), plan.dir().display()));
     if !plan.network_file().exists() {
         output
@@ -33,6 +33,8 @@ pub async fn run(args: UpArgs, output: Output) -> Result<()> {
 }
 
 async fn serve(args: &UpArgs, net: &Localnet, output: Output) -> Result<()> {
+    // Only now, so that a pace at which the network cannot start is not kept.
+    args.shape.remember_pace(&args.folder.path)?;
     let sample = if args.sample { Some(sample_firm(net, output).await?) } else { Accounts::read(net) };
     let server = Server::bind(net.plan().free_address()?).await?;
     let summary = Summary {

@@ -229,6 +229,37 @@ async fn a_plain_up_keeps_the_shape_of_a_network_and_a_further_gateway_gets_gas(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn up_keeps_settings_and_pace_that_it_is_not_told_to_change() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, _down) = (dir.path(), DownAtTheEnd(dir.path()));
+    let net = up_and_down(dir, "").await;
+    let file = |node: &str| net.join(node).join("node.toml");
+    let read = |node: &str| fs::read_to_string(file(node)).unwrap();
+    let edits = [
+        ("gateway-00", "[gateway]", "[gateway]\ngas_per_s = 12345678"),
+        ("key-00", "[keynode]", "[keynode]\nwaiting_handles = 2000000"),
+        ("key-01", "idle_ms = 60000", "idle_ms = 70000"),
+        ("operator-00", "mode = \"cpu\"", "mode = \"wait\""),
+    ];
+    for (node, old, new) in edits {
+        fs::write(file(node), read(node).replace(old, new)).unwrap();
+    }
+
+    let changed = "--block-ms 300 --pad-scale 0.5";
+    for (options, block_ms, add_ms) in [("", 200, "0.0"), (changed, 300, "2.5"), ("", 300, "2.5")] {
+        veilpay(dir, &format!("up {options}")).await.succeeded();
+        for (node, _, new) in edits {
+            assert!(read(node).contains(new.lines().last().unwrap()), "{node} lost its edit: {}", read(node));
+        }
+        assert!(read("operator-00").contains(&format!("add_ms = {add_ms}")), "{}", read("operator-00"));
+        let ledger = processes_in(&net.join("ledger-00")).remove(0);
+        let arguments = fs::read_to_string(format!("/proc/{ledger}/cmdline")).unwrap();
+        assert!(arguments.contains(&format!("--block-ms\0{block_ms}\0")), "{arguments}");
+        veilpay(dir, "down").await.succeeded();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn up_starts_a_network_whose_first_replica_has_lost_its_folder() {
     let dir = tempfile::tempdir().unwrap();
     let (dir, _down) = (dir.path(), DownAtTheEnd(dir.path()));
