@@ -110,6 +110,11 @@ impl Context {
         &self.shared.config
     }
 
+    /// What the paths in the role's table are relative to.
+    pub fn config_dir(&self) -> &Path {
+        self.shared.config_path.parent().unwrap_or(Path::new(""))
+    }
+
     /// The role's table, read from the file anew. A missing table counts as an empty one.
     pub fn settings<T: DeserializeOwned>(&self) -> Result<T> {
         let Shared { role, config_path, .. } = &*self.shared;

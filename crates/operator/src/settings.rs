@@ -74,8 +74,13 @@ impl Default for Settings {
 
 impl Settings {
     pub(crate) fn read(ctx: &Context) -> Result<Self> {
-        let settings: Self = ctx.settings()?;
+        let mut settings: Self = ctx.settings()?;
         settings.check().context(BadConfig)?;
+        if let Some(NatsSettings { url: _, token_file, credentials_file, ca_file }) = &mut settings.nats {
+            for file in [token_file, credentials_file, ca_file].into_iter().flatten() {
+                *file = ctx.config_dir().join(&*file);
+            }
+        }
         Ok(settings)
     }
 

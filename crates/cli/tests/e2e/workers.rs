@@ -1,14 +1,19 @@
 //! An operator's workers, mostly processes behind a real NATS server. The quorum needs that operator, so every
 //! answer must come through them.
 
-use std::{net::SocketAddr, process::Command, time::Duration};
+use std::{fs, net::SocketAddr, process::Command, time::Duration};
 
 use rustix::process::Signal;
 use tempfile::TempDir;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    net::TcpStream,
+    sync::Notify,
+};
 use veilpay_localnet::{Localnet, NodeId, Options, Pad, PadMode, Plan, Process, ProcessGroup};
-use veilpay_node::Peer;
+use veilpay_node::{NodeConfig, Peer, http};
 use veilpay_operator::Status;
-use veilpay_protocol::{Handle, Operation};
+use veilpay_protocol::{Handle, Operation, wire};
 
 use crate::support::{
     calculator::Calculator,
@@ -42,7 +47,7 @@ impl Cluster {
             Options { operators, operator_quorum: operators, pad, binary: BINARY.into(), ..Options::small() };
         let mut plan = Plan::new(dir.path().join("network"), options).unwrap();
         let (nats, token_file) = (plan.free_address().unwrap(), dir.path().join("token"));
-        std::fs::write(&token_file, TOKEN).unwrap();
+        fs::write(&token_file, TOKEN).unwrap();
         let table = format!("url = 'nats://{nats}'\ntoken_file = '{}'", token_file.display());
         for index in 0..operators {
             let settings = &mut plan.node_mut(NodeId::operator(index)).settings;
@@ -65,7 +70,7 @@ impl Cluster {
         let mut command = tool("nats-server");
         command.args(["--addr", "127.0.0.1", "--port", &self.nats.port().to_string(), "--auth", TOKEN]);
         let server = self.processes.spawn(&mut command, &self.dir.path().join("nats.log")).unwrap();
-        eventually("NATS listens", async || tokio::net::TcpStream::connect(self.nats).await.ok()).await;
+        eventually("NATS listens", async || TcpStream::connect(self.nats).await.ok()).await;
         server
     }
 
@@ -158,12 +163,107 @@ async fn a_restarted_server_or_coordinator_does_not_redo_finished_work() {
     assert!(done.evaluated <= 2 * PRODUCTS - stalled.evaluated, "{done:?} after {stalled:?}");
 }
 
+/// Sends a worker's heartbeats, and drops every task, as a worker does that hangs or is of another release.
+async fn beat_and_drop_tasks(nats: SocketAddr, got_task: &Notify) {
+    let (from_server, mut to_server) = TcpStream::connect(nats).await.unwrap().into_split();
+    let beat = async {
+        let hello = format!("CONNECT {{\"auth_token\":\"{TOKEN}\"}}\r\nSUB veilpay.worker.7 1\r\n");
+        to_server.write_all(hello.as_bytes()).await.unwrap();
+        // The message's variant, the worker's id, its threads and its CPU time.
+        let heartbeat = wire::encode(&(0_u32, 7_u64, 2_usize, Duration::ZERO));
+        let header = format!("PONG\r\nPUB veilpay.coordinator {}\r\n", heartbeat.len());
+        loop {
+            to_server.write_all(&[header.as_bytes(), &heartbeat, b"\r\n"].concat()).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let drop_tasks = async {
+        let mut lines = BufReader::new(from_server).split(b'\n');
+        while let Some(line) = lines.next_segment().await.unwrap() {
+            if line.starts_with(b"MSG ") {
+                got_task.notify_one();
+            }
+        }
+    };
+    tokio::join!(beat, drop_tasks);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_worker_that_delivers_nothing_is_not_counted() {
+    let cluster = Cluster::start().await;
+    let (_server, got_task) = (cluster.server().await, Notify::new());
+    let products = cluster.offer_work().await;
+    let check = async {
+        tokio::time::timeout(PATIENCE, got_task.notified()).await.expect("the operator hears the worker");
+        let heard = cluster.status_when("the work waits", |status| status.backlog > 0).await;
+        let later = cluster.status_when("blocks pass", |status| status.head > heard.head + 3).await;
+        assert_eq!((later.workers, later.slots, later.running_jobs), (0, 0, 0));
+        let readyz = format!("{}/readyz", cluster.net.plan().node(OPERATOR).direct_url());
+        assert_eq!(http::client().get(readyz).send().await.unwrap().status(), 503);
+
+        let _sound = cluster.worker();
+        cluster.assert_right(&products).await;
+        cluster.status_when("only the sound one counts", |status| status.workers == 1).await;
+    };
+    tokio::select! {
+        () = beat_and_drop_tasks(cluster.nats, &got_task) => unreachable!(),
+        () = check => {}
+    }
+}
+
+/// Starts the operator again, with `file` as its only setting beside the server's URL.
+fn restart_with_nats_file(cluster: &Cluster, setting: &str, file: &str) {
+    cluster.net.kill(OPERATOR);
+    let node = cluster.net.plan().node(OPERATOR);
+    let mut config = NodeConfig::read(&node.config_file()).unwrap();
+    let nats = format!("url = 'nats://{}'\n{setting} = '{file}'", cluster.nats);
+    config.roles["operator"]["nats"] = nats.parse::<toml::Table>().unwrap().into();
+    config.write(&node.config_file()).unwrap();
+    cluster.net.start(OPERATOR).unwrap();
+}
+
+/// Fails as soon as the operator takes an error for one that may pass.
+fn assert_never_restarted_itself(cluster: &Cluster) -> String {
+    let log = fs::read_to_string(cluster.net.plan().node(OPERATOR).log_file()).unwrap();
+    assert_eq!(log.lines().find(|line| line.contains("starting again")), None);
+    log
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_servers_token_is_found_beside_the_configuration() {
+    let cluster = Cluster::start().await;
+    let (_server, _worker) = (cluster.server().await, cluster.worker());
+    fs::write(cluster.net.plan().node(OPERATOR).dir.join("nats.token"), TOKEN).unwrap();
+    restart_with_nats_file(&cluster, "token_file", "nats.token");
+    let has_joined = |status: &Status| {
+        assert_never_restarted_itself(&cluster);
+        status.workers == 1
+    };
+    cluster.status_when("the worker joins", has_joined).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_missing_file_for_the_server_is_a_bad_configuration() {
+    let cluster = Cluster::start().await;
+    for setting in ["token_file", "credentials_file", "ca_file"] {
+        let file = format!("missing.{setting}");
+        restart_with_nats_file(&cluster, setting, &file);
+        let has_ended = async || {
+            assert_never_restarted_itself(&cluster);
+            cluster.net.exit_status(OPERATOR)
+        };
+        assert_eq!(eventually("the operator ends", has_ended).await.code(), Some(3));
+        let path = cluster.net.plan().node(OPERATOR).dir.join(file);
+        assert!(assert_never_restarted_itself(&cluster).contains(&format!("cannot read {}", path.display())));
+    }
+}
+
 /// As after a power cut, when an operator's machines come back in any order.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_worker_that_starts_before_its_server_waits_for_it() {
     let cluster = Cluster::start().await;
     let mut worker = cluster.worker();
-    let log = async || std::fs::read_to_string(cluster.dir.path().join("workers.log")).ok();
+    let log = async || fs::read_to_string(cluster.dir.path().join("workers.log")).ok();
     eventually("the worker finds no server", async || log().await.filter(|log| log.contains("cannot join")))
         .await;
 

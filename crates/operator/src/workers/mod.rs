@@ -66,7 +66,7 @@ pub struct Report {
     pub pad: Duration,
 }
 
-/// The workers that are at hand.
+/// The workers that are at hand, and deliver.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Crew {
     pub workers: usize,
@@ -102,7 +102,7 @@ impl Workers {
         let slots = settings.slots;
         let send: Box<dyn Fn(Task) + Send> = if let Some(server) = &settings.nats {
             let owner = keccak256(wire::encode(&(operator, rules)));
-            let tasks = nats::dispatch(server, slots, owner, tell).await?;
+            let tasks = nats::dispatch(server, slots, owner, rules, tell).await?;
             Box::new(move |task| _ = tasks.send(task))
         } else {
             _ = tell.send(WorkerEvent::Crew(Crew {

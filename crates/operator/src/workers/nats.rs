@@ -10,13 +10,15 @@ use async_nats::{Client, ConnectError, ConnectErrorKind, ConnectOptions};
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::{self, UnboundedSender};
+use veilpay_node::BadConfig;
 use veilpay_protocol::{B256, wire};
+use veilpay_scheduler::Job;
 
 use super::{
-    Report, Task, WorkerEvent,
-    roster::{HEARTBEAT_EVERY, Heartbeat, Roster, WorkerId},
+    InputRules, Report, Task, WorkerEvent,
+    roster::{HEARTBEAT_EVERY, Heartbeat, PROBE, Roster, WorkerId},
 };
-use crate::NatsSettings;
+use crate::{NatsSettings, PadMode};
 
 pub const TO_COORDINATOR: &str = "veilpay.coordinator";
 const RECONNECT_AFTER: Duration = Duration::from_millis(200);
@@ -77,6 +79,8 @@ async fn connect(server: &NatsSettings, patient: bool) -> Result<Client> {
             .with_context(|| format!("cannot read {}", path.display()))?;
     }
     if let Some(path) = &server.ca_file {
+        // The client reads it only as it connects, and would retry for ever.
+        std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
         options = options.add_root_certificates(path.clone());
     }
     options
@@ -90,12 +94,16 @@ pub async fn dispatch(
     server: &NatsSettings,
     slots: usize,
     owner: B256,
+    rules: &InputRules,
     events: UnboundedSender<WorkerEvent>,
 ) -> Result<UnboundedSender<Task>> {
-    let client = connect(server, true).await?;
+    // This does not wait for the server, so only the settings can make it fail.
+    let client = connect(server, true).await.context(BadConfig)?;
     let mut messages = client.subscribe(TO_COORDINATOR).await?;
     let (sender, mut tasks) = mpsc::unbounded_channel::<Task>();
     let (epoch, mut roster) = (Epoch { owner, process: rand::random() }, Roster::new(slots));
+    let empty = Job { id: PROBE, operands: Vec::new(), steps: Vec::new() };
+    let probe = wire::encode(&(epoch, Task::new(empty, PadMode::Wait, rules.clone())));
     let mut sweeps = tokio::time::interval(HEARTBEAT_EVERY);
     let tell = move |event| _ = events.send(event);
     tokio::spawn(async move {
@@ -106,7 +114,11 @@ pub async fn dispatch(
                 // Heartbeats that are waiting come before the sweep that would miss them.
                 biased;
                 Some(message) = messages.next() => match wire::decode(&message.payload) {
-                    Ok(FromWorker::Heartbeat(heartbeat)) => roster.heard(heartbeat, Instant::now()),
+                    Ok(FromWorker::Heartbeat(heartbeat)) => {
+                        if roster.heard(heartbeat, Instant::now()) {
+                            _ = client.publish(to_worker(heartbeat.worker), probe.clone().into()).await;
+                        }
+                    }
                     Ok(FromWorker::Report(_, of, _)) if of.owner != owner => {}
                     Ok(FromWorker::Report(worker, of, report)) if of == epoch && roster.delivered(worker, report.job) => {
                         tell(WorkerEvent::Finished(report));

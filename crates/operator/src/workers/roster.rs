@@ -16,10 +16,13 @@ const SILENT_FOR: Duration = Duration::from_millis(1500);
 /// A job may take this, and four times the pad of itself and those before it, before it goes to another.
 const GRACE: Duration = Duration::from_secs(2);
 const GRACE_PER_STEP: Duration = Duration::from_millis(10);
-/// A worker that beats but does not deliver gets no work for this long, unless it delivers after all.
-const SUSPENDED_FOR: Duration = Duration::from_secs(5);
+/// How often a worker that beats but does not deliver is sent a probe, which is a job without steps.
+const PROBE_EVERY: Duration = Duration::from_secs(5);
 /// One spare job for this many threads keeps them busy during the round trip.
 const THREADS_PER_SPARE: usize = 4;
+
+/// No real job has this id.
+pub const PROBE: JobId = JobId::MAX;
 
 /// Drawn anew by each process.
 pub type WorkerId = u64;
@@ -35,14 +38,16 @@ pub struct Heartbeat {
 struct Member {
     heartbeat: Heartbeat,
     heard_at: Instant,
-    suspended_until: Option<Instant>,
+    /// A heartbeat does not show that a worker can work. So from when it joins or misses a deadline, and until it
+    /// delivers, it is not counted and gets only probes.
+    next_probe: Option<Instant>,
     /// Each with its pad and its deadline.
     jobs: BTreeMap<JobId, (Duration, Instant)>,
 }
 
 impl Member {
     fn threads(&self) -> usize {
-        if self.suspended_until.is_some() { 0 } else { self.heartbeat.threads }
+        if self.next_probe.is_some() { 0 } else { self.heartbeat.threads }
     }
 
     fn room(&self) -> usize {
@@ -70,7 +75,7 @@ impl Roster {
             self.members.values().map(Member::room).sum()
         };
         Crew {
-            workers: self.members.len(),
+            workers: self.members.values().filter(|member| member.threads() > 0).count(),
             slots: threads.min(self.max_slots),
             room,
             reserve: 0,
@@ -78,13 +83,24 @@ impl Roster {
         }
     }
 
-    pub fn heard(&mut self, heartbeat: Heartbeat, now: Instant) {
+    /// Returns whether to send the worker a probe.
+    pub fn heard(&mut self, heartbeat: Heartbeat, now: Instant) -> bool {
+        let is_known = self.members.contains_key(&heartbeat.worker);
         let member = self.members.entry(heartbeat.worker).or_insert_with(|| {
             tracing::info!(worker = heartbeat.worker, threads = heartbeat.threads, "a worker joined");
-            Member { heartbeat, heard_at: now, suspended_until: None, jobs: BTreeMap::new() }
+            Member { heartbeat, heard_at: now, next_probe: Some(now), jobs: BTreeMap::new() }
         });
         self.cpu += heartbeat.cpu.saturating_sub(member.heartbeat.cpu);
         (member.heartbeat, member.heard_at) = (heartbeat, now);
+        let Some(next_probe) = member.next_probe.as_mut().filter(|at| now >= **at) else { return false };
+        *next_probe = now + PROBE_EVERY;
+        if is_known {
+            tracing::warn!(
+                worker = heartbeat.worker,
+                "a worker delivers nothing; does it hang, or is it of another release?"
+            );
+        }
+        true
     }
 
     /// Gives the job to the least busy worker that has room.
@@ -101,7 +117,7 @@ impl Roster {
     /// Returns whether the job was still this worker's.
     pub fn delivered(&mut self, worker: WorkerId, job: JobId) -> bool {
         self.members.get_mut(&worker).is_some_and(|member| {
-            member.suspended_until = None;
+            member.next_probe = None;
             member.jobs.remove(&job).is_some()
         })
     }
@@ -114,9 +130,8 @@ impl Roster {
             lost.extend(member.jobs.into_keys());
         }
         for member in self.members.values_mut() {
-            member.suspended_until.take_if(|until| now > *until);
             for (job, _) in member.jobs.extract_if(.., |_, (_, deadline)| now > *deadline) {
-                member.suspended_until = Some(now + SUSPENDED_FOR);
+                member.next_probe = Some(now + PROBE_EVERY);
                 lost.push(job);
             }
         }
@@ -136,10 +151,33 @@ mod tests {
         Heartbeat { worker, threads, cpu: Duration::ZERO }
     }
 
+    fn join(roster: &mut Roster, heartbeat: Heartbeat, now: Instant) {
+        assert!(roster.heard(heartbeat, now), "it is probed at once");
+        roster.delivered(heartbeat.worker, PROBE);
+    }
+
+    #[test]
+    fn only_a_delivery_makes_a_worker_count_at_first_and_after_a_missed_deadline() {
+        let (mut roster, mut now) = (Roster::new(8), Instant::now());
+        for _ in 0..2 {
+            for _ in 0..3 {
+                now += PROBE_EVERY;
+                assert!(roster.heard(beat(1, 1), now) && !roster.heard(beat(1, 1), now));
+                assert!(roster.sweep(now).is_empty());
+                assert_eq!((roster.crew(), roster.assign(&job(7), now)), (Crew::default(), None));
+            }
+            roster.delivered(1, PROBE);
+            assert_eq!((roster.crew().workers, roster.assign(&job(7), now)), (1, Some(1)));
+            now += 2 * GRACE;
+            assert!(!roster.heard(beat(1, 1), now));
+            assert_eq!(roster.sweep(now), [7]);
+        }
+    }
+
     #[test]
     fn a_worker_that_beats_but_hangs_loses_its_job_and_gets_no_more() {
         let (mut roster, start) = (Roster::new(8), Instant::now());
-        roster.heard(beat(1, 1), start);
+        join(&mut roster, beat(1, 1), start);
         assert_eq!(roster.assign(&job(7), start), Some(1));
 
         let later = start + 2 * GRACE;
@@ -153,9 +191,9 @@ mod tests {
     #[test]
     fn no_more_jobs_can_run_than_the_operator_has_slots() {
         let (mut roster, now) = (Roster::new(12), Instant::now());
-        roster.heard(beat(1, 8), now);
+        join(&mut roster, beat(1, 8), now);
         assert_eq!((roster.crew().slots, roster.crew().room), (8, 10));
-        roster.heard(beat(2, 8), now);
+        join(&mut roster, beat(2, 8), now);
         assert_eq!((roster.crew().slots, roster.crew().room), (12, 12));
     }
 }
