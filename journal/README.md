@@ -216,6 +216,9 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`stale-backend-refuses-a-funded-account`](bug-stale-backend-refuses-a-funded-account.md) | A backend that had not seen an account's gas money got its transaction refused. |  | Fixed |
 | [`dropped-correction-counts-as-checked`](bug-dropped-correction-counts-as-checked.md) | After a reorganization, every later run paid a rejected salary as $0 and said "done". |  | Fixed |
 | [`checker-blames-a-killed-rival-file`](bug-checker-blames-a-killed-rival-file.md) | The payroll's fault test could call a right pay wrong. |  | Fixed |
+| [`nats-paths`](bug-nats-paths.md) | An operator looked for its NATS files in the working folder, and restarted itself for ever without them. |  | Fixed |
+| [`up-discards-settings`](bug-up-discards-settings.md) | `down` and `up` erased edits to `node.toml`, and forgot the network's pace. | D5 | Fixed |
+| [`worker-that-delivers-nothing`](bug-worker-that-delivers-nothing.md) | An operator whose workers only sent heartbeats passed for one that computes. | D4, D6, D10 | Fixed |
 
 ## Reads
 
