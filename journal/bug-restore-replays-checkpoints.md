@@ -1,6 +1,6 @@
 # restore-replays-checkpoints: after a ledger was restored from a backup, one stranger's transaction ended the network
 
-**State:** fixed, provided that whoever restores the ledger does not understate the height that it had reached
+**State:** fixed, provided that whoever restores the ledger writes `blocks.lost`, and does not understate the height
 
 **Found by.** An independent tester of the operator's tools, on 6c8b07e.
 
@@ -25,4 +25,6 @@ which records false roots for 300 lost blocks in both tiers. `the_same_deploymen
 no operator halts and the payslips open, also after restarts on the same and on empty folders.
 `a_lone_node_that_may_have_lost_a_block_refuses_to_start_until_the_loss_is_accepted` was replaced by one that also writes `blocks.lost` when it accepts the loss. Its cases and assertions are the same.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester found that the documented restore holds, with 12 kills during the fill. But in a whole restored folder, and at replicas, `blocks.lost` was ignored and deleted, and the replay worked.
+Such a node now refuses to start and keeps the file, which `a_node_that_cannot_fill_the_lost_heights_refuses_to_start` holds. The tester's scripts for those two were not run again.
+An old whole folder without that file still starts, at a lone node or at all three replicas, since nothing in it shows the loss. ledger.md says what to do instead.

@@ -120,8 +120,6 @@ fn replay(
             (index, first)
         }
     };
-    // It must not answer for the next loss too.
-    fs::remove_file(args.data.join(LOST_FILE)).ok();
     log.seek_after(*first.location.get().context("a replayed block has no location")?);
 
     let rules = Rules { chain_id: args.chain_id, depth: args.finality_depth };
@@ -138,7 +136,23 @@ fn replay(
         }
     }
     end_file.iter_mut().try_for_each(|file| file.write(log.end()))?;
+    check_lost_heights(args, view.head().number())?;
     Ok((view, index))
+}
+
+/// `blocks.lost` is deleted only once it has been heeded, and then so that it does not answer for the next loss too.
+fn check_lost_heights(args: &Args, head: u64) -> anyhow::Result<()> {
+    let path = args.data.join(LOST_FILE);
+    if path.try_exists()? {
+        ensure!(
+            fs::read_to_string(&path)?.trim().parse::<u64>().is_ok_and(|reached| reached <= head),
+            "the log ends at block {head}, and {LOST_FILE} does not name that or a lower one. Only a lone node fills \
+             lost heights, and only if blocks.end and index/ are deleted. Replicas that have all lost final blocks \
+             need a new deployment"
+        );
+        fs::remove_file(path)?;
+    }
+    Ok(())
 }
 
 /// Also returns the last block in it.

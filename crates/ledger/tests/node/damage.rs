@@ -272,6 +272,23 @@ async fn a_restored_log_gets_no_transaction_at_a_height_that_was_lost() {
 }
 
 #[tokio::test]
+async fn a_node_that_cannot_fill_the_lost_heights_refuses_to_start() {
+    let lone = Lone::new().await;
+    fs::write(lone.path("blocks.lost"), (lone.2 + 200).to_string()).unwrap();
+    let refusal = veilpay_ledger::start(lone.0.args("ledger", 20)).await.err().expect("it started");
+    assert!(
+        format!("{refusal:#}").contains("blocks.lost") && lone.path("blocks.lost").exists(),
+        "{refusal:#}"
+    );
+
+    let mut network = Network::new().await;
+    network.kill(0);
+    fs::write(network.site.path("0/blocks.lost"), "1000000").unwrap();
+    let refusal = veilpay_ledger::start(network.args(0)).await.err().expect("it started");
+    assert!(format!("{refusal:#}").contains("blocks.lost"), "{refusal:#}");
+}
+
+#[tokio::test]
 async fn an_index_is_not_deleted_unless_the_log_can_replace_it() {
     let lone = Lone::new().await;
     lone.with_index(|rows| rows.insert("stray", "row").unwrap());
