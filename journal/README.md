@@ -83,6 +83,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`junk-freezes-reorg`](bug-junk-freezes-reorg.md) | Junk freezes operators for 15 to 29 s in a reorganization. | Q6 | Fixed |
 | [`failover-behind-proxy`](bug-failover-behind-proxy.md) | A dead replica behind a proxy is never left. | C8 | Fixed |
 | [`shut-port`](bug-shut-port.md) | A leader that nobody can reach stays leader. | B10, L4 | Fixed |
+| [`mute-leader-stays`](bug-mute-leader-stays.md) | A leader whose replies are lost or late stays leader. | B10, B13, L4 | Fixed |
 | [`ledger-clock-jump`](bug-ledger-clock-jump.md) | Two seconds of a wrong clock on the ledger stop every read. | B13 | Partly fixed |
 | [`rotten-leader`](bug-rotten-leader.md) | One bad bit at the leader keeps a new replica out for ever, in silence. | L3 | Fixed |
 | [`typo-for-good`](bug-typo-for-good.md) | One mistyped number ends a firm's pay runs or tax years. |  | Fixed |

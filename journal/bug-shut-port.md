@@ -15,5 +15,6 @@
 
 **Attack.** An independent review read it for needless handovers. It found one: while a replica is down, a follower that cannot apply blocks for 4 s stops calling, and may be handed the lead until it stalls.
 No block is lost by that. It was not shown by a run.
+An independent tester then showed that calls can arrive and go unanswered. The fix of [`mute-leader-stays`](bug-mute-leader-stays.md) replaces this rule, and closes both holes.
 
 **Commits.** cd32ae8.

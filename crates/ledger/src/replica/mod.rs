@@ -81,8 +81,6 @@ pub struct Replica {
     level_at: Mutex<Instant>,
     /// Whether this replica's block was long overdue, when it last led.
     is_stalled: AtomicBool,
-    /// Set by every call from another replica. Followers call their leader several times a second.
-    was_called: AtomicBool,
     fetching: tokio::sync::Mutex<()>,
     shutdown: CancellationToken,
 }
@@ -131,7 +129,7 @@ impl Replica {
         let others = (0..).zip(&args.replicas).filter(|(other, _)| *other != seat);
         let peers = others.map(|(seat, url)| Peer::new(seat, url, secret, reach.clone(), inbox.clone()));
         let peers = Peers(peers.collect::<Result<_, _>>()?);
-        let (proposed, engine, heard_of, is_stalled, was_called, fetching) = Default::default();
+        let (proposed, engine, heard_of, is_stalled, fetching) = Default::default();
         let level_at = Mutex::new(Instant::now());
         let replica = Self {
             seat,
@@ -147,7 +145,6 @@ impl Replica {
             heard_of,
             level_at,
             is_stalled,
-            was_called,
             fetching,
             shutdown,
         };

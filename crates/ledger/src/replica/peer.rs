@@ -54,6 +54,9 @@ pub enum Request {
     /// A transaction that the leader has admitted, and its sender.
     Copy(Bytes, Address, Serial),
     HandOver(TransferLeaderRequest<Types>),
+    Ping,
+    /// Asks whether the caller, who is in this seat, answers a ping within this time.
+    PingBack(u64, Duration),
 }
 
 /// The engine's own type has no wire format. It is sent with what [`Reach::known`] says, and the time.

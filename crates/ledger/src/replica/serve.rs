@@ -1,7 +1,6 @@
 //! The endpoint at which replicas call each other. It answers only those who know their secret.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use alloy_primitives::{B256, keccak256};
 use anyhow::{Context, ensure};
@@ -39,7 +38,6 @@ async fn call(
     if !is_replica {
         return Err(StatusCode::UNAUTHORIZED);
     }
-    replica.was_called.store(true, Relaxed);
     let body = axum::body::to_bytes(request.into_body(), MAX_REQUEST_BYTES).await;
     let request =
         body.ok().and_then(|body| postcard::from_bytes(&body).ok()).ok_or(StatusCode::BAD_REQUEST)?;
@@ -95,6 +93,12 @@ async fn answer(replica: Arc<Replica>, request: Request) -> anyhow::Result<Vec<u
         Request::Submit(raw) => encode(replica.submit_here(raw).await?),
         Request::PendingNonce(sender) => encode(replica.pending_nonce_here(sender).await?),
         Request::Copy(raw, sender, serial) => encode(replica.keep_copy(raw, sender, serial).await?),
+        Request::Ping => encode(()),
+        Request::PingBack(seat, patience) => {
+            ensure!(replica.has_joined(), "it could not vote for a successor");
+            let caller = replica.peers.in_seat(seat).context("no such seat")?;
+            encode(caller.call::<()>(&Request::Ping, patience).await.is_ok())
+        }
     }
 }
 

@@ -49,6 +49,43 @@ async fn a_leader_that_nobody_can_call_hands_over() {
     client.included(eventually("a replica to take a transaction", send).await).await;
 }
 
+async fn is_replaced_when_calls_to_it_are(passage: Passage) {
+    let network = Network::with_links().await;
+    let [leader, first, second] = network.seats().await;
+    [first, second].into_iter().for_each(|seat| network.set_link(seat, leader, passage));
+    eventually("another leader", async || (network.seats().await[0] != leader).then_some(())).await;
+    let client = &network.clients[first];
+    let send =
+        async || client.try_call::<B256>("eth_sendRawTransaction", json!([Wallet(0).count(0)])).await.ok();
+    client.included(eventually("a replica to take a transaction", send).await).await;
+}
+
+#[tokio::test]
+async fn a_leader_whose_replies_are_lost_hands_over() {
+    is_replaced_when_calls_to_it_are(Passage::OneWay).await;
+}
+
+/// No call times out, and the followers are stale for most of the time, but not all of it.
+#[tokio::test]
+async fn a_leader_whose_replies_are_late_hands_over() {
+    is_replaced_when_calls_to_it_are(Passage::Slow(Duration::from_millis(1_200))).await;
+}
+
+/// With the other follower down, only a handover can make this one begin a term.
+#[tokio::test]
+async fn a_leader_does_not_hand_over_because_one_follower_cannot_call_it() {
+    let mut network = Network::with_links().await;
+    let [_, _, down] = network.seats().await;
+    network.kill(down);
+    let [leader, first, second] = network.seats().await;
+    let follower = if first == down { second } else { first };
+    network.set_link(follower, leader, Passage::Cut);
+    let term = async || network.clients[follower].metric("term").await.unwrap();
+    let before = term().await;
+    sleep(4 * A_WHILE).await;
+    assert_eq!(term().await, before);
+}
+
 /// Whatever reached its followers would make them put off their election.
 #[tokio::test]
 async fn a_leader_that_hears_nothing_sends_nothing_more_and_is_replaced() {

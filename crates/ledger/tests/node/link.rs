@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::State;
@@ -23,6 +24,8 @@ pub enum Passage {
     Cut,
     /// Calls arrive, and their replies are swallowed.
     OneWay,
+    /// Calls arrive, and their replies are held up for this long.
+    Slow(Duration),
     /// An empty replica can copy this many blocks over this link, as if the callee had written no more.
     BlocksThrough(usize),
     /// Calls that ask for blocks are swallowed.
@@ -85,6 +88,7 @@ async fn pass(
             deliver.await.map(|reply| withhold_blocks(&reply, passage))
         }
         Passage::Open | Passage::BlocksThrough(_) | Passage::NoBlocks | Passage::NoEntries => deliver.await,
+        Passage::Slow(delay) => tokio::join!(deliver, tokio::time::sleep(delay)).0,
         Passage::Cut | Passage::OneWay => {
             if matches!(now, Passage::OneWay) {
                 deliver.await;
