@@ -10,7 +10,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | Bug | What happened | Promises | State |
 |---|---|---|---|
 | [`lone-log-end`](bug-lone-log-end.md) | A lone ledger whose log has lost its end starts, and replaces final blocks. | B1, B15, L1, L11 | Fixed |
-| [`restore-replays-checkpoints`](bug-restore-replays-checkpoints.md) | After a ledger is restored, a stranger can record a lost block's checkpoint, and every operator halts for good. | B2, O5, O10 | Fixed |
+| [`restore-replays-checkpoints`](bug-restore-replays-checkpoints.md) | After a ledger is restored, a stranger can record a lost block's checkpoint, and every operator halts for good. | B2, O5, O10 | Partly fixed |
 | [`index-gap`](bug-index-gap.md) | A ready node serves an index with a hole, and runs a final transaction twice. | B1, L9, L11, L12 | Fixed |
 | [`torn-journal`](bug-torn-journal.md) | After a power cut, a node refuses to start. | L1, L12 | Fixed |
 | [`store-holes`](bug-store-holes.md) | An operator with a damaged page loses values, says `complete`, and never copies them back. | B15, O6 | Fixed |
@@ -220,6 +220,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`nats-paths`](bug-nats-paths.md) | An operator looked for its NATS files in the working folder, and restarted itself for ever without them. |  | Fixed |
 | [`up-discards-settings`](bug-up-discards-settings.md) | `down` and `up` erased edits to `node.toml`, and forgot the network's pace. | D5 | Fixed |
 | [`worker-that-delivers-nothing`](bug-worker-that-delivers-nothing.md) | An operator whose workers only sent heartbeats passed for one that computes. | D4, D6, D10 | Fixed |
+| [`restore-resends-lost-transactions`](bug-restore-resends-lost-transactions.md) | After a ledger is restored, a lost grant can be brought back without its revocation. |  | Open |
 
 ## Reads
 

@@ -1,6 +1,6 @@
 # restore-replays-checkpoints: after a ledger was restored from a backup, one stranger's transaction ended the network
 
-**State:** fixed, provided that whoever restores the ledger writes `blocks.lost`, and does not understate the height
+**State:** partly fixed. It is closed if whoever restores the ledger writes `blocks.lost`, and does not understate the height.
 
 **Found by.** An independent tester of the operator's tools, on 6c8b07e.
 
@@ -27,4 +27,4 @@ no operator halts and the payslips open, also after restarts on the same and on 
 
 **Attack.** An independent tester found that the documented restore holds, with 12 kills during the fill. But in a whole restored folder, and at replicas, `blocks.lost` was ignored and deleted, and the replay worked.
 Such a node now refuses to start and keeps the file, which `a_node_that_cannot_fill_the_lost_heights_refuses_to_start` holds. The tester's scripts for those two were not run again.
-An old whole folder without that file still starts, at a lone node or at all three replicas, since nothing in it shows the loss. ledger.md says what to do instead.
+An old whole folder without that file still starts, at a lone node or at all three replicas, since nothing in it shows the loss. ledger.md says what to do instead, and `an_old_copy_of_a_whole_folder_gets_no_transaction_at_a_height_that_was_lost` is expected to fail.

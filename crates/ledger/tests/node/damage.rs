@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use alloy_consensus::TxEip1559;
-use alloy_primitives::{TxKind, U64, bytes};
+use alloy_primitives::{Bytes, TxKind, U64, bytes};
 use alloy_rpc_types_eth::Block;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -269,6 +269,40 @@ async fn a_restored_log_gets_no_transaction_at_a_height_that_was_lost() {
     assert!(receipt.block_number.unwrap() > reached && !lost.exists());
     ledger.stop().await.unwrap();
     lone.assert_recovers("a restore").await;
+}
+
+/// Makes `raw` final, and then puts the whole folder back as it was. Gives the height that is lost.
+async fn lose(lone: &Lone, raw: Bytes) -> u64 {
+    let (ledger, client) = lone.0.start(20).await;
+    let height = client.included(client.send(raw).await).await.block_number.unwrap();
+    client.reach("finalized", height).await;
+    let reached = client.height("latest").await;
+    ledger.stop().await.unwrap();
+    lone.undo_damage();
+    reached
+}
+
+#[tokio::test]
+#[should_panic(expected = "a lost height is used again")] // Known issue: restore-replays-checkpoints
+async fn an_old_copy_of_a_whole_folder_gets_no_transaction_at_a_height_that_was_lost() {
+    let lone = Lone::new().await;
+    let reached = lose(&lone, Wallet(3).count(0)).await;
+    // Blocks are an hour apart, so the height stands still however slow this test is.
+    let (_ledger, client) = lone.0.start(3_600_000).await;
+    assert!(client.height("latest").await >= reached, "a lost height is used again");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a lost transaction is taken again")] // Known issue: restore-resends-lost-transactions
+async fn nobody_can_bring_back_a_transaction_that_a_restore_lost() {
+    let (lone, raw) = (Lone::new().await, Wallet(3).count(0));
+    let reached = lose(&lone, raw.clone()).await;
+    fs::remove_file(lone.path("blocks.end")).unwrap();
+    fs::remove_dir_all(lone.path("index")).unwrap();
+    fs::write(lone.path("blocks.lost"), (reached + LONG_AGO).to_string()).unwrap();
+    let (_ledger, client) = lone.0.start(20).await;
+    let sent = client.try_call::<Value>("eth_sendRawTransaction", json!([raw])).await;
+    assert!(sent.is_err(), "a lost transaction is taken again");
 }
 
 #[tokio::test]
