@@ -221,6 +221,9 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`up-discards-settings`](bug-up-discards-settings.md) | `down` and `up` erased edits to `node.toml`, and forgot the network's pace. | D5 | Fixed |
 | [`worker-that-delivers-nothing`](bug-worker-that-delivers-nothing.md) | An operator whose workers only sent heartbeats passed for one that computes. | D4, D6, D10 | Fixed |
 | [`restore-resends-lost-transactions`](bug-restore-resends-lost-transactions.md) | After a ledger is restored, a lost grant can be brought back without its revocation. |  | Open |
+| [`pages-give-up-before-finality`](bug-pages-give-up-before-finality.md) | Where finality takes over two minutes, the pages could never open totals or take a first advance. |  | Fixed |
+| [`usual-advance-outlives-the-state`](bug-usual-advance-outlives-the-state.md) | On a slow link, a worker could not draw an amount that they had often drawn before. |  | Fixed |
+| [`earlier-error-hides-rejected-bonuses`](bug-earlier-error-hides-rejected-bonuses.md) | An earlier error on the pay card hid the rejected bonuses that abandoning a run names. |  | Fixed |
 
 ## Reads
 

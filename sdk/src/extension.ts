@@ -46,6 +46,7 @@ import {
   sponsorApp,
 } from './actions/quotas.ts'
 import { type Context, createContext, type VeilConfig } from './context.ts'
+import { untilHeadIsFinal } from './finality.ts'
 import type { HandleStatus } from './gateway/api.ts'
 import { Wait, type WaitOptions } from './gateway/wait.ts'
 
@@ -107,10 +108,14 @@ export function veilActions(config: VeilConfig) {
         action: (context: Context, parameters: P, wait: Wait) => Promise<R>,
       ) =>
       (parameters: P) =>
-        Wait.run(parameters, async (wait) => {
-          await wait.forLedger(context.verified)
-          return action(context, parameters, wait)
-        })
+        Wait.run(
+          parameters,
+          async (wait) => {
+            await wait.forLedger(context.verified)
+            return action(context, parameters, wait)
+          },
+          (signal) => untilHeadIsFinal(context.ledger, signal),
+        )
     return {
       verifyNetwork: () => context.verified(),
       verifyApp: onceVerified(verifyApp),

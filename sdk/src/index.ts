@@ -29,6 +29,7 @@ export {
   getNewestBlock,
   MAX_FORK_BLOCKS,
   type NewestTag,
+  readLasting,
   readNewest,
   untilFound,
 } from './blocks.ts'

@@ -22,8 +22,11 @@ import type { SignedRequest } from './gateway/api.ts'
 import { decryptionDomain } from './network.ts'
 
 export const MAX_REQUEST_HANDLES = 32
-/** Long enough to find the wallet. A request that is in a block by then does not expire. */
-export const LIFETIME_S = 600
+/**
+ * A direct read is answered only if its grant is final by then, so this must outlast any chain's
+ * finality. A request that is in a block by then does not expire. The Rust client has the same.
+ */
+export const LIFETIME_S = 3600
 
 export type Request = { id: Hex; signed: SignedRequest; key: SealingKey }
 

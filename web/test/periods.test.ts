@@ -251,6 +251,23 @@ test('a rejected bonus is named when its run is abandoned', async () => {
   await see(payRun, `The bonus of ${bob}: run ${run} paid the salary alone`)
 })
 
+test('an earlier error does not hide the rejected bonus that abandoning names', async () => {
+  const run = (await read('latestRun')) + 1
+  const { input } = await employer().encryptInput({ app: ann, value: 0n, limbs: 4 })
+  await send('payFromFile', firstBatch(run, [bob, ann], 'hidden').with(4, [input]))
+  const { payRun } = await openCard()
+  const page = payRun.page()
+  await page.evaluate("File.prototype.text = () => Promise.reject(new Error('Unreadable file'))")
+  await upload(payRun, 'pay.csv', '')
+  await see(payRun, 'Unreadable file')
+  page.once('dialog', (dialog) => dialog.accept())
+  await press(payRun, `Abandon run ${run}`)
+  await see(payRun, `Run ${run} was abandoned`)
+  expect(await payRun.innerText()).toContain(
+    `The bonus of ${bob}: run ${run} paid the salary alone`,
+  )
+})
+
 test('a cut file names the rejected bonus of a run that was abandoned unseen', async () => {
   const run = (await read('latestRun')) + 1
   const { input } = await employer().encryptInput({ app: ann, value: 0n, limbs: 4 })

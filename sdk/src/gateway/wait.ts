@@ -8,9 +8,15 @@ export type WaitOptions = {
   /** Called whenever there is something new to wait for. */
   onProgress?: (progress: Progress) => void
   signal?: AbortSignal
-  /** Two minutes by default. Time spent in the wallet does not count. */
+  /**
+   * Time spent in the wallet does not count. By default it is two minutes, and then as long as the
+   * ledger takes to make final what was sent in them.
+   */
   timeoutMs?: number
 }
+
+/** Whether all that is on the ledger now became final. It must end by itself. */
+type Finality = (signal: AbortSignal) => Promise<boolean>
 
 const DEFAULT_TIMEOUT_MS = 120_000
 /** About 25 days. A timer that is set for longer fires at once. */
@@ -23,17 +29,23 @@ export class Wait {
   #reported = ''
   #leftMs: number
   #stopClock = () => {}
-  /** How many prompts of the wallet are open. */
-  #prompts = 0
+  /** How many things the clock stands still for. */
+  #pauses = 0
+  /** To wait for when the time first runs out. */
+  #finality?: Finality
 
-  private constructor(private readonly options: WaitOptions) {
+  private constructor(
+    private readonly options: WaitOptions,
+    finality?: Finality,
+  ) {
+    if (options.timeoutMs === undefined) this.#finality = finality
     this.signal = AbortSignal.any([this.#end.signal, ...(options.signal ? [options.signal] : [])])
     this.#leftMs = Math.min(options.timeoutMs ?? DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS)
   }
 
   /** Whatever `work` leaves running is aborted when it ends. */
-  static async run<T>(options: WaitOptions, work: (wait: Wait) => Promise<T>) {
-    const wait = new Wait(options)
+  static async run<T>(options: WaitOptions, work: (wait: Wait) => Promise<T>, finality?: Finality) {
+    const wait = new Wait(options, finality)
     wait.#startClock()
     try {
       return await work(wait)
@@ -63,23 +75,39 @@ export class Wait {
   }
 
   /** The clock stands still meanwhile. */
-  async forWallet<T>(prompt: Promise<T>): Promise<T> {
-    if (this.#prompts++ === 0) this.#stopClock()
+  forWallet<T>(prompt: Promise<T>): Promise<T> {
+    return this.#pauseFor(prompt)
+  }
+
+  async #pauseFor<T>(work: Promise<T>): Promise<T> {
+    if (this.#pauses++ === 0) this.#stopClock()
     try {
-      return await this.until(prompt)
+      return await this.until(work)
     } finally {
-      if (--this.#prompts === 0 && !this.signal.aborted) this.#startClock()
+      if (--this.#pauses === 0 && !this.signal.aborted) this.#startClock()
     }
   }
 
   #startClock() {
     const startedMs = performance.now()
-    const giveUp = () => this.#end.abort(new WaitTimeoutError(this.#progress))
-    const timer = setTimeout(giveUp, Math.max(this.#leftMs, 0))
+    const timer = setTimeout(() => this.#onTimeUp(), Math.max(this.#leftMs, 0))
     this.#stopClock = () => {
       clearTimeout(timer)
       this.#leftMs -= performance.now() - startedMs
     }
+  }
+
+  #onTimeUp() {
+    const [finality, startedMs] = [this.#finality, performance.now()]
+    this.#finality = undefined
+    if (!finality || this.#progress.stage === 'connecting')
+      return this.#end.abort(new WaitTimeoutError(this.#progress))
+    // Finality may come for many blocks at once, and the nodes answer only then. Where it is quick, they have had their time.
+    const renew = (isFinal: boolean) => {
+      this.#leftMs = isFinal ? Math.min(performance.now() - startedMs, DEFAULT_TIMEOUT_MS) : 0
+    }
+    // It fails only once the wait has ended.
+    this.#pauseFor(finality(this.signal).then(renew)).catch(() => {})
   }
 
   report(progress: Progress) {

@@ -67,7 +67,8 @@ export function PayRunCard({ session, firm, quota }: Props) {
   }
   return (
     <Card title="Pay run" aside={template}>
-      <Failure error={review.error ?? payment.error ?? abandoning.error} />
+      <Failure error={review.error ?? payment.error} />
+      <Failure error={abandoning.error} />
       {payment.result && <Notice tone="good">{payment.result}</Notice>}
       {latest && isUnfinished(latest) && !plan && !payment.result && (
         <Notice tone="warn">

@@ -5,6 +5,7 @@ import {
   getNewestBlock,
   type Handle,
   type NewestTag,
+  readLasting,
   readNewest,
   untilFound,
 } from '@veilpay/sdk'
@@ -17,7 +18,7 @@ import {
   encryptCents,
   finalized,
   included,
-  nextPoll,
+  pausesWhileMoving,
   payrollOf,
   REFUSALS,
   reasonOf,
@@ -36,6 +37,8 @@ export const ADVANCE_STEPS = [
   'Key nodes confirm that it fits your limit',
   'Settle on the ledger',
 ]
+
+const KEYS_AT_ONCE = 32
 
 export type AdvanceStatus = { step: number; detail?: string }
 
@@ -71,17 +74,20 @@ async function unusedKey(session: Session, advance: Advance) {
   const { credit, drawCents, report, signal } = advance
   const intent = { chainId: network.chainId, firm, action: 'advance', cents: drawCents } as const
   const keyOf = await idempotencyKeys(wallet.signMessage, intent)
+  const keyAt = (count: number) => keyOf(count === 0 ? '' : String(count + 1))
   const { read } = payrollOf(session)
+  const finalCount = await countFinalKeys(session, keyAt, signal)
   const stateAt = (tag: NewestTag) =>
     readNewest(ledger, tag, async (at) => {
-      for (let count = 0; ; count++) {
-        const key = keyOf(count === 0 ? '' : String(count + 1))
+      for (let count = finalCount; ; count++) {
+        const key = keyAt(count)
         if (await read.doneAt([address, key], at)) continue
         const [version, headroom] = await read.creditOf([address], at)
         return { key, count, version, headroom }
       }
     })
-  for (; ; await nextPoll()) {
+  const pause = pausesWhileMoving(ledger)
+  for (; ; await pause()) {
     signal.throwIfAborted()
     const { key, count, version, headroom } = await stateAt('latest')
     const taken = advance.confirmedVersion !== credit.version && takenBefore(advance, count)
@@ -94,6 +100,33 @@ async function unusedKey(session: Session, advance: Advance) {
     if (final.count === count && final.version === version && final.headroom === headroom)
       throw new RepeatedAdvanceError(advance, taken)
     report({ step: 0, detail: describeProgress({ stage: 'not_final' }) })
+  }
+}
+
+/**
+ * How many keys in a row are used for good. They are not all read at one block, whose state a ledger
+ * keeps for some seconds only.
+ */
+async function countFinalKeys(
+  session: Session,
+  keyAt: (count: number) => Hex,
+  signal: AbortSignal,
+) {
+  const { address, ledger } = session
+  const { read } = payrollOf(session)
+  for (let count = 0; ; ) {
+    signal.throwIfAborted()
+    const keys = Array.from({ length: Math.min(count + 1, KEYS_AT_ONCE) }, (_, i) =>
+      keyAt(count + i),
+    )
+    const doneAt = await readLasting(
+      ledger,
+      'finalized',
+      (at) => Promise.all(keys.map((key) => read.doneAt([address, key], at))),
+      (blocks) => !blocks.includes(0n),
+    )
+    if (doneAt.includes(0n)) return count + doneAt.indexOf(0n)
+    count += keys.length
   }
 }
 
@@ -163,7 +196,8 @@ async function settle(session: Session, advance: Advance, request: Request): Pro
     if (error instanceof UnknownOutcomeError) throw error
     failure = error
   }
-  for (; ; await nextPoll()) {
+  const pause = pausesWhileMoving(session.ledger)
+  for (; ; await pause().catch(unknown)) {
     signal.throwIfAborted()
     const final = await fateOf(session, advance, request, 'finalized').catch(unknown)
     if (final === 'repeated') throw new Error(REFUSALS.AlreadyDone)

@@ -2,6 +2,7 @@
 
 import {
   getFinalHash,
+  getNewestBlock,
   type Handle,
   type NewestTag,
   readNewest,
@@ -64,6 +65,8 @@ export const checkAmounts = ({ wallet, firm }: Session, inputs: Hex[]) =>
   wallet.checkInputs({ app: firm, limbs: AMOUNT_LIMBS, inputs })
 
 const INCLUSION_TIMEOUT_MS = 60_000
+/** Two minutes or more. A ledger that makes no block in as many polls stands still. */
+const STANDSTILL_POLLS = 240
 
 export const REFUSALS: Record<string, string> = {
   NotEmployer: "Only the firm's employer can do this.",
@@ -134,7 +137,8 @@ async function confirmRefusal({ ledger, firm }: Session, refused: ContractFuncti
       (error) =>
         refusalOf(error) ? refusalOf(error) === refusalOf(refused) : Promise.reject(error),
     )
-  for (; await isRefusedAt('latest'); await nextPoll()) if (await isRefusedAt('finalized')) return
+  const pause = pausesWhileMoving(ledger)
+  for (; await isRefusedAt('latest'); await pause()) if (await isRefusedAt('finalized')) return
   throw new Error('The ledger changed in the meantime. Nothing was sent, so try again.')
 }
 
@@ -165,12 +169,25 @@ export async function included(
 
 export const nextPoll = () => new Promise((resolve) => setTimeout(resolve, POLL_MS / 2))
 
+/** Gives `nextPoll` for one wait for finality. It throws once the ledger stands still. */
+export function pausesWhileMoving(ledger: Session['ledger']) {
+  let [polls, highest] = [0, -1n]
+  return async () => {
+    await nextPoll()
+    if (++polls % STANDSTILL_POLLS !== 0) return
+    const { number } = await getNewestBlock(ledger, 'latest')
+    if (number <= highest) throw new Error('The ledger has stopped making blocks.')
+    highest = number
+  }
+}
+
 /** Waits until a transaction's block is final, wherever a reorganization moves it. */
 export async function finalized(
   { ledger }: Session,
   { transactionHash: hash }: TransactionReceipt,
 ) {
-  for (;;) {
+  const pause = pausesWhileMoving(ledger)
+  for (; ; await pause().catch(unknown)) {
     const receipt = await waitForReceipt(ledger, hash, INCLUSION_TIMEOUT_MS).catch(unknown)
     // A stale backend may give the receipt of an abandoned fork, at a height that is final.
     if (receipt.blockHash === (await getFinalHash(ledger, receipt.blockNumber).catch(unknown))) {
@@ -179,6 +196,5 @@ export async function finalized(
         'The transaction was refused, or ran out of gas. It changed nothing, so try again.',
       )
     }
-    await nextPoll()
   }
 }

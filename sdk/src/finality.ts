@@ -1,0 +1,39 @@
+/** Waiting for finality, which takes seconds on one chain and a quarter of an hour on another. */
+
+import type { Client } from 'viem'
+import { getNewestBlock } from './blocks.ts'
+import { sleep } from './gateway/wait.ts'
+import { LIFETIME_S } from './request.ts'
+
+const POLL_MS = 1000
+/** A ledger that shows no higher block in this many polls stands still. A device that sleeps makes none. */
+const STANDSTILL_POLLS = 120
+
+/**
+ * Whether the block that is the newest now became final. It is false once the ledger stands still, or any
+ * request would have expired. No gateway is asked, so none can make a reader wait longer, or give up sooner.
+ */
+export async function untilHeadIsFinal(ledger: Client, signal: AbortSignal): Promise<boolean> {
+  const heights: { wanted?: bigint; latest: bigint; final: bigint } = { latest: -1n, final: -1n }
+  let [stillPolls, isAsking] = [0, false]
+  const ask = async () => {
+    isAsking = true
+    try {
+      const { number } = await getNewestBlock(ledger, 'latest')
+      heights.wanted ??= number
+      if (number > heights.latest) [heights.latest, stillPolls] = [number, 0]
+      heights.final = (await getNewestBlock(ledger, 'finalized')).number
+    } catch {
+      // A call that fails is as good as one that finds no new block.
+    }
+    isAsking = false
+  }
+  for (let polls = 0; polls * POLL_MS < LIFETIME_S * 1000; polls++) {
+    // Not awaited, since a wallet's transport has no time-out.
+    if (!isAsking) void ask()
+    await sleep(POLL_MS, signal)
+    if (heights.wanted !== undefined && heights.final >= heights.wanted) return true
+    if (++stillPolls >= STANDSTILL_POLLS) break
+  }
+  return false
+}
