@@ -224,6 +224,12 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`pages-give-up-before-finality`](bug-pages-give-up-before-finality.md) | Where finality takes over two minutes, the pages could never open totals or take a first advance. |  | Fixed |
 | [`usual-advance-outlives-the-state`](bug-usual-advance-outlives-the-state.md) | On a slow link, a worker could not draw an amount that they had often drawn before. |  | Fixed |
 | [`earlier-error-hides-rejected-bonuses`](bug-earlier-error-hides-rejected-bonuses.md) | An earlier error on the pay card hid the rejected bonuses that abandoning a run names. |  | Fixed |
+| [`all-withheld-blames-a-change`](bug-all-withheld-blames-a-change.md) | Where all pay is withheld, `advance 0` blamed a change of terms. |  | Fixed |
+| [`grant-denied-to-employer`](bug-grant-denied-to-employer.md) | `grant-auditor` and `grant-tax` told the employer that it may not read its own sums. | C5 | Fixed |
+| [`held-up-opposite`](bug-held-up-opposite.md) | A held-up `dismiss` or `hire --rehire` undid a later command that had said "done". | C1, Y16 | Fixed |
+| [`negative-headroom-named`](bug-negative-headroom-named.md) | A refused advance named a negative amount that could be drawn. |  | Fixed |
+| [`quota-before-final`](bug-quota-before-final.md) | `quota request` exited 0 before the quota was final. | C2 | Fixed |
+| [`rest-promised-in-vain`](bug-rest-promised-in-vain.md) | A stopped `pay` promised that the same command does the rest, and it did not. |  | Fixed |
 
 ## Reads
 

@@ -13,12 +13,20 @@ use veilpay_protocol::{Address, Network};
 
 use crate::{exit::Exit, local::NetworkArg, output::Output, parties};
 
+const FINALITY_POLL: Duration = Duration::from_millis(250);
+
 #[derive(Subcommand)]
 pub enum Command {
     /// Show the quota that pays for a contract or an account, and the prices
     Show(Subject),
     /// Ask the registrar for a quota, on a network whose registrar grants on request
-    Request(Subject),
+    Request {
+        #[command(flatten)]
+        subject: Subject,
+        /// How long to wait for the quota to be final
+        #[arg(long, default_value_t = 120, value_name = "SECONDS")]
+        timeout: u64,
+    },
     /// Agree to pay for a contract's operations from your quota. The contract must name you as its sponsor
     Sponsor {
         /// The contract's address
@@ -97,15 +105,21 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Show(Subject { account, network }) => {
             output.result(&standing(&connect(&network.read()?).await?, account).await?)
         }
-        Command::Request(Subject { account, network }) => {
+        Command::Request { subject: Subject { account, network }, timeout } => {
             let quotas = connect(&network.read()?).await?;
             if let Some(quota) = quotas.paying_for(account).await.map_err(Error::from)? {
                 quotas.request(quota.sponsor).await.map_err(|error| match error {
                     RequestQuotaError::NotOnRequest => Exit::Refused.because(error),
                     RequestQuotaError::Unanswered(_) => Exit::Down.because(error),
                 })?;
+                let finality = async {
+                    while !matches!(quotas.is_final(quota.sponsor).await, Ok(true)) {
+                        tokio::time::sleep(FINALITY_POLL).await;
+                    }
+                };
+                wait_for(finality, timeout, output).await?;
             }
-            output.result(&standing(&quotas, account).await?)
+            output.result(&standing(&quotas, account).await.map_err(Error::after_change)?)
         }
         Command::Sponsor { contract, signer } => {
             let quotas = signer.transact(false, output, |quotas| quotas.sponsor(contract)).await?;
@@ -135,6 +149,12 @@ async fn standing(quotas: &Quotas, account: Address) -> Result<Standing, Error> 
     Ok(Standing { quota, prices })
 }
 
+async fn wait_for<T>(finality: impl Future<Output = T>, timeout_s: u64, output: Output) -> Result<T> {
+    output.progress("Waiting for finality");
+    let unknown = |_| Exit::Unknown.because("the outcome is unknown; `veilpay quota show` will tell");
+    tokio::time::timeout(Duration::from_secs(timeout_s), finality).await.map_err(unknown)
+}
+
 impl Signer {
     /// Returns once the transaction is final.
     async fn transact(
@@ -155,10 +175,7 @@ impl Signer {
         let quotas = connect(&network).await?;
         let sender = parties::connect(&network.ledger, identity).await?;
         let pending = sender.send(tx(&quotas)).await.map_err(Error::from)?;
-        output.progress("Waiting for finality");
-        let unknown = |_| Exit::Unknown.because("the outcome is unknown; `veilpay quota show` will tell");
-        let finalized = tokio::time::timeout(Duration::from_secs(self.timeout), pending.finalized());
-        finalized.await.map_err(unknown)?.map_err(Error::from)?;
+        wait_for(pending.finalized(), self.timeout, output).await?.map_err(Error::from)?;
         Ok(quotas)
     }
 }

@@ -114,6 +114,13 @@ impl Quotas {
         Ok(Quota { sponsor, bucket, available_ms: quota.availableMs })
     }
 
+    /// Whether the account has a bucket, and a final block has the same.
+    pub async fn is_final(&self, sponsor: Address) -> Result<bool, RpcError> {
+        let quota = self.rpc.call(self.executor, &Executor::quotaOfCall { sponsor }, Tag::Finalized).await?;
+        let bucket = Bucket { capacity_ms: quota.capacityMs, refill_ms_per_s: quota.refillMsPerSecond };
+        Ok(bucket.capacity_ms != 0 && bucket == self.of(sponsor).await?.bucket)
+    }
+
     /// Returns once the registrar says that a block gives `sponsor` a quota. One that it has is left as it is.
     pub async fn request(&self, sponsor: Address) -> Result<(), RequestQuotaError> {
         let url = self.registrar_url.as_deref().ok_or(RequestQuotaError::NotOnRequest)?.trim_end_matches('/');

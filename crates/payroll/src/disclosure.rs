@@ -7,11 +7,13 @@ use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_sol_types::{SolCall, SolEvent};
 use futures::future::try_join_all;
 use veilpay_chain::{Tag, Tx};
+use veilpay_client::Error as ClientError;
 use veilpay_protocol::{Handle, Identity, Input, MAX_REQUEST_HANDLES};
 
 use crate::{
     Employer, Error, Firm, Micros, Taxes,
     contract::{Payroll, Payroll::Carries},
+    firm::open_own,
 };
 
 /// A worker's four figures take eight inputs or more, so this many fit Ethereum's cap on a transaction's gas.
@@ -21,11 +23,14 @@ impl Employer {
     /// Lets an auditor read a run's totals as they now stand.
     pub async fn grant_auditor(&self, auditor: Address, run: u32) -> Result<(), Error> {
         let revocations = self.firm().view(Payroll::revocationsOfCall { reader: auditor }).await?;
-        let record = self.firm().view(Payroll::runOfCall { run }).await?;
-        if record.workersPaid == 0 {
-            return Err(Error::EmptyRun);
-        }
-        let carries = self.carries(&[record.handles()]).await?;
+        let open = || async {
+            let record = self.firm().view(Payroll::runOfCall { run }).await?;
+            if record.workersPaid == 0 {
+                return Err(Error::EmptyRun);
+            }
+            self.carries(&[record.handles()]).await
+        };
+        let carries = open_own(self.firm().timeout, open).await?;
         self.transact(Payroll::grantAuditorCall { auditor, revocations, run, carries }).await
     }
 
@@ -58,10 +63,18 @@ impl Employer {
         year: u16,
         workers: &[Address],
     ) -> Result<Tx, Error> {
-        let sums =
-            workers.iter().map(|&account| self.firm().view(Payroll::taxesOfCall { account, year_: year }));
-        let sums: Vec<_> = try_join_all(sums).await?.into_iter().map(|sums| sums.map(Handle)).collect();
-        let carries = self.carries(&sums).await?;
+        let open = || async {
+            let read = |&account| self.firm().view(Payroll::taxesOfCall { account, year_: year });
+            let sums = try_join_all(workers.iter().map(read)).await?;
+            let sums: Vec<_> = sums.into_iter().map(|sums| sums.map(Handle)).collect();
+            let carries = self.carries(&sums).await;
+            if matches!(carries, Err(Error::Client(ClientError::Denied))) {
+                // A pay has replaced the sums that were prepared.
+                self.transact(Payroll::prepareTaxesCall { year_: year, workers: workers.to_vec() }).await?;
+            }
+            carries
+        };
+        let carries = open_own(self.firm().timeout, open).await?;
         let grant = Payroll::grantTaxAuthorityCall {
             authority,
             revocations,

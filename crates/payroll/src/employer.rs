@@ -16,10 +16,10 @@ use std::sync::{
 };
 
 use alloy_primitives::{Address, B256, Bytes, U256};
-use alloy_sol_types::{SolCall, SolEvent};
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use alloy_sol_types::{SolCall, SolError, SolEvent};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use serde::Serialize;
-use veilpay_chain::{Pending, Receipt, SendError, Sender, Tag, Tx, Watcher};
+use veilpay_chain::{Pending, Receipt, Revert, SendError, Sender, Tag, Tx, Watcher};
 use veilpay_client::Client;
 use veilpay_protocol::Identity;
 
@@ -123,7 +123,16 @@ impl Employer {
         self.wait_for_earlier_transactions().await?;
         let records = self.all_records(rows).await?;
         let up_to: Vec<_> = records.iter().map(|it| if it.employed { 0 } else { it.salarySetAt }).collect();
-        self.hire_up_to(rows, &up_to, report).await
+        let outcome = self.hire_up_to(rows, &up_to, report).await?;
+        if outcome.now == 0 {
+            self.void_held_up_transactions().await?;
+            let (_, gone) = self.partition(rows, |accounts| Payroll::areEmployedCall { accounts }).await?;
+            if let Some(row) = gone.first() {
+                let refusal = Payroll::WasDismissed { account: row.worker };
+                return Err(Error::Refused(Revert { data: refusal.abi_encode().into() }));
+            }
+        }
+        Ok(outcome)
     }
 
     /// A dismissed worker is taken back only if its salary was last set by the block that `rehire_up_to` has for its row.
@@ -219,7 +228,12 @@ impl Employer {
             let worker = self.firm.view_final(Payroll::workerOfCall { account }).await?;
             Ok(!worker.employed && !worker.salary.is_zero())
         };
-        self.transact_unless(is_done, Payroll::dismissCall { account }).await.map(drop)
+        let dismiss = || self.transact_unless(is_done, Payroll::dismissCall { account });
+        if dismiss().await? == When::Before {
+            self.void_held_up_transactions().await?;
+            dismiss().await?;
+        }
+        Ok(())
     }
 
     /// Fails while an abandoned run of the old year may have left somebody unpaid, unless it is among `despite_runs`.
@@ -284,6 +298,14 @@ impl Employer {
     /// An interrupted process may have left transactions on their way.
     async fn wait_for_earlier_transactions(&self) -> Result<(), Error> {
         within(self.firm.timeout, self.sender.wait_for_earlier()).await.map(drop)
+    }
+
+    /// For a command that finds nothing to do, although its opposite may be held up on the way to the ledger. This
+    /// uses up the nonces that such a command can have signed, so it has then landed or never will.
+    async fn void_held_up_transactions(&self) -> Result<(), Error> {
+        let fill =
+            |_| async { self.sender.send(Tx::filler(self.identity.address())).await?.finalized().await };
+        within(self.firm.timeout, try_join_all((0..BATCHES_IN_FLIGHT).map(fill))).await.map(drop)
     }
 
     pub(crate) async fn finalized(&self, pending: &Pending) -> Result<Arc<Receipt>, Error> {

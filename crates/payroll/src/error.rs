@@ -125,13 +125,15 @@ pub enum Error {
         "nothing can be drawn until the employer lowers the limit of {limit}: the salary leaves only {net}"
     )]
     LimitNotCovered { limit: Cents, net: Micros },
-    #[error("{asked} is more than the {headroom} that can still be drawn")]
+    #[error("{}", over_limit(*.asked, *.headroom))]
     OverLimit { asked: Cents, headroom: Micros },
     #[error("this account cannot pay for gas; on a local network, `veilpay fund` gives it some")]
     NoGas,
     #[error("{}", if .0.data.is_empty() { NO_REASON.into() } else { format!("the contract refused: {}", explain(.0)) })]
     Refused(Revert),
-    #[error("{0}; some workers may be done, and the same command does the rest")]
+    #[error(
+        "{0}; some workers may be done, and the same command does the rest or says what stands in its way"
+    )]
     Stopped(Box<Error>),
     /// Something was sent, and may yet take effect.
     #[error("the outcome is unknown: {0}. Run the same command again; nothing is done twice")]
@@ -201,6 +203,13 @@ impl From<SendError> for Error {
 /// All of them, since each is somebody's money.
 fn lines(items: &[impl std::fmt::Display]) -> String {
     items.iter().map(|item| format!("\n  {item}")).collect()
+}
+
+fn over_limit(asked: Cents, headroom: Micros) -> String {
+    match headroom < Micros(0) {
+        true => "nothing can be drawn: the limit was lowered below what is drawn already".into(),
+        false => format!("{asked} is more than the {headroom} that can still be drawn"),
+    }
 }
 
 fn how_to_pay_anew(abandoned: &[u32]) -> String {

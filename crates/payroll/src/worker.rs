@@ -103,6 +103,10 @@ impl Worker {
         report(AdvanceStep::OpeningHeadroom);
         let split = |tag| async move {
             let (credit, headroom_cents, unproved) = self.open_credit(tag).await?;
+            // Where all pay is withheld the contract takes no proof, not even for a limit of zero.
+            if unproved.as_ref().is_some_and(|claim| claim.net_rate == 0) {
+                return Err(Error::NoCredit(self.address()));
+            }
             let remainder = u64::try_from(headroom_cents - i128::from(draw.0)).map_err(|_| {
                 Error::OverLimit { asked: draw, headroom: Micros::from_cents(headroom_cents) }
             })?;

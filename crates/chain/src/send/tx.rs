@@ -86,7 +86,7 @@ impl Tx {
     }
 
     /// Does nothing but use up a nonce.
-    pub(super) fn filler(account: Address) -> Self {
+    pub fn filler(account: Address) -> Self {
         Self::transfer(account, U256::ZERO).gas(TRANSFER_GAS)
     }
 

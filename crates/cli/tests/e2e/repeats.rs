@@ -1,7 +1,7 @@
 //! Every command can be run again, whatever became of its first try.
 
 use std::sync::{
-    Arc, OnceLock,
+    Arc, Mutex, OnceLock,
     atomic::{AtomicBool, Ordering::SeqCst},
 };
 
@@ -398,6 +398,121 @@ async fn a_grant_that_is_held_up_does_not_outlive_a_revocation() {
     // Whatever the employer sends next comes after the grant, if that can still land.
     office.run("boss", "payroll year 2028").await.succeeded();
     office.run("auditor", "payroll totals --run 1").await.failed(4, "access list");
+}
+
+/// Lets a held-up transaction go, and says if the worker is employed once it has had its chance.
+async fn is_employed_after(office: &Office, held: Value, account: Address) -> bool {
+    drop(office.net.rpc().request::<B256>("eth_sendRawTransaction", held).await);
+    for year in [2028, 2029] {
+        office.run("boss", &format!("payroll year {year}")).await.succeeded();
+    }
+    let question = Payroll::workerOfCall { account };
+    office.net.rpc().call(office.payroll.parse().unwrap(), &question, Tag::Latest).await.unwrap().employed
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dismissal_that_is_held_up_does_not_outlive_a_rehire() {
+    let (office, worker) = (Office::open().await, Address::with_last_byte(1));
+    office.hire_many(1).await;
+    let held = held_up::<Payroll::dismissCall>(&office, "boss", &format!("payroll dismiss {worker}")).await;
+    assert_eq!(office.run("boss", "payroll hire all.csv --rehire").await.json()["before"], 1);
+    assert!(is_employed_after(&office, held, worker).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_later_batch_of_a_rehire_that_is_held_up_does_not_outlive_a_dismissal() {
+    let office = Office::open().await;
+    office.hire_many(2).await;
+    let workers = [1, 2].map(Address::with_last_byte);
+    for worker in workers {
+        office.run("boss", &format!("payroll dismiss {worker}")).await.succeeded();
+    }
+    let held = Arc::new(Mutex::new(Vec::new()));
+    let hold = held.clone();
+    route(&office, "holding.toml", move |method, params| match method {
+        "eth_sendRawTransaction" => {
+            hold.lock().unwrap().push(params.clone());
+            Handling::Answer(json!(B256::ZERO))
+        }
+        _ => Handling::Forward,
+    })
+    .await;
+    // Either batch may have the later nonce, which is the one that is signed second.
+    let second = async || {
+        let held = held.lock().unwrap();
+        let hires = |params: &Value, worker: Address| {
+            params.to_string().contains(&format!("{:x}{:064x}", worker.into_word(), 0x60))
+        };
+        let other = *workers.iter().find(|&&worker| held.first().is_some_and(|it| !hires(it, worker)))?;
+        Some((held.iter().find(|it| hires(it, other))?.clone(), other))
+    };
+    let (batch, worker) = tokio::select! {
+        ran = run_on(&office, "holding.toml", "boss", "payroll hire all.csv --rehire --batch 1") => panic!("{ran:?}"),
+        sent = eventually("both are sent", second) => sent,
+    };
+    office.run("boss", &format!("payroll dismiss {worker}")).await.succeeded();
+    assert!(!is_employed_after(&office, batch, worker).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_auditors_grant_is_not_denied_for_totals_that_a_reorganization_replaced() {
+    let office = office_with_reorganizations().await;
+    office.hire_many(1).await;
+    let pay = "payroll pay all.csv --run 1";
+    let dropped = held_up::<Payroll::payFromFileCall>(&office, "boss", pay).await;
+    let kept = held_up::<Payroll::payFromFileCall>(&office, "boss", pay).await;
+    let (rpc, control) =
+        (office.net.rpc().clone(), Rpc::new(office.net.plan().control_url().unwrap()).unwrap());
+    let is_first = AtomicBool::new(true);
+    route(&office, "racing.toml", move |_, params| {
+        if !calls::<Payroll::runOfCall>(params) || !is_first.swap(false, SeqCst) {
+            return Handling::Forward;
+        }
+        let read = async || rpc.request::<Value>("eth_call", json!([params[0], "latest"])).await.unwrap();
+        let read_and_replace = async {
+            let empty = read().await;
+            land(&rpc, &dropped).await;
+            let totals = read().await;
+            // On a busy machine the first may be final by now, and stay.
+            control.request::<Value>("ledger_reorg", json!([6, "drop", 1])).await.unwrap();
+            drop(rpc.request::<B256>("eth_sendRawTransaction", kept.clone()).await);
+            eventually("the run is paid", async || (read().await != empty).then_some(())).await;
+            totals
+        };
+        Handling::Answer(block_in_place(|| Handle::current().block_on(read_and_replace)))
+    })
+    .await;
+    let grant = format!("payroll grant-auditor {} --run 1", office.party("auditor"));
+    run_on(&office, "racing.toml", "boss", &grant).await.succeeded();
+    assert_eq!(office.run("auditor", "payroll totals --run 1").await.json()["amounts"]["gross"], "1001.00");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tax_grant_is_not_denied_for_a_pay_that_lands_after_it_was_prepared() {
+    let office = Office::open().await;
+    office.hire_many(1).await;
+    office.run("boss", "payroll pay all.csv --run 1").await.succeeded();
+    let (has_asked, is_paid) = (Arc::new(AtomicBool::new(false)), Arc::new(OnceLock::<()>::new()));
+    let (asked, paid) = (has_asked.clone(), is_paid.clone());
+    route(&office, "slow.toml", move |method, params| {
+        if method != "eth_call" || !calls::<Payroll::taxesOfCall>(params) {
+            return Handling::Forward;
+        }
+        asked.store(true, SeqCst);
+        block_in_place(|| paid.wait());
+        Handling::ForwardAs(json!([params[0], "latest"]))
+    })
+    .await;
+    let pay = async {
+        eventually("the grant is prepared", async || has_asked.load(SeqCst).then_some(())).await;
+        let ran = office.run("boss", "payroll pay all.csv --run 2 --again").await;
+        is_paid.set(()).unwrap();
+        ran.succeeded();
+    };
+    let grant = format!("payroll grant-tax {} all.csv", office.party("taxman"));
+    tokio::join!(run_on(&office, "slow.toml", "boss", &grant), pay).0.succeeded();
+    let taxes = office.run("taxman", &format!("payroll taxes {}", Address::with_last_byte(1))).await;
+    assert!(taxes.succeeded().contains("2002.00"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

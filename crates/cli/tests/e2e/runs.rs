@@ -787,3 +787,17 @@ async fn new_pay_is_not_taken_for_the_rest_of_a_period_that_was_abandoned_twice(
     assert_eq!(rest.json(), json!({ "now": 1, "before": 0, "left_out": 2 }));
     assert_eq!(boss("treasury").await.json()["treasury"], "-4012.00");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rest_that_new_rates_stop_does_not_promise_that_the_same_command_pays_it() {
+    let office = Office::open().await;
+    office.hire_many(3).await;
+    begin_run(&office, 0, "all.csv", 1).await;
+    office.run("boss", "payroll abandon --run 1").await.succeeded();
+    let rest = "payroll pay all.csv --run 2 --rest --batch 1";
+    let rates = "payroll rates --federal 20 --state 5 --social 6.2 --retirement 4";
+    let stopped = overtaken(&office, rest, &[rates]).await;
+    office.run("boss", rest).await.failed(3, "--despite-change");
+    stopped.failed(4, "or says what stands in its way");
+    assert_eq!(office.run("boss", &format!("{rest} --despite-change")).await.json()["now"], 2);
+}

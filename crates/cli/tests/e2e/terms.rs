@@ -317,3 +317,18 @@ async fn a_limit_above_the_net_salary_is_neither_offered_nor_drawn() {
         office.run("ann", command).await.failed(4, "the salary leaves only $263.76");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refused_advance_names_no_negative_amount_that_can_be_drawn() {
+    let (office, ann) = office_with_ann(2000).await;
+    office.run("ann", "advance 500").await.succeeded();
+    office.run("boss", &format!("payroll limit {ann} 100")).await.succeeded();
+    office.run("ann", "advance 1").await.failed(4, "nothing can be drawn: the limit was lowered below");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_advance_where_all_pay_is_withheld_is_not_blamed_on_a_change() {
+    let (office, _) = office_with_ann(0).await;
+    office.run("boss", "payroll rates --federal 100 --state 0 --social 0 --retirement 0").await.succeeded();
+    office.run("ann", "advance 0").await.failed(4, "has no credit");
+}
