@@ -55,5 +55,6 @@ None went on or died of the signal. 469 ended with code 0, and 31 with 1, all of
 Only operators block the signals, and they start no other program. `down`, and Ctrl-C in `up` or `demo`, left nothing running. The two tests that send the signal from inside the restart passed 10 of 10 runs on a crowded machine.
 The tester found one more way to code 1, three times out of three: an operator whose program file had been replaced, as in an upgrade, could not restart itself.
 It now restarts from the program that it is running, and lists of processes then call it `exe`. `an_operator_whose_program_was_replaced_still_starts_again` fails without that.
+Another independent tester ran that case again on 9cce68b, and the operator stayed, three times of three. One whose file was deleted restarted twice more, served a payslip once its store was mended, and ended with 0 on SIGTERM.
 
 **Commits.** 70b265a, 990bd17, 4f3c861.

@@ -27,4 +27,7 @@ Replaced test: `nobody_can_order_a_reorganization_unless_a_control_port_is_asked
 The mutant `replica-asks-only-one` makes the same change to the new code.
 
 **Attack.** An independent tester found a bug that the fix had caused. When two replicas answered at each other's URL for 5 s, the third, which was sound, ended with 3, and no block was sealed until a person started it.
-A wrong seat says only who answers at a URL now, so a replica now always waits for that to pass. `a_replica_that_finds_the_others_at_each_others_urls_waits` fails without that. In the tester's script, run again twice, all three went on sealing. The change is not yet attacked.
+A wrong seat says only who answers at a URL now, so a replica now always waits for that to pass. `a_replica_that_finds_the_others_at_each_others_urls_waits` fails without that. In the tester's script, run again twice, all three went on sealing. The tester confirmed that on d4fa82f, twice.
+
+On 9cce68b it also got 3 for the eight mistakes and 7 on ten restarts of ten. In 31 rounds it stopped one to three replicas, and often brought one back empty, with another chain id, or with a list of four.
+No sound replica ended, and no final block changed. The one with another chain id ended with 3, ten times of ten. The one with a list of four stays up, waiting for the fourth.

@@ -26,5 +26,11 @@ no operator halts and the payslips open, also after restarts on the same and on 
 `a_lone_node_that_may_have_lost_a_block_refuses_to_start_until_the_loss_is_accepted` was replaced by one that also writes `blocks.lost` when it accepts the loss. Its cases and assertions are the same.
 
 **Attack.** An independent tester found that the documented restore holds, with 12 kills during the fill. But in a whole restored folder, and at replicas, `blocks.lost` was ignored and deleted, and the replay worked.
-Such a node now refuses to start and keeps the file, which `a_node_that_cannot_fill_the_lost_heights_refuses_to_start` holds. The tester's scripts for those two were not run again.
+Such a node now refuses to start and keeps the file, which `a_node_that_cannot_fill_the_lost_heights_refuses_to_start` holds. The replay after a new deployment also worked on 9cce68b, which had no salt yet.
+On 8f31f5d the tester ran all of these again once. The folder and the replicas were refused. With `blocks.end` and `index/` deleted the folder was filled, and neither there, nor after the documented restore or a new deployment, did a kept checkpoint halt an operator.
 An old whole folder without that file still starts, at a lone node or at all three replicas, since nothing in it shows the loss. ledger.md says what to do instead, and `an_old_copy_of_a_whole_folder_gets_no_transaction_at_a_height_that_was_lost` is expected to fail.
+
+The tester also found that the lost transactions are valid again. A stranger resent an employer's grant to an auditor and left out its revocation, and the auditor read the totals, twice of twice.
+A deposit with a reference and a pay run that were resent so were not doubled when the employer repeated them. ledger.md now says to repeat every revocation, but nothing enforces that.
+
+It checked the replaced test by reading, and found it as strict: all seven damages and their assertions are unchanged, and the one new line comes after the refusal has been asserted.

@@ -13,4 +13,5 @@
 
 **Test.** `no_margin_takes_an_estimate_that_fits_past_ethereums_cap`, and `web/test/gas.test.ts`. Both failed without the fix.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester ran the first case again on 9cce68b, on anvil with Osaka's rules, for firms of 200 and of 450. The estimate was 13,566,093 for both.
+`payroll revoke` exited 0, and the authority's next read was denied. The pages were not run.

@@ -13,4 +13,5 @@
 
 **Test.** `a_stale_backend_that_knows_of_no_funds_gets_no_transaction_cancelled`, which failed without the fix.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester ran the first case again twice on 9cce68b, with anvil under Osaka's rules. With 40% of calls going to the stale backend, 120 of 120 deposits exited 0, as did all with none going there.
+On the bundled ledger, a second transfer that the first had left unpaid for was still refused, with code 4, in about 5 s.

@@ -18,4 +18,5 @@ A gateway's own `/readyz` still goes by its streams alone, as operating.md says.
 **Test.** `a_gateways_stream_to_a_key_node_that_is_not_ready_does_not_count` in `crates/cli/tests/e2e/status.rs`, "counts no stream of a gateway to a key node that is not ready" in `web/test/units.test.ts`,
 and a case in `deploy/alerts.test.yml` fail without the fix. The tester's script, run again: `status` exits 6 with both faults, and 0 with either alone.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester ran the first case again on 9cce68b. `status` exited 6 with both faults, where the payslip failed, and 0 with either alone, where it opened.
+It [never called a working network down](bug-status-counts-the-wrong-node.md) in 55 calls during faults. The page and the alert were not run.

@@ -24,4 +24,6 @@ An operator at another's URL no longer serves its peers ciphertexts and proofs.
 in `crates/cli/tests/e2e/status.rs` fail with the program as it was, and pass. The tester's script, run again: `status` exits 6 in all three cases and names the wrong nodes, and exits 0 after each repair.
 In the third, the key nodes report 2 streams and their `/readyz` gives 503.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester ran the three cases again on 9cce68b: `status` exited 6 and named the wrong nodes, and 0 after each repair.
+It also ran `status` 55 times on a network that worked, with 4 operators, 4 key nodes, 2 gateways and 3 replicas under pay runs, while one of each kind was killed, frozen or coming back.
+Every call exited 0, and all 65 payslips opened. An earlier such run ended without a result, when its frozen processes got a SIGHUP from outside. No proxy that rewrites headers was tried.
