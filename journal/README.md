@@ -230,6 +230,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`negative-headroom-named`](bug-negative-headroom-named.md) | A refused advance named a negative amount that could be drawn. |  | Fixed |
 | [`quota-before-final`](bug-quota-before-final.md) | `quota request` exited 0 before the quota was final. | C2 | Fixed |
 | [`rest-promised-in-vain`](bug-rest-promised-in-vain.md) | A stopped `pay` promised that the same command does the rest, and it did not. |  | Fixed |
+| [`status-believes-a-stale-head`](bug-status-believes-a-stale-head.md) | One stale backend made `veilpay status` call a healthy network down. |  | Fixed |
 
 ## Reads
 

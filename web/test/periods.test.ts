@@ -4,7 +4,7 @@ import { randomBytes } from 'node:crypto'
 import { readFileSync } from 'node:fs'
 import { veilActions } from '@veilpay/sdk'
 import type { Page } from 'playwright-core'
-import { type Hex, stringToHex, toHex, zeroHash } from 'viem'
+import { encodeFunctionData, type Hex, stringToHex, toHex, zeroHash } from 'viem'
 import { privateKeyToAddress } from 'viem/accounts'
 import { beforeAll, expect, test } from 'vitest'
 import { artifact } from '../../sdk/test/support/localnet.ts'
@@ -389,6 +389,17 @@ test('the correction of a rejected salary counts only once it is final', async (
   await payRun.getByLabel('Start run').waitFor()
   const final = await employer().getBlock({ blockTag: 'finalized' })
   expect(final.number).toBeGreaterThanOrEqual(blockNumber)
+})
+
+test("a review reads a worker's record once, since a block's state is soon gone", async () => {
+  const { payRun, review } = await openCard()
+  const data = encodeFunctionData({ ...firm(), functionName: 'workerOf', args: [bob] })
+  let reads = 0
+  payRun.page().on('request', (request) => {
+    reads += (request.postData() ?? '').split(data).length - 1
+  })
+  await review([bob], 'october')
+  expect(reads).toBe(1)
 })
 
 test('a salary that is rejected while its batch waits is named, and not paid as zero again', async () => {

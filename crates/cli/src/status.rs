@@ -122,8 +122,14 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         let expected = Expected { key_nodes: &ready, ..after(&key_nodes) };
         let mut gateways = Group::ask(1, Peer::gateways(&network), expected).await;
         // The head is read after the nodes have answered, so none can have seen a later block become final.
+        let held = [&operators, &key_nodes, &gateways]
+            .into_iter()
+            .flat_map(|group| &group.nodes)
+            .filter_map(Node::finalized)
+            .max();
         if moving.is_some()
-            && let Some(head) = head_now(&network.ledger).await
+            && let Some(held) = held
+            && let Some(head) = head_reaching(&network.ledger, held).await
         {
             [&mut operators, &mut key_nodes, &mut gateways]
                 .into_iter()
@@ -192,14 +198,22 @@ async fn heights(url: &str, wait: Duration) -> Option<Heights> {
     }
 }
 
-async fn head_now(url: &str) -> Option<u64> {
-    Some(timeout(PATIENCE, Rpc::new(url).ok()?.header(Tag::Latest)).await.ok()?.ok()?.number)
+/// The highest head that is heard. A low one may be a stale backend's, so it asks on for a while.
+async fn head_reaching(url: &str, wanted: u64) -> Option<u64> {
+    let (rpc, deadline, mut head) = (Rpc::new(url).ok()?, Instant::now() + CATCH_UP, 0);
+    loop {
+        head = head.max(timeout(PATIENCE, rpc.header(Tag::Latest)).await.ok()?.ok()?.number);
+        if head >= wanted || Instant::now() >= deadline {
+            return Some(head);
+        }
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 impl Group {
     fn discount_above(&mut self, head: u64) {
         for node in &mut self.nodes {
-            if node.status.as_ref().is_some_and(|status| status["finalized"].as_u64() > Some(head)) {
+            if node.finalized() > Some(head) {
                 self.ready -= usize::from(node.state == State::Ready);
                 node.state = State::Ahead;
             }
@@ -215,6 +229,10 @@ impl Group {
 impl Node {
     fn new(url: &str, state: State) -> Self {
         Self { url: url.into(), state, status: None, found: None, unreached: Vec::new() }
+    }
+
+    fn finalized(&self) -> Option<u64> {
+        self.status.as_ref()?["finalized"].as_u64()
     }
 
     async fn ask(peer: &Peer, expected: Expected<'_>) -> Self {
