@@ -11,7 +11,7 @@ That run named the salary. But from then on both clients paid $0 and reported su
 **Fix.** The page waits until the salaries of a file's workers are final, and checks those.
 Verifying every salary in every run would need no trust, and was rejected: it reads one old block for each day on which anyone was hired, and on other chains each takes hundreds of headers to find.
 
-**Cost.** A pay file that is chosen just after a hire or a change of salary waits for that to be final. The page reads each worker's record twice.
+**Cost.** A pay file that is chosen just after a hire or a change of salary waits for that to be final.
 
 **Test.** "the correction of a rejected salary counts only once it is final", in `web/test/periods.test.ts`. It failed without the fix.
 

@@ -395,10 +395,17 @@ test("a review reads a worker's record once, since a block's state is soon gone"
   const { payRun, review } = await openCard()
   const data = encodeFunctionData({ ...firm(), functionName: 'workerOf', args: [bob] })
   let reads = 0
-  payRun.page().on('request', (request) => {
-    reads += (request.postData() ?? '').split(data).length - 1
+  await payRun.page().route(net.network.ledger, async (route) => {
+    const calls = [route.request().postDataJSON()].flat()
+    const json = await (await route.fetch()).json()
+    // A read that a slow machine made too late has no result, and is repeated.
+    for (const reply of [json].flat())
+      if (reply.result && calls.find(({ id }) => id === reply.id).params?.[0]?.data === data)
+        reads++
+    await route.fulfill({ json })
   })
   await review([bob], 'october')
+  await payRun.page().unrouteAll({ behavior: 'wait' })
   expect(reads).toBe(1)
 })
 

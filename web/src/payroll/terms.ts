@@ -157,15 +157,12 @@ export async function salaryCheck(session: Session, tip: BlockId) {
   return { rejected, paidAsZero }
 }
 
-/** Waits for a final block in which these workers have their newest salaries. */
+/** Waits until these workers' salaries are final. A final block's state is kept too briefly to read. */
 async function settledSalaries(session: Session, rows: Row[]) {
   for (; ; await nextPoll()) {
-    const tip = await getNewestBlock(session.ledger, 'finalized')
-    const [records, newest] = await Promise.all([
-      recordsAt(session, rows, { blockHash: tip.hash }),
-      recordsOf(session, rows),
-    ])
-    if (lastSalarySet(newest) <= tip.number) return { tip, records }
+    const { number: final } = await getNewestBlock(session.ledger, 'finalized')
+    const records = await recordsOf(session, rows)
+    if (lastSalarySet(records) <= final) return records
   }
 }
 
@@ -174,8 +171,8 @@ async function settledSalaries(session: Session, rows: Row[]) {
  * Later runs trust this check, so it must not rest on a correction that may yet be dropped.
  */
 export async function rejectedSalaries(session: Session, rows: Row[]): Promise<Problem[]> {
-  const { tip, records } = await settledSalaries(session, rows)
-  const check = await salaryCheck(session, tip)
+  const records = await settledSalaries(session, rows)
+  const check = await salaryCheck(session, await getNewestBlock(session.ledger, 'latest'))
   const salaries = records.map((record) => ({ ...record, worker: record.row.worker }))
   const problems: Problem[] = []
   for (const { row, worker, paidAt, salarySetAt } of await check.rejected(salaries)) {
