@@ -31,3 +31,5 @@ A wrong seat says only who answers at a URL now, so a replica now always waits f
 
 On 9cce68b it also got 3 for the eight mistakes and 7 on ten restarts of ten. In 31 rounds it stopped one to three replicas, and often brought one back empty, with another chain id, or with a list of four.
 No sound replica ended, and no final block changed. The one with another chain id ended with 3, ten times of ten. The one with a list of four stays up, waiting for the fourth.
+
+A second independent tester, on d4fa82f, killed all three and restarted them with two URLs swapped (twice), and with two URLs leading to one seat. None ended, and all sealed again once the URLs were right.

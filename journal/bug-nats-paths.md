@@ -13,4 +13,5 @@
 
 **Test.** `workers::the_servers_token_is_found_beside_the_configuration` and `workers::a_missing_file_for_the_server_is_a_bad_configuration`. Before the fix, both saw the operator restart itself.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester, on d4fa82f. A token beside `node.toml` worked. A missing token, a missing `ca_file` and a malformed credentials file each gave 3.
+An absent server and a name that does not resolve left the operator up and not ready, as they should. A `ca_file` that holds no certificate is not refused at the start. TLS was not tried.

@@ -24,4 +24,8 @@ so the alarms come at once, and a new deployment has new addresses, so old folde
 and `the_same_deployment_on_a_new_ledger_is_another_network` in `parties.rs` fail without the fix. The tester's script, run again with `blocks.lost` written: every node and the registrar exit with 7, and `status` with 6.
 After the new deployment, nodes on the old folders exit with 3.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester, on d4fa82f, found one bug that the fix had caused: [status-believes-a-stale-head](bug-status-believes-a-stale-head.md).
+With a whole old folder put back, `status` exited 6, every role warned, and each ended with 7 once the height was regained. After a new deployment, each refused its old folder with 3.
+No healthy node halted, warned or refused its folder behind a stale backend, through over 100 reorganizations, or when it or the ledger was killed. While one of three replicas at a time was frozen or killed, 1,190 runs of `status` all exited 0.
+`deploy` was killed 11 times, lost its ledger 4 times, raced itself 4 times and ran 14 times amid reorganizations, and each time the network file in the end verified. The loser of a race exits 1 and leaves its contracts unused.
+`up` was run 24 times with a kill, an interrupt, a `down` or a second `up`, and each of the four networks then started and opened its payslip.

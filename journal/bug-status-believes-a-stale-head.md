@@ -13,4 +13,5 @@
 
 **Test.** `a_stale_backend_does_not_make_the_nodes_seem_ahead_of_the_ledger`, which failed without the fix.
 
-**Attack.** Not yet attacked.
+**Attack.** The same tester, on df7f49e: with none, 10% and 30% of calls going to the stopped backend, 120 runs of 120 exited 0. A ledger that had gone back by 16 s still gave 6.
+It found a gap. If the ledger has gone back by less than the 10 s, it regains the height with other blocks while `status` waits. `status` then exits 0 on the nodes' earlier answers, just as they halt with 7 (3 times of 3).

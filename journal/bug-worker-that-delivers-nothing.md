@@ -15,4 +15,7 @@ The probe is not the job that was lost, since one job that no worker can deliver
 
 **Test.** `workers::a_worker_that_delivers_nothing_is_not_counted` has a real operator and server, and a worker that only beats. Before the fix it counted 1 worker, 2 slots and 3 running jobs. The roster's `only_a_delivery_makes_a_worker_count_at_first_and_after_a_missed_deadline` came with the fix. Two old tests of the roster were replaced: in `a_worker_that_beats_but_hangs_loses_its_job_and_gets_no_more` and `no_more_jobs_can_run_than_the_operator_has_slots`, a worker now answers its probe as it joins. Their assertions are the same.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester, on d4fa82f. With only a worker of b897c52, the operator counted none, warned and answered 503, and `status` exited 6.
+Under load, NATS was killed 7 times and frozen twice, a worker was frozen twice and killed once, and the operator was frozen and killed. Both good workers always came back, and all 42 pay runs and payslips succeeded.
+After one quick restart of NATS that lost jobs, both were out for 5.2 s, since the first probe comes only 5 s after a missed deadline. The old suspension was as long, but now `/readyz` answers 503 meanwhile.
+The tester also read the two replaced tests, and found them as strict: limits, times and assertions are the same, and without the answered probe the first could not reach its missed deadline.
