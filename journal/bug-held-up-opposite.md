@@ -12,6 +12,6 @@
 
 **Cost.** A `dismiss` or `hire --rehire` that is already done takes 84,000 gas and a round of finality. A transaction with a later nonce is not voided, such as one that another program signed far ahead. Like any whose outcome is unknown, it may still land.
 
-**Test.** `a_dismissal_that_is_held_up_does_not_outlive_a_rehire` and `a_later_batch_of_a_rehire_that_is_held_up_does_not_outlive_a_dismissal`, in `e2e/repeats.rs`. Both failed before the fix. No test has the held-up transaction win its nonce.
+**Test.** `a_dismissal_that_is_held_up_does_not_outlive_a_rehire` and `a_later_batch_of_a_rehire_that_is_held_up_does_not_outlive_a_dismissal`, in `e2e/repeats.rs`. Both failed before the fix. [Another](bug-rehire-done-over-a-dismissal.md) has the held-up transaction win its nonce.
 
 **Attack.** Not yet attacked.

@@ -126,7 +126,10 @@ impl Employer {
         let outcome = self.hire_up_to(rows, &up_to, report).await?;
         if outcome.now == 0 {
             self.void_held_up_transactions().await?;
-            let (_, gone) = self.partition(rows, |accounts| Payroll::areEmployedCall { accounts }).await?;
+        }
+        if outcome.before > 0 {
+            let employed = self.partition(rows, |accounts| Payroll::areEmployedCall { accounts }).await;
+            let (_, gone) = employed.map_err(Error::after_change)?;
             if let Some(row) = gone.first() {
                 let refusal = Payroll::WasDismissed { account: row.worker };
                 return Err(Error::Refused(Revert { data: refusal.abi_encode().into() }));

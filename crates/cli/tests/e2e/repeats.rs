@@ -420,6 +420,24 @@ async fn a_dismissal_that_is_held_up_does_not_outlive_a_rehire() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_rehire_is_not_done_if_a_held_up_dismissal_overtakes_it() {
+    let (office, [first, second]) = (Office::open().await, [1, 2].map(Address::with_last_byte));
+    office.hire_many(2).await;
+    office.run("boss", &format!("payroll dismiss {second}")).await.succeeded();
+    let held = held_up::<Payroll::dismissCall>(&office, "boss", &format!("payroll dismiss {first}")).await;
+    let (rpc, is_first) = (office.net.rpc().clone(), AtomicBool::new(true));
+    route(&office, "racing.toml", move |method, _| {
+        if method == "eth_sendRawTransaction" && is_first.swap(false, SeqCst) {
+            block_in_place(|| Handle::current().block_on(land(&rpc, &held)));
+        }
+        Handling::Forward
+    })
+    .await;
+    let ran = run_on(&office, "racing.toml", "boss", "payroll hire all.csv --rehire").await;
+    ran.failed(4, "was dismissed meanwhile");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_later_batch_of_a_rehire_that_is_held_up_does_not_outlive_a_dismissal() {
     let office = Office::open().await;
     office.hire_many(2).await;
