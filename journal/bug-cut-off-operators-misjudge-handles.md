@@ -20,4 +20,6 @@ A handle that was never emitted is `undetermined` in the moment between a block'
 The tester's script, run again with seed 59113, gave `agreed` and `undetermined`. Its control without the cut still gave `unknown` and `accepted`. The gateway's own call to the ledger has no test.
 Replaced tests: none. `returning.rs` takes the state out of the new reply, and asserts the same.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester cut three of four operators off the ledger, and one of two gateways too (seed 59710). One of the three also lied: a huge finalized height, a height of zero, `unknown` with a huge height, or junk. It asked again with the fourth paused, and while the links came back.
+In 200 look-ups no dropped operation was `accepted`, and no saved one `unknown`. With no fault, a handle that was never emitted was `undetermined` in 15 look-ups of 150, at blocks of 500 ms.
+The tester read the change to `returning.rs`. It only takes the state out of the reply, and every assertion, limit and timing is the same.

@@ -15,4 +15,7 @@ Verifying every salary in every run would need no trust, and was rejected: it re
 
 **Test.** "the correction of a rejected salary counts only once it is final", in `web/test/periods.test.ts`. It failed without the fix.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester reran the case on d4fa82f, in Chromium on three replicas. The review now outwaits the correction, so it can no longer be dropped, and the later runs paid $1,003 and $1,004.
+With the correction dropped while the review waited, while the pay button waited, or under the command line, the salary was named and nothing was paid. The page shows no sign that its review is waiting.
+Another way to the same $0 with a "done" worked, 2 times of 2. The page began a run on an abandonment that was not final. Before its batch, a reorganization dropped that, a rejected salary was set, and the earlier run was finished. That is `dropped-abandonment-counts-as-checked`.
+The fix had also caused [large-pay-file-outlives-final-state](bug-large-pay-file-outlives-final-state.md).

@@ -13,4 +13,4 @@
 
 **Test.** "a review reads a worker's record once…", in `web/test/periods.test.ts`, which failed without the fix.
 
-**Attack.** Not yet attacked.
+**Attack.** The tester who found it reran the case with the pages of e87a556. On the same link, 500 workers were reviewed 2 times of 2, in 24 and 10 s, as before the bug. A correction that was dropped while the review waited was still not believed.

@@ -33,3 +33,6 @@ On 9cce68b it also got 3 for the eight mistakes and 7 on ten restarts of ten. In
 No sound replica ended, and no final block changed. The one with another chain id ended with 3, ten times of ten. The one with a list of four stays up, waiting for the fourth.
 
 A second independent tester, on d4fa82f, killed all three and restarted them with two URLs swapped (twice), and with two URLs leading to one seat. None ended, and all sealed again once the URLs were right.
+
+A third read the changed tests, and did not run them. The test of the control port wants the same word of the same call, now also among the error's causes. `a_replica_halts_rather_than_join_others_that_lost_its_final_blocks` keeps its assertions and gains one.
+The mutant still applies, and still takes the word of the first replica that answers. None is weaker.

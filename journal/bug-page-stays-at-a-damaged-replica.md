@@ -14,4 +14,5 @@
 
 **Test.** In `sdk/test/transport.test.ts`, four more cases of "an endpoint that is … is called once, and then left", and the two tests of an internal error. All six failed before the fix. In the tester's case every page now shows its payslip, also those that begin at the damaged replica.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester reran the case. All 9 pages showed the payslip, and 3 of them had begun at the damaged replica.
+It then made the employer's endpoint answer in seven bad ways: -32603, -32002, and HTTP 429, 500 or 503 with an error, given for each call or once for a whole batch. Each time the page left after one request and reviewed its file, and in the first case it also paid. Nothing was found.

@@ -16,4 +16,7 @@ The pages' other actions were read for the same mistake, and two had it. "Run 3 
 
 **Test.** Both tests of `web/test/not-final.test.ts`, and one more assertion in "the employer reads a dismissed worker's debt, and closes it" in `web/test/story/workers.ts`. All three failed before the fix. The tester's case now ends with 17 employed, also when the first batch is dropped while the review waits.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester reran the case in Chromium on three replicas: the first batch was final before the review ended, and 17 were employed.
+It also dropped another tab's hire while the review waited, and while the button waited. Each time the page hired those workers itself, and its count was right. A rehire whose dismissal was dropped ended in an error, and not in "Hired".
+A dropped abandonment was never announced: the page waited, and then said that the outcome was unknown. But a pay's review does not wait for it: see [dropped-correction-counts-as-checked](bug-dropped-correction-counts-as-checked.md). Closing a debt was not attacked.
+The tester read the change to `web/test/story/workers.ts`. It adds one assertion, and alters no other, nor any limit or timing.
