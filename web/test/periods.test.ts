@@ -511,3 +511,63 @@ test.each([
   expect(outcome).toContain(`The bonus of ${ann}`)
   expect(outcome).toContain(`The salary of ${ann}`)
 })
+
+test('a rejected salary that another program has paid twice is named before the next pay', async () => {
+  const { input } = await employer().encryptInput({ app: ann, value: 300n, limbs: 4 })
+  await send('setSalary', [await read('termsVersion'), bob, input])
+  const runs = [await begin([bob], 'unchecked-one'), await begin([bob], 'unchecked-two')]
+  const { review } = await openCard()
+  const text = await review([bob], 'checked')
+  expect(text).toContain('The network rejected this salary')
+  for (const { run } of runs) expect(text).toContain(`Run ${run} paid the bonus alone`)
+})
+
+test.each([
+  { period: 'unindexed', lost: 'eth_getTransactionReceipt', answer: { result: null } },
+  { period: 'pruned', lost: 'eth_getLogs', answer: { error: { code: 4444, message: 'pruned' } } },
+  {
+    period: 'damaged',
+    lost: 'eth_getLogs',
+    answer: { error: { code: -32603, message: 'damaged' } },
+  },
+])(
+  '$period history holds up only a salary that was never paid',
+  async ({ period, lost, answer }) => {
+    const set = await send('setSalary', [await read('termsVersion'), bob, noBonus])
+    const names = [set.transactionHash, set.blockHash, toHex(set.blockNumber)]
+    const { payRun, review } = await openCard()
+    await payRun.page().route(net.network.ledger, async (route) => {
+      const calls = [route.request().postDataJSON()].flat()
+      const json = await (await route.fetch()).json()
+      for (const reply of [json].flat()) {
+        const { method, params } = calls.find(({ id }) => id === reply.id)
+        const [what] = params ?? []
+        const name = what?.fromBlock === what?.toBlock && (what?.toBlock ?? what?.blockHash ?? what)
+        if (method === lost && names.includes(name))
+          Object.assign(reply, { result: undefined }, answer)
+      }
+      await route.fulfill({ json })
+    })
+    await payRun.getByLabel('Period').fill(period)
+    await upload(payRun, 'pay.csv', fileOf(bob))
+    await see(payRun, `did not show the salary of ${bob}`)
+
+    const { run } = await begin([bob], `first-${period}`)
+    await review([bob], period)
+    await payRun.getByLabel('Start run').check()
+    await press(payRun, /Encrypt and pay/)
+    const outcome = await payRun.locator('.notice.good, .notice.bad').innerText()
+    await payRun.page().unrouteAll({ behavior: 'wait' })
+    expect(outcome).toContain(`Run ${run + 1} is final`)
+  },
+)
+
+test('a file is reviewed only once the abandonment of the latest run is final', async () => {
+  const final = async () => (await employer().getBlock({ blockTag: 'finalized' })).number
+  const { review } = await openCard()
+  const begun = await begin([ann, bob], 'given-up')
+  await expect.poll(final).toBeGreaterThanOrEqual(begun.blockNumber)
+  const { blockNumber } = await send('abandonRun', [begun.run])
+  await review([bob], 'after')
+  expect(await final()).toBeGreaterThanOrEqual(blockNumber)
+})

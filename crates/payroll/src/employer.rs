@@ -193,7 +193,7 @@ impl Employer {
         let (_, strangers) =
             self.partition(&plan.due, |accounts| Payroll::areEmployedCall { accounts }).await?;
         SheetError::of_all(&strangers, |row| format!("{} does not work for this firm", row.worker))?;
-        let mut salaries = SalaryCheck::new(self).await?;
+        let mut salaries = SalaryCheck::new(self);
         refuse_any(salaries.rejected(&plan.due).await?)?;
         // Whoever sent the earlier batches may not have stayed to see their bonuses rejected.
         let (runs, mut rejections) = ([&plan.other_runs[..], &[plan.run]].concat(), Vec::new());

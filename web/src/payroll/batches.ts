@@ -19,7 +19,7 @@ import type { Row } from './csv.ts'
 import type { PayFile } from './fingerprint.ts'
 import { logsIn, receiptOf } from './logs.ts'
 import { refuseAny, rejectionsOf } from './rejections.ts'
-import { type Roster, recordsOf, rejectedSalaries, salaryCheck, sortWorkers } from './terms.ts'
+import { paidAsZero, type Roster, recordsOf, rejectedSalaries, sortWorkers } from './terms.ts'
 
 /** Hiring or paying a worker takes up to 695,000 gas, and many chains cap a transaction at 16.7 million. */
 const BATCH_SIZE = 15
@@ -277,7 +277,6 @@ async function rejectionsOfRuns(
 ) {
   const { ledger, firm } = session
   const query = { address: firm, abi: payrollAbi, eventName: 'BatchPaid', strict: true } as const
-  const salaries = await salaryCheck(session, tip)
   const rejections: string[] = []
   for (const { run, paidAt } of runs) {
     for (let block = paidAt; block !== 0; ) {
@@ -292,8 +291,8 @@ async function rejectionsOfRuns(
         rejections.push(...(await rejectionsOf(session, await receiptOf(session, batch))))
       }
       const advice = `run ${run} paid the bonus alone, so make up for it`
-      for (const paid of await salaries.paidAsZero(BigInt(block)))
-        if (paid.run === run) rejections.push(`The salary of ${paid.worker}: ${advice}.`)
+      for (const paid of await paidAsZero(session, tip, BigInt(block), (it) => it.run === run))
+        rejections.push(`The salary of ${paid.worker}: ${advice}.`)
       block = batches[0].args.previousPaidAt
     }
   }

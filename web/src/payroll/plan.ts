@@ -65,14 +65,16 @@ async function allRuns(session: Session) {
 
 /**
  * A new run names the latest that was checked, by its number. Until that run is final, a
- * reorganization could give the number to another file.
+ * reorganization could give the number to another file, or drop its abandonment.
  */
 async function settledRuns(session: Session) {
   for (;;) {
-    const { number: final } = await getNewestBlock(session.ledger, 'finalized')
+    const { number, hash: blockHash } = await getNewestBlock(session.ledger, 'finalized')
     const runs = await allRuns(session)
     const [latest] = runs
-    if (!latest || isUnfinished(latest) || latest.paidAt <= final) return runs
+    if (!latest || isUnfinished(latest)) return runs
+    const final = () => untilFound(() => payrollOf(session).read.runOf([latest.run], { blockHash }))
+    if (latest.paidAt <= number && (!latest.isAbandoned || (await final()).isAbandoned)) return runs
     await nextPoll()
   }
 }

@@ -7,22 +7,35 @@ import {
   untilFound,
   type WaitOptions,
 } from '@veilpay/sdk'
-import { type Address, getAbiItem, type Hash, isAddressEqual } from 'viem'
+import {
+  type Address,
+  BlockNotFoundError,
+  getAbiItem,
+  type Hash,
+  isAddressEqual,
+  LimitExceededRpcError,
+  RpcRequestError,
+  TransactionReceiptNotFoundError,
+} from 'viem'
 import { formatCents, formatMicros } from '../format.ts'
 import type { Session } from '../session.ts'
 import { payrollAbi } from './abi.ts'
 import { isSet, nextPoll, payrollOf } from './contract.ts'
 import type { Problem, Row } from './csv.ts'
-import { type Located, logsIn, receiptOf } from './logs.ts'
+import { logsIn } from './logs.ts'
 
-function recordsAt(session: Session, rows: Row[], at: { blockHash: Hash }) {
+function recordsAt<T extends { worker: Address }>(
+  session: Session,
+  rows: T[],
+  at: { blockHash: Hash },
+) {
   const { read } = payrollOf(session)
   return untilFound(() =>
     Promise.all(rows.map(async (row) => ({ row, ...(await read.workerOf([row.worker], at)) }))),
   )
 }
 
-export const recordsOf = (session: Session, rows: Row[]) =>
+export const recordsOf = <T extends { worker: Address }>(session: Session, rows: T[]) =>
   readNewest(session.ledger, 'latest', (at) => recordsAt(session, rows, at))
 
 export type Roster = {
@@ -88,73 +101,122 @@ export async function differences(session: Session, rows: Row[], options: WaitOp
   )
 }
 
-const SALARY_EVENTS = [
+const SET_EVENTS = [
   getAbiItem({ abi: payrollAbi, name: 'Hired' }),
   getAbiItem({ abi: payrollAbi, name: 'SalaryChanged' }),
-  getAbiItem({ abi: payrollAbi, name: 'Paid' }),
 ] as const
-/** A salary that was last paid before these runs is merely looked up once more. */
-const RUNS_CONSULTED = 100n
+const SALARY_EVENTS = [...SET_EVENTS, getAbiItem({ abi: payrollAbi, name: 'Paid' })] as const
 /** A handle stands for its input, so no reorganization changes its verdict. */
 const verdicts = new Map<Hash, boolean>()
 
+type Salary = { worker: Address; salary: Hash; salarySetAt: bigint; paidAt: bigint }
+
+const wasPaid = ({ salarySetAt, paidAt }: Omit<Salary, 'salary'>) => paidAt > salarySetAt
+
+/** Whether the ledger has said that it cannot show something. Silence does not say so. */
+function isLost(error: unknown): boolean {
+  if (error instanceof RpcRequestError)
+    return error.code !== LimitExceededRpcError.code && error.status !== 429
+  return error instanceof BlockNotFoundError || (error instanceof Error && isLost(error.cause))
+}
+
 /**
- * Whoever set a salary may not have stayed to see it rejected, and may have set it between a run's
- * check and its batch. A worker's record names the block that set its salary, and each payment the
- * block that set the one it paid.
+ * Adds the verdicts on salaries that were set in one block. Whatever names a handle is right on any
+ * fork, so the block's hash is not needed. On other chains, finding that takes hundreds of headers.
  */
-export async function salaryCheck(session: Session, tip: BlockId) {
-  const { firm, ledger, wallet } = session
-  const [, runs] = await untilFound(() =>
-    payrollOf(session).read.recentRuns([RUNS_CONSULTED], { blockHash: tip.hash }),
-  )
-  const logsOf = (blocks: bigint[]) =>
-    logsIn(session, tip, blocks, (at) =>
+async function judge({ firm, ledger, wallet }: Session, block: bigint, salaries: Salary[]) {
+  const handles = salaries.map(({ salary }) => salary)
+  const query = { address: firm, events: SET_EVENTS, strict: true } as const
+  const sets = await ledger.getLogs({ ...query, fromBlock: block, toBlock: block })
+  const wanted = sets.filter(({ args }) => handles.includes(args.salary))
+  for (const hash of new Set(wanted.map(({ transactionHash }) => transactionHash))) {
+    const receipt = await ledger.getTransactionReceipt({ hash }).catch((error) => {
+      if (!(error instanceof TransactionReceiptNotFoundError)) throw error
+      throw new BlockNotFoundError({ blockNumber: block })
+    })
+    // Each input has a log of its own, so this leaves out the limits and the other workers' salaries.
+    const logs = receipt.logs.filter(({ data }) => handles.some((it) => data.includes(it.slice(2))))
+    for (const it of await wallet.judgeInputs({ logs })) verdicts.set(it.handle, it.rejected)
+  }
+  if (!handles.every((it) => verdicts.has(it))) throw new BlockNotFoundError({ blockNumber: block })
+}
+
+/**
+ * Whoever set a salary may not have stayed to see it rejected, and whoever paid it may not have
+ * looked. But a ledger may have lost an old block, and that must not stop every payday from then
+ * on. So a salary that was paid before is passed over if it cannot be read.
+ */
+async function thoseRejected<T extends Salary>(session: Session, salaries: T[]) {
+  const unknown = salaries.filter(({ salary }) => !verdicts.has(salary))
+  const judgeBlock = (block: bigint) => {
+    const ofBlock = unknown.filter(({ salarySetAt }) => salarySetAt === block)
+    return untilFound(() => judge(session, block, ofBlock)).catch((error) => {
+      if (!isLost(error)) throw error
+      const unpaid = ofBlock.find((it) => !wasPaid(it))
+      if (unpaid) throw notShown(unpaid.worker)
+    })
+  }
+  await Promise.all([...new Set(unknown.map(({ salarySetAt }) => salarySetAt))].map(judgeBlock))
+  return salaries.filter(({ salary }) => verdicts.get(salary))
+}
+
+const notShown = (worker: Address) =>
+  new Error(`The ledger did not show the salary of ${worker}. Try again.`)
+
+/**
+ * The payments of a final block whose salaries were rejected, whatever these are by now. A salary
+ * may be set between a run's check and its batch, and each payment names the block that set its own.
+ */
+export async function paidAsZero(
+  session: Session,
+  tip: BlockId,
+  block: bigint,
+  isWanted: (payment: { run: number; worker: Address }) => boolean,
+) {
+  const { firm, ledger } = session
+  const logsOf = (height: bigint) =>
+    logsIn(session, tip, [height], (at) =>
       ledger.getLogs({ address: firm, events: SALARY_EVENTS, strict: true, ...at }),
     )
+  const blocks = new Map([[block, logsOf(block)]])
+  const payments = ((await blocks.get(block)) ?? []).flatMap(({ eventName, args, logIndex }) =>
+    eventName === 'Paid' && isWanted(args)
+      ? { ...args, paidAt: args.previousPaidAt, logIndex }
+      : [],
+  )
 
-  /** Of each worker's last salary in a block, or the last `before` the index of a log. */
-  async function rejected<
-    Salary extends { worker: Address; salarySetAt: bigint; paidAt: bigint; before?: number },
-  >(salaries: Salary[]) {
-    // A run is checked once the one before it has ended, so that pay's check has seen the others.
-    const doubted = salaries.filter(
-      ({ salarySetAt, paidAt }) =>
-        !runs.some(({ paidAt: end }) => salarySetAt <= end && end < paidAt),
+  async function salaryInLogs({ worker, salarySetAt, logIndex }: (typeof payments)[number]) {
+    const logs = blocks.get(salarySetAt) ?? logsOf(salarySetAt)
+    blocks.set(salarySetAt, logs)
+    const before = salarySetAt === block ? logIndex : Infinity
+    const sets = (await logs).flatMap((log) => (log.eventName === 'Paid' ? [] : log))
+    const set = sets.findLast(
+      (it) => it.logIndex < before && isAddressEqual(it.args.worker, worker),
     )
-    const logs = await logsOf(doubted.map(({ salarySetAt }) => salarySetAt))
-    const sets = new Map<string, (Located & { salary: Hash; logIndex: number })[]>()
-    for (const { eventName, args, blockNumber, ...log } of logs) {
-      if (eventName === 'Paid') continue
-      const key = `${args.worker.toLowerCase()} ${blockNumber}`
-      sets.set(key, [...(sets.get(key) ?? []), { ...log, salary: args.salary }])
-    }
-    const found: Salary[] = []
-    for (const salary of doubted) {
-      const { worker, salarySetAt, before = Infinity } = salary
-      const candidates = sets.get(`${worker.toLowerCase()} ${salarySetAt}`)
-      const set = candidates?.findLast(({ logIndex }) => logIndex < before)
-      if (!set) throw new Error(`The ledger did not show the salary of ${worker}. Try again.`)
-      if (!verdicts.has(set.salary)) {
-        const receipt = await receiptOf(session, set)
-        for (const it of await wallet.judgeInputs(receipt)) verdicts.set(it.handle, it.rejected)
-      }
-      if (verdicts.get(set.salary)) found.push(salary)
-    }
-    return found
+    return set?.args.salary
   }
 
-  /** The payments of a block whose salaries were rejected, whatever these are by now. */
-  async function paidAsZero(block: bigint) {
-    const payments = (await logsOf([block])).flatMap(({ eventName, args, logIndex }) => {
-      if (eventName !== 'Paid') return []
-      const before = args.salarySetAt === block ? logIndex : Infinity
-      return { ...args, paidAt: args.previousPaidAt, before }
+  const salaries = (await recordsOf(session, payments)).map(async ({ row: payment, ...record }) => {
+    if (record.salarySetAt === payment.salarySetAt && payment.salarySetAt !== block)
+      return [{ ...payment, salary: record.salary }]
+    const salary = await salaryInLogs(payment).catch((error) => {
+      if (!isLost(error)) throw error
     })
-    return rejected(payments)
-  }
+    if (!salary && !wasPaid(payment)) throw notShown(payment.worker)
+    return salary ? [{ ...payment, salary }] : []
+  })
+  return thoseRejected(session, (await Promise.all(salaries)).flat())
+}
 
-  return { rejected, paidAsZero }
+/** The runs that have paid a rejected salary, newest first, as far back as the ledger shows them. */
+async function runsThatPaid(session: Session, tip: BlockId, salary: Salary): Promise<number[]> {
+  const { worker, salarySetAt, paidAt } = salary
+  if (paidAt < salarySetAt) return []
+  const isOwn = (payment: { worker: Address }) => isAddressEqual(payment.worker, worker)
+  const own = await paidAsZero(session, tip, paidAt, isOwn).catch(() => [])
+  const before = own.find((payment) => payment.paidAt < paidAt)?.paidAt ?? 0n
+  const earlier = await runsThatPaid(session, tip, { ...salary, paidAt: before })
+  return [...own.map(({ run }) => run).reverse(), ...earlier]
 }
 
 /** Waits until these workers' salaries are final. A final block's state is kept too briefly to read. */
@@ -168,20 +230,17 @@ async function settledSalaries(session: Session, rows: Row[]) {
 
 /**
  * Those that these workers have for good. A pay of $0 would use up the worker's place in a run.
- * Later runs trust this check, so it must not rest on a correction that may yet be dropped.
+ * So this must not rest on a correction that may yet be dropped.
  */
 export async function rejectedSalaries(session: Session, rows: Row[]): Promise<Problem[]> {
   const records = await settledSalaries(session, rows)
-  const check = await salaryCheck(session, await getNewestBlock(session.ledger, 'latest'))
   const salaries = records.map((record) => ({ ...record, worker: record.row.worker }))
   const problems: Problem[] = []
-  for (const { row, worker, paidAt, salarySetAt } of await check.rejected(salaries)) {
-    const payments = paidAt < salarySetAt ? [] : await check.paidAsZero(paidAt)
-    const paid = payments
-      .filter((payment) => isAddressEqual(payment.worker, worker))
-      .map(({ run }) => ` Run ${run} paid the bonus alone, so make up for it.`)
+  for (const salary of await thoseRejected(session, salaries)) {
+    const runs = await runsThatPaid(session, await getNewestBlock(session.ledger, 'latest'), salary)
+    const paid = runs.map((run) => ` Run ${run} paid the bonus alone, so make up for it.`)
     const message = `The network rejected this salary, and counts it as $0.00.${paid.join('')} Set it again with \`veilpay payroll salary\`.`
-    problems.push({ line: row.line, message })
+    problems.push({ line: salary.row.line, message })
   }
   return problems
 }

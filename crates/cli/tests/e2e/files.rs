@@ -7,7 +7,7 @@ use std::sync::{
 
 use alloy_primitives::{B256, Bytes, U256, eip191_hash_message, keccak256};
 use alloy_sol_types::SolCall;
-use serde_json::json;
+use serde_json::{Value, json};
 use veilpay_chain::{Sender, Tag, Tx};
 use veilpay_client::Client;
 use veilpay_node::identity_file;
@@ -354,4 +354,88 @@ async fn of_the_salaries_that_are_set_around_a_batch_only_the_one_that_it_paid_c
         assert!(!ran.stderr.contains(&second.to_string()), "{ran:?}");
         ran.failed(4, &format!("the salary of {first}: run 1 paid the bonus alone"));
     }
+}
+
+/// Another program sets the first worker's salary to an amount that the network rejects, and pays it in these runs.
+async fn pay_a_rejected_salary_unchecked(office: &Office, runs: &[u32]) -> Address {
+    office.hire_many(2).await;
+    let (payroll, worker) = (office.payroll.parse().unwrap(), Address::with_last_byte(1));
+    let key = Arc::new(identity_file::read(&office.dir.path().join("boss")).unwrap());
+    let client = Client::connect(office.net.network().clone()).await.unwrap();
+    let sender = Sender::new(office.net.watcher(), key.clone());
+    let send = async |tx| sender.send(tx).await.unwrap().finalized().await.unwrap();
+    let encrypt = async |sender| client.encrypt(100, AMOUNT_LIMBS, payroll, sender).await.unwrap().bytes;
+
+    let version = client.rpc().call(payroll, &Payroll::termsVersionCall {}, Tag::Latest).await.unwrap();
+    let salary = encrypt(worker).await;
+    send(Tx::call(payroll, &Payroll::setSalaryCall { checkedVersion: version, account: worker, salary }))
+        .await;
+    let rows = sheet::bonuses(format!("address,bonus\n{worker},1\n").as_bytes()).unwrap();
+    for &run in runs {
+        let file = FingerprintKey::new(&key, client.network().chain_id, payroll).pay_file(run, &rows);
+        let start = Start { checkedRun: run - 1, period: run, ..Start::default() };
+        send(contract::pay_from_file(payroll, run, file, start, [(worker, encrypt(key.address()).await)]))
+            .await;
+    }
+    worker
+}
+
+/// Writes `forgetful.toml`, whose ledger treats the calls of `lost` about what is final by now as `handling` says.
+async fn forget_the_past(office: &Office, lost: &'static str, handling: fn() -> Handling) {
+    let end = office.net.rpc().header(Tag::Finalized).await.unwrap().number;
+    let filter = json!([{ "address": office.payroll, "fromBlock": "0x0", "toBlock": format!("{end:#x}") }]);
+    let logs: Vec<Value> = office.net.rpc().request("eth_getLogs", filter).await.unwrap();
+    let names = ["blockNumber", "blockHash", "transactionHash"];
+    let past: Vec<_> = logs.iter().flat_map(|log| names.map(|name| log[name].to_string())).collect();
+    route(office, "forgetful.toml", move |method, params| {
+        let is_lost = method == lost && past.iter().any(|name| params.to_string().contains(name));
+        if is_lost { handling() } else { Handling::Forward }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rejected_salary_that_another_program_has_paid_twice_is_named_before_the_next_pay() {
+    let office = Office::open().await;
+    let worker = pay_a_rejected_salary_unchecked(&office, &[1, 2]).await;
+    let ran = office.run("boss", "payroll pay all.csv --run 3 --again").await;
+    for run in [1, 2] {
+        assert!(
+            ran.stderr.contains(&format!("the salary of {worker}: run {run} paid the bonus alone")),
+            "{ran:?}"
+        );
+    }
+    ran.failed(4, &format!("the salary of {worker}: set it again"));
+    assert_eq!(office.run("boss", "payroll show").await.json()["latest_run"], 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_history_holds_up_only_a_salary_that_was_never_paid() {
+    let office = Office::open().await;
+    office.hire_many(2).await;
+    let pay = async |run: u32| {
+        run_on(&office, "forgetful.toml", "boss", &format!("payroll pay all.csv --run {run} --again")).await
+    };
+    forget_the_past(&office, "eth_getTransactionReceipt", || Handling::Answer(Value::Null)).await;
+    assert_ne!(pay(1).await.code, 0);
+    assert_eq!(office.run("boss", "payroll show").await.json()["latest_run"], 0);
+
+    office.run("boss", "payroll pay all.csv --run 1").await.succeeded();
+    pay(2).await.succeeded();
+    forget_the_past(&office, "eth_getLogs", || Handling::Answer(json!([]))).await;
+    pay(3).await.succeeded();
+    forget_the_past(&office, "eth_getLogs", || Handling::Fail(-32603, "the block log is damaged")).await;
+    pay(4).await.succeeded();
+}
+
+// Known issue: salary-in-lost-history
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a rejected salary was paid as zero again")]
+async fn a_rejected_salary_that_was_paid_before_is_named_although_the_ledger_has_lost_its_input() {
+    let office = Office::open().await;
+    let worker = pay_a_rejected_salary_unchecked(&office, &[1]).await;
+    office.write("one.csv", format!("address,bonus\n{worker},2\n"));
+    forget_the_past(&office, "eth_getTransactionReceipt", || Handling::Answer(Value::Null)).await;
+    let ran = run_on(&office, "forgetful.toml", "boss", "payroll pay one.csv --run 2 --again").await;
+    assert_ne!(ran.code, 0, "a rejected salary was paid as zero again");
 }

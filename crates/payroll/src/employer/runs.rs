@@ -297,7 +297,7 @@ impl Employer {
         let is_done = || async { Ok(record().await?.isAbandoned) };
         self.transact_unless(is_done, Payroll::abandonRunCall { run }).await?;
         let rejections = async {
-            let salaries = SalaryCheck::new(self).await?.paid_as_zero(&[run]).await?;
+            let salaries = SalaryCheck::new(self).paid_as_zero(&[run]).await?;
             Ok([self.rejections_of_run(run).await?, salaries].concat())
         };
         refuse_any(rejections.await.map_err(Error::after_change)?)?;

@@ -1,50 +1,72 @@
 //! Finding the salaries that the network rejected, before they are paid as zero and afterwards.
 //!
-//! Whoever set a salary may not have stayed to see it rejected, and may have set it between a run's check and its
-//! batch. A worker's record names the block that set its salary, and each payment the block that set the one it paid.
+//! Whoever set a salary may not have stayed to see it rejected, and whoever paid it may not have looked. So every
+//! salary is verified for every run. A worker's record names the block that set its salary, and each payment the
+//! block that set the one it paid.
 
-use std::collections::{HashMap, hash_map::Entry};
+use std::collections::{BTreeMap, HashMap, hash_map::Entry};
 
-use alloy_primitives::{Address, B256};
+use alloy_primitives::{Address, B256, Log};
 use alloy_sol_types::SolEvent;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Deserialize;
 use serde_json::json;
-use veilpay_chain::RpcError;
+use veilpay_chain::{RpcError, Tag, until_found};
 
-use super::Employer;
+use super::{
+    Employer,
+    terms::{RECORDS_PER_QUERY, REQUESTS_IN_FLIGHT},
+};
 use crate::{
-    Error, Rejection,
+    Error, Firm, Rejection,
     contract::{
-        Payroll::{Hired, Paid, SalaryChanged},
+        Payroll::{self, Hired, Paid, SalaryChanged},
         events,
     },
     rejection::Located,
     sheet::Row,
 };
 
-/// Reads each block, and verifies each transaction, only once.
+#[derive(Clone, Copy)]
+struct Salary {
+    handle: B256,
+    set_at: u64,
+    was_paid: bool,
+}
+
+#[derive(Deserialize)]
+struct Receipt {
+    logs: Vec<Log>,
+}
+
+/// Verifies each salary only once.
 pub(super) struct SalaryCheck<'a> {
     employer: &'a Employer,
-    run_ends: Vec<u64>,
     blocks: HashMap<u64, Vec<Located>>,
-    transactions: HashMap<B256, Vec<Rejection>>,
+    is_rejected: HashMap<B256, bool>,
 }
 
 impl<'a> SalaryCheck<'a> {
-    pub(super) async fn new(employer: &'a Employer) -> Result<Self, Error> {
-        let run_ends = employer.history().await?.iter().map(|(_, run)| run.paidAt.into()).collect();
-        Ok(Self { employer, run_ends, blocks: HashMap::new(), transactions: HashMap::new() })
+    pub(super) fn new(employer: &'a Employer) -> Self {
+        Self { employer, blocks: HashMap::new(), is_rejected: HashMap::new() }
     }
 
     /// Those that these workers have now. A pay of $0 would use up the worker's place in a run.
     pub(super) async fn rejected<T>(&mut self, due: &[Row<T>]) -> Result<Vec<Rejection>, Error> {
+        let records = self.employer.all_records(due).await?;
+        let salaries = records.iter().zip(due).map(|(it, row)| {
+            let (set_at, paid_at) = (it.salarySetAt, it.paidAt);
+            ((row.worker, set_at, paid_at), Salary { handle: it.salary, set_at, was_paid: paid_at > set_at })
+        });
         let mut found = Vec::new();
-        for (&Row { worker, .. }, record) in due.iter().zip(self.employer.all_records(due).await?) {
-            let (set_at, paid_at) = (record.salarySetAt, record.paidAt);
-            if !self.was_checked(set_at, paid_at) && self.is_rejected(worker, set_at, usize::MAX).await? {
-                found.push(Rejection::Salary(worker));
-                if paid_at >= set_at {
-                    found.extend(self.paid_as_zero_in(paid_at, |paid| paid.worker == worker).await?);
-                }
+        for (worker, set_at, mut paid_at) in self.those_rejected(salaries.collect()).await? {
+            found.push(Rejection::Salary(worker));
+            // The salary must be named even if the runs that paid it cannot be.
+            while paid_at >= set_at {
+                let zeros = self.paid_as_zero_in(paid_at, |paid| paid.worker == worker).await;
+                let zeros = zeros.unwrap_or_default();
+                found.extend(zeros.iter().map(paid_salary));
+                paid_at = zeros.iter().map(|it| it.previousPaidAt).find(|&at| at < paid_at).unwrap_or(0);
             }
         }
         Ok(found)
@@ -55,7 +77,9 @@ impl<'a> SalaryCheck<'a> {
         let mut found = Vec::new();
         for &run in runs {
             for (block, _) in self.employer.batches_of_run(run).await? {
-                found.extend(self.paid_as_zero_in(block, |paid| paid.run == run).await?);
+                found.extend(
+                    self.paid_as_zero_in(block, |paid| paid.run == run).await?.iter().map(paid_salary),
+                );
             }
         }
         Ok(found)
@@ -65,39 +89,62 @@ impl<'a> SalaryCheck<'a> {
         &mut self,
         block: u64,
         is_wanted: impl Fn(&Paid) -> bool,
-    ) -> Result<Vec<Rejection>, Error> {
-        let firm = self.employer.firm.address();
+    ) -> Result<Vec<Paid>, Error> {
+        let firm = &self.employer.firm;
         let logs = self.logs_in(block).await?.iter().enumerate();
-        let payments =
-            logs.flat_map(|(index, it)| events::<Paid>(firm, [&it.log]).map(move |paid| (index, paid)));
+        let payments = logs
+            .flat_map(|(index, it)| events::<Paid>(firm.address(), [&it.log]).map(move |paid| (index, paid)));
         let payments: Vec<_> = payments.filter(|(_, paid)| is_wanted(paid)).collect();
-        let mut found = Vec::new();
-        for (index, Paid { run, worker, previousPaidAt: paid_at, salarySetAt: set_at, .. }) in payments {
-            let before = if set_at == block { index } else { usize::MAX };
-            if !self.was_checked(set_at, paid_at) && self.is_rejected(worker, set_at, before).await? {
-                found.push(Rejection::PaidSalary { worker, run });
+        let calls: Vec<_> =
+            payments.iter().map(|(_, it)| Payroll::workerOfCall { account: it.worker }).collect();
+        let mut records = Vec::new();
+        for calls in calls.chunks(RECORDS_PER_QUERY) {
+            records.extend(firm.rpc().call_each(firm.address(), calls, Tag::Finalized).await?);
+        }
+
+        let mut salaries = Vec::new();
+        for ((index, paid), record) in payments.into_iter().zip(records) {
+            let (set_at, was_paid) = (paid.salarySetAt, paid.previousPaidAt > paid.salarySetAt);
+            let handle = if set_at == block {
+                self.last_salary(paid.worker, set_at, index).await
+            } else if set_at == record.salarySetAt {
+                Ok(record.salary)
+            } else {
+                self.last_salary(paid.worker, set_at, usize::MAX).await
+            };
+            match handle {
+                Err(Error::Ledger(error)) if was_paid && is_lost(&error) => {}
+                handle => salaries.push((paid, Salary { handle: handle?, set_at, was_paid })),
             }
         }
-        Ok(found)
+        Ok(self.those_rejected(salaries).await?)
     }
 
-    /// A run is checked once the one before it has ended. So the check for this pay has seen this salary.
-    fn was_checked(&self, set_at: u64, paid_at: u64) -> bool {
-        self.run_ends.iter().any(|end| (set_at..paid_at).contains(end))
+    /// A ledger may have lost an old block, and that must not stop every payday from then on. So a salary that was
+    /// paid before is passed over if it cannot be read.
+    async fn those_rejected<T>(&mut self, salaries: Vec<(T, Salary)>) -> Result<Vec<T>, RpcError> {
+        let mut blocks = BTreeMap::<u64, Vec<Salary>>::new();
+        for (_, salary) in salaries.iter().filter(|(_, it)| !self.is_rejected.contains_key(&it.handle)) {
+            blocks.entry(salary.set_at).or_default().push(*salary);
+        }
+        let firm = &self.employer.firm;
+        let verdicts = stream::iter(blocks).map(|(block, salaries)| async move {
+            match until_found(|| judge(firm, block, &salaries)).await {
+                Err(error) if is_lost(&error) && salaries.iter().all(|it| it.was_paid) => Ok(HashMap::new()),
+                verdicts => verdicts,
+            }
+        });
+        let verdicts: HashMap<_, _> = verdicts.buffer_unordered(REQUESTS_IN_FLIGHT).try_concat().await?;
+        self.is_rejected.extend(verdicts);
+        let rejected = salaries.into_iter().filter(|(_, it)| self.is_rejected.get(&it.handle) == Some(&true));
+        Ok(rejected.map(|(whose, _)| whose).collect())
     }
 
-    /// Of a worker's last salary in a block, among the logs that come `before` an index.
-    async fn is_rejected(&mut self, worker: Address, block: u64, before: usize) -> Result<bool, Error> {
-        let sets_it = |it: &&Located| {
-            it.log.topics()[0] != Paid::SIGNATURE_HASH && it.log.topics()[1] == worker.into_word()
-        };
-        let logs = self.logs_in(block).await?.iter().take(before);
-        let set = logs.rev().find(sets_it).ok_or(RpcError::Missing)?.clone();
-        let rejections = match self.transactions.entry(set.transaction_hash) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(new) => new.insert(self.employer.firm.rejections_of(&set).await?),
-        };
-        Ok(rejections.contains(&Rejection::Salary(worker)))
+    /// A worker's last salary in a block, among the logs that come `before` an index.
+    async fn last_salary(&mut self, worker: Address, block: u64, before: usize) -> Result<B256, Error> {
+        let logs = self.logs_in(block).await?.iter().take(before).rev();
+        let mut sets = logs.filter_map(|it| salary_set(&it.log));
+        Ok(sets.find(|&(whose, _)| whose == worker).ok_or(RpcError::Missing)?.1)
     }
 
     async fn logs_in(&mut self, block: u64) -> Result<&[Located], Error> {
@@ -107,4 +154,48 @@ impl<'a> SalaryCheck<'a> {
             Entry::Vacant(new) => new.insert(self.employer.firm.locate_in(block, json!([kinds])).await?),
         })
     }
+}
+
+/// Whether each of these salaries is rejected. A handle stands for its input, so whatever names it is right on any
+/// fork, and the block's hash is not needed. On other chains, finding that takes hundreds of headers.
+async fn judge(firm: &Firm, block: u64, salaries: &[Salary]) -> Result<HashMap<B256, bool>, RpcError> {
+    let (height, kinds) = (format!("{block:#x}"), [Hired::SIGNATURE_HASH, SalaryChanged::SIGNATURE_HASH]);
+    let filter =
+        json!({ "address": firm.address(), "fromBlock": height, "toBlock": height, "topics": [kinds] });
+    let sets: Vec<Located> = match firm.rpc().request("eth_getLogs", json!([filter])).await {
+        Err(RpcError::Rejected(it)) if it.message.contains("beyond current head") => Err(RpcError::Missing),
+        sets => sets,
+    }?;
+    let is_wanted = |word: &[u8]| salaries.iter().any(|it| it.handle == *word);
+    let sets = sets.iter().filter(|it| salary_set(&it.log).is_some_and(|(_, handle)| is_wanted(&handle.0)));
+    let mut transactions: Vec<_> = sets.map(|it| it.transaction_hash).collect();
+    transactions.dedup();
+
+    let mut verdicts = HashMap::new();
+    for hash in transactions {
+        let Receipt { mut logs } = firm.rpc().request("eth_getTransactionReceipt", json!([hash])).await?;
+        // Each input has a log of its own, so this leaves out the limits and the other workers' salaries.
+        logs.retain(|log| log.data.data.chunks(32).any(is_wanted));
+        verdicts.extend(firm.client.judge_inputs(&logs).await.iter().map(|it| (it.handle.0, it.is_rejected)));
+    }
+    if salaries.iter().all(|it| verdicts.contains_key(&it.handle)) {
+        Ok(verdicts)
+    } else {
+        Err(RpcError::Missing)
+    }
+}
+
+/// Whether the ledger has said that it cannot show something. Silence does not say so, nor does EIP-1474's "limit
+/// exceeded".
+fn is_lost(error: &RpcError) -> bool {
+    matches!(error, RpcError::Missing) || matches!(error, RpcError::Rejected(it) if it.code != -32005)
+}
+
+fn salary_set(log: &Log) -> Option<(Address, B256)> {
+    let hired = Hired::decode_log_data(log).map(|it| (it.worker, it.salary));
+    hired.or_else(|_| SalaryChanged::decode_log_data(log).map(|it| (it.worker, it.salary))).ok()
+}
+
+fn paid_salary(&Paid { worker, run, .. }: &Paid) -> Rejection {
+    Rejection::PaidSalary { worker, run }
 }
