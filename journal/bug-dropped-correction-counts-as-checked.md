@@ -9,7 +9,7 @@ That run named the salary. But from then on both clients paid $0 and reported su
 **Cause.** Later runs trust an earlier pay's check of a salary. The command line checks the final state, but the page checked the newest block.
 
 **Fix.** The page waits until the salaries of a file's workers are final, and checks those.
-Verifying every salary in every run would need no trust, and was rejected: it reads one old block for each day on which anyone was hired, and on other chains each takes hundreds of headers to find.
+Verifying every salary in every run would need no trust, and was rejected: it reads one old block for each day on which anyone was hired, and on other chains each takes hundreds of headers to find. [It is done now](bug-dropped-abandonment-counts-as-checked.md), without those headers.
 
 **Cost.** A pay file that is chosen just after a hire or a change of salary waits for that to be final.
 

@@ -9,7 +9,7 @@
 **Cause.** Both clients looked only before a pay, and took a salary for checked once its worker had been paid after it was set.
 
 **Fix.** Each `Paid` event names the block that set the salary which it paid. Both clients judge that salary when a run is final, confirmed or abandoned, and when a later run pays the rest of its period. They name the worker and the run, as they do for a bonus.
-A salary counts as checked only if a run ended between the block that set it and an earlier pay of its worker, since the check for that pay came later still. So the next run finds it too, and pays nobody until it is set again. A program that pays without any check can still hide a rejected salary from later runs.
+A salary counts as checked only if a run ended between the block that set it and an earlier pay of its worker, since the check for that pay came later still. So the next run finds it too, and pays nobody until it is set again. A program that pays without any check could still hide a rejected salary from later runs. [That inference is gone now](bug-dropped-abandonment-counts-as-checked.md).
 
 Two first fixes judged the salary that a worker has after the run. The review showed that this misses one that was paid as zero and set again since. The state at the batch would tell, but the ledger keeps state for only 8 final blocks. A search of the logs could span months, and a stranger could make it too dear.
 
