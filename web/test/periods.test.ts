@@ -68,6 +68,25 @@ beforeAll(async () => {
   noBonus = (await employer().encryptInput({ app, value: 0n, limbs: 4 })).input
 })
 
+// First, since an abandoned run gives a review other reasons to read the record.
+test("a review reads a worker's record once, since a block's state is soon gone", async () => {
+  const { payRun, review } = await openCard()
+  const data = encodeFunctionData({ ...firm(), functionName: 'workerOf', args: [bob] })
+  let reads = 0
+  await payRun.page().route(net.network.ledger, async (route) => {
+    const calls = [route.request().postDataJSON()].flat()
+    const json = await (await route.fetch()).json()
+    // A read that a slow machine made too late has no result, and is repeated.
+    for (const reply of [json].flat())
+      if (reply.result && calls.find(({ id }) => id === reply.id).params?.[0]?.data === data)
+        reads++
+    await route.fulfill({ json })
+  })
+  await review([bob], 'october')
+  await payRun.page().unrouteAll({ behavior: 'wait' })
+  expect(reads).toBe(1)
+})
+
 test('a file is reviewed only once the latest run is final', async () => {
   const { review } = await openCard()
   const { blockNumber } = await begin([ann])
@@ -389,24 +408,6 @@ test('the correction of a rejected salary counts only once it is final', async (
   await payRun.getByLabel('Start run').waitFor()
   const final = await employer().getBlock({ blockTag: 'finalized' })
   expect(final.number).toBeGreaterThanOrEqual(blockNumber)
-})
-
-test("a review reads a worker's record once, since a block's state is soon gone", async () => {
-  const { payRun, review } = await openCard()
-  const data = encodeFunctionData({ ...firm(), functionName: 'workerOf', args: [bob] })
-  let reads = 0
-  await payRun.page().route(net.network.ledger, async (route) => {
-    const calls = [route.request().postDataJSON()].flat()
-    const json = await (await route.fetch()).json()
-    // A read that a slow machine made too late has no result, and is repeated.
-    for (const reply of [json].flat())
-      if (reply.result && calls.find(({ id }) => id === reply.id).params?.[0]?.data === data)
-        reads++
-    await route.fulfill({ json })
-  })
-  await review([bob], 'october')
-  await payRun.page().unrouteAll({ behavior: 'wait' })
-  expect(reads).toBe(1)
 })
 
 test('a salary that is rejected while its batch waits is named, and not paid as zero again', async () => {
