@@ -19,4 +19,9 @@ The tester's script passes with replies lost, with replies late by 0.7, 1.6 and 
 The term did not change in 30 s with one follower's replies lost, with 300 callers and all three replicas on one core, or with every link slowed by 0.35 or 0.6 s.
 On those slow links followers were stale at times (0.35 s) or at both looks (0.6 s, as without the fix). No choice of leader helps there.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester reran the script at df7f49e, and it passed with replies lost, replies late and calls lost. Further runs had transfers under way, and compared every replica's blocks afterwards.
+- The leader handed over once, in 4 to 6.2 s, with TLS, with five replicas, and with one of the five dead or unable to call out. A fault that followed each new leader caused 15 handovers, with at most 0.12 s between blocks.
+- No block was lost or replaced, and no leader handed over without a fault. A minute of kills, cuts, lost disks and reorganizations passed too.
+- A handover can take far longer than 5 s when a round trip outlasts the block interval: 8 to 22 s, with round trips of 0.2 to 0.4 s and blocks every 0.05 to 0.2 s. The likely cause is that a follower then seldom has the whole log.
+- A port that fails only at times can keep its leader. With 30% of replies lost, or all for 2.5 s in every 4, both followers were stale at 34% and 45% of looks. With 60% lost, one run handed over after 26 s, and one not in 60 s. Blocks went on.
+- It found an older bug. Over TLS, a connection that a proxy has silently dropped is used again and again. When all were dropped, no block came in the 115 s watched, while plain HTTP recovered within 3 s.
