@@ -7,9 +7,9 @@
 
 **Cause.** `status` read the head once more after the nodes had answered, and believed that one answer.
 
-**Fix.** It goes on asking until a head covers what the nodes hold final, for as long as it gives a node to catch up.
+**Fix.** It asks up to 20 times, until a head covers what the nodes hold final. At first it asked for 10 s, which [caused another bug](bug-status-outwaits-a-short-rollback.md).
 
-**Cost.** When the ledger has really gone back, `status` takes 10 s longer.
+**Cost.** When the ledger has really gone back, `status` makes 19 more calls.
 
 **Test.** `a_stale_backend_does_not_make_the_nodes_seem_ahead_of_the_ledger`, which failed without the fix.
 

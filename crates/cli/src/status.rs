@@ -198,16 +198,18 @@ async fn heights(url: &str, wait: Duration) -> Option<Heights> {
     }
 }
 
-/// The highest head that is heard. A low one may be a stale backend's, so it asks on for a while.
+/// The highest head that is heard. A low one may be a stale backend's, so it asks again. It does not pause, which
+/// would let a chain that has gone back grow as high.
 async fn head_reaching(url: &str, wanted: u64) -> Option<u64> {
-    let (rpc, deadline, mut head) = (Rpc::new(url).ok()?, Instant::now() + CATCH_UP, 0);
-    loop {
+    const ASKS: usize = 20;
+    let (rpc, mut head) = (Rpc::new(url).ok()?, 0);
+    for _ in 0..ASKS {
         head = head.max(timeout(PATIENCE, rpc.header(Tag::Latest)).await.ok()?.ok()?.number);
-        if head >= wanted || Instant::now() >= deadline {
-            return Some(head);
+        if head >= wanted {
+            break;
         }
-        sleep(POLL_INTERVAL).await;
     }
+    Some(head)
 }
 
 impl Group {
