@@ -236,6 +236,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`large-pay-file-outlives-final-state`](bug-large-pay-file-outlives-final-state.md) | On a slow link, the page could not review a pay for 500 workers. |  | Fixed |
 | [`rehire-done-over-a-dismissal`](bug-rehire-done-over-a-dismissal.md) | `hire --rehire` said "done before" of a worker whom a held-up dismissal had just removed. |  | Fixed |
 | [`status-outwaits-a-short-rollback`](bug-status-outwaits-a-short-rollback.md) | `veilpay status` waited until a ledger that had gone back was as high again, and passed. |  | Fixed |
+| [`tls-replicas-keep-dead-connections`](bug-tls-replicas-keep-dead-connections.md) | Over TLS, connections that went silent stopped the ledger for good. | L4 | Fixed |
 
 ## Reads
 

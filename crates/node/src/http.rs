@@ -8,9 +8,16 @@ use reqwest::{Client, ClientBuilder, Response, redirect};
 use crate::{PeerError, tls};
 
 /// A builder with TLS set up. It follows no redirect, since the servers that it calls are not trusted.
+///
+/// It speaks HTTP/1.1 with TLS as without, so a call that times out takes its connection with it. With HTTP/2
+/// only the stream would end, and a connection that has silently died would be used for ever.
 pub fn builder() -> ClientBuilder {
+    builder_offering(vec![b"http/1.1".to_vec()])
+}
+
+fn builder_offering(protocols: Vec<Vec<u8>>) -> ClientBuilder {
     let mut tls = (*tls::client_config()).clone();
-    tls.alpn_protocols = tls::application_protocols();
+    tls.alpn_protocols = protocols;
     Client::builder()
         .tls_backend_preconfigured(tls)
         .no_proxy()
@@ -29,7 +36,7 @@ pub fn client() -> Client {
 /// A client that carries all its requests to a server on one HTTP/2 connection, as suits calls that wait.
 /// Pings find a connection that has silently died, which would otherwise swallow every later request.
 pub fn multiplexed_client() -> Client {
-    builder()
+    builder_offering(tls::application_protocols())
         .http2_prior_knowledge()
         .http2_initial_stream_window_size(4 << 20)
         .http2_initial_connection_window_size(16 << 20)
