@@ -14,4 +14,5 @@
 
 **Test.** `an_auditors_grant_is_not_denied_for_totals_that_a_reorganization_replaced` and `a_tax_grant_is_not_denied_for_a_pay_that_lands_after_it_was_prepared`, in `e2e/repeats.rs`. Both failed before the fix.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester raced six tax grants and four auditor's grants against pay runs, on real processes. None was denied. Six succeeded, and the reader saw the right sums. The contract refused four tax grants, and said that a payment had changed the figures.
+A tax grant for a year or a worker without pay is refused and sends nothing. No reorganization was tried, and no race was forced to the moment of the denial.

@@ -14,4 +14,6 @@
 
 **Test.** `a_dismissal_that_is_held_up_does_not_outlive_a_rehire` and `a_later_batch_of_a_rehire_that_is_held_up_does_not_outlive_a_dismissal`, in `e2e/repeats.rs`. Both failed before the fix. [Another](bug-rehire-done-over-a-dismissal.md) has the held-up transaction win its nonce.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester held up transactions in a proxy, on real processes. A dismissal and all four batches of a rehire were voided. Where the held-up transaction won its nonce, `dismiss` dismissed and `hire --rehire` exited 4.
+In three pay runs of eight batches, the empty transfers of two commands beside them disturbed nothing, and the treasury was right.
+One hole was found, 3 times of 3: [rehire-done-over-a-dismissal](bug-rehire-done-over-a-dismissal.md). A plain `hire`, which never takes a worker back, voids nothing: a held-up dismissal still landed after it. No older test was changed by the fix.

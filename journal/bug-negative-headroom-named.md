@@ -14,4 +14,4 @@
 
 **Test.** `a_refused_advance_names_no_negative_amount_that_can_be_drawn` in `e2e/terms.rs`, which failed before the fix.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester lowered the limit to what was drawn, to a cent less, and to $400 less, and then spread the debt over several pays. Each refusal was true and named no negative amount. A repeat of the old advance said that $0.00 can be drawn.

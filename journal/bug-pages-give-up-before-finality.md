@@ -16,4 +16,7 @@ The pages' waits for a transaction, a refusal or an advance to be final end once
 
 **Test.** `sdk/test/finality.test.ts`, and in `web/test/long-waits.test.ts`: "a page says that the outcome is unknown once the ledger stands still". Both turn the clock over a made-up ledger. No real chain with Ethereum's finality was run, so the expiry was not seen to fail a read.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester ran the pages in Chromium, on anvil with 64 blocks to finality. When the chain stopped, an auditor's read, a requested advance and one whose settlement was in a block gave up after 235 to 247 s. Both advances said that the outcome was unknown.
+Once it went on, the first worker pressed again, and the second's settlement became final. Each had drawn once.
+With finality after 620 s, longer than a request used to last, the auditor's totals opened after 631 s. A first advance outlasted one such finality, and succeeded once the chain was sped up. A silent gateway and the limit of an hour were not tried.
+By reading, a page's wait for its transaction has no end while blocks come and none becomes final. No older test was changed by the fix.

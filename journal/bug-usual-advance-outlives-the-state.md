@@ -14,4 +14,6 @@
 
 **Test.** In `web/test/long-waits.test.ts`: "an amount that was drawn 40 times is offered again", and the same for 520.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester drew $10 forty times on the page, in Chromium, on three replicas with blocks of 150 ms. With round trips of 250 ms it then offered "Take another" after 4 s, with the right count.
+Nothing was drawn twice by two tabs that confirmed at once, after a lost reply of the wallet, or when a reorganization dropped the settlement. Each count on the page was that of the ledger's settlements, and included the command line's.
+More than 40 repeats and a stale backend were not tried. No older test was changed by the fix.
