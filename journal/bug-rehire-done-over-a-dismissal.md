@@ -13,4 +13,4 @@
 
 **Test.** `a_rehire_is_not_done_if_a_held_up_dismissal_overtakes_it`, which failed without the fix.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester ran the case again on real processes. It exited 4 and named the worker, 3 times of 3. A rehire that nothing overtook still exited 0, also beside a pay run.
