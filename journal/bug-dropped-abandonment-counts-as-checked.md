@@ -25,4 +25,9 @@ With 200 blocks, the command took 2.9 s where it had taken 2.0. A block that the
 **Test.** In `web/test/periods.test.ts`: "a file is reviewed only once the abandonment of the latest run is final" and "a rejected salary that another program has paid twice is named before the next pay". `e2e/files.rs` has the second for the command line. All three failed without the fix. `lost_history_holds_up_only_a_salary_that_was_never_paid`, and its like for the page, hold that payday goes on.
 The tester's script ran again. The review waited, so the abandonment could no longer be dropped, and both clients refused run 3. With the old page it was dropped, and the new command line still refused run 3.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester attacked 0d7c361, on real processes and in Chromium, and found two ways past it. Both need a ledger that has lost nothing to be taken for one that has.
+- **A stale backend.** A block's logs and all its receipts were repeated as one read. With 15 salaries set in one block, and a quarter of the calls at a stale anvil, the command line paid a rejected salary as $0 again and exited 0, 3 times of 3. The page's review missed it once in 3. Honest salaries that had not been paid yet stopped payday, in 4 commands of 4 and 3 reviews of 3. In 15 blocks, they did not.
+- **A refused read.** HTTP 429 with a code other than -32005, a time-out with a code, or an internal error had the same effect on the command line, after two refused reads. So had the time-out on the page.
+
+Both clients still named a rejected salary with each of three replicas paused in turn, beside 7 MiB of a stranger's logs, and when two workers had one input. The command line paid honest salaries under the first two, and the page under the second. The command line paid 500 workers, and 200 whose salaries were each set by itself.
+With round trips of 150 ms and 1,600 kbit/s, the page's first review of 500 took 19 s, and 10 s before the fix. With 300 ms and 750 kbit/s it had not ended after 140 s, with the fix or without. A damaged replica was not tried.

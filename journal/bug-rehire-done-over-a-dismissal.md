@@ -14,3 +14,4 @@
 **Test.** `a_rehire_is_not_done_if_a_held_up_dismissal_overtakes_it`, which failed without the fix.
 
 **Attack.** An independent tester ran the case again on real processes. It exited 4 and named the worker, 3 times of 3. A rehire that nothing overtook still exited 0, also beside a pay run.
+A second tester saw the same, 3 times of 3. The command also exited 4 when it had nobody to take back, and running it again then hired the worker.
