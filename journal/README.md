@@ -237,6 +237,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`rehire-done-over-a-dismissal`](bug-rehire-done-over-a-dismissal.md) | `hire --rehire` said "done before" of a worker whom a held-up dismissal had just removed. |  | Fixed |
 | [`status-outwaits-a-short-rollback`](bug-status-outwaits-a-short-rollback.md) | `veilpay status` waited until a ledger that had gone back was as high again, and passed. |  | Fixed |
 | [`tls-replicas-keep-dead-connections`](bug-tls-replicas-keep-dead-connections.md) | Over TLS, connections that went silent stopped the ledger for good. | L4 | Fixed |
+| [`rate-limit-counts-as-lost-history`](bug-rate-limit-counts-as-lost-history.md) | Two refused reads let a rejected salary be paid as $0 with a "done". |  | Fixed |
 
 ## Reads
 

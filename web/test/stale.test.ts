@@ -166,9 +166,10 @@ test.each([
   const [backend, settledAt] = [{ finalized: 100n, isForked: false }, 103n]
   const ledger = ledgerOf((call: Json) => {
     if (call.method !== 'eth_call') return answer(backend, call, true)
-    const [{ data }, { blockHash }] = call.params
+    const [{ data }, at] = call.params
+    const block = at.blockHash ? BigInt(at.blockHash) : heightOf(backend, at)
     const isDropped = fate === 'is dropped' && backend.finalized > 100n
-    const isSettled = BigInt(blockHash) >= settledAt && !isDropped
+    const isSettled = block >= settledAt && !isDropped
     const isCredit = data.startsWith(toFunctionSelector('creditOf(address)'))
     const isReplaced = fate.startsWith('gives way') && backend.finalized > 100n
     const headroom = isReplaced ? pad('0x07') : zeroHash

@@ -428,6 +428,17 @@ async fn lost_history_holds_up_only_a_salary_that_was_never_paid() {
     pay(4).await.succeeded();
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_that_is_refused_for_now_is_not_taken_for_lost_history() {
+    let office = Office::open().await;
+    let worker = pay_a_rejected_salary_unchecked(&office, &[1]).await;
+    office.write("one.csv", format!("address,bonus\n{worker},2\n"));
+    forget_the_past(&office, "eth_getTransactionReceipt", || Handling::Fail(-32007, "slow down")).await;
+    run_on(&office, "forgetful.toml", "boss", "payroll pay one.csv --run 2 --again")
+        .await
+        .failed(6, "slow down");
+}
+
 // Known issue: salary-in-lost-history
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "a rejected salary was paid as zero again")]

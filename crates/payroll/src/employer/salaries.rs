@@ -185,10 +185,10 @@ async fn judge(firm: &Firm, block: u64, salaries: &[Salary]) -> Result<HashMap<B
     }
 }
 
-/// Whether the ledger has said that it cannot show something. Silence does not say so, nor does EIP-1474's "limit
-/// exceeded".
+/// Whether the ledger has said that it no longer has something. Any other failure may pass.
 fn is_lost(error: &RpcError) -> bool {
-    matches!(error, RpcError::Missing) || matches!(error, RpcError::Rejected(it) if it.code != -32005)
+    matches!(error, RpcError::Missing)
+        || matches!(error, RpcError::Rejected(it) if it.says(&["corrupt", "damaged", "pruned"]))
 }
 
 fn salary_set(log: &Log) -> Option<(Address, B256)> {

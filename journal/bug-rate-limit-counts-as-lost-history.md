@@ -1,0 +1,16 @@
+# rate-limit-counts-as-lost-history: two refused reads let a rejected salary be paid as $0 with a "done"
+**State:** fixed
+
+**Found by.** An independent tester of the fix of [dropped-abandonment-counts-as-checked](bug-dropped-abandonment-counts-as-checked.md), which had left this gap.
+
+**How it showed.** A provider answered the read of a salary's receipt with a rate limit, or a time-out. The salary had been rejected, and paid before. `pay` paid $0 again and exited 0. That breaks Y24.
+
+**Cause.** Both clients took every error but one for a sign that the ledger had [lost that history](bug-salary-in-lost-history.md), and passed the salary over.
+
+**Fix.** History counts as lost only if the ledger lacks it, or says that it is pruned, damaged or corrupt. Any other error stops the run.
+
+**Cost.** On a ledger that has other words for pruned history, a pay stops until the old salaries are set again.
+
+**Test.** `a_read_that_is_refused_for_now_is_not_taken_for_lost_history`, and its twin in `web/test/periods.test.ts`. Both failed without the fix.
+
+**Attack.** Not yet attacked.
