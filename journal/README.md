@@ -238,6 +238,8 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`status-outwaits-a-short-rollback`](bug-status-outwaits-a-short-rollback.md) | `veilpay status` waited until a ledger that had gone back was as high again, and passed. |  | Fixed |
 | [`tls-replicas-keep-dead-connections`](bug-tls-replicas-keep-dead-connections.md) | Over TLS, connections that went silent stopped the ledger for good. | L4 | Fixed |
 | [`rate-limit-counts-as-lost-history`](bug-rate-limit-counts-as-lost-history.md) | Two refused reads let a rejected salary be paid as $0 with a "done". |  | Fixed |
+| [`status-forgets-ahead-after-one-error`](bug-status-forgets-ahead-after-one-error.md) | One failed read decided what `veilpay status` said. |  | Fixed |
+| [`status-takes-stale-for-sealing`](bug-status-takes-stale-for-sealing.md) | Behind a stale backend, `veilpay status` passed a ledger that sealed nothing. |  | Fixed |
 
 ## Reads
 

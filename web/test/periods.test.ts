@@ -563,6 +563,24 @@ test.each([
   },
 )
 
+test('a read that is refused for now is not taken for lost history', async () => {
+  const { payRun } = await openCard()
+  await payRun.page().route(net.network.ledger, async (route) => {
+    const calls = [route.request().postDataJSON()].flat()
+    const json = await (await route.fetch()).json()
+    for (const reply of [json].flat())
+      if (calls.find(({ id }) => id === reply.id).method === 'eth_getTransactionReceipt')
+        Object.assign(reply, { result: undefined, error: { code: -32007, message: 'slow down' } })
+    await route.fulfill({ json })
+  })
+  await payRun.getByLabel('Period').fill('limited')
+  await upload(payRun, 'pay.csv', fileOf(bob))
+  await see(payRun, /pay\.csv|RPC Request failed/)
+  const text = await payRun.innerText()
+  await payRun.page().unrouteAll({ behavior: 'wait' })
+  expect(text).toContain('RPC Request failed')
+})
+
 test('a file is reviewed only once the abandonment of the latest run is final', async () => {
   const final = async () => (await employer().getBlock({ blockTag: 'finalized' })).number
   const { review } = await openCard()

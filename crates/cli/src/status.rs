@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures::future::join_all;
 use serde::Serialize;
 use serde_json::Value;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use veilpay_chain::{Rpc, RpcError, Tag, VerifyError, verify_network};
 use veilpay_node::{Peer, PeerError, READY_FOR};
 use veilpay_protocol::Network;
@@ -129,7 +129,8 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
             .max();
         if moving.is_some()
             && let Some(held) = held
-            && let Some(head) = head_reaching(&network.ledger, held).await
+            && let Ok(rpc) = Rpc::new(&network.ledger)
+            && let Some(head) = highest(&rpc, Tag::Latest, held).await
         {
             [&mut operators, &mut key_nodes, &mut gateways]
                 .into_iter()
@@ -187,29 +188,36 @@ async fn heights(url: &str, wait: Duration) -> Option<Heights> {
     let rpc = Rpc::new(url).ok()?;
     let number = async |tag| Some(timeout(PATIENCE, rpc.header(tag)).await.ok()?.ok()?.number);
     let tips = async || Some((number(Tag::Latest).await?, number(Tag::Finalized).await?));
-    let ((first_head, first_final), started) = (tips().await?, Instant::now());
+    let first = async |tag| highest(&rpc, tag, u64::MAX).await;
+    let (first_head, first_final, started) =
+        (first(Tag::Latest).await?, first(Tag::Finalized).await?, Instant::now());
     loop {
         sleep(POLL_INTERVAL).await;
-        let (head, finalized) = tips().await?;
-        let (sealing, finalizing) = (head > first_head, finalized > first_final);
-        if (sealing && finalizing) || started.elapsed() >= wait {
-            return Some(Heights { head, finalized, sealing, finalizing });
+        let heights = tips().await.map(|(head, finalized)| Heights {
+            head,
+            finalized,
+            sealing: head > first_head,
+            finalizing: finalized > first_final,
+        });
+        if heights.as_ref().is_some_and(|it| it.sealing && it.finalizing) || started.elapsed() >= wait {
+            return heights;
         }
     }
 }
 
-/// The highest head that is heard. A low one may be a stale backend's, so it asks again. It does not pause, which
-/// would let a chain that has gone back grow as high.
-async fn head_reaching(url: &str, wanted: u64) -> Option<u64> {
+/// The highest of several answers, since any one may fail or be a stale backend's. It does not pause, which would let a
+/// chain that has gone back grow to be `enough`.
+async fn highest(rpc: &Rpc, tag: Tag, enough: u64) -> Option<u64> {
     const ASKS: usize = 20;
-    let (rpc, mut head) = (Rpc::new(url).ok()?, 0);
+    let (deadline, mut best) = (Instant::now() + PATIENCE, None);
     for _ in 0..ASKS {
-        head = head.max(timeout(PATIENCE, rpc.header(Tag::Latest)).await.ok()?.ok()?.number);
-        if head >= wanted {
+        let Ok(header) = timeout_at(deadline, rpc.header(tag)).await else { break };
+        best = best.max(header.ok().map(|header| header.number));
+        if best >= Some(enough) {
             break;
         }
     }
-    Some(head)
+    best
 }
 
 impl Group {

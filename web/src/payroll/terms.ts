@@ -13,7 +13,6 @@ import {
   getAbiItem,
   type Hash,
   isAddressEqual,
-  LimitExceededRpcError,
   RpcRequestError,
   TransactionReceiptNotFoundError,
 } from 'viem'
@@ -113,10 +112,9 @@ type Salary = { worker: Address; salary: Hash; salarySetAt: bigint; paidAt: bigi
 
 const wasPaid = ({ salarySetAt, paidAt }: Omit<Salary, 'salary'>) => paidAt > salarySetAt
 
-/** Whether the ledger has said that it cannot show something. Silence does not say so. */
+/** Whether the ledger has said that it no longer has something. Any other failure may pass. */
 function isLost(error: unknown): boolean {
-  if (error instanceof RpcRequestError)
-    return error.code !== LimitExceededRpcError.code && error.status !== 429
+  if (error instanceof RpcRequestError) return /corrupt|damaged|pruned/i.test(error.details)
   return error instanceof BlockNotFoundError || (error instanceof Error && isLost(error.cause))
 }
 
