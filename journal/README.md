@@ -240,6 +240,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`rate-limit-counts-as-lost-history`](bug-rate-limit-counts-as-lost-history.md) | Two refused reads let a rejected salary be paid as $0 with a "done". |  | Fixed |
 | [`status-forgets-ahead-after-one-error`](bug-status-forgets-ahead-after-one-error.md) | One failed read decided what `veilpay status` said. |  | Fixed |
 | [`status-takes-stale-for-sealing`](bug-status-takes-stale-for-sealing.md) | Behind a stale backend, `veilpay status` passed a ledger that sealed nothing. |  | Fixed |
+| [`salary-check-repeats-whole-block`](bug-salary-check-repeats-whole-block.md) | One stale backend stopped payday, or let a rejected salary through. |  | Fixed |
 
 ## Reads
 

@@ -16,7 +16,6 @@
 
 **Attack.** An independent tester drew $10 forty times on the page, in Chromium, on three replicas with blocks of 150 ms. With round trips of 250 ms it then offered "Take another" after 4 s, with the right count.
 Nothing was drawn twice by two tabs that confirmed at once, after a lost reply of the wallet, or when a reorganization dropped the settlement. Each count on the page was that of the ledger's settlements, and included the command line's.
-More than 40 repeats and a stale backend were not tried. No older test was changed by the fix.
-**Attack.** Not yet attacked.
+More than 40 repeats and a stale backend were not tried.
 
 Replaced: the stand-in ledger of "an advance is called taken only once it is final…", in `web/test/stale.test.ts`, now also answers a read that names its block by a tag. Its assertions are the same.

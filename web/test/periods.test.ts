@@ -581,6 +581,31 @@ test('a read that is refused for now is not taken for lost history', async () =>
   expect(text).toContain('RPC Request failed')
 })
 
+test("salaries are verified although a block's reads never all reach a fresh backend", async () => {
+  await send('setSalary', [await read('termsVersion'), bob, noBonus])
+  const { payRun } = await openCard()
+  let isStale = false
+  await payRun.page().route(net.network.ledger, async (route) => {
+    const calls = [route.request().postDataJSON()].flat()
+    const json = await (await route.fetch()).json()
+    for (const reply of [json].flat()) {
+      const { method, params } = calls.find(({ id }) => id === reply.id)
+      if (method === 'eth_getLogs' && params[0].fromBlock)
+        isStale ||= params[0].fromBlock === params[0].toBlock
+      if (method !== 'eth_getTransactionReceipt' || !isStale) continue
+      reply.result = null
+      isStale = false
+    }
+    await route.fulfill({ json })
+  })
+  await payRun.getByLabel('Period').fill('balanced')
+  await upload(payRun, 'pay.csv', fileOf(bob))
+  await see(payRun, /pay\.csv|did not show/)
+  const text = await payRun.innerText()
+  await payRun.page().unrouteAll({ behavior: 'wait' })
+  expect(text).not.toContain('did not show')
+})
+
 test('a file is reviewed only once the abandonment of the latest run is final', async () => {
   const final = async () => (await employer().getBlock({ blockTag: 'finalized' })).number
   const { review } = await openCard()

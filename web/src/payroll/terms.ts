@@ -125,19 +125,35 @@ function isLost(error: unknown): boolean {
 async function judge({ firm, ledger, wallet }: Session, block: bigint, salaries: Salary[]) {
   const handles = salaries.map(({ salary }) => salary)
   const query = { address: firm, events: SET_EVENTS, strict: true } as const
-  const sets = await ledger.getLogs({ ...query, fromBlock: block, toBlock: block })
-  const wanted = sets.filter(({ args }) => handles.includes(args.salary))
-  for (const hash of new Set(wanted.map(({ transactionHash }) => transactionHash))) {
-    const receipt = await ledger.getTransactionReceipt({ hash }).catch((error) => {
-      if (!(error instanceof TransactionReceiptNotFoundError)) throw error
-      throw new BlockNotFoundError({ blockNumber: block })
+  const missing = () => new BlockNotFoundError({ blockNumber: block })
+  const sets = await unlessLost(async () => {
+    const logs = await ledger.getLogs({ ...query, fromBlock: block, toBlock: block })
+    if (!handles.every((it) => logs.some(({ args }) => args.salary === it))) throw missing()
+    return logs.filter(({ args }) => handles.includes(args.salary))
+  })
+  for (const hash of new Set(sets.map(({ transactionHash }) => transactionHash))) {
+    const logs = await unlessLost(async () => {
+      const receipt = await ledger.getTransactionReceipt({ hash }).catch((error) => {
+        throw error instanceof TransactionReceiptNotFoundError ? missing() : error
+      })
+      // Each input has a log of its own, so this leaves out the limits and the other workers' salaries.
+      const own = receipt.logs.filter(({ data }) =>
+        handles.some((it) => data.includes(it.slice(2))),
+      )
+      if (own.length === 0) throw missing()
+      return own
     })
-    // Each input has a log of its own, so this leaves out the limits and the other workers' salaries.
-    const logs = receipt.logs.filter(({ data }) => handles.some((it) => data.includes(it.slice(2))))
     for (const it of await wallet.judgeInputs({ logs })) verdicts.set(it.handle, it.rejected)
   }
-  if (!handles.every((it) => verdicts.has(it))) throw new BlockNotFoundError({ blockNumber: block })
+  const unseen = salaries.find((it) => !wasPaid(it) && !verdicts.has(it.salary))
+  if (unseen) throw notShown(unseen.worker)
 }
+
+const unlessLost = <T>(read: () => Promise<T[]>) =>
+  untilFound(read).catch((error): T[] => {
+    if (!isLost(error)) throw error
+    return []
+  })
 
 /**
  * Whoever set a salary may not have stayed to see it rejected, and whoever paid it may not have
@@ -148,11 +164,7 @@ async function thoseRejected<T extends Salary>(session: Session, salaries: T[]) 
   const unknown = salaries.filter(({ salary }) => !verdicts.has(salary))
   const judgeBlock = (block: bigint) => {
     const ofBlock = unknown.filter(({ salarySetAt }) => salarySetAt === block)
-    return untilFound(() => judge(session, block, ofBlock)).catch((error) => {
-      if (!isLost(error)) throw error
-      const unpaid = ofBlock.find((it) => !wasPaid(it))
-      if (unpaid) throw notShown(unpaid.worker)
-    })
+    return judge(session, block, ofBlock)
   }
   await Promise.all([...new Set(unknown.map(({ salarySetAt }) => salarySetAt))].map(judgeBlock))
   return salaries.filter(({ salary }) => verdicts.get(salary))

@@ -439,6 +439,23 @@ async fn a_read_that_is_refused_for_now_is_not_taken_for_lost_history() {
         .failed(6, "slow down");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn salaries_are_verified_although_a_blocks_reads_never_all_reach_a_fresh_backend() {
+    let office = Office::open().await;
+    office.hire_many(2).await;
+    let is_stale = AtomicBool::new(false);
+    route(&office, "stale.toml", move |method, params| match method {
+        "eth_getLogs" => {
+            is_stale.fetch_or(params[0]["fromBlock"].is_string(), SeqCst);
+            Handling::Forward
+        }
+        "eth_getTransactionReceipt" if is_stale.swap(false, SeqCst) => Handling::Answer(Value::Null),
+        _ => Handling::Forward,
+    })
+    .await;
+    run_on(&office, "stale.toml", "boss", "payroll pay all.csv --run 1").await.succeeded();
+}
+
 // Known issue: salary-in-lost-history
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "a rejected salary was paid as zero again")]

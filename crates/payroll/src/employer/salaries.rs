@@ -128,12 +128,8 @@ impl<'a> SalaryCheck<'a> {
             blocks.entry(salary.set_at).or_default().push(*salary);
         }
         let firm = &self.employer.firm;
-        let verdicts = stream::iter(blocks).map(|(block, salaries)| async move {
-            match until_found(|| judge(firm, block, &salaries)).await {
-                Err(error) if is_lost(&error) && salaries.iter().all(|it| it.was_paid) => Ok(HashMap::new()),
-                verdicts => verdicts,
-            }
-        });
+        let verdicts =
+            stream::iter(blocks).map(|(block, salaries)| async move { judge(firm, block, &salaries).await });
         let verdicts: HashMap<_, _> = verdicts.buffer_unordered(REQUESTS_IN_FLIGHT).try_concat().await?;
         self.is_rejected.extend(verdicts);
         let rejected = salaries.into_iter().filter(|(_, it)| self.is_rejected.get(&it.handle) == Some(&true));
@@ -162,10 +158,12 @@ async fn judge(firm: &Firm, block: u64, salaries: &[Salary]) -> Result<HashMap<B
     let (height, kinds) = (format!("{block:#x}"), [Hired::SIGNATURE_HASH, SalaryChanged::SIGNATURE_HASH]);
     let filter =
         json!({ "address": firm.address(), "fromBlock": height, "toBlock": height, "topics": [kinds] });
-    let sets: Vec<Located> = match firm.rpc().request("eth_getLogs", json!([filter])).await {
-        Err(RpcError::Rejected(it)) if it.message.contains("beyond current head") => Err(RpcError::Missing),
-        sets => sets,
-    }?;
+    let read_sets = || async {
+        let sets: Vec<Located> = firm.rpc().request("eth_getLogs", json!([filter])).await?;
+        let named: Vec<_> = sets.iter().filter_map(|it| Some(salary_set(&it.log)?.1)).collect();
+        salaries.iter().all(|it| named.contains(&it.handle)).then_some(sets).ok_or(RpcError::Missing)
+    };
+    let sets = unless_lost(until_found(read_sets).await)?;
     let is_wanted = |word: &[u8]| salaries.iter().any(|it| it.handle == *word);
     let sets = sets.iter().filter(|it| salary_set(&it.log).is_some_and(|(_, handle)| is_wanted(&handle.0)));
     let mut transactions: Vec<_> = sets.map(|it| it.transaction_hash).collect();
@@ -173,16 +171,24 @@ async fn judge(firm: &Firm, block: u64, salaries: &[Salary]) -> Result<HashMap<B
 
     let mut verdicts = HashMap::new();
     for hash in transactions {
-        let Receipt { mut logs } = firm.rpc().request("eth_getTransactionReceipt", json!([hash])).await?;
-        // Each input has a log of its own, so this leaves out the limits and the other workers' salaries.
-        logs.retain(|log| log.data.data.chunks(32).any(is_wanted));
+        let read_inputs = || async {
+            let Receipt { mut logs } = firm.rpc().request("eth_getTransactionReceipt", json!([hash])).await?;
+            // Each input has a log of its own, so this leaves out the limits and the other workers' salaries.
+            logs.retain(|log| log.data.data.chunks(32).any(is_wanted));
+            if logs.is_empty() { Err(RpcError::Missing) } else { Ok(logs) }
+        };
+        let logs = unless_lost(until_found(read_inputs).await)?;
         verdicts.extend(firm.client.judge_inputs(&logs).await.iter().map(|it| (it.handle.0, it.is_rejected)));
     }
-    if salaries.iter().all(|it| verdicts.contains_key(&it.handle)) {
+    if salaries.iter().all(|it| it.was_paid || verdicts.contains_key(&it.handle)) {
         Ok(verdicts)
     } else {
         Err(RpcError::Missing)
     }
+}
+
+fn unless_lost<T>(read: Result<Vec<T>, RpcError>) -> Result<Vec<T>, RpcError> {
+    read.or_else(|error| if is_lost(&error) { Ok(Vec::new()) } else { Err(error) })
 }
 
 /// Whether the ledger has said that it no longer has something. Any other failure may pass.
