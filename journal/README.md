@@ -241,6 +241,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`status-forgets-ahead-after-one-error`](bug-status-forgets-ahead-after-one-error.md) | One failed read decided what `veilpay status` said. |  | Fixed |
 | [`status-takes-stale-for-sealing`](bug-status-takes-stale-for-sealing.md) | Behind a stale backend, `veilpay status` passed a ledger that sealed nothing. |  | Fixed |
 | [`salary-check-repeats-whole-block`](bug-salary-check-repeats-whole-block.md) | One stale backend stopped payday, or let a rejected salary through. |  | Fixed |
+| [`page-review-never-ends-on-a-thin-link`](bug-page-review-never-ends-on-a-thin-link.md) | On a very slow link, the page never finished reviewing a large file. |  | Fixed |
 
 ## Reads
 

@@ -23,19 +23,22 @@ import { isSet, nextPoll, payrollOf } from './contract.ts'
 import type { Problem, Row } from './csv.ts'
 import { logsIn } from './logs.ts'
 
-function recordsAt<T extends { worker: Address }>(
-  session: Session,
-  rows: T[],
-  at: { blockHash: Hash },
-) {
-  const { read } = payrollOf(session)
-  return untilFound(() =>
-    Promise.all(rows.map(async (row) => ({ row, ...(await read.workerOf([row.worker], at)) }))),
-  )
-}
+const RECORDS_AT_ONCE = 100
 
-export const recordsOf = <T extends { worker: Address }>(session: Session, rows: T[]) =>
-  readNewest(session.ledger, 'latest', (at) => recordsAt(session, rows, at))
+/** Not all at one block, whose state a ledger keeps for some seconds only. */
+export async function recordsOf<T extends { worker: Address }>(session: Session, rows: T[]) {
+  const { read } = payrollOf(session)
+  const records = []
+  for (let first = 0; first < rows.length; first += RECORDS_AT_ONCE) {
+    const some = rows.slice(first, first + RECORDS_AT_ONCE)
+    const readAt = (at: { blockHash: Hash }) =>
+      untilFound(() =>
+        Promise.all(some.map(async (row) => ({ row, ...(await read.workerOf([row.worker], at)) }))),
+      )
+    records.push(...(await readNewest(session.ledger, 'latest', readAt)))
+  }
+  return records
+}
 
 export type Roster = {
   newcomers: Row[]
@@ -54,6 +57,8 @@ const lastSalarySet = (records: { salarySetAt: bigint }[]) =>
 
 /** The dismissed are among the newcomers too: an old file would take them back. */
 export async function sortWorkers(session: Session, rows: Row[]): Promise<Roster> {
+  // Every record is at least this new, so no dismissal up to here goes unseen.
+  const { number: seen } = await getNewestBlock(session.ledger, 'latest')
   const [records, rates] = await Promise.all([
     recordsOf(session, rows),
     readNewest(session.ledger, 'latest', (at) => payrollOf(session).read.rates(at)),
@@ -68,7 +73,7 @@ export async function sortWorkers(session: Session, rows: Row[]): Promise<Roster
     newcomers,
     employed: where(({ employed }) => employed),
     dismissed: where(({ employed, salary }) => !employed && isSet(salary)),
-    rehireUpTo: lastSalarySet(records.filter(({ employed }) => !employed)),
+    rehireUpTo: lastSalarySet(records.filter((it) => !it.employed && it.salarySetAt <= seen)),
     employedAt: lastSalarySet(records.filter(({ employed }) => employed)),
     netRate,
     problems: [
