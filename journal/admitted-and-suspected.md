@@ -102,6 +102,12 @@ The admitted limits have numbers.
 | Contracts, cipher and protocol | The executor, Rust and the SDK may disagree on a program, an input or a share. A proof or a signature may hold where it should not. | **Not shown.** An independent review read the core contracts, the cipher and the signed messages, and the SDK's range prover for its blinding. Run once: the executor took 1,613 of 2,500 random programs, some of them damaged. Rust decoded each and derived the same 9,125 handles. Their last results opened to the values of plain arithmetic, in 1,610 reads under five committees of 1 to 64 key nodes. The SDK agreed on the 865 that it was given, and named the spoiled share in 252 of them. Both gave one verdict on each of 1,290 inputs, of which 1,266 were cut, padded, of another width or had a word changed. Sixteen fuzz tests of the core contracts passed 10,000 runs each. There is still no security proof, and the libraries were not reviewed. |
 | Documents | The SDK's README had users install its folder, which npm links, so that a project had two copies of viem. | **Fixed** in that page, which now packs the SDK. Run by hand, with no test, since the command needs a package registry. With two copies, no `VeilError` was the project's `BaseError`, and `getFinalHash` threw on anvil through the project's own transport. With one, both were right. The contract guide links the repository's viem, and was not affected. |
 | Command line | 24 places where a document weakens a promise were read, and not attacked. | Each has its own verdict, as W1 to W24. |
+| Ledger | A leader's port that fails only at times keeps its leader, and a handover can take 22 s on slow links. | **Costs only time**, as B13 allows. Shown by an independent tester: blocks went on, and followers were stale at 34 to 73% of looks. [ledger.md](../docs/ledger.md#replicas) now says so. |
+| Ledger | A sound replica that restarts beside two with other genesis options exits 3. Filling lost heights may ignore `--min-free-mb`. | **Only read.** The first takes two faulty replicas of three. Neither was run. |
+| Local network | After an `up` that failed or was interrupted, a plain `up` may keep that try's `--pad-scale`, and forget its `--block-ms`. | **Shown, and no promise is broken.** Running the same command again, as the documents say, [gives both](bug-up-discards-settings.md). |
+| Operators | A remote worker that answers empty jobs, and no real ones, [counts at times](bug-worker-that-delivers-nothing.md). A gateway's own `/readyz` counts streams to key nodes that are not ready. | **Only read.** An operator's workers are its own, and `veilpay status` and the alerts do not go by that `/readyz`. |
+| Pages | A page waits without limit for its transaction, or for a review, while no block becomes final. After a reorganization, the employer's card for auditors may give the advice that is meant for an auditor. | **Only read.** No page gives a time-out for those waits, and none says "done" meanwhile. |
+| Command line | A held-up dismissal can land after a plain `hire` has said "done before". With several reorganizations a second, 2 of 720 payslips exited 6. | **Shown, and no promise is broken.** A plain `hire` [undoes no dismissal](bug-held-up-opposite.md), and C5 allows 6 for a delay. The second was not traced. |
 
 ## Tests that held too little
 

@@ -16,3 +16,5 @@
 
 **Attack.** An independent tester reran the case on three replicas, with runs that were cut by killing the command line. `--rest`, `--rest-of` for either run, `--again` and a `--despite-run` for the later run alone were all refused with the worker's name. The page warned of that worker for the whole file and for a cut one, and chose nothing by itself.
 The model's wider refusal equals the command line's. It is no weaker, since the checker also faults a pay that the model forbids. But by reading, the workload never abandons a rest, so only the two tests above hold this rule.
+
+**Commits.** 52c035e.

@@ -15,3 +15,5 @@
 **Test.** `an_advance_where_all_pay_is_withheld_is_not_blamed_on_a_change` in `e2e/terms.rs`, which failed before the fix.
 
 **Attack.** An independent tester tried `advance 0` and `advance 1` at rates of 100%. Both said that the worker has no credit. At 99.99% `advance 0` succeeded, and with lower rates and a limit the worker drew as usual.
+
+**Commits.** 2e44937.

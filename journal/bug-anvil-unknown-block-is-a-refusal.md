@@ -16,3 +16,5 @@ Among them were a worker's own payslip, and a repeated deposit that was done. Th
 
 **Attack.** An independent tester reran the case, and 48 of 48 commands exited 0. Seven true refusals still exited 4. With 40% of the calls going to the stale backend, six firms hired, deposited and paid, and each treasury was right.
 Two lesser faults showed beside the fix, and neither gave a wrong figure. An account that got its gas after the backend had stopped was "refused for good" for want of funds, with exit 4, in 3 of 60 deposits. And the page does not repeat three of its reads, so 4 of 16 reviews of a pay file ended in an error. They were reported as `stale-backend-refuses-a-funded-account` and `page-reads-not-repeated`.
+
+**Commits.** 8fa7b3e.

@@ -15,3 +15,5 @@
 
 **Attack.** The tester wrote this change of a fault test, and another checked it by reading. It only chooses among commands that could have caused the event.
 If the system did pay the other file's bonus, every later figure would differ from the books and break `right`. If the other file's command exited 0, that would break `done`.
+
+**Commits.** a5a4f48.

@@ -14,3 +14,5 @@
 **Test.** `a_firm_is_not_called_created_while_its_sponsorship_is_displaced`, which failed without the fix.
 
 **Attack.** An independent tester reran the case on three replicas, and both firms had their sponsor in 10 of 10 pairs. Six employers then created three firms each at once, while reorganizations dropped 61 transactions. All 18 commands exited 0, and each firm had its sponsor.
+
+**Commits.** 8fa7b3e.

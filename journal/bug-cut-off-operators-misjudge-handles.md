@@ -23,3 +23,5 @@ Replaced tests: none. `returning.rs` takes the state out of the new reply, and a
 **Attack.** An independent tester cut three of four operators off the ledger, and one of two gateways too (seed 59710). One of the three also lied: a huge finalized height, a height of zero, `unknown` with a huge height, or junk. It asked again with the fourth paused, and while the links came back.
 In 200 look-ups no dropped operation was `accepted`, and no saved one `unknown`. With no fault, a handle that was never emitted was `undetermined` in 15 look-ups of 150, at blocks of 500 ms.
 The tester read the change to `returning.rs`. It only takes the state out of the reply, and every assertion, limit and timing is the same.
+
+**Commits.** c31d4e2.

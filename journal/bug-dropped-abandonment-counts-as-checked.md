@@ -31,3 +31,5 @@ The tester's script ran again. The review waited, so the abandonment could no lo
 
 Both clients still named a rejected salary with each of three replicas paused in turn, beside 7 MiB of a stranger's logs, and when two workers had one input. The command line paid honest salaries under the first two, and the page under the second. The command line paid 500 workers, and 200 whose salaries were each set by itself.
 With round trips of 150 ms and 1,600 kbit/s, the page's first review of 500 took 19 s, and 10 s before the fix. With 300 ms and 750 kbit/s it had not ended after 140 s, with the fix or without. A damaged replica was not tried.
+
+**Commits.** 6fe7712.

@@ -19,3 +19,5 @@ Verifying every salary in every run would need no trust, and was rejected: it re
 With the correction dropped while the review waited, while the pay button waited, or under the command line, the salary was named and nothing was paid. The page shows no sign that its review is waiting.
 Another way to the same $0 with a "done" worked, 2 times of 2. The page began a run on an abandonment that was not final. Before its batch, a reorganization dropped that, a rejected salary was set, and the earlier run was finished. That is `dropped-abandonment-counts-as-checked`.
 The fix had also caused [large-pay-file-outlives-final-state](bug-large-pay-file-outlives-final-state.md).
+
+**Commits.** 2f9e7dd.

@@ -57,4 +57,4 @@ The tester found one more way to code 1, three times out of three: an operator w
 It now restarts from the program that it is running, and lists of processes then call it `exe`. `an_operator_whose_program_was_replaced_still_starts_again` fails without that.
 Another independent tester ran that case again on 9cce68b, and the operator stayed, three times of three. One whose file was deleted restarted twice more, served a payslip once its store was mended, and ended with 0 on SIGTERM.
 
-**Commits.** 70b265a, 990bd17, 4f3c861.
+**Commits.** 70b265a, 990bd17, 4f3c861, 95ae11e, b0a7749.

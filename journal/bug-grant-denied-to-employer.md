@@ -16,3 +16,5 @@
 
 **Attack.** An independent tester raced six tax grants and four auditor's grants against pay runs, on real processes. None was denied. Six succeeded, and the reader saw the right sums. The contract refused four tax grants, and said that a payment had changed the figures.
 A tax grant for a year or a worker without pay is refused and sends nothing. No reorganization was tried, and no race was forced to the moment of the denial.
+
+**Commits.** 2e44937.

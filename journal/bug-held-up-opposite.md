@@ -17,3 +17,5 @@
 **Attack.** An independent tester held up transactions in a proxy, on real processes. A dismissal and all four batches of a rehire were voided. Where the held-up transaction won its nonce, `dismiss` dismissed and `hire --rehire` exited 4.
 In three pay runs of eight batches, the empty transfers of two commands beside them disturbed nothing, and the treasury was right.
 One hole was found, 3 times of 3: [rehire-done-over-a-dismissal](bug-rehire-done-over-a-dismissal.md). A plain `hire`, which never takes a worker back, voids nothing: a held-up dismissal still landed after it. No older test was changed by the fix.
+
+**Commits.** 2e44937.

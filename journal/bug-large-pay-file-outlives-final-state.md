@@ -14,3 +14,5 @@
 **Test.** "a review reads a worker's record once…", in `web/test/periods.test.ts`, which failed without the fix. It was moved, unchanged, to the start of its file: after the tests that abandon a run, a review has two more reasons to read the record, and it failed. An independent tester read the move: the test is the same, and the two reads that the fix removed do not depend on any earlier run.
 
 **Attack.** The tester who found it reran the case with the pages of e87a556. On the same link, 500 workers were reviewed 2 times of 2, in 24 and 10 s, as before the bug. A correction that was dropped while the review waited was still not believed.
+
+**Commits.** df7f49e.

@@ -16,3 +16,5 @@
 
 **Attack.** An independent review read the fix against the command line, ran its test, and did not break it. If the earlier batches cannot be read, the page shows that error and no success, and choosing the file again gives the names.
 An independent tester reran the case in a real browser on three replicas: 17 workers, a first page that was closed after its spoiled batch, and a second whose batch was spoiled too. The page named both workers, as the command line did.
+
+**Commits.** b856528.

@@ -36,3 +36,5 @@ A second independent tester, on d4fa82f, killed all three and restarted them wit
 
 A third read the changed tests, and did not run them. The test of the control port wants the same word of the same call, now also among the error's causes. `a_replica_halts_rather_than_join_others_that_lost_its_final_blocks` keeps its assertions and gains one.
 The mutant still applies, and still takes the word of the first replica that answers. None is weaker.
+
+**Commits.** 75349ea, fd2d11b.

@@ -25,3 +25,5 @@ On those slow links followers were stale at times (0.35 s) or at both looks (0.6
 - A handover can take far longer than 5 s when a round trip outlasts the block interval: 8 to 22 s, with round trips of 0.2 to 0.4 s and blocks every 0.05 to 0.2 s. The likely cause is that a follower then seldom has the whole log.
 - A port that fails only at times can keep its leader. With 30% of replies lost, or all for 2.5 s in every 4, both followers were stale at 34% and 45% of looks. With 60% lost, one run handed over after 26 s, and one not in 60 s. Blocks went on.
 - It found an older bug. Over TLS, a connection that a proxy has silently dropped is used again and again. When all were dropped, no block came in the 115 s watched, while plain HTTP recovered within 3 s.
+
+**Commits.** 9fe6649.

@@ -15,3 +15,5 @@
 
 **Attack.** An independent tester, on d4fa82f. A token beside `node.toml` worked. A missing token, a missing `ca_file` and a malformed credentials file each gave 3.
 An absent server and a name that does not resolve left the operator up and not ready, as they should. A `ca_file` that holds no certificate is not refused at the start. TLS was not tried.
+
+**Commits.** d096d9c.

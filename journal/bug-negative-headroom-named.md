@@ -15,3 +15,5 @@
 **Test.** `a_refused_advance_names_no_negative_amount_that_can_be_drawn` in `e2e/terms.rs`, which failed before the fix.
 
 **Attack.** An independent tester lowered the limit to what was drawn, to a cent less, and to $400 less, and then spread the debt over several pays. Each refusal was true and named no negative amount. A repeat of the old advance said that $0.00 can be drawn.
+
+**Commits.** 2e44937.

@@ -16,3 +16,5 @@
 
 **Attack.** An independent tester reran the case on three replicas. The new pay got a period of its own, a repeat paid nobody, and a worker whom the other abandoned run had paid was named. The rest then paid both who were owed it, and the treasury was right.
 The model's rule equals the command line's, and equals the old one for a period that was abandoned once. By reading, the workload has no other, so only the test above holds this rule.
+
+**Commits.** 52c035e.

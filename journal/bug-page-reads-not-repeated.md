@@ -15,3 +15,5 @@
 **Test.** Both cases of "a read is repeated if its backend is …" in `web/test/periods.test.ts` failed before the fix. In the tester's case all 16 reviews now succeed.
 
 **Attack.** An independent tester reran the case on anvil, with the pages of e87a556 and a quarter of the calls stale. All 16 reviews succeeded. It read `receiptOf` and found no fault, but did not try a backend on an abandoned fork.
+
+**Commits.** daba3e6.

@@ -16,3 +16,5 @@
 
 **Attack.** An independent tester reran the case. All 9 pages showed the payslip, and 3 of them had begun at the damaged replica.
 It then made the employer's endpoint answer in seven bad ways: -32603, -32002, and HTTP 429, 500 or 503 with an error, given for each call or once for a whole batch. Each time the page left after one request and reviewed its file, and in the first case it also paid. Nothing was found.
+
+**Commits.** d99765a.

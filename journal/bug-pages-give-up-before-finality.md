@@ -20,3 +20,5 @@ The pages' waits for a transaction, a refusal or an advance to be final end once
 Once it went on, the first worker pressed again, and the second's settlement became final. Each had drawn once.
 With finality after 620 s, longer than a request used to last, the auditor's totals opened after 631 s. A first advance outlasted one such finality, and succeeded once the chain was sped up. A silent gateway and the limit of an hour were not tried.
 By reading, a page's wait for its transaction has no end while blocks come and none becomes final. No older test was changed by the fix.
+
+**Commits.** 328b228.

@@ -16,3 +16,5 @@
 
 **Attack.** An independent review held the page's count against the command line's, for the employer and for an auditor's copy, and for a run that is abandoned, names no file or is dropped by a reorganization. That was by reading, and found nothing. It ran the test. The replaced test is as strict as before: it still compares the whole header, and the same figures.
 An independent tester then cut a run of three after one worker and after two, abandoned it and paid its rest, in a real browser on three replicas. The notice and the export were right each time, for the employer and for an auditor's old and new copy. The command line gave the same figures for the old copy and for the rest.
+
+**Commits.** 2a68038.

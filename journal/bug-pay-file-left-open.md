@@ -16,3 +16,5 @@
 
 **Attack.** An independent review read the fix and ran its test, and both held. A salary that is rejected after the button is pressed was still paid as zero, on the command line too. That was run, and is [salary-rejected-meanwhile](bug-salary-rejected-meanwhile.md).
 An independent tester reran the case in a real browser on three replicas, with the rejected salary in the file's second batch, and nothing was sent. A salary that was rejected after the button was pressed was named with its run, and stopped the next file. The page looks at the newest block, though, so a reorganization can drop a correction that it saw: see that entry's attack.
+
+**Commits.** cb4e0ca.

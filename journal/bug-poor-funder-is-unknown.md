@@ -15,3 +15,5 @@
 
 **Attack.** An independent tester ran the first case again on 9cce68b, and it exited 4. So did payers with nothing, with 1 ether too little, and with the value but nothing for gas, on the bundled ledger and on anvil: 16 of 16.
 So did one who could pay only the first of two addresses, and a payer with 1 ether to spare exited 0.
+
+**Commits.** 9cce68b.

@@ -62,4 +62,4 @@ Changes of price, reorganizations and several gateways were not played.
 The tester also checked the replaced test, and finds it as strict about the fault that it is for. On the code from before the third review's repair it still fails in both ways, as it does if absent flows are dropped, or kept for two minutes.
 It allows one thing more, which is the cost above: the reader may wait out the minute of a flow with an earlier turn. It and the four tests above passed 10 of 10 runs on a crowded machine.
 
-**Commits.** 977206a, b0e479e, f7415a1, 4c1e803.
+**Commits.** 977206a, b0e479e, f7415a1, 4c1e803, af6f688.

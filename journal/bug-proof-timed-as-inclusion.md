@@ -16,3 +16,5 @@ So the report blamed the ledger for two transactions and a decryption, in each s
 
 **Attack.** An independent tester read the change, and did not run it. A draw's own wait for a block is still timed in full, and so is that of every pay, chain and hot transaction. A draw that is due after its cover is proved keeps its due time.
 The waits of the proof's two transactions are now only in `credit`, as that of a settlement always was. `payday-full` has no limit on `credit`, so a delay of those two alone would be reported there and would break no limit. A ledger that is slow for everybody still shows in `inclusion`.
+
+**Commits.** 95c6c7f.

@@ -15,3 +15,5 @@
 **Test.** `a_requested_quota_is_final_when_the_command_ends` in `e2e/registrar.rs`, which failed before the fix.
 
 **Attack.** An independent tester ran seven requests on three replicas: a first, its repeat, four whose block a reorganization dropped, and one after the registrar had set the quota to zero. Each exited 0, and the final block then had the quota. The time-out was not tried.
+
+**Commits.** 2e44937.

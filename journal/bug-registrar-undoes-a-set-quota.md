@@ -14,3 +14,5 @@
 **Test.** `a_request_does_not_replace_a_quota_that_is_being_set_by_hand`, which failed without the fix.
 
 **Attack.** An independent tester ran the first case again on 9cce68b. A request came 50 to 200 ms after `quota set` began, and the 5 core-seconds stayed, 5 times of 5. Before the fix all 5 had been replaced.
+
+**Commits.** 9cce68b.

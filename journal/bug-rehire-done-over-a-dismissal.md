@@ -15,3 +15,5 @@
 
 **Attack.** An independent tester ran the case again on real processes. It exited 4 and named the worker, 3 times of 3. A rehire that nothing overtook still exited 0, also beside a pay run.
 A second tester saw the same, 3 times of 3. The command also exited 4 when it had nobody to take back, and running it again then hired the worker.
+
+**Commits.** 3707194.

@@ -16,3 +16,5 @@
 
 **Attack.** An independent review found the same root in the other direction: a batch whose first receipt showed no rejection was never judged again. After a reorganization it can pay a worker whom it had first skipped, with a spoiled bonus, and the page said "final". A first receipt now stands for its batch only if its block is the final one. "a batch is judged again if its first receipt was of a block that did not last" in `web/test/periods.test.ts` fails without that. It forges the first receipt, and no real reorganization was played. The repair and its test were written by the developer, from the review's description.
 An independent tester then played both directions with real reorganizations, in a real browser on three replicas, once each. When a spoiled batch was dropped, the page named no bonus and said that the outcome was unknown, and the file then paid each bonus once. When a spoiled batch first skipped everybody, and paid them after a reorganization, the page named the bonus.
+
+**Commits.** cb4e0ca.

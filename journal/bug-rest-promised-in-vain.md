@@ -15,3 +15,5 @@
 **Test.** `a_rest_that_new_rates_stop_does_not_promise_that_the_same_command_pays_it` in `e2e/runs.rs`, which failed before the fix. It also follows the repeat's advice, and the rest is paid.
 
 **Attack.** An independent tester let new rates overtake a rest of three batches, on real processes. It exited 4 with the new words, and the repeat exited 3 and named `--despite-change`. That paid the three once, and the treasury was right.
+
+**Commits.** 2e44937.

@@ -34,3 +34,5 @@ The tester also found that the lost transactions are valid again. A stranger res
 A deposit with a reference and a pay run that were resent so were not doubled when the employer repeated them. ledger.md now says to repeat every revocation, but nothing enforces that.
 
 It checked the replaced test by reading, and found it as strict: all seven damages and their assertions are unchanged, and the one new line comes after the refusal has been asserted.
+
+**Commits.** 0e33078, 57f7d67, f83e681.

@@ -14,3 +14,5 @@ The ledger could raise every nonce past all that may have been used. That needs 
 **Way around it.** Repeat every revocation after a restore, as [ledger.md](../docs/ledger.md#a-damaged-disk) now says.
 
 **Test.** `nobody_can_bring_back_a_transaction_that_a_restore_lost`, in `crates/ledger/tests/node/damage.rs`, is expected to fail.
+
+**Commits.** 2bdb3e7.

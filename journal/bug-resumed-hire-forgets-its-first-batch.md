@@ -20,3 +20,5 @@ The pages' other actions were read for the same mistake, and two had it. "Run 3 
 It also dropped another tab's hire while the review waited, and while the button waited. Each time the page hired those workers itself, and its count was right. A rehire whose dismissal was dropped ended in an error, and not in "Hired".
 A dropped abandonment was never announced: the page waited, and then said that the outcome was unknown. But a pay's review does not wait for it: see [dropped-correction-counts-as-checked](bug-dropped-correction-counts-as-checked.md). Closing a debt was not attacked.
 The tester read the change to `web/test/story/workers.ts`. It adds one assertion, and alters no other, nor any limit or timing.
+
+**Commits.** 2aa23ab.

@@ -15,3 +15,5 @@
 
 **Attack.** An independent tester ran the first case again on 9cce68b, on anvil with Osaka's rules, for firms of 200 and of 450. The estimate was 13,566,093 for both.
 `payroll revoke` exited 0, and the authority's next read was denied. The pages were not run.
+
+**Commits.** 9cce68b.

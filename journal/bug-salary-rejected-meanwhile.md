@@ -23,3 +23,5 @@ Replaced: `test_aBatchOfOneCostsLittleMoreThanItsPayment` allows 2,000 more gas,
 One attack broke the fix, 2 times of 2. A rejected salary outlasted a run of other workers, the page's check saw its correction in the newest block, and a reorganization dropped that correction. That run named the salary. But it then counted as checked, so later runs of both clients paid $0 and said that they were done. That is fixed: [dropped-correction-counts-as-checked](bug-dropped-correction-counts-as-checked.md).
 The tester also checked the replaced tests. The batch of one takes 844,357 gas, so its limit rose by less than the fix costs. The same number bounds a later batch, which takes 631,372 and whose limit rose to 655,000 without need. That one is back at 653,000. The event's new form changes no check.
 One run of `payroll-under-faults`, with seed 59500, failed. Its checker took a late batch for that of a killed command with another file, whose bonus was not the one paid. With that batch held against its run's own file, the same record keeps every promise. That is [checker-blames-a-killed-rival-file](bug-checker-blames-a-killed-rival-file.md).
+
+**Commits.** 52c035e.

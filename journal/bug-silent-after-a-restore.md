@@ -29,3 +29,5 @@ With a whole old folder put back, `status` exited 6, every role warned, and each
 No healthy node halted, warned or refused its folder behind a stale backend, through over 100 reorganizations, or when it or the ledger was killed. While one of three replicas at a time was frozen or killed, 1,190 runs of `status` all exited 0.
 `deploy` was killed 11 times, lost its ledger 4 times, raced itself 4 times and ran 14 times amid reorganizations, and each time the network file in the end verified. The loser of a race exits 1 and leaves its contracts unused.
 `up` was run 24 times with a kill, an interrupt, a `down` or a second `up`, and each of the four networks then started and opened its payslip.
+
+**Commits.** 57f7d67.

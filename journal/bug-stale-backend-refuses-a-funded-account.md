@@ -15,3 +15,5 @@
 
 **Attack.** An independent tester ran the first case again twice on 9cce68b, with anvil under Osaka's rules. With 40% of calls going to the stale backend, 120 of 120 deposits exited 0, as did all with none going there.
 On the bundled ledger, a second transfer that the first had left unpaid for was still refused, with code 4, in about 5 s.
+
+**Commits.** 9cce68b.

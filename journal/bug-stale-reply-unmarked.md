@@ -18,3 +18,5 @@ The mark is an HTTP header, so a reply on a WebSocket has none, as before. Veilp
 **Attack.** An independent tester polled three replicas of a release build with single calls and slow batches, through 31 freezes, kills, and held or slow links, and found no fault.
 Of 9,155 replies, 739 gave a height that another reply had passed over 1.5 s before they were asked for. All were marked, and the oldest unmarked one was 1.37 s behind. None was marked once the faults had been over for 4 s.
 The test passed 10 of 10 runs on a crowded machine.
+
+**Commits.** d721ef8.

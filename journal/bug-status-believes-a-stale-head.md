@@ -21,3 +21,5 @@ After a real restore, all 80 runs called the nodes ahead. That tester found thre
 - One failed read ends the asking, and then no node is called ahead. This fix makes that likelier, since it reads about 100 times. After a real restore, with 1% of calls answered by 502, 23 of 64 runs exited 0.
 - A stale first answer makes a ledger that stands still seem to seal. With 30% of calls going to the stale backend, 12 of 64 runs exited 0. This is older than the fix.
 - One failed read of the heights makes it say that a healthy ledger seals no blocks: 3 of 96 runs, with 1% of calls answered by 502. This is older too.
+
+**Commits.** 85dae0c.

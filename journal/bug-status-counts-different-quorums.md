@@ -20,3 +20,5 @@ and a case in `deploy/alerts.test.yml` fail without the fix. The tester's script
 
 **Attack.** An independent tester ran the first case again on 9cce68b. `status` exited 6 with both faults, where the payslip failed, and 0 with either alone, where it opened.
 It [never called a working network down](bug-status-counts-the-wrong-node.md) in 55 calls during faults. The page and the alert were not run.
+
+**Commits.** e65aad5.

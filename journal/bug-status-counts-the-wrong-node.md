@@ -27,3 +27,5 @@ In the third, the key nodes report 2 streams and their `/readyz` gives 503.
 **Attack.** An independent tester ran the three cases again on 9cce68b: `status` exited 6 and named the wrong nodes, and 0 after each repair.
 It also ran `status` 55 times on a network that worked, with 4 operators, 4 key nodes, 2 gateways and 3 replicas under pay runs, while one of each kind was killed, frozen or coming back.
 Every call exited 0, and all 65 payslips opened. An earlier such run ended without a result, when its frozen processes got a SIGHUP from outside. No proxy that rewrites headers was tried.
+
+**Commits.** 529b968.

@@ -51,3 +51,5 @@ The three tests above passed 10 of 10 runs on a crowded machine.
 That led to the second fix, which another independent tester attacked on 9cce68b. The same 16 searches peaked at 924 to 1,278 MiB with zstd, and 1,063 to 1,310 MiB on WebSockets, in three runs each.
 Another address got all 24 of its long searches. Of 367 random calls and batches, 1.2 GiB in all, every reply was the same to the byte in plain HTTP, with zstd accepted, and on a WebSocket.
 That socket also carried pings, and a subscription that missed no block. viem read a result of 67 MB in fragments. No browser was tried.
+
+**Commits.** ad508f9, d3eb62a.

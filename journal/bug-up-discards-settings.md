@@ -16,3 +16,5 @@
 **Attack.** An independent tester, on d4fa82f. Edits and pace were kept across `down` and `up`, with a further gateway, and in a moved folder. A misspelt setting and an empty file each stopped `up`, which named the file, and it started once they were put right.
 It found one small flaw: costs are written before the start and `pace.toml` after it, so a start that fails leaves them at odds. After a failed `up --pad-scale 2`, a plain `up` ran at 2, while `pace.toml` said 0, which an operator whose file was deleted then got.
 Likewise, a first `up` that is interrupted keeps its sizes and costs, but not its `--block-ms`. Giving the options again mends both.
+
+**Commits.** 3221486.

@@ -19,3 +19,5 @@ Nothing was drawn twice by two tabs that confirmed at once, after a lost reply o
 More than 40 repeats and a stale backend were not tried.
 
 Replaced: the stand-in ledger of "an advance is called taken only once it is final…", in `web/test/stale.test.ts`, now also answers a read that names its block by a tag. Its assertions are the same.
+
+**Commits.** 328b228.

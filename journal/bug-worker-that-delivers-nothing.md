@@ -19,3 +19,5 @@ The probe is not the job that was lost, since one job that no worker can deliver
 Under load, NATS was killed 7 times and frozen twice, a worker was frozen twice and killed once, and the operator was frozen and killed. Both good workers always came back, and all 42 pay runs and payslips succeeded.
 After one quick restart of NATS that lost jobs, both were out for 5.2 s, since the first probe comes only 5 s after a missed deadline. The old suspension was as long, but now `/readyz` answers 503 meanwhile.
 The tester also read the two replaced tests, and found them as strict: limits, times and assertions are the same, and without the answered probe the first could not reach its missed deadline.
+
+**Commits.** d096d9c.
