@@ -216,7 +216,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`revoke-over-the-gas-cap`](bug-revoke-over-the-gas-cap.md) | Under Ethereum's cap on gas, a firm of 200 could never revoke a tax authority's access. |  | Fixed |
 | [`stale-backend-refuses-a-funded-account`](bug-stale-backend-refuses-a-funded-account.md) | A backend that had not seen an account's gas money got its transaction refused. |  | Fixed |
 | [`dropped-correction-counts-as-checked`](bug-dropped-correction-counts-as-checked.md) | After a reorganization, every later run paid a rejected salary as $0 and said "done". |  | Fixed |
-| [`salary-in-lost-history`](bug-salary-in-lost-history.md) | A rejected salary that was paid before is paid as $0 again if the ledger cannot show its input. | Y24 | Open |
+| [`salary-in-lost-history`](bug-salary-in-lost-history.md) | A rejected salary that was paid before is paid as $0 again if the ledger cannot show its input. | Y24 | Fixed |
 | [`dropped-abandonment-counts-as-checked`](bug-dropped-abandonment-counts-as-checked.md) | After a dropped abandonment, every later run paid a rejected salary as $0 and said "done". | Y24 | Fixed |
 | [`checker-blames-a-killed-rival-file`](bug-checker-blames-a-killed-rival-file.md) | The payroll's fault test could call a right pay wrong. |  | Fixed |
 | [`nats-paths`](bug-nats-paths.md) | An operator looked for its NATS files in the working folder, and restarted itself for ever without them. |  | Fixed |
@@ -242,6 +242,8 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`status-takes-stale-for-sealing`](bug-status-takes-stale-for-sealing.md) | Behind a stale backend, `veilpay status` passed a ledger that sealed nothing. |  | Fixed |
 | [`salary-check-repeats-whole-block`](bug-salary-check-repeats-whole-block.md) | One stale backend stopped payday, or let a rejected salary through. |  | Fixed |
 | [`page-review-never-ends-on-a-thin-link`](bug-page-review-never-ends-on-a-thin-link.md) | On a very slow link, the page never finished reviewing a large file. |  | Fixed |
+| [`reload-hides-an-abandoned-runs-bonus`](bug-reload-hides-an-abandoned-runs-bonus.md) | After a reload, the page never named the rejected bonus of an abandoned run. |  | Fixed |
+| [`status-trips-a-rate-limit`](bug-status-trips-a-rate-limit.md) | `veilpay status` used up a provider's allowance, and called the ledger down. |  | Fixed |
 
 ## Reads
 

@@ -10,7 +10,7 @@ Run 2 named the salary. But from then on both clients paid $0 and reported succe
 
 **Fix.** The page reviews a file only once the abandonment of the latest run is final. And the inference is deleted: both clients verify every due worker's salary before each pay, and every salary that a run paid after it. A refusal names each run that paid the salary as zero, and not only the last.
 That was once [thought too dear](bug-dropped-correction-counts-as-checked.md), since an old block's hash takes hundreds of headers to find on other chains. But a worker's record has the salary's handle, and a handle stands for its input. So a log that is read by height, and names that handle, is right on any fork, and a miss is repeated. Only the salaries' inputs are verified, each once for a command or an open page.
-A ledger that has lost an old block must not stop payday, so a salary that was paid before is passed over if the ledger cannot show it. That leaves [salary-in-lost-history](bug-salary-in-lost-history.md).
+A ledger that has lost an old block must not stop payday, so a salary that was paid before was passed over if the ledger could not show it. That left [salary-in-lost-history](bug-salary-in-lost-history.md), which is fixed too.
 
 **Cost.** A file that is chosen just after an abandonment waits for that to be final. Each pay reads the logs of every block that set one of its salaries, and their receipts. After a pay, each paid worker's record is read once more.
 These are for a firm of 200, on loopback and a crowded machine, so the times are rough. The command line ran twice, or four times in the first row, and the page once.

@@ -21,6 +21,6 @@ A third review found the changed e2e test stricter than before, and broke the fi
 Both clients now judge every abandoned run of the period that they pay. `a_cut_file_names_the_rejected_bonus_of_a_run_that_was_abandoned_unseen` and the page's test of that name failed before.
 
 A fourth review ran that e2e test, and read both clients for a new, a resumed and a confirmed run. They judge the same runs, and it found no rest that is "done" over a rejected bonus. It did not run the page.
-By reading, a run that was abandoned unseen is not judged by a run of another period. Its rejected bonuses are then named only if `abandon` is given again.
+By reading, a run that was abandoned unseen is not judged by a run of another period. Its rejected bonuses are then named only if `abandon` is given again, or [on the page](bug-reload-hides-an-abandoned-runs-bonus.md) while it is the latest run.
 
 **Commits.** e1fb597, 438e4f1, e866d49.

@@ -270,6 +270,12 @@ test('a rejected bonus is named when its run is abandoned', async () => {
   await see(payRun, `The bonus of ${bob}: run ${run} paid the salary alone`)
 })
 
+test('that bonus is named again on a page that is opened later', async () => {
+  const { payRun } = await openCard()
+  const named = payRun.getByText(`The bonus of ${bob}`)
+  await expect.poll(() => named.count(), { timeout: 100_000 }).toBe(1)
+})
+
 test('an earlier error does not hide the rejected bonus that abandoning names', async () => {
   const run = (await read('latestRun')) + 1
   const { input } = await employer().encryptInput({ app: ann, value: 0n, limbs: 4 })
@@ -523,6 +529,21 @@ test('a rejected salary that another program has paid twice is named before the 
   for (const { run } of runs) expect(text).toContain(`Run ${run} paid the bonus alone`)
 })
 
+test('that salary is named although the ledger has lost its input', async () => {
+  const { payRun, review } = await openCard()
+  await payRun.page().route(net.network.ledger, async (route) => {
+    const calls = [route.request().postDataJSON()].flat()
+    const json = await (await route.fetch()).json()
+    for (const reply of [json].flat())
+      if (calls.find(({ id }) => id === reply.id).method === 'eth_getTransactionReceipt')
+        reply.result = null
+    await route.fulfill({ json })
+  })
+  const text = await review([bob], 'forgotten')
+  await payRun.page().unrouteAll({ behavior: 'wait' })
+  expect(text).toContain('The network rejected this salary')
+})
+
 test.each([
   { period: 'unindexed', lost: 'eth_getTransactionReceipt', answer: { result: null } },
   { period: 'pruned', lost: 'eth_getLogs', answer: { error: { code: 4444, message: 'pruned' } } },
@@ -534,7 +555,12 @@ test.each([
 ])(
   '$period history holds up only a salary that was never paid',
   async ({ period, lost, answer }) => {
-    const set = await send('setSalary', [await read('termsVersion'), bob, noBonus])
+    const { input } = await employer().encryptInput({
+      app: net.sample.payroll,
+      value: 1n,
+      limbs: 4,
+    })
+    const set = await send('setSalary', [await read('termsVersion'), bob, input])
     const names = [set.transactionHash, set.blockHash, toHex(set.blockNumber)]
     const { payRun, review } = await openCard()
     await payRun.page().route(net.network.ledger, async (route) => {

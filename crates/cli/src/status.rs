@@ -205,16 +205,19 @@ async fn heights(url: &str, wait: Duration) -> Option<Heights> {
     }
 }
 
-/// The highest of several answers, since any one may fail or be a stale backend's. It does not pause, which would let a
-/// chain that has gone back grow to be `enough`.
+/// The highest of several answers, since any one may fail or be a stale backend's. Once it has one it does not pause,
+/// which would let a chain that has gone back grow to be `enough`.
 async fn highest(rpc: &Rpc, tag: Tag, enough: u64) -> Option<u64> {
     const ASKS: usize = 20;
     let (deadline, mut best) = (Instant::now() + PATIENCE, None);
     for _ in 0..ASKS {
         let Ok(header) = timeout_at(deadline, rpc.header(tag)).await else { break };
         best = best.max(header.ok().map(|header| header.number));
-        if best >= Some(enough) {
-            break;
+        match best {
+            Some(best) if best >= enough => break,
+            Some(_) => {}
+            // The calls so far may have used up what the endpoint allows.
+            None => sleep(POLL_INTERVAL).await,
         }
     }
     best

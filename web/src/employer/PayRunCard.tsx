@@ -1,19 +1,29 @@
 import type { Quota } from '@veilpay/sdk'
-import { useState } from 'preact/hooks'
+import { useEffect, useState } from 'preact/hooks'
 import { formatCents, plural } from '../format.ts'
-import { abandonRun, completeRun, type Tally } from '../payroll/batches.ts'
+import { abandonRun, completeRun, judgeAbandoned, type Tally } from '../payroll/batches.ts'
 import { downloadCsv } from '../payroll/csv.ts'
 import type { Firm } from '../payroll/firm.ts'
 import { type Choice, isUnfinished, type PayPlan, planPay, recentRuns } from '../payroll/plan.ts'
 import type { Session } from '../session.ts'
 import { POLL_MS } from '../site.ts'
 import { usePoll, useTask } from '../ui/hooks.ts'
-import { Card, Failure, Notice } from '../ui/parts.tsx'
+import { Card, explain, Failure, Notice } from '../ui/parts.tsx'
 import { BatchProgress, FilePicker, Problems } from './batch.tsx'
 import { payments, QuotaWarning } from './QuotaCard.tsx'
 
 type Props = { session: Session; firm: Firm; quota?: Quota }
 type Reviewed = PayPlan & { fileName: string; period: string }
+
+/** Whoever abandoned this run may not have stayed to see what became of its amounts. */
+function RejectedIn({ session, run }: { session: Session; run: number }) {
+  const judging = useTask<unknown>()
+  useEffect(
+    () => judging.start((_, signal) => judgeAbandoned(session, run, signal)),
+    [session, run],
+  )
+  return judging.error ? <p>{explain(judging.error)}</p> : null
+}
 
 export function PayRunCard({ session, firm, quota }: Props) {
   const review = useTask<Reviewed>()
@@ -91,6 +101,9 @@ export function PayRunCard({ session, firm, quota }: Props) {
         <Notice tone="warn">
           Run {latest.run} was abandoned, with {latest.size - latest.workersPaid} of its{' '}
           {latest.size} workers unpaid. To pay just those, choose the file again.
+          {!abandoning.error && !payment.busy && !payment.error && (
+            <RejectedIn session={session} run={latest.run} />
+          )}
         </Notice>
       )}
       {plan && plan.problems.length > 0 && <Problems {...plan} />}

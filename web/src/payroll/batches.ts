@@ -248,6 +248,18 @@ export async function completeRun(
 export async function abandonRun(session: Session, run: number, signal: AbortSignal) {
   const { write } = payrollOf(session)
   await finalized(session, await included(session, () => write.abandonRun([run])))
+  await judgeAbandoned(session, run, signal)
+}
+
+/** Waits until a run is abandoned for good, and then fails if the network rejected an amount in it. */
+export async function judgeAbandoned(session: Session, run: number, signal: AbortSignal) {
+  const { read } = payrollOf(session)
+  while (
+    !(await readNewest(session.ledger, 'finalized', (at) => read.runOf([run], at))).isAbandoned
+  ) {
+    signal.throwIfAborted()
+    await nextPoll()
+  }
   const rejections = await finalRejections(session, { run, otherRuns: [] }, new Map(), signal)
   refuseAny(rejections, `Run ${run} is abandoned.`)
 }

@@ -163,7 +163,8 @@ const unlessLost = <T>(read: () => Promise<T[]>) =>
 /**
  * Whoever set a salary may not have stayed to see it rejected, and whoever paid it may not have
  * looked. But a ledger may have lost an old block, and that must not stop every payday from then
- * on. So a salary that was paid before is passed over if it cannot be read.
+ * on. So a salary that was paid before is opened if its input cannot be read, and counts as
+ * rejected if it is zero.
  */
 async function thoseRejected<T extends Salary>(session: Session, salaries: T[]) {
   const unknown = salaries.filter(({ salary }) => !verdicts.has(salary))
@@ -172,6 +173,9 @@ async function thoseRejected<T extends Salary>(session: Session, salaries: T[]) 
     return judge(session, block, ofBlock)
   }
   await Promise.all([...new Set(unknown.map(({ salarySetAt }) => salarySetAt))].map(judgeBlock))
+  const handles = unknown.map(({ salary }) => salary).filter((it) => !verdicts.has(it))
+  const values = handles.length > 0 ? await session.wallet.decrypt({ handles }) : []
+  for (const [i, handle] of handles.entries()) verdicts.set(handle, values[i] === 0n)
   return salaries.filter(({ salary }) => verdicts.get(salary))
 }
 

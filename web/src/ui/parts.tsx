@@ -36,7 +36,7 @@ export function Failure({ error }: { error: unknown }) {
   return error ? <Notice tone="bad">{explain(error)}</Notice> : null
 }
 
-function explain(error: unknown): string {
+export function explain(error: unknown): string {
   // The SDK's advice is for the author of a contract, and this reader is an auditor.
   if (error instanceof AccessDeniedError)
     return `${error.shortMessage} Ask the employer to grant you this run.`

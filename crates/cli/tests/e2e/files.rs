@@ -456,14 +456,12 @@ async fn salaries_are_verified_although_a_blocks_reads_never_all_reach_a_fresh_b
     run_on(&office, "stale.toml", "boss", "payroll pay all.csv --run 1").await.succeeded();
 }
 
-// Known issue: salary-in-lost-history
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a rejected salary was paid as zero again")]
 async fn a_rejected_salary_that_was_paid_before_is_named_although_the_ledger_has_lost_its_input() {
     let office = Office::open().await;
     let worker = pay_a_rejected_salary_unchecked(&office, &[1]).await;
     office.write("one.csv", format!("address,bonus\n{worker},2\n"));
     forget_the_past(&office, "eth_getTransactionReceipt", || Handling::Answer(Value::Null)).await;
     let ran = run_on(&office, "forgetful.toml", "boss", "payroll pay one.csv --run 2 --again").await;
-    assert_ne!(ran.code, 0, "a rejected salary was paid as zero again");
+    ran.failed(4, &format!("the salary of {worker}: set it again"));
 }

@@ -12,13 +12,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use serde_json::json;
 use veilpay_chain::{RpcError, Tag, until_found};
+use veilpay_protocol::MAX_REQUEST_HANDLES;
 
 use super::{
     Employer,
     terms::{RECORDS_PER_QUERY, REQUESTS_IN_FLIGHT},
 };
 use crate::{
-    Error, Firm, Rejection,
+    Cents, Error, Firm, Rejection,
     contract::{
         Payroll::{self, Hired, Paid, SalaryChanged},
         events,
@@ -117,12 +118,12 @@ impl<'a> SalaryCheck<'a> {
                 handle => salaries.push((paid, Salary { handle: handle?, set_at, was_paid })),
             }
         }
-        Ok(self.those_rejected(salaries).await?)
+        self.those_rejected(salaries).await
     }
 
     /// A ledger may have lost an old block, and that must not stop every payday from then on. So a salary that was
-    /// paid before is passed over if it cannot be read.
-    async fn those_rejected<T>(&mut self, salaries: Vec<(T, Salary)>) -> Result<Vec<T>, RpcError> {
+    /// paid before is opened if its input cannot be read, and counts as rejected if it is zero.
+    async fn those_rejected<T>(&mut self, salaries: Vec<(T, Salary)>) -> Result<Vec<T>, Error> {
         let mut blocks = BTreeMap::<u64, Vec<Salary>>::new();
         for (_, salary) in salaries.iter().filter(|(_, it)| !self.is_rejected.contains_key(&it.handle)) {
             blocks.entry(salary.set_at).or_default().push(*salary);
@@ -132,6 +133,12 @@ impl<'a> SalaryCheck<'a> {
             stream::iter(blocks).map(|(block, salaries)| async move { judge(firm, block, &salaries).await });
         let verdicts: HashMap<_, _> = verdicts.buffer_unordered(REQUESTS_IN_FLIGHT).try_concat().await?;
         self.is_rejected.extend(verdicts);
+        let handles = salaries.iter().map(|(_, it)| it.handle);
+        let unread: Vec<_> = handles.filter(|it| !self.is_rejected.contains_key(it)).collect();
+        for handles in unread.chunks(MAX_REQUEST_HANDLES) {
+            let cents_of = self.employer.open_each(handles.to_vec()).await?;
+            self.is_rejected.extend(handles.iter().map(|&it| (it, cents_of(it) == Cents(0))));
+        }
         let rejected = salaries.into_iter().filter(|(_, it)| self.is_rejected.get(&it.handle) == Some(&true));
         Ok(rejected.map(|(whose, _)| whose).collect())
     }
