@@ -17,4 +17,8 @@ If the employer's right to read a salary cannot be found either, the pay stops u
 **Test.** `a_rejected_salary_that_was_paid_before_is_named_although_the_ledger_has_lost_its_input`, in `e2e/files.rs`, was expected to fail. It now passes, and also wants the worker named. Its twin in `web/test/periods.test.ts` failed without the fix.
 Replaced: the page's three cases of "… history holds up only a salary that was never paid" had a salary of $0, which is now refused. They have one cent, and the same assertions.
 
-**Attack.** Not yet attacked.
+**Attack.** An independent tester reran the provider's refusals. The three kinds that had paid $0 now exit with 4 and name the salary, and the other eight stop the pay.
+With old receipts lost (150 workers) or old logs pruned (3), both clients paid the honest salaries in full and refused the rejected one. Once it was set again, the command line paid it.
+With one of four key nodes paused the pay went on, and with two it stopped with exit 6. A salary of $0 that was meant was refused, with the wrong advice to make up for its earlier run, and was paid once it was set again.
+The tester checked the three replaced cases: only the amount changed, they are as strict, and they pass.
+**Found, and not fixed** (2 of 2): another program paid a rejected salary twice and then set it again, and the logs of the block that had set it were pruned. `payroll abandon` of the second run then exited with 0 and named nobody, which breaks Y24. The old salary's handle is lost, so nothing is opened. No further $0 is paid. By reading, the page has the same gap.
