@@ -244,6 +244,7 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`page-review-never-ends-on-a-thin-link`](bug-page-review-never-ends-on-a-thin-link.md) | On a very slow link, the page never finished reviewing a large file. |  | Fixed |
 | [`reload-hides-an-abandoned-runs-bonus`](bug-reload-hides-an-abandoned-runs-bonus.md) | After a reload, the page never named the rejected bonus of an abandoned run. |  | Fixed |
 | [`status-trips-a-rate-limit`](bug-status-trips-a-rate-limit.md) | `veilpay status` used up a provider's allowance, and called the ledger down. |  | Fixed |
+| [`replaced-salary-in-lost-logs`](bug-replaced-salary-in-lost-logs.md) | A past pay of $0 is not named once its salary is replaced and its logs are pruned. |  | Open |
 
 ## Reads
 

@@ -465,3 +465,29 @@ async fn a_rejected_salary_that_was_paid_before_is_named_although_the_ledger_has
     let ran = run_on(&office, "forgetful.toml", "boss", "payroll pay one.csv --run 2 --again").await;
     ran.failed(4, &format!("the salary of {worker}: set it again"));
 }
+
+// Known issue: replaced-salary-in-lost-logs
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a run that paid zero was confirmed")]
+async fn a_salary_that_was_paid_as_zero_is_named_although_it_was_replaced_and_its_logs_are_lost() {
+    let office = Office::open().await;
+    let worker = pay_a_rejected_salary_unchecked(&office, &[1, 2]).await;
+    let (rpc, question) = (office.net.rpc(), Payroll::workerOfCall { account: worker });
+    let record = rpc.call(office.payroll.parse().unwrap(), &question, Tag::Latest).await.unwrap();
+    let height = format!("{:#x}", record.salarySetAt);
+    let block: Value = rpc.request("eth_getBlockByNumber", json!([height, false])).await.unwrap();
+    route(&office, "forgetful.toml", move |method, params| match method {
+        "eth_getLogs" if params[0]["blockHash"] == block["hash"] || params[0]["fromBlock"] == height => {
+            Handling::Fail(4444, "pruned")
+        }
+        _ => Handling::Forward,
+    })
+    .await;
+    office.run("boss", &format!("payroll salary {worker} 1000")).await.succeeded();
+    office.write("one.csv", format!("address,bonus\n{worker},1\n"));
+
+    let confirm = "payroll pay one.csv --run 2";
+    office.run("boss", confirm).await.failed(4, "run 2 paid the bonus alone");
+    let ran = run_on(&office, "forgetful.toml", "boss", confirm).await;
+    assert_ne!(ran.code, 0, "a run that paid zero was confirmed");
+}
