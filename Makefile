@@ -51,9 +51,10 @@ test-contracts: tools
 test-alerts:
 	promtool=$$(tools/promtool.sh) && "$$promtool" test rules deploy/alerts.test.yml
 
-# The checker of payroll under faults, on a record that it once misread.
+# The checker of payroll under faults, on two records that it once misread. The second also shows `show-not-final`.
 test-record:
 	gzip -dc payroll-under-faults/misread.json.gz | payroll-under-faults/main.py /dev/stdin
+	gzip -dc payroll-under-faults/misblamed.json.gz | payroll-under-faults/main.py /dev/stdin | grep '^kept *absent'
 
 # Many tests start a network of their own, so either runner is told how many to run at once.
 test-rust: tools

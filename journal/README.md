@@ -245,6 +245,8 @@ Independent reviews of b897c52 found the first 84, and the rest were found while
 | [`reload-hides-an-abandoned-runs-bonus`](bug-reload-hides-an-abandoned-runs-bonus.md) | After a reload, the page never named the rejected bonus of an abandoned run. |  | Fixed |
 | [`status-trips-a-rate-limit`](bug-status-trips-a-rate-limit.md) | `veilpay status` used up a provider's allowance, and called the ledger down. |  | Fixed |
 | [`replaced-salary-in-lost-logs`](bug-replaced-salary-in-lost-logs.md) | A past pay of $0 is not named once its salary is replaced and its logs are pruned. |  | Open |
+| [`checker-blames-a-pay-that-sent-nothing`](bug-checker-blames-a-pay-that-sent-nothing.md) | The payroll's fault test laid a killed command's payments to a later one. |  | Fixed |
+| [`show-not-final`](bug-show-not-final.md) | `payroll show` counts payments that a reorganization may yet drop. |  | Open |
 
 ## Reads
 

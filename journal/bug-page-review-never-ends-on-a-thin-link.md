@@ -14,3 +14,5 @@
 **Test.** `web/test/large-files.test.ts`, which failed without the fix.
 
 **Attack.** An independent tester reran the case once: the review ended in 32 s. In a file of 205, rejected salaries at places 100, 101 and 205 were each named with the right line, and once they were corrected the run's totals were right. Two workers were hired and dismissed again between the page's first and second hundred: the hire was refused, and took neither back. Nothing new was found.
+
+**Commits.** cc89095.

@@ -14,3 +14,5 @@
 **Test.** `a_read_that_is_refused_for_now_is_not_taken_for_lost_history`, and its twin in `web/test/periods.test.ts`. Both failed without the fix.
 
 **Attack.** An independent tester reran the case. All five kinds of error stopped `pay` with nothing paid, and the three that were tried on the page stopped its review. Of six more kinds, three got through `pay`, which paid $0 and exited 0: HTTP 429 and HTTP 503 with a JSON body that is no JSON-RPC reply, and HTTP 503 with code -32001. That was reported as [part of salary-in-lost-history](bug-salary-in-lost-history.md).
+
+**Commits.** 7d13b1e.

@@ -15,3 +15,5 @@
 
 **Attack.** An independent tester reran the reload in a real browser, and the page named the bonus. It also did when the command line abandoned the run, after a cancelled review and after a failed one. Without a reload it named the bonus once, and a run with no rejection got no warning.
 If the ledger cannot be reached during the check, the notice says "HTTP request failed" and does not try again by itself. A reload then names the bonus.
+
+**Commits.** c6322b9.

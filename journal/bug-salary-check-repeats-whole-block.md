@@ -15,3 +15,5 @@ With one that was rejected and paid before, they paid $0 and said "done". That b
 **Test.** `salaries_are_verified_although_a_blocks_reads_never_all_reach_a_fresh_backend`, and its twin in `web/test/periods.test.ts`. Both failed without the fix.
 
 **Attack.** An independent tester reran both cases, with a quarter of calls going to a stale backend. Each client named the rejected salary in 3 of 3 tries. Honest salaries, in one block and in 15, passed 6 of 6 reviews and 2 of 2 pays. Nothing new was found. A balancer that keeps a connection at one stale backend was not tried: see [salary-in-lost-history](bug-salary-in-lost-history.md).
+
+**Commits.** 5a3201a.

@@ -22,3 +22,5 @@ With old receipts lost (150 workers) or old logs pruned (3), both clients paid t
 With one of four key nodes paused the pay went on, and with two it stopped with exit 6. A salary of $0 that was meant was refused, with the wrong advice to make up for its earlier run, and was paid once it was set again.
 The tester checked the three replaced cases: only the amount changed, they are as strict, and they pass.
 **Found, and not fixed** (2 of 2): another program paid a rejected salary twice and then set it again, and the logs of the block that had set it were pruned. `payroll abandon` of the second run then exited with 0 and named nobody, which breaks Y24. The old salary's handle is lost, so nothing is opened. No further $0 is paid. By reading, the page has the same gap.
+
+**Commits.** c6322b9.

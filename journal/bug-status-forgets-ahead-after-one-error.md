@@ -16,3 +16,5 @@
 **Attack.** An independent tester reran the case. After the ledger went back, all 64 runs said so, with 1% and with 20% of calls failing. On a healthy network 48 of 48 passed with 1% failing, and 47 of 48 with 5%: the check of the contracts does not repeat a failed read. Behind a limit of 10 or 15 calls a second, 8 of 16 runs still passed a ledger that had gone back, since the last 20 reads can all be refused at once. That was reported with [status-trips-a-rate-limit](bug-status-trips-a-rate-limit.md).
 
 The tester also read the change to the test. It still catches the first bug's 100 reads. But 90 allows ten more spare reads than 60 did, and 80 would be as strict. That was reported too.
+
+**Commits.** 901c382.

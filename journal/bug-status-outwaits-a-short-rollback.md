@@ -14,3 +14,5 @@
 **Test.** `status_does_not_wait_for_a_ledger_that_went_back_to_regain_its_height`, which failed without the fix.
 
 **Attack.** An independent tester reran the case with 5 s of blocks missing, and started `status` every 0.4 s. The 13 runs while the chain was short said that the nodes were ahead, and the 11 after the nodes halted failed too. One run between them exited 0, about 0.3 s before the first node ended. So `status` can still pass in the moment between the chain regaining its height and the nodes noticing.
+
+**Commits.** 0d7c361.

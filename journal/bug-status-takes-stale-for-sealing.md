@@ -14,3 +14,5 @@
 **Test.** `a_stale_backend_does_not_make_a_ledger_that_stands_still_seem_to_move`, which failed without the fix.
 
 **Attack.** An independent tester reran the case. None of 64 runs passed a standing ledger with 30% of calls stale, and none of 32 with 50% stale and 5% failing. But the added reads trip a rate limit. At 10 or 15 calls a second, 19 of 24 runs called a healthy ledger down, against none of 24 before the fix. At 25 a second and more, all passed. That was reported as [status-trips-a-rate-limit](bug-status-trips-a-rate-limit.md).
+
+**Commits.** 901c382.

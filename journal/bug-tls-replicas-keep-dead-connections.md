@@ -16,3 +16,5 @@ The first case now gives 68 blocks in 70 s, with a longest gap of 3.0 s. With 12
 **Test.** `an_ordinary_client_leaves_a_silent_connection` in `crates/node/tests/silent_connections.rs`, which was seen to fail before. Its twin for the client with pings passed before and after.
 
 **Attack.** An independent tester reran both cases. The replicas made 38 blocks in 40 s, with a longest gap of 2.9 s. Nodes that reached the ledger through such a proxy kept up for the 70 s watched, and `pay` and `payslip` succeeded. With the proxy forgetting its connections every 1 to 5 s, five rounds of `pay`, `payslip` and `status` all succeeded, in 2 to 14 s each. Nothing new was found. Load over TLS was not tried.
+
+**Commits.** f63fb38.

@@ -17,6 +17,7 @@ use veilpay_payroll::contract::Payroll;
 use veilpay_protocol::{B256, Network, abi::Executor};
 
 use crate::{
+    anvil::on_anvil,
     employer::Office,
     proxy::{self, Handling},
     support::{
@@ -398,6 +399,28 @@ async fn a_grant_that_is_held_up_does_not_outlive_a_revocation() {
     // Whatever the employer sends next comes after the grant, if that can still land.
     office.run("boss", "payroll year 2028").await.succeeded();
     office.run("auditor", "payroll totals --run 1").await.failed(4, "access list");
+}
+
+// Known issue: show-not-final
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a payment that is not final was shown")]
+async fn show_tells_of_no_payment_that_may_yet_be_dropped() {
+    on_anvil(Options::small(), &[], async |net| {
+        let office = Office::on(net).await;
+        office.hire_many(1).await;
+        let held = held_up::<Payroll::payFromFileCall>(&office, "boss", "payroll pay all.csv --run 1").await;
+        let calls = [
+            ("evm_setIntervalMining", json!([0])),
+            ("eth_sendRawTransaction", held),
+            ("evm_mine", json!([])),
+        ];
+        for (method, params) in calls {
+            office.net.rpc().request_optional::<Value>(method, params).await.unwrap();
+        }
+        let shown = office.run("boss", "payroll show").await.json();
+        assert_eq!(shown["paid_in_latest_run"], 0, "a payment that is not final was shown");
+    })
+    .await;
 }
 
 /// Lets a held-up transaction go, and says if the worker is employed once it has had its chance.
